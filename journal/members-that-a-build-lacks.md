@@ -2,7 +2,7 @@
 
 Release d031bd6 merged what it took for a newer build's members into each rewritten row, as [stored shapes](stored-shapes.md) describes. Model testers
 found six ways in which it guessed wrong, two of them with only one build. The merge is gone. A row is stored as it was written, and whatever
-meets a member that its build lacks waits.
+meets a member that its build lacks waits. [A second pass](members-that-no-shape-shows.md) closed the holes that testers then found.
 
 | Option | For | Against |
 |---|---|---|

@@ -15,7 +15,8 @@ The handler looked for the member in the result, but an old owner had dropped it
 A turn that has met such a member ends its result with a space. The JSON means the same, and a handler that sees the space makes no more writes.
 This also covers a new handler with an old owner.
 
-A client that reads a value from an old build and writes it to another row itself is not guarded, and nor is the data of a refusal.
+A client that reads a value from an old build and writes it to another row itself is not guarded, and nor is the data of a refusal. The client's write is byte for
+byte that of a new value, so only refusing its read could stop it, and reads must [go on after a rollback](strict-types-unreadable-after-rollback.md).
 
 ## Tests
 

@@ -1,4 +1,4 @@
-**Open.** A map of over 256 structs loses a new member on an old build.
+# A map of over 256 structs lost a new member on an old build
 
 Found by a model tester of the second fixes to stored shapes and effects, on real nodes of ce19bd8.
 Its script showed the bug in two runs of two, and not with the trigger left out.
@@ -12,7 +12,12 @@ the note survives. The test shows the same for a timer. Callbacks take the same 
 
 **d031bd6.** It loses the member too, as it has no guard on arguments. This is a hole in the guard, not a regression.
 
-**Fix.** Not tried. Ask the gaps by name too, or let a search that runs out count as not read. A higher limit only moves the hole.
+**Fix.** Every member is judged. One that does not count, such as the null of a plain `Option`, is never tested, and one that no test is left for counts as
+lacking. Three samplings of the same kind went too: see [the second pass at the guard](../members-that-no-shape-shows.md).
 
-**Test.** `known_bug_work_keeps_a_new_member_in_a_map_of_any_size`,
-in `crates/roost-sdk/tests/sdk/known_bugs/members_and_nulls.rs`.
+**Tried or weighed.** To ask the record by name as well would have closed only this case, and not for hidden types.
+
+**Cost.** A hidden type with more aliased members than can be tested waits until the old name is retired.
+
+**Tests.** `work_keeps_a_new_member_in_a_map_of_any_size` in `members_and_nulls.rs`, `one_item_does_not_speak_for_another` and
+`more_aliases_than_can_be_tested_wait_until_the_old_name_is_retired` in `returning_members.rs`, and large maps in `rollbacks.rs`.

@@ -1,4 +1,4 @@
-**Open.** A null in an array of 5 to 32 structs blocks writes to its row.
+# A null in an array of 5 to 32 structs blocked writes to its row
 
 Found by a model tester of the second fixes to stored shapes and effects, on real nodes of ce19bd8.
 Its script showed the bug in two runs of two, and not with the trigger left out.
@@ -11,7 +11,10 @@ writes. `[Seat; 4]` works.
 
 **d031bd6.** It does not have this bug, which came with 16a2706.
 
-**Fix.** Not tried. Let item 0 stand for the others. Describing every item would bring back [large-description-never-starts](large-description-never-starts.md).
+**Fix.** Item 0 stands for the others in the comparison of manifests too, and in the name by which a member is retired. So one `roost retire` frees the array.
 
-**Test.** `known_bug_a_null_of_a_plain_option_in_an_array_holds_up_no_write`,
-in `crates/roost-sdk/tests/sdk/known_bugs/members_and_nulls.rs`.
+**Tried or weighed.** Describing every item would bring back [large-description-never-starts](large-description-never-starts.md).
+
+**Cost.** None known.
+
+**Test.** `a_null_of_a_plain_option_in_an_array_holds_up_no_write` in `members_and_nulls.rs`.

@@ -8,5 +8,5 @@ Report: `fix-effects/null-reply-blocks-sender`. Found by a model tester of [the 
 - **Test.** `a_json_null_in_a_reply_holds_up_neither_its_callback_nor_its_sender` in `roost-sdk`'s `passed_values`.
 - **Dropped.** Passing whatever serde writes as a unit, which is how a null `Value` looks. A set's `get` returns `Some(())`, and its callback would hear that the member is missing.
   So the type is told by its name. A wrapper of a `Value` is still refused.
-- **Still open.** The callback cannot tell that null from `None`: `known_bug_some_of_a_json_null_reaches_a_callback_as_none`. That takes another encoding of replies.
+- **Since replaced.** The callback could not tell that null from `None`. Replies now [carry it exactly](wrapped-null-blocks-sender.md).
 - **Cost.** A comparison of type names for each `Some` that is checked. That was not measured.

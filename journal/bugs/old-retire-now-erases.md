@@ -15,12 +15,15 @@ use, and an unchanged program makes none.
 
 When a running build adds its details at `finish-upgrade`, all that it has is in use again.
 
-**Still open:** a rollback of the app before `finish-upgrade` erases such a member.
+Before then, a member is in use if the list of changes has a build with it after its last retirement. d031bd6 records nothing when a known build comes back, so a
+node of this release records that build again, which d031bd6 replays as no change. It does so for its own build, and for the one that it last ran under d031bd6.
+
+**Left:** a node that runs this release knows nothing of a return that only other nodes have made under d031bd6, until the first of those is upgraded.
 
 ## Tests
 
 `a_retired_member_that_the_running_build_has_is_guarded_once_the_upgrade_is_finished` and
-`known_bug_a_rollback_during_the_upgrade_erases_a_member_that_was_once_retired`, in `inherited_data.rs`.
+`a_rollback_during_the_upgrade_keeps_a_member_that_was_once_retired`, in `inherited_data.rs`, and `so_is_any_member_before_the_upgrade_is_finished` on real nodes.
 
 ## What was tried or weighed
 
@@ -29,4 +32,4 @@ The record cannot tell the two apart, since d031bd6 records nothing when a known
 
 ## Cost
 
-A member that was retired ahead of a deploy which has not happened by `finish-upgrade` must be retired again.
+A member that was retired ahead of a deploy which has not happened before the upgrade must be retired again.

@@ -1,4 +1,4 @@
-**Open.** A member that is retired by the name in its error stays retired.
+# A member that was retired by the name in its error stayed retired
 
 Found by a model tester of the second fixes to stored shapes and effects, on real nodes of ce19bd8.
 Its script showed the bug in two runs of two, and not with the trigger left out.
@@ -12,7 +12,11 @@ the last clause of `Gaps::is_retired` (from 16a2706) honours it, but `put_back_i
 
 **d031bd6.** It has no guard on arguments at all, so by reading it loses the member too (not run).
 
-**Fix.** Not tried. Have the error give the shape's path. Retirements that are already recorded under the other name must end too.
+**Fix.** A member has one name, the shape's, in errors, in `roost status` and in retirements. A retired name that no shape has is watched where values are
+written: see [the second pass at the guard](../members-that-no-shape-shows.md).
 
-**Test.** `known_bug_a_member_retired_by_the_name_in_its_error_is_guarded_when_it_comes_back`,
-in `crates/roost-sdk/tests/sdk/known_bugs/members_and_nulls.rs`.
+**Tried or weighed.** A second name that also ends at a deploy would need every key of every map.
+
+**Cost.** None known.
+
+**Tests.** `a_member_retired_by_the_name_in_its_error_is_guarded_when_it_comes_back` in `members_and_nulls.rs`. `rollbacks.rs` retires whatever errors name.

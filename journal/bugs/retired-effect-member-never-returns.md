@@ -1,4 +1,4 @@
-**Open.** An effect's member in a tagged enum stays retired.
+# An effect's member in a tagged enum stayed retired
 
 Found by a model tester of the second fixes to stored shapes and effects, on real nodes of ce19bd8.
 Its script showed the bug in two runs of two, and not with the trigger left out.
@@ -11,7 +11,10 @@ stored member of the same struct does not free these effects, so the operator ha
 
 **d031bd6.** It has no guard on effects at all, so by reading it loses the member too (not run).
 
-**Fix.** Not tried. It needs an effect's schema where there is one. Adding `#[data]`, which cures the like bug of stored types, does nothing here.
+**Fix.** No build writes a retired name that no shape shows until the record has noted that it is back: see [the second pass at the guard](../members-that-no-shape-shows.md).
 
-**Test.** `known_bug_a_retired_member_of_an_effect_is_guarded_when_it_comes_back`,
-in `crates/roost-sdk/tests/sdk/known_bugs/members_and_nulls.rs`.
+**Tried or weighed.** An effect's schema would show the member, but `with_effect` is generic and cannot ask for one without a new bound, which would break programs.
+
+**Cost.** The first turn that writes the member waits for one change of the configuration.
+
+**Tests.** `a_retired_member_of_an_effect_is_guarded_when_it_comes_back` in `members_and_nulls.rs`, and `upgrade/retirements.rs` on real nodes.

@@ -15,8 +15,7 @@ outputs had no check. A `Json` passes through serde as a struct, so its null was
 ## Fix
 
 - An argument of a timer, a message, an effect, a callback or an edge handler's call is read back, as a row is.
-- A reply that a callback awaits, and an effect's output, may hold no `Some` of a null, no NaN and nothing nested too deeply. That counts as a panic, so the work is kept
-  and the callback hears nothing false.
+- An awaited reply or output with such a value counted as a panic at first, which held up its sender. It is now [carried exactly](wrapped-null-blocks-sender.md).
 - The check sees a null `Json`.
 
 ## Tests
@@ -33,6 +32,5 @@ outputs had no check. A `Json` passes through serde as a struct, so its null was
 ## Cost
 
 - Each argument that is not a `String` is parsed once more. That was not measured.
-- Such a patch struct is refused as a reply or an output, though it would have come back whole.
 - The check went too far in two ways: see [unread outputs](unread-output-repeats-effect.md) and [null replies](null-reply-blocks-sender.md).
 - A request's result still shows `Some(None)` as `null`, to clients and to edge handlers.

@@ -30,4 +30,4 @@ that the build reads under its old name.
 ## Cost
 
 That change now needs a higher schema. The refusal waits for `finish-upgrade`, since the last release cannot keep the details that it rests on. If the
-member is admitted before then and also retired, the old build can still misread it.
+member is admitted before then, the old build waits, or takes it out first once it is retired.

@@ -15,11 +15,13 @@ Whatever did not survive a round trip was taken for another build's member, or a
 A member is passed over if the schema for writing has it and that for reading does not. With no schema, as for effects, the round trip shows it: the
 member comes back, and changing it changes nothing.
 
-**Still open:** with no schema, such a member that is also left out when empty looks just like another build's. Its work waits until it is retired.
+With no schema, such a member that is also left out when empty looked just like another build's. The round trip now sees serde's `skip_field`, which tells them apart.
+
+**Still open:** serde makes no such call in a struct that has a flattened member, or is one. Its work waits until the member is retired.
 
 ## Tests
 
-`a_member_for_output_only_stops_neither_work_nor_writes` and `known_bug_an_effect_waits_for_an_output_only_member_that_may_be_left_out`, in `member_paths.rs`.
+`a_member_for_output_only_stops_neither_work_nor_writes` and `an_effect_does_not_wait_for_an_output_only_member_that_may_be_left_out`, with the `known_bug_` test after it, in `member_paths.rs`.
 
 ## What was tried or weighed
 

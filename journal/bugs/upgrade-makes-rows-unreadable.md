@@ -12,19 +12,21 @@ The [check for renamings](k14-renamed-member-without-schema.md) stopped at any i
 
 ## Fix
 
-Retiring such a member now frees its rows. That needs `finish-upgrade`, so until then a row is read if no default takes the member's place.
+Retiring such a member now frees its rows, and can be done before `finish-upgrade`, or even before any node is upgraded. Until `finish-upgrade` a row is read
+if no default takes the member's place. If the member comes back, [its writer says so](../members-that-no-shape-shows.md).
 
-**Still open:** writes to those rows wait until the member is retired, and so do reads between `finish-upgrade` and the retiring. And if a retired hidden
-member is added again, no record shows it, so a rollback would erase it.
+**Cannot be fixed:** writes wait until the operator retires the member. Take two clusters of d031bd6. One dropped the member for good, and the other has just
+rolled back the build that brought it. A hidden type gives both the same manifests, and their rows are the same bytes. A write must drop the member in the first
+and keep it in the second. Only the merge did both, by guessing.
 
 ## Tests
 
-`a_row_with_a_hidden_member_that_was_dropped_is_read_in_the_upgrade_and_freed_by_retiring`, and the two `known_bug_` tests after it, in `inherited_data.rs`.
+`a_row_with_a_hidden_member_that_was_dropped_is_read_in_the_upgrade_and_freed_by_retiring`, and the two tests after it, in `inherited_data.rs`.
 
 ## What was tried or weighed
 
-To let the writes through would erase the member of a build that was only rolled back: the rows look the same. To retire earlier is a change that
-d031bd6 cannot replay. To let the reads go on for ever would miss a renaming to a member that is left out when empty.
+To let the writes through would erase the member of a build that was only rolled back: the rows look the same. We wrongly took an earlier retirement for a change that
+d031bd6 cannot replay: it can, as an import. To let the reads go on for ever would miss a renaming to a member that is left out when empty.
 
 ## Cost
 

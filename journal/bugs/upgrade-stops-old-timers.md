@@ -15,12 +15,13 @@ Any ignored member of work was taken for another build's. d031bd6 asked for no r
 The record notes whether builds without details came before it. If so, work runs without a member that no recorded build has, provided that all
 recorded builds agree on the method, and that no default could be the member under a new name.
 
-**Still open:** if the app both dropped a member and added an optional one, such work waits until `finish-upgrade` and `roost retire`. It looks like a renaming.
+**Cannot be fixed:** if the app both dropped a member and added an optional one, such work waits until `roost retire`, which now works before `finish-upgrade`.
+Its bytes and its record are those of a [renaming](waiting-work-reads-renamed-member-as-default.md), which must not run.
 
 ## Tests
 
 `work_with_a_member_that_the_app_dropped_under_the_last_release_runs` and `but_not_if_it_may_have_been_renamed_or_a_later_build_has_it`, in `inherited_data.rs`.
-`known_bug_old_work_waits_if_one_member_was_dropped_and_another_added` shows what is open.
+`old_work_with_one_member_dropped_and_another_added_is_freed_in_the_upgrade_by_retiring` shows the rest.
 
 ## What was tried or weighed
 

@@ -1,6 +1,6 @@
 //! `roost retire`: says that a part of the app is dropped on purpose, so builds may leave it out.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use roost_client::Target;
 use roost_node::config::ConfigChange;
 
@@ -17,6 +17,18 @@ pub struct Args {
 
 pub async fn run(Args { target, name }: Args) -> Result<()> {
     let mut remote = Remote::connect_agreed(target).await?;
-    remote.propose(ConfigChange::Retire(name.clone())).await?;
+    let is_known = remote.config.shapes.clone().retire(&name);
+    let change = match remote.config.shapes_in_use().retirement_of_unseen(&name) {
+        Some(retirement) if !is_known => {
+            ensure!(
+                !remote.config.shapes.has_noted_return_of(&name),
+                "{name} has been written since it was retired. To retire it again, run \
+                 `roost finish-upgrade` first"
+            );
+            ConfigChange::RecordImport(retirement)
+        }
+        _ => ConfigChange::Retire(name.clone()),
+    };
+    remote.propose(change).await?;
     output::print(&format_args!("Builds may now leave out {name}. Nothing stored was removed.\n"))
 }

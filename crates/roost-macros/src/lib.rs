@@ -1,9 +1,9 @@
 //! The macros behind `roost-sdk`. They only connect plain Rust to that crate's traits, and a
 //! mistake in their input is a compile error at its own line.
 
-mod aliases;
 mod class;
 mod derive;
+mod member_details;
 mod method;
 
 use proc_macro::TokenStream;
@@ -50,7 +50,7 @@ pub fn refusal(item: TokenStream) -> TokenStream {
 #[proc_macro_attribute]
 pub fn data(options: TokenStream, item: TokenStream) -> TokenStream {
     parse_macro_input!(options as syn::parse::Nothing);
-    let item = aliases::declare(item.into());
+    let item = member_details::declare(item.into());
     let words = syn::parse2::<syn::ItemEnum>(item.clone())
         .is_ok()
         .then(|| quote!(#[schemars(transform = ::roost_sdk::glue::list_words_together)]));

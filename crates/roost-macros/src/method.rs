@@ -143,6 +143,10 @@ impl Method {
         };
         let (signature, alias_check) = (self.signature(), self.alias_check());
         let carried = self.carried_arguments();
+        let readers = names.iter().map(|name| {
+            let is_outcome = name == "outcome" && self.awaited().is_some();
+            is_outcome.then(|| quote!(#[serde(deserialize_with = "glue::read_outcome")]))
+        });
         quote! {{
             use ::roost_sdk::glue;
 
@@ -150,7 +154,7 @@ impl Method {
 
             #[derive(::roost_sdk::serde::Deserialize)]
             #[serde(crate = "::roost_sdk::serde", deny_unknown_fields)]
-            struct Arguments { #(#names: #types),* }
+            struct Arguments { #(#readers #names: #types),* }
 
             glue::MethodDefinition {
                 name: #name,

@@ -14,7 +14,8 @@ use std::sync::{Arc, OnceLock};
 use anyhow::Result;
 use parking_lot::Mutex;
 use roost_sdk::App;
-use roost_sdk::shape::{Description, Gaps, Misfit};
+use roost_sdk::shape::{Description, Gaps, Manifest, Misfit, ShapeRecord};
+use tokio::sync::Notify;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::config::{ClusterConfig, ConfigChange, NodeFolder, files};
@@ -50,9 +51,14 @@ pub struct Build {
     /// Without Roost's own classes.
     pub description: Description,
     start: Start,
+    /// The digest of the manifest that the node last served with, if that was under the last release.
+    inherited: Option<String>,
     /// Unset until the cluster has decided.
     verdict: OnceLock<Result<(), Misfit>>,
     gaps: Mutex<KnownGaps>,
+    /// What writes wait for the record to import.
+    returns: Mutex<Option<ShapeRecord>>,
+    has_returns: Notify,
 }
 
 /// What the node served with before it was started.
@@ -76,7 +82,11 @@ impl Build {
             _ => Start::OtherBuild,
         };
         let (name, verdict, gaps) = (describe_build(app), OnceLock::new(), Mutex::default());
-        let build = Self { name, description, start, verdict, gaps };
+        let read = |file| files::read_text(&folder.path_of(file)).ok();
+        let inherited = read(LAST_MANIFEST_FILE).filter(|_| read(LAST_DESCRIPTION_FILE).is_none());
+        let (returns, has_returns) = Default::default();
+        let build =
+            Self { name, description, start, inherited, verdict, gaps, returns, has_returns };
         build.review(folder, false);
         build.refusal().map_or(Ok(build), |misfit| Err(misfit.into()))
     }
@@ -99,7 +109,8 @@ impl Build {
         let (record, manifest) = (&config.shapes, &self.description.manifest);
         // A node that a rolling deploy has not reached must be able to restart. It is behind, as it
         // was before, but it has not gone back.
-        if self.start == Start::SameBuild && record.has(manifest) {
+        let is_owing = self.unrecorded_return(config).is_some();
+        if self.start == Start::SameBuild && record.has(manifest) && !is_owing {
             return Some(Ok(()));
         }
         let mut with_it = record.clone();
@@ -107,8 +118,23 @@ impl Build {
             true => with_it.deploy(&self.description),
             false => with_it.admit(manifest),
         };
-        let is_recorded = with_it == *record && (is_current || self.start != Start::OtherBuild);
+        let is_recorded =
+            with_it == *record && !is_owing && (is_current || self.start != Start::OtherBuild);
         Some(fits).filter(|fits| is_recorded || fits.is_err())
+    }
+
+    /// A build that has a retired member, and whose use no change has recorded. The last release says
+    /// nothing when it goes back to a known build, so the one that it ran here counts too.
+    fn unrecorded_return<'a>(&'a self, config: &'a ClusterConfig) -> Option<&'a Manifest> {
+        if config.map.wire_5_in_force() {
+            return None;
+        }
+        let inherited = self.inherited.as_ref().and_then(|digest| config.manifest_of(digest));
+        let own = (self.start != Start::SameBuild).then_some(&self.description.manifest);
+        inherited.into_iter().chain(own).find(|build| {
+            config.shapes_in_use().would_bring_back(build)
+                && config.shapes.clone().admit(build).is_ok()
+        })
     }
 
     fn note_in(&self, folder: &NodeFolder) {
@@ -125,7 +151,10 @@ impl Build {
     pub fn application(&self, config: &ClusterConfig) -> ConfigChange {
         match config.map.wire_5_in_force() {
             true => ConfigChange::RecordDeploy(self.description.clone()),
-            false => ConfigChange::RecordBuild(self.description.manifest.clone()),
+            false => {
+                let build = self.unrecorded_return(config).unwrap_or(&self.description.manifest);
+                ConfigChange::RecordBuild(build.clone())
+            }
         }
     }
 
@@ -137,6 +166,24 @@ impl Build {
     /// Has [`Self::gaps`] take a peer's news into account, before it is saved.
     pub fn hear(&self, config: &ClusterConfig, news: &[u8]) {
         self.gaps.lock().hear(config, news);
+    }
+
+    /// Asks for the retired members to be recorded for which writes have just waited, if any have.
+    pub fn ask_for_returns(&self, gaps: &Gaps) {
+        if let Some(returns) = gaps.take_returns() {
+            *self.returns.lock() = Some(returns);
+            self.has_returns.notify_one();
+        }
+    }
+
+    /// The last that was asked for. Any other is asked for again when its write is tried again.
+    pub async fn next_returns(&self) -> ShapeRecord {
+        loop {
+            if let Some(returns) = self.returns.lock().take() {
+                return returns;
+            }
+            self.has_returns.notified().await;
+        }
     }
 
     pub fn is_admitted(&self) -> bool {

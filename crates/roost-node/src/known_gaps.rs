@@ -35,7 +35,10 @@ impl KnownGaps {
         self.gaps.take_if(|(as_of, _)| *as_of < changes);
         let find = || {
             let newest = self.heard.as_ref().filter(|it| it.change_count() > changes);
-            let mut gaps = newest.unwrap_or(saved).shapes.gaps_of(build);
+            let mut gaps = newest.unwrap_or(saved).shapes_in_use().gaps_of(build);
+            if newest.is_some_and(|it| it.shapes != saved.shapes) {
+                gaps.note_unsaved();
+            }
             gaps.is_upgrading = !saved.map.wire_5_in_force();
             (changes, Arc::new(gaps))
         };

@@ -46,6 +46,9 @@ pub fn run_effect(node: &Handle, effect: EffectRun) {
             .attempt_effect(&name, key, args, is_awaited)
             .instrument(trace.map_or_else(Span::none, |trace| trace.span()));
         if let Some(result) = in_time(ordered, attempt).await {
+            if let Ok(output) = &result {
+                node.record_returns_in(output).await;
+            }
             node.input(Input::EffectDone(ticket, result));
         }
     });

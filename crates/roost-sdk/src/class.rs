@@ -10,10 +10,11 @@ use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::call::to_json_within;
 use crate::runtime::{Access, Invocation};
 use crate::shape::Carried;
 use crate::state::{Draft, FieldType};
-use crate::{Caller, Failure, limits, lossless};
+use crate::{Caller, Failure, limits, lossless, outcome};
 
 /// A struct of cells, tables and lists. Derive it.
 pub trait State: Sized {
@@ -195,12 +196,19 @@ pub struct EncodedResult {
 }
 
 pub fn encode_result(caller: &Caller, result: &impl Serialize) -> Result<EncodedResult, Failure> {
-    let json = crate::call::to_json_within(result, limits::RESULT_BYTES);
+    let mut json = to_json_within(result, limits::RESULT_BYTES);
     limits::enforce(json.len(), limits::RESULT_BYTES, "a turn may return");
-    let unfit_as_reply = match caller {
-        Caller::Server(_) | Caller::User(_) => lossless::check_result(result).map(|()| None)?,
-        Caller::Object(_) => lossless::check_outcome(result).err(),
-        Caller::Itself => None,
-    };
+    let mut unfit_as_reply = None;
+    match caller {
+        Caller::Server(_) | Caller::User(_) => lossless::check_result(result)?,
+        Caller::Object(_) => match lossless::check_outcome(result) {
+            Ok(false) => {}
+            Ok(true) => json = to_json_within(&outcome::exact(result), limits::RESULT_BYTES),
+            // The data may be the cause, so no deploy need mend it. Kept, it would hold up its sender.
+            Err(why) => unfit_as_reply = Some(Failure::refused("unfit_reply", why)),
+        },
+        Caller::Itself => {}
+    }
+    limits::enforce(json.len(), limits::RESULT_BYTES, "a turn may return");
     Ok(EncodedResult { json, unfit_as_reply })
 }

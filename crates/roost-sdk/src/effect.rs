@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 
 use crate::call::to_json;
 use crate::limits::RESULT_BYTES;
-use crate::{Failure, lossless};
+use crate::{Failure, lossless, outcome};
 
 /// The arguments of a piece of outside work. Its handler is set on the [`App`](crate::App).
 pub trait Effect: Serialize + DeserializeOwned + Send + 'static {
@@ -71,8 +71,8 @@ pub(crate) fn encode_output(output: &impl Serialize, is_awaited: bool) -> Result
         return Ok(to_json(&()));
     }
     // This uses up no attempt: the work is done, so its callback must not hear that it failed.
-    lossless::check_outcome(output)?;
-    match to_json(output) {
+    lossless::check_outcome(output).map_err(Failure::Panicked)?;
+    match to_json(&outcome::exact(output)) {
         json if json.len() <= RESULT_BYTES => Ok(json),
         _ => Err(Failure::effect_failed(format!(
             "an effect may return at most {RESULT_BYTES} bytes"

@@ -16,7 +16,9 @@ mod json;
 pub mod limits;
 #[doc(hidden)]
 pub mod lossless;
+mod marked;
 mod ordered;
+mod outcome;
 pub mod runtime;
 pub mod shape;
 mod state;
@@ -42,10 +44,26 @@ pub mod glue {
         Audience, ClassDefinition, DEFAULT_KEY_LIFETIME, MethodDefinition, NoResult, Parameter,
         Returned, Signature, any, codes, encode_result, parse, refused,
     };
+    pub use crate::outcome::read_outcome;
     pub use crate::shape::describe::{
         Argument, ByProbing, BySchema, Describe, Unusable, list_words_together, with_alias,
+        with_keys,
     };
     pub use crate::state::{Draft, Field, FieldType};
+}
+
+/// The transform that gives a member's schema the keys of its type. schemars takes no closure in an
+/// attribute, but it takes a macro.
+#[doc(hidden)]
+#[macro_export]
+macro_rules! __with_keys_of {
+    ($kind:ty) => {
+        $crate::glue::with_keys(|| {
+            #[allow(unused_imports)]
+            use $crate::glue::{ByProbing as _, Unusable as _};
+            (&&$crate::glue::Describe::<$crate::glue::Argument<$kind>>::FIELD).probed()
+        })
+    };
 }
 
 #[cfg(panic = "abort")]

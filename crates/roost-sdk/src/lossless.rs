@@ -1,12 +1,11 @@
 //! Finds what JSON would lose of a value in silence: `serde_json` writes a NaN as null, writes
 //! `Some(None)` as it does `None`, and writes deeper than it reads.
 
-use std::any::type_name;
 use std::fmt::Display;
 
 use serde::ser::{self, Serialize, Serializer};
 
-use crate::{Failure, Json};
+use crate::Failure;
 
 /// The most arrays and objects, one inside the other, that `serde_json` reads.
 const MAX_DEPTH: usize = 127;
@@ -14,7 +13,7 @@ const MAX_DEPTH: usize = 127;
 const SOME_OF_NULL: &str = "`Some` of a null would read as `None`";
 
 /// The name under which `serde_json` passes text that is JSON already, as a struct of one string.
-const RAW_JSON: &str = "$serde_json::private::RawValue";
+pub(crate) const RAW_JSON: &str = "$serde_json::private::RawValue";
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -29,28 +28,21 @@ impl ser::Error for Loss {
 /// Checks a value that will lie `depth` levels down in its text. Returns how many of its options
 /// hold a null. Only a type that reads itself in some way of its own gets those back.
 pub fn check(value: &(impl Serialize + ?Sized), depth: usize) -> Result<usize, Loss> {
-    walk(value, MAX_DEPTH - depth).map(|options| options.typed + options.untyped)
+    walk(value, MAX_DEPTH - depth).map(|(options_of_null, _)| options_of_null)
 }
 
-/// How many options hold a null.
-#[derive(Default)]
-struct OptionsOfNull {
-    /// Such as `Some(None)` and `Some(())`.
-    typed: usize,
-    /// Those of a [`Json`] or a `Value`, where it is not the program that chooses the null.
-    untyped: usize,
+/// How many options hold the null, if the value is written as one.
+pub(crate) fn somes_around_null(value: &(impl Serialize + ?Sized)) -> Option<usize> {
+    // A `Json` takes one level, and nothing deeper is a null.
+    walk(value, 1).ok().and_then(|(options, is_null)| is_null.then_some(options))
 }
 
-fn walk(value: &(impl Serialize + ?Sized), room: usize) -> Result<OptionsOfNull, Loss> {
-    let mut options_of_null = OptionsOfNull::default();
-    value.serialize(Walk { room, options_of_null: &mut options_of_null, raw: None })?;
-    Ok(options_of_null)
-}
-
-/// To serde a null `Value` is the same as `()`, so only its name tells them apart.
-fn is_untyped_json<T: ?Sized>() -> bool {
-    let name = type_name::<T>().trim_start_matches('&');
-    name == type_name::<serde_json::Value>() || name == type_name::<Json>()
+/// Also returns whether the whole value is written as null.
+fn walk(value: &(impl Serialize + ?Sized), room: usize) -> Result<(usize, bool), Loss> {
+    let mut options_of_null = 0;
+    let is_null =
+        value.serialize(Walk { room, options_of_null: &mut options_of_null, raw: None })?;
+    Ok((options_of_null, is_null))
 }
 
 /// Checks that a value, as it was read back, has as many options of null as [`check`] found before.
@@ -65,23 +57,18 @@ pub fn check_result(value: &(impl Serialize + ?Sized)) -> Result<(), Failure> {
     walked.map(drop).map_err(|loss| Failure::Panicked(format!("the result cannot be sent: {loss}")))
 }
 
-/// Checks a reply or an effect's output, which a callback will read inside its arguments. Its type
-/// need not be one that can be read, so an option that holds a null counts as lost. One of untyped
-/// JSON passes, as `None`: whoever supplied that null could otherwise hold up the work for good.
-pub fn check_outcome(value: &(impl Serialize + ?Sized)) -> Result<(), Failure> {
-    let loss = match walk(value, MAX_DEPTH - 2) {
-        Ok(OptionsOfNull { typed: 0, .. }) => return Ok(()),
-        Ok(_) => SOME_OF_NULL.into(),
-        Err(loss) => loss.to_string(),
-    };
-    Err(Failure::Panicked(format!("a callback could not read the result back: {loss}")))
+/// Checks a reply or an effect's output, which a callback will read inside its arguments. Returns
+/// whether it has options that hold a null, or says why the callback could not read it.
+pub(crate) fn check_outcome(value: &(impl Serialize + ?Sized)) -> Result<bool, String> {
+    let options = check(value, 2).map(|options_of_null| options_of_null > 0);
+    options.map_err(|loss| format!("a callback could not read the result back: {loss}"))
 }
 
 /// Its result says whether the value is written as null.
 struct Walk<'a> {
     /// How many more levels it may nest.
     room: usize,
-    options_of_null: &'a mut OptionsOfNull,
+    options_of_null: &'a mut usize,
     /// Within [`RAW_JSON`]: whether its text is null.
     raw: Option<bool>,
 }
@@ -168,8 +155,7 @@ impl Serializer for Walk<'_> {
 
     fn serialize_some<T: Serialize + ?Sized>(mut self, value: &T) -> Result<bool, Loss> {
         let is_null = self.visit(value)?;
-        let OptionsOfNull { typed, untyped } = self.options_of_null;
-        *(if is_untyped_json::<T>() { untyped } else { typed }) += usize::from(is_null);
+        *self.options_of_null += usize::from(is_null);
         Ok(is_null)
     }
 

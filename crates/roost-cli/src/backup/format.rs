@@ -49,7 +49,7 @@ impl Header {
             began: humantime::format_rfc3339_millis(time).to_string(),
             cut: Some(cut),
             version_floor,
-            shapes: Some(config.shapes.clone()),
+            shapes: Some(config.shapes_in_use()),
         }
     }
 

@@ -35,6 +35,7 @@ pub async fn enlist(node: Handle) {
     tokio::spawn(warn_when_behind(node.clone()));
     tokio::spawn(submit_details(node.clone()));
     tokio::spawn(super::lifespans::await_agreement(node.clone()));
+    tokio::spawn(submit_returns(node.clone()));
 
     let me = node.folder().me;
     let mut joining = Joining::default();
@@ -91,6 +92,21 @@ async fn submit_details(node: Handle) {
             return;
         }
         if !propose_after(&node, &config, ConfigChange::RecordRunning(build.clone())).await {
+            sleep(Duration::from_millis(fastrand::u64(50..500))).await;
+        }
+    }
+}
+
+/// Records each retired member that the build writes though no shape shows it.
+async fn submit_returns(node: Handle) {
+    loop {
+        let returns = node.shared().build.next_returns().await;
+        let config = node.folder().config();
+        let mut with_them = config.shapes.clone();
+        if with_them.import(&returns).is_ok()
+            && with_them != config.shapes
+            && !propose_after(&node, &config, ConfigChange::RecordImport(returns)).await
+        {
             sleep(Duration::from_millis(fastrand::u64(50..500))).await;
         }
     }

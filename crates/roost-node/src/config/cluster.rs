@@ -126,9 +126,9 @@ pub enum ConfigChange {
         quota: Quota,
     },
     RemoveTenant(String),
-    /// A new build, until wire version 5 is in force.
+    /// A new build, or one that has a retired member, until wire version 5 is in force.
     RecordBuild(Manifest),
-    /// The shapes of an export, before its objects come in.
+    /// The shapes of an export, before its objects come in. Or just news of members that no shape shows.
     RecordImport(ShapeRecord),
     /// A class, field, member or method that builds may leave out.
     Retire(String),
@@ -230,6 +230,27 @@ impl ClusterConfig {
     pub fn required_audience<'a>(&self, key: &'a TokenKey) -> Option<&'a str> {
         let needs_one = key.tenant.is_some() && self.map.wire_5_in_force();
         key.audience.as_deref().or(needs_one.then_some(DEFAULT_AUDIENCE))
+    }
+
+    /// The record of shapes, with what only the list of changes tells of builds that gave no details.
+    pub fn shapes_in_use(&self) -> ShapeRecord {
+        let (mut record, mut retired_since) = (self.shapes.clone(), BTreeSet::new());
+        for change in self.changes.iter().rev() {
+            match change {
+                ConfigChange::Retire(name) => drop(retired_since.insert(&name[..])),
+                ConfigChange::RecordBuild(build) => record.recall(build, &retired_since),
+                _ => {}
+            }
+        }
+        record
+    }
+
+    /// The recorded build whose manifest has that digest.
+    pub fn manifest_of(&self, digest: &str) -> Option<&Manifest> {
+        self.changes.iter().find_map(|change| match change {
+            ConfigChange::RecordBuild(build) if build.digest() == digest => Some(build),
+            _ => None,
+        })
     }
 
     pub fn has_made(&self, change: &ConfigChange) -> bool {

@@ -305,10 +305,20 @@ fn run_turn(
     }
     let EncodedResult { json: result, unfit_as_reply } = (method.run)(invocation, &draft)?;
     let changes = draft.take_changes();
-    // The result of a message may go to a callback, which may store it.
-    let passes_it_on = || changes != Changes::default() || matches!(caller, Caller::Object(_));
+    // A message's result may go to a callback, which may store it. That of a writing method is kept
+    // under its key, and would outlast the deploy.
+    let is_reply = matches!(caller, Caller::Object(_));
+    let passes_it_on = || is_reply || !method.read_only || changes != Changes::default();
     if let Some(path) = draft.guard.met().filter(|_| passes_it_on()) {
         return Err(waiting_for(path, caller));
+    }
+    let in_reply = is_reply.then(|| gaps.returns.find_in_outcome(&result)).flatten();
+    if let Some(path) = gaps.returns.find_in_changes(name, &changes).or(in_reply) {
+        return Err(if is_work(caller) {
+            Gaps::failure_of_return(path)
+        } else {
+            Failure::NoSuchMethod
+        });
     }
     let result = if draft.guard.met().is_some() { edge::mark_as_partial(&result) } else { result };
     Ok(Completion { result, changes, unfit_as_reply })

@@ -6,7 +6,7 @@ use serde::de::DeserializeOwned;
 
 use super::details::{effect_path, method_path};
 use super::round_trip::Rewrite;
-use super::{Gaps, Views, ignored_members, rewrite, text};
+use super::{Gaps, RoundTrip, Views, rewrite, text};
 use crate::runtime::{Call, Failure};
 
 pub struct Carried {
@@ -71,16 +71,18 @@ impl Carried {
         if !is_from_a_build {
             return gaps.anywhere().find_read_by(json, &self.views).map(String::from);
         }
-        let mut ignored = ignored_members(json, self.rewrite);
-        ignored.retain(|it| !it.is_null || gaps.anywhere().null_counts(it.name()));
-        ignored.retain(|it| !self.views.only_writes(it) || gaps.anywhere().has(it.name()));
-        let work = (!ignored.is_empty()).then(work)?;
-        let path =
+        let (views, trip) = (&self.views, RoundTrip::of(json, &self.views, self.rewrite)?);
+        let work = work();
+        let within =
             if self.name.is_empty() { work.clone() } else { format!("{work}.{}", self.name) };
-        let first = ignored.iter().find(|it| {
-            !gaps.is_retired(&path, &self.views, it)
-                && !gaps.was_dropped_earlier(&work, &self.views, it)
+        let lacking = gaps.anywhere();
+        let member = trip.find(|it| {
+            (!it.is_null || lacking.null_counts(&it.name) || views.hides(it))
+                && (!views.only_writes(it) || lacking.has(&it.name))
+                && gaps.path_to_retire(&within, views, it).is_some()
+                && (!gaps.was_dropped_earlier(&work, views, it)
+                    || !it.is_null && trip.may_misread(it, views))
         })?;
-        Some(first.path_in(&path))
+        gaps.path_to_retire(&within, views, member)
     }
 }

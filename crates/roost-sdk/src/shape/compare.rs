@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Fields, Member, Shape};
+use super::{Fields, Member, Shape, is_long_array};
 
 /// Places are named by their path, such as `hall.tickets.scanned`.
 #[derive(Default)]
@@ -17,6 +17,7 @@ pub struct Differences {
     /// What only the record has.
     pub lacking: Vec<String>,
     /// The name of each member among those, by its path. A name may have a dot in it.
+    /// The first item of a long array stands for the rest, as in the details.
     pub lacking_members: BTreeMap<String, String>,
 }
 
@@ -54,8 +55,13 @@ impl Differences {
                 Shape::Map { integer_keys: has, value: new, .. },
             ) if had == has => self.compare(path, stored, new),
             (Shape::Tuple(stored), Shape::Tuple(new)) if stored.len() == new.len() => {
+                let is_array = is_long_array(stored) && is_long_array(new);
                 for (position, (stored, new)) in stored.iter_mut().zip(new).enumerate() {
+                    let earlier = (is_array && position > 0).then(|| self.lacking_members.clone());
                     self.compare(&format!("{path}.{position}"), stored, new);
+                    if let Some(earlier) = earlier {
+                        self.lacking_members = earlier;
+                    }
                 }
             }
             (Shape::Enum { variants: stored, .. }, Shape::Enum { variants: new, .. })

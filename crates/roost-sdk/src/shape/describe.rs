@@ -8,7 +8,7 @@ use std::marker::PhantomData;
 use schemars::JsonSchema;
 use serde::de::DeserializeOwned;
 
-pub use super::schema::{list_words_together, with_alias};
+pub use super::schema::{list_words_together, with_alias, with_keys};
 use super::views::Schemas;
 use super::{FieldShape, Grain, Shape, probe, schema};
 

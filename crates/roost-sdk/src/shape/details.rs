@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::facts::{Facts, Lack, Rule};
-use super::{Carried, Manifest, Views, digest};
+use super::returns::read_note;
+use super::{Carried, Manifest, Views, digest, is_inside};
 
 /// All that a cluster is told of a build.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +71,11 @@ impl Description {
 
     pub(super) fn member_paths(&self) -> BTreeSet<String> {
         self.details.member_paths()
+    }
+
+    /// Whether the path is inside a part of which this build does not show the members.
+    pub(super) fn hides(&self, path: &str) -> bool {
+        self.details.all_facts().flat_map(Facts::hidden).any(|hidden| is_inside(path, hidden))
     }
 }
 
@@ -204,8 +210,6 @@ impl DetailRecord {
             self.newest.remove(path);
             return true;
         }
-        let is_inside =
-            |path: &str, work: &str| path.strip_prefix(work).is_some_and(|it| it.starts_with('.'));
         let stored = self.all.rows.values().flat_map(|(_, facts)| facts.members());
         let stored = Vec::from_iter(stored.filter(|(other, ..)| other == path));
         let carried = self.all.work.values().flat_map(Facts::members);
@@ -213,11 +217,13 @@ impl DetailRecord {
         let mut paths = Vec::from_iter(alike.map(|(path, ..)| path));
         // Work, and rows that a type with hidden members wrote, can hold members of no record.
         let hidden = self.all.rows.values().flat_map(|(_, facts)| facts.hidden());
-        let exists =
-            !stored.is_empty() || self.all.work.keys().chain(hidden).any(|it| is_inside(path, it));
+        let exists = !stored.is_empty()
+            || retired.contains(path)
+            || self.all.work.keys().chain(hidden).any(|it| is_inside(path, it));
         paths.extend(exists.then(|| path.to_owned()));
         // No build with that member is awaited, so what the others cannot read is simply wrong.
         self.newest.retain(|work, _| !paths.iter().any(|path| is_inside(path, work)));
+        retired.retain(|it| read_note(it).is_none_or(|(of, _)| !paths.iter().any(|it| it == of)));
         retired.extend(paths);
         exists
     }

@@ -7,11 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Member, Shape, Views};
-
-/// Of more items than this that are all alike, the first stands for the rest. Otherwise a grid
-/// would have the facts of its item a thousand times over.
-const MAX_ALIKE: usize = 4;
+use super::{Member, Shape, Views, is_long_array};
 
 /// By path, as `roost retire` names it, and then by the variants and collections on the way.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,8 +129,7 @@ impl Facts {
                 self.add_at(path, &format!("{way}[]"), sight.into(inner, inside));
             }
             Shape::Tuple(items) => {
-                let is_array = items.len() > MAX_ALIKE && items.iter().all(|it| *it == items[0]);
-                let described = if is_array { &items[..1] } else { items };
+                let described = if is_long_array(items) { &items[..1] } else { items };
                 for (position, item) in described.iter().enumerate() {
                     let sight = sight.into(item, |it| it.parts().get(position).copied());
                     self.add_at(&format!("{path}.{position}"), way, sight);

@@ -12,9 +12,9 @@ use serde_json::Value;
 
 use super::details::method_path;
 use super::facts::Lack;
-use super::holders::holders;
-use super::place::{Place, as_word};
-use super::{Ignored, Shape, Views};
+use super::place::{Place, as_word, without};
+use super::returns::Returns;
+use super::{Shape, ShapeRecord, Suspect, Views};
 use crate::runtime::{Call, Failure};
 
 /// Bounds what [`Gaps::missing`] says of members that only a row has shown.
@@ -27,6 +27,9 @@ pub struct Gaps {
     pub is_upgrading: bool,
     pub(super) missing: Vec<String>,
     pub(super) retired: BTreeSet<String>,
+    pub(crate) returns: Returns,
+    /// The paths of the members that are in use, and that this build lacks.
+    lacking: BTreeSet<String>,
     /// Those of a lower schema than the newest. The record no longer has their members.
     pub(super) outdated_classes: BTreeSet<String>,
     /// By class, the fields whose type has hidden its members in another build.
@@ -36,6 +39,7 @@ pub struct Gaps {
     pub(super) inherited_work: BTreeSet<String>,
     /// By class.
     stored: BTreeMap<String, Names>,
+    retired_stored: BTreeMap<String, Names>,
     /// Those of any row, argument or effect, since values go from each of them to the others.
     anywhere: Names,
     /// The arguments that this build's methods lack, which an edge handler may take from a body.
@@ -112,26 +116,58 @@ impl Gaps {
         self.once_hidden.get(class).is_some_and(|fields| fields.contains(field))
     }
 
-    /// `within` is the path of the field, argument or effect that has the member.
-    pub(crate) fn is_retired(&self, within: &str, views: &Views, member: &Ignored) -> bool {
-        if self.retired.is_empty() {
-            return false;
+    /// The path by which to retire the member, or `None` if it may be dropped already. `within` is
+    /// the path of the field, argument or effect that has it.
+    pub(crate) fn path_to_retire(
+        &self,
+        within: &str,
+        views: &Views,
+        member: &Suspect,
+    ) -> Option<String> {
+        let is_retired = |path: &String| self.retired.contains(path);
+        let (retired, mut open): (Vec<_>, Vec<_>) =
+            views.paths_of(member, within).into_iter().partition(is_retired);
+        if let Some(path) = retired.iter().find(|it| self.returns.is_back(it, &member.siblings)) {
+            return Some(path.clone());
         }
-        let holders = holders(views.shape(), &member.names);
-        let paths = holders.iter().map(|holder| format!("{within}{}", holder.path));
-        let retired = paths.filter(|path| self.retired.contains(path)).count();
         // Where the shape leaves it open which member this is, one that is in use comes first.
-        retired > 0 && (retired == holders.len() || !self.anywhere.has(member.name()))
-            || self.retired.contains(&member.path_in(within))
+        open.sort_by_key(|path| !self.lacking.contains(path));
+        let may_be_in_use = |path: &String| {
+            self.lacking.contains(path) || self.anywhere.has(&member.name) && views.hides(member)
+        };
+        open.into_iter().next().filter(|path| retired.is_empty() || may_be_in_use(path))
     }
 
-    /// Whether a member of waiting work was dropped from the app while Roost's last release ran it.
-    /// That release asked for no retiring, and would have run the work without the member.
-    pub(super) fn was_dropped_earlier(&self, work: &str, views: &Views, member: &Ignored) -> bool {
+    /// Whether a member of waiting work may have been dropped from the app while Roost's last release
+    /// ran it. That release asked for no retiring, and would have run the work without the member.
+    pub(super) fn was_dropped_earlier(&self, work: &str, views: &Views, member: &Suspect) -> bool {
         self.inherited_work.contains(work)
-            && (self.is_upgrading || !views.hides(&member.names))
-            && !self.anywhere.has(member.name())
-            && !views.may_have_renamed(member)
+            && (self.is_upgrading || member.is_null || !views.hides(member))
+            && !self.anywhere.has(&member.name)
+    }
+
+    /// Fails until the record has noted each retired member that is back in an effect's output.
+    pub fn check_output(&self, json: &[u8]) -> Result<(), Failure> {
+        self.returns.find_in_outcome(json).map_or(Ok(()), |path| Err(Self::failure_of_return(path)))
+    }
+
+    pub(crate) fn failure_of_return(path: &str) -> Failure {
+        Failure::BadArguments(format!("the cluster has yet to record that `{path}` is back in use"))
+    }
+
+    /// What the record must import before the writes that have just waited can run.
+    pub fn take_returns(&self) -> Option<ShapeRecord> {
+        Some(self.returns.take_wanted()).filter(|it| !it.is_empty()).map(ShapeRecord::of_retired)
+    }
+
+    /// Says that these gaps come from a record that the node has heard of, and not yet saved.
+    pub fn note_unsaved(&mut self) {
+        self.returns.are_unsaved = true;
+    }
+
+    /// The retired members of the class's rows.
+    pub(crate) fn retired_in(&self, class: &str) -> Option<&Names> {
+        self.retired_stored.get(class)
     }
 
     pub(crate) fn note_unrecorded(&self, path: &str) {
@@ -147,6 +183,12 @@ impl Gaps {
 
     /// `class` is the one that stores it, if any does.
     pub(super) fn add_member(&mut self, class: Option<&str>, lack: &Lack) {
+        if self.retired.contains(&lack.path) {
+            let lack = Lack { null_counts: true, ..lack.clone() };
+            class.inspect(|&class| self.retired_stored.entry(class.into()).or_default().add(&lack));
+            return;
+        }
+        self.lacking.insert(lack.path.clone());
         self.anywhere.add(lack);
         class.inspect(|&class| self.stored.entry(class.into()).or_default().add(lack));
     }
@@ -206,6 +248,12 @@ impl Names {
             true => self.find_anyhow(json),
             false => self.find(json, views.shape()),
         }
+    }
+
+    /// The text without each that `shape` surely lacks.
+    pub fn removed_from(&self, json: &[u8], shape: &Shape) -> Option<String> {
+        let json = str::from_utf8(json).ok()?.to_owned();
+        Some(self.0.keys().fold(json, |json, name| without(&json, &Place::at_root(shape), name)))
     }
 
     /// The path of one whose name is in the text at all, whatever as.

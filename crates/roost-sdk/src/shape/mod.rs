@@ -15,12 +15,15 @@ mod details;
 mod facts;
 mod gaps;
 mod holders;
+mod manifest_era;
 mod place;
 mod probe;
 mod record;
+mod returns;
 mod round_trip;
 mod schema;
-mod text;
+mod suspects;
+pub(crate) mod text;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,12 +37,17 @@ pub use self::gaps::Gaps;
 pub(crate) use self::gaps::Names;
 pub(crate) use self::place::without_denied;
 pub use self::record::{Misfit, ShapeRecord};
-pub(crate) use self::round_trip::{Ignored, ignored_members, rewrite};
+pub(crate) use self::round_trip::{RoundTrip, rewrite};
+pub(crate) use self::suspects::Suspect;
 pub use self::views::Views;
 
 /// How far into a type its shape goes. Any deeper, and a cluster's configuration that held it could
 /// not be read.
 const MAX_NESTING: usize = 16;
+
+/// Of more items than this that are all alike, the first stands for the rest. Otherwise a grid
+/// would have the facts of its item a thousand times over.
+const MAX_ALIKE: usize = 4;
 
 /// How much a shape says of its type.
 #[derive(Clone, Copy, PartialEq)]
@@ -136,6 +144,23 @@ impl Member {
     fn new(required: bool, shape: Shape) -> Self {
         Self { required, shape, has_default: false, is_in_strict: false, aliases: Vec::new() }
     }
+}
+
+fn is_long_array(items: &[Shape]) -> bool {
+    items.len() > MAX_ALIKE && items.iter().all(|it| *it == items[0])
+}
+
+/// The member that is read under the name, which may be an alias, with its own name.
+fn member_named<'a>(
+    members: &'a BTreeMap<String, Member>,
+    name: &str,
+) -> Option<(&'a String, &'a Member)> {
+    let by_alias = || members.iter().find(|(_, it)| it.aliases.iter().any(|alias| alias == name));
+    members.get_key_value(name).or_else(by_alias)
+}
+
+fn is_inside(path: &str, outer: &str) -> bool {
+    path.strip_prefix(outer).is_some_and(|rest| rest.starts_with('.'))
 }
 
 fn digest(value: &impl Serialize) -> String {

@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use super::{Shape, text};
+use super::{Shape, member_named, text};
 
 /// All that a part of a value may be: each variant of an enum is a candidate. It has none where
 /// the shape does not say.
@@ -41,7 +41,10 @@ impl<'a> Place<'a> {
         let could_read = |shape: &&Shape| match shape {
             Shape::Struct(members) => members.iter().all(|(name, it)| match &it.shape {
                 Shape::Word(tag) => member(name).flatten().as_ref() == Some(tag),
-                _ => !it.required || member(name).is_some(),
+                _ => {
+                    !it.required
+                        || [name].into_iter().chain(&it.aliases).any(|it| member(it).is_some())
+                }
             }),
             _ => matches!(shape, Shape::Map { .. } | Shape::Any | Shape::Unknown),
         };
@@ -51,7 +54,7 @@ impl<'a> Place<'a> {
 
     pub fn member(&self, name: &str) -> Self {
         self.with(self.candidates.iter().filter_map(|&shape| match shape {
-            Shape::Struct(members) => Some(&members.get(name)?.shape),
+            Shape::Struct(members) => Some(&member_named(members, name)?.1.shape),
             Shape::Map { value, .. } => Some(&**value),
             _ => Some(shape),
         }))
@@ -71,7 +74,7 @@ impl<'a> Place<'a> {
 
 fn reads(shape: &Shape, name: &str) -> Option<bool> {
     match shape {
-        Shape::Struct(members) => Some(members.contains_key(name)),
+        Shape::Struct(members) => Some(member_named(members, name).is_some()),
         Shape::Map { .. } | Shape::Any => Some(true),
         _ => None,
     }
@@ -107,7 +110,7 @@ pub fn without_denied(json: &[u8], error: &serde_json::Error, shape: &Shape) -> 
 }
 
 /// Drops the member from each object that is a struct without it.
-fn without(json: &str, place: &Place, denied: &str) -> String {
+pub fn without(json: &str, place: &Place, denied: &str) -> String {
     if let Some(items) = text::items(json) {
         let place = place.item();
         return text::array(items.into_iter().map(|item| without(item, &place, denied)));

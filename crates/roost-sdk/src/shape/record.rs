@@ -15,24 +15,28 @@ use super::compare::Differences;
 use super::details::{DetailRecord, method_path};
 use super::facts::Lack;
 use super::gaps::NewerArguments;
+use super::returns::Returns;
 use super::{ClassShape, Description, Fields, Gaps, Manifest};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShapeRecord {
     /// Each at its highest schema, with the fields and members of every build of that schema and
     /// the methods of the newest.
-    classes: BTreeMap<String, ClassShape>,
+    pub(super) classes: BTreeMap<String, ClassShape>,
     /// The classes of each build that has been taken in, by the digest of its manifest.
     builds: BTreeMap<String, BTreeSet<String>>,
     /// The classes, fields and members that builds may leave out. Their shapes stay, since their
-    /// data does.
-    retired: BTreeSet<String>,
+    /// data does. Also the notes of those that are back in use: see [`Returns`].
+    pub(super) retired: BTreeSet<String>,
     /// Those of the newest build.
     #[serde(default)]
     routes: BTreeSet<String>,
     /// From the first [`Description`] on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    details: Option<DetailRecord>,
+    pub(super) details: Option<DetailRecord>,
+    /// The places at which a build with no details hid its members, each with its class's schema.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(super) once_hidden: BTreeSet<(String, u32)>,
 }
 
 /// Why a build must not serve: a sentence for each place, which names it.
@@ -46,6 +50,12 @@ impl fmt::Display for Misfit {
 }
 
 impl ShapeRecord {
+    /// A record whose import adds these to what is retired, and does nothing else. Roost's last
+    /// release can apply that too.
+    pub(super) fn of_retired(retired: BTreeSet<String>) -> Self {
+        Self { retired, ..Self::default() }
+    }
+
     /// Whether the build has been taken in.
     pub fn has(&self, build: &Manifest) -> bool {
         self.builds.contains_key(&build.digest())
@@ -103,7 +113,7 @@ impl ShapeRecord {
 
     /// Whether some build may have left work that no details describe.
     fn has_undescribed_builds(&self) -> bool {
-        self.details.as_ref().is_none_or(|details| details.began_late)
+        self.details.as_ref().map_or(!self.builds.is_empty(), |details| details.began_late)
     }
 
     /// A method or a route that a later build merely dropped stays out, or that build would seem to
@@ -179,13 +189,12 @@ impl ShapeRecord {
         }
         if let Some(details) = &mut next.details {
             details.began_late |= exported.has_undescribed_builds();
+            next.once_hidden.extend(exported.once_hidden.iter().cloned());
             if let Some(theirs) = &exported.details {
                 problems.extend(details.import(theirs, &next.retired));
             }
             // What was retired there may be in use here.
-            let mut ours =
-                self.details.as_ref().map(DetailRecord::member_paths).unwrap_or_default();
-            ours.extend(self.classes.iter().flat_map(|(name, it)| places(name, &it.fields)));
+            let ours = self.paths();
             next.retired.retain(|path| self.retired.contains(path) || !ours.contains(path));
         }
         if !problems.is_empty() {
@@ -193,6 +202,13 @@ impl ShapeRecord {
         }
         *self = next;
         Ok(())
+    }
+
+    /// The path of each field and member that some build has shown.
+    fn paths(&self) -> BTreeSet<String> {
+        let mut paths = self.details.as_ref().map(DetailRecord::member_paths).unwrap_or_default();
+        paths.extend(self.classes.iter().flat_map(|(name, it)| places(name, &it.fields)));
+        paths
     }
 
     /// Lets builds leave out a class, a field or a member, named as in `hall.tickets.scanned`,
@@ -231,12 +247,19 @@ impl ShapeRecord {
         let mut gaps = Gaps::default();
         gaps.retired.clone_from(&self.retired);
         let mut members = self.members_lacking_from(build);
-        members.retain(|(_, lack)| !self.retired.contains(&lack.path));
         for (class, lack) in &members {
             gaps.add_member(*class, lack);
         }
+        let (shown, own) = (self.paths(), build.member_paths());
+        // A build that has a member in one variant and lacks it in another does not bring it back.
+        let is_shared =
+            |path: &str| own.contains(path) && members.iter().any(|it| it.1.path == path);
+        let is_unseen = |path: &str| !shown.contains(path) || build.hides(path) || is_shared(path);
+        gaps.returns = Returns::new(&self.retired, is_unseen);
+        members.retain(|(_, lack)| !self.retired.contains(&lack.path));
 
-        for (class, field) in self.details.iter().flat_map(|it| it.fields_revealed_by(build)) {
+        let revealed = self.details.iter().flat_map(|it| it.fields_revealed_by(build));
+        for (class, field) in revealed.chain(self.fields_once_hidden_in(&build.manifest)) {
             gaps.once_hidden.entry(class.into()).or_default().insert(field);
         }
 

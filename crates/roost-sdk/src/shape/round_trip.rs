@@ -1,179 +1,197 @@
 //! Finds the members of a value that a type ignores, where no record of shapes can say.
 //!
-//! A member is ignored if it is gone once the value has been read and written again, and if
-//! changing it changes nothing. The second test clears one that is read under an alias or converted.
+//! A member is ignored if the type does not write it again, and if changing it changes nothing. The
+//! second test clears one that is read under an alias or converted. Every member is judged, and
+//! one that there is no time left to test counts as ignored.
 
-use std::cell::LazyCell;
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::panic::catch_unwind;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde_json::{Map, Value};
+use serde_json::Value;
 
-use super::text;
+use super::suspects::{Comparison, Step, Suspect};
+use super::{Views, text};
+use crate::marked::{Marked, Marks};
 
-/// Each test reads the whole value again. Only a large collection whose items all lose a member
-/// that is read, as in a conversion, needs more. The rest then count as read too.
-const MAX_TESTS: usize = 256;
-
-/// How many items of a collection speak for the rest on whether a member that they write is read.
-const MAX_ALIKE_TESTS: usize = 8;
+/// Each test reads the whole value again. A value gets this many, or more if they stay within
+/// `TEST_BYTES`. Only a large collection whose items all have an alias that no shape shows needs more.
+const MIN_TESTS: usize = 256;
+const TEST_BYTES: usize = 16 << 20;
 
 /// No type takes this for what it had before.
 const OTHER_VALUE: &str = r#"[[["\u0000"]]]"#;
 
-/// Reads JSON as some type and writes it again. `None` if it cannot be read.
-pub type Rewrite = fn(&str) -> Option<String>;
+/// Reads JSON as some type and writes it again, with marks. `None` if it cannot be read.
+pub type Rewrite = fn(&str) -> Option<Rewritten>;
 
-pub fn rewrite<T: Serialize + DeserializeOwned>(json: &str) -> Option<String> {
+pub enum Rewritten {
+    Same,
+    As(String),
+}
+
+pub fn rewrite<T: Serialize + DeserializeOwned>(json: &str) -> Option<Rewritten> {
+    let rewrite = || {
+        let value = serde_json::from_str::<T>(json).ok()?;
+        if serde_json::to_string(&value).ok()? == json {
+            return Some(Rewritten::Same);
+        }
+        serde_json::to_string(&Marked(&value, Marks::Members)).ok().map(Rewritten::As)
+    };
     // A conversion of the type's own may panic at a value that has been changed.
-    let rewrite = || serde_json::to_string(&serde_json::from_str::<T>(json).ok()?).ok();
     catch_unwind(rewrite).ok().flatten()
 }
 
-pub struct Ignored {
-    /// Those that lead to it, and last its own.
-    pub names: Vec<String>,
-    pub is_null: bool,
-    /// The type writes it again, though not from what it read, as with `skip_deserializing`.
-    pub is_written: bool,
-    /// The names of all the members of the object that holds it.
-    pub(super) siblings: Vec<String>,
-    /// Some member of the value is new after the round trip, and so was read as its default.
-    pub(super) is_beside_default: bool,
+pub struct RoundTrip<'a> {
+    json: &'a str,
+    rewrite: Rewrite,
+    kept: Value,
+    meaning: OnceCell<Value>,
+    comparison: Comparison,
+    tests_left: Cell<usize>,
+    /// The outcome of each test so far, by the steps to what it changed.
+    unread: RefCell<BTreeMap<(Reach, Vec<Step>), bool>>,
+    is_misled: OnceCell<bool>,
 }
 
-impl Ignored {
-    pub fn name(&self) -> &str {
-        self.names.last().expect("a member has a name")
+/// Which members a test changes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Reach {
+    One,
+    /// Also the same member of every other item and entry.
+    All,
+}
+
+impl<'a> RoundTrip<'a> {
+    /// `None` if the value comes back as it was, or cannot be read.
+    pub fn of(json: &'a [u8], views: &Views, rewrite: Rewrite) -> Option<Self> {
+        let json = str::from_utf8(json).ok().filter(|json| json.contains('{'))?;
+        let Rewritten::As(kept) = rewrite(json)? else { return None };
+        let (given, kept) = (parse(json)?, parse(&kept)?);
+        let comparison = Comparison::of(&given, &kept, views.shape());
+        let tests_left = Cell::new(MIN_TESTS.max(TEST_BYTES / json.len()));
+        let (meaning, unread, is_misled) = Default::default();
+        Some(Self { json, rewrite, kept, meaning, comparison, tests_left, unread, is_misled })
     }
 
-    /// As `roost retire` names it, given the path of the whole value.
-    pub fn path_in(&self, value: &str) -> String {
-        format!("{value}.{}", self.names.join("."))
+    /// The first ignored member that `counts`. No other is tested.
+    pub fn find(&self, counts: impl Fn(&Suspect) -> bool) -> Option<&Suspect> {
+        self.comparison.suspects.iter().find(|it| counts(it) && self.ignores(&it.steps))
     }
-}
 
-/// The names that lead to a member. Items of arrays share theirs, since a set may change its order.
-type Path<'a> = Vec<&'a str>;
+    /// Whether the value may be read as something other than itself without the member: a default
+    /// may be that member under a new name, or a strict variant may have been passed over for one.
+    pub fn may_misread(&self, member: &Suspect, views: &Views) -> bool {
+        self.comparison.has_default
+            || !views.is_filled_beside(member)
+            || *self.is_misled.get_or_init(|| self.has_misleading_member())
+    }
 
-/// One of the members that a path leads to.
-struct Found<'a> {
-    value: &'a Value,
-    holder: &'a Map<String, Value>,
-}
+    /// What is inside a member that is never read does not count by itself. That one is either a
+    /// suspect too, or written for output only.
+    fn ignores(&self, steps: &[Step]) -> bool {
+        let outer = (1..steps.len()).map(|end| &steps[..end]);
+        let outer = outer.filter(|it| matches!(it.last(), Some(Step::Member(_))));
+        let is_inside_unread =
+            |reach| outer.clone().any(|it| self.is_unread(it, reach) == Some(true));
+        !is_inside_unread(Reach::All)
+            && self.is_unread(steps, Reach::One) != Some(false)
+            && !is_inside_unread(Reach::One)
+    }
 
-/// Outermost first. A value that cannot be read has none.
-pub fn ignored_members(json: &[u8], rewrite: Rewrite) -> Vec<Ignored> {
-    search(json, rewrite).unwrap_or_default()
-}
-
-fn search(json: &[u8], rewrite: Rewrite) -> Option<Vec<Ignored>> {
-    let json = str::from_utf8(json).ok().filter(|json| json.contains('{'))?;
-    let rewritten = rewrite(json).filter(|rewritten| rewritten != json)?;
-    let (before, after) = (parse(json)?, parse(&rewritten)?);
-    let (mut given, mut kept) = (BTreeMap::new(), BTreeMap::new());
-    collect(&before, &mut Vec::new(), &mut given);
-    collect(&after, &mut Vec::new(), &mut kept);
-
-    let (mut ignored, mut tests) = (Vec::<(&[&str], &Found, bool)>::new(), 0..MAX_TESTS);
-    let meaning = LazyCell::new(|| sorted(after.clone()));
-    let changes_nothing = |path: &[&str], nth: usize| {
-        let changed = rewrite(&with_other_value(json, path, &mut Some(nth)));
-        changed.and_then(|it| parse(&it)).is_some_and(|it| sorted(it) == *meaning)
-    };
-    for (path, found) in &given {
-        let left = kept.get(path).map_or(&[][..], Vec::as_slice);
-        let is_inside_last = ignored.last().is_some_and(|(outer, ..)| path.starts_with(outer));
-        if left.len() >= found.len() || is_inside_last {
-            continue;
+    /// `None` if no test is left, or none can tell.
+    fn is_unread(&self, steps: &[Step], reach: Reach) -> Option<bool> {
+        let test = (reach, reach.pattern(steps));
+        if let Some(&known) = self.unread.borrow().get(&test) {
+            return Some(known);
         }
-        let mut suspects = suspects(found, left).into_iter().take_while(|_| tests.next().is_some());
-        let Some(nth) = suspects.find(|&nth| changes_nothing(path, nth)) else { continue };
-        // It may be gone only because it is inside a member that is written and never read.
-        let is_unread = |outer: &&[&str]| {
-            let count = given[*outer].len();
-            kept.get(*outer).is_some_and(|it| it.len() == count)
-                && (0..count.min(MAX_ALIKE_TESTS)).all(|nth| changes_nothing(outer, nth))
+        let changed = self.with_edit(steps, reach, Some(OTHER_VALUE))?;
+        let meaning = self.meaning.get_or_init(|| sorted(self.kept.clone()));
+        let is_same = |value: Value| sorted(value) == *meaning;
+        let is_unread = changed.map(is_same);
+        // A default such as the time of day differs whatever is changed, so it proves nothing.
+        if is_unread == Some(false) && !self.rewritten(self.json).is_some_and(is_same) {
+            self.tests_left.set(0);
+            return None;
+        }
+        let is_unread = is_unread == Some(true);
+        self.unread.borrow_mut().insert(test, is_unread);
+        Some(is_unread)
+    }
+
+    /// Whether the type keeps more of the value once some member is taken out.
+    fn has_misleading_member(&self) -> bool {
+        let keeps_more = |other: Value| !names_in(&other).is_subset(&names_in(&self.kept));
+        let members = self.comparison.suspects.iter().map(|it| Reach::All.pattern(&it.steps));
+        BTreeSet::from_iter(members).iter().any(|steps| {
+            self.with_edit(steps, Reach::All, None).is_none_or(|it| it.is_some_and(keeps_more))
+        })
+    }
+
+    /// What the type makes of the edited value, if it can read it and any test is left.
+    fn with_edit(&self, steps: &[Step], reach: Reach, to: Option<&str>) -> Option<Option<Value>> {
+        self.tests_left.set(self.tests_left.get().checked_sub(1)?);
+        Some(self.rewritten(&edited(self.json, steps, reach, to)?))
+    }
+
+    fn rewritten(&self, json: &str) -> Option<Value> {
+        match (self.rewrite)(json)? {
+            Rewritten::Same => parse(json),
+            Rewritten::As(other) => parse(&other),
+        }
+    }
+}
+
+impl Reach {
+    /// The same for all steps that lead this test to the same members.
+    fn pattern(self, steps: &[Step]) -> Vec<Step> {
+        let general = |step: &Step| match (self, step) {
+            (Self::All, Step::Item(_)) => Step::Item(0),
+            (Self::All, Step::Entry(_)) => Step::Entry("".into()),
+            _ => step.clone(),
         };
-        ignored.push(match (1..path.len()).map(|end| &path[..end]).find(is_unread) {
-            Some(outer) => (outer, &given[outer][0], true),
-            None => (path, &found[nth], false),
-        });
+        steps.iter().map(general).collect()
     }
-    let is_beside_default =
-        kept.iter().any(|(path, kept)| given.get(path).is_none_or(|it| it.len() < kept.len()));
-    let describe = |(path, found, is_written): (&[&str], &Found, bool)| Ignored {
-        names: path.iter().map(|&name| name.into()).collect(),
-        is_null: found.value.is_null(),
-        is_written,
-        siblings: found.holder.keys().cloned().collect(),
-        is_beside_default,
-    };
-    Some(ignored.into_iter().map(describe).collect())
-}
-
-/// The positions in `given` that are worth a test, nulls last. Items may be of different variants,
-/// of which only some read the member.
-fn suspects(given: &[Found], kept: &[Found]) -> Vec<usize> {
-    let mut unexplained = BTreeMap::<String, isize>::new();
-    for (found, change) in given.iter().map(|it| (it, 1)).chain(kept.iter().map(|it| (it, -1))) {
-        *unexplained.entry(found.value.to_string()).or_default() += change;
-    }
-    // If no item has kept the member, then one speaks for all that have the same members.
-    let mut kinds = BTreeSet::new();
-    let is_suspect = |&nth: &usize| match (&given[nth], kept) {
-        (Found { value, holder }, []) => {
-            kinds.insert((value.is_null(), Vec::from_iter(holder.keys())))
-        }
-        (Found { value, .. }, _) => unexplained[&value.to_string()] > 0,
-    };
-    let mut suspects = Vec::from_iter((0..given.len()).filter(is_suspect));
-    suspects.sort_by_key(|&nth| given[nth].value.is_null());
-    suspects
 }
 
 fn parse(json: &str) -> Option<Value> {
     serde_json::from_str(json).ok()
 }
 
-fn collect<'a>(
-    value: &'a Value,
-    path: &mut Path<'a>,
-    all: &mut BTreeMap<Path<'a>, Vec<Found<'a>>>,
-) {
-    match value {
-        Value::Array(items) => items.iter().for_each(|item| collect(item, path, all)),
-        Value::Object(holder) => {
-            for (name, value) in holder {
-                path.push(name);
-                all.entry(path.clone()).or_default().push(Found { value, holder });
-                collect(value, path, all);
-                path.pop();
-            }
-        }
-        _ => {}
-    }
+/// Replaces or removes what the steps lead to. Works on the text, since a [`Value`] would round long
+/// numbers.
+fn edited(json: &str, steps: &[Step], reach: Reach, to: Option<&str>) -> Option<String> {
+    let Some((step, rest)) = steps.split_first() else { return to.map(String::from) };
+    let follow = |part: &str, is_on_the_way| match is_on_the_way {
+        true => edited(part, rest, reach, to),
+        false => Some(part.into()),
+    };
+    let is_any = reach == Reach::All && !matches!(step, Step::Member(_));
+    let changed = match step {
+        Step::Item(nth) => text::items(json).map(|items| {
+            let items = items.into_iter().enumerate();
+            text::array(items.filter_map(|(at, item)| follow(item, is_any || at == *nth)))
+        }),
+        Step::Member(next) | Step::Entry(next) => text::members(json).map(|members| {
+            text::object(members.into_iter().filter_map(|(name, value)| {
+                let value = follow(value, is_any || name == **next)?;
+                Some((name, value))
+            }))
+        }),
+    };
+    Some(changed.unwrap_or_else(|| json.into()))
 }
 
-/// Changes one of the members at the path, counting `to_pass` down to it. Works on the text, since a
-/// [`Value`] would round long numbers.
-fn with_other_value(json: &str, path: &[&str], to_pass: &mut Option<usize>) -> String {
-    let Some(left) = *to_pass else { return json.into() };
-    let Some((next, rest)) = path.split_first() else {
-        *to_pass = left.checked_sub(1);
-        return if left == 0 { OTHER_VALUE } else { json }.into();
-    };
-    if let Some(items) = text::items(json) {
-        return text::array(items.into_iter().map(|item| with_other_value(item, path, to_pass)));
+fn names_in(value: &Value) -> BTreeSet<&String> {
+    match value {
+        Value::Array(items) => items.iter().flat_map(names_in).collect(),
+        Value::Object(members) => {
+            members.keys().chain(members.values().flat_map(names_in)).collect()
+        }
+        _ => BTreeSet::new(),
     }
-    let Some(members) = text::members(json) else { return json.into() };
-    text::object(members.into_iter().map(|(name, value)| {
-        let value =
-            if name == *next { with_other_value(value, rest, to_pass) } else { value.into() };
-        (name, value)
-    }))
 }
 
 /// The same for any order of each array and each object.

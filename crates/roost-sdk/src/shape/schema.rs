@@ -19,6 +19,9 @@ const OTHER_MEMBERS: &str = "*";
 /// In detail, the keyword that lists a member's aliases.
 const ALIASES: &str = "x-aliases";
 
+/// In detail, the keyword that says what the keys of each map in a member are.
+const KEYS: &str = "x-keys";
+
 /// What the type reads.
 pub(super) fn shape_of<T: JsonSchema>(grain: Grain) -> Shape {
     shape_by::<T>(SchemaSettings::default(), grain)
@@ -66,6 +69,33 @@ pub fn with_alias(alias: &'static str) -> impl FnMut(&mut Schema) {
     }
 }
 
+/// `#[data]` applies this to a member, with a probe of its type. A schema has one pattern for integer
+/// keys of any width, and a probe of the whole type does not reach inside a tagged or flattened one.
+pub fn with_keys(probe: impl Fn() -> Shape) -> impl FnMut(&mut Schema) {
+    move |schema| {
+        if IS_IN_DETAIL.get() {
+            let mut probed = probe();
+            let keys =
+                Vec::from_iter(integer_keys_in(&mut probed).into_iter().map(|it| it.clone()));
+            if !keys.is_empty() {
+                schema.insert(KEYS.into(), json!(keys));
+            }
+        }
+    }
+}
+
+/// Those of each map that is reached without passing a member, which tells of its own.
+fn integer_keys_in(shape: &mut Shape) -> Vec<&mut Option<String>> {
+    match shape {
+        Shape::Map { integer_keys, keys, value } => {
+            integer_keys.then_some(keys).into_iter().chain(integer_keys_in(value)).collect()
+        }
+        Shape::Option(inner) | Shape::List { item: inner, .. } => integer_keys_in(inner),
+        Shape::Tuple(items) => items.iter_mut().flat_map(integer_keys_in).collect(),
+        _ => Vec::new(),
+    }
+}
+
 struct Reader<'a> {
     grain: Grain,
     definitions: &'a Map<String, Value>,
@@ -88,7 +118,13 @@ impl Reader<'_> {
         parts.extend(schema["anyOf"].as_array().map(|choices| self.read_untagged(choices)));
         parts.extend(items(&schema["allOf"]).iter().map(|part| self.read(part)));
         self.depth -= 1;
-        parts.into_iter().reduce(join).unwrap_or(Shape::Any)
+        let mut shape = parts.into_iter().reduce(join).unwrap_or(Shape::Any);
+        if let Some(probed) = schema[KEYS].as_array() {
+            for (keys, probed) in integer_keys_in(&mut shape).into_iter().zip(probed) {
+                *keys = probed.as_str().map(String::from);
+            }
+        }
+        shape
     }
 
     fn follow(&mut self, reference: &str) -> Shape {

@@ -3,7 +3,8 @@
 use serde::de::DeserializeOwned;
 
 use super::holders::{Holder, holders};
-use super::{Grain, Ignored, Shape, probe};
+use super::suspects::{Step, Suspect};
+use super::{Grain, Shape, member_named, probe};
 
 /// No one source shows everything. A schema sees into tagged and flattened types, and a probe sees
 /// aliases, the keys of maps and what `deserialize_with` asks for.
@@ -36,39 +37,50 @@ impl Views {
         Self { schemas, probed, hides_members, is_misled_by_members, may_confuse_variants }
     }
 
-    /// Whether the member to which these names lead may be in a part that hides its members.
-    pub(crate) fn hides(&self, names: &[String]) -> bool {
-        self.hides_members && self.hides_within(self.shape(), names)
+    /// Whether the member may be in a part that hides its members.
+    pub(crate) fn hides(&self, member: &Suspect) -> bool {
+        let is_unknown = |holder: &Holder| *holder.shape == Shape::Unknown;
+        self.hides_members
+            && (self.hides_within(self.shape(), &member.steps)
+                || holders(self.shape(), &member.steps).iter().any(is_unknown))
     }
 
-    fn hides_within(&self, shape: &Shape, names: &[String]) -> bool {
-        let Some((name, rest)) = names.split_first() else { return false };
-        match shape {
+    fn hides_within(&self, shape: &Shape, steps: &[Step]) -> bool {
+        let Some((step, rest)) = steps.split_first() else { return false };
+        let in_any_part = |steps| shape.parts().into_iter().any(|it| self.hides_within(it, steps));
+        match (shape, step) {
             _ if is_hidden(shape, self.schemas.is_some()) => true,
-            Shape::Recursive => true,
-            Shape::Struct(members) => {
-                members.get(name).is_some_and(|it| self.hides_within(&it.shape, rest))
+            (Shape::Recursive, _) => self
+                .shape()
+                .has(&|it| *it != Shape::Unknown && is_hidden(it, self.schemas.is_some())),
+            (Shape::Struct(members), Step::Member(name) | Step::Entry(name)) => {
+                member_named(members, name).is_some_and(|it| self.hides_within(&it.1.shape, rest))
             }
-            Shape::Map { value, .. } => self.hides_within(value, rest),
-            _ => shape.parts().into_iter().any(|part| self.hides_within(part, names)),
+            (Shape::Option(_) | Shape::Enum { .. }, _) => in_any_part(steps),
+            _ => in_any_part(rest),
         }
     }
 
-    /// Whether the type writes the member and ignores it on purpose.
-    pub(crate) fn only_writes(&self, member: &Ignored) -> bool {
-        let has_it = |it: &&Holder| matches!(it.shape, Shape::Struct(all) if all.contains_key(member.name()));
-        let count = |shape| holders(shape, &member.names).iter().filter(has_it).count();
-        member.is_written
-            || self.schemas.as_ref().is_some_and(|it| count(&it.written) > count(&it.read))
+    /// Whether a schema shows that the type writes the member and ignores it on purpose.
+    pub(crate) fn only_writes(&self, member: &Suspect) -> bool {
+        let has_it = |it: &&Holder| matches!(it.shape, Shape::Struct(all) if all.contains_key(&*member.name));
+        let count = |shape| holders(shape, &member.steps).iter().filter(has_it).count();
+        self.schemas.as_ref().is_some_and(|it| count(&it.written) > count(&it.read))
     }
 
-    /// Whether the type reads a default, which may be this member under a new name.
-    pub(crate) fn may_have_renamed(&self, member: &Ignored) -> bool {
+    /// Whether the object that holds the member has all that the type reads there.
+    pub(super) fn is_filled_beside(&self, member: &Suspect) -> bool {
         let is_filled = |holder: &Holder| match holder.shape {
             Shape::Struct(members) => members.keys().all(|name| member.siblings.contains(name)),
             _ => true,
         };
-        member.is_beside_default || !holders(self.shape(), &member.names).iter().any(is_filled)
+        holders(self.shape(), &member.steps).iter().any(is_filled)
+    }
+
+    /// Each path that the member may have, given that of the whole value.
+    pub(crate) fn paths_of(&self, member: &Suspect, within: &str) -> Vec<String> {
+        let holders = holders(self.shape(), &member.steps);
+        holders.iter().map(|holder| format!("{within}{}", holder.path)).collect()
     }
 
     /// For generic code, which cannot ask whether a type has a schema.

@@ -12,7 +12,7 @@ use super::scan::Scan;
 use super::{Draft, Key, KeyRef, value};
 use crate::call::{lasting, with_scratch};
 use crate::limits;
-use crate::shape::{FieldShape, Views, ignored_members, rewrite};
+use crate::shape::{FieldShape, RoundTrip, Views, rewrite};
 
 /// What `#[derive(State)]` finds out about a field.
 pub struct FieldType {
@@ -137,14 +137,22 @@ impl Field {
     }
 
     fn check_variants<V: Serialize + DeserializeOwned>(&self, json: &[u8]) -> Result<(), String> {
-        let ignored = self.views.may_confuse_variants.then(|| ignored_members(json, rewrite::<V>));
-        let lost =
-            ignored.into_iter().flatten().find(|it| !it.is_null && !self.views.only_writes(it));
-        lost.map_or(Ok(()), |lost| Err(format!("`{}` would be lost", lost.path_in(self.name))))
+        let views = self.views;
+        let trip = views.may_confuse_variants.then(|| RoundTrip::of(json, views, rewrite::<V>));
+        match trip
+            .iter()
+            .flatten()
+            .find_map(|it| it.find(|it| !it.is_null && !views.only_writes(it)))
+        {
+            Some(lost) => Err(format!("`{}` would be lost", views.paths_of(lost, self.name)[0])),
+            None => Ok(()),
+        }
     }
 
     fn decode<V: Serialize + DeserializeOwned>(&self, key_bytes: usize, json: &[u8]) -> V {
         self.draft.count_read(key_bytes + json.len());
+        let rest = self.draft.guard.without_retired(self.views, json);
+        let json = rest.as_ref().map_or(json, String::as_bytes);
         if self.is_watched::<V>() {
             self.draft.guard.inspect::<V>(self.name, self.views, json);
         }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::shape::{Gaps, Names, Views, ignored_members, rewrite};
+use crate::shape::{Gaps, Names, RoundTrip, Suspect, Views, rewrite};
 
 #[derive(Default)]
 pub struct Guard {
@@ -67,27 +67,42 @@ impl Guard {
         if !self.has_no_record_of(field, views) {
             return;
         }
-        let (class, gaps) = (self.class, &self.gaps);
-        for ignored in ignored_members(json, rewrite::<V>) {
-            let (name, value) = (ignored.name(), format!("{class}.{field}"));
-            if views.only_writes(&ignored) || gaps.is_retired(&value, views, &ignored) {
-                continue;
-            }
-            let is_hidden = views.hides(&ignored.names);
-            let is_recorded = self.names().is_some_and(|it| it.has(name));
-            let may_be_renamed = is_hidden || !is_recorded && gaps.was_hidden(class, field);
-            if may_be_renamed || !is_recorded && gaps.is_outdated(class) {
-                let path = ignored.path_in(&value);
-                gaps.note_unrecorded(&path);
-                // A member that is merely gone cannot be retired yet, and the last release reads on.
-                let is_readable = gaps.is_upgrading && !views.may_have_renamed(&ignored);
-                // This build would otherwise read its default.
-                if may_be_renamed && !ignored.is_null && !is_readable {
-                    stop(path);
-                }
-                self.met.get_or_init(|| path);
-            }
+        let Some(trip) = RoundTrip::of(json, views, rewrite::<V>) else { return };
+        let (class, gaps, within) = (self.class, &self.gaps, format!("{}.{field}", self.class));
+        let is_unrecorded = |it: &Suspect| !self.names().is_some_and(|names| names.has(&it.name));
+        let may_be_renamed =
+            |it: &Suspect| views.hides(it) || is_unrecorded(it) && gaps.was_hidden(class, field);
+        let find = |counts: &dyn Fn(&Suspect) -> bool| {
+            let path = |it: &Suspect| gaps.path_to_retire(&within, views, it);
+            let member =
+                trip.find(|it| !views.only_writes(it) && path(it).is_some() && counts(it))?;
+            path(member).inspect(|path| gaps.note_unrecorded(path))
+        };
+        let is_back = |it: &Suspect| {
+            views.paths_of(it, &within).iter().any(|path| gaps.returns.is_back(path, &it.siblings))
+        };
+        // The last release reads past a member that is merely gone, and so does an upgrade from it.
+        let is_readable = |it: &Suspect| gaps.is_upgrading && !trip.may_misread(it, views);
+        if let Some(path) = find(&|it| may_be_renamed(it) && !it.is_null && !is_readable(it)) {
+            stop(path);
         }
+        if let Some(path) = find(&|it| {
+            may_be_renamed(it) || is_back(it) || is_unrecorded(it) && gaps.is_outdated(class)
+        }) {
+            self.met.get_or_init(|| path);
+        }
+    }
+
+    /// The row without its retired members, if they would make the type read another variant.
+    pub(super) fn without_retired(&self, views: &Views, json: &[u8]) -> Option<String> {
+        let retired = views.is_misled_by_members.then(|| self.gaps.retired_in(self.class))??;
+        retired.find(json, views.shape())?;
+        let rest = retired.removed_from(json, views.shape())?;
+        // Which variant has such a name, and which has lost it, cannot be told.
+        if let Some(path) = retired.find(rest.as_bytes(), views.shape()) {
+            stop(path.into());
+        }
+        Some(rest)
     }
 
     /// Ends the turn if the row has the name of such a member anywhere in it.
@@ -103,7 +118,10 @@ impl Guard {
 
     fn has_no_record_of(&self, field: &str, views: &Views) -> bool {
         let Self { class, gaps, .. } = self;
-        (views.hides_members || gaps.was_hidden(class, field) || gaps.is_outdated(class))
+        (views.hides_members
+            || gaps.was_hidden(class, field)
+            || gaps.is_outdated(class)
+            || gaps.returns.has_any_in(class, field))
             && !self.is_migrating.get()
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roost_sdk::runtime::{Call, Invocation};
-use roost_sdk::shape::ShapeRecord;
+use roost_sdk::shape::{Gaps, ShapeRecord};
 use roost_sdk::{App, Caller, Cell, Failure, State, Timestamp, class, data};
 use serde::{Deserialize, Serialize};
 
@@ -85,26 +85,45 @@ impl Cluster {
     fn runs(&self, build: &App, method: &str, args: &'static str) -> bool {
         let mut gaps = self.record.gaps_of(&build.description());
         gaps.is_upgrading = self.is_upgrading;
-        let rows = [
-            ("ticket\0", r#"{"scanned":true}"#),
-            ("order\0", r#"{"state":"Paid","cents":9,"source":"web"}"#),
-        ];
-        let invocation = Invocation {
-            class: "hall",
-            id: "h",
-            call: &Call { method: method.into(), args: args.into() },
-            caller: &Caller::Itself,
-            time: Timestamp(0),
-            version: 1,
-            schema: Some(1),
-            rows: Arc::new(BTreeMap::from(rows.map(|it| (Bytes::from(it.0), Bytes::from(it.1))))),
-        };
-        match build.invoke_lacking(&Arc::new(gaps), invocation) {
+        match invoke(build, &Arc::new(gaps), ROWS, method, args) {
             Ok(_) => true,
             Err(Failure::BadArguments(why)) if why.contains("lacks the member") => false,
             Err(other) => panic!("{other}"),
         }
     }
+
+    fn retire_unseen(&mut self, path: &str) {
+        let retirement = self.record.retirement_of_unseen(path).unwrap();
+        self.record.import(&retirement).unwrap();
+    }
+}
+
+type Rows = [(&'static str, &'static str)];
+
+const ROWS: &Rows = &[
+    ("ticket\0", r#"{"scanned":true}"#),
+    ("order\0", r#"{"state":"Paid","cents":9,"source":"web"}"#),
+];
+
+fn invoke(
+    build: &App,
+    gaps: &Arc<Gaps>,
+    rows: &Rows,
+    method: &str,
+    args: &'static str,
+) -> Result<Bytes, Failure> {
+    let rows = rows.iter().map(|it| (Bytes::from(it.0), Bytes::from(it.1)));
+    let invocation = Invocation {
+        class: "hall",
+        id: "h",
+        call: &Call { method: method.into(), args: args.into() },
+        caller: &Caller::Itself,
+        time: Timestamp(0),
+        version: 1,
+        schema: Some(1),
+        rows: Arc::new(BTreeMap::from_iter(rows)),
+    };
+    build.invoke_lacking(gaps, invocation).map(|done| done.result)
 }
 
 fn with_retired_member_in_use() -> Cluster {
@@ -127,10 +146,12 @@ fn a_retired_member_that_the_running_build_has_is_guarded_once_the_upgrade_is_fi
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_rollback_during_the_upgrade_erases_a_member_that_was_once_retired() {
-    let cluster = with_retired_member_in_use();
-    assert!(!cluster.runs(&plain::app(), "reprint", "{}"), "KNOWN BUG: the member is erased");
+fn a_rollback_during_the_upgrade_keeps_a_member_that_was_once_retired() {
+    let mut cluster = with_retired_member_in_use();
+    cluster.record.recall(&scanning::app().manifest(), &["hall.ticket.scanned"].into());
+    assert!(cluster.runs(&plain::app(), "reprint", "{}"), "it was retired after that build");
+    cluster.record.recall(&scanning::app().manifest(), &[].into());
+    assert!(!cluster.runs(&plain::app(), "reprint", "{}"), "the member is erased");
 }
 
 #[test]
@@ -159,11 +180,15 @@ fn but_not_if_it_may_have_been_renamed_or_a_later_build_has_it() {
     assert!(!cluster.runs(&plain::app(), "lapse", OLD_HOLD));
 }
 
+// Its bytes are those of a renaming, so only the operator can tell.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_old_work_waits_if_one_member_was_dropped_and_another_added() {
-    let cluster = Cluster::of_last_release(&[with_channel::app()]);
-    assert!(cluster.runs(&with_channel::app(), "lapse", OLD_HOLD), "KNOWN BUG: the timer waits");
+fn old_work_with_one_member_dropped_and_another_added_is_freed_in_the_upgrade_by_retiring() {
+    let mut cluster = Cluster::of_last_release(&[with_channel::app()]);
+    assert!(!cluster.runs(&with_channel::app(), "lapse", OLD_HOLD));
+    cluster.retire_unseen("hall.lapse().hold.source");
+    assert!(cluster.runs(&with_channel::app(), "lapse", OLD_HOLD), "the timer waits");
+    cluster.finish_upgrade(&with_channel::app());
+    assert!(cluster.runs(&with_channel::app(), "lapse", OLD_HOLD));
 }
 
 #[test]
@@ -178,19 +203,98 @@ fn a_row_with_a_hidden_member_that_was_dropped_is_read_in_the_upgrade_and_freed_
     assert!(cluster.runs(&plain::app(), "pay_again", "{}"));
 }
 
+// Its bytes are those of a build that was only rolled back, so only the operator can tell.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_row_with_a_hidden_member_that_was_dropped_takes_no_writes_in_the_upgrade() {
-    let cluster = Cluster::of_last_release(&[plain::app()]);
-    assert!(cluster.runs(&plain::app(), "pay_again", "{}"), "KNOWN BUG: the write waits");
+fn such_a_row_takes_writes_in_the_upgrade_once_the_member_is_retired() {
+    let mut cluster = Cluster::of_last_release(&[plain::app()]);
+    assert!(!cluster.runs(&plain::app(), "pay_again", "{}"));
+    cluster.record.recall(&plain::app().manifest(), &[].into());
+    for typo in ["hall.orders.source", "hall.ticket.source", "hal.lapse().hold.source"] {
+        assert_eq!(cluster.record.retirement_of_unseen(typo), None);
+    }
+    cluster.retire_unseen("hall.order.source");
+    assert!(cluster.runs(&plain::app(), "pay_again", "{}"), "the write waits");
+    cluster.finish_upgrade(&plain::app());
+    assert!(cluster.runs(&plain::app(), "pay_again", "{}"));
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_retired_hidden_member_is_not_guarded_when_it_comes_back() {
+fn a_retired_hidden_member_is_guarded_when_it_comes_back() {
     let mut cluster = Cluster::of_last_release(&[plain::app()]);
     cluster.finish_upgrade(&plain::app());
     assert!(cluster.record.retire("hall.order.source"));
     cluster.record.deploy(&sourced::app().description()).unwrap();
-    assert!(!cluster.runs(&plain::app(), "pay_again", "{}"), "KNOWN BUG: the member is erased");
+    let gaps = Arc::new(cluster.record.gaps_of(&sourced::app().description()));
+    assert!(invoke(&sourced::app(), &gaps, ROWS, "pay_again", "{}").is_err());
+    cluster.record.import(&gaps.take_returns().unwrap()).unwrap();
+    assert!(cluster.runs(&sourced::app(), "pay_again", "{}"));
+    assert!(!cluster.runs(&plain::app(), "pay_again", "{}"), "the member is erased");
+}
+
+/// A build whose one row is an `Order`, which it reads.
+macro_rules! reader {
+    ($($item:item)*) => {{
+        $($item)*
+
+        #[derive(State)]
+        struct Hall { order: Cell<Option<Order>> }
+
+        #[class]
+        impl Hall {
+            pub fn order(&self) -> String {
+                format!("{:?}", self.order.get().unwrap())
+            }
+        }
+
+        App::new().with_class::<Hall>()
+    }};
+}
+
+/// What the last of the builds reads in the upgrade, unless it waits.
+fn read_after(builds: &[App], retired: &[&'static str], row: &'static str) -> Option<Bytes> {
+    let (mut record, last) = (Cluster::of_last_release(builds).record, builds.last().unwrap());
+    retired.iter().for_each(|path| assert!(record.retire(path)));
+    builds.iter().for_each(|it| record.recall(&it.manifest(), &retired.iter().copied().collect()));
+    let mut gaps = record.gaps_of(&last.description());
+    gaps.is_upgrading = true;
+    let read = invoke(last, &Arc::new(gaps), &[("order\0", row)], "order", "{}");
+    read.inspect_err(|why| assert!(why.to_string().contains("lacks the member"), "{why}")).ok()
+}
+
+#[test]
+fn a_member_that_is_renamed_in_the_upgrade_as_its_type_gains_a_schema_is_not_read_as_its_default() {
+    let hidden = reader! {
+        #[derive(Debug, Serialize, Deserialize)]
+        #[serde(tag = "state")]
+        enum Order { Paid { refunded: Option<u64> } }
+    };
+    let renamed = reader! {
+        #[data]
+        #[serde(tag = "state")]
+        enum Order { Paid { refunded_cents: Option<u64> } }
+    };
+    assert_eq!(read_after(&[hidden, renamed], &[], r#"{"state":"Paid","refunded":9}"#), None);
+}
+
+#[test]
+fn a_new_member_of_a_strict_variant_does_not_make_it_another_in_the_upgrade() {
+    macro_rules! strict {
+        ($derive:meta, $($note:tt)*) => {
+            reader! {
+                #[$derive]
+                #[serde(deny_unknown_fields)]
+                struct Paid { cents: u64, $($note)* }
+
+                #[$derive]
+                #[serde(untagged)]
+                enum Order { Paid(Paid), Free {} }
+            }
+        };
+    }
+    let row = r#"{"cents":9,"note":null}"#;
+    assert_eq!(read_after(&[strict!(derive(Debug, Serialize, Deserialize),)], &[], row), None);
+    let builds = [strict!(data, note: Option<u8>), strict!(data,)];
+    assert_eq!(read_after(&builds, &[], row), None);
+    let read = read_after(&builds, &["hall.order.note"], row);
+    assert_eq!(read.unwrap(), r#""Paid(Paid { cents: 9 })""#);
 }

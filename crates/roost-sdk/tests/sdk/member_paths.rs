@@ -74,6 +74,31 @@ fn retiring_a_member_does_not_retire_its_namesake() {
     assert_eq!(stored(&world), order);
 }
 
+macro_rules! variants {
+    ($($module:ident { $($held:tt)* } { $($sold:tt)* })*) => {$(
+        shop! { $module,
+            #[serde(tag = "state")]
+            pub enum Order { Held { $($held)* }, Sold { cents: u8, $($sold)* } }
+        }
+    )*};
+}
+
+variants! { held_noted { note: Option<u8> } {} neither {} {} sold_noted {} { note: Option<u8> } }
+
+#[test]
+fn a_retired_name_is_guarded_when_another_variant_takes_it() {
+    let (world, order) =
+        (World::new(held_noted::app()), json!({"state": "Sold", "cents": 9, "note": 1}));
+    world.retire("shop.orders.note");
+    world.deploy(sold_noted::app());
+    send(&world, "put", &order);
+    world.deploy(neither::app());
+    let args = json!({"order": stored(&world)}).to_string();
+    assert!(world.call_json("shop", "a", "put", &args).is_err());
+    world.deploy(sold_noted::app());
+    assert_eq!(stored(&world), order);
+}
+
 macro_rules! trees {
     ($($module:ident { $($note:tt)* })*) => {$(
         shop! { $module,
@@ -222,8 +247,7 @@ fn the_details_of_a_grid_are_those_of_one_item() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_an_effect_waits_for_an_output_only_member_that_may_be_left_out() {
+fn an_effect_does_not_wait_for_an_output_only_member_that_may_be_left_out() {
     #[derive(State)]
     struct Dock {}
 
@@ -237,5 +261,39 @@ fn known_bug_an_effect_waits_for_an_output_only_member_that_may_be_left_out() {
 
     let world = World::new(App::new().with_class::<Dock>());
     world.call("d", Dock::CALL.ship()).unwrap();
-    assert!(world.take_effect::<linked::Order>().is_some(), "KNOWN BUG: the effect is kept");
+    assert!(world.take_effect::<linked::Order>().is_some(), "the effect is kept");
+}
+
+// serde tells a format nothing of what a struct with a flattened member leaves out.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_nor_does_one_that_has_a_flattened_member() {
+    #[data]
+    struct Parcel {
+        #[serde(flatten)]
+        gift: noted::Gift,
+        #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+        total: Option<u64>,
+    }
+
+    impl Effect for Parcel {
+        const NAME: &'static str = "post";
+        type Output = ();
+    }
+
+    #[derive(State)]
+    struct Dock {}
+
+    #[class]
+    impl Dock {
+        pub fn post(&mut self, turn: &mut Turn<Self>, total: Option<u64>) {
+            turn.run(Parcel { gift: noted::Gift {}, total });
+        }
+    }
+
+    let world = World::new(App::new().with_class::<Dock>());
+    world.call("d", Dock::CALL.post(None)).unwrap();
+    assert!(world.take_effect::<Parcel>().is_some());
+    world.call("d", Dock::CALL.post(Some(9))).unwrap();
+    assert!(world.take_effect::<Parcel>().is_some(), "KNOWN BUG: the effect is kept");
 }

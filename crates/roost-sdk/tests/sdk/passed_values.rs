@@ -1,7 +1,6 @@
 //! A value that is passed to other work arrives as it was, or else the work that passed it fails.
 
 use futures_util::FutureExt;
-use roost_sdk::failed::Cause;
 use roost_sdk::serde::{Deserialize, Deserializer};
 use roost_sdk::serde_json::Value;
 use roost_sdk::testing::World;
@@ -96,6 +95,40 @@ impl Seat {
         turn.run(Look { change: None });
     }
 
+    pub fn look_and_hear(&mut self, turn: &mut Turn<Self>) {
+        turn.run_then(Look { change: None }, Self::CALL.hear());
+    }
+
+    pub fn ask_for_patch(&mut self, turn: &mut Turn<Self>, patch: Patch) {
+        turn.ask(turn.id(), Self::CALL.echo_patch(patch), Self::CALL.hear_patch());
+    }
+
+    pub fn echo_patch(&self, patch: Patch) -> Patch {
+        patch
+    }
+
+    #[roost(internal)]
+    fn hear_patch(&mut self, outcome: Outcome<Patch>) {
+        self.take_patch(outcome.unwrap());
+    }
+
+    pub fn relay(&mut self, turn: &mut Turn<Self>, value: Json) {
+        turn.ask(turn.id(), Self::CALL.echo_json(value), Self::CALL.hear_json());
+    }
+
+    pub fn echo_json(&self, value: Json) -> (Json, Change) {
+        (value, Some(None))
+    }
+
+    #[roost(internal)]
+    fn hear_json(&mut self, outcome: Outcome<(Json, Change)>) {
+        self.keep(outcome.unwrap().0);
+    }
+
+    pub fn extra(&self) -> Option<Json> {
+        self.extra.get()
+    }
+
     pub fn setting(&self) -> (Option<Value>, Option<Json>) {
         (Some(Value::Null), Some(Json::default()))
     }
@@ -161,21 +194,39 @@ fn values_that_read_back_arrive() {
 }
 
 #[test]
-fn a_reply_that_would_arrive_as_none_undoes_its_turn_but_only_if_a_callback_awaits_it() {
+fn a_reply_that_is_some_of_none_arrives_as_it_is() {
     let world = world();
     world.call("a", Seat::CALL.pass("unheard", None)).unwrap();
     assert_eq!(world.call_json("seat", "a", "echo", "{}").unwrap(), "null");
     world.call("a", Seat::CALL.pass("reply", None)).unwrap();
 
-    assert_eq!(Vec::from_iter(world.failed().iter().map(|it| it.cause)), [Cause::Crashed]);
-    assert_eq!(world.call("a", Seat::CALL.echoes()), Ok(2));
-    assert_eq!(world.call("a", Seat::CALL.got()).unwrap(), "");
+    assert_eq!(world.failed(), []);
+    assert_eq!(world.call("a", Seat::CALL.echoes()), Ok(3));
+    assert_eq!(world.call("a", Seat::CALL.got()).unwrap(), "Some(None)");
 }
 
 #[test]
-fn an_output_that_would_arrive_as_none_is_the_builds_fault_and_uses_up_no_attempt() {
-    let app = App::new().with_effect(|_key, _: Look| async { Ok(Some(None)) });
-    assert_lost(app.run_effect("look", "key".into(), "{}".into()).now_or_never().unwrap());
+fn so_does_an_output() {
+    let world = world();
+    world.call("a", Seat::CALL.look_and_hear()).unwrap();
+    world.take_effect::<Look>().unwrap().succeed(Some(None));
+    assert_eq!(world.call("a", Seat::CALL.got()).unwrap(), "Some(None)");
+}
+
+#[test]
+fn so_does_a_patch_which_reads_its_null_in_its_own_way() {
+    for holder in [None, Some(None), Some(Some(1))] {
+        let world = world();
+        world.call("a", Seat::CALL.ask_for_patch(Patch { holder })).unwrap();
+        assert_eq!(world.call("a", Seat::CALL.got()).unwrap(), format!("{holder:?}"));
+    }
+}
+
+#[test]
+fn json_keeps_every_digit_through_a_message_a_reply_and_a_row() {
+    let (world, long) = (world(), "[0.12345678901234567890123,123456789012345678901234567890]");
+    world.call_json("seat", "a", "relay", &format!(r#"{{"value": {long}}}"#)).unwrap();
+    assert_eq!(world.call_json("seat", "a", "extra", "{}").unwrap(), long);
 }
 
 #[test]
@@ -192,10 +243,11 @@ fn a_number_that_json_lacks_is_never_a_result_a_reply_or_an_output() {
         |why: Failure| matches!(why, Failure::Panicked(it) if it.contains("JSON has no"));
     let world = world();
     assert!(world.call("a", Seat::CALL.share(0)).is_err_and(is_named));
-    for among in [2, 0] {
-        world.call("a", Seat::CALL.ask_for_share(among)).unwrap();
-    }
-    assert_eq!(Vec::from_iter(world.failed().iter().map(|it| it.cause)), [Cause::Crashed]);
+    world.call("a", Seat::CALL.ask_for_share(0)).unwrap();
+    let heard = world.call("a", Seat::CALL.got()).unwrap();
+    assert!(heard.contains("unfit_reply") && heard.contains("JSON has no inf"), "{heard}");
+    world.call("a", Seat::CALL.ask_for_share(2)).unwrap();
+    assert_eq!(world.failed(), [], "nothing holds up the sender");
     assert_eq!(world.call("a", Seat::CALL.got()).unwrap(), "Ok(Some(0.5))");
     assert_eq!(world.call("a", Seat::CALL.echoes()), Ok(1), "the other turns were undone");
 
@@ -225,10 +277,9 @@ fn a_json_null_in_a_reply_holds_up_neither_its_callback_nor_its_sender() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_some_of_a_json_null_reaches_a_callback_as_none() {
+fn some_of_a_json_null_does_not_reach_a_callback_as_none() {
     let world = world();
     world.call("a", Seat::CALL.ask_for_setting()).unwrap();
     let got = world.call("a", Seat::CALL.got()).unwrap();
-    assert!(!got.contains("None"), "KNOWN BUG: the callback heard {got}");
+    assert!(!got.contains("None"), "the callback heard {got}");
 }

@@ -1,5 +1,6 @@
 //! Ordinary serde types go through deploys and rollbacks at random, and by every way that a value
-//! can travel. Each value that was acknowledged must read back as it was written.
+//! can travel. Each value that was acknowledged must read back as it was written, and nothing may wait
+//! while the newest build so far is running. Members are retired too, and come back.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
@@ -53,6 +54,10 @@ macro_rules! depot {
             pub struct Flat { count: u8, #[serde(flatten)] leaf: Leaf }
 
             #[$derive]
+            #[serde(tag = "state")]
+            pub enum Boxed { Many { map: HashMap<String, (u8, Leaf)> } }
+
+            #[$derive]
             pub struct Thing {
                 visits: u64,
                 #[serde(default = "blank::<Leaf>", skip_serializing_if = "is_blank")]
@@ -66,6 +71,9 @@ macro_rules! depot {
                 adjacent: Vec<Adjacent>,
                 untagged: Vec<Untagged>,
                 flat: Option<Flat>,
+                pairs: Option<Vec<(u8, Leaf)>>,
+                array: Option<[Leaf; 6]>,
+                boxed: Option<Boxed>,
             }
 
             impl Effect for Thing {
@@ -116,7 +124,10 @@ macro_rules! depot {
 
                 #[roost(internal)]
                 fn on_taken(&mut self, slot: u64, outcome: Outcome<Thing>) {
-                    self.store(slot, outcome.unwrap());
+                    match outcome {
+                        Err(why) if why.to_string().contains("discarded") => {}
+                        outcome => self.store(slot, outcome.unwrap()),
+                    }
                 }
 
                 pub fn all(&self) -> String {
@@ -224,6 +235,18 @@ impl Maker<'_> {
         (0..self.rng.u8(..3)).map(|_| make(self)).collect()
     }
 
+    /// Now and then it has hundreds of entries, which come first and have no newer member.
+    fn large_map(&mut self, entry: fn(Value) -> Value) -> Value {
+        let count = if self.rng.u8(..20) == 0 { 270 } else { 0 };
+        let blanks = (0..count).map(|nth| (format!("#{nth}"), json!({"name": "", "extras": {}})));
+        let leaves = blanks.chain(self.some(|it| (format!("k{}", it.word()), it.leaf())));
+        let mut map: Value = leaves.map(|(key, leaf)| (key, entry(leaf))).collect();
+        if self.rng.bool() {
+            map[self.word()] = entry(self.leaf());
+        }
+        map
+    }
+
     fn one_of<const N: usize>(&mut self, makers: [fn(&mut Self) -> Value; N]) -> Value {
         json!(self.some(|it| makers[it.rng.usize(..N)](it)))
     }
@@ -232,7 +255,10 @@ impl Maker<'_> {
         match name {
             "skipped" => self.with_added(json!({"name": "", "extras": {}})),
             "set" => json!(self.some(Self::leaf)),
-            "map" => json!(BTreeMap::from_iter(self.some(|it| (it.word(), it.leaf())))),
+            "map" => self.large_map(|leaf| leaf),
+            "pairs" => json!(self.some(|it| (1, it.leaf()))),
+            "array" => json!([(); 6].map(|()| self.leaf())),
+            "boxed" => json!({"state": "Many", "map": self.large_map(|it| json!([1, it]))}),
             "strict" => {
                 let strict = json!({"leaf": self.leaf()});
                 self.with_added(strict)
@@ -269,18 +295,53 @@ impl Maker<'_> {
         let mut thing = json!({
             "visits": 0, "set": [], "map": {}, "plain": [], "tagged": [], "adjacent": [], "untagged": [],
         });
-        let parts = "skipped set map strict tree plain tagged adjacent untagged flat".split(' ');
-        for name in self.rng.choose_multiple(parts, 2) {
+        let parts =
+            "skipped set map strict tree plain tagged adjacent untagged flat pairs array boxed";
+        for name in self.rng.choose_multiple(parts.split(' '), 2) {
             thing[name] = self.part(name);
         }
         thing
     }
 }
 
+/// Leaves work and rows of the newest build to the oldest, in another object, and retires whatever
+/// their errors name until all of it has run. Returns how many names that took.
+fn retire_all(world: &World, builds: &[Build; 3], rng: &mut Rng) -> usize {
+    let call = |method, args: Value| world.call_json("depot", "gone", method, &args.to_string());
+    world.deploy((builds[2].app)());
+    for (slot, by) in ["timer", "effect", "timer", "effect"].into_iter().enumerate() {
+        let json = Maker { rng, build: 2 }.thing().to_string();
+        call("put", json!({"slot": slot, "json": json})).unwrap();
+        call("shift", json!({"slot": slot, "to": slot, "by": by})).unwrap();
+        call("put", json!({"slot": slot + 10, "json": json})).unwrap();
+    }
+    world.deploy((builds[0].app)());
+    for slot in 10..14 {
+        call("shift", json!({"slot": slot, "to": slot, "by": "ask"})).unwrap();
+    }
+    world.advance(HOUR);
+    for retired in 0..200 {
+        while (builds[0].ship)(world) {}
+        let Some(work) = world.failed().pop() else { return retired };
+        match work.error.strip_prefix("this build lacks the member `") {
+            Some(path) => world.retire(path.trim_end_matches('`')),
+            // A strict type cannot read such work at all.
+            None if work.error.contains("unknown field") => world.discard(&work),
+            None => panic!("{work:?}"),
+        }
+    }
+    panic!("retiring does not free {:?}", world.failed());
+}
+
 /// Returns how many calls an older build served, and how many it left to wait.
 fn run(seed: u64, builds: &[Build; 3], takes_things: bool) -> [usize; 2] {
     let (mut rng, newest) = (Rng::with_seed(seed), builds.len() - 1);
     let (world, mut running, mut highest) = (World::new((builds[0].app)()), 0, 0);
+    if seed % 2 == 1 {
+        assert!(retire_all(&world, builds, &mut rng) > 0, "seed {seed}");
+        (running, highest) = (newest, newest);
+        world.deploy((builds[newest].app)());
+    }
     // What each slot is to hold in the end, and the slots that surely hold it now.
     let (mut expected, mut settled) = (BTreeMap::<u64, Value>::new(), Vec::new());
     let mut counts = [0; 2];
@@ -330,6 +391,9 @@ fn run(seed: u64, builds: &[Build; 3], takes_things: bool) -> [usize; 2] {
                     settled.push(slot);
                 }
             }
+        }
+        if running == highest {
+            assert_eq!(world.failed(), [], "seed {seed}: work waits for no newer build");
         }
     }
 

@@ -82,8 +82,7 @@ fn keys_and_flattened_maps_are_compared_inside_tagged_enums_too() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_the_width_of_an_integer_key_inside_a_tagged_enum_can_change() {
+fn the_width_of_an_integer_key_inside_a_tagged_enum_cannot_change() {
     macro_rules! keyed {
         ($key:ty) => {
             seats!(
@@ -95,7 +94,22 @@ fn known_bug_the_width_of_an_integer_key_inside_a_tagged_enum_can_change() {
         };
     }
     let refusal = refusal_of_last([keyed!(u64), keyed!(u8)]);
-    assert!(refusal.is_some(), "KNOWN BUG: a build that cannot read some keys is admitted");
+    assert!(refusal.is_some(), "a build that cannot read some keys is admitted");
+}
+
+#[test]
+fn nor_can_it_beside_a_flattened_member_or_under_another_name() {
+    macro_rules! keyed {
+        ($key:ty) => {
+            seats! {
+                struct Seat { sold: Option<Vec<Sold>>, #[serde(flatten)] rest: Rest }
+                struct Sold(BTreeMap<$key, bool>);
+                struct Rest {}
+            }
+        };
+    }
+    assert_refused([keyed!(u64), keyed!(u8)], "keys are uint8");
+    assert_eq!(refusal_of_last([keyed!(u64), keyed!(usize)]), None);
 }
 
 #[test]

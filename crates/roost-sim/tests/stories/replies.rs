@@ -1,4 +1,4 @@
-//! A callback gets a reply as it was made, or not at all.
+//! A callback gets a reply as it was made.
 
 use roost_sdk::{App, Cell, Class, Outcome, State, Turn, class};
 use roost_sim::{Seed, Sim, metros, object_key, secs};
@@ -34,7 +34,7 @@ impl Seat {
 }
 
 #[test]
-fn a_message_whose_reply_json_would_change_is_kept_as_failed_work() {
+fn a_reply_that_json_would_change_arrives_as_it_was() {
     let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
     sim.install(App::new().with_class::<Seat>());
     restart_in_turn(&mut sim);
@@ -43,8 +43,8 @@ fn a_message_whose_reply_json_would_change_is_kept_as_failed_work() {
     for value in [Some(1), None] {
         write(&mut sim, node, &seat, "ask", json!({"value": value}));
         sim.run_for(secs(1));
-        assert_eq!(read(&mut sim, node, &seat, "heard", json!({})), "Ok(Some(Some(1)))");
+        assert_eq!(read(&mut sim, node, &seat, "heard", json!({})), format!("Ok(Some({value:?}))"));
     }
     let failed = sim.nodes().map(|id| sim.core(id).unwrap().owners().failed_work().total());
-    assert_eq!(failed.sum::<u64>(), 1);
+    assert_eq!(failed.sum::<u64>(), 0);
 }

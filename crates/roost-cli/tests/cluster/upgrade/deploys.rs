@@ -215,7 +215,7 @@ const RELEASED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster-0.1.0
 const RELEASED_AT_MS: i64 = 1_799_162_336_938;
 
 /// Not yet started.
-async fn released_cluster(mode: &str) -> Cluster {
+pub async fn released_cluster(mode: &str) -> Cluster {
     let mut cluster = Cluster::empty();
     cluster.init().await;
     let config_in = |folder: &Path| -> Value {

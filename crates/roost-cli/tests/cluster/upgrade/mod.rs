@@ -7,6 +7,7 @@ mod failed_work;
 mod older_exports;
 mod queued_sale;
 mod releases;
+mod retirements;
 mod shop;
 mod unsaved_news;
 
@@ -81,6 +82,8 @@ fn tenant_node() {
         "office with gratuities" => box_office::with_gratuities::app(),
         "counter with notes" => older_exports::with_notes::app(),
         "counter with tags" => older_exports::with_tags::app(),
+        "bare till" => retirements::bare::app(),
+        "till with notes" => retirements::noted::app(),
         "faulty" => failed_work::faulty(),
         "mended" => failed_work::mended(),
         "stock" => larkspur::app(),

@@ -1,4 +1,4 @@
-//! Members that a rollback drops, and nulls that hold work up.
+//! A rollback drops no member of a collection, and a null holds no work up.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -123,10 +123,9 @@ fn last_note_survives(count: usize) -> bool {
 
 // A map of 300 structs reaches an old build, and the new member is null in all but the last.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_work_keeps_a_new_member_in_a_map_of_any_size() {
+fn work_keeps_a_new_member_in_a_map_of_any_size() {
     assert!(last_note_survives(200));
-    assert!(last_note_survives(300), "KNOWN BUG: the seat is stored without its note");
+    assert!(last_note_survives(300), "the seat is stored without its note");
 }
 
 /// Retires what the error of the one piece of kept work names, as an operator would.
@@ -149,12 +148,11 @@ fn timer_waits_in_a_rollback(world: &World, id: &str) -> bool {
 
 // A member inside a tuple is retired by the name in a timer's error, deployed and rolled back.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_member_retired_by_the_name_in_its_error_is_guarded_when_it_comes_back() {
+fn a_member_retired_by_the_name_in_its_error_is_guarded_when_it_comes_back() {
     let world = World::new(unnoted::app());
     assert!(timer_waits_in_a_rollback(&world, "first"));
     retire_as_the_error_says(&world);
-    assert!(timer_waits_in_a_rollback(&world, "second"), "KNOWN BUG: it ran without its note");
+    assert!(timer_waits_in_a_rollback(&world, "second"), "it ran without its note");
 }
 
 fn effect_waits_in_a_rollback(world: &World, id: &str) -> bool {
@@ -167,13 +165,12 @@ fn effect_waits_in_a_rollback(world: &World, id: &str) -> bool {
 
 // An effect's member inside a `#[data]` tagged enum is retired, deployed and rolled back.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_retired_member_of_an_effect_is_guarded_when_it_comes_back() {
+fn a_retired_member_of_an_effect_is_guarded_when_it_comes_back() {
     let world = World::new(unnoted::app());
     assert!(effect_waits_in_a_rollback(&world, "first"));
     retire_as_the_error_says(&world);
     world.failed().iter().for_each(|work| world.discard(work));
-    assert!(effect_waits_in_a_rollback(&world, "second"), "KNOWN BUG: it ran without its note");
+    assert!(effect_waits_in_a_rollback(&world, "second"), "it ran without its note");
 }
 
 fn row_takes_a_write_after_a_rollback(new: App, old: App, count: usize) -> bool {
@@ -187,11 +184,10 @@ fn row_takes_a_write_after_a_rollback(new: App, old: App, count: usize) -> bool 
 
 // A row holds an array of six structs, whose new plain `Option` is null in each.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_null_of_a_plain_option_in_an_array_holds_up_no_write() {
+fn a_null_of_a_plain_option_in_an_array_holds_up_no_write() {
     assert!(row_takes_a_write_after_a_rollback(four::new::app(), four::old::app(), 4));
     let is_written = row_takes_a_write_after_a_rollback(six::new::app(), six::old::app(), 6);
-    assert!(is_written, "KNOWN BUG: the write waits");
+    assert!(is_written, "the write waits");
 }
 
 #[data]
@@ -238,8 +234,7 @@ fn after_asking_for(value: Value) -> (bool, bool) {
 
 // The reply to an ask is `Some` of a newtype around a JSON null.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_json_null_in_a_newtype_holds_up_neither_its_callback_nor_its_sender() {
+fn a_json_null_in_a_newtype_holds_up_neither_its_callback_nor_its_sender() {
     assert_eq!(after_asking_for(json!(1)), (true, true));
-    assert!(after_asking_for(Value::Null) == (true, true), "KNOWN BUG: the ask is kept");
+    assert!(after_asking_for(Value::Null) == (true, true), "the ask is kept");
 }

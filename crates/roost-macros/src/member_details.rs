@@ -1,4 +1,5 @@
-//! Tells a `#[data]` type's schema of the `#[serde(alias)]`es of its members, which schemars leaves out.
+//! Tells a `#[data]` type's schema what schemars leaves out of its members: their `#[serde(alias)]`es,
+//! and how wide the integer keys of their maps are.
 
 use proc_macro2::{TokenStream, TokenTree};
 use quote::{ToTokens, quote};
@@ -17,8 +18,31 @@ pub fn declare(item: TokenStream) -> TokenStream {
             let transform = quote!(::roost_sdk::glue::with_alias(#alias));
             field.attrs.push(parse_quote!(#[schemars(transform = #transform)]));
         }
+        if may_have_keys(field) {
+            let kind = &field.ty;
+            let transform = quote!(::roost_sdk::__with_keys_of!(#kind));
+            field.attrs.push(parse_quote!(#[schemars(transform = #transform)]));
+        }
     }
     parsed.into_token_stream()
+}
+
+/// A name may stand for a map, so only the commonest types are passed over. So is one that borrows,
+/// or that serde does not read as itself.
+fn may_have_keys(field: &Field) -> bool {
+    let words = |text: String| {
+        let words = text.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+        Vec::from_iter(words.filter(|word| !word.is_empty()).map(String::from))
+    };
+    let plain = "Option Vec String bool u8 u16 u32 u64 i8 i16 i32 i64 f32 f64 usize";
+    let special = "skip skip_deserializing with deserialize_with flatten";
+    let is_among = |list: &str, word: &String| list.split(' ').any(|it| it == word);
+    let kind = field.ty.to_token_stream().to_string();
+    let attributes = field.attrs.iter().filter(|it| !it.path().is_ident("doc"));
+    let mut options = attributes.flat_map(|it| words(it.to_token_stream().to_string()));
+    !kind.contains(['&', '\''])
+        && !words(kind).iter().all(|word| is_among(plain, word))
+        && !options.any(|word| is_among(special, &word))
 }
 
 fn aliases_in(attribute: &Attribute) -> Vec<TokenTree> {

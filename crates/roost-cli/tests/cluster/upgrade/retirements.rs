@@ -1,0 +1,96 @@
+//! A member that was retired is guarded again once a build writes it, though no shape shows it or
+//! the upgrade of Roost is unfinished.
+
+use roost_sdk::App;
+use serde_json::json;
+
+use super::deploys::released_cluster;
+use super::{founded_with, restart_with, start};
+use crate::harness::{Cluster, NYC, read, until};
+
+macro_rules! tills {
+    ($($module:ident { $($note:tt)* })*) => {$(
+        pub mod $module {
+            use roost_sdk::{Cell, State, class, serde_json};
+            use serde::{Deserialize, Serialize};
+
+            #[derive(Serialize, Deserialize)]
+            pub struct Shown { $($note)* }
+
+            #[derive(Serialize, Deserialize)]
+            #[serde(tag = "state")]
+            pub enum Hidden { Paid { $($note)* } }
+
+            #[derive(State)]
+            pub struct Till { shown: Cell<Option<Shown>>, hidden: Cell<Option<Hidden>> }
+
+            #[class]
+            impl Till {
+                pub fn put(&mut self, field: String) {
+                    let json = r#"{"state": "Paid", "note": 1}"#;
+                    match &field[..] {
+                        "shown" => self.shown.set(&serde_json::from_str(json).unwrap()),
+                        _ => self.hidden.set(&serde_json::from_str(json).unwrap()),
+                    }
+                }
+
+                pub fn count(&self) -> usize {
+                    let rows = serde_json::to_string(&(self.shown.get(), self.hidden.get()));
+                    rows.unwrap().matches(r#""note":1"#).count()
+                }
+            }
+
+            pub fn app() -> super::App {
+                larkspur::app().with_class::<Till>()
+            }
+        }
+    )*};
+}
+
+tills! { bare {} noted { note: Option<u8> } }
+
+/// Whether the write is done. If not, it waits for another build.
+async fn is_put(cluster: &Cluster, field: &str) -> bool {
+    let (client, args) = (cluster.strict_client("nyc1-0"), json!({"field": field}));
+    until("the owner answers", async || {
+        match client.object("till", "t").call::<()>("put", &args).await {
+            Ok(_) => Some(true),
+            Err(error) => error.problem().filter(|it| it.code == "old_build").map(|_| false),
+        }
+    })
+    .await
+}
+
+async fn retire_and_bring_back(cluster: &mut Cluster) {
+    let fields = ["shown", "hidden"];
+    for is_last in [false, true] {
+        for field in fields {
+            until("the note is written", async || is_put(cluster, field).await.then_some(())).await;
+        }
+        restart_with(cluster, "bare till").await;
+        for field in fields {
+            assert!(!is_put(cluster, field).await, "the note in `{field}` was erased");
+            if !is_last {
+                cluster.roost(&["retire", &format!("till.{field}.note")]).await.ok();
+                until("it is freed", async || is_put(cluster, field).await.then_some(())).await;
+            }
+        }
+        restart_with(cluster, "till with notes").await;
+    }
+    let client = cluster.roaming_client("nyc1-0");
+    assert_eq!(read::<usize>(&client, "till", "t", "count").await, fields.len());
+}
+
+#[tokio::test]
+async fn a_retired_member_that_no_shape_shows_is_guarded_when_it_comes_back() {
+    retire_and_bring_back(&mut founded_with("till with notes").await).await;
+}
+
+#[tokio::test]
+async fn so_is_any_member_before_the_upgrade_is_finished() {
+    let mut cluster = released_cluster("production").await;
+    NYC.iter().for_each(|name| start(&mut cluster, name, "till with notes"));
+    cluster.renew_token().await;
+    cluster.until_healthy(&NYC).await;
+    retire_and_bring_back(&mut cluster).await;
+}

@@ -1,0 +1,250 @@
+//! A reply or an effect's output on its way to a callback, which gets it just as it was made.
+//!
+//! JSON has one null for `None` and for `Some` of a null, and the work is done by now, so it is too
+//! late to refuse either. Each such `Some` is therefore written as a tab before its null. To any other
+//! reader, Roost's last release included, that is the same JSON as ever.
+
+use serde::de::value::{MapAccessDeserializer, SeqDeserializer};
+use serde::de::{self, DeserializeOwned, DeserializeSeed, Deserializer, IntoDeserializer};
+use serde::de::{MapAccess, Visitor};
+use serde::{Deserialize, Serialize};
+use serde_json::Error;
+use serde_json::value::RawValue;
+
+use crate::lossless::RAW_JSON;
+use crate::marked::{Marked, Marks, SOME};
+use crate::shape::text;
+
+/// The value as a callback must be sent it.
+pub fn exact<T: Serialize + ?Sized>(value: &T) -> impl Serialize {
+    Marked(value, Marks::SomeOfNull)
+}
+
+/// Reads a callback's last argument.
+pub fn read_outcome<'de, D, T>(arguments: D) -> Result<T, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Serialize + DeserializeOwned,
+{
+    read(Box::<RawValue>::deserialize(arguments)?.get()).map_err(de::Error::custom)
+}
+
+fn read<T: Serialize + DeserializeOwned>(json: &str) -> Result<T, Error> {
+    let count = |json: &str| json.matches(SOME).count();
+    let (sent, plain) = (count(json), || serde_json::from_str(json));
+    if sent == 0 {
+        return plain();
+    }
+    // A type may put a `Some` back in its own way, as the usual patch does.
+    let count_in = |value: &T| serde_json::to_string(&exact(value)).ok().map(|it| count(&it));
+    if let Some(value) = plain().ok().filter(|it| count_in(it) == Some(sent)) {
+        return Ok(value);
+    }
+    // It has fewer if it ignores a member, as when that is retired.
+    let value = T::deserialize(Text { json, somes: 0 })?;
+    let has_no_more = count_in(&value).is_some_and(|count| count <= sent);
+    has_no_more.then_some(value).ok_or_else(|| de::Error::custom("it would read a null as `Some`"))
+}
+
+/// A part of the outcome, and how many `Some`s are marked before it.
+#[derive(Clone, Copy)]
+struct Text<'a> {
+    json: &'a str,
+    somes: usize,
+}
+
+impl<'de> Text<'de> {
+    fn part(self, json: &'de str) -> Self {
+        let before = &self.json[..json.as_ptr().addr() - self.json.as_ptr().addr()];
+        let somes = before.len() - before.trim_end_matches(SOME).len();
+        Self { json, somes: if json == "null" { somes } else { 0 } }
+    }
+
+    fn plain(self) -> serde_json::Deserializer<serde_json::de::StrRead<'de>> {
+        serde_json::Deserializer::from_str(self.json)
+    }
+
+    fn members(self) -> Option<Members<'de>> {
+        let members = text::members(self.json)?.into_iter().map(|it| (it.0, self.part(it.1)));
+        Some(Members { rest: Vec::from_iter(members).into_iter(), value: self })
+    }
+}
+
+/// Each is left to `serde_json`, unless there is a mark inside the value.
+macro_rules! plainly {
+    ($($method:ident($($name:ident: $kind:ty),*))*) => {$(
+        fn $method<V: Visitor<'de>>(self, $($name: $kind,)* visitor: V) -> Result<V::Value, Error> {
+            match self.json.contains(SOME) {
+                true => self.deserialize_any(visitor),
+                false => self.plain().$method($($name,)* visitor),
+            }
+        }
+    )*};
+}
+
+type Name = &'static str;
+
+impl<'de> Deserializer<'de> for Text<'de> {
+    type Error = Error;
+
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        if self.somes > 0 {
+            self.deserialize_option(visitor)
+        } else if let Some(members) = self.members() {
+            visitor.visit_map(members)
+        } else if let Some(items) = text::items(self.json) {
+            SeqDeserializer::new(items.into_iter().map(|it| self.part(it))).deserialize_any(visitor)
+        } else {
+            self.plain().deserialize_any(visitor)
+        }
+    }
+
+    fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        match self {
+            Self { json: "null", somes: 0 } => visitor.visit_none(),
+            Self { json, somes } => {
+                visitor.visit_some(Self { json, somes: somes.saturating_sub(1) })
+            }
+        }
+    }
+
+    fn deserialize_newtype_struct<V: Visitor<'de>>(
+        self,
+        name: Name,
+        visitor: V,
+    ) -> Result<V::Value, Error> {
+        match name {
+            RAW_JSON => self.plain().deserialize_newtype_struct(name, visitor),
+            _ => visitor.visit_newtype_struct(self),
+        }
+    }
+
+    fn deserialize_enum<V: Visitor<'de>>(
+        self,
+        name: Name,
+        variants: &'static [Name],
+        visitor: V,
+    ) -> Result<V::Value, Error> {
+        match self.members() {
+            Some(members) => visitor.visit_enum(MapAccessDeserializer::new(members)),
+            None => self.plain().deserialize_enum(name, variants, visitor),
+        }
+    }
+
+    plainly! {
+        deserialize_bool() deserialize_char() deserialize_str() deserialize_string()
+        deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
+        deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
+        deserialize_f32() deserialize_f64() deserialize_bytes() deserialize_byte_buf()
+        deserialize_unit() deserialize_unit_struct(name: Name) deserialize_seq() deserialize_map()
+        deserialize_tuple(length: usize) deserialize_tuple_struct(name: Name, length: usize)
+        deserialize_struct(name: Name, members: &'static [Name])
+        deserialize_identifier() deserialize_ignored_any()
+    }
+}
+
+impl<'de> IntoDeserializer<'de, Error> for Text<'de> {
+    type Deserializer = Self;
+
+    fn into_deserializer(self) -> Self {
+        self
+    }
+}
+
+struct Members<'a> {
+    rest: std::vec::IntoIter<(String, Text<'a>)>,
+    /// That of the last name.
+    value: Text<'a>,
+}
+
+impl<'de> MapAccess<'de> for Members<'de> {
+    type Error = Error;
+
+    /// `serde_json` reads an integer from a key only inside an object, so the name is put in one.
+    fn next_key_seed<K: DeserializeSeed<'de>>(
+        &mut self,
+        key: K,
+    ) -> Result<Option<K::Value>, Error> {
+        let Some((name, value)) = self.rest.next() else { return Ok(None) };
+        self.value = value;
+        let object = text::object([(name, "0".into())]);
+        serde_json::Deserializer::from_reader(object.as_bytes()).deserialize_map(OnlyKey(key))
+    }
+
+    fn next_value_seed<V: DeserializeSeed<'de>>(&mut self, value: V) -> Result<V::Value, Error> {
+        value.deserialize(self.value)
+    }
+}
+
+struct OnlyKey<K>(K);
+
+impl<'de, K: DeserializeSeed<'de>> Visitor<'de> for OnlyKey<K> {
+    type Value = Option<K::Value>;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("an object of one member")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut object: A) -> Result<Self::Value, A::Error> {
+        let key = object.next_key_seed(self.0)?;
+        object.next_value::<u8>().map(|_| key)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use serde_json::{Value, json};
+
+    use super::*;
+    use crate::{Json, Outcome};
+
+    type Change = Option<Option<u8>>;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[serde(tag = "kind")]
+    enum Tagged {
+        Set { to: Change, raw: Option<Value> },
+    }
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum Plain {
+        Unit,
+        Pair(Option<()>, u128),
+        Named { to: Option<Option<Change>> },
+    }
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Flat {
+        #[serde(flatten)]
+        rest: BTreeMap<String, Change>,
+    }
+
+    #[track_caller]
+    fn assert_arrives<T: std::fmt::Debug + PartialEq + Serialize + DeserializeOwned>(value: T) {
+        let value: Outcome<T> = Ok(value);
+        let json = serde_json::to_string(&exact(&value)).unwrap();
+        assert_eq!(read::<Outcome<T>>(&json).unwrap(), value, "{json}");
+        assert_eq!(serde_json::from_str::<Value>(&json).unwrap(), json!(value), "to other readers");
+    }
+
+    #[test]
+    fn every_some_of_a_null_arrives() {
+        for change in [None, Some(None), Some(Some(1))] {
+            assert_arrives(change);
+            assert_arrives(BTreeMap::from([(7_u64, change), (8, Some(None))]));
+            assert_arrives(vec![Tagged::Set { to: change, raw: Some(Value::Null) }]);
+            assert_arrives(Flat { rest: [("a\tb".into(), change)].into() });
+            let named = Plain::Named { to: Some(Some(change)) };
+            assert_arrives([Plain::Unit, Plain::Pair(Some(()), 9), named]);
+        }
+    }
+
+    #[test]
+    fn a_tab_in_a_clients_json_means_nothing() {
+        let spaced: Json = serde_json::from_str("[\tnull, 0.12345678901234567890123]").unwrap();
+        assert_arrives((spaced.clone(), None::<Json>));
+        assert_arrives((spaced, Some(Json::default())));
+    }
+}

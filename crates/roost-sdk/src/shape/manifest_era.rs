@@ -1,0 +1,82 @@
+//! Makes up for what a record of manifests alone leaves out.
+//!
+//! Until `roost finish-upgrade`, the record must change just as it does in Roost's last release. That
+//! never ends a retirement, forgets that a type once hid its members, and retires only what a manifest
+//! shows. The cluster's list of changes still tells the first two.
+
+use std::collections::BTreeSet;
+
+use super::compare::Differences;
+use super::returns::read_note;
+use super::{Manifest, Shape, ShapeRecord, is_inside};
+
+impl ShapeRecord {
+    /// Takes into account a build that was once admitted by its manifest. Its members are in use,
+    /// but for those that were retired since. The result is for judging, and is never the cluster's.
+    pub fn recall(&mut self, build: &Manifest, retired_since: &BTreeSet<&str>) {
+        for (name, class) in &build.classes {
+            let Some(recorded) = self.classes.get(name) else { continue };
+            // The variants of an enum share their paths, so a build may have a member and lack it too.
+            let lacking =
+                Differences::of(name, &mut recorded.fields.clone(), &class.fields).lacking;
+            for (field, shape) in &class.fields {
+                let root = format!("{name}.{field}");
+                for (part, path) in shape.value.places(&root) {
+                    if path != root
+                        && !retired_since.contains(&path[..])
+                        && !lacking.contains(&path)
+                    {
+                        self.retired.remove(&path);
+                    }
+                    if *part == Shape::Unknown {
+                        self.once_hidden.insert((path, class.schema));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Whether the build has a member that is retired.
+    pub fn would_bring_back(&self, build: &Manifest) -> bool {
+        let mut with_it = self.clone();
+        with_it.recall(build, &BTreeSet::new());
+        with_it.retired != self.retired
+    }
+
+    /// What to import in order to retire a member that [`Self::retire`] does not know, if rows or
+    /// work that no details describe could hold it.
+    pub fn retirement_of_unseen(&self, path: &str) -> Option<Self> {
+        let is_work = |work: &str| {
+            let is_method = |class: &String| is_inside(work, class) && work.ends_with('(');
+            work.starts_with("effect(") || self.classes.keys().any(is_method)
+        };
+        let is_in_work =
+            self.details.is_none() && path.split_once(").").is_some_and(|it| is_work(it.0));
+        let is_hidden = self.once_hidden.iter().any(|(hidden, _)| is_inside(path, hidden));
+        (is_in_work || is_hidden).then(|| Self::of_retired([path.into()].into()))
+    }
+
+    /// Whether a build has written the member since then. Only [`Self::retire`] undoes that.
+    pub fn has_noted_return_of(&self, path: &str) -> bool {
+        self.retired.iter().filter_map(|it| read_note(it)).any(|(of, _)| of == path)
+    }
+
+    /// The class and the name of each field in which the build shows what one of those hid.
+    pub(super) fn fields_once_hidden_in<'a>(&self, build: &'a Manifest) -> Vec<(&'a str, String)> {
+        let mut fields = Vec::new();
+        for (name, class) in build.classes.iter().filter(|_| !self.once_hidden.is_empty()) {
+            for (field, shape) in &class.fields {
+                let places = shape.value.places(&format!("{name}.{field}"));
+                let hidden = Vec::from_iter(places.iter().filter(|it| *it.0 == Shape::Unknown));
+                let is_revealed = |(_, path): &(_, String)| {
+                    self.once_hidden.contains(&(path.clone(), class.schema))
+                        && hidden.iter().all(|it| it.1 != *path)
+                };
+                if places.iter().any(is_revealed) {
+                    fields.push((&name[..], field.clone()));
+                }
+            }
+        }
+        fields
+    }
+}
