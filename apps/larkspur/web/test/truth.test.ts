@@ -131,14 +131,35 @@ async function laggingLink(t: TestContext, url: string) {
   return link;
 }
 
+/** Shows on the page's body how many seats are held, and whether that is stale. */
+async function watchAsInTheManual(page: Page, path: string): Promise<void> {
+  const manual = readFileSync("../../../docs/http.md", "utf8");
+  await page.evaluate(`{ ${/```js\n(function watch.*?)```/s.exec(manual)?.[1]}
+    watch("${path}",
+      (result) => { document.body.dataset.held = result?.held; },
+      (isStale) => { document.body.dataset.stale = isStale; document.title += " " + isStale; }); }`);
+}
+
+test("the manual's EventSource stays stale for as long as its method refuses", async () => {
+  const id = `gone@${sites[0]}`;
+  const [hall, page] = [roost.object("seatmap", id), await browser.newPage()];
+  await hall.call("create", { seats: 2 });
+  await page.goto(`${near}/healthz`);
+  await watchAsInTheManual(page, `/v1/objects/seatmap/${id}/seat?seat=1`);
+  await page.locator('body[data-stale="false"]').waitFor();
+  await hall.delete();
+  // The refusal, and two heartbeats.
+  await page.waitForFunction(() => /false true true true$/.test(document.title));
+
+  await hall.call("create", { seats: 2 });
+  await page.locator('body[data-stale="false"]').waitFor();
+  await page.close();
+});
+
 test("the manual's EventSource and the shop both say when their news comes late", async (t) => {
   const [link, sale] = [await laggingLink(t, near), `late@${sites[0]}`];
   const page = await enter(sale, link.url);
-  const manual = readFileSync("../../../docs/http.md", "utf8");
-  await page.evaluate(`{ ${/```js\n(function watch.*?)```/s.exec(manual)?.[1]}
-    watch("/v1/objects/seatmap/${sale}/counts",
-      ({ held }) => { document.body.dataset.held = held; },
-      (isStale) => { document.body.dataset.stale = isStale; }); }`);
+  await watchAsInTheManual(page, `/v1/objects/seatmap/${sale}/counts`);
   const warning = page.getByText("These seats and counts may be out of date");
   await page.locator('body[data-stale="false"]').waitFor();
 

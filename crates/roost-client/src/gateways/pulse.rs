@@ -99,7 +99,8 @@ async fn is_answered(gateway: &Gateway, http: &Http) -> bool {
         Some(StatusCode::OK | StatusCode::SERVICE_UNAVAILABLE) => true,
         // That was a proxy, which must at least pass the API. This path comes second because a
         // node counts its 404 among the failed requests.
-        Some(_) => status_of("/v1/", gateway, http).await.is_some(),
+        // A proxy that has lost the node answers it with a 5xx.
+        Some(_) => status_of("/v1/", gateway, http).await.is_some_and(|it| !it.is_server_error()),
         None => false,
     }
 }

@@ -39,6 +39,8 @@ pub enum Proxy {
     OfObjects,
     /// It gives each request but a watch to another node.
     Balancer,
+    /// It has lost the node, and answers each request but a watch with 502.
+    CutOff,
 }
 
 pub struct Live {
@@ -141,14 +143,13 @@ impl Live {
         let passed = match self.proxy.get() {
             Some(Proxy::OfTheApi) => "/v1/",
             Some(Proxy::OfObjects) => "/v1/objects/",
-            Some(Proxy::Balancer) | None => "/",
+            Some(Proxy::Balancer | Proxy::CutOff) | None => "/",
         };
         match self.proxy.get() {
             _ if !request.uri().path().starts_with(passed) => {
-                let mut response = Response::new(StreamBody::new(stream::empty().boxed()));
-                *response.status_mut() = StatusCode::NOT_FOUND;
-                return Ok(response);
+                return Ok(bare(StatusCode::NOT_FOUND));
             }
+            Some(Proxy::CutOff) if !is_watch => return Ok(bare(StatusCode::BAD_GATEWAY)),
             Some(Proxy::Balancer) if !is_watch => {}
             _ => self.thawed().await,
         }
@@ -211,6 +212,12 @@ impl Live {
             }
         }
     }
+}
+
+fn bare(status: StatusCode) -> Response<Body> {
+    let mut response = Response::new(StreamBody::new(stream::empty().boxed()));
+    *response.status_mut() = status;
+    response
 }
 
 /// Fails a test that would otherwise hang.

@@ -207,3 +207,16 @@ async fn a_backed_up_watch_is_stalled_without_http2_too() {
     .await;
     assert_eq!(are_wrong, [false; 2], "a watch that is 30 s late is current");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_proxys_502_does_not_vouch_for_a_node_that_is_gone() {
+    drive_the_clock();
+    join_all([false, true].map(async |is_old| {
+        let live = node(is_old).await;
+        let mut watch = begun(&live.client(Protocol::Auto)).await;
+        assert!(live.proxy.set(Proxy::CutOff).is_ok());
+        live.frozen.send_replace(true);
+        assert!(!stays_current_with_no_news(&mut watch).await, "old: {is_old}");
+    }))
+    .await;
+}
