@@ -4,10 +4,13 @@ Report: `fix-effects/runaway-timer-cannot-be-deleted`. Found by a model tester o
 
 - **How it showed.** A timer set itself for `turn.now()` without end. Every `DELETE` was refused, where the last release deleted the object.
 - **Cause.** A `DELETE` waits for what is due, and such a timer always is.
-- **Fix, in part.** A `DELETE` passes a timer whose last turn did nothing but set it again for now, with the same call, if no other task is due. Such a timer waits for a call
-  that it shuts out, or for a time that has not come, so no work that is due is lost.
-- **Test.** `a_delete_passes_a_timer_that_only_sets_itself_but_no_other_beside_it` in `roost-sim`'s `lifetimes::deletes`.
-- **Dropped.** Passing any chain after some seconds. A loaded node makes an honest chain that long, and the `DELETE` would drop its result.
-- **Still open.** A runaway that writes, sends or changes its arguments looks like an honest chain, and so do two runaways in one object. Those take a deploy:
-  `known_bug_a_runaway_timer_that_writes_shuts_out_a_delete`.
-- **Cost.** One task id in each object that is in memory, and a comparison for each timer's turn. That was not measured.
+- **Fix.** A `DELETE` goes ahead if all that is due are runaways. A timer is one if its last turn did nothing but set it again for now, with the same call: it has no work to lose.
+  It is also one after a chain of a million turns, each of which set the next for now. Each chain is counted by itself, so an honest one beside a runaway is still waited for.
+- **Why a limit.** For its first N turns a runaway that writes is the same as an honest chain of N + 1, so no rule can pass every runaway and spare every honest chain. At the tester's 32,000 turns a second,
+  the limit is half a minute in which the object has answered no call.
+- **Tests.** In `roost-sim`'s `lifetimes::deletes`: `a_delete_passes_a_timer_that_only_sets_itself_but_no_other_beside_it`, `a_delete_passes_a_runaway_timer_that_writes` and
+  `a_delete_passes_two_runaways_but_not_before_their_time`. They scale the limit down to 1,000.
+- **Dropped.** Passing any chain after some seconds: a loaded node makes an honest chain that long. One count for the object: a runaway would condemn an honest chain that began later.
+  A limit of 100,000: that is 3 s, which a `DELETE` would have waited for.
+- **Cost.** A `DELETE` drops the rest of an honest chain that has passed a million turns. The count is in memory, so a new owner begins it again, and it follows 16 chains of an object at most.
+  Each timer that is set for now costs one more read. That was not measured.

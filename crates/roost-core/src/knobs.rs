@@ -8,6 +8,7 @@ use roost_types::background::Limits;
 pub struct Knobs<'a> {
     /// Scaled down, they are reached with little data.
     pub copy_limits: &'a mut Limits,
+    pub longest_chain: &'a mut u32,
     pub(crate) shards: &'a mut Shards,
 }
 

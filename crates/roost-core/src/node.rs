@@ -212,7 +212,11 @@ impl Node {
     }
 
     pub fn knobs(&mut self) -> Knobs<'_> {
-        Knobs { copy_limits: &mut self.cx.scheduler.limits, shards: &mut self.shards }
+        Knobs {
+            copy_limits: &mut self.cx.scheduler.limits,
+            longest_chain: &mut self.cx.longest_chain,
+            shards: &mut self.shards,
+        }
     }
 
     pub fn context(&self) -> &Context {

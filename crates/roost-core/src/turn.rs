@@ -65,13 +65,13 @@ impl Turn {
         FinishedTurn { ticket: self.0.ticket, result: (!is_for_another_build).then_some(result) }
     }
 
-    /// A message's turn is never skipped: nobody would send it again, and later ones may not
-    /// overtake it.
+    /// The turn of a timer, a message or a callback is never skipped: nobody would send it again, and
+    /// later calls may not overtake it.
     pub fn may_be_skipped(&self) -> bool {
-        !matches!(&self.0.ticket, Ticket::Owner(ticket) if ticket.is_for_message())
+        !matches!(&self.0.ticket, Ticket::Owner(ticket) if ticket.is_for_task())
     }
 
-    /// Ends the turn without running it. A caller is told to try again, and a timer is put off.
+    /// Ends the turn without running it. Its caller is told to try again.
     pub fn skip(self) -> FinishedTurn {
         FinishedTurn { ticket: self.0.ticket, result: None }
     }

@@ -67,8 +67,8 @@ impl OwnerTicket {
         }
     }
 
-    pub fn is_for_message(&self) -> bool {
-        matches!(&self.cause, TurnCause::Task(due) if matches!(due.task, Task::Message { .. }))
+    pub fn is_for_task(&self) -> bool {
+        matches!(self.cause, TurnCause::Task(_))
     }
 
     pub(crate) fn into_delivery(self) -> Option<Delivery> {
@@ -241,10 +241,11 @@ impl Owner<'_> {
             (TurnCause::Request(serving), None) => {
                 self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::Unavailable))
             }
-            (TurnCause::Task(due), result) => {
-                let skipped = || Err(Failure::Panicked("its turn could not be run".to_owned()));
-                self.finish_task(object, *due, ticket.time, result.unwrap_or_else(skipped))
+            (TurnCause::Task(due), Some(result)) => {
+                self.finish_task(object, *due, ticket.time, result)
             }
+            // It has not failed, so it keeps its place.
+            (TurnCause::Task(_), None) => {}
         }
         None
     }
@@ -266,11 +267,9 @@ impl Owner<'_> {
             };
         self.tasks().end_task(object, due.id, &due.task);
         object.header.time = object.header.time.max(time);
-        let is_only_repeated = due.task.is_only_repeated_by(&changes);
+        let step = self.tasks().chain_step(object, (due.id, &due.task), time, &changes);
         let applied = self.apply(object, changes, time, ChainStart::Task(due.lineage));
-        if is_only_repeated {
-            self.tasks().note_spin(object, &due.task);
-        }
+        self.tasks().follow_chain(object, due.id, step);
         self.tasks().answer_task(object, due.task, due.lineage, &Ok(result));
         self.save(object, applied.unwrap_or_default().patch);
     }

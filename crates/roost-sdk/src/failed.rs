@@ -34,7 +34,7 @@ pub enum Kind {
 pub enum Cause {
     /// The build lacks the class, the method or the effect, or cannot read the arguments.
     Unsupported,
-    /// The handler panicked, passed a limit, or could not be started.
+    /// The handler panicked, or passed a limit.
     Crashed,
     /// The handler of a timer, a callback or an effect returned an error.
     Errored,

@@ -146,6 +146,12 @@ impl Sim {
         self.classes = Arc::new(app);
     }
 
+    /// Until the nodes restart, a chain of this many timers counts as a runaway.
+    pub fn limit_chains(&mut self, turns: u32) {
+        let processes = self.machines.iter_mut().filter_map(|machine| machine.process.as_mut());
+        processes.for_each(|process| *process.node.knobs().longest_chain = turns);
+    }
+
     /// From now on a node's work takes it this long.
     pub fn charge_for_cpu(&mut self, costs: CpuCosts) {
         self.cpu_costs = Some(costs);

@@ -13,6 +13,9 @@ use crate::time::{ClusterClock, Instant, Now};
 
 const SPARE_NETWORK_FOR: Duration = Duration::from_secs(5);
 
+/// Half a minute or more in which the object has answered no call.
+const LONGEST_CHAIN: u32 = 1_000_000;
+
 pub struct Context {
     pub me: NodeId,
     pub incarnation: Incarnation,
@@ -27,6 +30,8 @@ pub struct Context {
     /// When this node's network was last found full.
     pub congested_at: Option<Instant>,
     pub distances: Distances,
+    /// After this many turns, timers that set each other for now hold up no delete.
+    pub longest_chain: u32,
 }
 
 impl Context {
@@ -49,6 +54,7 @@ impl Context {
             scheduler: Scheduler::default(),
             congested_at: None,
             distances: Distances::default(),
+            longest_chain: LONGEST_CHAIN,
         }
     }
 

@@ -19,6 +19,7 @@ mod pings;
 mod restarts;
 mod slow_clients;
 mod streams;
+mod stuck_timers;
 mod tenant_code;
 mod threads;
 mod tokens;

@@ -162,11 +162,16 @@ impl Export {
     }
 
     fn keep_batch(&mut self, Mail { to, contents }: Mail) {
-        if let MailContents::Batch(sender, items) = contents
+        if let MailContents::Batch(sender, items) | MailContents::Replies(sender, items) = contents
             && self.filter.admits_key(&sender.object)
             && !Bug::ForgottenMailInTransit.is_planted()
         {
-            self.batches.entry(sender.object).or_default().push((to, items));
+            let batches = self.batches.entry(sender.object).or_default();
+            // Replies may be under way beside a batch, and would be given the same rows.
+            match batches.iter_mut().find(|(receiver, _)| *receiver == to) {
+                Some((_, earlier)) => earlier.extend(items),
+                None => batches.push((to, items)),
+            }
         }
     }
 

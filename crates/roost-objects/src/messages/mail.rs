@@ -23,6 +23,11 @@ pub enum MailContents {
     /// As disk format 1 has it, which knows only one way for an effect to fail.
     PlainEffectResult(EffectTicket, Result<Bytes, String>),
     EffectResult(EffectTicket, Result<Bytes, Failure>),
+    /// From wire version 5, as are the next two. The last batch waits behind a failed message.
+    HeldUp(MailSender),
+    /// They go ahead of the messages that are held up.
+    Replies(MailSender, Vec<MailItem>),
+    RepliesReceived(MailSender),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +53,10 @@ impl MailItem {
             None => Self::Message(message, lineage),
             Some(trace) => Self::TracedMessage(message, lineage, trace),
         }
+    }
+
+    pub fn is_reply(&self) -> bool {
+        matches!(self, Self::PlainReply(_) | Self::Reply(..) | Self::TracedReply(..))
     }
 
     pub fn reply(call: Call, lineage: Lineage) -> Self {

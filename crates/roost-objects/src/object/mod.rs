@@ -52,6 +52,15 @@ pub enum Life {
     Left(Location),
 }
 
+/// Timers that have set each other for now.
+pub struct Chain {
+    pub next: TaskId,
+    /// In turns, under this owner.
+    pub length: u32,
+    /// Its last turn did nothing but set its timer again.
+    pub is_idle: bool,
+}
+
 pub struct Object {
     pub key: ObjectKey,
     pub space: Space,
@@ -78,8 +87,7 @@ pub struct Object {
     pub awaited_task: Option<TaskId>,
     /// Since when it has run timers and nothing for its callers.
     pub timers_since: Option<Instant>,
-    /// The next try of a timer that did nothing but set itself for now.
-    pub spinning: Option<TaskId>,
+    pub chains: Vec<Chain>,
     /// The end of the last long run of timers. A wait for those is no sign of overload.
     pub held_until: Instant,
     pub demand: Demand,

@@ -103,7 +103,7 @@ impl Objects {
             queued: None,
             awaited_task: None,
             timers_since: None,
-            spinning: None,
+            chains: Vec::new(),
             held_until: Instant::default(),
             demand: Demand::default(),
             rate: TurnRate::default(),

@@ -51,6 +51,9 @@ pub const FAILED: &[u8] = b"x";
 /// Sender: its batch is to be acknowledged once its failed message is out of the way.
 pub const OWED: &[u8] = b"y";
 
+/// Receiver: it keeps a failed message, so replies go ahead of the others.
+pub const PASSING: &[u8] = b"p";
+
 /// The object's last few moves.
 pub const PAST_MOVES_ROW: &[u8] = b"j";
 

@@ -1,7 +1,7 @@
 //! Keeps a sender's later messages behind one that has failed, and holds up nothing else.
 //!
-//! The batch's acknowledgement waits too, so the sender sends no more. An object therefore
-//! holds one batch for each sender at most.
+//! The batch's acknowledgement waits too, so the sender sends no more messages. An object therefore
+//! holds one batch for each sender at most. The sender's replies go on (`passing`).
 
 use bytes::Bytes;
 use roost_sdk::failed::Cause;
@@ -32,6 +32,10 @@ fn behind_prefix(sender: &ObjectKey) -> Bytes {
 impl Tasks<'_, '_> {
     pub(super) fn block_sender(&mut self, object: &Object, sender: &ObjectKey, message: u64) {
         self.txn.write(&object.space, Patch::default().with(blocker_row(sender), &message));
+        // Again at each try, since the last release did not tell it.
+        if self.txn.read::<()>(&object.space, &owed_row(sender)).is_some() {
+            self.report_held_up(object, sender);
+        }
     }
 
     fn has_failed_message(&self, object: &Object) -> bool {
@@ -64,6 +68,7 @@ impl Tasks<'_, '_> {
         }
         self.remove_task(object, id);
         let patch = if let Task::Acknowledge { .. } = task {
+            self.report_held_up(object, sender);
             Patch::default().with(owed_row(sender), &())
         } else {
             let queued = trace::encode_row(&(id, task, lineage), lineage.trace.as_ref());

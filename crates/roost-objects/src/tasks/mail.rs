@@ -17,7 +17,7 @@ use crate::messages::{ChannelRecord, Mail, MailContents, MailItem, MailSender};
 use crate::object::Object;
 use crate::rows::{AWAITED, Lineage, LineageStep, PatchExt, RowsExt, UNSENT, decode, row};
 
-const BATCH_BYTES: usize = 64 << 10;
+pub(super) const BATCH_BYTES: usize = 64 << 10;
 
 const ROUTES_KEPT: usize = 16_384;
 
@@ -79,6 +79,9 @@ impl Tasks<'_, '_> {
             let row = row(&[&unsent_prefix(to), &object.header.next_serial().to_be_bytes()]);
             object.header.unsent += 1;
             self.txn.write(&object.space, Patch::default().with(row, &item));
+            if item.is_reply() {
+                self.let_reply_pass(object, to);
+            }
         } else {
             object.header.awaited += 1;
             self.txn.write(&object.space, Patch::default().with(awaited_row(to), &()));
@@ -123,7 +126,7 @@ impl Tasks<'_, '_> {
         MailSender { object: object.key.clone(), shard: self.txn.shard }
     }
 
-    fn dispatch(&mut self, to: &ObjectKey, contents: MailContents) {
+    pub(super) fn dispatch(&mut self, to: &ObjectKey, contents: MailContents) {
         let known = self.state.mail_routes.0.get(to).copied();
         let shard = known.unwrap_or_else(|| self.txn.cx.map.registrar(Slot::of(to)));
         self.channels.send_record(
@@ -135,10 +138,23 @@ impl Tasks<'_, '_> {
 
     pub fn open_mail(&mut self, object: &mut Object, contents: MailContents) {
         match contents {
-            MailContents::Batch(sender, items) => self.receive_batch(object, sender, items),
+            MailContents::Batch(sender, items) => {
+                self.receive_items(object, &sender, items);
+                self.schedule_now(object, &Task::Acknowledge { to: sender.object }, None);
+                self.save(object, Patch::default());
+            }
             MailContents::Acknowledgement(sender) => {
                 self.state.mail_routes.learn(&sender);
-                self.send_next_batch(object, &sender.object);
+                self.on_acknowledged(object, &sender.object);
+            }
+            MailContents::HeldUp(sender) => self.on_held_up(object, &sender.object),
+            MailContents::Replies(sender, replies) => {
+                self.receive_items(object, &sender, replies);
+                self.dispatch(&sender.object, MailContents::RepliesReceived(self.sender(object)));
+                self.save(object, Patch::default());
+            }
+            MailContents::RepliesReceived(sender) => {
+                self.on_replies_received(object, &sender.object)
             }
             MailContents::PlainEffectResult(ticket, result) => {
                 self.on_effect_result(object, ticket, result.map_err(Failure::effect_failed));
@@ -149,8 +165,8 @@ impl Tasks<'_, '_> {
         }
     }
 
-    fn receive_batch(&mut self, object: &mut Object, sender: MailSender, items: Vec<MailItem>) {
-        self.state.mail_routes.learn(&sender);
+    fn receive_items(&mut self, object: &mut Object, sender: &MailSender, items: Vec<MailItem>) {
+        self.state.mail_routes.learn(sender);
         for item in items {
             let received = |message| Task::Message { from: sender.object.clone(), message };
             let (task, lineage) = match item {
@@ -167,7 +183,5 @@ impl Tasks<'_, '_> {
             };
             self.schedule_now(object, &task, lineage);
         }
-        self.schedule_now(object, &Task::Acknowledge { to: sender.object }, None);
-        self.save(object, Patch::default());
     }
 }

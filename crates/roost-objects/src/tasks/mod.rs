@@ -13,6 +13,7 @@ mod failed_orders;
 mod held_mail;
 mod mail;
 mod newer_schema;
+mod passing;
 mod queue;
 mod spinning;
 

@@ -1,17 +1,32 @@
-//! A timer whose turn does nothing but set it again. It is always due, so no call runs that could
-//! stop it. A delete may pass it, since it has no work to lose.
+//! Chains of timers that set each other for now without end. One of them is always due, so no call
+//! runs that could stop it. A delete may pass such a runaway.
+//!
+//! A timer whose turn does nothing but set it again is one at once, since it has no work to lose. Any
+//! other looks like an honest chain until it ends, so it takes a length that none of those has.
 
 use roost_sdk::runtime::Changes;
 use roost_types::time::Timestamp;
 
 use super::Tasks;
 use super::queue::{Task, timer_row};
-use crate::object::Object;
+use crate::object::{Chain, Object};
 use crate::rows::{RowsExt, TASK, TaskId};
+
+/// For each object. A delete waits for any others.
+const CHAINS_FOLLOWED: usize = 16;
+
+/// The timers that a timer's turn sets for now.
+#[derive(Default)]
+pub struct ChainStep {
+    names: Vec<String>,
+    /// How many turns their chain has had.
+    length: u32,
+    is_idle: bool,
+}
 
 impl Task {
     /// Whether it is a timer, and `changes` only set it again for the same call.
-    pub fn is_only_repeated_by(&self, changes: &Changes) -> bool {
+    fn is_only_repeated_by(&self, changes: &Changes) -> bool {
         let Self::Own { timer: Some(name), call, .. } = self else { return false };
         let Changes { delete, rows, timers, messages, effects } = changes;
         let is_idle = !delete && rows.is_empty() && messages.is_empty() && effects.is_empty();
@@ -21,21 +36,47 @@ impl Task {
 }
 
 impl Tasks<'_, '_> {
-    /// The turn of `task` has just set it again, and done nothing else.
-    pub fn note_spin(&self, object: &mut Object, task: &Task) {
-        if let Task::Own { timer: Some(name), .. } = task {
-            let next = self.txn.read(&object.space, &timer_row(name));
-            // One that waits between its turns is watching the time, and may yet act.
-            object.spinning = next.filter(|next: &TaskId| next.due <= object.header.time);
+    /// What the task's turn at `time` does to its chain, before its changes are applied.
+    pub fn chain_step(
+        &self,
+        object: &Object,
+        (id, task): (TaskId, &Task),
+        time: Timestamp,
+        changes: &Changes,
+    ) -> ChainStep {
+        if !matches!(task, Task::Own { timer: Some(_), .. }) {
+            return ChainStep::default();
+        }
+        // One that waits between its turns is watching the time, and may yet act.
+        let for_now =
+            changes.timers.iter().filter(|(_, it)| it.as_ref().is_some_and(|it| it.at <= time));
+        let names = for_now.map(|(name, _)| name.clone()).take(CHAINS_FOLLOWED).collect();
+        let before = object.chains.iter().find(|it| it.next == id).map_or(0, |it| it.length);
+        ChainStep {
+            names,
+            length: before.saturating_add(1),
+            is_idle: task.is_only_repeated_by(changes),
         }
     }
 
-    /// Whether no task is due but a timer that spins.
+    /// The turn of the task `ended` has been applied.
+    pub fn follow_chain(&self, object: &mut Object, ended: TaskId, step: ChainStep) {
+        // Tasks run in order, so an earlier one has been cancelled or has failed.
+        object.chains.retain(|it| it.next > ended);
+        let ChainStep { names, length, is_idle } = step;
+        let timers = names.iter().filter_map(|name| self.txn.read(&object.space, &timer_row(name)));
+        let room = CHAINS_FOLLOWED - object.chains.len();
+        object.chains.extend(timers.take(room).map(|next| Chain { next, length, is_idle }));
+    }
+
+    /// Whether tasks are due, and all are runaway timers.
     pub fn is_only_spinning(&self, object: &Object, wall: Timestamp) -> bool {
-        let first = object.spinning.filter(|&id| object.header.next_task == Some(id));
-        first.is_some_and(|first| {
-            let next = self.txn.space(&object.space).under(TASK, Some(&first.row()), 1);
-            next.iter().all(|(row, _)| TaskId::of_row(row).due > object.time(wall))
-        })
+        let has_run_away = |it: &Chain| it.is_idle || it.length >= self.txn.cx.longest_chain;
+        let is_runaway = |id| object.chains.iter().any(|it| it.next == id && has_run_away(it));
+        object.header.next_task.is_some_and(is_runaway) && {
+            let first = self.txn.space(&object.space).under(TASK, None, CHAINS_FOLLOWED + 1);
+            let mut first = first.iter().map(|(row, _)| TaskId::of_row(row));
+            first.all(|id| id.due > object.time(wall) || is_runaway(id))
+        }
     }
 }

@@ -28,8 +28,9 @@ pub struct Host {
     objects: BTreeMap<Address, Object>,
     /// They outlast their objects.
     versions: BTreeMap<Address, u64>,
-    /// Each with its sender.
-    messages: VecDeque<(Address, Message)>,
+    mail: VecDeque<Mail>,
+    /// Counts the timers that have been set.
+    timers_set: u64,
     effects: Vec<(Address, Effect)>,
     pub kept: KeptWork,
     minted_ids: u64,
@@ -39,20 +40,26 @@ pub struct Host {
 struct Object {
     schema: u32,
     rows: Arc<BTreeMap<Bytes, Bytes>>,
-    timers: BTreeMap<String, Timer>,
-    expires: Option<Timestamp>,
+    /// Each with its place among all that have been set.
+    timers: BTreeMap<String, (Timer, u64)>,
+    written: Timestamp,
+}
+
+enum Mail {
+    Message { from: Address, message: Message },
+    Reply { to: Address, call: Call },
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Alarm {
     Retry(u64),
-    Timer(String),
+    Timer(u64, String),
     Expiry,
 }
 
 impl Host {
     pub fn new(app: App) -> Self {
-        let (gaps, objects, versions, messages, effects, kept) = Default::default();
+        let (gaps, objects, versions, mail, effects, kept) = Default::default();
         let mut shapes = ShapeRecord::default();
         shapes.deploy(&app.description()).expect("any build may be the first");
         let app = Arc::new(app);
@@ -63,7 +70,8 @@ impl Host {
             now: START,
             objects,
             versions,
-            messages,
+            mail,
+            timers_set: 0,
             effects,
             kept,
             minted_ids: 0,
@@ -179,8 +187,8 @@ impl Host {
         loop {
             if let Some(due) = self.next_alarm().filter(|(at, ..)| *at <= self.now) {
                 self.ring(&due.1, due.2);
-            } else if let Some((sender, message)) = self.next_message() {
-                self.deliver(sender, message);
+            } else if let Some(mail) = self.next_mail() {
+                self.deliver(mail);
             } else if self.now < end {
                 self.now = self.next_alarm().map_or(end, |(at, ..)| at.min(end));
             } else {
@@ -192,8 +200,9 @@ impl Host {
     fn next_alarm(&self) -> Option<(Timestamp, Address, Alarm)> {
         let alarms = self.objects.iter().flat_map(|(address, object)| {
             let timers = object.timers.iter();
-            let timers = timers.map(|(name, timer)| (timer.at, Alarm::Timer(name.clone())));
-            let expiry = object.expires.map(|at| (at, Alarm::Expiry));
+            let timers = timers.map(|(name, (it, nth))| (it.at, Alarm::Timer(*nth, name.clone())));
+            let span = self.app.class(&address.class).and_then(|class| class.expire_after);
+            let expiry = span.map(|span| (object.written + span, Alarm::Expiry));
             timers.chain(expiry).map(move |(at, alarm)| (at, address, alarm))
         });
         let retries = self.kept.all.iter().filter(|(_, kept)| kept.due != NEVER);
@@ -204,9 +213,9 @@ impl Host {
     fn ring(&mut self, address: &Address, alarm: Alarm) {
         match alarm {
             Alarm::Retry(number) => self.try_again(number),
-            Alarm::Timer(name) => {
+            Alarm::Timer(_, name) => {
                 let timer = self.objects.get_mut(address).and_then(|it| it.timers.remove(&name));
-                let call = timer.expect("the alarm came from this timer").call;
+                let call = timer.expect("the alarm came from this timer").0.call;
                 self.run(address.clone(), Work::Timer { name, call }, None);
             }
             Alarm::Expiry if self.kept.defers_expiry(address) => self.renew(address),
@@ -215,19 +224,27 @@ impl Host {
     }
 
     fn renew(&mut self, address: &Address) {
-        let span = self.app.class(&address.class).and_then(|class| class.expire_after);
         let object = self.objects.get_mut(address).expect("only an object that exists is renewed");
-        object.expires = span.map(|span| self.now + span);
+        object.written = self.now;
     }
 
-    fn next_message(&mut self) -> Option<(Address, Message)> {
-        let may_pass =
-            |(from, message): &(_, Message)| self.kept.senders_to(&message.to).all(|it| it != from);
-        self.messages.remove(self.messages.iter().position(may_pass)?)
+    fn next_mail(&mut self) -> Option<Mail> {
+        let may_pass = |mail: &Mail| match mail {
+            Mail::Message { from, message } => {
+                self.kept.senders_to(&message.to).all(|it| it != from)
+            }
+            Mail::Reply { .. } => true,
+        };
+        self.mail.remove(self.mail.iter().position(may_pass)?)
     }
 
-    fn deliver(&mut self, from: Address, message: Message) {
-        let (to, work) = (message.to.clone(), Work::Message { from, message });
+    fn deliver(&mut self, mail: Mail) {
+        let (to, work) = match mail {
+            Mail::Message { from, message } => {
+                (message.to.clone(), Work::Message { from, message })
+            }
+            Mail::Reply { to, call } => return self.run(to, Work::Callback(call), None),
+        };
         match is_valid_id(&to.id) {
             true => self.run(to, work, None),
             false => self.answer(to, work, &Err(Failure::BadArguments(InvalidId.to_string()))),
@@ -270,13 +287,15 @@ impl Host {
 
     /// Tells whoever waits for the work how it ended.
     fn answer(&mut self, object: Address, work: Work, outcome: &Outcome<Bytes>) {
-        let (waiter, callback) = match work {
-            Work::Message { from, message } => (from, message.reply),
-            Work::Effect(effect) => (object, effect.then),
-            Work::Timer { .. } | Work::Callback(_) => return,
-        };
-        if let Some(callback) = callback {
-            self.run(waiter, Work::Callback(callback.call(outcome.as_deref())), None);
+        match work {
+            // It follows the messages that the answering turn has sent.
+            Work::Message { from, message: Message { reply: Some(callback), .. } } => self
+                .mail
+                .push_back(Mail::Reply { to: from, call: callback.call(outcome.as_deref()) }),
+            Work::Effect(Effect { then: Some(callback), .. }) => {
+                self.run(object, Work::Callback(callback.call(outcome.as_deref())), None)
+            }
+            _ => {}
         }
     }
 
@@ -314,7 +333,8 @@ impl Host {
     fn commit(&mut self, address: &Address, changes: Changes) {
         *self.versions.entry(address.clone()).or_default() += 1;
         let fills = changes.fills();
-        self.messages.extend(changes.messages.into_iter().map(|sent| (address.clone(), sent)));
+        let posted = |message| Mail::Message { from: address.clone(), message };
+        self.mail.extend(changes.messages.into_iter().map(posted));
         self.effects.extend(changes.effects.into_iter().map(|started| (address.clone(), started)));
         self.kept.cancel_timers(address, |name| changes.timers.contains_key(name));
         if changes.delete {
@@ -327,12 +347,19 @@ impl Host {
         let object = self.objects.entry(address.clone()).or_default();
         object.schema = class.schema;
         overwrite(Arc::make_mut(&mut object.rows), changes.rows);
-        overwrite(&mut object.timers, changes.timers);
+        let numbered = changes.timers.into_iter().map(|(name, timer)| {
+            self.timers_set += 1;
+            (name, timer.map(|timer| (timer, self.timers_set)))
+        });
+        overwrite(&mut object.timers, numbered);
         self.renew(address);
     }
 }
 
-fn overwrite<K: Ord, V>(map: &mut BTreeMap<K, V>, changes: BTreeMap<K, Option<V>>) {
+fn overwrite<K: Ord, V>(
+    map: &mut BTreeMap<K, V>,
+    changes: impl IntoIterator<Item = (K, Option<V>)>,
+) {
     for (key, change) in changes {
         match change {
             Some(value) => map.insert(key, value),

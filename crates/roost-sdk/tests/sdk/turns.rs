@@ -153,7 +153,7 @@ fn reply_carries_the_result_or_refusal_with_its_context() {
     world.call("bob", Account::CALL.deposit(5)).unwrap();
     world.call("ann", Account::CALL.collect("bob", 3)).unwrap();
     world.call("ann", Account::CALL.collect("bob", 3)).unwrap();
-    assert_eq!(notes(&world, "ann"), ["bob: paid", "+3", "bob: 1 short"]);
+    assert_eq!(notes(&world, "ann"), ["+3", "bob: paid", "bob: 1 short"]);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use roost_sdk::{App, Cell, Class, State, Turn, class};
 use crate::client::{Client, Reply};
 use crate::cluster::{Cluster, SITES, eventually};
 
-const FOR_EVER_MS: u64 = 3_600_000;
+pub const FOR_EVER_MS: u64 = 3_600_000;
 const BLOCKING: &str = "the edge handler blocks";
 
 pub fn add_to(app: App) -> App {
@@ -46,12 +46,12 @@ impl Offer {
     }
 }
 
-async fn offer(client: &Client, id: &str, method: &str, args: Value) -> Reply {
+pub async fn offer(client: &Client, id: &str, method: &str, args: Value) -> Reply {
     client.send("POST", &format!("/v1/objects/offer/{id}/{method}"), args.to_string()).await
 }
 
 /// Whether `holds` does when it is asked within `limit`.
-async fn comes_within(limit: Duration, mut holds: impl AsyncFnMut() -> bool) -> bool {
+pub async fn comes_within(limit: Duration, mut holds: impl AsyncFnMut() -> bool) -> bool {
     let deadline = Instant::now() + limit;
     while Instant::now() < deadline {
         if holds().await {
@@ -60,32 +60,6 @@ async fn comes_within(limit: Duration, mut holds: impl AsyncFnMut() -> bool) -> 
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
     false
-}
-
-// The timer's method is stuck on four other objects of the node.
-#[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_no_call_passes_a_due_timer_whose_method_is_slow_elsewhere() {
-    const STUCK_THREADS: &str = r#"roost_slow_threads{class="offer",method="close"}"#;
-    let cluster = Cluster::start().await;
-    let (client, mut stuck) = (cluster.client(0), 0);
-    eventually("all of the method's threads are taken", async || {
-        stuck += 1;
-        offer(&client, &format!("stuck{stuck}@a"), "close_now", json!({"millis": FOR_EVER_MS}))
-            .await;
-        client.metric(STUCK_THREADS).await == 4.0
-    })
-    .await;
-
-    // A call may wait or be refused, and on a starved machine another node may serve for a while.
-    let mut nth = 0;
-    let is_passed = comes_within(Duration::from_secs(30), async || {
-        nth += 1;
-        let id = format!("offer{nth}@a");
-        offer(&client, &id, "close_now", json!({"millis": 0})).await.status == 200
-            && offer(&client, &id, "is_closed", json!({})).await.json["result"] == false
-    });
-    assert!(!is_passed.await, "KNOWN BUG: a call ran ahead of a timer that was due");
 }
 
 // An edge handler blocks its thread, on whichever node owns the object.

@@ -1,6 +1,7 @@
 //! A deploy may delay messages, timers, callbacks and effects. It never drops them.
 
 mod builds;
+mod callbacks;
 mod checkouts;
 mod delays;
 mod keeping;

@@ -8,6 +8,9 @@ use serde_json::json;
 use crate::raw::{answer, read, write, write_request};
 use crate::restart_in_turn;
 
+/// Scaled down, to be reached while one delete waits.
+const LONGEST_CHAIN: u32 = 1000;
+
 #[derive(State)]
 struct Auction {
     results: List<u64>,
@@ -34,6 +37,16 @@ impl Auction {
     pub fn close_and_spin(&mut self, turn: &mut Turn<Self>, steps: u64) {
         self.close(turn, steps, 0);
         self.spin(turn, false);
+    }
+
+    /// Two timers that never end, one of which tells the ledger just before it counts as a runaway.
+    pub fn run_away(&mut self, turn: &mut Turn<Self>, nth: u32) {
+        if nth == 0 {
+            self.spin(turn, true);
+        } else if nth == LONGEST_CHAIN - 10 {
+            turn.set_timer("late", turn.now(), Self::CALL.close(0, 0));
+        }
+        turn.set_timer("run", turn.now(), Self::CALL.run_away(nth + 1));
     }
 
     pub fn enter(&mut self, result: u64) {
@@ -100,6 +113,7 @@ fn delete_after(method: &str, args: serde_json::Value) -> Option<serde_json::Val
     deploy(&mut sim, App::new().with_class::<Auction>());
     let (node, auction) = (sim.node("nyc1"), object_key("auction", "vase@nyc1"));
     write(&mut sim, node, &auction, "enter", json!({"result": 0}));
+    sim.limit_chains(LONGEST_CHAIN);
 
     sim.begin_request(node, write_request(&auction, method, args));
     sim.request(node, plain_request(&auction, Operation::Delete)).unwrap().answer.ok()?;
@@ -115,8 +129,12 @@ fn a_delete_passes_a_timer_that_only_sets_itself_but_no_other_beside_it() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_runaway_timer_that_writes_shuts_out_a_delete() {
+fn a_delete_passes_a_runaway_timer_that_writes() {
     let deleted = delete_after("spin", json!({"writes": true}));
-    assert!(deleted.is_some(), "KNOWN BUG: the object cannot be deleted");
+    assert!(deleted.is_some(), "the object cannot be deleted");
+}
+
+#[test]
+fn a_delete_passes_two_runaways_but_not_before_their_time() {
+    assert_eq!(delete_after("run_away", json!({"nth": 0})), Some(json!(1)));
 }

@@ -2,6 +2,7 @@
 
 use roost_core::ids::ObjectKey;
 use roost_core::request::{IdempotencyKey, Request};
+use roost_sdk::testing::World;
 use roost_sdk::{App, Cell, Class, Refusal, State, Turn, class};
 use roost_sim::{Sim, object_key, secs};
 use serde_json::{Value, json};
@@ -194,4 +195,15 @@ fn a_restored_object_expires_an_hour_after_its_last_write_and_not_its_last_refus
         sim.run_for(secs(3));
         assert_eq!(secret(&mut sim), expected);
     }
+}
+
+#[test]
+fn a_world_applies_a_deploys_expiry_to_objects_that_exist() {
+    let world = World::new(App::new().with_class::<ShortCode>());
+    world.call("ann", ShortCode::CALL.issue(4711)).unwrap();
+    world.deploy(App::new().with_class::<LastingCode>());
+    world.advance(secs(10));
+    assert!(world.exists::<LastingCode>("ann"));
+    world.deploy(App::new().with_class::<ShortCode>());
+    assert!(!world.exists::<ShortCode>("ann"));
 }
