@@ -12,5 +12,5 @@
 
 **Test.** `a_buyer_who_was_admitted_before_the_sale_opened_holds_at_once` failed before the fix.
 
-**Cost, and still open.** An opening makes one more call. In such a sale, and in one whose hall alone was deleted and opened again, a skipper can hold seats until the hall has the earlier admissions. The tester measured that time, as refusals before the fix, at 0.1 s with 30,000 queued and 1.8 s with 200,000.
-`known_bug_a_sale_whose_queue_admitted_before_it_opened_refuses_skippers_at_once` shows it.
+**What that left.** In such a sale a skipper could hold seats until the hall had the earlier admissions. The tester measured that time, as refusals before the fix, at 0.1 s with 30,000 queued and 1.8 s with 200,000.
+Now [holds wait for that time](../halls-never-guess.md), and the handler's fix is gone. `a_sale_whose_queue_admitted_before_it_opened_refuses_skippers_at_once` shows it.

@@ -13,3 +13,5 @@
 **Test.** `a_queue_that_was_paced_before_its_hall_was_created_guards_it` failed before the fix.
 
 **Cost.** A busy paced queue with no hall sends one message a second. Such a hall is unguarded until its queue's next join, admission or `pace`.
+
+**Since then** [the hall asks its queue](../halls-never-guess.md), and holds wait for the answer. That closed the windows above.

@@ -30,3 +30,5 @@ carry a queued sale from the old binary through the upgrade, one of them through
 
 **Cost.** An admission shows one round trip to the hall later, and not while the hall is unreachable. A buyer takes two more rows. Neither was measured. A queue that has no pace, and is admitted by hand, guards its hall only after
 `guard_hall`: its callers, `roost bench` among them, expect an admission to show as soon as `admit` answers.
+
+**Since then** [the hall asks its queue](../halls-never-guess.md), and holds wait for the answer. That closed the windows above.

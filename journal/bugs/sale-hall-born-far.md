@@ -11,3 +11,5 @@ Found by a model tester of the second fix to Larkspur's guard, which caused it. 
 **Test.** `the_hall_of_a_sale_is_born_in_the_metro_that_opens_it`. It was not run without the fix, and no tester has tried the fix.
 
 **Cost.** If a queue is already paced and admits its very first buyer during the opening, the hall may refuse that buyer until the queue's first message arrives.
+
+**Since then** [the hall asks its queue](../halls-never-guess.md), and holds wait for the answer. That closed the windows above.

@@ -6,7 +6,6 @@ pub mod checkout;
 pub mod log;
 mod page;
 pub mod payments;
-pub mod queue;
 pub mod register;
 pub mod seatmap;
 mod shop;
@@ -14,6 +13,7 @@ mod shop;
 use roost_sdk::App;
 
 use crate::payments::PaymentServer;
+pub use crate::seatmap::queue;
 
 /// The shop, charging cards at the server that `LARKSPUR_PAYMENT_URL` names.
 pub fn app() -> App {

@@ -37,11 +37,8 @@ struct Opening {
 /// and keeps any pace that has been set since.
 async fn open_sale(edge: Edge) -> Result<Response, Problem> {
     let (sale, opening) = (edge.parameter("sale"), edge.body::<Opening>()?);
-    // Until then no queue guards its hall. Afterwards each finds it by itself.
-    let can_guard = edge.is_upgrade_finished();
-    // Buyers who are in already must not be refused. The hall is then guarded once it has them.
-    let is_guarded = can_guard && edge.call(sale, Queue::CALL.progress()).await?.admitted == 0;
-    let create = match is_guarded {
+    // The last release lacks the method.
+    let create = match edge.is_upgrade_finished() {
         true => SeatMap::CALL.create_guarded(opening.seats),
         false => SeatMap::CALL.create(opening.seats),
     };
@@ -52,10 +49,6 @@ async fn open_sale(edge: Edge) -> Result<Response, Problem> {
         }
         Err(problem) => return Err(problem),
     };
-    // Only now, since the queue's message would have the hall born at its registrar, far from here.
-    if can_guard {
-        edge.call(sale, Queue::CALL.guard_hall()).await?;
-    }
     edge.call(sale, pace).await?;
     Ok(edge::json(&edge.call(sale, SeatMap::CALL.counts()).await?))
 }

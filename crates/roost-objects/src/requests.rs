@@ -61,7 +61,8 @@ impl Owner<'_> {
             }
             Operation::Delete => {
                 let changes = Changes { delete: true, ..Changes::default() };
-                let completion = Completion { result: NULL, changes, unfit_as_reply: None };
+                let completion =
+                    Completion { result: NULL, changes, unfit_as_reply: None, is_postponed: false };
                 let time = object.time(self.txn.cx.now.wall);
                 self.finish_request(object, serving, time, Ok(completion));
             }
@@ -136,6 +137,7 @@ impl Owner<'_> {
         time: Timestamp,
         result: Result<Completion, Failure>,
     ) {
+        let is_postponed = result.as_ref().is_ok_and(|it| it.is_postponed);
         let (result, changes) = match result {
             Ok(Completion { result, changes, .. }) => (Ok(result), changes),
             Err(failure) => (Err(failure), Changes::default()),
@@ -143,7 +145,7 @@ impl Owner<'_> {
         if serving.reads_version.is_some() {
             // Changes mean that the method writes in this build. Later turns have not seen them, so
             // they are dropped.
-            return match changes == Changes::default() {
+            return match changes == Changes::default() && !is_postponed {
                 true => self.conclude(object, serving, result, None),
                 false => {
                     self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild))
@@ -155,6 +157,14 @@ impl Owner<'_> {
         }
         let start = ChainStart::New(serving.delivery.request.trace.as_deref());
         let applied = self.apply(object, changes, time, start);
+        if is_postponed {
+            // No answer is recorded, so the gateway's next try runs the call anew.
+            if let Some(Applied { patch, .. }) = applied {
+                self.save(object, patch);
+            }
+            return self
+                .decline(serving.delivery.reply_to, Verdict::Declined(Problem::Unavailable));
+        }
         self.conclude(object, serving, result, applied);
     }
 

@@ -169,6 +169,8 @@ pub struct Completion {
     pub changes: Changes,
     /// Why a callback would misread `result`. It is looked for only in the turn of a message.
     pub unfit_as_reply: Option<Failure>,
+    /// The call is to run again, and `result` is not its answer.
+    pub is_postponed: bool,
 }
 
 impl Completion {

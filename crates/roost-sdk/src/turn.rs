@@ -74,6 +74,17 @@ impl<'a, C> Turn<'a, C> {
         self.start(effect, Some(then.callback));
     }
 
+    /// Has the call run again shortly, for one that needs an answer from another object first. The
+    /// turn's changes are kept, and its result is dropped. A refusal undoes this like any change.
+    ///
+    /// # Panics
+    /// In the turn of a message, a timer or a callback.
+    pub fn postpone(&mut self) {
+        let is_call = matches!(self.caller(), Caller::Server(_) | Caller::User(_));
+        assert!(is_call, "only a client's call can be postponed");
+        self.draft.is_postponed.set(true);
+    }
+
     /// Drops the object's state and timers. Its messages and effects still go out.
     pub fn delete(&mut self) {
         self.draft.delete_object();

@@ -1,16 +1,20 @@
 //! A hall's seats. A seat has at most one buyer; holds lapse, and purchases never do.
 //!
 //! A free seat has no row, so no method's cost depends on the size of the hall.
+//! The hall and its `queue` call each other, so that is in this folder too.
 
 mod chart;
 mod claim;
+mod guard;
 mod lapses;
+pub mod queue;
 mod references;
+mod roll;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use roost_sdk::{Caller, Cell, Refusal, State, Table, Timestamp, Turn, class, data};
+use roost_sdk::{Caller, Cell, Outcome, Refusal, State, Table, Timestamp, Turn, class, data};
 
 use self::claim::{Claim, held_by, locked_by};
 use self::lapses::Lapse;
@@ -31,6 +35,9 @@ pub struct SeatMap {
     /// The seats that each user had after their last hold. Some may have been given up since.
     user_seats: Table<String, Seats>,
     chart: chart::Pages,
+    /// It has heard that no queue guards it, or has all who have been shown an admission.
+    knows_queue: Cell<bool>,
+    queue_asked_at: Cell<Option<Timestamp>>,
     /// Whether a user must be in `admitted` to hold seats.
     is_guarded: Cell<bool>,
     /// When the queue began to send its buyers. A queue that is deleted and made again begins anew.
@@ -114,13 +121,19 @@ impl SeatMap {
         }
         self.hall.set(&Some(Hall { seats, ..Hall::default() }));
         self.life.set(&Life::new(turn));
+        // What an earlier hall's queue has sent here may be out of date.
+        if self.is_guarded.get() {
+            self.is_guarded.take();
+            self.knows_queue.take();
+        }
         Ok(())
     }
 
-    /// Like `create`, but no user can hold seats until the queue's `guard_hall` lets them in.
+    /// Like `create`, but no user can hold seats until a queue has admitted them.
     pub fn create_guarded(&mut self, turn: &mut Turn<Self>, seats: u64) -> Result<()> {
+        self.create(turn, seats)?;
         self.is_guarded.set(&turn.is_upgrade_finished());
-        self.create(turn, seats)
+        Ok(())
     }
 
     /// Keeps free seats for the buyer for `ttl_ms`. A user gets ten seats and ten minutes at most,
@@ -135,9 +148,10 @@ impl SeatMap {
     ) -> Result<()> {
         let mut ttl = Duration::from_millis(ttl_ms);
         if let Caller::User(_) = turn.caller() {
-            if self.is_guarded.get() && self.admitted.get(&buyer) != Some(self.roll.get()) {
-                return Err(SeatRefusal::NotAdmitted);
+            if self.waits_for_queue(turn) {
+                return Ok(());
             }
+            self.require_admission(&buyer)?;
             self.ration(&buyer, &seats)?;
             ttl = ttl.min(MAX_USER_HOLD);
         }
@@ -267,13 +281,27 @@ impl SeatMap {
         self.change(turn, &seats, None, locked_by(&order))
     }
 
+    /// Says whether there is a hall. If so, its users wait for the queue's buyers from now on.
+    #[roost(internal)]
+    pub fn expect_buyers(&mut self) -> bool {
+        self.knows_queue.take();
+        self.hall.get().is_some()
+    }
+
+    #[roost(internal)]
+    fn on_queue_asked(&mut self, outcome: Outcome<bool>) {
+        if outcome == Ok(false) && self.hall.get().is_some() {
+            self.begin_list(Timestamp::default());
+            self.knows_queue.set(&true);
+        }
+    }
+
     /// Takes the queue's buyers from position `from` on, unless some before them are missing, and
     /// returns how many it has. `is_all` says that nobody behind them has seen an admission.
     #[roost(internal)]
     pub fn let_in(&mut self, roll: Timestamp, from: u64, buyers: Vec<String>, is_all: bool) -> u64 {
         if roll != self.roll.get() {
-            self.roll.set(&roll);
-            self.admissions.set(&0);
+            self.begin_list(roll);
         }
         let known = self.admissions.get();
         if from > known {
@@ -282,6 +310,7 @@ impl SeatMap {
         buyers.iter().for_each(|buyer| self.admitted.insert(buyer, &roll));
         if is_all {
             self.is_guarded.set(&true);
+            self.knows_queue.set(&true);
         }
         let known = known.max(from + buyers.len() as u64);
         self.admissions.set(&known);

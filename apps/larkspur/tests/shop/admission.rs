@@ -57,11 +57,11 @@ fn a_hall_that_is_given_a_queue_lets_in_all_who_were_admitted_before() {
     (0..2600).for_each(|number| join(&world, &buyer(number)));
     world.call(HALL, Queue::CALL.admit(2500)).unwrap();
     world.call(HALL, Queue::CALL.pace(0)).unwrap();
-    hold(&world, &buyer(2499), 0).unwrap();
     world.call(HALL, Queue::CALL.admit(1)).unwrap();
     let place = || world.call(HALL, Queue::CALL.position(&buyer(2500))).unwrap().unwrap();
     assert!(!place().admitted && place().admitting, "the hall has yet to hear");
     assert_eq!(world.call(HALL, Queue::CALL.progress()).unwrap().admitted, 2500);
+    hold(&world, &buyer(2499), 0).unwrap();
 
     world.advance(SECOND);
     assert!(place().admitted);
@@ -100,10 +100,9 @@ fn a_buyer_who_was_admitted_before_the_sale_opened_holds_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_sale_whose_queue_admitted_before_it_opened_refuses_skippers_at_once() {
+fn a_sale_whose_queue_admitted_before_it_opened_refuses_skippers_at_once() {
     let held = hold(&sale_opened_after_ann_was_admitted(), "eve", 0);
-    assert!(held.is_err(), "KNOWN BUG: the hall is unguarded until it has the earlier admissions");
+    assert!(held.is_err(), "the hall is unguarded until it has the earlier admissions");
 }
 
 #[test]
@@ -137,14 +136,13 @@ fn a_sale_that_is_deleted_and_opened_again_forgets_the_old_queues_admissions() {
 fn assert_eve_is_kept_out(world: &World) {
     world.advance(10 * SECOND);
     let held = hold(world, "eve", 0);
-    assert!(held.is_err(), "KNOWN BUG: a user who never joined holds a seat");
+    assert!(held.is_err(), "a user who never joined holds a seat");
     assert_refused(held, "not_admitted");
 }
 
 /// The hall is deleted and made again by `create`, and nobody is admitted afterwards.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_hall_that_is_created_again_is_guarded_from_the_next_join_or_pace() {
+fn a_hall_that_is_created_again_is_guarded_from_the_next_join_or_pace() {
     let world = World::new(larkspur::app());
     open_sale(&world);
     world.call(HALL, Queue::CALL.pace(0)).unwrap();
@@ -158,8 +156,7 @@ fn known_bug_a_hall_that_is_created_again_is_guarded_from_the_next_join_or_pace(
 
 /// The hall is created, and a buyer joins and is admitted, all within a second of the pace.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_hall_created_just_after_the_pace_is_guarded_from_the_next_join() {
+fn a_hall_created_just_after_the_pace_is_guarded_from_the_next_join() {
     let world = World::new(larkspur::app());
     world.call(HALL, Queue::CALL.pace(0)).unwrap();
     world.advance(SECOND / 4);
@@ -167,4 +164,38 @@ fn known_bug_a_hall_created_just_after_the_pace_is_guarded_from_the_next_join() 
     join(&world, "ann");
     world.call(HALL, Queue::CALL.admit(1)).unwrap();
     assert_eve_is_kept_out(&world);
+}
+
+#[test]
+fn a_hall_that_is_created_after_its_queue_is_guarded_from_its_first_hold() {
+    let world = World::new(larkspur::app());
+    world.call(HALL, Queue::CALL.pace(0)).unwrap();
+    join(&world, "ann");
+    world.call(HALL, Queue::CALL.admit(1)).unwrap();
+    for _ in 0..2 {
+        world.call(HALL, SeatMap::CALL.create(9)).unwrap();
+        assert_refused(hold(&world, "eve", 0), "not_admitted");
+        hold(&world, "ann", 0).unwrap();
+        world.delete::<SeatMap>(HALL);
+    }
+}
+
+#[test]
+fn a_queue_that_admits_by_hand_guards_a_hall_that_was_open() {
+    let world = hall_of(9);
+    hold(&world, "bob", 0).unwrap();
+    join(&world, "ann");
+    (0..2500).for_each(|number| join(&world, &number.to_string()));
+    world.call(HALL, Queue::CALL.admit(1)).unwrap();
+    assert_refused(hold(&world, "eve", 1), "not_admitted");
+    hold(&world, "ann", 1).unwrap();
+}
+
+#[test]
+fn a_hall_whose_queue_is_deleted_while_it_waits_for_the_buyers_opens_again() {
+    let world = hall_of(9);
+    join(&world, "ann");
+    world.call(HALL, Queue::CALL.pace(0)).unwrap();
+    world.delete::<Queue>(HALL);
+    hold(&world, "bob", 0).unwrap();
 }

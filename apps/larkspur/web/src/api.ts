@@ -30,7 +30,7 @@ export interface Api {
       refusal: "exists" | "no_such_seat" | "taken" | "not_held" | "too_many_seats" | "not_admitted";
       readOnly: false;
     };
-    /** Like `create`, but no user can hold seats until the queue's `guard_hall` lets them in. */
+    /** Like `create`, but no user can hold seats until a queue has admitted them. */
     create_guarded: {
       args: { seats: number };
       result: null;

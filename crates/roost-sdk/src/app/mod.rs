@@ -321,5 +321,5 @@ fn run_turn(
         });
     }
     let result = if draft.guard.met().is_some() { edge::mark_as_partial(&result) } else { result };
-    Ok(Completion { result, changes, unfit_as_reply })
+    Ok(Completion { result, changes, unfit_as_reply, is_postponed: draft.is_postponed.get() })
 }

@@ -19,13 +19,14 @@ pub struct Draft {
     changes: RefCell<Changes>,
     read_bytes: Cell<usize>,
     written_bytes: Cell<usize>,
+    pub(crate) is_postponed: Cell<bool>,
     pub(crate) guard: Guard,
 }
 
 impl Draft {
     pub(crate) fn new(stored: Arc<dyn Rows>, guard: Guard) -> Self {
-        let (changes, read_bytes, written_bytes) = Default::default();
-        Self { stored, changes, read_bytes, written_bytes, guard }
+        let (changes, read_bytes, written_bytes, is_postponed) = Default::default();
+        Self { stored, changes, read_bytes, written_bytes, is_postponed, guard }
     }
 
     pub(crate) fn take_changes(&self) -> Changes {

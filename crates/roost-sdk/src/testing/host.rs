@@ -17,6 +17,10 @@ use crate::{App, Caller, Failure, Outcome, Timestamp};
 /// 2027-01-01, so that dates in tests look like real ones.
 const START: Timestamp = Timestamp(1_798_761_600_000);
 
+/// As a gateway tries a call again.
+const BETWEEN_TRIES: Duration = Duration::from_millis(10);
+const LONGEST_POSTPONEMENT: Duration = Duration::from_secs(5);
+
 const HAS_ENDED: &str = "the failed work has ended since it was listed";
 
 pub struct Host {
@@ -136,9 +140,17 @@ impl Host {
     }
 
     pub fn call(&mut self, object: &Address, call: &Call, caller: &Caller) -> Outcome<Bytes> {
-        let outcome = self.turn(object, call, caller, false);
-        self.advance(Duration::ZERO);
-        outcome
+        let deadline = self.now + LONGEST_POSTPONEMENT;
+        let mut pause = Duration::ZERO;
+        while self.now < deadline {
+            let outcome = self.turn(object, call, caller, false);
+            self.advance(Duration::ZERO);
+            if let Some(outcome) = outcome.transpose() {
+                return outcome;
+            }
+            self.advance(std::mem::replace(&mut pause, BETWEEN_TRIES));
+        }
+        Err(Failure::refused("unavailable", "the call was postponed until its time was up"))
     }
 
     /// Those that this build cannot read are kept as failed work.
@@ -271,6 +283,7 @@ impl Host {
             }
             Work::Effect(effect) => return self.effects.push((object, effect.clone())),
         };
+        let outcome = outcome.map(|result| result.expect("only a call can be postponed"));
         if let Err(failure) = &outcome {
             let (number, history, is_seen) = match earlier {
                 Some((number, history, is_seen)) => (number, Some(history), is_seen),
@@ -299,13 +312,14 @@ impl Host {
         }
     }
 
+    /// `None` if the call was postponed.
     fn turn(
         &mut self,
         address: &Address,
         call: &Call,
         caller: &Caller,
         is_awaited: bool,
-    ) -> Outcome<Bytes> {
+    ) -> Outcome<Option<Bytes>> {
         let object = self.objects.get(address);
         let completion = self.app.invoke_lacking(
             &self.gaps,
@@ -327,7 +341,7 @@ impl Host {
         if completion.changes != Changes::default() {
             self.commit(address, completion.changes);
         }
-        Ok(completion.result)
+        Ok((!completion.is_postponed).then_some(completion.result))
     }
 
     fn commit(&mut self, address: &Address, changes: Changes) {

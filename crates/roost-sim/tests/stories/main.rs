@@ -17,6 +17,7 @@ mod failover;
 mod far_objects;
 mod full_networks;
 mod full_nodes;
+mod guarded_halls;
 mod holds;
 mod joins;
 mod kept_time;

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use roost_sdk::{Class, Outcome, Timestamp, Turn, data};
 
-use super::Queue;
-use crate::seatmap::SeatMap;
+use super::SeatMap;
+use super::queue::Queue;
 
 /// The most that one turn indexes or sends. A turn can write it even if every byte is escaped.
 const PAGE_BUYERS: usize = 1000;
@@ -32,16 +32,18 @@ pub struct Roll {
 }
 
 impl Queue {
-    /// Asks whether a paced queue has a hall yet, once a second at most.
-    /// Any user can join any queue, so only a pace shows that the hall is meant to have one.
+    /// Any user can join any queue, so only this shows that the hall is meant to have one.
+    pub(super) fn is_run_by_server(&self) -> bool {
+        self.has_sought_hall.get()
+            || self.admitted_per_second.get().is_some()
+            || self.progress.get().admitted > 0
+    }
+
+    /// Tells a hall that may have asked before a server ran the queue.
     pub(super) fn seek_hall(&mut self, turn: &mut Turn<Self>) {
-        if turn.is_upgrade_finished()
-            && self.admitted_per_second.get().is_some()
-            && self.roll.get().is_none()
-            && self.hall_sought_at.get().is_none_or(|at| at + RETRY_AFTER <= turn.now())
-        {
-            self.hall_sought_at.set(&Some(turn.now()));
-            turn.ask(turn.id(), SeatMap::CALL.counts(), Self::CALL.on_hall_sought());
+        if turn.is_upgrade_finished() && !self.has_sought_hall.get() && self.roll.get().is_none() {
+            self.has_sought_hall.set(&true);
+            turn.ask(turn.id(), SeatMap::CALL.expect_buyers(), Self::CALL.on_hall_sought());
         }
     }
 

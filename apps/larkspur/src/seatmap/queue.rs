@@ -1,28 +1,26 @@
 //! A waiting room. Each buyer gets one position for good, and admission goes in that order.
 
-mod roll;
-
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
 
-use roost_sdk::{Cell, Class, Outcome, State, Table, Timestamp, Turn, class, data};
+use roost_sdk::{Cell, Class, Outcome, State, Table, Turn, class, data};
 
-use self::roll::Roll;
+use super::roll::Roll;
 use crate::page::DEFAULT_PAGE;
-use crate::seatmap::Counts;
 
 #[derive(State)]
 pub struct Queue {
-    progress: Cell<Progress>,
-    positions: Table<String, u64>,
+    pub(super) progress: Cell<Progress>,
+    pub(super) positions: Table<String, u64>,
     /// While this is above zero and anyone waits, the door timer is set. `None` until it is first set.
-    admitted_per_second: Cell<Option<u64>>,
-    hall_sought_at: Cell<Option<Timestamp>>,
+    pub(super) admitted_per_second: Cell<Option<u64>>,
+    /// Once is enough, since a hall that is created later asks.
+    pub(super) has_sought_hall: Cell<bool>,
     /// `None` unless the queue guards a hall.
-    roll: Cell<Option<Roll>>,
+    pub(super) roll: Cell<Option<Roll>>,
     /// The reverse of `positions`, which only a roll needs.
-    by_position: Table<u64, String>,
+    pub(super) by_position: Table<u64, String>,
 }
 
 #[data]
@@ -48,7 +46,9 @@ impl Queue {
     /// Returns the buyer's position, the same one if they have joined before.
     #[roost(user = buyer)]
     pub fn join(&mut self, turn: &mut Turn<Self>, buyer: String) -> u64 {
-        self.seek_hall(turn);
+        if self.is_run_by_server() {
+            self.seek_hall(turn);
+        }
         if let Some(position) = self.positions.get(&buyer) {
             return position;
         }
@@ -70,8 +70,6 @@ impl Queue {
         if self.admitted_per_second.update(|pace| pace.replace(per_second)).unwrap_or(0) == 0 {
             self.schedule_door(turn);
         }
-        // The hall may have been created since the last pace.
-        self.hall_sought_at.take();
         self.seek_hall(turn);
     }
 
@@ -85,9 +83,8 @@ impl Queue {
     /// From now on the hall with this id refuses holds to users who are not admitted. It does nothing
     /// until an upgrade of Roost is finished.
     pub fn guard_hall(&mut self, turn: &mut Turn<Self>) {
-        if turn.is_upgrade_finished() || self.roll.get().is_some() {
-            self.begin_roll(turn);
-        }
+        self.seek_hall(turn);
+        self.send_page(turn);
     }
 
     /// Lets in up to `count` more of those who wait, and returns how many are admitted in all.
@@ -132,20 +129,38 @@ impl Queue {
         }
     }
 
+    /// Says whether the queue guards its hall, and if so sends it the buyers that it lacks.
     #[roost(internal)]
-    fn on_hall_sought(&mut self, turn: &mut Turn<Self>, outcome: Outcome<Counts>) {
-        if outcome.is_ok_and(|Counts { free, held, sold }| (free, held, sold) != (0, 0, 0)) {
+    pub fn serve_hall(&mut self, turn: &mut Turn<Self>) -> bool {
+        let guards = self.is_run_by_server();
+        if guards {
             self.begin_roll(turn);
+        }
+        guards
+    }
+
+    #[roost(internal)]
+    pub(super) fn on_hall_sought(&mut self, turn: &mut Turn<Self>, outcome: Outcome<bool>) {
+        match outcome {
+            Ok(true) => self.begin_roll(turn),
+            Ok(false) => {}
+            Err(_) => self.has_sought_hall.set(&false),
         }
     }
 
     #[roost(internal)]
-    fn index(&mut self, turn: &mut Turn<Self>, after: String) {
+    pub(super) fn index(&mut self, turn: &mut Turn<Self>, after: String) {
         self.index_page(turn, Some(after));
     }
 
     #[roost(internal)]
-    fn on_let_in(&mut self, turn: &mut Turn<Self>, from: u64, to: u64, outcome: Outcome<u64>) {
+    pub(super) fn on_let_in(
+        &mut self,
+        turn: &mut Turn<Self>,
+        from: u64,
+        to: u64,
+        outcome: Outcome<u64>,
+    ) {
         self.on_page_answered(turn, (from, to), outcome);
     }
 
