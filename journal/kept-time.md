@@ -7,7 +7,7 @@ But a node that stays up knows that no month has passed. The rule is now:
 > Wall clocks steer the time, slowly and by 10 s at most. They set it only when nobody has kept it, and then never below the logs.
 > Only an operator makes it jump.
 
-A model tester then found that this rule split the time, and [it was amended](one-time.md).
+A model tester then found that this rule split the time, and [it was amended](one-time.md), and then [replaced](latest-time.md).
 
 ## Options
 

@@ -3,7 +3,7 @@
 [Keeping the time](kept-time.md) trusted the monotonic clock and a hurried start too far. A model tester showed that members could then keep
 different times for good, and a hold lost the difference when its hall changed owner:
 [after a pause](bugs/pause-splits-time.md), [a slow clock at boot](bugs/late-metro-frees-holds.md), [a time alone](bugs/lone-survivor-sets-time.md),
-[a start beside a paused peer](bugs/paused-peer-sets-time.md) and [a jump that missed a metro](bugs/accept-time-misses-a-metro.md). Two rules were added:
+[a start beside a paused peer](bugs/paused-peer-sets-time.md) and [a jump that missed a metro](bugs/accept-time-misses-a-metro.md). Two rules were added, and the first was later [replaced](latest-time.md):
 
 > Within a shard, a time that is behind catches up as far as three wall clocks and one peer's time have both come.
 > Between shards, no object leaves a node whose time is behind the wall clocks.
@@ -34,7 +34,7 @@ Each is two runs that no node can tell apart. The last release was right in the 
 | Only three members return, and one clock is slow by less than the outage | A shorter outage, and two fast clocks |
 | Every member that kept the time was paused (a lone one: for over a day) | They ran on, and every wall clock jumped |
 
-[Three fast clocks at a restart](bugs/three-restart-beside-keepers.md) still set the time if two members that kept it are not in reach.
+[Three fast clocks at a restart](bugs/three-restart-beside-keepers.md) still set the time, until that replacement, if two members that kept it were not in reach.
 
 ## What it cost
 

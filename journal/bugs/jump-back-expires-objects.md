@@ -27,7 +27,6 @@ On real processes, `checkout/clock_jumps.rs`.
 
 **Cost.** See the decision. After a jump forward, the timers of an object that is still ahead are late by the time since its last write.
 
-**Left.** A restart of every node is not noted as a leap, since it looks like an outage. So an operator who accepts a false jump back, and then
-restarts all nodes with right clocks instead of accepting again, still meets the old effect. So does a cluster whose slow clocks set
-the time back before `finish-upgrade`, if it is put right that way. The runbook says not to, and
-`known_bug_a_jump_back_that_is_undone_by_a_restart_of_all_nodes_expires_objects` shows it.
+**A restart as the leap.** An operator who accepted a false jump back, and then restarted all nodes with right clocks, still met the old effect, since that looks like an
+outage. Now any start over 10 s after the node's log ends is noted as a leap (`a_jump_back_that_is_undone_by_a_restart_of_all_nodes_frees_no_seat`). That needs the
+log's notes, so it waits for `finish-upgrade`.

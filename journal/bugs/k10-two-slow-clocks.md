@@ -1,7 +1,6 @@
 # Two slow clocks of four set the time back after a power cut
 
-Report: `time-leads/k10-two-slow-clocks` (K10). **It is fixed only where every member restarts.** If the two slow machines were paused instead, the time can still
-fall below the logs, and [an expired token writes again](expired-token-still-revives.md).
+Report: `time-leads/k10-two-slow-clocks` (K10). Its other half, in which the two slow machines were paused, was [fixed later](expired-token-still-revives.md).
 
 **Who found it.** Seeds 3396 and 770016366, after which the promise was narrowed. The model tester of time leads showed the harm on real processes.
 
@@ -21,5 +20,5 @@ peer kept the time; a unit test showed that it then dragged down the nodes that 
 `with_every_clock_slow_the_time_goes_on_from_where_the_logs_end` and `two_fast_clocks_do_not_outvote_the_one_other_member_that_returns`.
 
 **Cost, and what is left.** See the decision. In an upgraded cluster the notes wait for `finish-upgrade`. A clock that is slow by less than the outage
-can still make the time late, as `known_bug_a_clock_that_is_slow_by_less_than_an_outage_makes_the_time_late` shows. Two such clocks
-[skip the wait for more](two-slow-clocks-skip-the-wait.md).
+can still make the time late if members are lost, as `known_bug_a_clock_that_is_slow_by_less_than_an_outage_makes_the_time_late` shows. Two such clocks
+[skipped the wait for more](two-slow-clocks-skip-the-wait.md).

@@ -15,4 +15,4 @@ by demand or at its birth. We first waited for members that were declared lost t
 **Tests.** In `stories/one_time.rs`, seen to fail without the fix: `members_whose_clocks_disagree_after_a_power_cut_wait_for_more` and `a_hall_stays_in_a_metro_whose_time_is_late_until_that_is_mended`.
 
 **Cost, and what is left.** Such a shard serves up to 28 s later. If no further member comes, it still starts late, where the last release went by two clocks against one
-(`known_bug_a_clock_that_is_slow_by_less_than_an_outage_makes_the_time_late`). See [the decision](../one-time.md).
+(`known_bug_a_clock_that_is_slow_by_less_than_an_outage_makes_the_time_late`). See [the decision](../one-time.md). Members [now wait](../latest-time.md) for all that are not lost.

@@ -1,6 +1,6 @@
 # One paused machine sets the time, though a member with a right clock ran on
 
-**Open.** Report: `fix-core2/one-paused-beats-a-right-keeper`. **d031bd6 does not have it** (0 of 6 runs). 11ac737 has, so the second fix missed it.
+Report: `fix-core2/one-paused-beats-a-right-keeper`. **d031bd6 does not have it** (0 of 6 runs). 11ac737 has, so the second fix missed it.
 
 **Who found it.** A model tester of the [second fix to the cluster's time](../one-time.md), on real processes with shifted clocks.
 
@@ -11,7 +11,9 @@ At 30 s the time is disputed until an operator acts, and no object moves. It pas
 **Cause.** It was read, not traced. Of two keepers that differ, `find_time` takes the earlier (`overrule(0, &times, 1)`), against the node's own wall clock and the other keeper.
 Those two then outvote the right keeper in `keep_time`, whose guard needs over 10 s and a reading of three clocks.
 
-**A fix.** None was tried. The earlier time is taken on purpose, since a late message makes a time look later than it may be, and a time that is too late expires objects.
+**Fix.** [The latest time wins](../latest-time.md). A node that starts also waits for a second keeper, unless three wall clocks bear the first one out. The fear of late messages was
+groundless: a reading's earlier bound is never ahead of its clock.
 
-**Test.** `known_bug_a_hold_lapses_on_time_if_one_member_ran_on_while_one_was_paused`, in `stories/known_bugs/late_time.rs`. A cut of 1 s makes the
-returning member hear the paused one first. It shows the bug on 40 of 40 seeds, and on 19 of 20 without the cut.
+**Test.** `a_hold_lapses_on_time_if_one_member_ran_on_while_one_was_paused`, in `stories/paused_machines.rs`, which failed on 40 of 40 seeds before.
+
+**Cost, and what is left.** See [the decision](../latest-time.md).

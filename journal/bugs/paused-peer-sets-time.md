@@ -1,7 +1,6 @@
 # Nodes that started took a paused peer's time
 
-Report: `fix-clocks/paused-peer-sets-time`. **Only the case of one paused machine is fixed.** With two, the time can still fall below the logs, and
-[an expired token writes again](expired-token-still-revives.md).
+Report: `fix-clocks/paused-peer-sets-time`. This fix mended only the case of one paused machine. That of two was [fixed later](expired-token-still-revives.md).
 
 **Who found it.** A model tester of the change that made the cluster [keep its time](../kept-time.md).
 
@@ -17,5 +16,4 @@ each other. A node that hears any clock or time unlike its own now pings all its
 **Tests.** In `stories/one_time.rs`, seen to fail without the fix: `members_that_start_believe_their_wall_clocks_over_one_peer_that_was_paused` and `two_paused_peers_do_not_take_the_time_below_the_logs`.
 
 **Cost, and what is left.** One member that stays up no longer guards four that restart against clocks that are fast by up to a day. Two paused peers still
-outvote a node that returns alone, and often two that return together: the second test passes, but the report's script failed 3 of 5 runs. One paused peer
-[can outvote a member that ran on](one-paused-beats-a-right-keeper.md). See [the decision](../one-time.md).
+outvoted nodes that returned, and one [could outvote a member that ran on](one-paused-beats-a-right-keeper.md), until [the rule was replaced](../latest-time.md).

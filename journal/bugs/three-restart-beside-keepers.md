@@ -9,9 +9,10 @@ The last release does so with no restart.
 
 **Cause.** Nodes that start wait 2 s for a member that kept the time, and cannot tell one that is out of reach from one that is dead.
 
-**Fix.** **None: it is open.** The manual had promised that one member that stays up is enough, and now says two that are in reach. The simulator had excused
-any start with three nodes that kept no time. It now excuses none while two members that kept it run on a sound network.
+**Fix.** They [wait for every member](../latest-time.md) that is not declared lost. Logs also note how fast a node's clock was, so even a restart of all five does not
+settle a dispute. The simulator excuses no start while two members keep the time, in reach or not.
 
-**Tests.** In `stories/one_time.rs`: `known_bug_three_members_that_restart_with_fast_clocks_and_hear_no_other_set_the_time`.
+**Tests.** `three_members_that_restart_with_fast_clocks_and_hear_no_other_do_not_set_the_time` in `stories/one_time.rs`, which failed before. In `stories/kept_time.rs`:
+`members_whose_clocks_jump_while_they_are_down_wait_for_those_that_are_out_of_reach` and `a_restart_of_all_nodes_does_not_settle_a_dispute`.
 
-**Cost, and what is left.** It takes three wrong clocks. Logs could note a dispute as well as the time, so that a start knows its clock to be suspect. That was not tried. See [the decision](../one-time.md).
+**Cost, and what is left.** See [the decision](../latest-time.md).

@@ -1,6 +1,6 @@
 # Two paused machines take the right members' time back
 
-**Open.** Reports: `fix-core2/two-paused-free-holds` and `fix-core2/two-paused-drag-time-back`.
+Reports: `fix-core2/two-paused-free-holds` and `fix-core2/two-paused-drag-time-back`.
 
 **Who found it.** A model tester of the [second fix to the cluster's time](../one-time.md), on real processes with shifted clocks.
 
@@ -18,8 +18,9 @@ With the same wrong wall clocks and monotonic clocks that run on, all three pass
 **Cause.** In `keep_time`, the rule that two paused peers do not outvote a time applies only above `MAX_STEERING_MS`, and needs `walls.second`. Otherwise
 `overrule(.., 2)` steps a right node back, and `is_closer` is a tie. With the clocks two against two `lag_ms` is 0, so `is_late` is false and objects may leave.
 
-**A fix.** None was tried. It must cover pauses under 10 s, and a right member that no other clock seconds.
+**Fix.** [The latest time wins](../latest-time.md). Peers alone take no node back, and the paused ones catch up with one member that ran on.
 
-**Tests.** In `stories/known_bugs/late_time.rs`: `known_bug_a_hold_lasts_its_time_when_its_hall_moves_after_two_machines_were_paused` and
-`known_bug_a_hold_lapses_on_time_if_two_members_ran_on_while_two_were_paused`. Left to the race, the second held on 1 of 20 seeds, so both
-cut the paused machines from one right member for 2 s. They then show the bug on 40 of 40. The case with two down has no test.
+**Tests.** In `stories/paused_machines.rs`: `a_hold_lasts_its_time_when_its_hall_moves_after_two_machines_were_paused` and
+`a_hold_lapses_on_time_if_two_members_ran_on_while_two_were_paused`, which failed on 40 of 40 seeds before. The model has the case with two down.
+
+**Cost, and what is left.** See [the decision](../latest-time.md).

@@ -1,6 +1,6 @@
 # Two slow clocks skip the wait for more clocks
 
-**Open.** Report: `fix-core2/two-slow-clocks-skip-the-wait`. **d031bd6 does not have it.** 11ac737 has, so the second fix missed it.
+Report: `fix-core2/two-slow-clocks-skip-the-wait`. **d031bd6 does not have it.** 11ac737 has, so the second fix missed it.
 
 **Who found it.** A model tester of the [second fix to the cluster's time](../one-time.md), on real processes with shifted clocks.
 
@@ -9,6 +9,8 @@ puts every clock right. All five are 25 s late until `accept-time`, an overdue h
 
 **Cause.** `Walls::doubt` needs two later clocks. Of three with two equally slow only one is later, so the members wait `PATIENCE`, 2 s, and not the 30 s that the manual gives.
 
-**A fix.** None was tried. If one later clock were enough for doubt, one fast clock would delay such a start by 30 s too.
+**Fix.** There is no doubt to judge any more: members that kept no time [wait for every member](../latest-time.md) that is not lost. The shard could not serve without them anyway.
 
-**Test.** `known_bug_members_wait_for_more_clocks_after_a_power_cut_if_two_of_three_are_slow`, in `stories/known_bugs/late_time.rs`. It shows the bug on 40 of 40 seeds.
+**Test.** `members_wait_for_more_clocks_after_a_power_cut_if_two_of_three_are_slow`, in `stories/paused_machines.rs`, which failed on 40 of 40 seeds before.
+
+**Cost, and what is left.** See [the decision](../latest-time.md).

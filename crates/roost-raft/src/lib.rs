@@ -121,8 +121,8 @@ impl Shards {
             tracing::warn!(%shard, "the configuration is older than the data, and waits for news");
         }
         shards.join_as_founder(cx, restored.known_shards.is_some());
-        if let Some(time) = restored.time {
-            cx.clock.resume_from(time);
+        if restored.known_shards != Some(0) {
+            cx.clock.resume_from(restored.time);
             cx.now = cx.clock.now();
         }
         Ok(shards)
@@ -264,6 +264,9 @@ impl Shards {
             cx.clock.set_lost(|node| {
                 roster::is_lost(&cx.map, node) || !roster::is_present(&cx.map, node)
             });
+            if cx.map.wire_5_in_force() {
+                cx.clock.allow_setbacks();
+            }
             cx.clock.witnesses().into_iter().for_each(|node| self.host.outbox.ping(node));
             self.health.sample(cx, &self.replicas);
         }

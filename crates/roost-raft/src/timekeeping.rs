@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use roost_storage::Storage;
 use roost_types::Context;
-use roost_types::time::Timestamp;
+use roost_types::time::TimeNote;
 
 use crate::log::{Logged, StateChange};
 
@@ -16,23 +16,19 @@ const SYNC_WITHIN: Duration = Duration::from_mins(1);
 
 pub struct TimeNotes {
     /// The last in the log, by this start or an earlier one.
-    pub last: Option<Timestamp>,
+    pub last: Option<TimeNote>,
 }
 
 impl TimeNotes {
     pub fn note(&mut self, cx: &Context, storage: &mut Storage) {
-        let now = cx.now;
-        let gap = self.last.map_or(NOTE_EVERY, |last| last.since(now.wall) + now.wall.since(last));
-        if gap < NOTE_EVERY || !cx.clock.keeps_time() || !cx.map.wire_5_in_force() {
+        let Some(note) = cx.clock.note().filter(|_| cx.map.wire_5_in_force()) else { return };
+        let gap = |last: TimeNote| last.time.since(note.time) + note.time.since(last.time);
+        if self.last.is_some_and(|last| gap(last) < NOTE_EVERY) {
             return;
         }
-        // After a jump back, the last note would prove a time that the cluster has given up.
-        let wait = if self.last.is_some_and(|last| last > now.wall) {
-            Duration::ZERO
-        } else {
-            SYNC_WITHIN
-        };
-        storage.log_by(&Logged::<StateChange>::Time(now.wall), now.instant + wait);
-        self.last = Some(now.wall);
+        let is_urgent = self.last.is_some_and(|last| note.corrects(&last));
+        let wait = if is_urgent { Duration::ZERO } else { SYNC_WITHIN };
+        storage.log_by(&Logged::<StateChange>::Time(note), cx.now.instant + wait);
+        self.last = Some(note);
     }
 }

@@ -68,12 +68,6 @@ impl Network {
         self.last_arrivals.len()
     }
 
-    /// Whether every packet arrives, and soon.
-    pub fn is_sound(&self) -> bool {
-        let is_lossless = self.cuts.is_empty() && self.faults.loss == 0.0;
-        is_lossless && self.slow.is_empty() && self.bottlenecks.is_empty()
-    }
-
     /// When each copy of a packet that is sent `now` arrives.
     pub fn arrivals(
         &mut self,

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use roost_core::cluster::NodeState;
 use roost_core::ids::NodeId;
 use roost_core::time::MAX_STEERING;
 
 use crate::Sim;
 use crate::clock::MAX_DRIFT_PPM;
 use crate::dice::{ms, secs};
-use crate::machine::Machine;
 
 /// This many wrong clocks in each shard must not move any leader's time.
 pub const HARMLESS: usize = 2;
@@ -114,8 +114,8 @@ impl Sim {
         })
     }
 
-    /// Lets leaders go by any wall clock's time, so that a story can show what harm that does.
-    pub fn excuse_any_clocks_time(&mut self) {
+    /// Lets leaders go by any wall clock's time, as they may once an operator has believed one.
+    pub(crate) fn excuse_any_clocks_time(&mut self) {
         for (_, offset_ms) in self.wrong_offsets() {
             self.time_errors.excused.cover(offset_ms);
         }
@@ -144,28 +144,23 @@ impl Sim {
     }
 
     /// Three nodes that have all just started may have only their wall clocks and logs. Two wrong
-    /// clocks must not make them early even so, nor late unless a member is missing, and then only by
-    /// a time that no log rules out. Nothing is excused if two members in reach have kept the time.
+    /// clocks must not make them early even so, nor late unless a member is lost, and then only by
+    /// a time that no log rules out. Nothing is excused if two members have kept the time.
     fn excuse_a_start_with_no_keeper(&mut self, id: NodeId) {
         let keeps = |it| self.core(it).is_some_and(|node| node.context().clock.keeps_time());
         if self.nodes().filter(|&it| it == id || !keeps(it)).count() <= HARMLESS {
             return;
         }
-        let is_running = |it: &Machine| it.process.as_ref().is_some_and(|it| !it.paused);
-        if self.network.is_sound() {
-            let is_keeper = |it: &&NodeId| {
-                **it != id && keeps(**it) && is_running(&self.machines[it.0 as usize])
-            };
-            let has_keepers = |voters: &Vec<NodeId>| voters.iter().filter(is_keeper).count() >= 2;
-            let shards = self.statuses(id);
-            if !shards.is_empty() && shards.iter().all(|it| it.voters.iter().all(has_keepers)) {
-                return;
-            }
+        let has_keepers =
+            |voters: &Vec<NodeId>| voters.iter().filter(|&&it| it != id && keeps(it)).count() >= 2;
+        let shards = self.statuses(id);
+        if !shards.is_empty() && shards.iter().all(|it| it.voters.iter().all(has_keepers)) {
+            return;
         }
         if self.is_outvoted() {
             return self.excuse_any_clocks_time();
         }
-        if self.machines.iter().all(is_running) && self.network.is_sound() {
+        if !self.nodes().any(|it| self.map().node(it).state == NodeState::Gone) {
             return;
         }
         // Any log is from after the simulation began. In its first moments there may be none.

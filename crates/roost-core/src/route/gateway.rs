@@ -321,7 +321,7 @@ impl Gateway {
     }
 
     fn stamp(&mut self, cx: &Context, shard: ShardId) -> AttemptId {
-        let is_current = |at| !cx.clock.keeps_time() || cx.now.instant - at < SKEW_LIFE;
+        let is_current = |at| cx.now.instant - at < SKEW_LIFE || cx.clock.is_unchecked();
         let skew = self.skews.get(&shard).filter(|it| is_current(it.1)).map_or(0, |it| it.0);
         self.last_nonce = self.last_nonce.wrapping_add(1);
         AttemptId {

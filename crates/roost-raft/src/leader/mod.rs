@@ -195,8 +195,8 @@ impl Leadership {
         {
             self.roll_calls.on_quorum(sent_at);
         }
-        let is_ready = member.state.commit() >= self.first && cx.clock.keeps_time();
-        if is_ready && self.lease.start_serving(cx.now.instant) {
+        let is_ready = || member.state.commit() >= self.first && cx.clock.is_confirmed();
+        if !self.lease.is_serving() && is_ready() && self.lease.start_serving(cx.now.instant) {
             self.needs_broadcast = true;
             let (shard, term) = (member.state.shard, member.state.term());
             tracing::debug!(%shard, %term, "serving");

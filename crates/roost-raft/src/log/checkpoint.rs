@@ -6,7 +6,7 @@ use bytes::Bytes;
 use roost_storage::{Damage, Replay, Storage};
 use roost_types::codec;
 use roost_types::ids::ShardId;
-use roost_types::time::Timestamp;
+use roost_types::time::TimeNote;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +28,7 @@ pub fn founding_preamble() -> Bytes {
 pub fn preamble<'a>(
     known_shards: u32,
     states: impl Iterator<Item = &'a PersistentState>,
-    time: Option<Timestamp>,
+    time: Option<TimeNote>,
 ) -> Bytes {
     let states = states.map(|state| (state.shard, state.save())).collect();
     let preamble = Preamble { known_shards, states };
@@ -40,7 +40,7 @@ pub struct Restored {
     /// `None` on an empty disk.
     pub known_shards: Option<u32>,
     pub states: BTreeMap<ShardId, PersistentState>,
-    pub time: Option<Timestamp>,
+    pub time: Option<TimeNote>,
 }
 
 pub fn restore(storage: &mut Storage, replay: Replay) -> Result<Restored, Damage> {

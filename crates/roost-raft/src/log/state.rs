@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use roost_storage::{RecordSeq, Storage, WriteSet};
 use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, NodeId, ShardId, Term};
-use roost_types::time::{Instant, Timestamp};
+use roost_types::time::{Instant, TimeNote};
 use roost_types::wire::raft::{CopyCursor, Holding, LogBase, LogEntry, Payload, QUORUM, RowKey};
 use serde::{Deserialize, Serialize};
 
@@ -61,7 +61,7 @@ pub enum Logged<R = StateChange> {
     /// Shards with lower ids are never to be founded on this disk again.
     KnownShards(u32),
     /// The cluster's time, which a later start must not fall below.
-    Time(Timestamp),
+    Time(TimeNote),
 }
 
 /// A persistent state in a checkpoint, beside rows that are applied through `commit`.

@@ -269,6 +269,34 @@ fn a_gateway_forgets_that_a_shards_time_once_differed_from_its_own() {
     assert_eq!(sim.total(|counters| counters.retries), before);
 }
 
+#[test]
+fn a_restart_of_all_nodes_does_not_settle_a_dispute() {
+    for (wrong, after_ms) in [(3, 31 * DAY_MS), (5, 31 * DAY_MS), (5, 0)] {
+        let mut shop = Shop::open();
+        shop.step_first_clocks(wrong, 31 * DAY_MS);
+        shop.sim.run_for(secs(3));
+        shop.cut_power(20, 5, wrong, after_ms);
+        shop.assert_nothing_is_lost();
+        shop.assert_errors_within(0..=5);
+    }
+}
+
+#[test]
+fn members_whose_clocks_jump_while_they_are_down_wait_for_those_that_are_out_of_reach() {
+    let mut shop = Shop::open();
+    let nodes: Vec<_> = shop.sim.nodes().collect();
+    let (restarted, others) = nodes.split_at(3);
+    restarted.iter().for_each(|&id| shop.sim.crash(id));
+    shop.step_first_clocks(3, HOUR_MS);
+    shop.sim.partition(restarted, others);
+    restarted.iter().for_each(|&id| shop.sim.start(id));
+    shop.sim.run_for(secs(120));
+    shop.sim.mend_links();
+    shop.sim.run_for(secs(10));
+    shop.assert_nothing_is_lost();
+    shop.assert_errors_within(0..=5);
+}
+
 /// No node can tell this from an outage of a month: see `journal/kept-time.md`.
 #[test]
 #[should_panic(expected = "KNOWN BUG")]
@@ -278,7 +306,7 @@ fn known_bug_three_fast_clocks_after_a_power_cut_expire_objects() {
     assert_eq!(shop.chart(), "h.", "KNOWN BUG: a hold of ten minutes lapsed in seconds");
 }
 
-/// No node can tell this from a shorter outage and two fast clocks.
+/// With two members lost, no node can tell this from a shorter outage and two fast clocks.
 #[test]
 #[should_panic(expected = "KNOWN BUG")]
 fn known_bug_a_clock_that_is_slow_by_less_than_an_outage_makes_the_time_late() {
@@ -288,13 +316,11 @@ fn known_bug_a_clock_that_is_slow_by_less_than_an_outage_makes_the_time_late() {
     assert_eq!(shop.chart(), "h.", "KNOWN BUG: a hold is 30 s overdue");
 }
 
-/// The restart looks like an outage, which an object that is ahead rightly counts as time.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_jump_back_that_is_undone_by_a_restart_of_all_nodes_expires_objects() {
+fn a_jump_back_that_is_undone_by_a_restart_of_all_nodes_frees_no_seat() {
     let mut shop = Shop::open();
     shop.sim.set_time(-HOUR_MS);
     shop.sim.run_for(secs(10));
     shop.cut_power(1, 5, 5, 0);
-    assert_eq!(shop.chart(), "h.", "KNOWN BUG: a hold of ten minutes lapsed in seconds");
+    assert_eq!(shop.chart(), "h.", "a hold of ten minutes lapsed in seconds");
 }

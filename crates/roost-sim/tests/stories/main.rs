@@ -34,6 +34,7 @@ mod one_time;
 mod overload;
 mod pacing;
 mod paths;
+mod paused_machines;
 mod placement;
 mod raw;
 mod regions;

@@ -63,15 +63,20 @@ fn boot_with_a_slow_clock(sim: &mut Sim, members: &[NodeId], later: Duration) {
 
 #[test]
 fn members_whose_clocks_disagree_after_a_power_cut_wait_for_more() {
-    let (mut sim, _, members) = cluster(&[5, 5]);
-    boot_with_a_slow_clock(&mut sim, &members, secs(5));
-    assert_true_time(&sim);
+    for later in [secs(5), secs(40)] {
+        let (mut sim, _, members) = cluster(&[5, 5]);
+        boot_with_a_slow_clock(&mut sim, &members, later);
+        assert_true_time(&sim);
+    }
 }
 
 #[test]
 fn a_hall_stays_in_a_metro_whose_time_is_late_until_that_is_mended() {
     let (mut sim, hall, members) = cluster(&[5, 5]);
-    boot_with_a_slow_clock(&mut sim, &members, secs(40));
+    pause(&mut sim, &members, &|sim| sim.run_for(secs(40)));
+    members.iter().for_each(|&id| sim.resume(id));
+    sim.run_for(secs(10));
+    assert!(worst_error(&sim) > secs(39));
     hold(&mut sim, &hall, 30_000);
     let london = sim.node("lon1");
     let site = sim.core(london).unwrap().context().map.node(london).site;
@@ -161,10 +166,8 @@ fn known_bug_the_time_is_late_if_every_member_that_kept_it_was_paused() {
     assert!(worst_error(&sim) < secs(1), "KNOWN BUG: the time is late by the pause");
 }
 
-/// No node that starts can tell a member that is out of reach from one that is dead.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_three_members_that_restart_with_fast_clocks_and_hear_no_other_set_the_time() {
+fn three_members_that_restart_with_fast_clocks_and_hear_no_other_do_not_set_the_time() {
     let (mut sim, hall, members) = cluster(&[5]);
     hold(&mut sim, &hall, 600_000);
     members.iter().for_each(|&id| sim.step_clock(id, 3_600_000));
@@ -175,5 +178,5 @@ fn known_bug_three_members_that_restart_with_fast_clocks_and_hear_no_other_set_t
     sim.run_for(secs(5));
     sim.heal();
     sim.run_for(secs(5));
-    assert!(is_held(&mut sim, &hall), "KNOWN BUG: a hold of ten minutes lapsed in seconds");
+    assert!(is_held(&mut sim, &hall), "a hold of ten minutes lapsed in seconds");
 }

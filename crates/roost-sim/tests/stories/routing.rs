@@ -45,10 +45,15 @@ fn requests_that_waited_for_a_leader_do_not_flood_it() {
     let (gateway, lost_at) = (sim.node("nyc5"), sim.now());
     let put = |value| sim.begin(gateway, Ask::new(&register, Call::Put { value }));
     let writes: Vec<_> = (2..1000).map(put).collect();
+    let mut turns = Vec::new();
     while sim.requests_in_flight() > 0 {
         let turns_before = sim.total(|counters| counters.turns);
         sim.run_for(ms(1));
-        assert!(sim.total(|counters| counters.turns) - turns_before < 100);
+        turns.push(sim.total(|counters| counters.turns) - turns_before);
+    }
+    // The pace lets 99 go each round trip. A few more leave at random, as their longest wait ends.
+    for (span_ms, limit) in [(1, 150), (3, 297), (10, 500)] {
+        assert!(turns.windows(span_ms).all(|it| it.iter().sum::<u64>() < limit), "{turns:?}");
     }
     assert!(writes.into_iter().all(|write| sim.wait_for(write).unwrap().answer.is_ok()));
     assert!(sim.now() - lost_at < ms(1200), "{:?}", sim.now() - lost_at);

@@ -27,6 +27,15 @@ pub struct Range {
 impl Range {
     const ANY: Self = Self { earliest: i64::MIN, latest: i64::MAX };
 
+    pub fn at(time: i64) -> Self {
+        Self { earliest: time, latest: time }
+    }
+
+    /// The times that most of the clocks, and `at_least` so many, do not rule out.
+    pub fn allowed_by_most(clocks: &[Self], at_least: usize) -> Self {
+        Self::allowed_by(clocks, majority(clocks.len()).max(at_least))
+    }
+
     /// The times that `needed` of the clocks are not surely ahead of, nor surely behind.
     pub fn allowed_by(clocks: &[Self], needed: usize) -> Self {
         if clocks.len() < needed {
@@ -61,7 +70,7 @@ impl Range {
 
     /// Whether it is further behind than an honest clock can be behind a time that was kept.
     pub fn is_far_behind(self, time: i64) -> bool {
-        self.latest + MAX_STEERING_MS < time
+        self.latest.saturating_add(MAX_STEERING_MS) < time
     }
 }
 
@@ -73,6 +82,17 @@ pub struct Walls {
 }
 
 impl Walls {
+    /// Whether enough were read to prove anything.
+    pub fn has_quorum(&self) -> bool {
+        !self.by_shard.is_empty()
+    }
+
+    /// Whether three clocks of a shard, and so a right one, show no later time than this.
+    pub fn rule_out_later_than(&self, time: i64) -> bool {
+        let is_not_later = |clock: &&Range| clock.widened().earliest <= time;
+        self.by_shard.iter().any(|shard| shard.iter().filter(is_not_later).count() >= QUORUM)
+    }
+
     /// Where the true time lies. Three of a shard that are all ahead of some time include a right
     /// one. Only if shards contradict each other are more wrong, and then most of all decide.
     pub fn bounds(&self) -> Range {
@@ -85,62 +105,9 @@ impl Walls {
         if widened.earliest <= widened.latest {
             common
         } else {
-            Range::allowed_by(&self.all, majority(self.all.len()))
+            Range::allowed_by_most(&self.all, 1)
         }
     }
-
-    /// Whether two clocks of a shard are surely later than this, so that more might prove it late.
-    pub fn doubt(&self, time: i64) -> bool {
-        self.has_two(|clock| clock.widened().earliest > time)
-    }
-
-    /// Whether two clocks of a shard agree with this.
-    pub fn second(&self, time: i64) -> bool {
-        self.has_two(|clock| clock.widened().contains(time))
-    }
-
-    fn has_two(&self, test: impl Fn(&Range) -> bool) -> bool {
-        self.by_shard.iter().any(|shard| shard.iter().filter(|it| test(it)).count() >= 2)
-    }
-
-    /// The time that these logs prove. One or two may have missed a correction, so it takes a quorum
-    /// of logs to outvote a quorum of clocks.
-    pub fn floor(&self, mut logged: Vec<i64>) -> Option<i64> {
-        logged.sort_unstable();
-        let is_outvoted = |time| {
-            let behind = |shard: &[Range]| shard.iter().filter(|it| it.is_far_behind(time)).count();
-            self.by_shard.iter().any(|shard| behind(shard) >= QUORUM)
-        };
-        let mut latest_first = logged.into_iter().rev().enumerate();
-        latest_first.find(|&(rank, time)| rank + 1 >= QUORUM || !is_outvoted(time)).map(|it| it.1)
-    }
-
-    /// The latest time that has surely come, for a cluster in which nobody has kept it. When in
-    /// doubt it is too early, since what a later one expires cannot be brought back.
-    pub fn surely_reached(&self, floor: i64, own: i64) -> i64 {
-        let by_one_shard = |shard: &Vec<Range>| {
-            let mut credible = shard.clone();
-            credible.retain(|clock| !clock.is_far_behind(floor));
-            credible.sort_unstable_by_key(|clock| -clock.earliest);
-            // While only two are known to be wrong, a right one is among the rest.
-            let has_right_one = shard.len() - credible.len() < QUORUM;
-            let clock = *credible.iter().take(QUORUM).next_back().filter(|_| has_right_one)?;
-            Some(if clock.widened().contains(own) { own } else { clock.earliest })
-        };
-        let reached = self.by_shard.iter().filter_map(by_one_shard).max().unwrap_or(floor);
-        reached.min(self.bounds().widened().latest).max(floor)
-    }
-}
-
-/// Leaves `time` as it is, unless most of the clocks, and `at_least` so many, are surely all ahead
-/// of it or all behind it. Then it goes only as far as all of those are sure of.
-pub fn overrule(time: i64, clocks: &[Range], at_least: usize) -> i64 {
-    let time = Range::allowed_by(clocks, majority(clocks.len()).max(at_least)).nearest_to(time);
-    // On as far as two are sure of, if most allow that. Otherwise the slowest reading of a majority
-    // would decide how close the time comes.
-    let closer = Range::allowed_by(clocks, 2).nearest_to(time);
-    let allowing = clocks.iter().filter(|clock| clock.contains(closer)).count();
-    if allowing >= majority(clocks.len()) { closer } else { time }
 }
 
 fn majority(count: usize) -> usize {

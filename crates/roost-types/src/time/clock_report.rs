@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::clock_quorum::Range;
+use super::clock_quorum::{MAX_STEERING_MS, Range};
 use super::{Era, Instant, Timestamp};
 
 /// What a node says of its clocks as it sends a message.
@@ -25,9 +25,33 @@ pub(super) enum Knowledge {
     Time {
         skew_ms: i64,
     },
-    /// It has just started, and its log proves that it is at least this late. Logs note the time
-    /// only once wire version 5 is in force.
-    AtLeast(Timestamp),
+    /// It has just started, and has only its log's note. Logs have notes only once wire version 5
+    /// is in force.
+    AtLeast(TimeNote),
+    /// As `Time`, once there has been a setback. None is counted until wire version 5 is in force.
+    TimeAfterSetback {
+        skew_ms: i64,
+        setbacks: u32,
+    },
+}
+
+/// What a node's log keeps of the time, for its next start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeNote {
+    pub time: Timestamp,
+    /// How many jumps back had been accepted.
+    pub(super) setbacks: u32,
+    /// How far the node's wall clock was ahead of the time, if by more than is steered.
+    pub(super) fast_by_ms: u64,
+}
+
+impl TimeNote {
+    /// Whether a start would be misled by `earlier`, which is worse than finding it stale.
+    pub fn corrects(&self, earlier: &Self) -> bool {
+        self.time < earlier.time
+            || self.setbacks != earlier.setbacks
+            || self.fast_by_ms.abs_diff(earlier.fast_by_ms) > MAX_STEERING_MS.unsigned_abs()
+    }
 }
 
 pub(super) struct Reading {
@@ -44,15 +68,27 @@ impl Reading {
     }
 
     pub fn time_at(&self, now: Instant) -> Option<Range> {
-        let Knowledge::Time { skew_ms } = self.report.knows else { return None };
+        let (Knowledge::Time { skew_ms } | Knowledge::TimeAfterSetback { skew_ms, .. }) =
+            self.report.knows
+        else {
+            return None;
+        };
         let Range { earliest, latest } = self.wall_at(now);
         let time = |wall: i64| wall.saturating_sub(skew_ms).clamp(0, signed(Timestamp(u64::MAX)));
         Some(Range { earliest: time(earliest), latest: time(latest) })
     }
 
-    pub fn logged(&self) -> Option<i64> {
-        let Knowledge::AtLeast(time) = self.report.knows else { return None };
-        Some(signed(time))
+    pub fn note(&self) -> Option<TimeNote> {
+        let Knowledge::AtLeast(note) = self.report.knows else { return None };
+        Some(note)
+    }
+
+    pub fn setbacks(&self) -> u32 {
+        match self.report.knows {
+            Knowledge::Nothing | Knowledge::Time { .. } => 0,
+            Knowledge::AtLeast(TimeNote { setbacks, .. })
+            | Knowledge::TimeAfterSetback { setbacks, .. } => setbacks,
+        }
     }
 }
 

@@ -7,7 +7,6 @@ mod heavy_load;
 mod hidden_pauses;
 mod joins;
 mod late_requests;
-mod late_time;
 mod loads;
 mod lost_regions;
 mod orders;

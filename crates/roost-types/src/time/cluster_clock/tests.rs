@@ -91,21 +91,34 @@ fn members_that_start_together_outvote_two_wrong_clocks() {
     }
 }
 
-#[test]
-fn four_members_with_no_logs_that_start_together_and_are_evenly_split_all_take_the_earlier_time() {
-    for error_ms in [HOUR, -HOUR] {
-        let mut members = Members::start([error_ms, 0, error_ms, 0, 0]);
-        members.running = 4;
-        (0..4).for_each(|node| members.restart(node));
-        members.run_for(millis(PATIENCE_IN_DOUBT) + 300);
-        let earlier = TRUE_START + members.elapsed_ms + error_ms.min(0);
-        assert!(members.clocks[..4].iter().all(|clock| clock.time_ms() == earlier), "{error_ms}");
+/// Four members restart with no logs, and two of their clocks are out.
+fn evenly_split(error_ms: i64) -> Members {
+    let mut members = Members::start([error_ms, 0, error_ms, 0, 0]);
+    members.running = 4;
+    (0..5).for_each(|node| members.restart(node));
+    members
+}
 
-        members.restart(4);
+#[test]
+fn four_members_that_are_evenly_split_wait_for_a_fifth_clock_to_decide() {
+    for error_ms in [HOUR, -HOUR] {
+        let mut members = evenly_split(error_ms);
+        members.run_for(600_000);
+        assert!(!members.clocks.iter().any(ClusterClock::keeps_time), "{error_ms}");
         members.running = 5;
         members.run_for(300);
-        members.clocks.iter_mut().for_each(|clock| clock.accept_jump(HOUR));
-        assert_eq!(members.worst_error_ms(), 0, "a fifth clock and an operator decide");
+        assert_eq!(members.worst_error_ms(), 0, "a fifth clock decides");
+    }
+}
+
+#[test]
+fn four_members_that_are_evenly_split_all_take_the_earlier_time_if_the_fifth_is_lost() {
+    for error_ms in [HOUR, -HOUR] {
+        let mut members = evenly_split(error_ms);
+        members.clocks.iter_mut().for_each(|clock| clock.set_lost(|it| it == NodeId(4)));
+        members.run_for(2300);
+        let earlier = TRUE_START + members.elapsed_ms + error_ms.min(0);
+        assert!(members.clocks[..4].iter().all(|clock| clock.time_ms() == earlier), "{error_ms}");
     }
 }
 
@@ -261,7 +274,11 @@ fn a_lone_peer_whose_clocks_stood_still_does_not_take_the_time_below_the_logs() 
     members.errors_ms = [-HOUR, 0, 0, 0, 0];
     for node in 1..5 {
         members.restart(node);
-        members.clocks[node].resume_from(timestamp(TRUE_START));
+        members.clocks[node].resume_from(Some(TimeNote {
+            time: timestamp(TRUE_START),
+            setbacks: 0,
+            fast_by_ms: 0,
+        }));
     }
     members.run_for(300);
     assert_eq!(members.worst_error_ms(), 0);
@@ -303,4 +320,58 @@ fn a_node_that_hears_one_peer_follows_it_through_a_jump_that_its_own_clock_made_
     members.running = 2;
     members.run_for(2500);
     assert_eq!(members.worst_error_ms(), 0);
+}
+
+/// A reading is early by its delay, so a right clock looks like one that is a little slow.
+#[test]
+fn a_right_clock_whose_messages_are_slow_does_not_vouch_for_two_that_are_too_slow() {
+    let mut members = Members::start([0; 5]);
+    members.running = 1;
+    members.run_for(3000);
+    for slow_ms in (0..200).step_by(5) {
+        members.errors_ms[..2].fill(-slow_ms);
+        members.run_for(100);
+        let (echoed, late) = (members.machine(0).instant, members.clocks[2].report(Duration::ZERO));
+        members.elapsed_ms += 20;
+        let now = [0, 1].map(|node| members.machine(node));
+        members.clocks.iter_mut().zip(now).for_each(|(clock, now)| clock.advance(now));
+        let prompt = members.clocks[1].report(Duration::ZERO);
+        members.clocks[0].hear(NodeId(1), prompt, now[0].instant);
+        members.clocks[0].hear(NodeId(2), late, echoed);
+        assert!(members.worst_error_ms() <= TOLERANCE_MS, "{} ms", members.worst_error_ms());
+    }
+}
+
+#[test]
+fn a_member_that_missed_a_jump_back_follows_it_even_if_its_own_clock_does_not() {
+    let mut members = Members::start([HOUR; 5]);
+    members.clocks.iter_mut().for_each(ClusterClock::allow_setbacks);
+    (members.running, members.errors_ms) = (4, [0, 0, 0, 0, HOUR]);
+    members.run_for(3000);
+    members.clocks[..4].iter_mut().for_each(|clock| clock.accept_jump(-HOUR));
+    members.running = 2;
+    members.run_for(3000);
+    // Two right clocks are too few to refute its time.
+    let now = members.machine(0).instant;
+    for (from, to) in [(4, 0), (0, 4)] {
+        let report = members.clocks[from].report(Duration::ZERO);
+        members.clocks[to].hear(NodeId(from as u32), report, now);
+    }
+    assert_eq!(members.worst_error_ms(), 0);
+    assert_eq!(members.clocks[4].skew_ms(), HOUR);
+}
+
+#[test]
+fn tokens_do_not_go_by_one_slow_clock_while_members_wait_for_more() {
+    let mut members = Members::start([-HOUR, 0, 0, 0, 0]);
+    members.running = 3;
+    for node in 0..3 {
+        members.restart(node);
+        members.clocks[node].resume_from(None);
+    }
+    members.run_for(5000);
+    for clock in &members.clocks[..3] {
+        assert!(!clock.keeps_time());
+        assert_eq!(signed(clock.latest().wall), TRUE_START + members.elapsed_ms);
+    }
 }

@@ -1,18 +1,18 @@
-//! One or two machines whose clocks stood still make the time late for members with right clocks.
+//! One or two machines whose clocks stood still make no other member's time late.
 
 use std::time::Duration;
 
 use roost_core::ids::{NodeId, ObjectKey};
-use roost_sim::{Sim, ms, object_key, secs};
+use roost_sim::{Seed, Sim, metros, ms, object_key, secs};
 use serde_json::json;
 
-use super::setup::{cluster, nodes_in};
 use crate::raw::{read, write};
 
 /// A hall of one seat in New York, and the five members there.
 fn open_hall(sites: &[usize]) -> (Sim, ObjectKey, Vec<NodeId>) {
-    let mut sim = cluster(sites, 1);
-    let (hall, members) = (object_key("seatmap", "gig@nyc1"), nodes_in(&sim, "nyc"));
+    let mut sim = Sim::in_world(Seed(7), &metros(sites), 1);
+    let (hall, members) =
+        (object_key("seatmap", "gig@nyc1"), sim.nodes().take(5).collect::<Vec<_>>());
     write(&mut sim, members[0], &hall, "create", json!({"seats": 1}));
     sim.run_for(secs(5));
     (sim, hall, members)
@@ -32,8 +32,6 @@ fn freeze(sim: &mut Sim, machines: &[NodeId], during: &dyn Fn(&mut Sim)) {
         [] => during(sim),
         [first, rest @ ..] => sim.hide_pause(*first, |sim| freeze(sim, rest, during)),
     }
-    // Or the simulator's own check would end the story before its promise is tried.
-    sim.excuse_any_clocks_time();
 }
 
 /// They hear only one right member at first. Two might pull them forward, which is a race.
@@ -48,10 +46,9 @@ fn run_until(sim: &mut Sim, end: Duration) {
     sim.run_for(end.saturating_sub(sim.now()));
 }
 
-// Two machines are paused for 8 s with all their clocks, and a third crashes just before they resume.
+/// Two machines are paused for 8 s with all their clocks, and a third crashes just before they resume.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_hold_lasts_its_time_when_its_hall_moves_after_two_machines_were_paused() {
+fn a_hold_lasts_its_time_when_its_hall_moves_after_two_machines_were_paused() {
     let (mut sim, hall, members) = open_hall(&[5, 5]);
     freeze(&mut sim, &members[1..3], &|sim| {
         sim.run_for(ms(5500));
@@ -67,13 +64,12 @@ fn known_bug_a_hold_lasts_its_time_when_its_hall_moves_after_two_machines_were_p
     sim.run_for(secs(3));
     let is_held = is_held(&mut sim, london, &hall);
     assert!(sim.now() + secs(2) < due, "the read came too late to tell");
-    assert!(is_held, "KNOWN BUG: a hold of 8 s lapsed {:?} early or more", due - sim.now());
+    assert!(is_held, "a hold of 8 s lapsed {:?} early or more", due - sim.now());
 }
 
-// With one member down, two machines are paused for 8 s with all their clocks.
+/// With one member down, two machines are paused for 8 s with all their clocks.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_hold_lapses_on_time_if_two_members_ran_on_while_two_were_paused() {
+fn a_hold_lapses_on_time_if_two_members_ran_on_while_two_were_paused() {
     let (mut sim, hall, members) = open_hall(&[5]);
     sim.crash(members[4]);
     sim.run_for(secs(3));
@@ -82,13 +78,12 @@ fn known_bug_a_hold_lapses_on_time_if_two_members_ran_on_while_two_were_paused()
     freeze(&mut sim, &members[1..3], &|sim| sim.run_for(secs(8)));
     resume_two(&mut sim, &members);
     run_until(&mut sim, due + secs(2));
-    assert!(!is_held(&mut sim, members[0], &hall), "KNOWN BUG: a hold is 2 s overdue");
+    assert!(!is_held(&mut sim, members[0], &hall), "a hold is 2 s overdue");
 }
 
-// Two machines are paused for 60 s with all their clocks. Two others restart, and the fifth is lost.
+/// Two machines are paused for 60 s with all their clocks. Two others restart, and the fifth is lost.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_the_time_stays_above_the_logs_when_members_restart_beside_two_paused_ones() {
+fn the_time_stays_above_the_logs_when_members_restart_beside_two_paused_ones() {
     let (mut sim, hall, members) = open_hall(&[5]);
     freeze(&mut sim, &members[..2], &|sim| {
         sim.run_for(secs(60));
@@ -110,13 +105,12 @@ fn known_bug_the_time_stays_above_the_logs_when_members_restart_beside_two_pause
     // The hall is served, so the time is no longer a guess.
     is_held(&mut sim, members[3], &hall);
     let time = sim.core(members[3]).unwrap().context().now.wall.0;
-    assert!(time >= logged, "KNOWN BUG: the time is {} ms below the logs", logged - time);
+    assert!(time >= logged, "the time is {} ms below the logs", logged - time);
 }
 
-// Three members are down, and a fourth is paused for 8 s with all its clocks. One returns first.
+/// Three members are down, and a fourth is paused for 8 s with all its clocks. One returns first.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_hold_lapses_on_time_if_one_member_ran_on_while_one_was_paused() {
+fn a_hold_lapses_on_time_if_one_member_ran_on_while_one_was_paused() {
     let (mut sim, hall, members) = open_hall(&[5]);
     hold(&mut sim, members[0], &hall, 20_000);
     let due = sim.now() + secs(20);
@@ -132,13 +126,12 @@ fn known_bug_a_hold_lapses_on_time_if_one_member_ran_on_while_one_was_paused() {
     sim.run_for(secs(3));
     members[3..].iter().for_each(|&id| sim.start(id));
     run_until(&mut sim, due + secs(2));
-    assert!(!is_held(&mut sim, members[0], &hall), "KNOWN BUG: a hold is 2 s overdue");
+    assert!(!is_held(&mut sim, members[0], &hall), "a hold is 2 s overdue");
 }
 
-// After a power cut, two machines boot with the time at which they stopped, beside one right clock.
+/// After a power cut, two machines boot with the time at which they stopped, beside one right clock.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_members_wait_for_more_clocks_after_a_power_cut_if_two_of_three_are_slow() {
+fn members_wait_for_more_clocks_after_a_power_cut_if_two_of_three_are_slow() {
     let (mut sim, hall, members) = open_hall(&[5]);
     hold(&mut sim, members[0], &hall, 25_000);
     members.iter().for_each(|&id| sim.crash(id));
@@ -151,5 +144,22 @@ fn known_bug_members_wait_for_more_clocks_after_a_power_cut_if_two_of_three_are_
     sim.run_for(secs(1));
     slow.iter().for_each(|&id| sim.step_clock(id, 0));
     sim.run_for(secs(4));
-    assert!(!is_held(&mut sim, members[0], &hall), "KNOWN BUG: a hold is 10 s overdue");
+    assert!(!is_held(&mut sim, members[0], &hall), "a hold is 10 s overdue");
+}
+
+/// Its first turn comes before any peer's message, and no other leader could be elected meanwhile.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_hold_that_a_leader_takes_as_it_resumes_loses_the_pause() {
+    let (mut sim, hall, members) = open_hall(&[5]);
+    members[3..].iter().for_each(|&id| sim.crash(id));
+    sim.run_for(secs(3));
+    let owner = sim.owner(&hall).unwrap();
+    sim.isolate(&[owner]);
+    freeze(&mut sim, &[owner], &|sim| sim.run_for(secs(8)));
+    sim.mend_links();
+    sim.resume(owner);
+    hold(&mut sim, owner, &hall, 8000);
+    sim.run_for(secs(3));
+    assert!(is_held(&mut sim, owner, &hall), "KNOWN BUG: a hold of 8 s lapsed within 3 s");
 }

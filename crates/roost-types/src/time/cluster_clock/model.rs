@@ -1,0 +1,231 @@
+//! A seeded model of one shard's time alone: pauses, restarts, cuts and wrong wall clocks.
+
+use super::*;
+
+/// Enough for CI. After a change to the rule, try thousands.
+const SEEDS: u64 = 250;
+
+const TICK_MS: i64 = 100;
+const TRUE_START: i64 = 1_800_000_000_000;
+const HOUR: i64 = 3_600_000;
+const MEMBERS: usize = 5;
+
+/// Long enough for every reading from before to have run out.
+const SETTLING_MS: i64 = 2200;
+
+/// What may go wrong in a run.
+#[derive(Clone, Copy)]
+struct Faults {
+    /// How many wall clocks may ever be wrong, and by how much either way.
+    wrong_clocks: usize,
+    errors_ms: &'static [i64],
+    /// How many machines may ever be paused, and how many never restart.
+    paused: usize,
+    staying_up: usize,
+}
+
+#[derive(Default)]
+struct Machine {
+    clock: Option<ClusterClock>,
+    monotonic_ms: i64,
+    wall_error_ms: i64,
+    is_paused: bool,
+    log: Option<TimeNote>,
+    /// Machines hear each other if this is the same.
+    side: u8,
+}
+
+struct Model {
+    seed: u64,
+    random: fastrand::Rng,
+    faults: Faults,
+    truth: i64,
+    machines: [Machine; MEMBERS],
+    /// The order in which clocks may go wrong, so that they may or may not be the paused ones.
+    suspects: [usize; MEMBERS],
+}
+
+impl Model {
+    fn new(seed: u64, faults: Faults) -> Self {
+        let (mut random, mut suspects) = (fastrand::Rng::with_seed(seed), [0, 1, 2, 3, 4]);
+        random.shuffle(&mut suspects);
+        let machines = Default::default();
+        let mut model = Self { seed, random, faults, truth: TRUE_START, machines, suspects };
+        (0..MEMBERS).for_each(|node| model.start(node));
+        (0..3).for_each(|_| model.tick());
+        model
+    }
+
+    fn now(&self, node: usize) -> Now {
+        let Machine { monotonic_ms, wall_error_ms, .. } = self.machines[node];
+        let instant = Instant(monotonic_ms.unsigned_abs() * 1_000_000);
+        Now { instant, wall: timestamp(self.truth + wall_error_ms) }
+    }
+
+    fn start(&mut self, node: usize) {
+        let mut clock = ClusterClock::new(NodeId(node as u32), self.now(node));
+        clock.resume_from(self.machines[node].log);
+        clock.set_shards([&[0, 1, 2, 3, 4].map(NodeId)[..]].into_iter());
+        clock.allow_setbacks();
+        self.machines[node].clock = Some(clock);
+    }
+
+    fn running(&self, node: usize) -> Option<&ClusterClock> {
+        self.machines[node].clock.as_ref().filter(|_| !self.machines[node].is_paused)
+    }
+
+    /// The running peers that the node hears.
+    fn peers(&self, node: usize) -> Vec<usize> {
+        let hears = |peer: usize| self.machines[peer].side == self.machines[node].side;
+        (0..MEMBERS).filter(|&it| it != node && hears(it) && self.running(it).is_some()).collect()
+    }
+
+    fn late_by_ms(&self, clock: &ClusterClock) -> i64 {
+        self.truth - clock.time_ms()
+    }
+
+    fn may_be_wrong(&self, node: usize) -> bool {
+        self.suspects[..self.faults.wrong_clocks].contains(&node)
+    }
+
+    fn strike(&mut self) {
+        let (node, faults) = (self.random.usize(..MEMBERS), self.faults);
+        let may_be_wrong = self.may_be_wrong(node);
+        let machine = &mut self.machines[node];
+        match self.random.u8(..6) {
+            _ if machine.is_paused => {
+                machine.is_paused = false;
+                if !may_be_wrong || self.random.bool() {
+                    machine.wall_error_ms = 0;
+                }
+            }
+            0..=2 if machine.clock.is_none() => self.start(node),
+            0 | 1 if node < MEMBERS - faults.staying_up => machine.clock = None,
+            2 | 3 if node < faults.paused && machine.clock.is_some() => machine.is_paused = true,
+            4 if may_be_wrong => {
+                let error_ms = self.random.choice(faults.errors_ms).unwrap();
+                machine.wall_error_ms = error_ms * self.random.i64(-1..=1);
+            }
+            _ => machine.side = self.random.u8(..4) / 3,
+        }
+    }
+
+    /// Every member hears its peers once, in any order.
+    fn tick(&mut self) {
+        for machine in &mut self.machines {
+            machine.log = machine.clock.as_ref().and_then(ClusterClock::note).or(machine.log);
+        }
+        self.truth += TICK_MS;
+        for node in 0..MEMBERS {
+            if self.machines[node].is_paused {
+                self.machines[node].wall_error_ms -= TICK_MS;
+                continue;
+            }
+            self.machines[node].monotonic_ms += TICK_MS;
+            let now = self.now(node);
+            self.machines[node].clock.iter_mut().for_each(|clock| clock.advance(now));
+        }
+        let mut links: Vec<_> = (0..MEMBERS)
+            .filter(|&node| self.running(node).is_some())
+            .flat_map(|node| self.peers(node).into_iter().map(move |peer| (peer, node)))
+            .collect();
+        self.random.shuffle(&mut links);
+        for (from, to) in links {
+            let (report, now) = (self.running(from).unwrap().report(Duration::ZERO), self.now(to));
+            let clock = self.machines[to].clock.as_mut().unwrap();
+            clock.hear(NodeId(from as u32), report, now.instant);
+        }
+    }
+
+    /// Strikes in bursts. After each tick, `check` gets each node that keeps the time, and for how
+    /// long nothing has struck. In the end all must agree.
+    fn run(mut self, check: &impl Fn(&Self, usize, &ClusterClock, i64)) {
+        for _ in 0..25 {
+            (0..self.random.u8(1..6)).for_each(|_| self.strike());
+            let span_ms = self.random.choice([100, 300, 1000, 3000, 3000, 12_000]).unwrap();
+            for quiet_ms in (1..=span_ms / TICK_MS).map(|ticks| ticks * TICK_MS) {
+                self.tick();
+                for node in 0..MEMBERS {
+                    let keeper = self.running(node).filter(|clock| clock.keeps_time());
+                    keeper.into_iter().for_each(|clock| check(&self, node, clock, quiet_ms));
+                }
+            }
+        }
+        for node in 0..MEMBERS {
+            let machine = &mut self.machines[node];
+            (machine.is_paused, machine.wall_error_ms, machine.side) = (false, 0, 0);
+            if machine.clock.is_none() {
+                self.start(node);
+            }
+        }
+        (0..2 * SETTLING_MS / TICK_MS).for_each(|_| self.tick());
+        let clocks = || (0..MEMBERS).filter_map(|node| self.running(node));
+        let times = || clocks().map(ClusterClock::time_ms);
+        assert!(clocks().all(ClusterClock::is_confirmed), "seed {}: a node waits", self.seed);
+        let spread_ms = times().max().unwrap() - times().min().unwrap();
+        assert!(spread_ms <= TOLERANCE_MS, "seed {}: times are {spread_ms} ms apart", self.seed);
+    }
+}
+
+fn check_each_run(faults: Faults, check: impl Fn(&Model, usize, &ClusterClock, i64)) {
+    (0..SEEDS).for_each(|seed| Model::new(seed, faults).run(&check));
+}
+
+const TWO_WRONG: Faults = Faults {
+    wrong_clocks: 2,
+    errors_ms: &[110, 3000, 25_000, HOUR, 800 * HOUR],
+    paused: MEMBERS,
+    staying_up: 0,
+};
+
+#[test]
+fn no_pause_or_restart_makes_the_time_early_or_takes_it_back_while_two_clocks_are_wrong() {
+    check_each_run(TWO_WRONG, |model, node, clock, _| {
+        let (seed, late_ms) = (model.seed, model.late_by_ms(clock));
+        assert!(late_ms >= -TOLERANCE_MS, "seed {seed}: node {node} is {late_ms} ms late");
+        let back_ms = model.machines[node].log.map_or(0, |it| signed(it.time) - clock.time_ms());
+        assert!(back_ms <= TOLERANCE_MS, "seed {seed}: node {node} went {back_ms} ms back");
+    });
+}
+
+#[test]
+fn a_member_that_hears_a_quorum_is_behind_none_of_their_times_or_logs() {
+    check_each_run(TWO_WRONG, |model, node, clock, quiet_ms| {
+        let peers = model.peers(node);
+        if quiet_ms >= SETTLING_MS && peers.len() + 1 >= QUORUM {
+            let logged = peers.iter().filter_map(|&peer| model.machines[peer].log);
+            let latest = logged.map(|note| signed(note.time)).max().unwrap_or(0);
+            let (seed, behind_ms) = (model.seed, latest - clock.time_ms());
+            assert!(behind_ms <= 2 * TOLERANCE_MS, "seed {seed}: {node} is {behind_ms} ms behind");
+        }
+    });
+}
+
+/// A leader hears a quorum, and serves once its time is confirmed.
+fn assert_leaders_are_on_time(model: &Model, node: usize, clock: &ClusterClock, quiet_ms: i64) {
+    if quiet_ms >= SETTLING_MS && model.peers(node).len() + 1 >= QUORUM && clock.is_confirmed() {
+        let (seed, late_ms) = (model.seed, model.late_by_ms(clock));
+        assert!(late_ms.abs() <= TOLERANCE_MS, "seed {seed}: node {node} is {late_ms} ms late");
+    }
+}
+
+#[test]
+fn leaders_are_on_time_with_two_wrong_clocks_and_two_paused_machines_if_none_restarts() {
+    let faults = Faults { paused: 2, staying_up: MEMBERS, ..TWO_WRONG };
+    check_each_run(faults, assert_leaders_are_on_time);
+}
+
+#[test]
+fn leaders_are_on_time_with_two_wrong_clocks_and_one_paused_machine_whoever_restarts() {
+    check_each_run(Faults { paused: 1, ..TWO_WRONG }, assert_leaders_are_on_time);
+}
+
+#[test]
+fn no_jump_of_any_number_of_clocks_moves_the_time_while_two_members_stay_up() {
+    let errors_ms = &[25_000, HOUR, 800 * HOUR];
+    let faults = Faults { wrong_clocks: MEMBERS, errors_ms, paused: 0, staying_up: 2 };
+    check_each_run(faults, |model, node, clock, _| {
+        let (seed, late_ms) = (model.seed, model.late_by_ms(clock));
+        assert!(late_ms.abs() <= TOLERANCE_MS, "seed {seed}: node {node} is {late_ms} ms late");
+    });
+}
