@@ -20,7 +20,7 @@ use roost_sdk::{Caller, Cell, Class, Outcome, Refusal, State, Turn, class, data,
 use crate::cart::{Cart, Tickets};
 use crate::payments::{Charge, Refund, Verdict};
 use crate::queue::{Place, Queue};
-use crate::seatmap::{Payment, SeatMap, Seats};
+use crate::seatmap::{Payment, SeatMap, Seats, fits_one_lock};
 
 pub const SEAT_PRICE_CENTS: u64 = 4_500;
 const MAX_PAYMENT_TIME: Duration = Duration::from_mins(2);
@@ -101,6 +101,8 @@ pub enum CheckoutRefusal {
     NotYourCart,
     #[error("no cart can have that id")]
     NoSuchCart,
+    #[error("the hall cannot lock so many seats at once; divide them among orders")]
+    TooManySeats,
 }
 
 /// One purchase. Its id is the buyer's name, `~` and any suffix.
@@ -134,6 +136,9 @@ impl Checkout {
         }
         let version = turn.version();
         let reference = format!("{}/{}.{version}", turn.id(), turn.now().0);
+        if !fits_one_lock(&reference, &buyer, &seats) {
+            return Err(CheckoutRefusal::TooManySeats);
+        }
         let pay_within = pay_within_ms.map_or(Duration::MAX, Duration::from_millis);
         let pay_within = pay_within.min(MAX_PAYMENT_TIME);
         let order = Order {

@@ -22,6 +22,10 @@ pub fn mark(pages: &mut Pages, seat: u64, letter: &str) {
     pages.insert(&number, &letters);
 }
 
+pub fn pages_of(seats: &BTreeSet<u64>) -> usize {
+    seats.iter().map(|seat| seat / PAGE_SEATS).collect::<BTreeSet<_>>().len()
+}
+
 pub fn draw(pages: &Pages, seats: Range<u64>) -> String {
     let numbers = seats.start / PAGE_SEATS..seats.end.div_ceil(PAGE_SEATS);
     let letters: String = numbers.map(|number| page(pages, number)).collect();

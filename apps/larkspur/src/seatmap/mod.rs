@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use roost_sdk::{Caller, Cell, Outcome, Refusal, State, Table, Timestamp, Turn, class, data};
 
+pub(crate) use self::claim::fits_one_lock;
 use self::claim::{Claim, held_by, locked_by};
 use self::lapses::Lapse;
 use self::references::Life;

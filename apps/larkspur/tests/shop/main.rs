@@ -1,6 +1,7 @@
 //! The shop's classes on a hand-driven clock.
 
 mod admission;
+mod blocks;
 mod cart;
 mod chat;
 mod checkout;

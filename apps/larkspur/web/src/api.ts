@@ -198,7 +198,7 @@ export interface Api {
     start: {
       args: { card?: string | null; cart?: string | null; pay_within_ms?: number | null; sale: string; seats: Array<number> };
       result: null;
-      refusal: "exists" | "no_buyer" | "no_seats" | "card_required" | "not_your_cart" | "no_such_cart";
+      refusal: "exists" | "no_buyer" | "no_seats" | "card_required" | "not_your_cart" | "no_such_cart" | "too_many_seats";
       readOnly: false;
     };
     /** Null until the order is started. Watch it to follow the purchase. */
