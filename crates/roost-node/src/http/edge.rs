@@ -159,8 +159,13 @@ impl Objects for TenantObjects {
 
 impl From<Problem> for edge::Problem {
     fn from(problem: Problem) -> Self {
-        let Problem { status, code, detail, retryable, outcome, .. } = problem;
+        let Problem { status, code, detail, retryable, outcome, version, .. } = problem;
         let status = StatusCode::from_u16(status).expect("a three-digit status");
-        Self { retryable, outcome, ..Self::new(status, &code, detail) }
+        Self {
+            retryable,
+            outcome,
+            version: version.map(|it| it.0),
+            ..Self::new(status, &code, detail)
+        }
     }
 }

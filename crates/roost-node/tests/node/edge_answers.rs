@@ -58,3 +58,13 @@ async fn a_keyed_repeat_that_fails_before_its_write_does_not_deny_that_it_applie
     assert_eq!(refused.refusal(), (409, "overflow"));
     assert_eq!(refused.json["outcome"], "unknown", "an earlier send may have gone another way");
 }
+
+#[tokio::test]
+async fn a_refusal_that_a_handler_passes_on_has_its_status_and_version() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client(0);
+    client.add("full@a", u64::MAX).await;
+    let direct = client.call("full@a/add", r#"{"amount":1}"#).await;
+    assert!(direct.json["version"].is_u64());
+    assert_eq!(client.send("POST", "/add-and-show/full@a", "").await.json, direct.json);
+}

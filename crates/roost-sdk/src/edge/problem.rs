@@ -5,7 +5,7 @@ use std::fmt::Display;
 use http::header::{ACCEPT_ENCODING, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderValue, StatusCode};
 use schemars::JsonSchema;
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 
 use super::{Response, respond};
 use crate::Failure;
@@ -15,20 +15,28 @@ use crate::call::to_json;
 #[derive(Clone, Debug, PartialEq, Serialize, JsonSchema, thiserror::Error)]
 #[error("{code}: {detail}")]
 pub struct Problem {
-    #[serde(skip)]
+    #[serde(serialize_with = "as_number")]
+    #[schemars(with = "u16")]
     pub status: StatusCode,
     pub code: String,
     pub detail: String,
     pub retryable: bool,
     /// `not_applied`, or `unknown` if a write may have taken effect.
     pub outcome: &'static str,
+    /// Of the object that refused.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub version: Option<u64>,
+}
+
+fn as_number<S: Serializer>(status: &StatusCode, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_u16(status.as_u16())
 }
 
 impl Problem {
     /// A final error that changed nothing.
     pub fn new(status: StatusCode, code: &str, detail: impl Display) -> Self {
         let (code, detail) = (code.into(), detail.to_string());
-        Self { status, code, detail, retryable: false, outcome: "not_applied" }
+        Self { status, code, detail, retryable: false, outcome: "not_applied", version: None }
     }
 
     pub(super) fn no_token() -> Self {
