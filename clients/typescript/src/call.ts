@@ -101,10 +101,21 @@ export function deletion({ path }: Target, write: Write): Request {
 }
 
 function headersOf({ key, sequence, birthSite }: Write, stamp: bigint): Record<string, string> {
-  const headers: Record<string, string> = { "idempotency-key": key, "roost-stamp": String(stamp) };
+  const headers: Record<string, string> = {
+    "idempotency-key": asUtf8(key),
+    "roost-stamp": String(stamp),
+  };
   if (sequence !== undefined) headers["idempotency-sequence"] = String(sequence);
   if (birthSite !== undefined) headers["roost-birth-site"] = birthSite;
   return headers;
+}
+
+/** `fetch` sends each character of a header as one byte, and a node reads UTF-8. */
+function asUtf8(key: string): string {
+  if (PLAIN_KEY.test(key)) return key;
+  // The encoder would turn every one of these into the same character.
+  if (/\p{Surrogate}/u.test(key)) throw new TypeError("a key must not have a lone surrogate");
+  return Array.from(new TextEncoder().encode(key), (byte) => String.fromCharCode(byte)).join("");
 }
 
 function quote(text: string): string {

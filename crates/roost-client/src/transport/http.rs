@@ -116,7 +116,12 @@ impl Http {
         key: &str,
         sequence: Option<u64>,
     ) -> request::Builder {
-        with(head.header(&KEY, key).header(&STAMP, self.time.stamp()), &SEQUENCE, sequence)
+        // As text, a header's value would have to be ASCII.
+        with(
+            head.header(&KEY, key.as_bytes()).header(&STAMP, self.time.stamp()),
+            &SEQUENCE,
+            sequence,
+        )
     }
 
     pub fn request_for(&self, gateway: &Endpoint, call: &Call<'_>) -> Result<Request, Error> {
