@@ -3,6 +3,7 @@
 pub mod cart;
 pub mod chat;
 pub mod checkout;
+mod dial;
 pub mod log;
 mod page;
 pub mod payments;

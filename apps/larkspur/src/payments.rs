@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use roost_sdk::http::header::CONTENT_TYPE;
 use roost_sdk::http::{Request, StatusCode};
 use roost_sdk::{App, Effect, EffectError, data, serde_json};
+
+use crate::dial::Dialer;
 
 /// The environment variable that holds the payment server's base URL.
 pub const URL_SETTING: &str = "LARKSPUR_PAYMENT_URL";
@@ -66,7 +67,7 @@ impl Effect for Refund {
 pub(crate) struct PaymentServer {
     url: Option<String>,
     /// Made on first use, so that a node that takes no payments keeps no root certificates.
-    client: OnceLock<Client<HttpsConnector<HttpConnector>, String>>,
+    client: OnceLock<Client<HttpsConnector<Dialer>, String>>,
 }
 
 impl PaymentServer {
@@ -106,7 +107,7 @@ impl PaymentServer {
         Ok(tokio::time::timeout(TIMEOUT, self.client().request(request)).await??.status())
     }
 
-    fn client(&self) -> &Client<HttpsConnector<HttpConnector>, String> {
+    fn client(&self) -> &Client<HttpsConnector<Dialer>, String> {
         self.client.get_or_init(|| {
             #[allow(
                 deprecated,
@@ -119,7 +120,7 @@ impl PaymentServer {
             // On a reused connection, a second answer to one charge would pass for the next one's.
             Client::builder(TokioExecutor::new())
                 .pool_max_idle_per_host(0)
-                .build(tls.https_or_http().enable_http1().build())
+                .build(tls.https_or_http().enable_http1().wrap_connector(Dialer))
         })
     }
 }

@@ -114,9 +114,10 @@ pub fn listeners(addresses: &Addresses) -> Result<(SocketAddr, SocketAddr)> {
         let Host { name, port } = address.parse()?;
         let interface = match name.trim_matches(['[', ']']).parse::<IpAddr>() {
             Ok(ip) if ip.is_loopback() => ip,
-            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
             _ if name == "localhost" => Ipv4Addr::LOCALHOST.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
+            // This takes IPv4 too, and a name may have addresses of either family.
+            _ => Ipv6Addr::UNSPECIFIED.into(),
         };
         Ok(SocketAddr::new(interface, port.context("a node's address has a port")?))
     };

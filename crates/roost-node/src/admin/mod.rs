@@ -35,7 +35,7 @@ pub use self::ledger::INVITATION_LIFE;
 pub use self::report::NodeReport;
 use crate::Handle;
 use crate::clients::{Methods, Problem, Response, json, parse};
-use crate::config::{ClusterConfig, ConfigChange, DEFAULT_AUDIENCE, public_key};
+use crate::config::{ClusterConfig, ConfigChange, DEFAULT_AUDIENCE, check_new_key};
 
 const ADDRESSEE: &str = "node=";
 
@@ -186,8 +186,9 @@ async fn propose(node: &Handle, proposal: Proposal) -> Result<(), Problem> {
         require_audiences(&node.folder().config())?;
     }
     if let ConfigChange::AddTokenKey(key) = &change {
-        let detail = "that is not the JWK of a public key for EdDSA, ES256 or RS256";
-        public_key(key).map_err(|_| Problem::new(422, "bad_key", detail))?;
+        let detail = "that is not the JWK of a public key for EdDSA, ES256 or RS256, \
+                      or its `use`, `alg` or `key_ops` says that it is for something else";
+        check_new_key(key).map_err(|_| Problem::new(422, "bad_key", detail))?;
     }
     ledger::propose(node, after, change).await
 }

@@ -19,7 +19,7 @@ pub fn read_text(path: &Path) -> Result<String> {
 /// Reads a secret, unless other users could have read it too.
 pub fn read_secret(path: &Path) -> Result<String> {
     let text = read_text(path)?;
-    let is_private = fs::metadata(path)?.permissions().mode() & 0o007 == 0;
+    let is_private = fs::metadata(path)?.permissions().mode() & 0o077 == 0;
     ensure!(is_private, "{0} is open to other users; run: chmod 600 {0}", path.display());
     Ok(text)
 }

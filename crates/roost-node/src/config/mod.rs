@@ -20,4 +20,4 @@ pub use cluster::{
 pub use folder::{CONFIG_FILE, FAULTS_FILE, NodeFolder};
 pub use settings::{Https, Settings};
 pub use tls::Tls;
-pub(crate) use token_key::public_key;
+pub(crate) use token_key::{check_new_key, public_key};

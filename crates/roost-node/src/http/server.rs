@@ -27,6 +27,7 @@ use crate::workers::Socket;
 use crate::{Handle, clock, net};
 
 pub const MAX_HEAD_BYTES: usize = 64 << 10;
+const MAX_HEADERS: usize = 1000;
 const STREAMS_PER_CONNECTION: u32 = 16_384;
 /// What one HTTP/2 connection may have sent and the node not yet read.
 const WINDOW_BYTES: u32 = 4 << 20;
@@ -100,6 +101,8 @@ fn protocols(streams: Streams) -> auto::Builder<Streams> {
     let mut protocols = auto::Builder::new(streams);
     // Vectored writes send a large update from the one buffer that all its watchers share.
     protocols.http1().max_buf_size(MAX_HEAD_BYTES).header_read_timeout(None).writev(true);
+    // hyper sets room aside for this many at each request.
+    protocols.http1().max_headers(MAX_HEADERS);
     protocols
         .http2()
         .max_concurrent_streams(STREAMS_PER_CONNECTION)

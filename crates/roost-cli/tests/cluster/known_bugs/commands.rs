@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use roost_client::Method;
 use roost_node::admin::NodeReport;
-use roost_node::config::Settings;
 use rustix::process::Signal;
 use tokio::time::timeout;
 
@@ -80,18 +79,4 @@ async fn known_bug_sighup_ends_no_node_that_is_starting() {
     let exit = timeout(Duration::from_secs(10), cluster.exit_code("nyc1-0")).await;
     assert!(exit != Ok(None), "KNOWN BUG: the signal ended it");
     assert!(exit.is_err(), "{}", cluster.log("nyc1-0"));
-}
-
-/// The nodes are known by names, which may have only IPv6 addresses. None is looked up or started.
-#[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_a_node_that_is_known_by_a_name_listens_on_ipv6_too() {
-    let (mut lists, mut cluster) = (Cluster::empty(), Cluster::empty());
-    lists.init().await;
-    let nodes = lists.dir().join("nodes.txt");
-    let named = fs::read_to_string(&nodes).unwrap().replace("127.0.0.1", "roost.test");
-    fs::write(nodes, named).unwrap();
-    cluster.init_from(lists.dir()).await;
-    let address = Settings::load(&cluster.dir().join("nyc1-0")).unwrap().peer_listen;
-    assert!(address.is_ipv6(), "KNOWN BUG: it listens only on {address}");
 }

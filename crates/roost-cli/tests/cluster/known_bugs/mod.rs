@@ -4,7 +4,6 @@ mod commands;
 mod deploy_files;
 mod disks;
 mod http;
-mod keys;
 mod names;
 mod payments;
 
@@ -16,7 +15,7 @@ use crate::harness::Cluster;
 const LONDON: &str = "lon1,lon2,lon3,lon4,lon5";
 
 /// Has the nodes that start from now on load a C file of this folder.
-fn preload(cluster: &mut Cluster, source: &str) {
+pub fn preload(cluster: &mut Cluster, source: &str) {
     let library = cluster.dir().join(source).with_extension("so");
     let source = format!("{}/tests/cluster/known_bugs/{source}", env!("CARGO_MANIFEST_DIR"));
     let compiled =
