@@ -263,7 +263,7 @@ export type Place = { admitted: boolean; admitting?: boolean; position: number }
 export type Post = { text: string; user: string };
 
 /** Why a request failed. */
-export type Problem = { code: string; detail: string; outcome: string; retryable: boolean };
+export type Problem = { code: string; detail: string; outcome: string; retryable: boolean; status: number; version?: number | null };
 
 export type Progress = { admitted: number; joined: number };
 

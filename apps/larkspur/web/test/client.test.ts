@@ -66,6 +66,18 @@ test("one key applies once through any site, whatever the id holds", async () =>
   assert.deepEqual((await log.read("read", {}, { snapshot: true })).result, []);
 });
 
+test("a key beyond ASCII is the same key as in UTF-8 over plain HTTP", async () => {
+  const log = through(0).object("log", "keys");
+  for (const [position, key] of ["é", "Ã©", "注文"].entries()) {
+    assert.equal((await log.call("append", { value: 1 }, { key })).result, position);
+    const headers = { "idempotency-key": Buffer.from(key).toString("latin1") };
+    const init = { method: "POST", headers, body: `{"value":1}` };
+    const repeat = await fetch(`${urlOf(0)}/v1/objects/log/keys/append`, init);
+    assert.equal((await repeat.json()).result, position);
+  }
+  await assert.rejects(log.call("append", { value: 1 }, { key: "\ud800" }), TypeError);
+});
+
 test("a call gets the same answer on a busy client's socket as over HTTP", async () => {
   let fetches = 0;
   subscribe("undici:request:create", () => fetches++);
@@ -131,16 +143,4 @@ test("writes and a watch carry on when their gateway, which owns the object, die
     lengths,
     lengths.toSorted((a, b) => a - b),
   );
-});
-
-test("a key beyond ASCII is the same key as in UTF-8 over plain HTTP", async () => {
-  const log = through(0).object("log", "keys");
-  for (const [position, key] of ["é", "Ã©", "注文"].entries()) {
-    assert.equal((await log.call("append", { value: 1 }, { key })).result, position);
-    const headers = { "idempotency-key": Buffer.from(key).toString("latin1") };
-    const init = { method: "POST", headers, body: `{"value":1}` };
-    const repeat = await fetch(`${urlOf(0)}/v1/objects/log/keys/append`, init);
-    assert.equal((await repeat.json()).result, position);
-  }
-  await assert.rejects(log.call("append", { value: 1 }, { key: "\ud800" }), TypeError);
 });
