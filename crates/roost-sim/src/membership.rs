@@ -62,10 +62,18 @@ impl Sim {
     pub fn retire(&mut self, id: NodeId) {
         let retired = self.try_change_map(&MapChange::Retire(vec![id]));
         self.tally.add("nodes retired", retired.into());
-        // It fits only a node that was never in service.
-        if retired && self.try_change_map(&MapChange::Refound { node: id, absent: Vec::new() }) {
-            self.tally.note("nodes removed before they joined");
+        if retired {
+            self.refound(id);
         }
+    }
+
+    /// If the node has never been in service, voids its shards, as `roost remove` may at any moment.
+    pub fn refound(&mut self, id: NodeId) {
+        let is_absent =
+            |&node: &NodeId| !self.is_up(node) || self.map.node(node).state == NodeState::Gone;
+        let absent = self.nodes().filter(is_absent).collect();
+        let is_voided = self.try_change_map(&MapChange::Refound { node: id, absent });
+        self.tally.add("nodes whose shards were voided", is_voided.into());
     }
 
     /// Changes the round trip between two sites, and with it who is nearest to whom.

@@ -69,6 +69,9 @@ enum Repair {
     MendLinks,
     Restart(NodeId),
     Enlist(NodeId),
+    /// Of a node that has yet to join.
+    Retire(NodeId),
+    Refound(NodeId),
     Remove(NodeId),
     DeclareLost(NodeId),
 }
@@ -84,6 +87,8 @@ impl Repair {
                 sim.revive(id);
             }
             Self::Enlist(id) => return sim.try_enlist(id),
+            Self::Retire(id) => sim.retire(id),
+            Self::Refound(id) => sim.refound(id),
             Self::Remove(id) => return sim.try_remove(id),
             Self::DeclareLost(id) if sim.may_spoil_disk(id) => sim.declare_lost(id),
             Self::DeclareLost(id) => sim.revive(id),
@@ -286,6 +291,16 @@ impl Nemesis {
             site = sim.add_site(&format!("new{}", sim.map.sites.len()), site);
         }
         let id = sim.add_node(site);
+        match sim.dice.u32(..6) {
+            // It does not start, or not for long, and is removed. That may race with its joining.
+            0 | 1 => {
+                let steps = sim.dice.pick(&[0, 0, 50, 500]);
+                sim.crash_after_steps(id, steps);
+                self.repair_later(sim, Repair::Retire(id));
+            }
+            2 => self.repair_later(sim, Repair::Refound(id)),
+            _ => {}
+        }
         self.repair_later(sim, Repair::Enlist(id));
     }
 

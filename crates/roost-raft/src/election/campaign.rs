@@ -1,6 +1,7 @@
 //! A candidate's count of the votes, or the pre-votes, that it has been granted.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use roost_types::Context;
 use roost_types::ids::{Incarnation, LogIndex, NodeId};
@@ -11,10 +12,15 @@ use crate::member::Member;
 use crate::roster;
 use crate::timing::SILENCE;
 
+/// How long a candidate waits for a voter that has just backed it, and is probably syncing its vote.
+const BACKER_PATIENCE: Duration = Duration::from_millis(1500);
+
 pub struct Campaign {
     round: VoteRound,
     /// Includes the candidate's own, unless it is empty.
     votes: BTreeMap<NodeId, GrantedVote>,
+    /// Those that led it to stand, and have yet to vote either way. Each is awaited until then.
+    backers: BTreeMap<NodeId, Instant>,
 }
 
 struct GrantedVote {
@@ -32,7 +38,25 @@ pub enum Mandate {
 
 impl Campaign {
     pub fn new(round: VoteRound) -> Self {
-        Self { round, votes: BTreeMap::new() }
+        Self { round, votes: BTreeMap::new(), backers: BTreeMap::new() }
+    }
+
+    pub fn granted_by(&self) -> impl Iterator<Item = NodeId> {
+        self.votes.keys().copied()
+    }
+
+    pub fn await_backers(&mut self, cx: &Context, backers: Vec<NodeId>) {
+        let others = backers.into_iter().filter(|&node| node != cx.me);
+        self.backers = others.map(|node| (node, cx.now.instant + BACKER_PATIENCE)).collect();
+    }
+
+    pub fn on_answered(&mut self, voter: NodeId) {
+        self.backers.remove(&voter);
+    }
+
+    /// Whether a new term would only make a slow disk start again.
+    pub fn awaits_backers(&self, now: Instant) -> bool {
+        self.backers.values().any(|&until| now < until)
     }
 
     pub fn round(&self) -> VoteRound {
@@ -41,7 +65,8 @@ impl Campaign {
 
     pub fn on_granted(&mut self, cx: &Context, member: &Member, from: SenderInfo, trust: Trust) {
         let now = cx.now.instant;
-        self.votes.retain(|_, vote| now - vote.at < SILENCE);
+        // A vote holds for its term, but a pre-vote only says how things were.
+        self.votes.retain(|_, vote| self.round == VoteRound::Vote || now - vote.at < SILENCE);
         let vote = |incarnation, trust| GrantedVote { incarnation, trust, at: now };
         self.votes.insert(from.node, vote(from.incarnation, trust));
         self.votes.insert(cx.me, vote(cx.incarnation, member.trust(cx)));

@@ -20,9 +20,15 @@ const LONE_ATTEMPTS: u32 = 8;
 /// A node that avoids leading first lets so many timeouts pass, in case another can win.
 const RELUCTANT_ATTEMPTS: u32 = 4;
 
-/// How long a candidate waits for votes, at least.
+/// So the wait can outlast two syncs that each take just under [`DISK_TIMEOUT`](crate::timing::DISK_TIMEOUT).
+const MOST_DOUBLINGS: u64 = 4;
+
+/// How long a candidate waits for votes, at least. A vote waits for two disks, so the time doubles
+/// with each term that has elected nobody. Every leader logs an entry, so all members count alike.
 pub fn vote_time(cx: &Context, member: &Member) -> Duration {
-    member.exchange_time(cx) + VOTE_SLACK
+    let state = &member.state;
+    let failed_terms = state.term().0.saturating_sub(state.log().last().term.0 + 1);
+    member.exchange_time(cx) + VOTE_SLACK * (1 << failed_terms.min(MOST_DOUBLINGS))
 }
 
 #[derive(Default)]

@@ -22,6 +22,9 @@ impl Replica {
             self.role = Role::LEADERLESS;
             return self.timer.set(Instant(u64::MAX));
         }
+        if self.awaits_backers(cx.now.instant) {
+            return self.timer.set(cx.now.instant + self.member.exchange_time(cx));
+        }
         let is_willing = self.timer.on_timeout(cx, host, &self.member);
         let is_soon_free = !self.is_bound_at(cx.now.instant + PRE_VOTE_AHEAD);
         if self.member.can_stand(cx) && is_willing && is_soon_free {
@@ -39,6 +42,17 @@ impl Replica {
     fn is_bound_at(&self, at: Instant) -> bool {
         let is_bound = at < self.voter.free_at(&self.member) || self.leadership().is_some();
         is_bound && !Bug::VoteDuringLease.is_planted()
+    }
+
+    fn awaits_backers(&self, now: Instant) -> bool {
+        matches!(&self.role, Role::Campaigning(campaign) if campaign.awaits_backers(now))
+    }
+
+    fn stand(&mut self, cx: &mut Context, host: &mut Host, backers: Vec<NodeId>) {
+        self.campaign(cx, host, VoteRound::Vote);
+        if let Role::Campaigning(campaign) = &mut self.role {
+            campaign.await_backers(cx, backers);
+        }
     }
 
     fn campaign(&mut self, cx: &mut Context, host: &mut Host, round: VoteRound) {
@@ -87,6 +101,7 @@ impl Replica {
         let (round, is_bound) = (request.round, self.is_bound_at(cx.now.instant));
         let granted = !is_bound
             && match round {
+                VoteRound::PreVote if self.awaits_backers(cx.now.instant) => false,
                 VoteRound::PreVote => self.grant_pre_vote(cx, host, from.node, &request),
                 VoteRound::Vote => is_current && self.grant_vote(cx, from.node, &request),
             };
@@ -186,6 +201,9 @@ impl Replica {
             // The vote would come as late, after the candidate had given up, and only cost a term.
             VoteRound::PreVote => !host.pre_votes.is_late(now, from.node),
         };
+        if is_ours && counts {
+            campaign.on_answered(from.node);
+        }
         if is_ours && reply.granted && counts {
             campaign.on_granted(cx, &self.member, from, reply.trust);
             self.count_votes(cx, host);
@@ -201,7 +219,8 @@ impl Replica {
             VoteRound::PreVote if self.is_bound_at(cx.now.instant) => {}
             VoteRound::PreVote => {
                 cx.counters.failovers += 1;
-                self.campaign(cx, host, VoteRound::Vote);
+                let backers = campaign.granted_by().collect();
+                self.stand(cx, host, backers);
             }
             VoteRound::Vote => {
                 self.timer.on_elected();
@@ -230,7 +249,7 @@ impl Replica {
         let can_take_over =
             self.member.is_confirmed() && self.member.can_stand(cx) && !host.draining;
         if successor == Some(cx.me) && can_take_over && term == own_term {
-            self.campaign(cx, host, VoteRound::Vote);
+            self.stand(cx, host, vec![leader]);
         } else {
             self.await_successor(cx, successor.filter(|&node| node != cx.me), Some(leader));
         }

@@ -47,6 +47,7 @@ mod roll_calls;
 mod routing;
 mod seeds;
 mod shortcuts;
+mod slow_disks;
 mod snapshots;
 mod stalled_watches;
 mod stand_ins;

@@ -12,4 +12,3 @@ mod lost_regions;
 mod orders;
 mod repairs;
 pub mod setup;
-mod slow_machines;
