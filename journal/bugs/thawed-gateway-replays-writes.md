@@ -37,3 +37,4 @@ while the time is set by over ten minutes ends as `unknown`. The cost in through
 
 **Tests.** `stories/late_copies.rs` in simulated time: a paused gateway, one that was retrying, stopped clocks, a proxy's copy after a move and a delete, and time
 that goes back. `late_copies.rs` of `roost-node` pauses a real node with writes in its sockets. `stamps.rs` and `stamps.test.ts` test the clients.
+The 17-minute script holds on real processes, with these clients and with those of d031bd6.
