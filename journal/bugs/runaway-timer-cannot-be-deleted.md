@@ -6,11 +6,11 @@ Report: `fix-effects/runaway-timer-cannot-be-deleted`. Found by a model tester o
 - **Cause.** A `DELETE` waits for what is due, and such a timer always is.
 - **Fix.** A `DELETE` goes ahead if all that is due are runaways. A timer is one if its last turn did nothing but set it again for now, with the same call: it has no work to lose.
   It is also one after a chain of a million turns, each of which set the next for now. Each chain is counted by itself, so an honest one beside a runaway is still waited for.
-- **Why a limit.** For its first N turns a runaway that writes is the same as an honest chain of N + 1, so no rule can pass every runaway and spare every honest chain. At the tester's 32,000 turns a second,
-  the limit is half a minute in which the object has answered no call.
+- **Why a limit.** For its first N turns a runaway that writes is the same as an honest chain of N + 1, so no rule can pass every runaway and spare every honest chain. A runaway reached the limit in 12 s on a dev cluster, in which its object
+  answered no call.
 - **Tests.** In `roost-sim`'s `lifetimes::deletes`: `a_delete_passes_a_timer_that_only_sets_itself_but_no_other_beside_it`, `a_delete_passes_a_runaway_timer_that_writes` and
   `a_delete_passes_two_runaways_but_not_before_their_time`. They scale the limit down to 1,000.
 - **Dropped.** Passing any chain after some seconds: a loaded node makes an honest chain that long. One count for the object: a runaway would condemn an honest chain that began later.
-  A limit of 100,000: that is 3 s, which a `DELETE` would have waited for.
+  A limit of 100,000: that is 1 to 3 s, which a `DELETE` would have waited for.
 - **Cost.** A `DELETE` drops the rest of an honest chain that has passed a million turns. The count is in memory, so a new owner begins it again, and it follows 16 chains of an object at most.
   Each timer that is set for now costs one more read. That was not measured.

@@ -9,5 +9,5 @@ Report: `skipped-timer-is-passed`. Found by the model tester of the core.
 - **Fix.** Only requests are skipped. Timers and callbacks wait as messages do, and their objects' calls wait behind them.
 - **Test.** `no_call_passes_a_due_timer_whose_method_is_slow_elsewhere`, on real processes. The callback takes the same path, and has no test of its own.
 - **Dropped.** Skipping the turn and leaving the task due. The owner would offer it again at once, and spin.
-- **Cost.** While a method is stuck, each object with a due timer or callback of it answers no call, and keeps one turn in memory. Only the number of objects bounds those. Not measured.
+- **Cost.** While a method is stuck, each object with a due timer or callback of it answers no call, and keeps one turn in memory. A call that has waited long gets the retryable 429. Only the number of objects bounds those turns. Not measured.
 - **Left as it is.** A callback on an empty object with a backlog of 200,000 is still listed as `crashed`, and waits for an operator or a new owner, as the manual says.

@@ -13,7 +13,7 @@ use crate::time::{ClusterClock, Instant, Now};
 
 const SPARE_NETWORK_FOR: Duration = Duration::from_secs(5);
 
-/// Half a minute or more in which the object has answered no call.
+/// Ten seconds or more in which the object has answered no call.
 const LONGEST_CHAIN: u32 = 1_000_000;
 
 pub struct Context {
