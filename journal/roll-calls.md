@@ -38,4 +38,4 @@ Closing all those takes a quorum of the object's own shard, which is an owner re
 | Packets for each write | 18.5 | 24.5 | 31.5 |
 | CPU for each request, in µs | 912 | 1,081 | 1,270 |
 
-Snapshot reads pay a little, since some go to the owner. Where a shard's second-nearest member is far, owner reads are now as slow as writes.
+Snapshot reads pay a little, since some go to the owner. Where a shard's second-nearest member is far, owner reads are now as slow as writes: a model tester measured 77 ms in a metro of two sites, where d031bd6 took 2 ms (`home-reads-cross-metros`).

@@ -18,6 +18,8 @@ it knows of fences, which are on its disk: two are fenced only if the other thre
 
 **What is left.** A folder from before `finish-upgrade` goes by the old rule, since d031bd6 cannot second. A seconder whose whole folder is old too knows nothing, and nor does one that missed the fence's news though it took part in the recovery.
 
-**Cost.** Beside a dead site, two members that stopped must both return. One used to be enough.
+**Cost.** Beside a dead site, two members that stopped must both return. One used to be enough. And beside two dead members, a clean restart of a third now stops the shard until one returns or `declare-lost` is run, where d031bd6 served again in a second.
+A model tester showed both (`clean-restart-beside-two-dead`), and found that the story which we had changed hid them. Those three nodes hold just what the three of the bug do, so one cannot serve without the other.
+We kept the fix: the outage has a safe way out, and `roost drain` refuses that restart. Its test is `known_bug_a_shard_outlasts_a_clean_restart_beside_two_dead_members`. The same tester showed the seconder with an old folder (`restored-pair-seconds`), which takes four bad disks.
 
 **Tests.** `fenced_attesters_do_not_confirm_a_whole_old_folder` and `fenced_attesters_do_not_confirm_old_data`.

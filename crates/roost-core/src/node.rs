@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use roost_objects::Owners;
-use roost_raft::{ReadBarrier, Shards};
+use roost_raft::{Joining, ReadBarrier, Shards};
 use roost_sdk::runtime::Classes;
 use roost_storage::{Damage, Disk};
 use roost_types::Context;
 use roost_types::background::Scheduler;
-use roost_types::cluster::ClusterMap;
+use roost_types::cluster::{ClusterMap, MapChange};
 use roost_types::ids::{Incarnation, NodeId, ShardId};
 use roost_types::time::{Instant, Now};
 use roost_types::wire::{Address, Message, PeerMessage};
@@ -204,6 +204,10 @@ impl Node {
     /// For a read of the shard's committed rows that the driver makes itself.
     pub fn begin_read(&mut self, shard: ShardId) -> Option<ReadBarrier> {
         Some(self.shards.leader(shard)?.read_barrier(self.cx.now.instant))
+    }
+
+    pub fn refounding(&mut self, joining: &mut Joining) -> Option<MapChange> {
+        joining.refounding(&self.cx, &mut self.shards)
     }
 
     /// For background work that the driver does itself.

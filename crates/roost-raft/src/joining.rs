@@ -4,20 +4,19 @@
 //! cluster's ledger can: nothing enters a shard before its node is enlisted. So shards that are
 //! stuck are voided there, and others founded on nodes that run.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use roost_types::Context;
 use roost_types::cluster::MapChange;
-use roost_types::ids::NodeId;
 use roost_types::time::Instant;
 
-use crate::Shards;
 use crate::timing::REPAIR_GRACE;
+use crate::{Shards, roster};
+
+/// It pings no further than this many silent nodes, so that it does not call the whole cluster.
+const MOST_SILENT: usize = 32;
 
 pub struct Joining {
-    /// Founders that were silent. Any may have returned, so they are forgotten if too few are left.
-    absent: BTreeSet<NodeId>,
     /// It doubles with each try, since shard ids are never reused.
     patience: Duration,
     since: Option<Instant>,
@@ -25,13 +24,14 @@ pub struct Joining {
 
 impl Default for Joining {
     fn default() -> Self {
-        Self { absent: BTreeSet::new(), patience: REPAIR_GRACE, since: None }
+        Self { patience: REPAIR_GRACE, since: None }
     }
 }
 
 impl Joining {
-    /// Called now and then until the node is enlisted. Returns a change to propose.
-    pub fn refounding(&mut self, cx: &Context, shards: &Shards) -> Option<MapChange> {
+    /// Called a few times a second until the node is enlisted. Returns a change to propose, once
+    /// every founder that it would name answers.
+    pub fn refounding(&mut self, cx: &Context, shards: &mut Shards) -> Option<MapChange> {
         let now = cx.now.instant;
         if shards.anchored_serve(cx) || !cx.map.wire_5_in_force() {
             self.since = None;
@@ -40,16 +40,19 @@ impl Joining {
         if now - *self.since.get_or_insert(now) < self.patience {
             return None;
         }
-        let statuses = shards.status(cx).shards.into_iter();
-        let own = statuses.filter(|it| cx.map.shard(it.shard).anchor == cx.me);
-        self.absent.extend(own.flat_map(|it| it.waits_for));
-        let fenced = cx.map.node_ids().filter(|&node| crate::roster::is_lost(&cx.map, node));
-        let absent: Vec<_> = self.absent.iter().copied().chain(fenced).collect();
-        if cx.map.running_founders(cx.me, &absent).is_none() {
-            self.absent.clear();
-            return None;
+        let host = &mut shards.host;
+        let mut absent: Vec<_> =
+            cx.map.node_ids().filter(|&node| roster::is_lost(&cx.map, node)).collect();
+        for _ in 0..MOST_SILENT {
+            let mut others = cx.map.running_founders(cx.me, &absent)?.into_iter().skip(1);
+            match others.find(|&node| !host.peers.answers(now, &mut host.outbox, node)) {
+                Some(silent) => absent.push(silent),
+                None => {
+                    (self.since, self.patience) = (None, self.patience * 2);
+                    return Some(MapChange::Refound { node: cx.me, absent });
+                }
+            }
         }
-        (self.since, self.patience) = (None, self.patience * 2);
-        Some(MapChange::Refound { node: cx.me, absent })
+        None
     }
 }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_core::Node;
 use roost_core::cluster::{MapChange, NodeState, TopologySite};
 use roost_core::ids::{NodeId, ShardId, SiteId};
 use roost_core::io::Input;
@@ -43,15 +42,13 @@ impl Sim {
 
     /// Returns false if that has to wait.
     pub fn try_enlist(&mut self, id: NodeId) -> bool {
-        let mut joining = std::mem::take(&mut self.machines[id.0 as usize].joining);
-        let is_current = |node: &&Node| node.context().map.shards.len() == self.map.shards.len();
-        let change = self.core(id).filter(is_current).and_then(|node| {
-            match node.shards().anchored_serve(node.context()) {
-                true => Some(MapChange::Enlist(id)),
-                false => joining.refounding(node.context(), node.shards()),
-            }
+        let Machine { process, joining, .. } = &mut self.machines[id.0 as usize];
+        let node = process.as_mut().map(|process| &mut process.node);
+        let node = node.filter(|node| node.context().map.shards.len() == self.map.shards.len());
+        let change = node.and_then(|node| match node.shards().anchored_serve(node.context()) {
+            true => Some(MapChange::Enlist(id)),
+            false => node.refounding(joining),
         });
-        self.machines[id.0 as usize].joining = joining;
         if let Some(change) = change.filter(|_| self.map.is_joining(id)) {
             self.try_change_map(&change);
         }

@@ -63,10 +63,9 @@ impl Cut {
             return Ok(false);
         }
         // Whatever shard had joined by the cut has joined by now.
-        let map = Remote::connect_agreed(target.clone()).await?.config.map;
-        let mut joined =
-            map.live_shards().filter(|&shard| !map.is_joining(map.shard(shard).anchor));
-        Ok(map.sites.len() == self.shards.remote.config.map.sites.len()
+        let config = Remote::connect_agreed(target.clone()).await?.config;
+        let mut joined = config.map.shard_ids().filter(|&shard| config.is_in_use(shard));
+        Ok(config.map.sites.len() == self.shards.remote.config.map.sites.len()
             && self.shards.ids() == known
             && joined.all(|shard| known.contains(&shard)))
     }

@@ -153,7 +153,9 @@ impl Shards {
         let has_old_node = survey.answers().any(|(_, report)| is_old(report.wire));
         self.has_old_node.update(|had| had || has_old_node);
         self.has_heard_all.update(|had| had || answering.len() == survey.reports.len());
-        for (shard, view) in survey.shards {
+        for (shard, view) in
+            survey.shards.into_iter().filter(|it| self.remote.config.is_in_use(it.0))
+        {
             // A member that has been replaced may still keep a cut.
             view.members.into_iter().chain(view.leader).for_each(|node| self.prefer(shard, node));
         }

@@ -123,7 +123,7 @@ async fn remove_leaves_no_shard_of_a_joining_node_on_the_nodes_that_it_fences() 
     let mut removal =
         command.stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
     let mut remarks = BufReader::new(removal.stderr.take().unwrap()).lines();
-    remarks.next_line().await.unwrap().expect("it waits");
+    assert!(remarks.next_line().await.unwrap().expect("it waits").contains("yet to replace"));
 
     start_added_node(&mut cluster, "nyc1-1").await;
     let (client, ids) = (cluster.client("nyc1-1"), (0..16).map(|n| format!("{n}@nyc1")));
@@ -216,4 +216,66 @@ async fn emptied_founders_of_a_node_that_has_yet_to_start_block_neither_a_fence_
     cluster.roost(&["remove", "nyc4-0"]).await.ok();
     start_added_node(&mut cluster, "nyc1-1").await;
     until_status_says(&cluster, "is healthy").await;
+}
+
+/// Restarts the cluster with the last release's wire version in force.
+async fn unfinish_upgrade(cluster: &mut Cluster) {
+    let names = cluster.names();
+    cluster.kill(&names).await;
+    let folders = names.iter().map(|name| cluster.dir().join(name));
+    for file in folders.chain([cluster.dir().to_owned()]).map(|it| it.join("charter.json")) {
+        let Ok(text) = std::fs::read_to_string(&file) else { continue };
+        let mut charter: Value = serde_json::from_str(&text).unwrap();
+        charter["map"]["wire_version"] = 4.into();
+        std::fs::write(file, charter.to_string()).unwrap();
+    }
+    cluster.start(&names);
+    cluster.until_healthy(&names).await;
+}
+
+#[tokio::test]
+async fn before_the_upgrade_is_finished_remove_waits_until_the_shards_of_a_joining_node_have_replaced_its_nodes()
+ {
+    let mut cluster = Cluster::dev().await;
+    unfinish_upgrade(&mut cluster).await;
+    let address = cluster.free_address();
+    cluster.roost(&["add", "nyc1", &address]).await.ok();
+    let mut command = tokio::process::Command::new(ROOST);
+    command.args(["remove", "nyc2-0", "nyc3-0", "nyc4-0", "--dir"]).arg(cluster.dir());
+    let mut removal =
+        command.stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut remarks = BufReader::new(removal.stderr.take().unwrap()).lines();
+    while !remarks.next_line().await.unwrap().expect("it waits").contains("shards of nyc1-1") {}
+    assert!(fenced(&cluster, "nyc1-0").is_empty());
+
+    start_added_node(&mut cluster, "nyc1-1").await;
+    let (client, ids) = (cluster.client("nyc1-1"), (0..16).map(|n| format!("{n}@nyc1")));
+    for id in ids.clone() {
+        put(&client, &id, "sold").await;
+    }
+    assert!(removal.wait().await.unwrap().success());
+    for id in ids {
+        assert_eq!(get(&client, &id).await, "sold");
+    }
+    until_status_says(&cluster, "is healthy").await;
+}
+
+#[tokio::test]
+async fn before_the_upgrade_is_finished_a_node_that_never_started_is_not_fenced_if_that_would_end_its_shards()
+ {
+    let mut cluster = Cluster::production().await;
+    unfinish_upgrade(&mut cluster).await;
+    let address = cluster.free_address();
+    let token = cluster.roost(&["add", "nyc1", &address]).await.ok();
+    roost(&["join", "--dir", cluster.dir().join("nyc1-1").to_str().unwrap(), &token]).await.ok();
+    for name in &NYC[1..3] {
+        cluster.kill(&[name]).await;
+        std::fs::remove_dir_all(cluster.data_dir(name)).unwrap();
+        cluster.start(&[name]);
+        cluster.until_healthy(&NYC).await;
+    }
+    until_status_says(&cluster, "nyc1-1 was added but is not running. Start it.").await;
+    let refusal = cluster.roost(&["remove", "nyc1-1"]).await.error();
+    assert!(refusal.contains("nothing was fenced"), "{refusal}");
+    start_added_node(&mut cluster, "nyc1-1").await;
 }

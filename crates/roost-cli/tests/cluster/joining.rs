@@ -1,5 +1,7 @@
 //! A node that has yet to join can always be removed, and joins though its founders are dead.
 
+use roost_node::config::ClusterConfig;
+
 use crate::fences::until_status_says;
 use crate::harness::{Cluster, NYC, copy_folder, get, put, roost};
 use crate::membership::start_added_node;
@@ -98,4 +100,16 @@ async fn a_node_that_starts_only_after_three_of_its_founders_were_removed_joins(
     start_added_node(&mut cluster, "nyc1-1").await;
     put(&cluster.client("nyc1-1"), ID, "sold").await;
     until_status_says(&cluster, "is healthy").await;
+}
+
+/// An export cuts those that are in use, and would fail if one were voided meanwhile.
+#[tokio::test]
+async fn only_shards_that_cannot_be_voided_are_in_use() {
+    let mut cluster = Cluster::production().await;
+    add(&mut cluster, "nyc1").await;
+    cluster.roost(&["declare-lost", "nyc1-1"]).await.ok();
+    let config = ClusterConfig::load(&cluster.dir().join("nyc1-0/charter.json")).unwrap();
+    let (used, unused): (Vec<_>, _) = config.map.shard_ids().partition(|&it| config.is_in_use(it));
+    assert_eq!((used.len(), unused.len()), (20, 4));
+    cluster.roost(&["export", "-"]).await.ok();
 }

@@ -129,8 +129,14 @@ pub async fn propose(node: &Handle, after: usize, change: ConfigChange) -> Resul
 /// and its configuration is not. A node has only changes that were once recorded.
 async fn refill(node: &Handle) -> Result<(), Problem> {
     let config = node.folder().config();
-    let kept: Vec<String> = call(node, Operation::Read, "since", json!({"after": 0})).await?;
-    for (after, change) in (kept.len()..).zip(config.changes_after(kept.len())) {
+    let since =
+        |after: usize| call::<Vec<String>>(node, Operation::Read, "since", json!({"after": after}));
+    // From the end, since the whole ledger may be more than one answer can hold.
+    let mut kept = config.change_count();
+    while kept > 0 && since(kept - 1).await?.is_empty() {
+        kept -= 1;
+    }
+    for (after, change) in (kept..).zip(config.changes_after(kept)) {
         let text = serde_json::to_string(change).expect("a change has string keys");
         let args = json!({"after": after, "amendment": text});
         call::<()>(node, Operation::Write, "append", args).await?;

@@ -45,7 +45,7 @@ pub async fn enlist(node: Handle) {
         let is_current = node.with_node(|core| core.context().map.version >= config.map.version);
         let change = match NodeReport::of(&node).is_ready() {
             true => Some(MapChange::Enlist(me)),
-            false => node.with_node(|core| joining.refounding(core.context(), core.shards())),
+            false => node.with_node(|core| core.refounding(&mut joining)),
         };
         if let Some(change) = change.filter(|_| is_current) {
             propose_after(&node, &config, ConfigChange::Map(change)).await;

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use roost_core::cluster::{ClusterMap, Landmarks, MapChange, NodeState};
-use roost_core::ids::{NodeId, SiteId};
+use roost_core::ids::{NodeId, ShardId, SiteId};
 use roost_sdk::shape::{Description, Manifest, ShapeRecord};
 use serde::{Deserialize, Serialize};
 
@@ -259,9 +259,17 @@ impl ClusterConfig {
 
     /// The change that voids a retired node's shards, if it was never in service and they are live.
     pub fn voiding(&self, node: NodeId) -> Option<ConfigChange> {
-        let was_enlisted = self.has_made(&ConfigChange::Map(MapChange::Enlist(node)));
+        let was_enlisted = || self.has_made(&ConfigChange::Map(MapChange::Enlist(node)));
         let change = ConfigChange::Map(MapChange::Refound { node, absent: Vec::new() });
-        (!was_enlisted && self.map.may_void(node)).then_some(change)
+        (self.map.may_void(node) && !was_enlisted()).then_some(change)
+    }
+
+    /// Whether the shard may hold data. Others may be voided at any moment.
+    pub fn is_in_use(&self, shard: ShardId) -> bool {
+        let info = self.map.shard(shard);
+        !info.is_void
+            && !self.map.is_joining(info.anchor)
+            && self.voiding(info.founders[0]).is_none()
     }
 
     pub fn changes_after(&self, count: usize) -> &[ConfigChange] {

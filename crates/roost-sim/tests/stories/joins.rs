@@ -100,3 +100,17 @@ fn a_member_of_a_void_shard_restarts_from_a_checkpoint() {
     }
     sim.finish();
 }
+
+#[test]
+fn a_replacement_that_has_waited_long_for_the_other_joins_soon_after_it() {
+    let mut sim = cluster(&[5], 1);
+    let [early, late] = ["nyc4", "nyc5"].map(|site| {
+        sim.crash(sim.node(site));
+        sim.add_node(sim.site(site))
+    });
+    sim.crash(late);
+    assert!(!all_join_within(&mut sim, secs(75), &[early]));
+    assert_eq!(sim.map().live_shards().count(), sim.map().shards.len(), "it tried in vain");
+    sim.start(late);
+    assert!(all_join_within(&mut sim, secs(20), &[early, late]));
+}

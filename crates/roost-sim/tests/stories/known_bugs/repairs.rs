@@ -123,3 +123,17 @@ fn known_bug_a_dead_member_is_replaced_though_the_nearest_spare_keeps_crashing()
     });
     assert!(is_replaced, "KNOWN BUG: after 80 s the shard still has four copies");
 }
+
+// A site and a machine are dead, and one of the other three restarts cleanly.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_shard_outlasts_a_clean_restart_beside_two_dead_members() {
+    let mut sim = cluster(&[5], 1);
+    let (register, gateway) = (register_in(&mut sim, "nyc1"), sim.node("nyc2"));
+    ["nyc4", "nyc5"].into_iter().for_each(|site| sim.crash(sim.node(site)));
+    let restarted = sim.node("nyc3");
+    sim.stop_cleanly(&[restarted]);
+    sim.start(restarted);
+    let answers = takes_a_write_within(&mut sim, secs(10), gateway, &register);
+    assert!(answers, "KNOWN BUG: no third member seconds the two that vouch");
+}
