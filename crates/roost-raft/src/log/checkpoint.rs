@@ -61,6 +61,7 @@ pub fn restore(storage: &mut Storage, replay: Replay) -> Result<Restored, Damage
                 state.replay(storage, record);
             }
             Logged::KnownShards(count) => restored.known_shards = Some(count),
+            Logged::BareTime(time) => restored.time = Some(time.into()),
             Logged::Time(time) => restored.time = Some(time),
         }
     }
@@ -69,4 +70,17 @@ pub fn restore(storage: &mut Storage, replay: Replay) -> Result<Restored, Damage
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damage> {
     codec::decode(bytes).map_err(|error| Damage(format!("a shard's record is unreadable: {error}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use roost_types::time::Timestamp;
+
+    use super::*;
+
+    #[test]
+    fn a_bare_note_of_the_time_is_no_damage() {
+        let record: Logged = decode(&codec::encode(&(2_u8, Timestamp(7)))).unwrap();
+        assert!(matches!(record, Logged::BareTime(Timestamp(7))));
+    }
 }

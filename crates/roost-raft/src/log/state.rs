@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use roost_storage::{RecordSeq, Storage, WriteSet};
 use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, NodeId, ShardId, Term};
-use roost_types::time::{Instant, TimeNote};
+use roost_types::time::{Instant, TimeNote, Timestamp};
 use roost_types::wire::raft::{CopyCursor, Holding, LogBase, LogEntry, Payload, QUORUM, RowKey};
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +60,8 @@ pub enum Logged<R = StateChange> {
     Shard(ShardId, R),
     /// Shards with lower ids are never to be founded on this disk again.
     KnownShards(u32),
+    /// As the first builds of disk format 4 noted the time. It is only read.
+    BareTime(Timestamp),
     /// The cluster's time, which a later start must not fall below.
     Time(TimeNote),
 }

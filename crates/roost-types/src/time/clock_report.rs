@@ -45,6 +45,12 @@ pub struct TimeNote {
     pub(super) fast_by_ms: u64,
 }
 
+impl From<Timestamp> for TimeNote {
+    fn from(time: Timestamp) -> Self {
+        Self { time, setbacks: 0, fast_by_ms: 0 }
+    }
+}
+
 impl TimeNote {
     /// Whether a start would be misled by `earlier`, which is worse than finding it stale.
     pub fn corrects(&self, earlier: &Self) -> bool {
