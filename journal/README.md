@@ -70,10 +70,17 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [data-labels](data-labels.md) | The log and the store each say whose they are; what becomes of data with no label |
 | [kept-time](kept-time.md) | The cluster keeps its time, and wall clocks only steer it |
 | [one-time](one-time.md) | What the first version of that got wrong: members and metros that kept different times |
+| [latest-time](latest-time.md) | The rule that replaced both: a node goes by the latest time that was kept |
+| [roll-calls](roll-calls.md) | Owner reads rest on a quorum's answer, not on a clock; why snapshots do not |
+| [void-shards](void-shards.md) | The shards of a node that has yet to join can be ended and founded anew |
 | [members-that-a-build-lacks](members-that-a-build-lacks.md) | A row is stored as written, and a build that lacks a member waits. It replaces the merge of [stored-shapes](stored-shapes.md) |
+| [members-that-no-shape-shows](members-that-no-shape-shows.md) | Every member is judged, and a retirement ends where the member is written |
+| [payments-across-a-restore](payments-across-a-restore.md) | A restored order refunds its old reference and pays under a new one |
+| [halls-never-guess](halls-never-guess.md) | A hall asks its queue before it serves a user |
 | [effect-queue](effect-queue.md) | Effects wait for a place before their time starts, and a full node refuses new work |
 | [watches-are-current-or-stalled](watches-are-current-or-stalled.md) | A node calls a watch stalled unless it is proved current |
 | [watch-status](watch-status.md) | How both clients tell their users of a stall |
+| [watch-heartbeats](watch-heartbeats.md) | A watch's own connection must prove it current |
 | [memory-shares](memory-shares.md) | Large bodies count against their caller |
 | [cost-of-fixes](cost-of-fixes.md) | The on-sale before and after these fixes |
 | **Checking** | |
