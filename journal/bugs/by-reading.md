@@ -1,12 +1,9 @@
-**Open.** Small mismatches with systemd, HTTP, TLS and the formats of keys.
+**Open.** Small mismatches with HTTP, TLS and the formats of keys.
 
-Covers `libraries/by-reading`, but for its [alerts](alerts-silent-at-default-scrape.md) and [what is fixed of TLS, keys and addresses](library-defaults.md). Found by the model tester of libraries, mostly by reading. Each test's name begins with `known_bug_`. Those of the unit read its file, and run no systemd.
+Covers `libraries/by-reading`, but for its [alerts](alerts-silent-at-default-scrape.md), [the unit and signals](unit-and-early-signals.md) and [what is fixed of TLS, keys and addresses](library-defaults.md). Found by the model tester of libraries, mostly by reading. Each test's name begins with `known_bug_`.
 
 | What happens | Cause | Test |
 |---|---|---|
-| A node can start before its disk is mounted, on an empty folder | The unit has no `RequiresMountsFor` | `the_unit_waits_for_its_disk` |
-| A removed node or a refused build restarts every second | `Restart=always` with no limit. A failed disk needs that, so tell the exits apart | `the_unit_gives_up_on_a_node_that_can_never_start` |
-| SIGHUP ends a node in its first 10 ms or so, and SIGTERM kills it until its disk is open | The handlers are set late | `sighup_ends_no_node_that_is_starting` |
 | Payments need a public authority | The roots are built in | None |
 | A node makes at most about 470 payments a second to one address (worked out, not measured) | Each takes a lookup and a port. Reuse was given up since a second answer could pass for the next charge's | None: it would measure speed |
 | A half-closed client's write can apply with no answer | hyper's `half_close` is off. With it on, hyper would not see a watcher leave until a write to it failed. Not tried | `a_client_that_half_closes_is_answered` |

@@ -33,6 +33,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
+use roost_node::Barred;
 use roost_sdk::App;
 
 use crate::remote::Targeted;
@@ -109,11 +110,14 @@ pub fn main(app: App) -> ExitCode {
     };
     ran.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
-        ExitCode::FAILURE
+        if error.is::<Barred>() { Barred::EXIT_CODE.into() } else { ExitCode::FAILURE }
     })
 }
 
 fn run(command: Command, app: App) -> Result<ExitCode> {
+    if matches!(command, Command::Node(_)) {
+        roost_node::handle_early_signals()?;
+    }
     overflow::require_checks(&app)?;
     raise_file_limit();
     allocator::purge_in_background()?;

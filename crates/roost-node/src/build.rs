@@ -88,7 +88,7 @@ impl Build {
         let build =
             Self { name, description, start, inherited, verdict, gaps, returns, has_returns };
         build.review(folder, false);
-        build.refusal().map_or(Ok(build), |misfit| Err(misfit.into()))
+        build.refusal().map_or(Ok(build), |misfit| Err(crate::Barred(misfit.into()).into()))
     }
 
     /// Gives the verdict, if the configuration holds one. Returns whether there is a verdict.

@@ -18,7 +18,7 @@ use crate::disk::{self, Claim, Disks};
 use crate::driver::Driver;
 use crate::inbox::{Event, Inbox};
 use crate::random::random;
-use crate::{Handle, admin, clock, driver, http, link, net, renewal};
+use crate::{Barred, Handle, admin, clock, driver, http, link, net, renewal, startup};
 
 /// How many client tasks run between two polls of the driver, at most.
 const TASKS_PER_ROUND: u32 = 256;
@@ -35,7 +35,7 @@ const BLOCKING_THREADS: usize = 16;
 pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
     std::panic::set_hook(Box::new(log_panic));
     let wire = crate::connection::WireVersions::of_this_build(&folder.config().map);
-    wire.require("this build", wire.in_force)?;
+    wire.require("this build", wire.in_force).map_err(Barred)?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .event_interval(TASKS_PER_ROUND)
@@ -47,7 +47,7 @@ pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
         start(folder, Arc::new(admin::with_system_classes(app)), Arc::clone(&build))?
     };
     driver::drive(runtime, driver)?;
-    build.refusal().map_or(Ok(()), |misfit| Err(misfit.into()))
+    build.refusal().map_or(Ok(()), |misfit| Err(Barred(misfit.into()).into()))
 }
 
 fn log_panic(panic: &PanicHookInfo<'_>) {
@@ -58,7 +58,7 @@ fn log_panic(panic: &PanicHookInfo<'_>) {
 }
 
 fn start(folder: NodeFolder, app: Arc<App>, build: Arc<Build>) -> anyhow::Result<Driver> {
-    // First, since opening the disk takes time. From now on SIGHUP does not end the process.
+    // First, so that a SIGHUP which comes while the disk is being opened is acted on.
     let hangups = signal(SignalKind::hangup())?;
     let inbox = Arc::new(Inbox::default());
     let faults = crate::faults::FaultsInForce::resume(&folder)?;
@@ -81,6 +81,7 @@ fn start(folder: NodeFolder, app: Arc<App>, build: Arc<Build>) -> anyhow::Result
     tokio::spawn(wake_on_new_configs(node.clone()));
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    startup::finish();
     let serving = node.clone();
     tokio::spawn(async move {
         let told_to_stop = async {

@@ -25,6 +25,7 @@ mod security;
 mod seeing_in;
 mod stalls;
 mod stored_keys;
+mod supervision;
 mod text_keys;
 mod unfit_keys;
 mod unusual_requests;

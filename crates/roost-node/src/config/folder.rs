@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
 use roost_core::ids::NodeId;
 use rustls::pki_types::CertificateDer;
@@ -14,6 +14,7 @@ use rustls::pki_types::pem::PemObject;
 use tokio::sync::watch;
 
 use super::{ClusterConfig, Https, Identity, Settings, Tls, expiry_of, files, tls};
+use crate::Barred;
 
 pub const CONFIG_FILE: &str = "charter.json";
 pub const FAULTS_FILE: &str = "faults.json";
@@ -52,7 +53,10 @@ impl NodeFolder {
         let name = &settings.name;
         let me = config.map.node_named(name);
         let me = me.with_context(|| format!("node.toml names {name:?}, a node that is unknown"))?;
-        ensure!(config.admits(me), "{name} was removed or declared lost; add a new node instead");
+        ensure!(
+            config.admits(me),
+            Barred(anyhow!("{name} was removed or declared lost; add a new node instead"))
+        );
         let public = settings.https.as_ref().map(read_public).transpose()?;
         let credentials =
             Credentials::new(Identity::load(&path, Self::IDENTITY)?, public, &config, me)?;

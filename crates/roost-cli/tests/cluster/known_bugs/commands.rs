@@ -1,16 +1,14 @@
 //! Commands that hang, race or check too little.
 
 use std::fs;
-use std::process::Command;
 use std::time::Duration;
 
 use roost_client::Method;
 use roost_node::admin::NodeReport;
-use rustix::process::Signal;
 use tokio::time::timeout;
 
 use super::{LONDON, holds_within};
-use crate::harness::{Cluster, NYC, ROOST, put, until};
+use crate::harness::{Cluster, NYC, put};
 
 /// An object is confined to five sites, and one of those is removed.
 #[tokio::test]
@@ -57,26 +55,4 @@ async fn known_bug_no_node_says_that_it_is_drained_while_its_shards_need_it() {
         report.is_ok_and(|report| report.drained)
     });
     assert!(!is_drained.await, "KNOWN BUG: stopping it would stop every shard");
-}
-
-/// The signal comes while the node reads its settings, which are a pipe here so that it waits.
-#[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_sighup_ends_no_node_that_is_starting() {
-    let mut cluster = Cluster::empty();
-    cluster.init().await;
-    let settings = cluster.dir().join("nyc1-0/node.toml");
-    fs::remove_file(&settings).unwrap();
-    assert!(Command::new("mkfifo").arg(&settings).status().unwrap().success());
-    // Under `nohup` the node would inherit a SIGHUP that is ignored.
-    let mut node = Command::new("env");
-    node.args(["--default-signal=HUP", ROOST, "node", "--dir"]).arg(cluster.dir().join("nyc1-0"));
-    cluster.start_as("nyc1-0", &mut node);
-    let sender = async || tokio::net::unix::pipe::OpenOptions::new().open_sender(&settings).ok();
-    let _open = until("the node reads its settings", sender).await;
-
-    cluster.signal("nyc1-0", Signal::HUP);
-    let exit = timeout(Duration::from_secs(10), cluster.exit_code("nyc1-0")).await;
-    assert!(exit != Ok(None), "KNOWN BUG: the signal ended it");
-    assert!(exit.is_err(), "{}", cluster.log("nyc1-0"));
 }

@@ -92,7 +92,7 @@ fn tenant_node() {
     let folder = NodeFolder::open(Path::new(&std::env::var("FOLDER").unwrap())).unwrap();
     if let Err(error) = roost_node::run(folder, app) {
         eprintln!("error: {error:#}");
-        std::process::exit(1);
+        std::process::exit(if error.is::<roost_node::Barred>() { 78 } else { 1 });
     }
 }
 
@@ -136,7 +136,7 @@ async fn restart_with(cluster: &mut Cluster, build: &str) {
 async fn refusal_of(cluster: &mut Cluster, name: &str, build: &str) -> String {
     let earlier = cluster.log(name).len();
     start(cluster, name, build);
-    assert_eq!(cluster.exit_code(name).await, Some(1));
+    assert_eq!(cluster.exit_code(name).await, Some(78));
     cluster.log(name).split_off(earlier)
 }
 

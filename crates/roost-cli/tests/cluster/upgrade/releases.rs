@@ -57,7 +57,7 @@ async fn no_write_is_lost_on_the_way_to_the_next_release_and_back() {
 
     cluster.kill(&["nyc5-0"]).await;
     start(&mut cluster, "nyc5-0", ROOST);
-    assert_eq!(cluster.exit_code("nyc5-0").await, Some(1));
+    assert_eq!(cluster.exit_code("nyc5-0").await, Some(78));
     let refusals = |cluster: &Cluster| cluster.log("nyc5-0").matches("a later release").count();
     assert_eq!(refusals(&cluster), 1);
 
