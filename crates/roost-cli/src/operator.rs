@@ -1,6 +1,7 @@
 //! The operator's keys, in `DIR/operator`. They sign certificates and tokens, and no node has them.
 
-use std::fs::DirBuilder;
+use std::cmp::Reverse;
+use std::fs::{self, DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -9,8 +10,9 @@ use anyhow::{Context, Result};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use rcgen::{KeyPair, SigningKey};
+use ring::digest::{SHA256, digest};
 use ring::rand::{SecureRandom, SystemRandom};
-use roost_node::config::{Authority, Identity, TokenKey, files};
+use roost_node::config::{Authority, Identity, TokenKey, expiry_of, files};
 use serde::Serialize;
 use serde_json::json;
 
@@ -18,6 +20,8 @@ use serde_json::json;
 const TRUSTED_FILE: &str = "trusted.pem";
 const TOKEN_KEY_FILE: &str = "token.key";
 const AUTHORITY: &str = "authority";
+/// Replaced authorities. A node that was down since may trust no other.
+const EARLIER_AUTHORITIES: &str = "earlier-authorities";
 
 pub struct Operator {
     folder: PathBuf,
@@ -41,7 +45,47 @@ impl Operator {
         self.set_token_signer(signer)
     }
 
-    pub fn set_authority(&self, authority: &Authority) -> Result<()> {
+    /// Keeps other commands from changing the authority until the returned file is dropped.
+    pub fn lock(&self) -> Result<File> {
+        files::lock_folder(&self.folder)
+    }
+
+    /// Keeps the present authority until [`Self::forget_earlier_authorities`].
+    pub fn replace_authority(&self, authority: &Authority) -> Result<()> {
+        // An operator who has lost the present one must still be able to replace it.
+        if let Ok(Authority(present)) = self.authority() {
+            let folder = self.folder.join(EARLIER_AUTHORITIES);
+            DirBuilder::new().mode(0o700).recursive(true).create(&folder)?;
+            let stem = hex(&digest(&SHA256, present.certificate.as_bytes()).as_ref()[..8]);
+            // A run that stopped halfway may have left the next key beside this certificate.
+            if Identity::load(&folder, &stem).is_err() {
+                present.save(&folder, &stem)?;
+            }
+        }
+        self.set_authority(authority)
+    }
+
+    /// The newest first.
+    pub fn earlier_authorities(&self) -> Vec<Authority> {
+        let folder = self.folder.join(EARLIER_AUTHORITIES);
+        let paths = fs::read_dir(&folder).into_iter().flatten().flatten().map(|it| it.path());
+        let certificates = paths.filter(|path| path.extension().is_some_and(|it| it == "crt"));
+        let load = |path: PathBuf| Identity::load(&folder, path.file_stem()?.to_str()?).ok();
+        let mut authorities: Vec<_> = certificates.filter_map(load).map(Authority).collect();
+        authorities.sort_by_cached_key(|it| Reverse(expiry_of(&it.0.certificate).ok()));
+        authorities
+    }
+
+    pub fn forget_earlier_authorities(&self) -> Result<()> {
+        let folder = self.folder.join(EARLIER_AUTHORITIES);
+        if folder.exists() {
+            fs::remove_dir_all(&folder)
+                .with_context(|| format!("cannot delete {}", folder.display()))?;
+        }
+        Ok(())
+    }
+
+    fn set_authority(&self, authority: &Authority) -> Result<()> {
         authority.0.save(&self.folder, AUTHORITY)
     }
 

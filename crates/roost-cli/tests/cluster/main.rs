@@ -2,6 +2,7 @@
 
 mod harness;
 
+mod authorities;
 mod backup;
 mod backup_troubles;
 mod bench;

@@ -1,6 +1,5 @@
 //! Commands that hang, race or check too little.
 
-use std::fs;
 use std::time::Duration;
 
 use roost_client::Method;
@@ -22,21 +21,6 @@ async fn known_bug_a_removal_ends_or_names_the_confined_object_that_holds_it_up(
     let has_ended = timeout(Duration::from_secs(25), removal).await.is_ok();
     let status = cluster.status().await.to_string();
     assert!(has_ended || status.contains("private"), "KNOWN BUG: it waits, and nothing says why");
-}
-
-/// Two runs of `certs new-authority` overlap, which they do in most rounds.
-#[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_the_operators_file_trusts_the_authority_that_will_renew() {
-    let cluster = Cluster::production().await;
-    let read = |file| fs::read_to_string(cluster.dir().join("operator").join(file)).unwrap();
-    let run = async || cluster.roost(&["certs", "new-authority"]).await.failure();
-    for _ in 0..60 {
-        let failures = tokio::join!(run(), run());
-        assert!(failures.0.is_none() || failures.1.is_none(), "{failures:?}");
-        let is_trusted = read("trusted.pem").contains(&read("authority.crt"));
-        assert!(is_trusted, "KNOWN BUG: `certs renew` would now lock every client out");
-    }
 }
 
 /// Two of five nodes are down, and a third is drained by the admin call and not by the command.
