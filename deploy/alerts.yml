@@ -1,4 +1,5 @@
 # Prometheus alert rules for nodes scraped as the job `roost`. docs/runbook.md says what to do.
+# They hold for scrapes up to a minute apart. A rate needs two samples, so no range is under two minutes.
 groups:
   - name: roost
     rules:
@@ -7,6 +8,12 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} does not answer" }
+
+      - alert: RoostNoNodeIsScraped
+        expr: absent(up{job="roost"})
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "Prometheus has no targets in the job `roost`, so no other alert can fire" }
 
       - alert: RoostNodeUnconfirmed
         expr: roost_healthy == 0
@@ -62,32 +69,37 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} set data aside; keep it until `roost status` says that it is not needed" }
 
+      # Failures between every two scrapes, or else now and then for longer. A failover is neither: it spans two
+      # intervals at most, and is never in both of the longer ranges.
       - alert: RoostObjectsUnavailable
-        expr: sum(rate(roost_responses_total{status="503"}[1m])) / sum(rate(roost_responses_total[1m])) > 0.001
-        for: 1m
+        expr: >-
+          sum(irate(roost_responses_total{status="503"}[2m])) / sum(irate(roost_responses_total[2m])) > 0.001
+          or sum(rate(roost_responses_total{status="503"}[3m])) / sum(rate(roost_responses_total[3m])) > 0.001
+          and sum(rate(roost_responses_total{status="503"}[3m] offset 4m)) / sum(rate(roost_responses_total[3m] offset 4m)) > 0.001
+        for: 2m
         labels: { severity: page }
         annotations: { summary: "Requests find no owner; run `roost status`" }
 
-      # No object is 500 ms away, so this holds wherever the callers are. A failover is over too soon to set it off.
+      # No object is 500 ms away, so this holds wherever the callers are. A failover has left the range before `for` is over.
       - alert: RoostCallsAreSlow
         expr: >-
-          1 - sum by (instance) (rate(roost_call_seconds_bucket{le="0.5"}[1m])) / sum by (instance) (rate(roost_call_seconds_count[1m])) > 0.01
-          and sum by (instance) (rate(roost_call_seconds_count[1m])) > 1
-        for: 2m
+          1 - sum by (instance) (rate(roost_call_seconds_bucket{le="0.5"}[3m])) / sum by (instance) (rate(roost_call_seconds_count[3m])) > 0.01
+          and sum by (instance) (rate(roost_call_seconds_count[3m])) > 1
+        for: 4m
         labels: { severity: page }
         annotations: { summary: "Over 1% of the calls through {{ $labels.instance }} take over 500 ms; its log has examples" }
 
       - alert: RoostCallsAreDelayed
         expr: >-
-          1 - sum by (instance) (rate(roost_call_delay_seconds_bucket{le="0.01"}[1m])) / sum by (instance) (rate(roost_call_delay_seconds_count[1m])) > 0.05
-          and sum by (instance) (rate(roost_call_delay_seconds_count[1m])) > 1
-        for: 5m
+          1 - sum by (instance) (rate(roost_call_delay_seconds_bucket{le="0.01"}[3m])) / sum by (instance) (rate(roost_call_delay_seconds_count[3m])) > 0.05
+          and sum by (instance) (rate(roost_call_delay_seconds_count[3m])) > 1
+        for: 7m
         labels: { severity: ticket }
         annotations: { summary: "Over 5% of the calls through {{ $labels.instance }} take 10 ms longer than the way to their owners; run `roost top`" }
 
       - alert: RoostRefusingLoad
-        expr: rate(roost_responses_total{status="429"}[1m]) > 10
-        for: 5m
+        expr: rate(roost_responses_total{status="429"}[3m]) > 10
+        for: 7m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} refuses requests; run `roost top`" }
 

@@ -2,6 +2,7 @@
 
 mod harness;
 
+mod alert_rules;
 mod authorities;
 mod backup;
 mod backup_troubles;

@@ -1,7 +1,6 @@
 //! Bugs that are still open, on real processes. Each test fails once its bug is gone.
 
 mod commands;
-mod deploy_files;
 mod disks;
 mod http;
 mod names;
