@@ -1,11 +1,19 @@
-**Open.** `roost remove --site` never returns if an object is confined to five sites that include it.
+`roost remove --site` never returned if an object was confined to five sites that included it.
 
 Covers `operator/remove-confined-hangs`. Found by a model tester of the operator's tools.
 
-**How it shows.** The command said "1 shards have yet to replace them" for ever, and `roost status` named no cause. The site stayed `leaving`, and was never fenced.
+**How it showed.** The command said "1 shards have yet to replace them" for ever, and `roost status` named no cause. The site stayed `leaving`, and was never fenced.
 
-**Cause.** Repair finds no allowed site and keeps the member. `status` has no advice for that, and the command waits without limit.
+**Cause.** Repair finds no allowed site and keeps the member. `status` had no advice for that, and the command waited without limit.
 
-**A fix.** Refuse before the site is retired, and name the object. A confinement can race with that check, so `status` must name it too.
+**Fix.** A shard's leader tells the command its confinements. If they leave too few spare sites, `remove` refuses and names the objects: before it retires anything, and
+again in each round of its wait, since a confinement can race with the first check. `status` does the same for members that are down or leaving.
+`remove` counts a spare that is down as usable, so that one late answer does not end it.
 
-**Test.** `known_bug_a_removal_ends_or_names_the_confined_object_that_holds_it_up`.
+**Rejected.** An index of confined objects would be a new format, and miss those of earlier releases. So names are searched for in pages, and only once a shard is known to be stuck.
+
+**Cost.** One more survey, and a call for each shard that needs a spare site. The search stops after 10 s, and then only counts. Not measured on a large shard.
+
+**Left.** A leader of the last release cannot be asked, so its shards are passed over.
+
+**Tests.** `confinements.rs`.

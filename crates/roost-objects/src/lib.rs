@@ -26,6 +26,7 @@ mod admission;
 mod background;
 pub mod backup;
 mod channel;
+pub mod confined;
 mod dedup;
 mod directory;
 mod gates;

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use roost_client::{Method, Target};
 use roost_core::cluster::{MEMBERS, MapChange, MembershipError};
@@ -12,7 +12,7 @@ use roost_node::config::{ClusterConfig, ConfigChange};
 
 use super::fence::{Caution, Refusal, fence};
 use crate::remote::Remote;
-use crate::status::{FenceCheck, Survey};
+use crate::status::{FenceCheck, Survey, confinements_in_the_way};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("what").required(true).multiple(true))]
@@ -51,6 +51,8 @@ pub async fn remove(args: RemoveArgs) -> Result<()> {
         nodes.extend(map.node_ids().filter(|&node| map.node(node).site == site));
     }
     require_five_sites_without(&remote.config, &nodes)?;
+    // Before anything is retired, since that cannot be undone.
+    require_room(&remote, &Survey::take(&remote).await, &nodes).await?;
     if !map.wire_5_in_force() {
         fence_no_shows(&mut remote, &nodes).await?;
     }
@@ -94,11 +96,20 @@ fn require_five_sites_without(config: &ClusterConfig, nodes: &[NodeId]) -> Resul
     Ok(())
 }
 
+async fn require_room(remote: &Remote, survey: &Survey, nodes: &[NodeId]) -> Result<()> {
+    if let Some(why) = confinements_in_the_way(remote, survey, nodes).await {
+        bail!("cannot remove {}. {why} Then run this again.", remote.names(nodes));
+    }
+    Ok(())
+}
+
 async fn until_replaced(remote: &mut Remote, nodes: &[NodeId]) -> Result<()> {
     let mut reported = String::new();
     loop {
         let survey = Survey::take_afresh(remote).await;
         let Some(hindrance) = hindrance(remote, &survey, nodes) else { return Ok(()) };
+        // An object may have been confined since the first check, or its shard not have answered.
+        require_room(remote, &survey, nodes).await?;
         if let Some(change) = refounding(&remote.config, &survey, nodes) {
             // The node may have joined meanwhile, and its shards then replace them as any do.
             if remote.propose(change).await.is_ok() {

@@ -1,5 +1,6 @@
 //! `roost status`: what serves, what waits for what, and what to do about it.
 
+mod confinements;
 mod fence_check;
 mod node_line;
 mod survey;
@@ -9,11 +10,13 @@ use std::fmt;
 
 use anyhow::Result;
 use roost_client::Target;
+use roost_core::cluster::NodeState;
 use roost_core::ids::{NodeId, ShardId};
 use roost_node::config::Mode;
 use roost_node::disk::Usage;
 use serde::Serialize;
 
+pub use self::confinements::confinements_in_the_way;
 pub use self::fence_check::FenceCheck;
 use self::node_line::{NodeLine, State};
 pub use self::survey::Survey;
@@ -64,7 +67,12 @@ struct Finding {
 pub async fn run(args: Args) -> Result<()> {
     let mut remote = Remote::connect(args.target).await?;
     let survey = Survey::take_afresh(&mut remote).await;
-    let status = Status::of(&remote, &survey);
+    let mut status = Status::of(&remote, &survey);
+    let map = &remote.config.map;
+    let is_up = |node| survey.answers().any(|it| it.0 == node);
+    let is_out = |&node: &NodeId| map.node(node).state != NodeState::Active || !is_up(node);
+    let out: Vec<_> = map.node_ids().filter(is_out).collect();
+    status.advice.extend(confinements_in_the_way(&remote, &survey, &out).await);
     if args.json { output::print_json(&status) } else { output::print(&status) }
 }
 

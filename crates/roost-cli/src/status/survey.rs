@@ -113,6 +113,11 @@ impl ShardView {
         self.copies.len() < MEMBERS
     }
 
+    /// While one is being replaced, those that will remain.
+    pub fn voters(&self) -> &[NodeId] {
+        self.status.as_ref().and_then(|status| status.voters.first()).map_or(&[], Vec::as_slice)
+    }
+
     /// Whether it would go on serving if these nodes stopped.
     pub fn serves_without(&self, nodes: &[NodeId]) -> bool {
         let rest: Vec<_> = self.copies.iter().copied().filter(|it| !nodes.contains(it)).collect();

@@ -8,6 +8,7 @@ mod backup;
 mod backup_troubles;
 mod bench;
 mod checkout;
+mod confinements;
 mod dev;
 mod disks;
 mod fences;

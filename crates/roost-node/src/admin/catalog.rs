@@ -78,7 +78,7 @@ pub struct Summary {
 }
 
 /// The shard's committed rows, once they have every write that has been answered by now.
-async fn current_view(node: &Handle, shard: ShardId) -> Option<ShardView> {
+pub(super) async fn current_view(node: &Handle, shard: ShardId) -> Option<ShardView> {
     let asked = clock::now().instant;
     let barrier = node.with_node(|core| core.begin_read(shard))?;
     while clock::now().instant < asked + COMMIT_TIMEOUT {

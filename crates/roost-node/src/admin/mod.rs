@@ -6,6 +6,7 @@
 pub mod activity;
 pub mod backup;
 pub mod catalog;
+pub mod confinements;
 mod console;
 pub mod cuts;
 mod drains;
@@ -96,6 +97,9 @@ pub(crate) async fn serve(
         }
         "/v1/admin/list" if methods.take(Method::POST) => {
             json(&catalog::list(node, parse(body)?).await?)
+        }
+        "/v1/admin/confinements" if methods.take(Method::POST) => {
+            json(&confinements::read(node, parse(body)?).await?)
         }
         "/v1/admin/summaries" if methods.take(Method::PUT) => {
             json(&catalog::summarize(node, parse(body)?).await?)

@@ -1,27 +1,10 @@
 //! Commands that hang, race or check too little.
 
-use std::time::Duration;
-
 use roost_client::Method;
 use roost_node::admin::NodeReport;
-use tokio::time::timeout;
 
-use super::{LONDON, holds_within};
-use crate::harness::{Cluster, NYC, put};
-
-/// An object is confined to five sites, and one of those is removed.
-#[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_a_removal_ends_or_names_the_confined_object_that_holds_it_up() {
-    let cluster = Cluster::dev().await;
-    put(&cluster.client("lon1-0"), "private@lon1", 1).await;
-    cluster.roost(&["move", "register", "private@lon1", "--confine", LONDON]).await.ok();
-
-    let removal = cluster.roost(&["remove", "--site", "lon4"]);
-    let has_ended = timeout(Duration::from_secs(25), removal).await.is_ok();
-    let status = cluster.status().await.to_string();
-    assert!(has_ended || status.contains("private"), "KNOWN BUG: it waits, and nothing says why");
-}
+use super::holds_within;
+use crate::harness::{Cluster, NYC};
 
 /// Two of five nodes are down, and a third is drained by the admin call and not by the command.
 #[tokio::test]
@@ -39,4 +22,19 @@ async fn known_bug_no_node_says_that_it_is_drained_while_its_shards_need_it() {
         report.is_ok_and(|report| report.drained)
     });
     assert!(!is_drained.await, "KNOWN BUG: stopping it would stop every shard");
+}
+
+/// Two objects of one shard are confined to London and a sixth site each, and a London site dies.
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_objects_with_different_spare_sites_get_their_fifth_copies_back() {
+    let mut cluster = Cluster::dev().await;
+    crate::confinements::confine_to_different_spares(&cluster).await;
+    cluster.kill(&["lon4-0"]).await;
+
+    let is_repaired = holds_within(25, async || {
+        let shards = cluster.status().await;
+        shards["shards_short"] == 0 && shards["shards"] == shards["shards_serving"]
+    });
+    assert!(is_repaired.await, "KNOWN BUG: their shard stays on four copies");
 }

@@ -11,8 +11,6 @@ use std::time::Duration;
 
 use crate::harness::Cluster;
 
-const LONDON: &str = "lon1,lon2,lon3,lon4,lon5";
-
 /// Has the nodes that start from now on load a C file of this folder.
 pub fn preload(cluster: &mut Cluster, source: &str) {
     let library = cluster.dir().join(source).with_extension("so");

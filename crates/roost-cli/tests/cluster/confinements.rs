@@ -1,0 +1,63 @@
+//! Commands name the confined objects that keep a member from being replaced.
+
+use std::time::Duration;
+
+use tokio::time::timeout;
+
+use crate::harness::{Cluster, get, put, until};
+
+const LONDON: &str = "lon1,lon2,lon3,lon4,lon5";
+
+/// An object is confined to five sites, and one of those is removed.
+#[tokio::test]
+async fn a_removal_ends_or_names_the_confined_object_that_holds_it_up() {
+    let cluster = Cluster::dev().await;
+    put(&cluster.client("lon1-0"), "private@lon1", 1).await;
+    cluster.roost(&["move", "register", "private@lon1", "--confine", LONDON]).await.ok();
+
+    let removal = cluster.roost(&["remove", "--site", "lon4"]);
+    let has_ended = timeout(Duration::from_secs(25), removal).await.is_ok();
+    let status = cluster.status().await.to_string();
+    assert!(has_ended || status.contains("private"), "it waits, and nothing says why");
+}
+
+#[tokio::test]
+async fn a_removal_that_is_refused_retires_nothing_and_ends_once_there_is_a_spare_site() {
+    let cluster = Cluster::dev().await;
+    let client = cluster.client("lon1-0");
+    put(&client, "private@lon1", 1).await;
+    cluster.roost(&["move", "register", "private@lon1", "--confine", LONDON]).await.ok();
+
+    let refusal = cluster.roost(&["remove", "--site", "lon4"]).await.error();
+    assert!(refusal.contains("default/register/private@lon1"), "{refusal}");
+    let status = cluster.status().await.to_string();
+    assert!(!status.contains("leaving") && !status.contains("private"), "{status}");
+
+    let wider = format!("{LONDON},nyc1");
+    cluster.roost(&["move", "register", "private@lon1", "--confine", &wider]).await.ok();
+    cluster.roost(&["remove", "--site", "lon4"]).await.ok();
+    assert_eq!(get(&client, "private@lon1").await, 1);
+}
+
+/// There are enough objects that some of each kind share a shard.
+pub async fn confine_to_different_spares(cluster: &Cluster) {
+    for (number, spare) in ["nyc1", "nyc2"].iter().cycle().take(16).enumerate() {
+        let (id, sites) = (format!("r{number}@lon1"), format!("{LONDON},{spare}"));
+        cluster.roost(&["move", "register", &id, "--confine", &sites]).await.ok();
+    }
+}
+
+#[tokio::test]
+async fn status_and_remove_name_confinements_that_share_no_spare_site() {
+    let mut cluster = Cluster::dev().await;
+    confine_to_different_spares(&cluster).await;
+    cluster.kill(&["lon4-0"]).await;
+
+    let names_both = |text: String| {
+        let lines = text.matches(": default/register/r").count();
+        lines == 2 && text.contains("nyc1") && text.contains("nyc2")
+    };
+    let is_named = async || names_both(cluster.status().await["advice"].to_string()).then_some(());
+    until("status names the objects", is_named).await;
+    assert!(names_both(cluster.roost(&["remove", "--site", "lon4"]).await.error()));
+}

@@ -1,0 +1,33 @@
+//! Reads a shard's confinements, for an operator who asks why a member is not replaced.
+
+use std::ops::Bound;
+
+use bytes::Bytes;
+use roost_storage::{ShardView, Space};
+use roost_types::ids::{ObjectKey, SiteId};
+
+use crate::rows::{CONFINEMENTS, Presence, RowsExt, decode};
+
+/// Each set of sites that objects in the shard are confined to, and how many are.
+pub fn confinements(shard: &ShardView) -> Vec<(Vec<SiteId>, usize)> {
+    let rows = shard.space(&CONFINEMENTS).under(b"", None, usize::MAX);
+    rows.iter().map(|(sites, count)| (decode(sites), decode::<i64>(count) as usize)).collect()
+}
+
+/// Every object that the shard has rows of, with the sites that it is confined to if it is here.
+pub fn objects_and_their_sites<'a>(
+    shard: &'a ShardView,
+    after: Option<&ObjectKey>,
+) -> impl Iterator<Item = (ObjectKey, Vec<SiteId>)> + use<'a> {
+    let before_objects = || Space(Bytes::from_static(&[ObjectKey::TAG]));
+    let next = |space: &Space| shard.next_space(Bound::Excluded(space));
+    let first = next(&after.map_or_else(before_objects, Space::from));
+    std::iter::successors(first, next).map_while(|space| {
+        let key = ObjectKey::try_from(space.0.clone()).ok()?;
+        let sites = match Presence::of(&shard.space(&space)) {
+            Presence::Here(header) => header.confined_to,
+            Presence::Left(_) | Presence::Unknown => Vec::new(),
+        };
+        Some((key, sites))
+    })
+}
