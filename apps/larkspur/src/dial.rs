@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use hyper_util::rt::TokioIo;
 use roost_sdk::http::Uri;
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tower_service::Service;
@@ -33,10 +33,11 @@ impl Service<Uri> for Dialer {
 
     fn call(&mut self, uri: Uri) -> Self::Future {
         Box::pin(async move {
-            let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
+            let host = uri.host().unwrap_or_default();
             let usual_port = if uri.scheme_str() == Some("https") { 443 } else { 80 };
-            let addresses = lookup_host((host, uri.port_u16().unwrap_or(usual_port))).await?;
-            race(alternating_families(addresses)).await.map(TokioIo::new)
+            let address = format!("{host}:{}", uri.port_u16().unwrap_or(usual_port));
+            let addresses = roost_dns::SERVERS.resolve(&address).await?;
+            race(alternating_families(addresses.into_iter())).await.map(TokioIo::new)
         })
     }
 }

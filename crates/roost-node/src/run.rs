@@ -26,8 +26,7 @@ const TASKS_PER_ROUND: u32 = 256;
 const STOP_LIMIT: Duration = Duration::from_secs(1);
 const STOP_POLL: Duration = Duration::from_millis(5);
 
-/// For names to resolve, files and exports. They are started as needed, and there are enough that
-/// a few lookups which hang leave the rest theirs.
+/// For files and exports. They are started as needed. Lookups can hang, so they have their own.
 const BLOCKING_THREADS: usize = 16;
 
 /// Runs a node until SIGTERM or SIGINT, or until the cluster refuses its build. A panic in the core

@@ -102,5 +102,7 @@ pub async fn call<R: DeserializeOwned>(
     path: &str,
     body: &impl Serialize,
 ) -> Result<R, Error> {
-    client.patience(PATIENCE).without_retries().build()?.request(method, path, body).await
+    let client = client.patience(PATIENCE).without_retries().build()?;
+    client.look_up_gateways().await;
+    client.request(method, path, body).await
 }

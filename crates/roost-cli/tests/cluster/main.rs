@@ -26,6 +26,7 @@ mod recovery;
 mod restore_outcomes;
 mod security;
 mod seeing_in;
+mod slow_names;
 mod stalls;
 mod stored_keys;
 mod supervision;

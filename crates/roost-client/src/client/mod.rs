@@ -28,7 +28,7 @@ use crate::call::{Call, ObjectKey, RawReply, encode};
 use crate::gateways::lanes::Lanes;
 use crate::gateways::{Gateway, Gateways, upgrade};
 use crate::transport::http::{Http, request};
-use crate::transport::{ATTEMPT_TIMEOUT, attempt_timeout_of};
+use crate::transport::{ATTEMPT_TIMEOUT, attempt_timeout_of, names};
 use crate::{Error, Protocol, json};
 
 /// A session with a cluster. Clones are cheap, and share its connections and its session.
@@ -50,6 +50,14 @@ impl Client {
     /// Starts a client of the gateways at these URLs, best first.
     pub fn builder(gateways: impl IntoIterator<Item: Into<String>>) -> Builder {
         Builder::new(gateways.into_iter().map(Into::into).collect())
+    }
+
+    /// For the `roost` command, whose single attempts are shorter than a slow lookup.
+    #[doc(hidden)]
+    pub async fn look_up_gateways(&self) {
+        for gateway in &self.0.gateways.all {
+            names::prepare(&gateway.endpoint.url).await;
+        }
     }
 
     pub(crate) fn new(

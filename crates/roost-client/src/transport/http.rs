@@ -22,6 +22,7 @@ use super::cluster_time::ClusterTime;
 use super::http2::Http2;
 use super::line::Line;
 use super::metered::Metered;
+use super::names::Names;
 use super::response::{Body, Response};
 use super::trickle::Trickle;
 use super::watch_lines::WatchLines;
@@ -41,6 +42,7 @@ static BIRTH_SITE: HeaderName = HeaderName::from_static("roost-birth-site");
 static READ: HeaderName = HeaderName::from_static("roost-read");
 static MIN_VERSION: HeaderName = HeaderName::from_static("roost-min-version");
 
+type Connector = HttpsConnector<HttpConnector<Names>>;
 pub(crate) type Transport = TokioIo<MaybeHttpsStream<TokioIo<TcpStream>>>;
 /// Boxed, since each future that it passes through would keep room for a copy.
 pub(crate) type Request = Box<http::Request<Bytes>>;
@@ -64,15 +66,15 @@ impl Endpoint {
 pub(crate) struct Http {
     pub authorization: Option<HeaderValue>,
     pub time: Arc<ClusterTime>,
-    http2_connector: HttpsConnector<HttpConnector>,
+    http2_connector: Connector,
     /// Offers only HTTP/1.1 in the TLS handshake, as a WebSocket needs.
-    http1_connector: HttpsConnector<HttpConnector>,
+    http1_connector: Connector,
     /// `None` if requests go by HTTP/2.
     http1: Option<Http1>,
 }
 
 struct Http1 {
-    pool: Pool<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    pool: Pool<Connector, Full<Bytes>>,
     connections: Semaphore,
 }
 
@@ -82,7 +84,7 @@ impl Http {
         protocol: Protocol,
         authorization: Option<HeaderValue>,
     ) -> Self {
-        let mut tcp = HttpConnector::new();
+        let mut tcp = HttpConnector::new_with_resolver(Names);
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
         tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
@@ -199,10 +201,7 @@ async fn send_on(connection: Http2, url: &str, request: Request) -> Result<Respo
     Ok(response.map(Body::Http2).into())
 }
 
-async fn connect(
-    mut connector: HttpsConnector<HttpConnector>,
-    gateway: &str,
-) -> Result<Transport, Error> {
+async fn connect(mut connector: Connector, gateway: &str) -> Result<Transport, Error> {
     let address = gateway.parse().expect("gateway URLs are checked when the client is built");
     let stream = connector.call(address).await.map(TokioIo::new);
     stream.map_err(|error| Error::unreachable(gateway, &*error, Outcome::NotApplied))

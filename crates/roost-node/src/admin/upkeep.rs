@@ -9,7 +9,7 @@ use roost_core::ids::SiteId;
 use roost_core::shard::Joining;
 use roost_sdk::shape::Misfit;
 use rustix::process::{Signal, getpid, kill_process};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use super::{NodeReport, ledger};
@@ -186,7 +186,7 @@ async fn corrections(config: &ClusterConfig, from: SiteId) -> Vec<(SiteId, u32)>
 /// the client port, since on the other a connection that says nothing counts as an intruder.
 async fn sample(config: &ClusterConfig, site: SiteId) -> Option<Duration> {
     let addresses = config.addresses_of(*config.map.site(site).nodes.first()?);
-    let address = lookup_host(addresses.client()).await.ok()?.next()?;
+    let address = *roost_dns::SERVERS.resolve(addresses.client()).await.ok()?.first()?;
     let began = Instant::now();
     timeout(SAMPLE_TIMEOUT, TcpStream::connect(address)).await.ok()?.ok()?;
     Some(began.elapsed())

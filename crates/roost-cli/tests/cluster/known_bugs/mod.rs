@@ -3,7 +3,6 @@
 mod commands;
 mod disks;
 mod http;
-mod names;
 mod payments;
 
 use std::process::Command;
@@ -21,7 +20,7 @@ pub fn preload(cluster: &mut Cluster, source: &str) {
     cluster.environment.push(("LD_PRELOAD", library.display().to_string()));
 }
 
-async fn holds_within(seconds: u64, mut holds: impl AsyncFnMut() -> bool) -> bool {
+pub async fn holds_within(seconds: u64, mut holds: impl AsyncFnMut() -> bool) -> bool {
     let polling = async {
         while !holds().await {
             tokio::time::sleep(Duration::from_millis(100)).await;
