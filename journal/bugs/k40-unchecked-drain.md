@@ -1,13 +1,19 @@
-**Open.** The admin call that drains a node checks nothing.
+**Open** in part. The admin call that drains a node checked nothing, and now checks less than `roost drain`.
 
 Covers K40, which a model found by reading the journal.
 
-**How it shows.** With two of five nodes down, `roost drain` refuses a third, but `PUT /v1/admin/drain` reports it as drained. Stopping it then stops every shard.
+**How it showed.** With two of five nodes down, `roost drain` refused a third, but `PUT /v1/admin/drain` reported it as drained. Stopping it then stopped every shard.
 
-**Cause.** The check is in the command, which surveys every node.
+**Cause.** The check was in the command, which surveys every node.
 
-**A fix.** A node could withhold `drained` while a shard needs it. `roost remove` uses the same call.
+**Fix.** A node withholds `drained` unless each shard in which it votes serves, and has a quorum of other voters that answer its pings and are not drained themselves.
+Followers do not otherwise hear from each other, so a drained node keeps pinging. Pings sent only on request would have expired between the calls of a slow poller.
+`roost drain` and `roost remove` wait for the new `has_handed_over` instead: with `drained`, two drains that block each other would both wait a minute, and say nothing of why.
 
-**Test.** `known_bug_no_node_says_that_it_is_drained_while_its_shards_need_it`.
+**Cost.** A drained node pings its shards' members every 0.6 s. Not measured.
 
-**Also in K40, with no test.** A node that is rolled back while `roost finish-upgrade` runs is shut out only once its peers hear of the raise. That was read and never seen, and needs a race between two releases.
+**Tests.** `drain_call.rs`.
+
+**Still open, with no test.** A member that answers but is still catching up counts, as does one that died in the last second or so. Only the leader knows who is caught up, and no message tells a follower. `roost drain` does see it.
+
+And a node that is rolled back while `roost finish-upgrade` runs is shut out only once its peers hear of the raise. That was read and never seen, and needs a race between two releases.

@@ -206,6 +206,13 @@ impl Node {
         Some(self.shards.leader(shard)?.read_barrier(self.cx.now.instant))
     }
 
+    /// Whether its shards would serve without it, as far as it can see. The answer is no until it
+    /// has been asked for a round trip, and again after a gap of over a second.
+    pub fn can_be_spared(&mut self) -> bool {
+        let Self { cx, shards, router, .. } = self;
+        shards.can_spare_this_node(cx, |peer| !router.is_out(cx, peer))
+    }
+
     pub fn refounding(&mut self, joining: &mut Joining) -> Option<MapChange> {
         joining.refounding(&self.cx, &mut self.shards)
     }

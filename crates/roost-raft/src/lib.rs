@@ -374,6 +374,32 @@ impl Shards {
         self.replicas.get(&shard).is_some_and(|replica| replica.is_served(now))
     }
 
+    /// Whether each shard in which this node votes serves, and has a quorum of other voters that
+    /// answer and that `stays` accepts. They are pinged for as long as somebody keeps asking.
+    pub fn can_spare_this_node(
+        &mut self,
+        cx: &Context,
+        mut stays: impl FnMut(NodeId) -> bool,
+    ) -> bool {
+        let (now, host) = (cx.now.instant, &mut self.host);
+        let mut can_spare = true;
+        for replica in self.replicas.values().filter(|replica| replica.is_member()) {
+            let membership = replica.member().state.log().membership();
+            if !membership.sides().any(|side| side.contains(&cx.me))
+                || replica.member().awaits_its_anchor(cx)
+            {
+                continue;
+            }
+            let others = membership.nodes().filter(|&node| node != cx.me && cx.map.has_node(node));
+            let rest: Vec<_> = others
+                .filter(|&node| host.peers.answers(now, &mut host.outbox, node) && stays(node))
+                .collect();
+            can_spare &=
+                replica.is_served(now) && membership.has_quorum(|node| rest.contains(&node));
+        }
+        can_spare
+    }
+
     /// Whether the node leads no shard, and is not about to.
     pub fn leads_nothing(&self) -> bool {
         self.members().all(|replica| replica.leader(self.host.me) != Some(self.host.me))

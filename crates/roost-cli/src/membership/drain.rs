@@ -103,7 +103,9 @@ pub async fn hand_over(remote: &Remote, node: NodeId, run: u64) -> Result<()> {
     loop {
         let report =
             client.request::<NodeReport>(Method::PUT, &addressed_to(node, PATH), &run).await;
-        if report.with_context(|| format!("cannot drain {name}"))?.drained {
+        let report = report.with_context(|| format!("cannot drain {name}"))?;
+        // Whether it can be spared is for the caller's survey, which sees more and can say why.
+        if report.has_handed_over || report.drained {
             return Ok(());
         }
         ensure!(

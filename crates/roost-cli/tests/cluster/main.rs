@@ -11,6 +11,7 @@ mod checkout;
 mod confinements;
 mod dev;
 mod disks;
+mod drain_call;
 mod fences;
 mod format_1;
 mod joining;

@@ -380,7 +380,7 @@ impl Dispatcher {
         !self.is_dead(cx, node) && !self.links.is_suspect(cx, node)
     }
 
-    fn is_dead(&mut self, cx: &Context, node: NodeId) -> bool {
+    pub(super) fn is_dead(&mut self, cx: &Context, node: NodeId) -> bool {
         cx.map.node(node).state == NodeState::Gone || self.links.should_avoid(cx, node)
     }
 }

@@ -155,6 +155,11 @@ impl Router {
         self.dispatcher.undrain();
     }
 
+    /// Whether the peer is silent, drained or fenced.
+    pub fn is_out(&mut self, cx: &Context, peer: NodeId) -> bool {
+        self.dispatcher.is_dead(cx, peer)
+    }
+
     /// Whether, after a drain, no other node still sends by way of this one.
     pub fn may_stop(&self, now: Instant) -> bool {
         self.dispatcher.drain_state.is_over(now)

@@ -4,11 +4,25 @@
 //! told that the node can be stopped, so it must go on counting as stopped.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use roost_core::io::Input;
 
 use super::NodeReport;
 use crate::Handle;
+
+/// Keeps a drained node in touch with its shards' other members, so that it knows whether it can be
+/// spared however seldom it is asked.
+pub(super) async fn watch_members(node: Handle) {
+    const INTERVAL: Duration = Duration::from_millis(200);
+
+    loop {
+        tokio::time::sleep(INTERVAL).await;
+        if !node.shared().drains.lock().is_empty() {
+            node.with_node(|core| core.can_be_spared());
+        }
+    }
+}
 
 pub(super) fn begin(node: &Handle, run: u64) -> NodeReport {
     update(node, |runs| runs.insert(run))

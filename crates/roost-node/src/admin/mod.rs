@@ -73,6 +73,7 @@ pub(crate) fn with_system_classes(app: App) -> App {
 /// Starts the background tasks.
 pub(crate) fn start(node: &Handle) {
     tokio::spawn(upkeep::enlist(node.clone()));
+    tokio::spawn(drains::watch_members(node.clone()));
     tokio::spawn(landmarks::note_changes_of_voters(node.clone()));
     if node.is_open() {
         tokio::spawn(crate::link::reload_faults_after_pauses(node.clone()));

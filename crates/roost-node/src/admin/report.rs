@@ -24,8 +24,11 @@ pub struct NodeReport {
     pub healthy: bool,
     /// Every shard that is anchored on it can commit.
     pub serving: bool,
-    /// It can stop without delaying a request.
+    /// It has handed over, and enough of its shards' other members answer that it can stop.
     pub drained: bool,
+    /// It leads nothing, and no request passes through it. The last release calls that `drained`.
+    #[serde(default)]
+    pub has_handed_over: bool,
     /// How many effects wait, if they are so many that it refuses new work.
     #[serde(default)]
     pub effect_backlog: Option<usize>,
@@ -48,6 +51,9 @@ impl NodeReport {
         let (config_version, build_lacks) =
             (config.config_version(), build.gaps(&config).missing());
         node.with_node(|core| {
+            let has_handed_over =
+                core.shards().leads_nothing() && core.router().may_stop(crate::clock::instant());
+            let drained = has_handed_over && core.can_be_spared();
             let (shards, cx) = (core.shards(), core.context());
             let status = shards.status(cx);
             let effects = core.owners().effects(crate::clock::instant());
@@ -58,7 +64,8 @@ impl NodeReport {
                 build_lacks,
                 healthy: shards.healthy(cx) && build.is_admitted(),
                 serving: shards.anchored_serve(cx),
-                drained: shards.leads_nothing() && core.router().may_stop(crate::clock::instant()),
+                drained,
+                has_handed_over,
                 effect_backlog: effects.is_overloaded.then_some(effects.waiting),
                 certificate_expiry,
                 config_version,

@@ -1,9 +1,9 @@
 //! Bugs that are still open, on real processes. Each test fails once its bug is gone.
 
-mod commands;
 mod disks;
 mod http;
 mod payments;
+mod repair;
 
 use std::process::Command;
 use std::time::Duration;
