@@ -37,6 +37,8 @@ impl Owner<'_> {
             OwnerPayload::Progress { object, transfer, progress } => {
                 self.migrations().on_chunk_ack(from, &object, transfer, progress)
             }
+            OwnerPayload::WhoHas { objects, mark } => self.tasks().on_who_has(from, &objects, mark),
+            OwnerPayload::Has { objects, mark } => self.tasks().on_has(from, objects, mark),
         }
     }
 
@@ -111,12 +113,10 @@ impl Owner<'_> {
 
     /// Gives the mail to its object, or passes it on towards it.
     pub fn on_mail(&mut self, mail: Mail) {
-        let next = match self.find(&mail.to) {
-            Lookup::Here(object) => return self.with(object, |owner, it| owner.deliver(it, mail)),
-            Lookup::Elsewhere(location) => location.shard,
-            Lookup::Unknown => self.txn.cx.map.registrar(Slot::of(&mail.to)),
-        };
-        self.state.channels.send_record(&mut self.txn, next, &ChannelRecord::Mail(mail));
+        match self.find(&mail.to) {
+            Lookup::Here(object) => self.with(object, |owner, it| owner.deliver(it, mail)),
+            Lookup::Elsewhere(_) | Lookup::Unknown => self.tasks().post(mail),
+        }
     }
 
     fn deliver(&mut self, object: &mut Object, mail: Mail) {

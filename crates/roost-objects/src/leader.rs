@@ -139,7 +139,8 @@ impl LeaderState {
             .filter_map(|(job, at)| Some(at?.max(cx.scheduler.ready_at(job))));
         // While the log is full, the commit that makes room is itself an input.
         let writes = background.chain(self.migrations.wake_at()).filter(|_| !self.log_full);
-        writes.chain(self.channels.wake_at()).chain(self.cuts.barrier.wake_at()).min()
+        let resends = self.channels.wake_at().into_iter().chain(self.tasks.addressing.wake_at());
+        writes.chain(resends).chain(self.cuts.barrier.wake_at()).min()
     }
 
     pub fn send_slot(&mut self, txn: &mut Txn<'_>, stray: (Slot, ShardId)) {
@@ -352,6 +353,7 @@ impl<'t> Owner<'t> {
         while let Some(reply_to) = self.state.input.pop_expired(now) {
             self.decline(reply_to, Verdict::Elsewhere(None));
         }
+        self.tasks().flush_addressing(epoch);
         let Self { txn, state, .. } = self;
         state.channels.flush(txn, epoch);
         state.objects.evict_idle_objects(txn);

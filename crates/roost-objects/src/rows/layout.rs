@@ -100,6 +100,10 @@ pub static SLOT_TRAFFIC: Space = space(b"G");
 /// Object key, a zero and a random name: mail that waits for its import to end.
 pub static HELD_MAIL: Space = space(b"H");
 
+/// In [`HELD_MAIL`], followed by an object key, a zero and a mark: mail that waits until a shard has
+/// answered for that object. An export takes it like the other held mail.
+pub const UNADDRESSED: &[u8] = b"?";
+
 /// The empty key: an entry that is older than the least lifetime of an idempotency key.
 pub static OLD_THROUGH: Space = space(b"L");
 

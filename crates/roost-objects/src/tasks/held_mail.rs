@@ -50,7 +50,9 @@ impl Tasks<'_, '_> {
             return None;
         }
         let after = review.after.take();
-        let Some((held, mail)) = txn.space(&HELD_MAIL).under(b"", after.as_deref(), 1).pop() else {
+        let Some((held, mail)) =
+            txn.space(&HELD_MAIL).under(&[ObjectKey::TAG], after.as_deref(), 1).pop()
+        else {
             review.at = after.map(|_| now + REVIEW_GAP);
             return None;
         };

@@ -8,8 +8,7 @@ use bytes::Bytes;
 use roost_sdk::runtime::{Call, Failure, Message};
 use roost_storage::Patch;
 use roost_types::cluster::Slot;
-use roost_types::collections::Map;
-use roost_types::ids::{ObjectKey, ShardId};
+use roost_types::ids::ObjectKey;
 
 use super::Tasks;
 use super::queue::Task;
@@ -18,21 +17,6 @@ use crate::object::Object;
 use crate::rows::{AWAITED, Lineage, LineageStep, PatchExt, RowsExt, UNSENT, decode, row};
 
 pub(super) const BATCH_BYTES: usize = 64 << 10;
-
-const ROUTES_KEPT: usize = 16_384;
-
-/// The shard that each object last sent mail from, so that mail to it need not go by its registrar.
-#[derive(Default)]
-pub struct MailRoutes(Map<ObjectKey, ShardId>);
-
-impl MailRoutes {
-    fn learn(&mut self, sender: &MailSender) {
-        if self.0.len() >= ROUTES_KEPT {
-            self.0.clear();
-        }
-        self.0.insert(sender.object.clone(), sender.shard);
-    }
-}
 
 fn awaited_row(receiver: &ObjectKey) -> Bytes {
     row(&[AWAITED, receiver.as_bytes()])
@@ -127,13 +111,13 @@ impl Tasks<'_, '_> {
     }
 
     pub(super) fn dispatch(&mut self, to: &ObjectKey, contents: MailContents) {
-        let known = self.state.mail_routes.0.get(to).copied();
-        let shard = known.unwrap_or_else(|| self.txn.cx.map.registrar(Slot::of(to)));
-        self.channels.send_record(
-            self.txn,
-            shard,
-            &ChannelRecord::Mail(Mail { to: to.clone(), contents }),
-        );
+        let (mail, map) = (Mail { to: to.clone(), contents }, &self.txn.cx.map);
+        if map.wire_5_in_force() {
+            return self.post(mail);
+        }
+        // The last release cannot be asked where an object is, so this has to be a guess.
+        let shard = self.state.addressing.hint(to).unwrap_or_else(|| map.registrar(Slot::of(to)));
+        self.channels.send_record(self.txn, shard, &ChannelRecord::Mail(mail));
     }
 
     pub fn open_mail(&mut self, object: &mut Object, contents: MailContents) {
@@ -144,7 +128,7 @@ impl Tasks<'_, '_> {
                 self.save(object, Patch::default());
             }
             MailContents::Acknowledgement(sender) => {
-                self.state.mail_routes.learn(&sender);
+                self.state.addressing.learn(&sender.object, sender.shard);
                 self.on_acknowledged(object, &sender.object);
             }
             MailContents::HeldUp(sender) => self.on_held_up(object, &sender.object),
@@ -166,7 +150,7 @@ impl Tasks<'_, '_> {
     }
 
     fn receive_items(&mut self, object: &mut Object, sender: &MailSender, items: Vec<MailItem>) {
-        self.state.mail_routes.learn(sender);
+        self.state.addressing.learn(&sender.object, sender.shard);
         for item in items {
             let received = |message| Task::Message { from: sender.object.clone(), message };
             let (task, lineage) = match item {

@@ -3,6 +3,7 @@
 //! Each piece is a task in the object's durable `queue`, and takes effect once. One that fails is
 //! kept, and tried again (`failed`).
 
+mod addressing;
 mod backlog;
 mod blocked;
 mod effect_queue;
@@ -22,6 +23,7 @@ use roost_storage::{Patch, Space, SpaceView};
 use roost_types::ids::LogIndex;
 use roost_types::time::Instant;
 
+use self::addressing::Addressing;
 use self::effect_queue::EffectQueue;
 pub use self::effect_queue::{
     EFFECT_BACKLOG, EFFECT_TIMEOUT, EFFECTS_AT_ONCE, EffectLoad, EffectPlaces,
@@ -32,7 +34,6 @@ use self::failed_index::FailedIndex;
 pub use self::failed_index::{FailedCounts, objects_with_failed_work};
 pub use self::failed_orders::{FailedPage, FailedReport};
 use self::held_mail::MailReview;
-use self::mail::MailRoutes;
 pub use self::mail::unsent_prefix;
 pub use self::queue::{DueTask, Task};
 use crate::channel::Channels;
@@ -45,7 +46,7 @@ use crate::txn::Txn;
 pub struct TaskState {
     pub waiting_effects: EffectQueue,
     failed: FailedIndex,
-    mail_routes: MailRoutes,
+    pub addressing: Addressing,
     held_mail: MailReview,
 }
 
@@ -54,7 +55,7 @@ impl TaskState {
         Self {
             waiting_effects: EffectQueue::default(),
             failed: FailedIndex::load(log),
-            mail_routes: MailRoutes::default(),
+            addressing: Addressing::load(log, now),
             held_mail: MailReview::due(now),
         }
     }
@@ -68,6 +69,7 @@ impl TaskState {
     }
 
     pub fn validate(&self, view: impl Fn(&Space) -> SpaceView) {
+        self.addressing.validate();
         self.failed.validate(&view(&FAILING_OBJECTS));
     }
 }

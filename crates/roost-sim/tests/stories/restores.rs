@@ -6,7 +6,7 @@ use std::time::Duration;
 use roost_core::ids::ObjectKey;
 use roost_core::owner::backup::{FileId, ObjectPage, PageNumber};
 use roost_core::request::{Operation, Placement, Problem, Request};
-use roost_sdk::runtime::{Direction, KeyRange, Rows};
+use roost_sdk::runtime::{Direction, Failure, KeyRange, Rows};
 use roost_sim::{Backup, Seed, Sim, diarist_key, metros, ms, object_key, plain_request, secs};
 use serde_json::json;
 
@@ -142,7 +142,14 @@ fn an_import_drops_no_message_that_a_deleted_object_has_yet_to_send() {
     let task = sim.begin_task(gateway, ann.id(), roost_sim::Task::Send { to: "bob@lon1".into() });
     sim.wait_for(task).unwrap().answer.unwrap();
     delete(&mut sim, &ann);
-    assert_eq!(sim.import(&backup), 0);
+    // By this gateway, since one that is drawn at random may be cut off.
+    let page = backup.objects[&ann][0].clone();
+    let import = plain_request(&ann, Operation::Import(page.into(), FIRST_PAGE, backup.id));
+    let result = sim.request(gateway, import).unwrap().answer.unwrap().result;
+    assert!(
+        matches!(&result, Err(Failure::Refused { code, .. }) if code == "in_use"),
+        "{result:?}"
+    );
 }
 
 /// An object that the file lacks moves to a node that was added after the import.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Pass, Priority};
 use crate::codec;
-use crate::ids::{ChannelSeq, MoveNumber, ObjectKey, ShardId};
+use crate::ids::{ChannelSeq, MoveNumber, ObjectKey, ShardId, Term};
 use crate::request::{Answer, AttemptId};
 use crate::rows::{Patch, row_cost};
 
@@ -24,7 +24,9 @@ impl OwnerMessage {
             OwnerPayload::Chunk { .. } => Priority::Bulk,
             OwnerPayload::Records { .. }
             | OwnerPayload::Received(_)
-            | OwnerPayload::Progress { .. } => Priority::Request,
+            | OwnerPayload::Progress { .. }
+            | OwnerPayload::WhoHas { .. }
+            | OwnerPayload::Has { .. } => Priority::Request,
         }
     }
 }
@@ -51,6 +53,23 @@ pub enum OwnerPayload {
         transfer: TransferId,
         progress: ChunkAck,
     },
+    /// From wire version 5, as is the next. The mail up to `mark` waits for these objects.
+    WhoHas {
+        objects: Vec<ObjectKey>,
+        mark: MailMark,
+    },
+    /// Each object with the shard to ask next, or `None` if it is here or would be born here.
+    Has {
+        objects: Vec<(ObjectKey, Option<ShardId>)>,
+        mark: MailMark,
+    },
+}
+
+/// Numbers the mail that waits in one shard, in the order in which it came.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct MailMark {
+    pub term: Term,
+    pub number: u64,
 }
 
 /// Names a cut. Each export draws its own, above every shard's.

@@ -6,17 +6,17 @@ use std::ops::Bound;
 use roost_core::ids::NodeId;
 use roost_core::request::{Operation, Placement};
 use roost_sdk::runtime::{Direction, Rows};
-use roost_sim::{Class, Object, Sim, object_key, plain_request, secs};
+use roost_sim::{Class, Object, Sim, plain_request, secs};
 use serde_json::json;
 
 use super::setup::{cluster, id_registered_in, nodes_in, register_in};
 use crate::raw::{confine_to_nyc, write};
 use crate::snapshots::{stats, warm};
 
-const CARD: &str = "4242-4242-4242-4242";
+pub const CARD: &str = "4242-4242-4242-4242";
 
 /// Whether any row that the node has committed holds the card.
-fn stores_the_card(sim: &Sim, id: NodeId) -> bool {
+pub fn stores_the_card(sim: &Sim, id: NodeId) -> bool {
     let shards = sim.core(id).unwrap().shards();
     let everything = (Bound::Unbounded, Bound::Unbounded);
     shards.readable().map(|shard| shards.storage().shard_view(shard)).any(|view| {
@@ -25,22 +25,6 @@ fn stores_the_card(sim: &Sim, id: NodeId) -> bool {
             .flat_map(|space| view.space(&space).scan(everything, Direction::Ascending, usize::MAX))
             .any(|(_, row)| row.windows(CARD.len()).any(|it| it == CARD.as_bytes()))
     })
-}
-
-// An order and its sale are confined before their first writes, but the sale's registrar is abroad.
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_no_site_outside_a_confinement_stores_its_objects_messages() {
-    let mut sim = cluster(&[5, 5], 1);
-    let sale = id_registered_in(&sim, "queue", "lon");
-    let order = object_key("checkout", "ada~1@nyc1");
-    for object in [&object_key("queue", &sale), &object_key("seatmap", &sale), &order] {
-        confine_to_nyc(&mut sim, object);
-    }
-    let (gateway, london) = (sim.node("nyc1"), nodes_in(&sim, "lon"));
-    write(&mut sim, gateway, &order, "start", json!({"sale": sale, "seats": [0], "card": CARD}));
-    let leaks = sim.run_until(secs(2), |sim| london.iter().any(|&id| stores_the_card(sim, id)));
-    assert!(!leaks, "KNOWN BUG: London stores the buyer's card");
 }
 
 // The object is confined just after its first write, which ran at its registrar abroad.

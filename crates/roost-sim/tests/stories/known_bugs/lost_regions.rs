@@ -1,62 +1,10 @@
 //! The loss of a region should reach only the objects that were in it.
 
 use roost_core::ids::NodeId;
-use roost_sim::diarist::Note;
-use roost_sim::{Ask, Call, Class, Object, Sim, Task, diarist_key, ms, object_key, secs};
-use serde_json::json;
+use roost_sim::{Ask, Call, Class, Object, ms, secs};
 
-use super::setup::{
-    cluster, crash_all_in, id_registered_in, nodes_in, pin, put_off_checkpoints, register_in,
-    sibling_of,
-};
-use crate::raw::{write, write_request};
+use super::setup::{cluster, crash_all_in, nodes_in, pin, register_in, sibling_of};
 use crate::{get, holds, put};
-
-/// Whether a message from a diarist in `nyc2` is received within 30 s.
-fn mail_arrives(sim: &mut Sim, to: &str) -> bool {
-    let gateway = sim.node("nyc2");
-    let received = |sim: &mut Sim| {
-        let diary = sim.diary(gateway, to).expect("the receiver answers calls");
-        diary.iter().filter(|note| matches!(note, Note::Received { .. })).count()
-    };
-    let before = received(sim);
-    let send = sim.begin_task(gateway, "order@nyc2", Task::Send { to: to.to_owned() });
-    assert!(sim.wait_for(send).unwrap().answer.is_ok());
-    sim.run_for(secs(30));
-    received(sim) > before
-}
-
-fn create_diarist(sim: &mut Sim, id: &str, site: &str) {
-    write(sim, sim.node(site), &diarist_key(id), "chime", json!({"times": 1}));
-    pin(sim, &diarist_key(id), site);
-}
-
-// The receiver answered mail from London, and left it before London was lost.
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_message_reaches_an_object_that_has_left_a_lost_region() {
-    let (mut sim, hall) = (cluster(&[5, 5], 1), "hall@nyc1");
-    create_diarist(&mut sim, hall, "lon1");
-    assert!(mail_arrives(&mut sim, hall));
-    pin(&mut sim, &diarist_key(hall), "nyc1");
-    sim.run_for(secs(10));
-    crash_all_in(&mut sim, "lon");
-    sim.run_for(secs(12));
-    assert!(mail_arrives(&mut sim, hall), "KNOWN BUG: the message waits for London");
-}
-
-// Sender and receiver have always been in New York, but the receiver's registrar is in London.
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_message_reaches_a_neighbour_whose_registrar_is_lost() {
-    let mut sim = cluster(&[5, 5], 1);
-    let hall = id_registered_in(&sim, diarist_key("hall").class(), "lon");
-    create_diarist(&mut sim, &hall, "nyc1");
-    sim.run_for(secs(10));
-    crash_all_in(&mut sim, "lon");
-    sim.run_for(secs(12));
-    assert!(mail_arrives(&mut sim, &hall), "KNOWN BUG: the message waits for London");
-}
 
 // Gateways in a third region read the object while it was in London.
 #[test]
@@ -111,27 +59,4 @@ fn known_bug_demand_moves_no_object_into_a_stopped_shard() {
     sim.run_for(secs(10));
     let lost = registers.iter().filter(|it| get(&mut sim, home, it).is_none()).count();
     assert!(lost == 0, "KNOWN BUG: {lost} of 8 objects are out of reach");
-}
-
-// Orders in one shard have sent 64 MiB of messages to a sale in a lost region.
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_mail_for_a_lost_region_gets_no_other_sales_checkout_refused() {
-    let mut sim = cluster(&[5, 5], 1);
-    put_off_checkpoints(&mut sim);
-    crash_all_in(&mut sim, "lon");
-    let (gateway, site) = (sim.node("nyc1"), sim.site("nyc1"));
-    let shard = sim.map().site(site).shards[0];
-    let orders = (0..).map(|number| object_key("checkout", &format!("ada~{number}@nyc1")));
-    let in_shard = orders.filter(|order| sim.map().home_shard(site, order) == Some(shard));
-    let orders: Vec<_> = in_shard.take(1701).collect();
-    let mut start = |order, sale: &str, card: &str| {
-        let args = json!({"sale": sale, "seats": [0], "card": card});
-        let answer = sim.request(gateway, write_request(order, "start", args)).unwrap().answer;
-        answer.map(|answer| drop(answer.result.expect("the order is well formed")))
-    };
-    let card = "4".repeat(40_000);
-    orders[1..].iter().for_each(|order| _ = start(order, "gig@lon1", &card));
-    let healthy = start(&orders[0], "gig@nyc2", "visa");
-    assert!(healthy.is_ok(), "KNOWN BUG: a checkout of a healthy sale got {healthy:?}");
 }

@@ -1,7 +1,7 @@
 //! Bugs that are still open. Each test asserts a promise that is broken today, and is expected to
 //! fail. When one is fixed, move its test among the others, and drop its line from the README.
 
-mod confinements;
+pub mod confinements;
 mod cut_links;
 mod heavy_load;
 mod hidden_pauses;

@@ -1,0 +1,345 @@
+//! Keeps mail in its shard until another has answered for its receiver.
+//!
+//! A record in a channel cannot be taken back, since it may have arrived. Sent on a guess, it would
+//! be stored outside its receiver's confinement, or wait for a lost shard that its receiver is not
+//! in. So guesses decide only whom to ask. An answer holds just for the mail that was waiting when
+//! its question left, and so is never older than the mail.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_raft::{Leader, RollCall};
+use roost_sdk::runtime::Rows;
+use roost_storage::Patch;
+use roost_types::cluster::{ClusterMap, Slot};
+use roost_types::codec;
+use roost_types::collections::Map;
+use roost_types::ids::{ObjectKey, ShardId, SiteId};
+use roost_types::time::Instant;
+use roost_types::wire::objects::MailMark;
+
+use super::Tasks;
+use crate::directory::Standing;
+use crate::messages::{ChannelRecord, Epoch, Mail, OwnerMessage, OwnerPayload};
+use crate::rows::{HELD_MAIL, RowsExt, UNADDRESSED, decode, row};
+use crate::txn::Txn;
+
+/// Beyond this much waiting mail, requests may add none for a receiver that is being searched for.
+const BYTES_FOR_MISSING: usize = 64 << 20;
+
+/// Beyond either of these, requests may add no mail at all.
+const MAX_BYTES: usize = 4 * BYTES_FOR_MISSING;
+const MAX_RECEIVERS: usize = 100_000;
+
+const HINTS_KEPT: usize = 16_384;
+const OBJECTS_PER_QUESTION: usize = 64;
+
+/// What one answer lets into the channel. The rest is asked for again at once.
+const BYTES_PER_ANSWER: usize = 1 << 20;
+
+/// The first round asks the hint, the second the registrar too, and from this one on the sites are
+/// searched, since both may be down.
+const FIRST_SEARCH: usize = 2;
+const SITES_PER_ROUND: usize = 16;
+const LONGEST_ROUND: Duration = Duration::from_millis(500);
+
+/// From this round on, a shard asks after one receiver in [`PACE`], however many an outage hides.
+const FIRST_PACED_ROUND: usize = 5;
+const PACE: Duration = Duration::from_millis(2);
+
+/// What a leader keeps in memory of the mail that waits, and of the questions about it.
+pub struct Addressing {
+    /// That of the latest mail. All that earlier leaders left is below it.
+    mark: MailMark,
+    receivers: Map<ObjectKey, WaitingMail>,
+    bytes: usize,
+    /// When each receiver's round ends.
+    rounds: BTreeSet<(Instant, ObjectKey)>,
+    paced_until: Instant,
+    /// Where each object was last heard of.
+    hints: Map<ObjectKey, ShardId>,
+    /// Questions that leave with the next flush.
+    questions: BTreeMap<ShardId, Vec<ObjectKey>>,
+    /// Answers that wait for proof that this node still leads. Sorted.
+    answers: VecDeque<(RollCall, ShardId, OwnerPayload)>,
+}
+
+#[derive(Default)]
+struct WaitingMail {
+    /// The rows of its mail, oldest first. A scan would have to pass all that have been removed.
+    rows: VecDeque<Bytes>,
+    round: usize,
+    ends_at: Instant,
+    /// The shards asked since the round began or mail was added. It keeps pointers from leading in
+    /// a circle.
+    asked: Vec<ShardId>,
+    /// The last pointer that was followed.
+    lead: Option<ShardId>,
+}
+
+fn mail_row(to: &ObjectKey, MailMark { term, number }: MailMark) -> Bytes {
+    row(&[UNADDRESSED, to.as_bytes(), &[0], &term.0.to_be_bytes(), &number.to_be_bytes()])
+}
+
+impl Addressing {
+    pub fn load(log: &Leader<'_>, now: Instant) -> Self {
+        let mut addressing = Self {
+            mark: MailMark { term: log.term(), number: 0 },
+            receivers: Map::default(),
+            bytes: 0,
+            rounds: BTreeSet::new(),
+            paced_until: now,
+            hints: Map::default(),
+            questions: BTreeMap::new(),
+            answers: VecDeque::new(),
+        };
+        for (row, mail) in log.space(&HELD_MAIL).under(UNADDRESSED, None, usize::MAX) {
+            let Mail { to, .. } = decode(&mail);
+            addressing.bytes += mail.len();
+            let rows = &mut addressing.receivers.entry(to.clone()).or_default().rows;
+            rows.push_back(row);
+            if rows.len() == 1 {
+                let turn = addressing.next_paced_turn(now);
+                addressing.end_round_at(&to, turn);
+            }
+        }
+        addressing
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.rounds.first().map(|(at, _)| *at)
+    }
+
+    /// Whether a request may add mail. `receivers` are read only if much is waiting.
+    pub fn has_room_for(&self, mut receivers: impl Iterator<Item = ObjectKey>) -> bool {
+        let is_missing = |to| self.receivers.get(&to).is_some_and(|it| it.round >= FIRST_SEARCH);
+        if self.bytes > MAX_BYTES || self.receivers.len() > MAX_RECEIVERS {
+            return receivers.next().is_none();
+        }
+        self.bytes <= BYTES_FOR_MISSING || !receivers.any(is_missing)
+    }
+
+    pub fn learn(&mut self, object: &ObjectKey, shard: ShardId) {
+        if self.hints.len() >= HINTS_KEPT {
+            self.hints.clear();
+        }
+        self.hints.insert(object.clone(), shard);
+    }
+
+    pub fn hint(&self, object: &ObjectKey) -> Option<ShardId> {
+        self.hints.get(object).copied()
+    }
+
+    pub fn validate(&self) {
+        assert_eq!(self.rounds.len(), self.receivers.len(), "mail waits with no search");
+        assert!(self.rounds.iter().all(|(at, to)| self.receivers[to].ends_at == *at));
+        assert_eq!(self.bytes == 0, self.receivers.is_empty());
+    }
+
+    /// Says whether the question is new.
+    fn ask(&mut self, to: &ObjectKey, shard: ShardId) -> bool {
+        let waiting = self.receivers.get_mut(to).filter(|it| !it.asked.contains(&shard));
+        let Some(waiting) = waiting else { return false };
+        waiting.asked.push(shard);
+        let objects = self.questions.entry(shard).or_default();
+        if objects.last() != Some(to) {
+            objects.push(to.clone());
+        }
+        true
+    }
+
+    fn waiting(&mut self, to: &ObjectKey) -> &mut WaitingMail {
+        self.receivers.get_mut(to).expect("mail waits for it")
+    }
+
+    fn end_round_at(&mut self, to: &ObjectKey, at: Instant) {
+        let earlier = std::mem::replace(&mut self.waiting(to).ends_at, at);
+        self.rounds.remove(&(earlier, to.clone()));
+        self.rounds.insert((at, to.clone()));
+    }
+
+    fn next_paced_turn(&mut self, earliest: Instant) -> Instant {
+        let turn = self.paced_until.max(earliest);
+        self.paced_until = turn + PACE;
+        turn
+    }
+}
+
+impl Tasks<'_, '_> {
+    /// Sends the mail towards its receiver, behind any that waits for it here.
+    pub fn post(&mut self, mail: Mail) {
+        let to = mail.to.clone();
+        let is_first = !self.state.addressing.receivers.contains_key(&to);
+        if let Some(shard) = is_first.then(|| self.shard_without_asking(&to)).flatten() {
+            self.channels.send_record(self.txn, shard, &ChannelRecord::Mail(mail));
+            return;
+        }
+        let (addressing, mail) = (&mut self.state.addressing, codec::encode(&mail));
+        addressing.mark.number += 1;
+        addressing.bytes += mail.len();
+        let row = mail_row(&to, addressing.mark);
+        self.txn.write(&HELD_MAIL, Patch::default().put(row.clone(), mail));
+        let waiting = addressing.receivers.entry(to.clone()).or_default();
+        waiting.rows.push_back(row);
+        waiting.asked.clear();
+        if is_first {
+            self.begin_round(&to);
+        } else {
+            self.ask_likeliest(&to);
+        }
+    }
+
+    fn shard_without_asking(&self, to: &ObjectKey) -> Option<ShardId> {
+        match next_shard(self.txn, to) {
+            None => Some(self.txn.shard),
+            // The last release cannot be asked, so until it is gone mail goes from shard to shard.
+            next => next.filter(|_| !self.txn.cx.map.wire_5_in_force()),
+        }
+    }
+
+    /// Returns how long the answers may take.
+    fn ask_likeliest(&mut self, to: &ObjectKey) -> Duration {
+        let addressing = &mut self.state.addressing;
+        let heard = addressing.hint(to).filter(|&it| it != self.txn.shard);
+        let known = [heard, addressing.waiting(to).lead];
+        let mut shards: Vec<_> = known.into_iter().flatten().collect();
+        if shards.is_empty() {
+            shards.push(next_shard(self.txn, to).unwrap_or(self.txn.shard));
+        }
+        shards.iter().for_each(|&shard| _ = addressing.ask(to, shard));
+        shards.into_iter().map(|it| self.txn.resend_timeout(it)).max().unwrap_or_default()
+    }
+
+    fn begin_round(&mut self, to: &ObjectKey) {
+        let timeout = self.ask_likeliest(to);
+        let (addressing, txn) = (&mut self.state.addressing, &*self.txn);
+        let round = addressing.waiting(to).round;
+        if round > 0 {
+            addressing.ask(to, next_shard(txn, to).unwrap_or(txn.shard));
+            addressing.ask(to, txn.cx.map.registrar(Slot::of(to)));
+        }
+        if let Some(step) = round.checked_sub(FIRST_SEARCH) {
+            for shard in shards_to_search(&txn.cx.map, txn.site(), to, step) {
+                addressing.ask(to, shard);
+            }
+        }
+        let mut ends_at = txn.cx.now.instant + LONGEST_ROUND;
+        if round >= FIRST_PACED_ROUND {
+            ends_at = addressing.next_paced_turn(ends_at);
+        } else {
+            ends_at = ends_at.min(txn.cx.now.instant + timeout * (round as u32 + 1));
+        }
+        addressing.end_round_at(to, ends_at);
+    }
+
+    /// Begins the rounds that are due, and sends the questions and answers that are ready.
+    pub fn flush_addressing(&mut self, epoch: Epoch) {
+        let now = self.txn.cx.now.instant;
+        while let Some((_, to)) = self.state.addressing.rounds.first().filter(|it| it.0 <= now) {
+            let to = to.clone();
+            let waiting = self.state.addressing.waiting(&to);
+            waiting.round += 1;
+            waiting.asked.clear();
+            self.begin_round(&to);
+        }
+        let Addressing { mark, questions, answers, .. } = &mut self.state.addressing;
+        let (from, unanswered) = (self.txn.shard, self.txn.log().first_unanswered_roll_call());
+        let mut send =
+            |to, body| self.txn.outputs.tell_leader(to, OwnerMessage { from, epoch, body });
+        for (shard, objects) in std::mem::take(questions) {
+            for objects in objects.chunks(OBJECTS_PER_QUESTION) {
+                send(shard, OwnerPayload::WhoHas { objects: objects.to_vec(), mark: *mark });
+            }
+        }
+        while let Some((_, asker, answer)) = answers.pop_front_if(|it| it.0 < unanswered) {
+            send(asker, answer);
+        }
+    }
+
+    pub fn on_who_has(&mut self, asker: ShardId, objects: &[ObjectKey], mark: MailMark) {
+        let objects = objects.iter().map(|it| (it.clone(), next_shard(self.txn, it))).collect();
+        // A leader that has been replaced would answer for objects that have left since.
+        let answer = (self.txn.call_roll(), asker, OwnerPayload::Has { objects, mark });
+        self.state.addressing.answers.push_back(answer);
+    }
+
+    pub fn on_has(
+        &mut self,
+        shard: ShardId,
+        objects: Vec<(ObjectKey, Option<ShardId>)>,
+        mark: MailMark,
+    ) {
+        for (to, next) in objects {
+            let addressing = &mut self.state.addressing;
+            match next {
+                _ if !addressing.receivers.contains_key(&to) => {}
+                None => self.release_mail(&to, shard, mark),
+                Some(next) => {
+                    if addressing.hint(&to) == Some(shard) {
+                        addressing.hints.remove(&to);
+                    }
+                    if addressing.ask(&to, next) {
+                        addressing.waiting(&to).lead = Some(next);
+                    }
+                }
+            }
+        }
+    }
+
+    /// `shard` has answered for `to`, to a question that left after the mail up to `mark` came.
+    fn release_mail(&mut self, to: &ObjectKey, shard: ShardId, mark: MailMark) {
+        let (addressing, txn) = (&mut self.state.addressing, &mut *self.txn);
+        addressing.learn(to, shard);
+        let (last, mut bytes) = (mail_row(to, mark), 0);
+        while bytes < BYTES_PER_ANSWER
+            && txn.log().has_room()
+            && !txn.is_entry_full()
+            && let Some(row) = addressing.waiting(to).rows.pop_front_if(|row| *row <= last)
+        {
+            let mail = txn.space(&HELD_MAIL).get(&row).expect("mail stays until it is released");
+            bytes += mail.len();
+            txn.remove(&HELD_MAIL, row);
+            self.channels.send_record(txn, shard, &ChannelRecord::Mail(decode(&mail)));
+        }
+        addressing.bytes -= bytes;
+        let waiting = addressing.waiting(to);
+        let Some(next) = waiting.rows.front() else {
+            let ends_at = waiting.ends_at;
+            addressing.rounds.remove(&(ends_at, to.clone()));
+            addressing.receivers.remove(to);
+            return;
+        };
+        if bytes > 0 {
+            // Later mail has brought on a question of its own.
+            waiting.asked.retain(|&asked| *next > last && asked == shard);
+            (waiting.round, waiting.lead) = (0, None);
+            self.begin_round(to);
+        }
+    }
+}
+
+/// The shard to try next. `None` if the object is here, or would be born here.
+fn next_shard(txn: &Txn<'_>, object: &ObjectKey) -> Option<ShardId> {
+    match Standing::of(object, txn.shard, &txn.cx.map, |space| txn.space(space)) {
+        Standing::Here(_) | Standing::Absent(_) => None,
+        Standing::Elsewhere(location) => Some(location.shard),
+        Standing::Unknown => Some(txn.cx.map.registrar(Slot::of(object))),
+    }
+}
+
+/// A shard in each of a few sites, nearest first. The steps come to every shard in the end, and
+/// every other pass over the sites tries those where the object belongs.
+fn shards_to_search(map: &ClusterMap, here: SiteId, to: &ObjectKey, step: usize) -> Vec<ShardId> {
+    let sites: Vec<_> = [here].into_iter().chain(map.site(here).nearest.iter().copied()).collect();
+    let width = sites.len().min(SITES_PER_ROUND);
+    let pick = |position: usize| {
+        let (site, pass) = (sites[position % sites.len()], position / sites.len());
+        let shards = &map.site(site).shards;
+        match pass % 2 {
+            0 => map.home_shard(site, to),
+            _ => Some(shards[(pass / 2).checked_rem(shards.len())?]),
+        }
+    };
+    (step * width..(step + 1) * width).filter_map(pick).collect()
+}
