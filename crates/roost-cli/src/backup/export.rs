@@ -78,6 +78,7 @@ async fn write(
     progress: Progress,
     output: impl Write + Send + 'static,
 ) -> Result<()> {
+    let only_class = filter.class.clone();
     let reading = Reading {
         cut,
         shards: cut.shards.ids(),
@@ -85,7 +86,7 @@ async fn write(
     };
     reading.round(None).await?;
     let floor = reading.export.borrow().version_floor();
-    let header = Header::of_cut(&cut.shards.remote.config, cut.epoch, cut.time, floor);
+    let header = Header::of_cut(&cut.shards.remote.config, cut.epoch, cut.time, floor, only_class);
     let began = header.began.clone();
     let (output, written) = Output::begin(output, header, progress);
     let read = async {

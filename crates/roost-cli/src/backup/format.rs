@@ -32,6 +32,9 @@ pub struct Header {
     pub version_floor: Version,
     /// What the cluster's builds had stored. Format 1 does not say.
     pub shapes: Option<ShapeRecord>,
+    /// The only class that was exported.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub only_class: Option<String>,
 }
 
 impl Header {
@@ -40,6 +43,7 @@ impl Header {
         cut: Epoch,
         time: Timestamp,
         version_floor: Version,
+        only_class: Option<String>,
     ) -> Self {
         let time = UNIX_EPOCH + Duration::from_millis(time.0);
         Self {
@@ -50,7 +54,13 @@ impl Header {
             cut: Some(cut),
             version_floor,
             shapes: Some(config.shapes_in_use()),
+            only_class,
         }
+    }
+
+    /// Whether its cluster had finished its upgrade, so that its objects may count on that.
+    pub fn needs_finished_upgrade(&self) -> bool {
+        self.roost_export == FORMAT
     }
 
     pub fn time(&self) -> Result<Timestamp> {

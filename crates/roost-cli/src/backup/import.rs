@@ -39,6 +39,9 @@ const NOT_ONE_CUT: &str = "This file is from an earlier release and is not one c
     are from different moments. A message between two of them may be lost or delivered twice, and \
     an effect may run again under a new key. Check the work that was under way when it was taken.";
 
+const UNFINISHED: &str = "nothing was imported: the file is from a cluster that had finished its \
+    upgrade, and this one has not. Run `roost finish-upgrade` here first";
+
 const HELD_BACK: &str = "that have timers, messages or effects, which could do harm without the \
     rest of the cut. To restore any of those as it is, add `--start TENANT[/CLASS[/ID]]`";
 
@@ -126,6 +129,7 @@ async fn import(
     total: u64,
     args: &Args,
 ) -> Result<()> {
+    ensure!(remote.config.map.wire_5_in_force() || !header.needs_finished_upgrade(), UNFINISHED);
     if header.cut.is_none() {
         eprintln!("{NOT_ONE_CUT}");
     }
@@ -147,7 +151,7 @@ async fn import(
         imported: Cell::new(0),
         existing: Cell::new(0),
         refused: Cell::new(0),
-        lacks_an_object: Cell::new(false),
+        lacks_an_object: Cell::new(header.only_class.is_some()),
         held_back: Cell::new(0),
     };
     let stopped = "the import stopped part of the way; run it again with the very same export, \
@@ -159,6 +163,12 @@ async fn import(
     let (refused, held_back) = (import.refused.get(), import.held_back.get());
     let left_out =
         format!("{refused} objects were left out; remove the causes above and run again");
+    if let Some(class) = header.only_class.filter(|_| refused == 0) {
+        ensure!(
+            held_back == 0,
+            "the file has only the class `{class}`, so {held_back} objects were left out {HELD_BACK}"
+        );
+    }
     ensure!(held_back == 0, "{left_out}. So were {held_back} {HELD_BACK}");
     ensure!(refused == 0, left_out);
     Ok(())
@@ -176,7 +186,8 @@ struct Import<'a> {
     imported: Cell<u64>,
     existing: Cell<u64>,
     refused: Cell<u64>,
-    /// An id of the file is neither restored nor claimed, so work would not find the cut there.
+    /// An id of the cut is not in the file, or is neither restored nor claimed, so work would not find
+    /// the cut there.
     lacks_an_object: Cell<bool>,
     held_back: Cell<u64>,
 }

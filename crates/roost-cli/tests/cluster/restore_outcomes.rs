@@ -163,3 +163,36 @@ async fn no_work_of_the_cut_starts_beside_objects_that_are_not_from_it_unless_it
     cluster.roost(&["import", &file, "--start", "default/seatmap/hall@nyc1"]).await.error();
     assert_eq!(read::<Value>(&client, "seatmap", "hall@nyc1", "counts").await["held"], 1);
 }
+
+#[tokio::test]
+async fn a_file_of_one_class_starts_no_work_until_it_is_named() {
+    let (old, new) = tokio::join!(Cluster::production(), Cluster::production());
+    let client = old.client("nyc1-0");
+    for hall in ["busy", "idle"] {
+        call(&client, "seatmap", hall, "create", json!({"seats": 3})).await;
+    }
+    let hold = json!({"buyer": "ada", "seats": [1], "ttl_ms": 600_000});
+    call(&client, "seatmap", "busy", "hold", hold).await;
+    let file = old.dir().join("halls").display().to_string();
+    old.roost(&["export", "--class", "seatmap", &file]).await.ok();
+
+    let error = new.roost(&["import", &file]).await.error();
+    assert!(error.contains("seatmap/busy") && !error.contains("seatmap/idle"), "{error}");
+    new.roost(&["import", &file, "--start", "default/seatmap"]).await.ok();
+    assert_eq!(read::<Value>(&new.client("nyc1-0"), "seatmap", "busy", "counts").await["held"], 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_an_earlier_releases_file_of_one_class_starts_no_work() {
+    let (old, new) = tokio::join!(Cluster::production(), Cluster::production());
+    let client = old.client("nyc1-0");
+    call(&client, "seatmap", "busy", "create", json!({"seats": 3})).await;
+    let hold = json!({"buyer": "ada", "seats": [1], "ttl_ms": 600_000});
+    call(&client, "seatmap", "busy", "hold", hold).await;
+    let file = old.dir().join("halls").display().to_string();
+    old.roost(&["export", "--class", "seatmap", &file]).await.ok();
+    rewrite(&file, |header, _| drop(header.as_object_mut().unwrap().remove("only_class")));
+    let has_started = new.roost(&["import", &file]).await.has_succeeded();
+    assert!(!has_started, "KNOWN BUG: work has started without the rest of its cut");
+}

@@ -219,3 +219,21 @@ async fn an_import_that_the_last_release_left_short_succeeds_only_once_all_is_in
         assert!(read::<Value>(&client, "cart", id, "items").await.get("ticket").is_some());
     }
 }
+
+#[tokio::test]
+#[ignore = "needs the last release's binary, which scripts/test builds"]
+async fn a_finished_clusters_export_waits_for_the_upgrade_to_be_finished() {
+    let (source, mut standby) = tokio::join!(Cluster::production(), founded_by("ROOST_LAST"));
+    call(&source.client("nyc1-0"), "seatmap", "hall", "create", json!({"seats": 3})).await;
+    let export = source.dir().join("export").display().to_string();
+    source.roost(&["export", &export]).await.ok();
+
+    standby.end(&NYC, Signal::TERM).await;
+    standby.binary = ROOST.into();
+    standby.start(&NYC);
+    standby.until_healthy(&NYC).await;
+    let error = standby.roost(&["import", &export]).await.error();
+    assert!(error.contains("nothing was imported") && error.contains("finish-upgrade"), "{error}");
+    finish_upgrade(&standby).await;
+    standby.roost(&["import", &export]).await.ok();
+}
