@@ -26,6 +26,12 @@ through deletes, and it would still give the second row above. A hall can keep s
 | The order's version | A restore raises it, and deletes of other ids move it. |
 | The end of the buyer's hold | It differs if the hold too is sent again. |
 | An object beside the hall that is never deleted | A fresh cluster with the same ids would replay old approvals, in plain use. |
-| A random number for each restore | A second restore of one file could not name the first's charges, and would charge twice each time. With a count it errs only after a refund. |
+| A count of restores, with the reference as the charge's key | It was built first, in 1f4eec2. Tenants and sibling clusters shared names, and sold seats on each other's approvals. Imports of other objects moved the count. |
+| **A unique name for each life of the hall, with the effect's own key** | Chosen. A second restore of one file cannot name the first's charges, and [charges twice](bugs/restored-twice-charged-twice.md). But no sale rests on a replay. |
 
-The hash is SHA-256, since it is the charge's key and a buyer chooses part of its input.
+The hash is SHA-256, since a buyer chooses part of its input.
+
+## Two checks that had grown weaker
+
+A model tester noticed both. The simulator's payment server had come to forbid a second charge of a reference, not of an order. It forbids one of an order again, unless the
+story says that it starts another under that id. And an importing object was let off its confinement if it had no data rows. It must now have no work or keys either.

@@ -135,7 +135,7 @@ impl Checkout {
             return Err(CheckoutRefusal::NoSuchCart);
         }
         let version = turn.version();
-        let reference = format!("{}/{}.{version}", turn.id(), turn.now().0);
+        let reference = format!("{}/{}", turn.id(), turn.unique_name());
         if !fits_one_lock(&reference, &buyer, &seats) {
             return Err(CheckoutRefusal::TooManySeats);
         }

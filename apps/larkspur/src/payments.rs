@@ -2,6 +2,8 @@
 //!
 //! The server must give every repeat of an `Idempotency-Key` the first answer. It must decline a new
 //! charge whose reference has been refunded, since a slow charge can arrive after its refund.
+//!
+//! A charge goes out under its effect's key, so its approval is never one that another order got.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -17,8 +19,6 @@ use crate::dial::Dialer;
 
 /// The environment variable that holds the payment server's base URL.
 pub const URL_SETTING: &str = "LARKSPUR_PAYMENT_URL";
-/// Begins the last part of a reference that holds its charge's key.
-pub(crate) const KEY_MARK: &str = "pay-";
 const TIMEOUT: Duration = Duration::from_secs(3);
 
 /// `POST /charges`, answered with 200 or, for a declined card, 402.
@@ -27,15 +27,6 @@ pub struct Charge {
     pub reference: String,
     pub card: String,
     pub amount_cents: u64,
-}
-
-impl Charge {
-    /// Two clusters that are restored from one file give an order the same reference, and must not
-    /// both charge it. A reference of the last release is its order's alone, and has no key in it.
-    pub fn key<'a>(&'a self, effect_key: &'a str) -> &'a str {
-        let last = self.reference.rsplit('/').next();
-        last.filter(|part| part.starts_with(KEY_MARK)).unwrap_or(effect_key)
-    }
 }
 
 #[data]
@@ -88,7 +79,7 @@ impl PaymentServer {
     }
 
     async fn charge(self: Arc<Self>, key: String, charge: Charge) -> Result<Verdict, EffectError> {
-        match self.post("charges", charge.key(&key), serde_json::to_string(&charge)?).await? {
+        match self.post("charges", &key, serde_json::to_string(&charge)?).await? {
             StatusCode::PAYMENT_REQUIRED => Ok(Verdict::Declined),
             status => expect_ok(status).map(|()| Verdict::Approved),
         }

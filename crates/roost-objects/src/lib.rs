@@ -69,7 +69,9 @@ use self::migration::publish_confinement;
 use self::object::RunQueue;
 pub use self::object::{Lifespans, RESERVATION_LIFETIME};
 pub use self::overdue::{first_due, has_overdue_work};
-pub use self::rows::{DATA_PREFIX, Floor, HEADER_ROW, Header, Presence, TenantRows};
+pub use self::rows::{
+    DATA_PREFIX, Floor, HEADER_ROW, Header, KEY, KEY_GENERATION, Presence, TenantRows,
+};
 pub use self::tasks::{
     EFFECT_BACKLOG, EFFECT_TIMEOUT, EFFECTS_AT_ONCE, EffectLoad, FailedCounts, FailedPage,
     FailedReport, objects_with_failed_work,

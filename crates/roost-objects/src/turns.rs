@@ -17,7 +17,7 @@ use super::dedup::fingerprint;
 use super::leader::Owner;
 use super::object::{Applied, Life, Object, RunQueue, raise_version, rise_to_floor};
 use super::requests::Serving;
-use super::rows::{DATA_PREFIX, Descendants, Lineage, LineageStep, TenantRows, row};
+use super::rows::{DATA_PREFIX, Descendants, Lineage, LineageStep, TenantRows, TurnRows, row};
 use super::tasks::{DueTask, Task};
 
 /// Steps that need no handler still take time, so control returns to the driver after this many.
@@ -183,7 +183,11 @@ impl Owner<'_> {
             version: object.header.version,
             schema: object.header.schema,
             is_cold: is_alone && rows.is_cold(),
-            rows: Arc::new(TenantRows(rows)),
+            rows: Arc::new(TurnRows {
+                rows: TenantRows(rows),
+                node: self.txn.cx.incarnation,
+                object: object.key.clone(),
+            }),
             ticket,
         }
     }

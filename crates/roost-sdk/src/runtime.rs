@@ -115,6 +115,16 @@ pub trait Rows: Send + Sync {
     fn stride(&self, range: KeyRange<'_>, limit: usize) -> Stride {
         Stride::of(self.scan(range, Direction::Ascending, limit), limit)
     }
+
+    /// Sets the object apart from those of its name in other tenants and clusters.
+    fn nonce(&self) -> u64 {
+        0
+    }
+
+    /// See [`Turn::restored_from`](crate::Turn::restored_from).
+    fn restored_from(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// The start of a range of rows.

@@ -40,6 +40,18 @@ impl<'a, C> Turn<'a, C> {
         self.invocation.version
     }
 
+    /// With the id, it names this write and no other, in any tenant or cluster. Work that is done again
+    /// after a restore gets another.
+    pub fn unique_name(&self) -> String {
+        format!("{:016x}", self.invocation.rows.nonce().wrapping_add(self.version()))
+    }
+
+    /// Names the export that this id was last imported from. A restore always changes it, and an
+    /// import of other objects, which raises this one's version too, never does.
+    pub fn restored_from(&self) -> Option<u64> {
+        self.invocation.rows.restored_from()
+    }
+
     /// False while a node may run Roost's last release, or go back to it: until `roost finish-upgrade`.
     pub fn is_upgrade_finished(&self) -> bool {
         !self.draft.guard.gaps().is_upgrading

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use roost_core::cluster::NodeState;
 use roost_core::collections::Map;
 use roost_core::ids::{LogIndex, MoveNumber, NodeId, ObjectKey, ShardId, Term, Version};
-use roost_core::owner::TenantRows;
+use roost_core::owner::backup::PORTABLE;
+use roost_core::owner::{KEY, KEY_GENERATION};
 use roost_sdk::runtime::{Direction, Rows};
 
 use crate::{PATROL_PERIOD, Sim};
@@ -142,11 +143,15 @@ impl Sim {
         if let Some((rival, ..)) = holders.next() {
             panic!("{object:?} is in shards {shard} and {rival} at once");
         }
-        // An import's claim waits in its shard for the members to change, and has no data till then.
+        // An import's claim waits in its shard for the members to change, and holds nothing till then.
         let is_bare_claim = header.importing && {
             let storage = self.core(id).expect("it holds a lease").shards().storage();
-            let rows = TenantRows(storage.latest(shard, &(&object).into()));
-            rows.scan((Bound::Unbounded, Bound::Unbounded), Direction::Ascending, 1).is_empty()
+            let rows = storage.latest(shard, &(&object).into());
+            PORTABLE.iter().chain(&[KEY, KEY_GENERATION]).all(|prefix| {
+                let from = (Bound::Included(*prefix), Bound::Unbounded);
+                let first = rows.scan(from, Direction::Ascending, 1).pop();
+                first.is_none_or(|(row, _)| !row.starts_with(prefix))
+            })
         };
         if !header.confined_to.is_empty() && !is_bare_claim {
             let sites: Vec<_> = self.members(&object).iter().map(|id| self.site_of(*id)).collect();

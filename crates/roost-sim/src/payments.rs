@@ -8,15 +8,26 @@ use larkspur::payments::{Charge, Refund, Verdict};
 use roost_core::io::EffectRun;
 use roost_sdk::Effect;
 
+use crate::Sim;
+
 #[derive(Default)]
 pub struct Payments {
     /// The name and arguments of the effect that first came under each key, and its answer.
     answers: BTreeMap<String, (String, Bytes, Bytes)>,
+    /// The ids that may not be charged again.
+    charged_orders: BTreeSet<String>,
     /// By reference.
     pub charged: BTreeSet<String>,
     pub refunded: BTreeSet<String>,
     /// The keys under which each diarist's effect has run, by its token.
     pub(crate) keys_of_tokens: BTreeMap<u64, BTreeSet<String>>,
+}
+
+impl Sim {
+    /// Lets the id be charged once more, for a story that starts another order under it.
+    pub fn expect_another_order(&mut self, id: &str) {
+        self.payments.charged_orders.remove(id);
+    }
 }
 
 impl Payments {
@@ -44,7 +55,6 @@ impl Payments {
             Refund::NAME => None,
             _ => return None,
         };
-        let key = charge.as_ref().map_or(key.as_str(), |charge| charge.key(key));
         if let Some((first_name, first_args, answer)) = self.answers.get(key) {
             assert!((first_name, first_args) == (name, args), "two effects had the key {key}");
             return Some(answer.clone());
@@ -55,11 +65,13 @@ impl Payments {
         } else if self.refunded.contains(&reference) {
             Some(Verdict::Declined)
         } else {
-            assert!(self.charged.insert(reference.clone()), "{reference} is charged twice");
+            let order = reference.split('/').next().unwrap_or_default();
+            assert!(self.charged_orders.insert(order.to_owned()), "{order} is charged twice");
+            assert!(self.charged.insert(reference.clone()), "two orders paid as {reference}");
             Some(Verdict::Approved)
         };
         let answer = Bytes::from(serde_json::to_vec(&verdict).expect("it is plain data"));
-        self.answers.insert(key.to_owned(), (name.clone(), args.clone(), answer.clone()));
+        self.answers.insert(key.clone(), (name.clone(), args.clone(), answer.clone()));
         Some(answer)
     }
 }

@@ -333,10 +333,17 @@ impl SeatMap {
     }
 
     fn next_payment(&mut self, turn: &Turn<Self>, id: &String, seats: &Seats) -> Payment {
+        let uses = self.payments.get(id).unwrap_or(0);
+        self.current_life(turn).payment(turn.id(), id, seats, uses)
+    }
+
+    fn current_life(&mut self, turn: &Turn<Self>) -> Life {
         let mut life = self.life.get();
-        life.catch_up(turn);
-        self.life.set(&life);
-        life.payment(turn.id(), id, seats, self.payments.get(id).unwrap_or(0))
+        if !life.is_current(turn) {
+            life = life.next(turn);
+            self.life.set(&life);
+        }
+        life
     }
 
     /// Counts `seats` towards the user's limit, beside those that they still hold or are paying
@@ -367,6 +374,10 @@ impl SeatMap {
     ) -> Result<()> {
         let Some(&highest) = seats.last() else { return Ok(()) };
         let mut hall = self.hall_with(highest)?;
+        if turn.is_upgrade_finished() {
+            // As early as can be, since only an export that has its name can undo its payments.
+            self.current_life(turn);
+        }
         for &seat in seats {
             let old = self.seats.get(&seat);
             allow(seat, hall.in_force(seat, old.as_ref()))?;

@@ -1,59 +1,68 @@
 //! Names each payment, in a way that lets a restored hall undo those that it has forgotten.
 //!
 //! A restore loses the orders that came after its export, and their charges stand. If one is sent
-//! again, nothing shows whether the old cluster charged it, or charged and refunded it: a payment
-//! server would replay its approval either way. So the order refunds the reference that it would
-//! have had there, and pays under a new one.
+//! again, nothing shows whether the old cluster charged it, or charged and refunded it. So the order
+//! refunds the references that it could have had there, and pays under one that no other hall has.
 
 use ring::digest::{SHA256, digest};
-use roost_sdk::limits::RESTORE_GAP;
-use roost_sdk::{Timestamp, Turn, data, serde_json};
+use roost_sdk::{Turn, data, serde_json};
 
 use super::{SeatMap, Seats};
-use crate::payments::KEY_MARK;
 
-/// An order refunds one reference for each, so only this many of the last restores count.
-const RESTORES_UNDONE: u64 = 3;
+/// An order refunds each reference in turn, so only this many of the last restores count.
+const RESTORES_UNDONE: usize = 3;
+/// And only this many payments of one order's id after each export.
+const USES_UNDONE: u64 = 3;
 
-/// What sets a hall's references apart from those of its earlier lives.
+/// The time from a hall's creation, or its restore, to its next restore.
 #[data]
 #[derive(Default)]
 pub struct Life {
-    /// A hall may be deleted, and made again.
-    created: Timestamp,
-    restores: u64,
-    /// The hall's, when this was written.
-    version: u64,
+    /// No other life of any hall has it. A hall of an earlier release has none at first.
+    name: Option<String>,
+    restored_from: Option<u64>,
+    /// The names of those before it, oldest first.
+    earlier: Vec<String>,
 }
 
 #[data]
 pub struct Payment {
     pub reference: String,
-    /// What the same order would have paid under, in the clusters that this one was restored from.
+    /// What the same order could have paid under, in the clusters that this one was restored from.
     pub lost: Vec<String>,
 }
 
 impl Life {
     pub fn new(turn: &Turn<SeatMap>) -> Self {
-        Self { created: turn.now(), restores: 0, version: turn.version() }
+        let (name, restored_from) = (Some(turn.unique_name()), turn.restored_from());
+        Self { name, restored_from, earlier: Vec::new() }
     }
 
-    /// A great many writes pass for a restore too, which only costs refunds of unused references.
-    pub fn catch_up(&mut self, turn: &Turn<SeatMap>) {
-        self.restores += u64::from(turn.version() >= self.version + RESTORE_GAP);
-        self.version = turn.version();
+    pub fn is_current(&self, turn: &Turn<SeatMap>) -> bool {
+        self.name.is_some() && self.restored_from == turn.restored_from()
     }
 
-    /// For an order whose id has had `uses` payments in this hall.
+    pub fn next(self, turn: &Turn<SeatMap>) -> Self {
+        let mut earlier = self.earlier;
+        earlier.extend(self.name);
+        earlier.drain(..earlier.len().saturating_sub(RESTORES_UNDONE));
+        Self { earlier, ..Self::new(turn) }
+    }
+
+    /// For an order whose id has had `uses` payments in this hall. Those are accounted for, and any
+    /// that an earlier life made beyond them is lost.
     pub fn payment(&self, hall: &str, order: &str, seats: &Seats, uses: u64) -> Payment {
-        let reference = |restores: u64| {
-            // A charge's key is made of this, so a buyer must not be able to make two alike.
-            let parts = (hall, self.created, restores, order, seats, uses);
+        let reference = |life: &String, uses: u64| {
+            // A buyer chooses part of this, and must not be able to make two alike.
+            let parts = (hall, life, order, seats, uses);
             let hash = digest(&SHA256, &serde_json::to_vec(&parts).expect("it is plain data"));
             let hash = hash.as_ref().first_chunk().expect("it has 32 bytes");
-            format!("{order}/{KEY_MARK}{:032x}", u128::from_be_bytes(*hash))
+            format!("{order}/pay-{:032x}", u128::from_be_bytes(*hash))
         };
-        let earlier = self.restores.saturating_sub(RESTORES_UNDONE)..self.restores;
-        Payment { reference: reference(self.restores), lost: earlier.map(reference).collect() }
+        let lost = |life| (uses..uses + USES_UNDONE).map(move |uses| reference(life, uses));
+        Payment {
+            reference: reference(self.name.as_ref().expect("a current life has a name"), uses),
+            lost: self.earlier.iter().flat_map(lost).collect(),
+        }
     }
 }

@@ -193,15 +193,7 @@ fn order_in_a_hall_that_was_made_again_does_not_get_the_last_ones_approval() {
     world.call(HALL, SeatMap::CALL.create(3)).unwrap();
     ann_holds_two_seats(&world);
     start(&world, ORDER, Some("visa"), CART).unwrap();
-    assert_ne!(world.take_effect::<Charge>().unwrap().args.key("k"), first.key("k"));
-}
-
-#[test]
-fn charge_that_an_earlier_release_recorded_keeps_its_key() {
-    for reference in ["ann~1/7", "ann~1/1799141400000.3", "ann~/pay-1/1799141400000.3"] {
-        let charge = Charge { reference: reference.into(), card: "visa".into(), amount_cents: 1 };
-        assert_eq!(charge.key("k"), "k");
-    }
+    assert_ne!(world.take_effect::<Charge>().unwrap().args.reference, first.reference);
 }
 
 /// As release 0.1.0 stored it, card and all.

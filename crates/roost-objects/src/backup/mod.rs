@@ -32,7 +32,7 @@ use crate::rows::{
 };
 
 /// The rows that mean the same in another cluster, apart from idempotency keys.
-const PORTABLE: [&[u8]; 9] =
+pub const PORTABLE: [&[u8]; 9] =
     [DATA_PREFIX, TASK, TIMER, EFFECT, FAILED_EFFECTS_ROW, UNSENT, AWAITED, FAILED, LAST_WRITE_ROW];
 
 /// A page stops with the row that reaches this.

@@ -7,6 +7,7 @@ mod header;
 mod last_write;
 mod layout;
 mod lineage;
+mod turn_rows;
 
 use bytes::Bytes;
 pub use roost_types::request::FileId;
@@ -27,6 +28,7 @@ pub use self::layout::{
     slot_space,
 };
 pub use self::lineage::{Descendants, Lineage, LineageStep};
+pub use self::turn_rows::TurnRows;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TaskId {

@@ -1,0 +1,39 @@
+//! What a turn on an object's owner can read.
+
+use bytes::Bytes;
+use roost_sdk::runtime::{Direction, KeyRange, Rows, Stride};
+use roost_types::codec;
+use roost_types::ids::{Incarnation, ObjectKey};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{FileId, RECEIPTS, RowsExt, TenantRows};
+
+/// The tenant's rows, and where they come from. Few turns ask that, so it is found only then.
+pub struct TurnRows {
+    pub rows: TenantRows,
+    /// No other cluster has it.
+    pub node: Incarnation,
+    pub object: ObjectKey,
+}
+
+impl Rows for TurnRows {
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
+        self.rows.get(key)
+    }
+
+    fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
+        self.rows.scan(range, direction, limit)
+    }
+
+    fn stride(&self, range: KeyRange<'_>, limit: usize) -> Stride {
+        self.rows.stride(range, limit)
+    }
+
+    fn nonce(&self) -> u64 {
+        xxh3_64(&codec::encode(&(self.node, &self.object)))
+    }
+
+    fn restored_from(&self) -> Option<u64> {
+        self.rows.0.read::<Vec<FileId>>(RECEIPTS)?.last().map(|file| file.0)
+    }
+}
