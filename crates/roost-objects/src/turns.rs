@@ -264,16 +264,16 @@ impl Owner<'_> {
         let is_awaited =
             matches!(&due.task, Task::Message { message, .. } if message.reply.is_some());
         let result = result.and_then(|done| done.checked(is_awaited));
-        let Completion { result, changes, .. } =
+        let Completion { result, mut changes, .. } =
             match result.and_then(|done| self.tasks().check_backlog(object, &due.task, done)) {
                 Ok(done) => done,
                 Err(failure) => return self.tasks().on_task_failed(object, due, failure),
             };
+        let step = self.tasks().chain_step(object, (due.id, &due.task), time, &mut changes);
         self.tasks().end_task(object, due.id, &due.task);
         object.header.time = object.header.time.max(time);
-        let step = self.tasks().chain_step(object, (due.id, &due.task), time, &changes);
         let applied = self.apply(object, changes, time, ChainStart::Task(due.lineage));
-        self.tasks().follow_chain(object, due.id, step);
+        self.tasks().follow_chain(object, step);
         self.tasks().answer_task(object, due.task, due.lineage, &Ok(result));
         self.save(object, applied.unwrap_or_default().patch);
     }
@@ -316,7 +316,7 @@ impl Owner<'_> {
             let mut descendants = Descendants::of(cause);
             for (name, timer) in timers {
                 let timer = timer.map(|timer| (timer, descendants.next(LineageStep::Timer(&name))));
-                self.tasks().set_timer(object, name, timer);
+                self.tasks().set_timer(object, name, timer, time);
             }
             for effect in effects {
                 let lineage = descendants.next(step_to(&effect, cause));

@@ -203,6 +203,14 @@ pub struct Changes {
 }
 
 impl Changes {
+    /// When the timer `name` is to make `call` again, if that is all that changes.
+    pub fn only_repeats(&self, name: &str, call: &Call) -> Option<Timestamp> {
+        let Self { delete, rows, timers, messages, effects } = self;
+        let is_idle = !delete && rows.is_empty() && messages.is_empty() && effects.is_empty();
+        let next = timers.get(name)?.as_ref()?;
+        (is_idle && timers.len() == 1 && next.call == *call).then_some(next.at)
+    }
+
     /// Whether they set a row or a timer, which makes an empty object exist.
     pub fn fills(&self) -> bool {
         self.rows.values().any(Option::is_some) || self.timers.values().any(Option::is_some)

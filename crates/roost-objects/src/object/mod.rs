@@ -7,6 +7,7 @@ mod alarms;
 mod clock_survey;
 mod leap;
 mod lifespans;
+mod precedence;
 mod rate;
 mod receipts;
 mod reservation;
@@ -26,6 +27,7 @@ pub use self::alarms::{Alarms, disarm, object_of_alarm};
 pub use self::leap::LastLeap;
 use self::lifespans::Rollout;
 pub use self::lifespans::{LifespanSweep, Lifespans};
+pub use self::precedence::Precedence;
 use self::rate::TurnRate;
 pub use self::receipts::{receipts, store_retired_receipts};
 use self::reservation::Reservation;
@@ -55,9 +57,9 @@ pub enum Life {
 /// Timers that have set each other for now.
 pub struct Chain {
     pub next: TaskId,
-    /// In turns, under this owner.
+    /// In turns that were not idle, in a row and under this owner.
     pub length: u32,
-    /// Its last turn did nothing but set its timer again.
+    /// Its last turn did nothing but set its timer again, and the object has not changed since.
     pub is_idle: bool,
 }
 
@@ -88,6 +90,7 @@ pub struct Object {
     /// Since when it has run timers and nothing for its callers.
     pub timers_since: Option<Instant>,
     pub chains: Vec<Chain>,
+    pub precedence: Precedence,
     /// The end of the last long run of timers. A wait for those is no sign of overload.
     pub held_until: Instant,
     pub demand: Demand,
@@ -144,8 +147,12 @@ impl Object {
 
     /// Whether it expired before its first task was due, so that the task must not see its data.
     pub fn expired_before_first_task(&self, wall: Timestamp) -> bool {
-        let due = self.header.next_task.map(|task| self.header.convergence.cluster_time(task.due));
-        self.has_expired(wall) && self.expires_at() < due
+        self.header.next_task.is_some_and(|task| self.expired_before(task, wall))
+    }
+
+    pub fn expired_before(&self, task: TaskId, wall: Timestamp) -> bool {
+        let due = self.header.convergence.cluster_time(task.due);
+        self.has_expired(wall) && self.expires_at() < Some(due)
     }
 
     /// Makes its expiry count from `time`.

@@ -14,7 +14,7 @@ use super::lifespans::Rollout;
 use super::rate::TurnRate;
 use super::reservation::Reservation;
 use super::run_queue::{RunQueue, RunQueues};
-use super::{Life, Object};
+use super::{Life, Object, Precedence};
 use crate::gates::FairQueue;
 use crate::placement::Demand;
 use crate::rows::{Header, LastWrite, Presence, RowsExt, TASK, TaskId};
@@ -104,6 +104,7 @@ impl Objects {
             awaited_task: None,
             timers_since: None,
             chains: Vec::new(),
+            precedence: Precedence::default(),
             held_until: Instant::default(),
             demand: Demand::default(),
             rate: TurnRate::default(),

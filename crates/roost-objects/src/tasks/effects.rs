@@ -61,6 +61,7 @@ impl Tasks<'_, '_> {
     pub fn record_effect(&mut self, object: &mut Object, lineage: Lineage, effect: Effect) {
         let (id, key) = (object.header.next_serial(), lineage.to_string());
         let task = self.schedule_now(object, &Task::Effect { id }, None);
+        object.precedence.on_effect(task);
         let record =
             EffectRecord { effect, key, runs: 0, last_error: None, task, trace: lineage.trace };
         self.txn.write(&object.space, record.patch(id));

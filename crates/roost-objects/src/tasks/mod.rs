@@ -14,6 +14,7 @@ mod failed_orders;
 mod held_mail;
 mod mail;
 mod newer_schema;
+mod next;
 mod passing;
 mod queue;
 mod spinning;

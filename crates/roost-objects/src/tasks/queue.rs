@@ -10,12 +10,12 @@ use roost_sdk::runtime::{Call, Caller, Failure, Message, Rows, Timer};
 use roost_storage::Patch;
 use roost_types::ids::ObjectKey;
 use roost_types::time::{Timestamp, earliest};
-use roost_types::trace;
+use roost_types::trace::{self, TraceId};
 use serde::{Deserialize, Serialize};
 
 use super::Tasks;
 use super::failed::FailedWork;
-use crate::object::Object;
+use crate::object::{Object, Precedence};
 use crate::rows::{Lineage, PatchExt, RowsExt, TASK, TIMER, TaskId, decode, row};
 
 /// Removing this many takes a delete about one slice of background work.
@@ -60,6 +60,10 @@ impl Task {
         Self::first_try(None, call)
     }
 
+    pub(super) fn is_timer(&self) -> bool {
+        matches!(self, Self::Own { timer: Some(_), .. })
+    }
+
     fn first_try(timer: Option<String>, call: Call) -> Self {
         Self::Own { timer, call, failures: 0, last_failure: None }
     }
@@ -67,6 +71,11 @@ impl Task {
 
 pub(super) fn timer_row(name: &str) -> Bytes {
     row(&[TIMER, name.as_bytes()])
+}
+
+pub(super) fn decode_task(row: &Bytes) -> ((Task, Option<Lineage>), Option<TraceId>) {
+    // In disk format 1 the row ends with the task, so its chain begins there.
+    trace::decode_row(row).unwrap_or_else(|_| ((decode(row), None), None))
 }
 
 /// A task whose handler is to run.
@@ -102,6 +111,7 @@ impl Tasks<'_, '_> {
         let mut patch = Patch::default().put(id.row(), row);
         if let Task::Own { timer: Some(name), .. } = task {
             patch = patch.with(timer_row(name), &id);
+            object.precedence.on_timer_inserted(id);
         }
         self.txn.write(&object.space, patch);
         object.header.next_task = earliest(object.header.next_task, id);
@@ -169,25 +179,35 @@ impl Tasks<'_, '_> {
     pub(super) fn remove_task(&mut self, object: &mut Object, id: TaskId) {
         self.txn.write(&object.space, Patch::default().remove(id.row()));
         object.awaited_task.take_if(|awaited| *awaited == id);
+        object.chains.retain(|chain| chain.next != id);
+        object.precedence.on_removed(id);
         if object.header.next_task == Some(id) {
             let next = self.txn.space(&object.space).under(TASK, Some(&id.row()), 1);
             object.header.next_task = next.first().map(|(row, _)| TaskId::of_row(row));
         }
+        if object.header.next_task.is_none() {
+            // An import may now write tasks where the search has been.
+            object.precedence = Precedence::default();
+        }
     }
 
-    /// Replaces or cancels the timer of that name.
+    /// Replaces or cancels the timer of that name, for a turn at `time`.
     pub fn set_timer(
         &mut self,
         object: &mut Object,
         name: String,
         timer: Option<(Timer, Lineage)>,
+        time: Timestamp,
     ) {
         if let Some(id) = self.txn.read(&object.space, &timer_row(&name)) {
             self.txn.write(&object.space, Patch::default().remove(timer_row(&name)));
             self.unschedule(object, id);
         }
         if let Some((Timer { at, call }, lineage)) = timer {
-            self.schedule(object, at, &Task::first_try(Some(name), call), Some(lineage));
+            let id = self.schedule(object, at, &Task::first_try(Some(name), call), Some(lineage));
+            if at <= time {
+                object.precedence.on_step(id, self.txn.cx.longest_chain);
+            }
         }
     }
 
@@ -223,17 +243,16 @@ impl Tasks<'_, '_> {
         first.is_some_and(|(id, (task, _))| self.drop_if_cancelled(object, id, &task))
     }
 
-    /// Does the object's first task, or returns it if that takes a handler.
+    /// Does the object's next task, or returns it if that takes a handler.
     pub fn start_task(&mut self, object: &mut Object) -> Option<(Call, Caller, DueTask)> {
-        let id = object.header.next_task?;
-        let (task, lineage) = self.task(object, id).expect("the header names a task that exists");
+        let (id, task, lineage) = self.next_task(object)?;
         if self.drop_if_cancelled(object, id, &task)
             || self.queue_if_blocked(object, id, &task, lineage)
         {
             self.save(object, Patch::default());
             return None;
         }
-        if matches!(task, Task::Own { timer: Some(_), .. }) {
+        if task.is_timer() {
             object.on_timer(self.txn.cx.now.instant);
         }
         let (call, caller) = match &task {
@@ -270,9 +289,7 @@ impl Tasks<'_, '_> {
 
     pub fn task(&self, object: &Object, id: TaskId) -> Option<(Task, Lineage)> {
         let row = self.txn.space(&object.space).get(&id.row())?;
-        // In disk format 1 the row ends with the task, so its chain begins there.
-        let ((task, lineage), trace) =
-            trace::decode_row(&row).unwrap_or_else(|_| ((decode(&row), None), None));
+        let ((task, lineage), trace) = decode_task(&row);
         let lineage = Option::unwrap_or_else(lineage, || Lineage::from_name(&(&object.key, id)));
         Some((task, lineage.traced(trace)))
     }

@@ -1,5 +1,5 @@
 //! Chains of timers that set each other for now without end. One of them is always due, so no call
-//! runs that could stop it. A delete may pass such a runaway.
+//! runs that could stop it. A delete, a message or a callback may pass such a runaway.
 //!
 //! A timer whose turn does nothing but set it again is one at once, since it has no work to lose. Any
 //! other looks like an honest chain until it ends, so it takes a length that none of those has.
@@ -28,51 +28,60 @@ impl Task {
     /// Whether it is a timer, and `changes` only set it again for the same call.
     fn is_only_repeated_by(&self, changes: &Changes) -> bool {
         let Self::Own { timer: Some(name), call, .. } = self else { return false };
-        let Changes { delete, rows, timers, messages, effects } = changes;
-        let is_idle = !delete && rows.is_empty() && messages.is_empty() && effects.is_empty();
-        let next = timers.get(name).and_then(Option::as_ref);
-        is_idle && timers.len() == 1 && next.is_some_and(|next| next.call == *call)
+        changes.only_repeats(name, call).is_some()
     }
 }
 
 impl Tasks<'_, '_> {
-    /// What the task's turn at `time` does to its chain, before its changes are applied.
+    /// What the task's turn at `time` does to its chain, before the task ends.
+    ///
+    /// A runaway's timers are set no earlier than `time`, or nothing else would ever be first in the queue.
     pub fn chain_step(
         &self,
-        object: &Object,
+        object: &mut Object,
         (id, task): (TaskId, &Task),
         time: Timestamp,
-        changes: &Changes,
+        changes: &mut Changes,
     ) -> ChainStep {
-        if !matches!(task, Task::Own { timer: Some(_), .. }) {
+        let is_idle = task.is_only_repeated_by(changes);
+        if !is_idle && *changes != Changes::default() {
+            // The turn may have given them work.
+            object.chains.iter_mut().for_each(|chain| chain.is_idle = false);
+        }
+        if !task.is_timer() {
             return ChainStep::default();
+        }
+        let before = object.chains.iter().find(|it| it.next == id).map_or(0, |it| it.length);
+        let length = if is_idle { 0 } else { before.saturating_add(1) };
+        if self.has_run_away(length, is_idle) {
+            changes.timers.values_mut().flatten().for_each(|timer| timer.at = timer.at.max(time));
         }
         // One that waits between its turns is watching the time, and may yet act.
         let for_now =
             changes.timers.iter().filter(|(_, it)| it.as_ref().is_some_and(|it| it.at <= time));
         let names = for_now.map(|(name, _)| name.clone()).take(CHAINS_FOLLOWED).collect();
-        let before = object.chains.iter().find(|it| it.next == id).map_or(0, |it| it.length);
-        ChainStep {
-            names,
-            length: before.saturating_add(1),
-            is_idle: task.is_only_repeated_by(changes),
-        }
+        ChainStep { names, length, is_idle }
     }
 
-    /// The turn of the task `ended` has been applied.
-    pub fn follow_chain(&self, object: &mut Object, ended: TaskId, step: ChainStep) {
-        // Tasks run in order, so an earlier one has been cancelled or has failed.
-        object.chains.retain(|it| it.next > ended);
+    /// The step's turn has been applied.
+    pub fn follow_chain(&self, object: &mut Object, step: ChainStep) {
         let ChainStep { names, length, is_idle } = step;
         let timers = names.iter().filter_map(|name| self.txn.read(&object.space, &timer_row(name)));
         let room = CHAINS_FOLLOWED - object.chains.len();
         object.chains.extend(timers.take(room).map(|next| Chain { next, length, is_idle }));
     }
 
+    fn has_run_away(&self, length: u32, is_idle: bool) -> bool {
+        is_idle || length >= self.txn.cx.longest_chain
+    }
+
+    pub(super) fn is_runaway(&self, object: &Object, id: TaskId) -> bool {
+        object.chains.iter().any(|it| it.next == id && self.has_run_away(it.length, it.is_idle))
+    }
+
     /// Whether tasks are due, and all are runaway timers.
     pub fn is_only_spinning(&self, object: &Object, wall: Timestamp) -> bool {
-        let has_run_away = |it: &Chain| it.is_idle || it.length >= self.txn.cx.longest_chain;
-        let is_runaway = |id| object.chains.iter().any(|it| it.next == id && has_run_away(it));
+        let is_runaway = |id| self.is_runaway(object, id);
         object.header.next_task.is_some_and(is_runaway) && {
             let first = self.txn.space(&object.space).under(TASK, None, CHAINS_FOLLOWED + 1);
             let mut first = first.iter().map(|(row, _)| TaskId::of_row(row));

@@ -1,7 +1,7 @@
 //! The smallest host that keeps a cluster's rules for turns, timers, messages, failed work and
 //! expiry.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -46,6 +46,8 @@ struct Object {
     rows: Arc<BTreeMap<Bytes, Bytes>>,
     /// Each with its place among all that have been set.
     timers: BTreeMap<String, (Timer, u64)>,
+    /// The timers whose last turn only set them again for now, since the object last changed.
+    spinning: BTreeSet<String>,
     written: Timestamp,
 }
 
@@ -54,10 +56,20 @@ enum Mail {
     Reply { to: Address, call: Call },
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Occasion<'a> {
+    /// A message whose sender waits for the result.
+    Asked,
+    Timer(&'a str),
+    Other,
+}
+
+/// In the order in which an object's alarms of one time ring.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Alarm {
-    Retry(u64),
+    TimerRetry(u64),
     Timer(u64, String),
+    Retry(u64),
     Expiry,
 }
 
@@ -143,7 +155,7 @@ impl Host {
         let deadline = self.now + LONGEST_POSTPONEMENT;
         let mut pause = Duration::ZERO;
         while self.now < deadline {
-            let outcome = self.turn(object, call, caller, false);
+            let outcome = self.turn(object, call, caller, Occasion::Other);
             self.advance(Duration::ZERO);
             if let Some(outcome) = outcome.transpose() {
                 return outcome;
@@ -201,6 +213,8 @@ impl Host {
                 self.ring(&due.1, due.2);
             } else if let Some(mail) = self.next_mail() {
                 self.deliver(mail);
+            } else if let Some((address, name)) = self.next_spinning() {
+                self.ring_timer(&address, name);
             } else if self.now < end {
                 self.now = self.next_alarm().map_or(end, |(at, ..)| at.min(end));
             } else {
@@ -211,28 +225,42 @@ impl Host {
 
     fn next_alarm(&self) -> Option<(Timestamp, Address, Alarm)> {
         let alarms = self.objects.iter().flat_map(|(address, object)| {
-            let timers = object.timers.iter();
+            let timers = object.timers.iter().filter(|(name, _)| !object.spinning.contains(*name));
             let timers = timers.map(|(name, (it, nth))| (it.at, Alarm::Timer(*nth, name.clone())));
             let span = self.app.class(&address.class).and_then(|class| class.expire_after);
             let expiry = span.map(|span| (object.written + span, Alarm::Expiry));
             timers.chain(expiry).map(move |(at, alarm)| (at, address, alarm))
         });
         let retries = self.kept.all.iter().filter(|(_, kept)| kept.due != NEVER);
-        let retries = retries.map(|(&number, kept)| (kept.due, &kept.object, Alarm::Retry(number)));
+        let retries = retries.map(|(&number, kept)| match kept.work {
+            Work::Timer { .. } => (kept.due, &kept.object, Alarm::TimerRetry(number)),
+            _ => (kept.due, &kept.object, Alarm::Retry(number)),
+        });
         alarms.chain(retries).min().map(|(at, address, alarm)| (at, address.clone(), alarm))
     }
 
     fn ring(&mut self, address: &Address, alarm: Alarm) {
         match alarm {
-            Alarm::Retry(number) => self.try_again(number),
-            Alarm::Timer(_, name) => {
-                let timer = self.objects.get_mut(address).and_then(|it| it.timers.remove(&name));
-                let call = timer.expect("the alarm came from this timer").0.call;
-                self.run(address.clone(), Work::Timer { name, call }, None);
-            }
+            Alarm::TimerRetry(number) | Alarm::Retry(number) => self.try_again(number),
+            Alarm::Timer(_, name) => self.ring_timer(address, name),
             Alarm::Expiry if self.kept.defers_expiry(address) => self.renew(address),
             Alarm::Expiry => self.delete(address),
         }
+    }
+
+    /// The one that was set first. It rings only when there is nothing else to do.
+    fn next_spinning(&self) -> Option<(Address, String)> {
+        let timers = self.objects.iter().flat_map(|(address, object)| {
+            object.spinning.iter().map(move |name| (object.timers[name].1, address, name))
+        });
+        timers.min().map(|(_, address, name)| (address.clone(), name.clone()))
+    }
+
+    fn ring_timer(&mut self, address: &Address, name: String) {
+        let object = self.objects.get_mut(address).expect("it has this timer");
+        object.spinning.remove(&name);
+        let call = object.timers.remove(&name).expect("it has this timer").0.call;
+        self.run(address.clone(), Work::Timer { name, call }, None);
     }
 
     fn renew(&mut self, address: &Address) {
@@ -276,11 +304,12 @@ impl Host {
                 &object,
                 &message.call,
                 &Caller::Object(from.clone()),
-                message.reply.is_some(),
+                if message.reply.is_some() { Occasion::Asked } else { Occasion::Other },
             ),
-            Work::Timer { call, .. } | Work::Callback(call) => {
-                self.turn(&object, call, &Caller::Itself, false)
+            Work::Timer { name, call } => {
+                self.turn(&object, call, &Caller::Itself, Occasion::Timer(name))
             }
+            Work::Callback(call) => self.turn(&object, call, &Caller::Itself, Occasion::Other),
             Work::Effect(effect) => return self.effects.push((object, effect.clone())),
         };
         let outcome = outcome.map(|result| result.expect("only a call can be postponed"));
@@ -318,7 +347,7 @@ impl Host {
         address: &Address,
         call: &Call,
         caller: &Caller,
-        is_awaited: bool,
+        occasion: Occasion<'_>,
     ) -> Outcome<Option<Bytes>> {
         let object = self.objects.get(address);
         let completion = self.app.invoke_lacking(
@@ -335,16 +364,23 @@ impl Host {
             },
         );
         if self.record_returns() {
-            return self.turn(address, call, caller, is_awaited);
+            return self.turn(address, call, caller, occasion);
         }
-        let completion = completion?.checked(is_awaited)?;
+        let completion = completion?.checked(occasion == Occasion::Asked)?;
         if completion.changes != Changes::default() {
-            self.commit(address, completion.changes);
+            let spins = match occasion {
+                Occasion::Timer(name) => (completion.changes.only_repeats(name, call))
+                    .filter(|&at| at <= self.now)
+                    .map(|_| name),
+                _ => None,
+            };
+            self.commit(address, completion.changes, spins);
         }
         Ok((!completion.is_postponed).then_some(completion.result))
     }
 
-    fn commit(&mut self, address: &Address, changes: Changes) {
+    /// `spins` is the turn's timer, if `changes` only set it again for now.
+    fn commit(&mut self, address: &Address, changes: Changes, spins: Option<&str>) {
         *self.versions.entry(address.clone()).or_default() += 1;
         let fills = changes.fills();
         let posted = |message| Mail::Message { from: address.clone(), message };
@@ -360,6 +396,10 @@ impl Host {
         let class = self.app.class(&address.class).expect("a turn of this class has just run");
         let object = self.objects.entry(address.clone()).or_default();
         object.schema = class.schema;
+        match spins {
+            Some(name) => object.spinning.extend([name.to_owned()]),
+            None => object.spinning.clear(),
+        }
         overwrite(Arc::make_mut(&mut object.rows), changes.rows);
         let numbered = changes.timers.into_iter().map(|(name, timer)| {
             self.timers_set += 1;

@@ -3,6 +3,7 @@
 mod deletes;
 mod expiry;
 mod keys;
+mod order;
 mod sessions;
 
 use std::time::Duration;
