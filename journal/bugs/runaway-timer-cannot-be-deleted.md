@@ -4,7 +4,7 @@ Report: `fix-effects/runaway-timer-cannot-be-deleted`. Found by a model tester o
 
 - **How it showed.** A timer set itself for `turn.now()` without end. Every `DELETE` was refused, where the last release deleted the object.
 - **Cause.** A `DELETE` waits for what is due, and such a timer always is.
-- **Fix.** A `DELETE` goes ahead if all that is due are runaways. A timer is one if its last turn did nothing but set it again for now, with the same call: it has no work to lose.
+- **Fix.** A `DELETE` goes ahead if all that is due are runaways. A timer is one if its last turn did nothing but set it again for now, with the same call, and [the object has not changed since](delete-passes-spinning-timer-with-work.md): it has no work to lose.
   It is also one after a chain of a million turns, each of which set the next for now. Each chain is counted by itself, so an honest one beside a runaway is still waited for.
 - **Why a limit.** For its first N turns a runaway that writes is the same as an honest chain of N + 1, so no rule can pass every runaway and spare every honest chain. A runaway reached the limit in 12 s on a dev cluster, in which its object
   answered no call.
