@@ -10,14 +10,14 @@ use crate::rows::TaskId;
 
 #[derive(Default)]
 pub struct Precedence {
-    wait: Option<Wait>,
+    wait: Option<HeldTask>,
     /// Every timer up to this task is in one of the two sets.
     searched: Option<TaskId>,
     ahead: BTreeSet<TaskId>,
     ahead_of_next: BTreeSet<TaskId>,
 }
 
-struct Wait {
+struct HeldTask {
     task: TaskId,
     /// The object's last serial as the wait began.
     serial: u64,
@@ -29,7 +29,7 @@ impl Precedence {
     /// `task` is first in the queue, and `serial` is the last that its object has given out.
     pub fn begin_wait(&mut self, task: TaskId, serial: u64) {
         if self.wait.as_ref().is_none_or(|wait| wait.task != task) {
-            self.wait = Some(Wait { task, serial, steps: 0 });
+            self.wait = Some(HeldTask { task, serial, steps: 0 });
             self.ahead.extend(std::mem::take(&mut self.ahead_of_next));
         }
     }
