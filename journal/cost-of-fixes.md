@@ -20,3 +20,18 @@ No request went unanswered, and the checker passed every run. The medians differ
 The first run of the new build missed 10 ms. Its CPUs waited 3.1 s for the host, against 0.1 to 0.8 s in the others, which may be why.
 
 This workload has no faults, watches, effects or deploys, where most of the costs lie. Those were not timed.
+
+## With roll calls
+
+The same again at `e3d635c`, where [owner reads wait for a quorum](roll-calls.md) and writes bear stamps. The fixes were not timed apart.
+
+| ms | `d031bd6` | `e3d635c` |
+|---|---|---|
+| Near writes, p99 | 9.63 · 9.00 · 9.25 · 8.94 | **10.26** · 9.47 · **10.39** · **10.02** |
+| Near owner reads, p50 | 1.24 · 1.12 · 1.12 · 1.13 | 4.88 · 4.80 · 5.05 · 5.04 |
+| Near owner reads, p99 | 7.93 · 7.36 · 7.59 · 7.33 | **11.09 · 10.78 · 11.39 · 11.30** |
+| Snapshot reads, p99 | 6.92 · 6.46 · 6.94 · 6.46 | 8.89 · 9.43 · 9.89 · 9.66 |
+| Requests/s for each core | 8,341 · 8,794 · 8,949 · 8,755 | 6,539 · 8,634 · 7,696 · 8,280 |
+
+Every run passed the checker. Owner reads now miss 10 ms at p99 in every run, and writes in three of four. That is the price of a read that no pause can make stale.
+Packets rose far less than the simulator had said, from 2.43 a write to between 2.45 and 3.21, since at this load entries carry most roll calls.
