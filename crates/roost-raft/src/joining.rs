@@ -10,6 +10,7 @@ use roost_types::Context;
 use roost_types::cluster::MapChange;
 use roost_types::time::Instant;
 
+use crate::host::Reachability;
 use crate::timing::REPAIR_GRACE;
 use crate::{Shards, roster};
 
@@ -30,7 +31,7 @@ impl Default for Joining {
 
 impl Joining {
     /// Called a few times a second until the node is enlisted. Returns a change to propose, once
-    /// every founder that it would name answers.
+    /// every founder that it would name has answered steadily.
     pub fn refounding(&mut self, cx: &Context, shards: &mut Shards) -> Option<MapChange> {
         let now = cx.now.instant;
         if shards.anchored_serve(cx) || !cx.map.wire_5_in_force() {
@@ -45,7 +46,8 @@ impl Joining {
             cx.map.node_ids().filter(|&node| roster::is_lost(&cx.map, node)).collect();
         for _ in 0..MOST_SILENT {
             let mut others = cx.map.running_founders(cx.me, &absent)?.into_iter().skip(1);
-            match others.find(|&node| !host.peers.answers(now, &mut host.outbox, node)) {
+            let mut reach = |node| host.peers.reach(now, &mut host.outbox, node);
+            match others.find(|&node| reach(node) != Reachability::Up) {
                 Some(silent) => absent.push(silent),
                 None => {
                     (self.since, self.patience) = (None, self.patience * 2);

@@ -4,6 +4,8 @@
 //! late to refuse either. Each such `Some` is therefore written as a tab before its null. To any other
 //! reader, Roost's last release included, that is the same JSON as ever.
 
+use std::collections::BTreeMap;
+
 use serde::de::value::{MapAccessDeserializer, SeqDeserializer};
 use serde::de::{self, DeserializeOwned, DeserializeSeed, Deserializer, IntoDeserializer};
 use serde::de::{MapAccess, Visitor};
@@ -36,13 +38,12 @@ fn read<T: Serialize + DeserializeOwned>(json: &str) -> Result<T, Error> {
         return plain();
     }
     // A type may put a `Some` back in its own way, as the usual patch does.
-    let count_in = |value: &T| serde_json::to_string(&exact(value)).ok().map(|it| count(&it));
-    if let Some(value) = plain().ok().filter(|it| count_in(it) == Some(sent)) {
-        return Ok(value);
-    }
+    let written = |value: &T| serde_json::to_string(&exact(value)).ok();
+    let own = plain().ok().and_then(|value| written(&value));
+    let rest = Text::whole(json).without(own.as_deref().map(Text::whole));
+    let value = if rest.contains(SOME) { T::deserialize(Text::whole(&rest))? } else { plain()? };
     // It has fewer if it ignores a member, as when that is retired.
-    let value = T::deserialize(Text { json, somes: 0 })?;
-    let has_no_more = count_in(&value).is_some_and(|count| count <= sent);
+    let has_no_more = written(&value).is_some_and(|it| count(&it) <= sent);
     has_no_more.then_some(value).ok_or_else(|| de::Error::custom("it would read a null as `Some`"))
 }
 
@@ -54,6 +55,31 @@ struct Text<'a> {
 }
 
 impl<'de> Text<'de> {
+    fn whole(json: &'de str) -> Self {
+        Self { json, somes: 0 }
+    }
+
+    /// The text, less the marks that `other` has in the same places.
+    fn without(self, other: Option<Text<'_>>) -> String {
+        let Some(other) = other.filter(|_| self.json.contains(SOME)) else {
+            let theirs = other.map_or(0, |it| it.somes);
+            return SOME.repeat(self.somes.saturating_sub(theirs)) + self.json;
+        };
+        if let Some(members) = self.members() {
+            let theirs: BTreeMap<_, _> =
+                other.members().into_iter().flat_map(|it| it.rest).collect();
+            text::object(members.rest.map(|(name, value)| {
+                let rest = value.without(theirs.get(&name).copied());
+                (name, rest)
+            }))
+        } else if let Some(items) = text::items(self.json) {
+            let mut theirs = text::items(other.json).into_iter().flatten().map(|it| other.part(it));
+            text::array(items.into_iter().map(|it| self.part(it).without(theirs.next())))
+        } else {
+            self.json.to_owned()
+        }
+    }
+
     fn part(self, json: &'de str) -> Self {
         let before = &self.json[..json.as_ptr().addr() - self.json.as_ptr().addr()];
         let somes = before.len() - before.trim_end_matches(SOME).len();
@@ -193,8 +219,6 @@ impl<'de, K: DeserializeSeed<'de>> Visitor<'de> for OnlyKey<K> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-
     use serde_json::{Value, json};
 
     use super::*;
@@ -239,6 +263,24 @@ mod tests {
             let named = Plain::Named { to: Some(Some(change)) };
             assert_arrives([Plain::Unit, Plain::Pair(Some(()), 9), named]);
         }
+    }
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Patch {
+        #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+        holder: Option<Option<String>>,
+        earlier: Option<Value>,
+    }
+
+    fn present<'de, D: Deserializer<'de>>(text: D) -> Result<Option<Option<String>>, D::Error> {
+        Option::deserialize(text).map(Some)
+    }
+
+    #[test]
+    fn a_patch_arrives_beside_another_some_of_a_null() {
+        let patch = |holder, earlier| Patch { holder, earlier };
+        assert_arrives(patch(Some(None), None));
+        assert_arrives([patch(None, Some(Value::Null)), patch(Some(None), Some(Value::Null))]);
     }
 
     #[test]

@@ -135,7 +135,9 @@ async fn a_confined_object_that_cannot_be_placed_for_now_holds_up_no_other() {
     new.kill(&["nyc5-0"]).await;
     until("the shard has a member outside", async || {
         let report = new.roost(&["inspect", "register", "r@nyc1", "--json"]).await.json();
-        report.to_string().contains("\"lon").then_some(())
+        // A learner is not enough: the import would only send it away.
+        let is_replaced = report["lagging"].as_array().is_some_and(Vec::is_empty);
+        (is_replaced && report["copies"].to_string().contains("\"lon")).then_some(())
     })
     .await;
     assert!(new.roost(&["import", &file]).await.error().contains("register/r@nyc1"));

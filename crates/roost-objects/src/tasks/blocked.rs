@@ -67,6 +67,8 @@ impl Tasks<'_, '_> {
             return false;
         }
         self.remove_task(object, id);
+        // An older build may have listed it where it stood. An order could no longer reach it there.
+        self.forget_failed(object, id.serial);
         let patch = if let Task::Acknowledge { .. } = task {
             self.report_held_up(object, sender);
             Patch::default().with(owed_row(sender), &())

@@ -22,6 +22,7 @@ macro_rules! halls {
             pub enum Seat {
                 Held { note: Option<u8> },
                 Sold { cents: u64, $($sold)* },
+                Refunded { cents: u64, note: Option<u8> },
                 Block { seats: BTreeMap<String, Seat> },
             }
 
@@ -120,6 +121,17 @@ fn a_namesake_in_another_variant_leaves_a_retirement_in_force() {
     world.retire("hall.rows.note");
     put(&world, 2, json!([{"state": "Held", "note": 1}]));
     assert!(!waits(&world, 1) && !waits(&world, 2));
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_so_does_one_in_a_variant_with_the_same_members() {
+    let world = World::new(noted::app());
+    put(&world, 1, json!([sold(Some(1))]));
+    world.deploy(bare::app());
+    world.retire("hall.rows.note");
+    put(&world, 2, json!([{"state": "Refunded", "cents": 9, "note": 1}]));
+    assert!(!waits(&world, 1), "KNOWN BUG: the refund ended the retirement");
 }
 
 #[test]

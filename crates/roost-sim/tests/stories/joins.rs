@@ -114,3 +114,20 @@ fn a_replacement_that_has_waited_long_for_the_other_joins_soon_after_it() {
     sim.start(late);
     assert!(all_join_within(&mut sim, secs(20), &[early, late]));
 }
+
+#[test]
+fn a_joining_node_passes_over_a_founder_that_keeps_crashing() {
+    let mut sim = cluster(&[6], 1);
+    let flapping = sim.node("nyc2");
+    sim.crash(flapping);
+    let added = sim.add_node(sim.site("nyc1"));
+    assert!(sim.map().shards.last().unwrap().founders.contains(&flapping));
+    let has_joined = (0..50).any(|_| {
+        sim.start(flapping);
+        let has_joined = all_join_within(&mut sim, ms(250), &[added]);
+        sim.crash(flapping);
+        sim.run_for(ms(200));
+        has_joined
+    });
+    assert!(has_joined);
+}

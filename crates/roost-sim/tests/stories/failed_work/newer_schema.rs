@@ -1,9 +1,10 @@
 //! Work that waits for another build is shown to operators.
 
-use roost_core::owner::{FailedOrder, FailedPage};
+use roost_core::ids::ObjectKey;
+use roost_core::owner::{FailedOrder, FailedPage, FailedReport};
 use roost_core::request::Operation;
 use roost_sdk::{App, Cell, Class, State, Turn, class};
-use roost_sim::{object_key, plain_request, secs};
+use roost_sim::{Sim, object_key, plain_request, secs};
 use serde_json::json;
 
 use crate::failed_work::{cluster_of, deploy};
@@ -26,6 +27,16 @@ macro_rules! payout {
                 turn.set_timer("pay", turn.now() + secs(60), Self::CALL.pay());
             }
 
+            pub fn send_credits(&mut self, turn: &mut Turn<Self>, to: String) {
+                (0..3).for_each(|cents| turn.send(&to, Self::CALL.credit(cents)));
+            }
+
+            #[roost(internal)]
+            fn credit(&mut self, cents: u32) {
+                assert!(cents > 0);
+                self.is_paid.set(&true);
+            }
+
             #[roost(internal)]
             fn pay(&mut self) {
                 self.is_paid.set(&true);
@@ -37,6 +48,12 @@ macro_rules! payout {
 payout!(Payout, 1);
 payout!(NewerPayout, 2, migrate);
 
+fn listed(sim: &mut Sim, object: &ObjectKey) -> Vec<FailedReport> {
+    let list = plain_request(object, Operation::Failed(FailedOrder::List { after: 0 }));
+    let page = answer(sim, sim.node("nyc4"), list).result.unwrap();
+    serde_json::from_slice::<FailedPage>(&page).unwrap().work
+}
+
 // A timer comes due after a rollback, on an object that the newer build stored with a higher schema.
 #[test]
 fn work_that_waits_for_a_newer_schema_is_listed() {
@@ -47,9 +64,7 @@ fn work_that_waits_for_a_newer_schema_is_listed() {
     sim.run_for(secs(120));
     assert_eq!(inspect(&mut sim, &payout).timers.len(), 1, "the timer waits");
 
-    let list = plain_request(&payout, Operation::Failed(FailedOrder::List { after: 0 }));
-    let page = answer(&mut sim, gateway, list).result.unwrap();
-    let FailedPage { work, .. } = serde_json::from_slice(&page).unwrap();
+    let work = listed(&mut sim, &payout);
     assert!(work.len() == 1, "a timer is a minute late, and the list is {work:?}");
 
     deploy(&mut sim, App::new().with_class::<NewerPayout>());
@@ -57,4 +72,23 @@ fn work_that_waits_for_a_newer_schema_is_listed() {
     assert_eq!(inspect(&mut sim, &payout).timers.len(), 0, "the timer has run");
     let failed = sim.nodes().map(|id| sim.core(id).unwrap().owners().failed_work().total());
     assert_eq!(failed.sum::<u64>(), 0);
+}
+
+// An operator could discard such a message, and it still ran.
+#[test]
+fn a_message_is_no_longer_listed_once_it_waits_behind_one_that_crashed() {
+    let mut sim = cluster_of(App::new().with_class::<NewerPayout>());
+    let (payout, gateway) = (object_key("payout", "ann@nyc1"), sim.node("nyc4"));
+    write(&mut sim, gateway, &payout, "plan", json!({}));
+    sim.run_for(secs(61));
+    deploy(&mut sim, App::new().with_class::<Payout>());
+    let sender = object_key("payout", "bob@nyc1");
+    write(&mut sim, gateway, &sender, "send_credits", json!({"to": "ann@nyc1"}));
+    sim.run_for(secs(10));
+    assert!(listed(&mut sim, &payout).len() >= 2);
+
+    deploy(&mut sim, App::new().with_class::<NewerPayout>());
+    sim.run_for(secs(10));
+    let work = listed(&mut sim, &payout);
+    assert!(work.len() == 1 && work[0].from.is_some(), "{work:?}");
 }

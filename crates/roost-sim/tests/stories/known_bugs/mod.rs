@@ -12,3 +12,4 @@ mod lost_regions;
 mod orders;
 mod repairs;
 pub mod setup;
+mod slow_disks;

@@ -1,7 +1,7 @@
 //! A delete drops no timer that was due before it came.
 
 use roost_core::request::{Operation, Problem};
-use roost_sdk::{App, Class, List, State, Turn, class};
+use roost_sdk::{App, Class, Effect, List, State, Turn, class, data};
 use roost_sim::{Seed, Sim, metros, object_key, plain_request, secs};
 use serde_json::json;
 
@@ -10,6 +10,14 @@ use crate::restart_in_turn;
 
 /// Scaled down, to be reached while one delete waits.
 const LONGEST_CHAIN: u32 = 1000;
+
+#[data]
+struct Announce {}
+
+impl Effect for Announce {
+    const NAME: &'static str = "announce";
+    type Output = ();
+}
 
 #[derive(State)]
 struct Auction {
@@ -27,6 +35,12 @@ impl Auction {
     }
 
     /// Never ends. If it `writes`, each turn changes a row too.
+    pub fn spin_with_effect(&mut self, turn: &mut Turn<Self>) {
+        self.results.push(&0);
+        turn.run(Announce {});
+        turn.set_timer("spin", turn.now(), Self::CALL.spin_with_effect());
+    }
+
     pub fn spin(&mut self, turn: &mut Turn<Self>, writes: bool) {
         if writes {
             self.results.push(&0);
@@ -137,4 +151,11 @@ fn a_delete_passes_a_runaway_timer_that_writes() {
 #[test]
 fn a_delete_passes_two_runaways_but_not_before_their_time() {
     assert_eq!(delete_after("run_away", json!({"nth": 0})), Some(json!(1)));
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_delete_passes_a_runaway_timer_that_runs_effects() {
+    let deleted = delete_after("spin_with_effect", json!({}));
+    assert!(deleted.is_some(), "KNOWN BUG: one of its effects is always due");
 }
