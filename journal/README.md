@@ -81,6 +81,8 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [watches-are-current-or-stalled](watches-are-current-or-stalled.md) | A node calls a watch stalled unless it is proved current |
 | [watch-status](watch-status.md) | How both clients tell their users of a stall |
 | [watch-heartbeats](watch-heartbeats.md) | A watch's own connection must prove it current |
+| [addressing-mail](addressing-mail.md) | Mail waits in its sender until a shard answers for the receiver |
+| [name-lookups](name-lookups.md) | One lookup at a time for each name, and its last answer is kept |
 | [memory-shares](memory-shares.md) | Large bodies count against their caller |
 | [cost-of-fixes](cost-of-fixes.md) | The on-sale before and after these fixes |
 | **Checking** | |

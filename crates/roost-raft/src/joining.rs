@@ -10,7 +10,6 @@ use roost_types::Context;
 use roost_types::cluster::MapChange;
 use roost_types::time::Instant;
 
-use crate::host::Reachability;
 use crate::timing::REPAIR_GRACE;
 use crate::{Shards, roster};
 
@@ -31,7 +30,7 @@ impl Default for Joining {
 
 impl Joining {
     /// Called a few times a second until the node is enlisted. Returns a change to propose, once
-    /// every founder that it would name has answered steadily.
+    /// every founder that it would name answers.
     pub fn refounding(&mut self, cx: &Context, shards: &mut Shards) -> Option<MapChange> {
         let now = cx.now.instant;
         if shards.anchored_serve(cx) || !cx.map.wire_5_in_force() {
@@ -46,8 +45,7 @@ impl Joining {
             cx.map.node_ids().filter(|&node| roster::is_lost(&cx.map, node)).collect();
         for _ in 0..MOST_SILENT {
             let mut others = cx.map.running_founders(cx.me, &absent)?.into_iter().skip(1);
-            let mut reach = |node| host.peers.reach(now, &mut host.outbox, node);
-            match others.find(|&node| reach(node) != Reachability::Up) {
+            match others.find(|&node| !host.peers.answers(now, &mut host.outbox, node)) {
                 Some(silent) => absent.push(silent),
                 None => {
                     (self.since, self.patience) = (None, self.patience * 2);

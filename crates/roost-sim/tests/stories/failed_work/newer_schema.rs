@@ -4,7 +4,7 @@ use roost_core::ids::ObjectKey;
 use roost_core::owner::{FailedOrder, FailedPage, FailedReport};
 use roost_core::request::Operation;
 use roost_sdk::{App, Cell, Class, State, Turn, class};
-use roost_sim::{Sim, object_key, plain_request, secs};
+use roost_sim::{Sim, ms, object_key, plain_request, secs};
 use serde_json::json;
 
 use crate::failed_work::{cluster_of, deploy};
@@ -28,7 +28,7 @@ macro_rules! payout {
             }
 
             pub fn send_credits(&mut self, turn: &mut Turn<Self>, to: String) {
-                (0..3).for_each(|cents| turn.send(&to, Self::CALL.credit(cents)));
+                [1, 0, 2].into_iter().for_each(|cents| turn.send(&to, Self::CALL.credit(cents)));
             }
 
             #[roost(internal)]
@@ -74,18 +74,28 @@ fn work_that_waits_for_a_newer_schema_is_listed() {
     assert_eq!(failed.sum::<u64>(), 0);
 }
 
+/// Rolls back so long after three messages are sent. The last two come in one batch.
+fn roll_back_under_messages(payout: &ObjectKey, delay_ms: u64) -> Sim {
+    let mut sim = cluster_of(App::new().with_class::<NewerPayout>());
+    let (sender, gateway) = (object_key("payout", "bob@nyc3"), sim.node("nyc3"));
+    write(&mut sim, gateway, payout, "plan", json!({}));
+    sim.run_for(secs(61));
+    write(&mut sim, gateway, &sender, "send_credits", json!({"to": payout.id()}));
+    sim.run_for(ms(delay_ms));
+    sim.install(App::new().with_class::<Payout>());
+    sim.nodes().for_each(|id| sim.restart(id));
+    sim.run_for(secs(10));
+    sim
+}
+
 // An operator could discard such a message, and it still ran.
 #[test]
 fn a_message_is_no_longer_listed_once_it_waits_behind_one_that_crashed() {
-    let mut sim = cluster_of(App::new().with_class::<NewerPayout>());
-    let (payout, gateway) = (object_key("payout", "ann@nyc1"), sim.node("nyc4"));
-    write(&mut sim, gateway, &payout, "plan", json!({}));
-    sim.run_for(secs(61));
-    deploy(&mut sim, App::new().with_class::<Payout>());
-    let sender = object_key("payout", "bob@nyc1");
-    write(&mut sim, gateway, &sender, "send_credits", json!({"to": "ann@nyc1"}));
-    sim.run_for(secs(10));
-    assert!(listed(&mut sim, &payout).len() >= 2);
+    let payout = object_key("payout", "ann@nyc1");
+    let mut rollbacks = (0..30).map(|step| roll_back_under_messages(&payout, 2 * step));
+    let with_batch =
+        rollbacks.find_map(|mut it| (listed(&mut it, &payout).len() == 2).then_some(it));
+    let mut sim = with_batch.expect("some rollback comes between the two batches");
 
     deploy(&mut sim, App::new().with_class::<NewerPayout>());
     sim.run_for(secs(10));

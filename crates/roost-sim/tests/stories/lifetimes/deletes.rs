@@ -12,7 +12,9 @@ use crate::restart_in_turn;
 const LONGEST_CHAIN: u32 = 1000;
 
 #[data]
-struct Announce {}
+struct Announce {
+    token: u64,
+}
 
 impl Effect for Announce {
     const NAME: &'static str = "announce";
@@ -37,7 +39,7 @@ impl Auction {
     /// Never ends. If it `writes`, each turn changes a row too.
     pub fn spin_with_effect(&mut self, turn: &mut Turn<Self>) {
         self.results.push(&0);
-        turn.run(Announce {});
+        turn.run(Announce { token: 1 });
         turn.set_timer("spin", turn.now(), Self::CALL.spin_with_effect());
     }
 
