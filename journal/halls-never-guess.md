@@ -26,3 +26,6 @@ So the SDK gained `turn.postpone()`. The owner keeps the turn's changes, records
 A program that admits by hand and lets users hold seats before their turn is now refused. None of it was measured. The queue's files moved into the hall's folder, since the two now call each other.
 
 **What is left.** A hall that has served users with no queue stays open for the one hop that the queue's message takes after `pace` or `admit` has answered. `create_guarded` and the sale's `POST` never open it.
+
+**The checker.** Since `admit` now guards a hall of the same id, `position` can say `admitting` in the simulator's traffic, and the history checker took that for a buyer whose admission was lost. One story failed at some commits and passed at others.
+On 40 seeds it failed 6 times, and never once the checker counted `admitting` as the queue's admission. That `admitted` follows only when the hall has heard is for Larkspur's own tests.

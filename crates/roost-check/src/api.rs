@@ -88,7 +88,9 @@ impl Call {
                 Reply::Values(parse::<Vec<Post>>(json)?.iter().map(|post| post.text.0).collect())
             }
             Self::Position { .. } => match parse(json)? {
-                Some(Place { position, admitted }) => Reply::Place { position, admitted },
+                Some(Place { position, admitted, admitting }) => {
+                    Reply::Place { position, admitted: admitted || admitting }
+                }
                 None => Reply::Null,
             },
             Self::Items => Reply::Items(parse::<BTreeMap<u64, u64>>(json)?),
@@ -120,6 +122,9 @@ struct Post {
 struct Place {
     position: u64,
     admitted: bool,
+    /// The queue has admitted the buyer, but the hall that it guards has yet to hear.
+    #[serde(default)]
+    admitting: bool,
 }
 
 #[derive(Deserialize)]
