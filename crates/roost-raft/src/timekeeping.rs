@@ -22,11 +22,10 @@ pub struct TimeNotes {
 impl TimeNotes {
     pub fn note(&mut self, cx: &Context, storage: &mut Storage) {
         let Some(note) = cx.clock.note().filter(|_| cx.map.wire_5_in_force()) else { return };
-        let gap = |last: TimeNote| last.time.since(note.time) + note.time.since(last.time);
-        if self.last.is_some_and(|last| gap(last) < NOTE_EVERY) {
+        let is_urgent = self.last.is_some_and(|last| note.corrects(&last));
+        if !is_urgent && self.last.is_some_and(|last| note.time.since(last.time) < NOTE_EVERY) {
             return;
         }
-        let is_urgent = self.last.is_some_and(|last| note.corrects(&last));
         let wait = if is_urgent { Duration::ZERO } else { SYNC_WITHIN };
         storage.log_by(&Logged::<StateChange>::Time(note), cx.now.instant + wait);
         self.last = Some(note);

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 use super::clock_quorum::{MAX_STEERING_MS, Range};
 use super::{Era, Instant, Timestamp};
 
+/// A shorter step back is not worth a sync of its own.
+const SHORTEST_CORRECTION: Duration = Duration::from_secs(1);
+
 /// What a node says of its clocks as it sends a message.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ClockReport {
@@ -52,9 +55,13 @@ impl From<Timestamp> for TimeNote {
 }
 
 impl TimeNote {
+    pub(super) fn fast_by_ms(&self) -> i64 {
+        signed(Timestamp(self.fast_by_ms))
+    }
+
     /// Whether a start would be misled by `earlier`, which is worse than finding it stale.
     pub fn corrects(&self, earlier: &Self) -> bool {
-        self.time < earlier.time
+        earlier.time.since(self.time) >= SHORTEST_CORRECTION
             || self.setbacks != earlier.setbacks
             || self.fast_by_ms.abs_diff(earlier.fast_by_ms) > MAX_STEERING_MS.unsigned_abs()
     }

@@ -66,7 +66,7 @@ pub struct ClusterClock {
     steered_until: Instant,
     /// How far the wall clocks are ahead of the time.
     lag_ms: i64,
-    /// How far this machine's was ahead of it, when the time was last confirmed.
+    /// How far this machine's was ahead of it, when the time was last confirmed, in any run.
     confirmed_skew_ms: i64,
     leapt_to: Option<Timestamp>,
     paused_at: Option<Instant>,
@@ -102,6 +102,7 @@ impl ClusterClock {
         self.start = Some(Starting::again(note, self.machine.instant));
         if let Some(note) = note {
             self.setbacks = note.setbacks;
+            self.confirmed_skew_ms = note.fast_by_ms();
             self.set(self.time_ms().max(signed(note.time)));
         }
     }

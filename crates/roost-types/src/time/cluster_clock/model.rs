@@ -137,6 +137,42 @@ impl Model {
         }
     }
 
+    /// Every node that keeps the time must be on time after each tick.
+    fn stay_on_time_for(&mut self, span_ms: i64) {
+        for _ in 0..span_ms / TICK_MS {
+            self.tick();
+            for node in 0..MEMBERS {
+                let keeper = self.running(node).filter(|clock| clock.keeps_time());
+                keeper.into_iter().for_each(|clock| assert_on_time(self, node, clock));
+            }
+        }
+    }
+
+    /// Sets the wall clocks of so many machines, any of them, and puts the others right.
+    fn set_clocks(&mut self, wrong: usize, error_ms: impl Fn(&mut fastrand::Rng) -> i64) {
+        self.random.shuffle(&mut self.suspects);
+        for (rank, node) in self.suspects.into_iter().enumerate() {
+            let error_ms = if rank < wrong { error_ms(&mut self.random) } else { 0 };
+            self.machines[node].wall_error_ms = error_ms;
+        }
+    }
+
+    fn stop_all_but(&mut self, staying_up: usize) {
+        self.machines[staying_up..].iter_mut().for_each(|machine| machine.clock = None);
+    }
+
+    /// In any order, together or a moment apart.
+    fn start_the_rest(&mut self) {
+        self.random.shuffle(&mut self.suspects);
+        for node in self.suspects {
+            if self.machines[node].clock.is_none() {
+                self.start(node);
+                let gap_ms = self.random.choice([0, 0, 100, 1000]).unwrap();
+                self.stay_on_time_for(gap_ms);
+            }
+        }
+    }
+
     /// Strikes in bursts. After each tick, `check` gets each node that keeps the time, and for how
     /// long nothing has struck. In the end all must agree.
     fn run(mut self, check: &impl Fn(&Self, usize, &ClusterClock, i64)) {
@@ -224,8 +260,29 @@ fn leaders_are_on_time_with_two_wrong_clocks_and_one_paused_machine_whoever_rest
 fn no_jump_of_any_number_of_clocks_moves_the_time_while_two_members_stay_up() {
     let errors_ms = &[25_000, HOUR, 800 * HOUR];
     let faults = Faults { wrong_clocks: MEMBERS, errors_ms, paused: 0, staying_up: 2 };
-    check_each_run(faults, |model, node, clock, _| {
-        let (seed, late_ms) = (model.seed, model.late_by_ms(clock));
-        assert!(late_ms.abs() <= TOLERANCE_MS, "seed {seed}: node {node} is {late_ms} ms late");
-    });
+    check_each_run(faults, |model, node, clock, _| assert_on_time(model, node, clock));
+}
+
+fn assert_on_time(model: &Model, node: usize, clock: &ClusterClock) {
+    let (seed, late_ms) = (model.seed, model.late_by_ms(clock));
+    assert!(late_ms.abs() <= TOLERANCE_MS, "seed {seed}: node {node} is {late_ms} ms late");
+}
+
+/// Bursts seldom stop all five nodes, and hardly ever twice in a row.
+#[test]
+fn no_run_of_restarts_settles_a_dispute() {
+    for seed in 0..SEEDS {
+        let mut model = Model::new(seed, TWO_WRONG);
+        let error_ms = model.random.choice([25_000, HOUR, 800 * HOUR]).unwrap();
+        let wrong = model.random.usize(QUORUM..=MEMBERS);
+        model.set_clocks(wrong, |_| error_ms);
+        model.stay_on_time_for(300);
+        for _ in 0..10 {
+            let staying_up = model.random.choice([0, 0, 1]).unwrap();
+            model.stop_all_but(staying_up);
+            model.start_the_rest();
+            let up_ms = model.random.choice([100, 200, 300, 3000]).unwrap();
+            model.stay_on_time_for(up_ms);
+        }
+    }
 }

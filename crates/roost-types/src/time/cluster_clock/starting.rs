@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use super::{ClusterClock, timestamp};
 use crate::ids::NodeId;
+use crate::time::Instant;
 use crate::time::clock_quorum::{MAX_STEERING_MS, QUORUM, Range, TOLERANCE_MS, WHOLE_SHARD, Walls};
 use crate::time::clock_report::{TimeNote, signed};
-use crate::time::{Instant, Timestamp};
 
 /// The least that a node waits for more peers before it goes by wall clocks. One that is starting too may
 /// yet hear a keeper in another of its shards.
@@ -111,7 +111,7 @@ impl ClusterClock {
     fn corrected_wall_of(&self, node: NodeId, floor: i64) -> Option<Range> {
         let wall = self.wall_of(node)?;
         let note = if node == self.me { self.own_note() } else { self.readings[&node].note() };
-        let by_ms = note.map_or(0, |note| signed(Timestamp(note.fast_by_ms)));
+        let by_ms = note.map_or(0, |note| note.fast_by_ms());
         let corrected = Range { earliest: wall.earliest - by_ms, latest: wall.latest - by_ms };
         Some(if corrected.is_far_behind(floor) { wall } else { corrected })
     }
