@@ -286,3 +286,52 @@ fn no_run_of_restarts_settles_a_dispute() {
         }
     }
 }
+
+/// In bursts only the same two clocks are ever wrong, and outages are shorter than their errors.
+#[test]
+fn clocks_that_were_put_right_during_an_outage_do_not_count_as_wrong() {
+    let error_ms = |random: &mut fastrand::Rng| {
+        random.choice([-HOUR, -22_000, -12_000, 12_000, 20_000, HOUR]).unwrap()
+    };
+    for seed in 0..SEEDS {
+        let mut model = Model::new(seed, TWO_WRONG);
+        for _ in 0..5 {
+            model.set_clocks(2, error_ms);
+            model.stay_on_time_for(3000);
+            model.stop_all_but(0);
+            model.truth += model.random.choice([1000, 22_000, 2 * HOUR]).unwrap();
+            model.set_clocks(2, error_ms);
+            model.start_the_rest();
+            model.stay_on_time_for(3000);
+            model.set_clocks(0, error_ms);
+            model.stay_on_time_for(SETTLING_MS);
+        }
+    }
+}
+
+#[test]
+fn a_third_clock_that_joins_two_far_ahead_during_an_outage_moves_no_time() {
+    let mut model = Model::new(0, TWO_WRONG);
+    model.set_clocks(2, |_| 800 * HOUR);
+    model.stay_on_time_for(300);
+    model.stop_all_but(0);
+    model.machines[model.suspects[2]].wall_error_ms = 800 * HOUR;
+    model.start_the_rest();
+    model.stay_on_time_for(3000);
+}
+
+/// No node can tell this from an outage of 2 s with clocks that are still fast.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_most_clocks_that_are_put_right_during_a_longer_outage_leave_the_time_right() {
+    let mut model = Model::new(0, TWO_WRONG);
+    model.set_clocks(MEMBERS, |_| 20_000);
+    model.stay_on_time_for(300);
+    model.stop_all_but(0);
+    model.truth += 22_000;
+    model.set_clocks(0, |_| 0);
+    (0..MEMBERS).for_each(|node| model.start(node));
+    (0..30).for_each(|_| model.tick());
+    let late_ms = model.late_by_ms(model.running(0).unwrap());
+    assert!(late_ms <= TOLERANCE_MS, "KNOWN BUG: the time is {late_ms} ms late");
+}
