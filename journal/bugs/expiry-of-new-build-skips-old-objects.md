@@ -8,6 +8,7 @@ Report: `tenant/expiry-of-new-build-skips-old-objects`. Found by the model teste
   the shard's objects in the background to bring their alarms forward (`object/lifespans.rs`). A leader whose build has other spans marks the note first, so what it leaves unarmed is found by the next walk.
 - **Never early.** While the note is marked, an object from before the mark keeps the longer of the two spans. Without that, a move or a refused call would let one trial node delete old objects,
   and a rollback could not bring them back. Later writes get the new span at once, as they did before: otherwise one dead node would keep new one-time codes valid.
+  This guard had holes, and [a stricter rule](../spans-that-cannot-be-early.md) replaced it.
 - **Tests.** `lifetimes::expiry` in `roost-sim`: `a_new_expiry_applies_to_objects_that_exist`, `a_new_expiry_frees_objects_that_nobody_calls` and
   `a_shorter_expiry_that_some_nodes_lack_applies_only_to_later_writes`. The simulator has no ledger, so `expiry` in `roost-node`'s tests has real nodes agree.
 - **Dropped.** A configuration change for each node: every node keeps every change, and they would overtake operators' commands. The links' greeting: not every pair of nodes has a link.

@@ -260,8 +260,8 @@ impl<'t> Owner<'t> {
         work: impl FnOnce(&mut Self, &mut Object) -> T,
     ) -> T {
         self.state.last_leap.apply(&mut object.header, self.txn.cx.now.wall);
-        if let Some(span) = object.expire_after {
-            object.rollout = self.state.lifespans.rollout(object.key.class(), span);
+        if object.expire_after.is_some() {
+            object.rollout = self.state.lifespans.rollout(object.key.class());
         }
         let result = work(self, &mut object);
         if let Life::Left(_) = object.life {

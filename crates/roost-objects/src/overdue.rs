@@ -22,7 +22,7 @@ pub fn first_due(
     space: &impl Rows,
 ) -> Option<Timestamp> {
     let task = header.next_task.map(|task| header.convergence.cluster_time(task.due));
-    task.into_iter().chain(expiry(cx, (object, header), space)).min()
+    task.into_iter().chain(armed_expiry(cx, (object, header), space)).min()
 }
 
 /// Whether a timer or the expiry has been due for `span` and has yet to run. Messages that wait do not
@@ -39,8 +39,17 @@ pub fn has_overdue_work(
         let timers = space.under(TIMER, None, TIMERS_SEARCHED);
         timers.len() == TIMERS_SEARCHED || timers.iter().any(|(_, task)| is_due(decode(task)))
     };
-    expiry(cx, (object, header), space).is_some_and(is_past)
+    armed_expiry(cx, (object, header), space).is_some_and(is_past)
         || (header.next_task.is_some_and(is_due) && has_due_timer())
+}
+
+/// The owner may keep an object past this build's span, and then its alarm is later too.
+fn armed_expiry(
+    cx: &Context,
+    (object, header): (&ObjectKey, &Header),
+    space: &impl Rows,
+) -> Option<Timestamp> {
+    Some(expiry(cx, (object, header), space)?.max(header.alarm?))
 }
 
 /// By this build's span.

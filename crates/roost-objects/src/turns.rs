@@ -297,7 +297,7 @@ impl Owner<'_> {
         self.txn.cx.counters.writes += 1;
         self.txn.cx.counters.births += u64::from(fills && was_empty);
         raise_version(&self.txn, object);
-        object.renew(time);
+        object.on_write(time);
         if delete {
             self.erase(object);
         }

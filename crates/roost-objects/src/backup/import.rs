@@ -20,8 +20,8 @@ use crate::messages::{MailItem, ObjectPage, PageNumber};
 use crate::object::{Applied, Life, Object, raise_version, receipts, rise_to_floor};
 use crate::rows::{
     AWAITED, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, FileId, Header, IMPORT_ROW, KEY,
-    LAST_WRITE_ROW, LastWrite, Lineage, PatchExt, RECEIPTS, RowsExt, TASK, TIMER, TaskId, UNSENT,
-    decode,
+    LAST_WRITE_ROW, LastWrite, LastWriteRow, Lineage, PatchExt, RECEIPTS, RowsExt, TASK, TIMER,
+    TaskId, UNSENT, decode,
 };
 use crate::tasks::{EffectRecord, Task, Tasks, is_failed_work_row};
 use crate::txn::Txn;
@@ -92,7 +92,7 @@ fn is_well_formed(row: &[u8], value: &[u8]) -> bool {
         KEY => holds::<KeyRecord<Timestamp>>(value),
         UNSENT => holds::<MailItem>(value),
         AWAITED => value.is_empty(),
-        LAST_WRITE_ROW => row == LAST_WRITE_ROW && holds::<(Version, Timestamp)>(value),
+        LAST_WRITE_ROW => row == LAST_WRITE_ROW && holds::<LastWriteRow>(value),
         _ => false,
     }
 }

@@ -1,8 +1,9 @@
 //! Applies a deploy that changes `expire_after` to the objects that exist, once every node has it.
 //!
-//! A shard notes the spans that every node last had. While its leader's build has others, an object
-//! from before that build keeps the longer span, so a deploy that is taken back deletes none of
-//! them. Once the nodes agree, the leader walks the objects and brings their alarms forward.
+//! Only two things shorten an object's life: that every node has the span, or a write by a build
+//! that has it. So a deploy that is taken back deletes nothing that it did not write, and where a
+//! shard knows of neither, the object stays. Once the nodes agree, the leader walks the objects and
+//! brings their alarms forward.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -34,30 +35,60 @@ impl Lifespans {
 }
 
 /// What a shard's note means for the objects of one class.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub enum Rollout {
-    /// Nothing is known against this build's span. It applies when an object's alarm rings.
-    #[default]
-    Unknown,
-    /// Objects that were last written before `since` keep the `earlier` span.
-    Shortening { since: Timestamp, earlier: Option<Duration> },
+    /// Some node may lack this build's span. An object that was written from `since` on keeps its
+    /// writer's span, and any other the `earlier` one.
+    Pending { since: Timestamp, earlier: Option<Duration> },
     /// Every node has this build's span, so it applies whatever an object's alarm says.
     Complete,
 }
 
-#[derive(Serialize, Deserialize)]
+impl Rollout {
+    /// No span has ever been agreed.
+    pub const UNKNOWN: Self = Self::Pending { since: Timestamp(0), earlier: None };
+
+    /// How long an object lasts that was last `written` by a build with the `writers` span, if that
+    /// is known. This build's `own` span may always lengthen it.
+    pub fn span(
+        self,
+        own: Option<Duration>,
+        written: Timestamp,
+        writers: Option<Duration>,
+    ) -> Option<Duration> {
+        let Self::Pending { since, earlier } = self else { return own };
+        longer(own, writers.filter(|_| written >= since).or(earlier))
+    }
+}
+
+/// `None` is for ever.
+fn longer(one: Option<Duration>, other: Option<Duration>) -> Option<Duration> {
+    Some(one?.max(other?))
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Note {
-    agreed: Lifespans,
+    /// As every node last had them, or the longest that a leader has had since.
+    spans: Lifespans,
     stage: NoteStage,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum NoteStage {
-    /// A build with other spans has led the shard since then.
+    /// A build whose spans were not known to be agreed has led the shard since then.
     Changing(Timestamp),
     /// Some alarms may be too late. A new leader begins the walk again.
     Sweeping,
     Swept,
+}
+
+impl NoteStage {
+    fn since(self) -> Option<Timestamp> {
+        match self {
+            Self::Changing(since) => Some(since),
+            Self::Sweeping | Self::Swept => None,
+        }
+    }
 }
 
 pub struct LifespanSweep {
@@ -86,33 +117,39 @@ impl LifespanSweep {
         }
         let own_span = |class: &str| txn.cx.classes.class(class).and_then(|it| it.expire_after);
         let is_own = |spans: &Lifespans| spans.0.iter().all(|(it, &span)| own_span(it) == span);
-        let is_changing =
-            self.note.as_ref().is_none_or(|it| matches!(it.stage, NoteStage::Changing(_)));
-        match (self.note.as_ref().map(|note| &note.agreed), agreed) {
-            (noted, Some(agreed)) if is_changing || noted != Some(agreed) => {
+        let changing = self.note.as_ref().map(|it| it.stage).filter(|it| it.since().is_some());
+        let stage = changing.unwrap_or(NoteStage::Changing(txn.cx.now.wall));
+        let note = match (self.note.as_ref().map(|note| &note.spans), agreed) {
+            (noted, Some(agreed)) if changing.is_some() || noted != Some(agreed) => {
                 let has_expiry = agreed.0.values().any(Option::is_some);
                 let stage = if has_expiry { NoteStage::Sweeping } else { NoteStage::Swept };
-                self.store(txn, Note { agreed: agreed.clone(), stage });
+                Some(Note { spans: agreed.clone(), stage })
             }
-            (Some(noted), None) if !is_changing && !is_own(noted) => {
-                let stage = NoteStage::Changing(txn.cx.now.wall);
-                self.store(txn, Note { agreed: noted.clone(), stage });
+            (Some(noted), None) if !is_own(noted) => {
+                let longest =
+                    noted.0.iter().map(|(it, &span)| (it.clone(), longer(span, own_span(it))));
+                Some(Note { spans: Lifespans(longest.collect()), stage })
             }
-            _ => {}
+            // A new shard: what comes to it may have been written before the last agreement.
+            (None, None) if txn.cx.map.wire_5_in_force() => {
+                Some(Note { spans: Lifespans(BTreeMap::new()), stage })
+            }
+            _ => None,
+        };
+        if let Some(note) = note.filter(|note| self.note.as_ref() != Some(note)) {
+            self.store(txn, note);
         }
         let from = Bound::Included(Space(Bytes::from_static(&[ObjectKey::TAG])));
         let sweeps = self.note.as_ref().is_some_and(|note| note.stage == NoteStage::Sweeping);
         self.walk = sweeps.then(|| SweepCursor { begins_at: txn.last_write(&LIFESPANS), from });
     }
 
-    /// For a class to which this build gives `span`.
-    pub fn rollout(&self, class: &str, span: Duration) -> Rollout {
-        match self.note.as_ref().and_then(|note| Some((note.stage, *note.agreed.0.get(class)?))) {
-            Some((NoteStage::Sweeping | NoteStage::Swept, _)) => Rollout::Complete,
-            Some((NoteStage::Changing(since), earlier)) if earlier.is_none_or(|it| it > span) => {
-                Rollout::Shortening { since, earlier }
-            }
-            _ => Rollout::Unknown,
+    pub fn rollout(&self, class: &str) -> Rollout {
+        let Some(note) = &self.note else { return Rollout::UNKNOWN };
+        match (note.stage.since(), note.spans.0.get(class)) {
+            (Some(since), noted) => Rollout::Pending { since, earlier: noted.copied().flatten() },
+            (None, Some(_)) => Rollout::Complete,
+            (None, None) => Rollout::UNKNOWN,
         }
     }
 

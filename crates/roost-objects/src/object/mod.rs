@@ -161,6 +161,13 @@ impl Object {
         self.last_write.at = self.header.time;
     }
 
+    /// A write gives the object this build's span, which needs no record once every node has it.
+    pub fn on_write(&mut self, time: Timestamp) {
+        self.renew(time);
+        let is_agreed = matches!(self.rollout, Rollout::Complete);
+        self.last_write.span = self.expire_after.filter(|_| !is_agreed);
+    }
+
     pub fn on_timer(&mut self, now: Instant) {
         if now - *self.timers_since.get_or_insert(now) >= LONG_RUN_OF_TIMERS {
             self.held_until = now;
@@ -189,16 +196,9 @@ impl Object {
     }
 
     pub fn expires_at(&self) -> Option<Timestamp> {
-        let written = self.last_write.at;
-        let span = match self.rollout {
-            Rollout::Shortening { since, earlier }
-                if self.header.convergence.cluster_time(written) < since =>
-            {
-                earlier
-            }
-            _ => self.expire_after,
-        };
-        self.header.expires_at(written, span?)
+        let LastWrite { at, span: writers, .. } = self.last_write;
+        let written = self.header.convergence.cluster_time(at);
+        self.header.expires_at(at, self.rollout.span(self.expire_after, written, writers)?)
     }
 
     pub fn keys_expire_at(&self) -> Option<Timestamp> {

@@ -1,8 +1,11 @@
 //! When an object was last written, which is what its expiry counts from.
 //!
 //! The header's time is the object's clock, which much else moves too. A row holds the time of the
-//! write once the two differ. It names the version that it is about, so a write by a build that
-//! does not keep the row makes it void. The clock then stands in, and that is never too early.
+//! write once the two differ, and the writer's span if the nodes had not agreed on it. It names the
+//! version that it is about, so a write by a build that does not keep the row makes it void. The
+//! clock then stands in, which is never too early, and the span is unknown.
+
+use std::time::Duration;
 
 use roost_sdk::runtime::Rows;
 use roost_storage::Patch;
@@ -12,30 +15,36 @@ use roost_types::time::Timestamp;
 use super::header::Header;
 use super::layout::{LAST_WRITE_ROW, PatchExt, RowsExt};
 
+pub type LastWriteRow = (Version, Timestamp, Option<Duration>);
+
 #[derive(Clone, Copy, Default)]
 pub struct LastWrite {
     /// In the object's time.
     pub at: Timestamp,
-    stored: Option<(Version, Timestamp)>,
+    /// The writer's `expire_after`, if it is on record.
+    pub span: Option<Duration>,
+    stored: Option<LastWriteRow>,
 }
 
 impl LastWrite {
     pub fn of(header: &Header, space: &impl Rows) -> Self {
         let stored = space.read(LAST_WRITE_ROW);
-        Self { at: stored_time(stored, header), stored }
+        let (at, span) = stored_write(stored, header);
+        Self { at, span, stored }
     }
 
-    /// Adds the row to `patch`, if `header` would be saved with a wrong time otherwise.
+    /// Adds the row to `patch`, if `header` would be saved with a wrong time or span otherwise.
     pub fn save(&mut self, header: &Header, patch: Patch) -> Patch {
-        if stored_time(self.stored, header) == self.at {
+        if stored_write(self.stored, header) == (self.at, self.span) {
             return patch;
         }
-        patch.with(LAST_WRITE_ROW.into(), self.stored.insert((header.version, self.at)))
+        patch.with(LAST_WRITE_ROW.into(), self.stored.insert((header.version, self.at, self.span)))
     }
 }
 
-fn stored_time(row: Option<(Version, Timestamp)>, header: &Header) -> Timestamp {
-    row.filter(|&(version, _)| version == header.version).map_or(header.time, |(_, at)| at)
+fn stored_write(row: Option<LastWriteRow>, header: &Header) -> (Timestamp, Option<Duration>) {
+    let row = row.filter(|&(version, ..)| version == header.version);
+    row.map_or((header.time, None), |(_, at, span)| (at, span))
 }
 
 #[cfg(test)]
@@ -44,10 +53,11 @@ mod tests {
 
     #[test]
     fn a_write_by_a_build_that_does_not_keep_the_row_makes_it_void() {
-        let row = Some((Version(4), Timestamp(10)));
+        let span = Some(Duration::from_secs(3));
+        let row = Some((Version(4), Timestamp(10), span));
         let header = |version| Header { version, time: Timestamp(99), ..Header::default() };
-        assert_eq!(stored_time(row, &header(Version(4))), Timestamp(10));
-        assert_eq!(stored_time(row, &header(Version(5))), Timestamp(99));
-        assert_eq!(stored_time(None, &header(Version(4))), Timestamp(99));
+        assert_eq!(stored_write(row, &header(Version(4))), (Timestamp(10), span));
+        assert_eq!(stored_write(row, &header(Version(5))), (Timestamp(99), None));
+        assert_eq!(stored_write(None, &header(Version(4))), (Timestamp(99), None));
     }
 }

@@ -67,8 +67,8 @@ pub const RECEIPTS: &[u8] = b"r";
 /// The object is empty, and is kept here for those who use its id.
 pub const RESERVATION_ROW: &[u8] = b"v";
 
-/// A version and when it was written, if the header's time has moved on since. Earlier releases
-/// carry it along unread.
+/// A version, when it was written and under which span, if the header does not tell. Earlier
+/// releases carry it along unread.
 pub const LAST_WRITE_ROW: &[u8] = b"u";
 
 /// The other rows are a copy that is still arriving.
@@ -126,7 +126,7 @@ pub static FAILING_OBJECTS: Space = space(b"X");
 /// The empty key: about when an alarm was last set. `leap`: where the time last leapt forward to.
 pub static LAST_ALARM_SET: Space = space(b"T");
 
-/// The empty key: each class's `expire_after`, as every node last had it.
+/// The empty key: each class's `expire_after`, as far as the nodes have agreed on it.
 pub static LIFESPANS: Space = space(b"U");
 
 /// The first slot's space sorts after this, and nothing else does.

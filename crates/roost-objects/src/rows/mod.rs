@@ -18,7 +18,7 @@ pub use self::convergence::Convergence;
 pub use self::floor::{Floor, SlotState, floor_in, version_floor};
 pub use self::generations::{GenerationId, Generations, MARGIN, MIN_LIFETIME};
 pub use self::header::{Header, HeaderRow, Presence, TenantRows};
-pub use self::last_write::LastWrite;
+pub use self::last_write::{LastWrite, LastWriteRow};
 pub use self::layout::{
     ALARMS, ATTEMPTS, AWAITED, BEFORE_SLOTS, BOOKMARKS, CHANNELS, CONFINEMENTS, CUTS, DATA_PREFIX,
     EFFECT, FAILED, FAILED_EFFECTS_ROW, FAILING_OBJECTS, HEADER_ROW, HELD_MAIL, IMPORT_ROW, KEY,

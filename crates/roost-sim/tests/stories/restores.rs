@@ -231,6 +231,8 @@ fn an_import_does_not_start_an_objects_expiry_anew() {
     let backup = sim.export();
 
     let mut sim = successor(sim, Duration::from_hours(31 * 24));
+    // Simulated nodes agree on their spans only after a deploy. Real ones do at each start.
+    crate::failed_work::deploy(&mut sim, larkspur::app());
     assert_eq!(sim.import(&backup), 1);
     sim.run_for(secs(20));
     assert!(!inspect(&mut sim, &cart).exists, "it is back for another 30 days");

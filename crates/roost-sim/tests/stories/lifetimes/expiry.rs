@@ -12,7 +12,7 @@ use crate::raw::{answer, read, rows_anywhere, write, write_request};
 use crate::restart_in_turn;
 
 #[derive(Debug, thiserror::Error, Refusal)]
-enum CodeRefusal {
+pub enum CodeRefusal {
     #[error("that is not the code")]
     Wrong,
 }
@@ -21,7 +21,7 @@ enum CodeRefusal {
 macro_rules! code {
     ($build:ident $(, $lifetime:expr)?) => {
         #[derive(State)]
-        struct $build {
+        pub struct $build {
             secret: Cell<Option<u64>>,
         }
 
@@ -50,11 +50,11 @@ code!(LastingCode);
 code!(ShortCode, secs(3));
 code!(HourCode, secs(3600));
 
-fn code() -> ObjectKey {
+pub fn code() -> ObjectKey {
     object_key("code", "ann@nyc1")
 }
 
-fn issued_under<Build: Class>() -> Sim {
+pub fn issued_under<Build: Class>() -> Sim {
     let mut sim = cluster_of(App::new().with_class::<Build>());
     let gateway = sim.node("nyc4");
     write(&mut sim, gateway, &code(), "issue", json!({"secret": 4711}));
@@ -70,17 +70,17 @@ fn secret_after(mut sim: Sim, each_second: impl Fn(&mut Sim, u64)) -> Value {
     secret(&mut sim)
 }
 
-fn guess_wrong(sim: &mut Sim, guess: u64) {
+pub fn guess_wrong(sim: &mut Sim, guess: u64) {
     let key = Some(IdempotencyKey { text: guess.to_string(), sequence: 0 });
     let request = Request { key, ..write_request(&code(), "redeem", json!({"guess": guess})) };
     answer(sim, sim.node("nyc4"), request).result.unwrap_err();
 }
 
-fn secret(sim: &mut Sim) -> Value {
+pub fn secret(sim: &mut Sim) -> Value {
     read(sim, sim.node("nyc4"), &code(), "secret", json!({}))
 }
 
-fn move_to(sim: &mut Sim, site: &str) {
+pub fn move_to(sim: &mut Sim, site: &str) {
     let order = sim.begin_move(sim.node("nyc4"), &code(), sim.site(site));
     sim.wait_for(order);
 }

@@ -5,6 +5,7 @@ mod expiry;
 mod keys;
 mod order;
 mod sessions;
+mod trials;
 
 use std::time::Duration;
 
