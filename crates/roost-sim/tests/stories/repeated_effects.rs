@@ -209,10 +209,14 @@ fn imports_of_other_objects_do_not_hide_a_charge_from_a_later_restore() {
     let mut sim = open_sale();
     let (backup, mut nothing) = (sim.export(), sim.export());
     nothing.objects.clear();
-    for _ in 0..2 {
-        sim.run_for(secs(5));
+    for other in ["ada~2", "ada~3"] {
         sim.import(&nothing);
         hold_again(&mut sim);
+        // It gets no seat, but has the hall name a payment.
+        let start = json!({"sale": "gig", "seats": [1], "card": "visa"});
+        let gateway = sim.node("nyc4");
+        write(&mut sim, gateway, &object_key("checkout", other), "start", start);
+        sim.run_for(secs(5));
     }
     check_out(&mut sim);
     await_stage(&mut sim, &["sold"]);
