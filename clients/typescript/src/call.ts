@@ -4,6 +4,8 @@ import { textOf } from "./inputs.js";
 import { writeJson } from "./json.js";
 import type { HttpRequest, Request } from "./request.js";
 
+/** A longer write is not sent just to be refused with the time. */
+const SMALL_WRITE_LENGTH = 16 << 10;
 /** Proxies often refuse a URL of over 8 KiB. */
 const MAX_URL_ARGUMENTS_BYTES = 6 << 10;
 /** A frame delays those behind it, and one of over 2 MiB would close the socket. */
@@ -41,6 +43,7 @@ export class Call {
   write(write: Write): Request {
     const { key, sequence, birthSite } = write;
     return {
+      isLargeWrite: this.#args.length > SMALL_WRITE_LENGTH,
       overHttp: (stamp) => {
         const headers = headersOf(write, stamp);
         return { method: "POST", path: this.#path, headers, body: this.#args };

@@ -23,9 +23,10 @@ export class ClusterTime {
     return Date.now() - atWall > elapsedMs + SUSPENSION_MS ? undefined : millis + BigInt(elapsedMs);
   }
 
-  /** Takes the time of any answer, for want of a better. */
+  /** Takes the time of any answer, for want of a better. Zero is from a node that has none. */
   hear(header: string | undefined): void {
-    if (header && /^\d+$/.test(header) && this.now() === undefined) this.correct(BigInt(header));
+    if (header === undefined || this.now() !== undefined) return;
+    if (/^[1-9]\d*$/.test(header)) this.correct(BigInt(header));
   }
 
   correct(millis: number | bigint): void {

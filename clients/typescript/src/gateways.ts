@@ -26,6 +26,10 @@ const PROMPT_RESTAMPS = 3;
 const FIRST_STAY_MS = 50;
 /** Calls come back after a mere stall and watches do not, so they wait this much longer. */
 const WATCH_GRACE_MS = 250;
+/** Is refused for want of the time, in place of a large write. */
+const ASK_TIME: Request = {
+  overHttp: () => ({ method: "GET", path: "/v1/time", headers: { "roost-stamp": "0" } }),
+};
 
 export type Token = string | (() => string | Promise<string>);
 
@@ -38,7 +42,6 @@ interface FailedAttempt extends Failure {
 
 /** What lasts through all the attempts of one request. */
 interface Progress {
-  readonly request: Request;
   readonly signal: AbortSignal | undefined;
   readonly deadline: number;
   failures: number;
@@ -93,9 +96,10 @@ export class Gateways {
     const [began, deadline] = [Date.now(), performance.now() + this.#timeoutMs];
     /** The latest error, with the outcome of all the attempts so far. */
     let verdict: RoostError | undefined;
-    const progress: Progress = { request, signal, deadline, failures: 0, minStayMs: 0 };
+    const progress: Progress = { signal, deadline, failures: 0, minStayMs: 0 };
     let firstStamp: bigint | undefined;
     let restamps = 0;
+    let mayAskTime = request.isLargeWrite;
     for (;;) {
       let token: string | undefined;
       try {
@@ -117,9 +121,15 @@ export class Gateways {
         this.#index = Math.min(this.#index, healthy);
       });
       const gateway = this.#inUse;
+      const next = mayAskTime && stamp === undefined ? ASK_TIME : request;
       // Zero asks for the time. A node that knows no stamps runs the write all the same.
-      const reply = await this.#attempt(gateway, token, stamp ?? 0n, progress);
+      const reply = await this.#attempt(gateway, token, next, stamp ?? 0n, progress);
       this.#time.hear(reply.time);
+      if (next === ASK_TIME && ("body" in reply || !reply.error.retryable)) {
+        // A node of the last release has no such path, and needs no stamp.
+        mayAskTime = false;
+        continue;
+      }
       if ("body" in reply) return reply as Success<Body>;
 
       const { error, retryAfterMs, correction, dismissed, socketBroke } = reply;
@@ -161,8 +171,9 @@ export class Gateways {
   async #attempt(
     gateway: LivenessProbe,
     token: string | undefined,
+    request: Request,
     stamp: bigint,
-    { request, signal, deadline, failures, minStayMs }: Progress,
+    { signal, deadline, failures, minStayMs }: Progress,
   ): Promise<Success | FailedAttempt> {
     signal?.throwIfAborted();
     // Retries go by HTTP, so whatever ails a socket costs a call one attempt at most.

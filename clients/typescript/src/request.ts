@@ -11,6 +11,8 @@ export interface HttpRequest {
 
 /** Each form is made only if it is sent. Only a write uses the stamp. */
 export interface Request {
+  /** A write that is too large to be sent just to be refused with the time. */
+  isLargeWrite?: boolean;
   overHttp(stamp: bigint): HttpRequest;
   /** The members of a WebSocket frame, less its `id`, if a frame can say exactly the same. */
   asFrame?(stamp: bigint | undefined): string | undefined;

@@ -70,7 +70,7 @@ describe("on a slow link", { concurrency: true }, () => {
 
   test("a large upload gets time for its size", async (t) => {
     const gateway = await fakeGateway(t, async (response) => {
-      await drip(() => {});
+      if (response.req.method === "POST") await drip(() => {});
       answer(7, 1)(response);
     });
     const log = new Roost({ gateways: [gateway.url], ...once }).object("log", "a");

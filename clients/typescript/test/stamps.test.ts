@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { answer, fakeGateway, hangUp, logAt, problem } from "./fake-gateway.js";
+import { answer, fakeGateway, hangUp, logAt, problem, type Step } from "./fake-gateway.js";
 
 /** Far from the machine's own time. */
 const TIME = 5_000_000;
@@ -51,4 +51,23 @@ test("a frame has a stamp only if its node told the time as the socket opened", 
     assert.equal((frames[0]?.stamp ?? 0) >= TIME, tellsTime);
     for (const socket of gateway.sockets.clients) socket.terminate();
   }
+});
+
+test("a large first write is sent once, whether or not its node tells the time", async (t) => {
+  for (const tellsTime of [false, true]) {
+    const first = tellsTime ? stale(TIME) : problem(404, "not_applied");
+    const gateway = await fakeGateway(t, first, answer(null, 1));
+    await logAt(gateway).call("append", { text: "x".repeat(100_000) });
+    const types = gateway.requests.map((it) => it["content-type"]);
+    assert.deepEqual(types, [undefined, "application/json"]);
+    assert.equal(Number(gateway.requests[1]?.["roost-stamp"]) >= TIME, tellsTime);
+  }
+});
+
+test("a node that has no time does not set the client's", async (t) => {
+  const timeless: Step = (response) => answer(null, 1)(response.setHeader("roost-time", "0"));
+  const gateway = await fakeGateway(t, timeless, hangUp, stale(TIME), answer(null, 2));
+  const log = logAt(gateway);
+  await log.read("length", {});
+  assert.equal((await log.call("append", {})).version, 2);
 });

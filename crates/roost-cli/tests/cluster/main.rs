@@ -32,6 +32,7 @@ mod stalls;
 mod stored_keys;
 mod supervision;
 mod text_keys;
+mod timeless_gateway;
 mod unfit_keys;
 mod unusual_requests;
 mod upgrade;

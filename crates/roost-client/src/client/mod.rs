@@ -24,7 +24,7 @@ pub use self::object::{Object, Placement};
 use self::retry::{Repeat, Retries};
 use self::session::Session;
 pub use self::watch::{Watch, WatchStatus};
-use crate::call::{Call, ObjectKey, RawReply, encode};
+use crate::call::{Call, Mode, ObjectKey, RawReply, encode};
 use crate::gateways::lanes::Lanes;
 use crate::gateways::{Gateway, Gateways, upgrade};
 use crate::transport::http::{Http, request};
@@ -123,6 +123,7 @@ impl Client {
         let (method, key, body) = (&method, key.as_deref(), body.as_deref());
         let attempt = |gateway| async move {
             let Gateway { endpoint, .. }: &Gateway = gateway;
+            http.ask_time_before(endpoint, key.and(body)).await?;
             let head = http.head(method.clone(), endpoint, path);
             let head = key.into_iter().fold(head, |head, key| http.keyed(head, key, None));
             http.exchange(endpoint, request(head, body)?).await
@@ -145,6 +146,9 @@ impl Client {
     async fn call_at(&self, gateway: &Gateway, call: &Call<'_>) -> Result<RawReply, Error> {
         let (Gateway { index, endpoint, socket, upgrade, .. }, http) = (gateway, &self.0.http);
         let url = &endpoint.url;
+        if matches!(call.mode, Mode::Write { .. }) {
+            http.ask_time_before(endpoint, call.args).await?;
+        }
         match self.0.protocol {
             Protocol::WebSocket if call.fits_a_frame() => {
                 return socket.send(http, endpoint, call).await?.next(url).await;

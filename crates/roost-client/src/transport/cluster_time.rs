@@ -41,9 +41,11 @@ impl ClusterTime {
         self.now().unwrap_or(0)
     }
 
-    /// Takes the time of any answer, for want of a better.
+    /// Takes the time of any answer, for want of a better. Zero is from a node that has none.
     pub fn hear(&self, millis: u64) {
-        self.heard().get_or_insert_with(|| Heard::just_now(millis));
+        if millis > 0 {
+            self.heard().get_or_insert_with(|| Heard::just_now(millis));
+        }
     }
 
     pub fn correct(&self, Correction { time }: Correction) {

@@ -34,6 +34,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const KEEP_ALIVE: Duration = Duration::from_secs(5);
 /// Beyond this many HTTP/1.1 calls wait their turn, so a stall cannot use up file descriptors.
 const HTTP1_CONNECTIONS: usize = 512;
+/// A larger write is not sent just to be refused with the time.
+const SMALL_WRITE_BYTES: usize = 16 << 10;
 
 static KEY: HeaderName = HeaderName::from_static("idempotency-key");
 static SEQUENCE: HeaderName = HeaderName::from_static("idempotency-sequence");
@@ -124,6 +126,23 @@ impl Http {
             &SEQUENCE,
             sequence,
         )
+    }
+
+    /// Has an empty request refused for want of the time, in place of a large write.
+    pub async fn ask_time_before(
+        &self,
+        gateway: &Endpoint,
+        body: Option<&RawValue>,
+    ) -> Result<(), Error> {
+        if body.is_none_or(|it| it.get().len() <= SMALL_WRITE_BYTES) || self.time.now().is_some() {
+            return Ok(());
+        }
+        let head = self.head(Method::GET, gateway, "/v1/time").header(&STAMP, 0);
+        match Box::pin(self.exchange(gateway, request(head, None)?)).await {
+            Err(error) if error.is_passing() => Err(error),
+            // A node of the last release has no such path, and needs no stamp.
+            _ => Ok(()),
+        }
     }
 
     pub fn request_for(&self, gateway: &Endpoint, call: &Call<'_>) -> Result<Request, Error> {

@@ -109,11 +109,13 @@ async fn an_upload_gets_time_for_its_size() {
         let mut server = h2::server::Builder::new();
         server.initial_window_size(1 << 20).initial_connection_window_size(1 << 20);
         let mut connection = server.handshake::<_, bytes::Bytes>(stream).await.unwrap();
-        let (mut request, mut reply) = connection.accept().await.unwrap().unwrap();
-        tokio::spawn(async move { while connection.accept().await.is_some() {} });
-        while request.body_mut().data().await.is_some() {}
-        let mut body = reply.send_response(http::Response::new(()), false).unwrap();
-        body.send_data(r#"{"result":null,"version":1}"#.into(), true).unwrap();
+        while let Some(Ok((mut request, mut reply))) = connection.accept().await {
+            tokio::spawn(async move {
+                while request.body_mut().data().await.is_some() {}
+                let mut body = reply.send_response(http::Response::new(()), false).unwrap();
+                body.send_data(r#"{"result":null,"version":1}"#.into(), true).unwrap();
+            });
+        }
     });
     let (client, began) =
         (Client::builder([slow_link_to(&url).await]).build().unwrap(), Instant::now());

@@ -48,3 +48,21 @@ async fn a_write_in_doubt_is_given_up_once_the_cluster_says_that_its_key_may_hav
     let error = gateway.client().object("cart", "c").call::<()>("add", &()).await.unwrap_err();
     assert_eq!((error.outcome(), stamps(&gateway).len()), (Outcome::Unknown, 3));
 }
+
+#[tokio::test]
+async fn a_large_first_write_is_sent_once_whether_or_not_its_node_tells_the_time() {
+    let args = json!({"text": "x".repeat(100_000)});
+    for (answer, tells_time) in [(stale(TIME), true), (problem(404, "not_applied"), false)] {
+        for is_call in [true, false] {
+            let gateway = Gateway::start(vec![answer.clone(), success(1)]).await;
+            let client = Client::builder([&gateway.url]).without_retries().build().unwrap();
+            if is_call {
+                client.object("cart", "c").call::<()>("add", &args).await.unwrap();
+            } else {
+                client.request_bytes(Method::PUT, "/price", &args).await.unwrap();
+            }
+            assert_eq!(gateway.headers("content-type"), ["", "application/json"]);
+            assert_eq!(stamps(&gateway)[1] >= TIME, tells_time);
+        }
+    }
+}

@@ -33,6 +33,14 @@ impl<K: Clone + Eq + Hash> Rates<K> {
         }
         self.buckets.entry(key.clone()).or_default().spend(now, cost, BURST)
     }
+
+    /// Takes back one request that was admitted.
+    pub fn refund(&mut self, key: &K, per_second: u32) {
+        let cost = Duration::from_secs(1).checked_div(per_second);
+        if let Some((bucket, cost)) = self.buckets.get_mut(key).zip(cost) {
+            bucket.credit(cost);
+        }
+    }
 }
 
 #[cfg(test)]

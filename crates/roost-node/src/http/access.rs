@@ -75,25 +75,40 @@ pub fn charge(node: &Handle, identity: &Arc<Identity>) -> Result<(), Problem> {
     if node.is_open() {
         return Ok(());
     }
-    let (gate, limits) = (&node.shared().clients.gate, &node.folder().settings.limits);
-    let now = clock::instant();
-    let rate = match identity.caller {
-        Caller::User(_) => limits.user_requests_per_second,
-        _ => limits.server_requests_per_second,
-    };
+    let (gate, now) = (&node.shared().clients.gate, clock::instant());
+    let rate = rate_of(node, identity);
     if !gate.callers.lock().admit(identity, rate, now) {
         let detail = format!("a caller may make {rate} requests a second");
         return Err(Problem::new(429, "rate_limited", detail));
     }
-    let config = node.folder().config();
-    let quota = config.tenants.get(&identity.tenant).and_then(|it| it.requests_per_second);
-    match quota {
+    match quota_of(node, identity) {
         Some(quota) if !gate.tenants.lock().admit(&identity.tenant, quota, now) => {
             let detail = format!("the tenant may make {quota} requests a second at each node");
             Err(Problem::new(429, "over_quota", detail))
         }
         _ => Ok(()),
     }
+}
+
+/// Undoes one [`charge`].
+pub fn refund(node: &Handle, identity: &Arc<Identity>) {
+    let gate = &node.shared().clients.gate;
+    gate.callers.lock().refund(identity, rate_of(node, identity));
+    if let Some(quota) = quota_of(node, identity) {
+        gate.tenants.lock().refund(&identity.tenant, quota);
+    }
+}
+
+fn rate_of(node: &Handle, identity: &Identity) -> u32 {
+    let limits = &node.folder().settings.limits;
+    match identity.caller {
+        Caller::User(_) => limits.user_requests_per_second,
+        _ => limits.server_requests_per_second,
+    }
+}
+
+fn quota_of(node: &Handle, identity: &Identity) -> Option<u32> {
+    node.folder().config().tenants.get(&identity.tenant)?.requests_per_second
 }
 
 /// Anyone may ask to join, and only the cluster's ledger can tell a good join token.

@@ -51,7 +51,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     }
     let body = if is_admitted { exchange.raw_body(MAX_BODY_BYTES).await? } else { Bytes::new() };
     if is_admitted {
-        stamps::require_fresh(&node, stamps::stamp_in(&exchange.head.headers)?)?;
+        stamps::require_fresh(&node, identity.as_ref(), stamps::stamp_in(&exchange.head.headers)?)?;
     }
     let _busy = exchange.place.busy();
     let share = node.shared().clients.handlers.take(1).ok_or_else(Problem::overloaded)?;

@@ -182,8 +182,9 @@ fn send<'a>(
     }
     let min_version = if wrote { Version(0) } else { min_version(&head.headers)? };
     let trace = call_log::trace_in(&head.headers).map(Box::new);
-    let sent =
-        wrote.then(|| stamps::sent(node, place, stamps::stamp_in(&head.headers)?, key.is_some()));
+    let sent = wrote.then(|| {
+        stamps::sent(node, place, &grant.identity, stamps::stamp_in(&head.headers)?, key.is_some())
+    });
     let request =
         Request { object, operation, caller, key, birth_site, trace, sent: sent.transpose()? };
     let sent = call::send(node, Some(place), request)?;

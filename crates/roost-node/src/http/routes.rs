@@ -176,6 +176,10 @@ async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {
         "/healthz" => health::check(node).map(|()| response("text/plain", "ok\n")),
         "/metrics" => Ok(scrape(exchange).await),
         "/v1/socket" => socket::open(exchange),
+        "/v1/time" => {
+            exchange.require(Method::GET)?;
+            stamps::check(node, &exchange.head.headers)
+        }
         "/v1/ids" => {
             exchange.admit().and_then(|_| exchange.require(Method::POST))?;
             Ok(json(&object!({ "id": call::mint_id(node) })))

@@ -331,8 +331,15 @@ impl Session {
         }
         let snapshot =
             call::wants_snapshot(command.read.as_deref())?.then_some(command.min_version);
-        let sent = (!read_only)
-            .then(|| stamps::sent(&self.node, &self.place, command.stamp, command.key.is_some()));
+        let sent = (!read_only).then(|| {
+            stamps::sent(
+                &self.node,
+                &self.place,
+                &self.grant.identity,
+                command.stamp,
+                command.key.is_some(),
+            )
+        });
         let request = request::Request {
             object,
             operation: call::operation(call, read_only, snapshot),

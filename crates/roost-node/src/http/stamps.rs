@@ -1,35 +1,56 @@
 //! Tells clients the cluster's time, and reads the stamps that they make from it.
 
+use std::sync::Arc;
+
 use http::{HeaderMap, HeaderName};
 use roost_core::request::{self, SendTime, is_fresh};
-use roost_core::time::Timestamp;
+use roost_core::time::{Era, Timestamp};
 
+use super::access;
 use super::objects::number;
 use crate::Handle;
-use crate::clients::{Place, Problem, Response};
+use crate::clients::token::Identity;
+use crate::clients::{Place, Problem, Response, response};
 
 static TIME: HeaderName = HeaderName::from_static("roost-time");
 static STAMP: HeaderName = HeaderName::from_static("roost-stamp");
 
-/// From a client that has yet to hear the time.
+/// From a client or a node that has yet to learn the time.
 const UNKNOWN: Timestamp = Timestamp(0);
 
 pub fn stamp_in(headers: &HeaderMap) -> Result<Option<Timestamp>, Problem> {
     Ok(number(headers, &STAMP)?.map(Timestamp))
 }
 
+/// Even a node that has no time sends the header, which tells a WebSocket's client that it takes stamps.
 pub fn tell_time(node: &Handle, response: &mut Response) {
-    if let Some(time) = node.shared().clients.time.stamp() {
-        response.headers_mut().insert(&TIME, time.0.into());
-    }
+    let time = node.shared().clients.time.stamp().unwrap_or(UNKNOWN);
+    response.headers_mut().insert(&TIME, time.0.into());
 }
 
-/// Judges a stamp by this node's time, where no owner will.
-pub fn require_fresh(node: &Handle, stamp: Option<Timestamp>) -> Result<(), Problem> {
-    let time = &node.shared().clients.time;
-    match (stamp, time.stamp()) {
-        (Some(_), None) => Err(request::Problem::Unavailable.into()),
-        (Some(stamp), Some(now)) if !is_fresh(stamp, time.now().wall) => {
+/// Refuses a stamp as a write's would be, so that a client need not send a large body to learn the time.
+pub fn check(node: &Handle, headers: &HeaderMap) -> Result<Response, Problem> {
+    if let Some(now) = node.shared().clients.time.stamp() {
+        judge(stamp_in(headers)?, now)?;
+    }
+    Ok(response("application/json", "{}"))
+}
+
+/// Judges a stamp by this node's time, where no owner will. A guess must do, since the node may
+/// have no better for as long as a member of its shards is down.
+pub fn require_fresh(
+    node: &Handle,
+    caller: Option<&Arc<Identity>>,
+    stamp: Option<Timestamp>,
+) -> Result<(), Problem> {
+    // The write will be charged when it comes again.
+    judge(stamp, node.shared().clients.time.best_stamp())
+        .inspect_err(|_| caller.into_iter().for_each(|caller| access::refund(node, caller)))
+}
+
+fn judge(stamp: Option<Timestamp>, now: Timestamp) -> Result<(), Problem> {
+    match stamp {
+        Some(stamp) if !is_fresh(stamp, Era::split(now).1) => {
             Err(request::Problem::StaleStamp(now).into())
         }
         _ => Ok(()),
@@ -40,12 +61,15 @@ pub fn require_fresh(node: &Handle, stamp: Option<Timestamp>) -> Result<(), Prob
 pub fn sent(
     node: &Handle,
     place: &Place,
+    caller: &Arc<Identity>,
     stamp: Option<Timestamp>,
     is_keyed: bool,
 ) -> Result<SendTime, Problem> {
+    // A node that only guesses leaves it to the owner to tell the time.
+    let can_tell_time = stamp == Some(UNKNOWN) && node.shared().clients.time.stamp().is_some();
     // Owners judge only the stamps of keyed writes, and those of the last release judge none.
-    if !is_keyed || stamp == Some(UNKNOWN) || !node.map().wire_5_in_force() {
-        require_fresh(node, stamp)?;
+    if !is_keyed || can_tell_time || !node.map().wire_5_in_force() {
+        require_fresh(node, Some(caller), stamp)?;
         return Ok(SendTime::After(place.awake_at()));
     }
     Ok(stamp.map_or_else(|| SendTime::After(place.awake_at()), SendTime::At))

@@ -18,6 +18,7 @@ mod padded_keys;
 mod pings;
 mod restarts;
 mod slow_clients;
+mod stamps;
 mod streams;
 mod stuck_timers;
 mod tenant_code;

@@ -1,0 +1,23 @@
+# A gateway that has not found the time refuses writes to healthy objects
+
+Covers `restarted-gateway-refuses-writes`, found by the model tester of the edge's fixes, and `timeless-gateway-refuses-writes`, by that of the clocks' fixes.
+
+**How it showed.** One of two metros lost power, and two of its five nodes returned, or in the second report four. Through them, reads and unstamped writes to a
+healthy object in the other metro worked. Every write of a TypeScript or Rust HTTP client that had not heard the time got 503 `unavailable`: for the 40 s that
+one tester watched, and in 46 tries over 45 s for the other. It lasted until the missing nodes returned. d031bd6, which has no stamps, passes.
+
+**Cause.** Two fixes met. Since fda162a a node whose time is a guess told none, so clients stamped 0, and it answered any stamp that it had to judge with 503.
+Until `finish-upgrade` that is every stamp. That was meant for the first seconds of a start, but since 8532b60 a node guesses until it has heard a whole shard.
+
+**Fix.** Such a node passes a keyed call with a stamp of 0 to its owner, whose refusal bears the true time. Where no owner judges (edge routes, writes with no key,
+and everything until `finish-upgrade`) it judges by its guess, as it does tokens.
+
+**Considered, and dropped.**
+
+- Telling and judging by the guess everywhere. It is simpler, but a guess that is far ahead would hand out stamps that come good later, even where an owner knows better.
+- Running a write with a stamp of 0 as if it had none. A proxy's late copy of it would apply again.
+
+**Cost.** A first write through such a node goes to the owner twice, is charged twice, and sends its body twice. Where the guess judges, it is trusted: if it is
+wrong by over 15 minutes, a copy that a proxy holds for just that long, to within a minute, passes. That follows from reading, and was not run.
+
+**Tests.** `timeless_gateway.rs` in the cluster tests, and `a_node_without_the_time_judges_by_its_guess_where_no_owner_will`.
