@@ -76,6 +76,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [members-that-a-build-lacks](members-that-a-build-lacks.md) | A row is stored as written, and a build that lacks a member waits. It replaces the merge of [stored-shapes](stored-shapes.md) |
 | [members-that-no-shape-shows](members-that-no-shape-shows.md) | Every member is judged, and a retirement ends where the member is written |
 | [payments-across-a-restore](payments-across-a-restore.md) | A restored order refunds its old reference and pays under a new one |
+| [spans-that-cannot-be-early](spans-that-cannot-be-early.md) | Only the agreed span, or a build's own write, shortens an object's life |
 | [halls-never-guess](halls-never-guess.md) | A hall asks its queue before it serves a user |
 | [effect-queue](effect-queue.md) | Effects wait for a place before their time starts, and a full node refuses new work |
 | [watches-are-current-or-stalled](watches-are-current-or-stalled.md) | A node calls a watch stalled unless it is proved current |
