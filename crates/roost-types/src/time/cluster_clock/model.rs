@@ -33,6 +33,8 @@ struct Machine {
     log: Option<TimeNote>,
     /// Machines hear each other if this is the same.
     side: u8,
+    /// It reports its wall clock as a time that it has kept.
+    is_old: bool,
 }
 
 struct Model {
@@ -132,7 +134,11 @@ impl Model {
         self.random.shuffle(&mut links);
         for (from, to) in links {
             let (report, now) = (self.running(from).unwrap().report(Duration::ZERO), self.now(to));
+            let is_old = self.machines[from].is_old;
+            let knows = if is_old { Knowledge::Time { skew_ms: 0 } } else { report.knows };
+            let report = ClockReport { knows, ..report };
             let clock = self.machines[to].clock.as_mut().unwrap();
+            clock.set_peer_is_old(NodeId(from as u32), is_old);
             clock.hear(NodeId(from as u32), report, now.instant);
         }
     }
@@ -142,7 +148,8 @@ impl Model {
         for _ in 0..span_ms / TICK_MS {
             self.tick();
             for node in 0..MEMBERS {
-                let keeper = self.running(node).filter(|clock| clock.keeps_time());
+                let is_old = self.machines[node].is_old;
+                let keeper = self.running(node).filter(|clock| clock.keeps_time() && !is_old);
                 keeper.into_iter().for_each(|clock| assert_on_time(self, node, clock));
             }
         }
@@ -334,4 +341,44 @@ fn known_bug_most_clocks_that_are_put_right_during_a_longer_outage_leave_the_tim
     (0..30).for_each(|_| model.tick());
     let late_ms = model.late_by_ms(model.running(0).unwrap());
     assert!(late_ms <= TOLERANCE_MS, "KNOWN BUG: the time is {late_ms} ms late");
+}
+
+#[test]
+fn one_or_two_old_nodes_take_no_upgraded_one_along_on_a_jump_even_if_it_restarts() {
+    for seed in 0..SEEDS {
+        let mut model = Model::new(seed, TWO_WRONG);
+        let old = model.random.usize(1..QUORUM);
+        model.machines[..old].iter_mut().for_each(|machine| machine.is_old = true);
+        for _ in 0..5 {
+            let error_ms = model.random.choice([0, 25_000, HOUR, 800 * HOUR]).unwrap();
+            let wrong = model.random.usize(QUORUM..=MEMBERS);
+            model.set_clocks(wrong, |_| error_ms);
+            model.stay_on_time_for(1000);
+            model.stop_all_but(MEMBERS - 1);
+            model.start_the_rest();
+            model.stay_on_time_for(3000);
+            assert!(model.running(MEMBERS - 1).unwrap().keeps_time(), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn an_upgraded_node_takes_the_time_from_old_ones_if_it_hears_no_others() {
+    let mut model = Model::new(0, TWO_WRONG);
+    model.machines[..2].iter_mut().for_each(|machine| machine.is_old = true);
+    model.stop_all_but(2);
+    model.start(2);
+    model.stay_on_time_for(2500);
+    assert!(model.running(2).unwrap().is_confirmed());
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_two_upgraded_members_among_three_old_ones_follow_no_jump() {
+    let mut model = Model::new(0, TWO_WRONG);
+    model.machines[..QUORUM].iter_mut().for_each(|machine| machine.is_old = true);
+    model.set_clocks(MEMBERS, |_| HOUR);
+    (0..10).for_each(|_| model.tick());
+    let early_ms = -model.late_by_ms(model.running(MEMBERS - 1).unwrap());
+    assert!(early_ms <= TOLERANCE_MS, "KNOWN BUG: the time is {early_ms} ms early");
 }
