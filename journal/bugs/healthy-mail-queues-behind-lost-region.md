@@ -1,0 +1,10 @@
+# After a change of leader, mail for healthy objects waits behind mail for a lost region
+
+**Open.** Found by the model tester of the mail fix. [Addressing mail](../addressing-mail.md) (798e3f9) caused it. Nothing is lost.
+
+**How it showed.** Of two metros of five sites, b was killed. 30,000 checkouts in a1, 7,500 a shard, each waited for another sale in b. Then a1's machine was killed, while 200 buyers checked out of healthy sales in a3 within a second.
+The healthy checkouts that were in flight stayed `reserving` for 15 to 17 s, in 2 runs of 2. That is 2 ms for each waiting receiver, so by the code 200 s at the limit of 100,000, which is longer than a hold.
+With the same 30,000 waiting for one sale it took 1.9 s at most, and with d031bd6 0.7 s.
+
+**Cause.** `Addressing::load` in `tasks/addressing.rs` asked nothing at once. It gave every receiver a turn in one queue, 2 ms apart in key order, whether it was missing or not.
+A receiver that had missed five rounds, which is 1.6 s nearby, joined the end of the same queue.
