@@ -23,8 +23,9 @@ The first draft found a receiver's rows by a scan of their prefix. For a busy re
 
 By reading, and not measured: each batch and each acknowledgement between two shards takes one more round trip and a roll call, and is written twice. So one pair of
 distant objects needs three round trips for each 64 KiB, where it needed one. Mail that meets its receiver in the middle of a move waits for the next round, 100 ms or more.
-A receiver that only the search finds costs each shard one unanswered round or two. After five rounds a shard asks after 500 receivers a second at most,
-so 100,000 take 200 s to resume when their region returns.
+A receiver that only the search finds costs each shard one unanswered round or two. After five rounds a shard searches for 500 receivers a second at most.
+At first that paced every question, which [held up healthy mail](bugs/healthy-mail-queues-behind-lost-region.md) and [prolonged cuts](bugs/mail-trickles-after-cut.md).
+Searches are still [slow](bugs/search-misses-object-after-add.md) and [costly](bugs/search-storm.md) in an outage.
 
 The last release cannot be asked, so all this begins with `finish-upgrade`.
 

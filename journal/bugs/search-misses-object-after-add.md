@@ -10,3 +10,5 @@ d031bd6 was not run. It [waits for b's return](stale-mail-route.md), so this is 
 From round 5 each round waits its turn behind every missing receiver, 2 ms for each, which was 5 s here. By reading, sites beyond the nearest 48 are also reached only by paced rounds, and a new leader paces every search from its first round.
 
 **What is left to try.** No fix was attempted. A round could ask every shard of a site, and a shard that has denied a receiver need not be asked again soon, which would also calm [the storm](search-storm.md).
+
+**Test.** `known_bug_a_search_for_a_healthy_object_does_not_wait_behind_those_for_a_lost_region` in `stories/mail_backlogs.rs` shows the wait for a turn, after a change of leader. No story has the `add`.

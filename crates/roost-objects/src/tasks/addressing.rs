@@ -44,9 +44,14 @@ const FIRST_SEARCH: usize = 2;
 const SITES_PER_ROUND: usize = 16;
 const LONGEST_ROUND: Duration = Duration::from_millis(500);
 
-/// From this round on, a shard asks after one receiver in [`PACE`], however many an outage hides.
+/// From this round on, a shard searches for one receiver in [`PACE`], however many are missing.
 const FIRST_PACED_ROUND: usize = 5;
 const PACE: Duration = Duration::from_millis(2);
+
+/// A paced turn can be minutes away, so between turns each shard is reminded of the answers that it
+/// owes: of this many at a time, or of just one while it is silent.
+const OBJECTS_PER_REMINDER: usize = 8192;
+const REMINDER_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What a leader keeps in memory of the mail that waits, and of the questions about it.
 pub struct Addressing {
@@ -57,6 +62,9 @@ pub struct Addressing {
     /// When each receiver's round ends.
     rounds: BTreeSet<(Instant, ObjectKey)>,
     paced_until: Instant,
+    remind_at: Option<Instant>,
+    /// The shards that have answered nothing since the last reminder.
+    silent: BTreeSet<ShardId>,
     /// Where each object was last heard of.
     hints: Map<ObjectKey, ShardId>,
     /// Questions that leave with the next flush.
@@ -76,6 +84,10 @@ struct WaitingMail {
     asked: Vec<ShardId>,
     /// The last pointer that was followed.
     lead: Option<ShardId>,
+    /// Whether its round ends at a paced turn.
+    is_paced: bool,
+    /// The shards that a hint, a pointer or its slot names, and that have not pointed elsewhere.
+    suspects: BTreeSet<ShardId>,
 }
 
 fn mail_row(to: &ObjectKey, MailMark { term, number }: MailMark) -> Bytes {
@@ -90,6 +102,8 @@ impl Addressing {
             bytes: 0,
             rounds: BTreeSet::new(),
             paced_until: now,
+            remind_at: None,
+            silent: BTreeSet::new(),
             hints: Map::default(),
             questions: BTreeMap::new(),
             answers: VecDeque::new(),
@@ -100,15 +114,14 @@ impl Addressing {
             let rows = &mut addressing.receivers.entry(to.clone()).or_default().rows;
             rows.push_back(row);
             if rows.len() == 1 {
-                let turn = addressing.next_paced_turn(now);
-                addressing.end_round_at(&to, turn);
+                addressing.end_round_at_paced_turn(&to, now);
             }
         }
         addressing
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        self.rounds.first().map(|(at, _)| *at)
+        self.rounds.first().map(|(at, _)| *at).into_iter().chain(self.remind_at).min()
     }
 
     /// Whether a request may add mail. `receivers` are read only if much is waiting.
@@ -149,6 +162,11 @@ impl Addressing {
         true
     }
 
+    fn ask_suspect(&mut self, to: &ObjectKey, shard: ShardId) -> bool {
+        self.waiting(to).suspects.insert(shard);
+        self.ask(to, shard)
+    }
+
     fn waiting(&mut self, to: &ObjectKey) -> &mut WaitingMail {
         self.receivers.get_mut(to).expect("mail waits for it")
     }
@@ -159,10 +177,36 @@ impl Addressing {
         self.rounds.insert((at, to.clone()));
     }
 
-    fn next_paced_turn(&mut self, earliest: Instant) -> Instant {
+    fn end_round_at_paced_turn(&mut self, to: &ObjectKey, earliest: Instant) {
         let turn = self.paced_until.max(earliest);
         self.paced_until = turn + PACE;
-        turn
+        self.end_round_at(to, turn);
+        self.waiting(to).is_paced = true;
+        self.remind_at.get_or_insert(earliest);
+    }
+
+    /// Asks the suspects of paced receivers again.
+    fn remind(&mut self, txn: &Txn<'_>) {
+        let mut owed: BTreeMap<ShardId, Vec<ObjectKey>> = BTreeMap::new();
+        for (to, waiting) in self.receivers.iter_mut().filter(|(_, it)| it.is_paced) {
+            if waiting.suspects.is_empty() {
+                waiting.suspects.insert(next_shard(txn, to).unwrap_or(txn.shard));
+            }
+            for shard in &waiting.suspects {
+                let limit = if self.silent.contains(shard) { 1 } else { OBJECTS_PER_REMINDER };
+                let objects = owed.entry(*shard).or_default();
+                if objects.len() < limit {
+                    objects.push(to.clone());
+                    // The answer may point to a shard whose question was lost.
+                    waiting.asked.clear();
+                }
+            }
+        }
+        self.remind_at = (!owed.is_empty()).then(|| txn.cx.now.instant + REMINDER_INTERVAL);
+        self.silent = owed.keys().copied().collect();
+        for (shard, objects) in owed {
+            objects.iter().for_each(|to| _ = self.ask(to, shard));
+        }
     }
 }
 
@@ -207,7 +251,7 @@ impl Tasks<'_, '_> {
         if shards.is_empty() {
             shards.push(next_shard(self.txn, to).unwrap_or(self.txn.shard));
         }
-        shards.iter().for_each(|&shard| _ = addressing.ask(to, shard));
+        shards.iter().for_each(|&shard| _ = addressing.ask_suspect(to, shard));
         shards.into_iter().map(|it| self.txn.resend_timeout(it)).max().unwrap_or_default()
     }
 
@@ -216,21 +260,22 @@ impl Tasks<'_, '_> {
         let (addressing, txn) = (&mut self.state.addressing, &*self.txn);
         let round = addressing.waiting(to).round;
         if round > 0 {
-            addressing.ask(to, next_shard(txn, to).unwrap_or(txn.shard));
-            addressing.ask(to, txn.cx.map.registrar(Slot::of(to)));
+            addressing.ask_suspect(to, next_shard(txn, to).unwrap_or(txn.shard));
+            addressing.ask_suspect(to, txn.cx.map.registrar(Slot::of(to)));
         }
         if let Some(step) = round.checked_sub(FIRST_SEARCH) {
             for shard in shards_to_search(&txn.cx.map, txn.site(), to, step) {
                 addressing.ask(to, shard);
             }
         }
-        let mut ends_at = txn.cx.now.instant + LONGEST_ROUND;
+        let ends_at = txn.cx.now.instant + LONGEST_ROUND;
         if round >= FIRST_PACED_ROUND {
-            ends_at = addressing.next_paced_turn(ends_at);
+            addressing.end_round_at_paced_turn(to, ends_at);
         } else {
-            ends_at = ends_at.min(txn.cx.now.instant + timeout * (round as u32 + 1));
+            let answers_due = txn.cx.now.instant + timeout * (round as u32 + 1);
+            addressing.end_round_at(to, ends_at.min(answers_due));
+            addressing.waiting(to).is_paced = false;
         }
-        addressing.end_round_at(to, ends_at);
     }
 
     /// Begins the rounds that are due, and sends the questions and answers that are ready.
@@ -242,6 +287,9 @@ impl Tasks<'_, '_> {
             waiting.round += 1;
             waiting.asked.clear();
             self.begin_round(&to);
+        }
+        if self.state.addressing.remind_at.is_some_and(|at| at <= now) {
+            self.state.addressing.remind(self.txn);
         }
         let Addressing { mark, questions, answers, .. } = &mut self.state.addressing;
         let (from, unanswered) = (self.txn.shard, self.txn.log().first_unanswered_roll_call());
@@ -270,6 +318,7 @@ impl Tasks<'_, '_> {
         objects: Vec<(ObjectKey, Option<ShardId>)>,
         mark: MailMark,
     ) {
+        self.state.addressing.silent.remove(&shard);
         for (to, next) in objects {
             let addressing = &mut self.state.addressing;
             match next {
@@ -279,7 +328,8 @@ impl Tasks<'_, '_> {
                     if addressing.hint(&to) == Some(shard) {
                         addressing.hints.remove(&to);
                     }
-                    if addressing.ask(&to, next) {
+                    addressing.waiting(&to).suspects.remove(&shard);
+                    if addressing.ask_suspect(&to, next) {
                         addressing.waiting(&to).lead = Some(next);
                     }
                 }

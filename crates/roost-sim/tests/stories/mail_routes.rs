@@ -24,7 +24,7 @@ fn mail_arrives(sim: &mut Sim, to: &str) -> bool {
     received(sim) > before
 }
 
-fn create_diarist(sim: &mut Sim, id: &str, site: &str) {
+pub fn create_diarist(sim: &mut Sim, id: &str, site: &str) {
     write(sim, sim.node(site), &diarist_key(id), "chime", json!({"times": 1}));
     pin(sim, &diarist_key(id), site);
 }

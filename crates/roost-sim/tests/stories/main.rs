@@ -27,6 +27,7 @@ mod late_copies;
 mod leases;
 mod lifetimes;
 mod long_errors;
+mod mail_backlogs;
 mod mail_routes;
 mod membership;
 mod moves;
