@@ -1,5 +1,7 @@
 //! A node that cannot find the time is still a gateway to healthy objects elsewhere.
 
+use serde_json::{Value, json};
+
 use crate::harness::{Cluster, get, put};
 
 #[tokio::test]
@@ -9,8 +11,11 @@ async fn a_new_client_writes_through_a_node_whose_metro_is_mostly_down() {
     let london: Vec<_> = cluster.names().into_iter().filter(|it| it.starts_with("lon")).collect();
     cluster.kill(&london).await;
     cluster.start(&london[..2]);
+    assert_eq!(get(&cluster.client(&london[0]), "price@nyc1").await, 1);
 
-    let client = cluster.client(&london[0]);
-    put(&client, "price@nyc1", 2).await;
+    // Few tries, since one that went on would outlast the node's search for the time.
+    let (client, args) = (cluster.builder(&london[0]), json!({"value": 2}));
+    let client = client.patience(std::time::Duration::from_secs(10)).build().unwrap();
+    client.object("register", "price@nyc1").call::<Value>("put", &args).await.unwrap();
     assert_eq!(get(&client, "price@nyc1").await, 2);
 }

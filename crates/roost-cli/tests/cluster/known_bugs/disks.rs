@@ -93,10 +93,10 @@ async fn known_bug_an_object_fails_over_when_its_disk_hangs_under_a_read() {
             call(&client, "log", log, "append", json!({"value": value})).await;
         }
     }
-    // The first checkpoint may have begun before those writes.
+    // The first checkpoint may have begun before those writes. Any node may own the logs.
     for _ in 0..2 {
-        let earlier = cluster.last_checkpoint("nyc1-0");
-        while cluster.last_checkpoint("nyc1-0") == earlier {
+        let earlier = NYC.map(|name| cluster.last_checkpoint(name));
+        while NYC.iter().zip(&earlier).any(|(name, it)| cluster.last_checkpoint(name) == *it) {
             put(&client, "filler@nyc4", "x".repeat(500_000)).await;
         }
     }
