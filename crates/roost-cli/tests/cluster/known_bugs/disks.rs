@@ -92,6 +92,8 @@ async fn known_bug_an_object_fails_over_when_its_disk_hangs_under_a_read() {
             let value = if position == 10 { MARK.into() } else { "x".repeat(20_000) };
             call(&client, "log", log, "append", json!({"value": value})).await;
         }
+        // A move would read the entry on the node's own thread, and that does cause a failover.
+        cluster.roost(&["move", "log", log, "nyc1", "--pin"]).await.ok();
     }
     // The first checkpoint may have begun before those writes. Any node may own the logs.
     for _ in 0..2 {
