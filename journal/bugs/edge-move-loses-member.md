@@ -30,3 +30,5 @@ a rollback, since an owner cannot tell a handler's call from a client's.
 ## Cost
 
 A handler that reads such a row and then writes waits, even if it writes nothing of what it read.
+
+`known_bug_a_clients_copy_of_a_value_keeps_the_members_that_the_build_lacks` shows what is not guarded.

@@ -23,3 +23,5 @@ A model tester showed both (`clean-restart-beside-two-dead`), and found that the
 We kept the fix: the outage has a safe way out, and `roost drain` refuses that restart. Its test is `known_bug_a_shard_outlasts_a_clean_restart_beside_two_dead_members`. The same tester showed the seconder with an old folder (`restored-pair-seconds`), which takes four bad disks.
 
 **Tests.** `fenced_attesters_do_not_confirm_a_whole_old_folder` and `fenced_attesters_do_not_confirm_old_data`.
+
+What is left is shown by `known_bug_fenced_attesters_do_not_confirm_two_whole_old_folders` and `known_bug_fenced_attesters_do_not_confirm_a_whole_folder_from_before_the_upgrade`.

@@ -23,3 +23,5 @@ its own barrier. `an_export_that_stalls_keeps_no_write_for_long_and_gets_no_cut`
 
 **Cost.** Writes wait for about two round trips between the command and the furthest node, once in each export. If the command dies or a leader fails just then, they wait 1 s, and up to 4 s in later tries. Those that waited
 arrive together, so a very busy object may shed some. Not measured on a wide network. While a node runs d031bd6, an export still cuts by clocks.
+
+**Still open.** `known_bug_an_export_in_an_upgrade_never_has_a_clients_second_write_without_its_first` shows the cut by clocks.

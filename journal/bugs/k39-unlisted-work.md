@@ -14,3 +14,5 @@ the tenant's changes.
 **Cost.** Effects are not listed, and nor is a timer that falls due after the first, until the object's tasks change or it has a new owner.
 
 **Test.** `work_that_waits_for_a_newer_schema_is_listed` in `roost-sim`.
+
+**Still open.** `known_bug_all_work_that_waits_for_a_newer_schema_is_listed` shows that a ninth timer is not listed. No test shows the effects.

@@ -14,6 +14,7 @@ Followers do not otherwise hear from each other, so a drained node keeps pinging
 
 **Tests.** `drain_call.rs`.
 
-**Still open, with no test.** A member that answers but is still catching up counts, as does one that died in the last second or so. Only the leader knows who is caught up, and no message tells a follower. `roost drain` does see it.
+**Still open.** A member that answers but is still catching up counts, as does one that died in the last second or so. Only the leader knows who is caught up, and no message tells a follower. `roost drain` does see it.
+`known_bug_a_drain_does_not_count_on_a_member_that_is_catching_up` shows the first.
 
 And a node that is rolled back while `roost finish-upgrade` runs is shut out only once its peers hear of the raise. That was read and never seen, and needs a race between two releases.

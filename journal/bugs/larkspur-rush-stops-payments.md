@@ -47,3 +47,6 @@ then ran 1,024 charges each, which may have slowed the test's bank past Larkspur
 - While a node is full, every request that would send a message gets 429 there, even one that leads to no effect.
 - An effect that waits is written once more, and again every 5 s or more. A place is also held while its run commits. Neither was measured.
 - Nothing refuses the timers and messages that lead to effects. Such a backlog drains at full rate, but has no limit.
+
+`known_bug_timers_keep_a_backlog_of_effects_within_twice_its_limit` shows the last. No bound is promised, so twice the limit for requests is the test's own choice.
+Its first draft set timers without awaiting the calls, and held on one seed in five, so it now awaits each before any is due.

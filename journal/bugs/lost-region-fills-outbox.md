@@ -11,3 +11,5 @@ Covers `core/lost-region-fills-outbox`. Found by the model tester of the core.
 **Still so.** The first mail to a receiver cannot be told from healthy mail. So mail to ever new receivers in a lost region goes on to a second bound, of 256 MiB or 100,000 receivers in a shard, where every request that sends is shed. Moves and news for registrars still share one outbox.
 
 **Test.** `mail_for_a_lost_region_gets_no_other_sales_checkout_refused`, in `stories/mail_routes.rs`.
+
+`known_bug_mail_for_many_objects_of_a_lost_region_gets_no_healthy_checkout_refused` shows the bound in bytes, with 280 MB of mail. With 200 MB the checkout is accepted.

@@ -31,3 +31,6 @@ that the build reads under its old name.
 
 That change now needs a higher schema. The refusal waits for `finish-upgrade`, since the last release cannot keep the details that it rests on. If the
 member is admitted before then, the old build waits, or takes it out first once it is retired.
+
+Before `finish-upgrade`, two members that are added to a variant with no `#[data]` still make it another variant:
+`known_bug_two_new_members_of_a_strict_variant_do_not_make_it_another_in_the_upgrade`.

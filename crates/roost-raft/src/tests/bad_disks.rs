@@ -225,3 +225,48 @@ fn fenced_attesters_do_not_confirm_a_whole_old_folder() {
         assert!(!fenced_attesters_confirm(true, returning), "an old disk counts");
     }
 }
+
+/// As above, but nodes 0 and 4 both come back with their whole folders from the time of the stop.
+fn fenced_attesters_confirm_beside_an_old_folder(wire_version: u16, returning: &[u32]) -> bool {
+    let mut rig = Rig::serving(7, 1, 1);
+    Arc::make_mut(&mut rig.map).wire_version = wire_version;
+    rig.restart_all();
+    rig.run_until(ms(10_000), Rig::is_well);
+    rig.run_for(ms(2000));
+    rig.crash(4);
+    rig.drive(0, |it| it.shards.stop(&it.cx));
+    rig.run_until(ms(1000), |rig| rig.process(0).unwrap().shards.has_stopped());
+    rig.crash(0);
+    let (old_disks, old_map) =
+        ([0, 4].map(|it| (it, rig.machine(it).disk.clone())), rig.map.clone());
+    let attesters = [1, 2].map(|node| (node, rig.machine(node).process.take()));
+
+    [0, 4].into_iter().for_each(|node| rig.start(node));
+    [1, 2].into_iter().for_each(|node| rig.fence(node));
+    await_members(&mut rig, [0, 3, 4, 5, 6]);
+    rig.nodes().for_each(|node| rig.crash(node));
+
+    attesters.into_iter().for_each(|(node, process)| rig.machine(node).process = process);
+    old_disks.into_iter().for_each(|(node, disk)| rig.machine(node).disk = disk);
+    returning.iter().for_each(|&node| rig.start_with_map(node, &old_map));
+    rig.run_for(ms(3000));
+    rig.status(0).unwrap().confirmed
+}
+
+// A second folder is restored too, and seconds the two fenced attesters.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_fenced_attesters_do_not_confirm_two_whole_old_folders() {
+    assert!(!fenced_attesters_confirm_beside_an_old_folder(5, &[0]));
+    let counts = fenced_attesters_confirm_beside_an_old_folder(5, &[0, 4]);
+    assert!(!counts, "KNOWN BUG: an old disk counts");
+}
+
+// The stop was before `finish-upgrade`, so the folder asks for no seconder.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_fenced_attesters_do_not_confirm_a_whole_folder_from_before_the_upgrade() {
+    assert!(!fenced_attesters_confirm_beside_an_old_folder(5, &[0]));
+    let counts = fenced_attesters_confirm_beside_an_old_folder(4, &[0]);
+    assert!(!counts, "KNOWN BUG: an old disk counts");
+}

@@ -3,6 +3,7 @@ mod catch_up;
 mod chaos;
 mod failover;
 mod health;
+mod known_bugs;
 mod large_entries;
 mod membership;
 mod recovery;

@@ -298,3 +298,43 @@ fn a_new_member_of_a_strict_variant_does_not_make_it_another_in_the_upgrade() {
     let read = read_after(&builds, &["hall.order.note"], row);
     assert_eq!(read.unwrap(), r#""Paid(Paid { cents: 9 })""#);
 }
+
+// The export is of a cluster that has retired the member, and this one has rows that hold it.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_an_import_retires_no_hidden_member_that_is_in_use() {
+    let keeps_member = |is_retired_there: bool| {
+        let [mut here, mut there] = [(); 2].map(|()| {
+            let mut record = ShapeRecord::default();
+            record.deploy(&sourced::app().description()).unwrap();
+            Cluster { record, is_upgrading: false }
+        });
+        there.record.deploy(&plain::app().description()).unwrap();
+        if is_retired_there {
+            assert!(there.record.retire("hall.order.source"));
+        }
+        here.record.import(&there.record).unwrap();
+        here.record.deploy(&plain::app().description()).unwrap();
+        !here.runs(&plain::app(), "pay_again", "{}")
+    };
+    assert!(keeps_member(false));
+    assert!(keeps_member(true), "KNOWN BUG: the rollback erases the member");
+}
+
+// Before `finish-upgrade`, a newer build adds two members to a variant that has no schema.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_two_new_members_of_a_strict_variant_do_not_make_it_another_in_the_upgrade() {
+    let builds = [reader! {
+        #[derive(Debug, Serialize, Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct Paid { cents: u64 }
+
+        #[derive(Debug, Serialize, Deserialize)]
+        #[serde(untagged)]
+        enum Order { Paid(Paid), Free {} }
+    }];
+    assert_eq!(read_after(&builds, &[], r#"{"cents":9,"note":1}"#), None);
+    let read = read_after(&builds, &[], r#"{"cents":9,"note":1,"tip":2}"#);
+    assert!(read.as_ref().is_none_or(|it| it.starts_with(b"\"Paid")), "KNOWN BUG: it is {read:?}");
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::owner::{EFFECT_BACKLOG, EFFECTS_AT_ONCE, EffectLoad};
 use roost_core::request::{Outcome, Problem};
-use roost_sim::{Hazards, Seed, Sim, metros, ms, object_key, secs};
+use roost_sim::{Hazards, Seed, Sim, diarist_key, metros, ms, object_key, secs};
 use serde_json::json;
 
 use crate::raw::{read, write, write_request};
@@ -125,4 +125,23 @@ fn every_order_is_refunded_once_a_slow_bank_returns_from_an_outage() {
     }
     assert_eq!(load(&sim, node), EffectLoad::default());
     sim.finish();
+}
+
+// Three times as many timers as the backlog's limit come due, and each runs an effect.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_timers_keep_a_backlog_of_effects_within_twice_its_limit() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+    let node = sim.node("nyc1");
+    sim.set_hazards(Hazards { effect_time: Some(BANK_TAKES), ..Hazards::default() });
+    for tokens in Vec::from_iter(0..3 * EFFECT_BACKLOG).chunks(100) {
+        let calls = Vec::from_iter(tokens.iter().map(|token| {
+            let diarist = diarist_key(&format!("{}@nyc1", token % 1000));
+            let args = json!({"token": token, "after_ms": 30_000});
+            sim.begin_request(node, write_request(&diarist, "charge_after", args))
+        }));
+        calls.into_iter().for_each(|call| assert!(sim.wait_for(call).unwrap().answer.is_ok()));
+    }
+    let outgrows = sim.run_until(secs(60), |sim| load(sim, node).waiting > 2 * EFFECT_BACKLOG);
+    assert!(!outgrows, "KNOWN BUG: {:?}", load(&sim, node));
 }

@@ -27,6 +27,12 @@ macro_rules! payout {
                 turn.set_timer("pay", turn.now() + secs(60), Self::CALL.pay());
             }
 
+            pub fn plan_many(&mut self, turn: &mut Turn<Self>, timers: usize) {
+                for nth in 0..timers {
+                    turn.set_timer(&format!("pay{nth}"), turn.now() + secs(60), Self::CALL.pay());
+                }
+            }
+
             pub fn send_credits(&mut self, turn: &mut Turn<Self>, to: String) {
                 [1, 0, 2].into_iter().for_each(|cents| turn.send(&to, Self::CALL.credit(cents)));
             }
@@ -101,4 +107,22 @@ fn a_message_is_no_longer_listed_once_it_waits_behind_one_that_crashed() {
     sim.run_for(secs(10));
     let work = listed(&mut sim, &payout);
     assert!(work.len() == 1 && work[0].from.is_some(), "{work:?}");
+}
+
+// Nine timers come due after a rollback.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_all_work_that_waits_for_a_newer_schema_is_listed() {
+    let listed_of = |timers: usize| {
+        let mut sim = cluster_of(App::new().with_class::<NewerPayout>());
+        let (payout, gateway) = (object_key("payout", "ann@nyc1"), sim.node("nyc4"));
+        write(&mut sim, gateway, &payout, "plan_many", json!({"timers": timers}));
+        deploy(&mut sim, App::new().with_class::<Payout>());
+        sim.run_for(secs(120));
+        assert_eq!(inspect(&mut sim, &payout).timers.len(), timers, "the timers wait");
+        listed(&mut sim, &payout).len()
+    };
+    assert_eq!(listed_of(8), 8);
+    let count = listed_of(9);
+    assert!(count == 9, "KNOWN BUG: {count} of 9 late timers are listed");
 }

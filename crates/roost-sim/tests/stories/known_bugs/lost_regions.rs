@@ -1,9 +1,13 @@
 //! The loss of a region should reach only the objects that were in it.
 
 use roost_core::ids::NodeId;
-use roost_sim::{Ask, Call, Class, Object, ms, secs};
+use roost_sim::{Ask, Call, Class, Object, ms, object_key, secs};
+use serde_json::json;
 
-use super::setup::{cluster, crash_all_in, nodes_in, pin, register_in, sibling_of};
+use super::setup::{
+    cluster, crash_all_in, nodes_in, pin, put_off_checkpoints, register_in, sibling_of,
+};
+use crate::raw::write_request;
 use crate::{get, holds, put};
 
 // Gateways in a third region read the object while it was in London.
@@ -59,4 +63,29 @@ fn known_bug_demand_moves_no_object_into_a_stopped_shard() {
     sim.run_for(secs(10));
     let lost = registers.iter().filter(|it| get(&mut sim, home, it).is_none()).count();
     assert!(lost == 0, "KNOWN BUG: {lost} of 8 objects are out of reach");
+}
+
+// Orders in one shard have sent over 256 MiB of messages, each to another sale in a lost region.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_mail_for_many_objects_of_a_lost_region_gets_no_healthy_checkout_refused() {
+    let mut sim = cluster(&[5, 5], 1);
+    put_off_checkpoints(&mut sim);
+    crash_all_in(&mut sim, "lon");
+    let (gateway, site) = (sim.node("nyc1"), sim.site("nyc1"));
+    let shard = sim.map().site(site).shards[0];
+    let orders = (0..).map(|number| object_key("checkout", &format!("ada~{number}@nyc1")));
+    let in_shard = orders.filter(|order| sim.map().home_shard(site, order) == Some(shard));
+    let orders: Vec<_> = in_shard.take(7001).collect();
+    let mut start = |order, sale: &str, card: &str| {
+        let args = json!({"sale": sale, "seats": [0], "card": card});
+        let answer = sim.request(gateway, write_request(order, "start", args)).unwrap().answer;
+        answer.map(|answer| drop(answer.result.expect("the order is well formed")))
+    };
+    let card = "4".repeat(40_000);
+    for (nth, order) in orders.iter().enumerate().skip(1) {
+        _ = start(order, &format!("gig{nth}@lon1"), &card);
+    }
+    let healthy = start(&orders[0], "gig@nyc2", "visa");
+    assert!(healthy.is_ok(), "KNOWN BUG: a checkout of a healthy sale got {healthy:?}");
 }

@@ -121,3 +121,14 @@ fn one_node_that_is_rolled_back_keeps_what_a_longer_span_wrote() {
         assert_kept_through_a_refusal(&mut sim);
     }
 }
+
+// The code's last write recorded no span, as those of the interim release do not.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_an_old_object_expires_before_finish_upgrade_once_every_node_has_the_span() {
+    let mut sim = before_finish_upgrade::<LastingCode>();
+    deploy(&mut sim, App::new().with_class::<ShortCode>());
+    sim.run_for(secs(120));
+    let secret = secret(&mut sim);
+    assert!(secret.is_null(), "KNOWN BUG: a code that lasts 3 s is {secret} after 2 minutes");
+}

@@ -1,0 +1,33 @@
+//! Bugs that are still open. Each test asserts a promise that is broken today, and is expected to
+//! fail. When one is fixed, move its test among the others, and drop its line from the README.
+
+use roost_storage::MemoryDisk;
+
+use super::rig::{Rig, ms};
+
+/// Whether node 2 says that it can be spared in the next second, as it does for the drain call.
+fn says_it_can_be_spared(rig: &mut Rig) -> bool {
+    (0..10).any(|_| {
+        let mut can_spare = false;
+        rig.run_for(ms(100));
+        rig.drive(2, |it| can_spare = it.shards.can_spare_this_node(&it.cx, |_| true));
+        can_spare
+    })
+}
+
+// One member is dead, and another answers pings but has yet to fill its empty disk.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_drain_does_not_count_on_a_member_that_is_catching_up() {
+    let mut rig = Rig::serving(5, 1, 1);
+    rig.write_for(ms(500));
+    [3, 4].into_iter().for_each(|node| rig.crash(node));
+    rig.run_for(ms(3000));
+    assert!(rig.all_shards_serve() && !says_it_can_be_spared(&mut rig));
+
+    rig.restart_with(3, MemoryDisk::default());
+    rig.machine(3).is_disk_hung = true;
+    let can_spare = says_it_can_be_spared(&mut rig);
+    assert!(rig.status(3).is_none_or(|it| it.catching_up));
+    assert!(!can_spare, "KNOWN BUG: stopping it would leave two whole members");
+}
