@@ -19,3 +19,5 @@ Asking again at each answer, with no timer: two shards that point at each other 
 **Cost,** not measured. While any receiver is paced, the leader passes over all its receivers twice a second, and sends each silent suspect one question.
 
 **Test.** `a_new_leader_sends_healthy_mail_ahead_of_that_for_a_lost_region` in `stories/mail_backlogs.rs`, which fails without the fix.
+
+The tester's script, run once on a debug build: the slowest healthy checkout took 0.93 s.

@@ -11,3 +11,5 @@ Those runs used a test tenant, built on 6936cc5 at opt-level 1. The stock 798e3f
 **Fix.** A silent shard is asked for one receiver every 500 ms, and once it answers, for 8,192 at a time. These are the [reminders](healthy-mail-queues-behind-lost-region.md), whose entry has the options and the cost.
 
 **Test.** `mail_for_many_receivers_arrives_soon_after_a_cut_has_healed` in `stories/mail_backlogs.rs`. Without the fix, 19 of 40 sampled receivers of 4,000 had nothing 4 s after the cut.
+
+The tester's script, run once on a debug build and a busy machine: the last message arrived 10.5 s after the cut. That is within the script's 15 s, but above d031bd6's figures, and the rest was not traced.
