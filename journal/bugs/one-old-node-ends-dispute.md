@@ -1,4 +1,4 @@
-# One old node makes four new ones follow a jump
+**Open.** One old node makes four new ones follow a jump.
 
 **Who found it.** A model tester of [the latest time](../latest-time.md), on real processes with shifted clocks. 22628a9 does the same, and d031bd6 alone loses the data too (K5).
 
@@ -7,12 +7,10 @@ freed (twice). When the clocks return, the old node goes back and the new ones s
 
 **Cause.** An old node follows three wall clocks, and reports the result as a kept time. A new one caught up with any one peer's time, capped only by the clocks that had jumped.
 
-**Fix.** Links tell the clock which peers are old. Their times do not count if they are over 10 s ahead of every upgraded keeper's. A node that starts waits 2 s for an upgraded keeper before it believes old ones.
+**The fix that we tried.** Links tell the clock which peers are old. Their times do not count if they are over 10 s ahead of every upgraded keeper's. A node that starts waits 2 s for an upgraded keeper before it believes old ones.
 Both hold only if one of its shards has three upgraded members. We rejected ignoring old times altogether: with a member down, the first node to be upgraded would never get the time.
 
-**Test.** `one_or_two_old_nodes_take_no_upgraded_one_along_on_a_jump_even_if_it_restarts`, in the model, which had no old nodes. No test in CI covers the link's part.
+**Why it was undone.** The script still lost 1 of 5 carts, presumably in the old node's own shards, and a second model tester broke the fix twice. Upgrading the last node during a dispute made all five follow, since its old reading was then believed
+(`upgrade-during-jump`). And after a jump *back* beside two old nodes, the upgraded ones stayed a month behind, so that new carts expired when an old node took their shard (`jump-back-beside-old`). That loss was new, where this one is d031bd6's own.
 
-**Cost.** A paused node that hears only old peers stays late until it hears an upgraded one. A start may take 2 s longer. Not measured.
-
-**Still open.** The old node itself follows the jump, and expires objects in the shards that it leads, since its code is released: the script still loses 1 of 5 carts and 1 of 5 holds. A new node follows too if each of its shards is mostly old, or if it starts in the jump and hears only old keepers:
-it cannot tell that from its own pause or outage. Other new nodes then believe it. `known_bug_two_upgraded_members_among_three_old_ones_follow_no_jump` shows it.
+**Test.** `known_bug_upgraded_members_beside_an_old_one_follow_no_jump`, in the model.

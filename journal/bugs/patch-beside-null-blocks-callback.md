@@ -6,6 +6,7 @@ Found by a model tester of [exact replies](../members-that-no-shape-shows.md), i
 
 **Cause.** The patch puts its own `Some` back. The reader took either all marks or none, so the patch got one too many.
 
-**The fix.** It reads the text plainly first, sees where the type puts a `Some` back by itself, and takes only the other marks. Items are matched by position, so a set of such values may still fail.
+**The fix.** It reads the text plainly first, sees where the type puts a `Some` back by itself, and takes only the other marks. At first that replaced the plain count of marks, and a second tester showed patches in a `HashSet`, or under an alias, failing where they had arrived (`patches-in-set-block-callback`). The count is back, and comes first.
+A set that has both kinds may still fail.
 
 **Test.** `a_patch_arrives_beside_another_some_of_a_null`.

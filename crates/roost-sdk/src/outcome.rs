@@ -40,6 +40,10 @@ fn read<T: Serialize + DeserializeOwned>(json: &str) -> Result<T, Error> {
     // A type may put a `Some` back in its own way, as the usual patch does.
     let written = |value: &T| serde_json::to_string(&exact(value)).ok();
     let own = plain().ok().and_then(|value| written(&value));
+    // Counting needs no places, which a set or an alias would change.
+    if own.as_deref().map(count) == Some(sent) {
+        return plain();
+    }
     let rest = Text::whole(json).without(own.as_deref().map(Text::whole));
     let value = if rest.contains(SOME) { T::deserialize(Text::whole(&rest))? } else { plain()? };
     // It has fewer if it ignores a member, as when that is retired.
@@ -281,6 +285,16 @@ mod tests {
         let patch = |holder, earlier| Patch { holder, earlier };
         assert_arrives(patch(Some(None), None));
         assert_arrives([patch(None, Some(Value::Null)), patch(Some(None), Some(Value::Null))]);
+    }
+
+    #[test]
+    fn a_patch_arrives_under_a_former_name() {
+        #[derive(Debug, PartialEq, Serialize, Deserialize)]
+        struct Renamed {
+            #[serde(alias = "holder", deserialize_with = "present")]
+            owner: Option<Option<String>>,
+        }
+        assert_eq!(read::<Renamed>("{\"holder\":\tnull}").unwrap(), Renamed { owner: Some(None) });
     }
 
     #[test]

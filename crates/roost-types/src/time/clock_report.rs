@@ -80,18 +80,12 @@ impl Reading {
         Range { earliest: wall, latest: wall + millis(self.round_trip) + age / 8 }
     }
 
-    /// How far the peer's wall clock is ahead of its time, if it keeps that.
-    pub fn skew_ms(&self) -> Option<i64> {
-        match self.report.knows {
-            Knowledge::Time { skew_ms } | Knowledge::TimeAfterSetback { skew_ms, .. } => {
-                Some(skew_ms)
-            }
-            Knowledge::Nothing | Knowledge::AtLeast(_) => None,
-        }
-    }
-
     pub fn time_at(&self, now: Instant) -> Option<Range> {
-        let skew_ms = self.skew_ms()?;
+        let (Knowledge::Time { skew_ms } | Knowledge::TimeAfterSetback { skew_ms, .. }) =
+            self.report.knows
+        else {
+            return None;
+        };
         let Range { earliest, latest } = self.wall_at(now);
         let time = |wall: i64| wall.saturating_sub(skew_ms).clamp(0, signed(Timestamp(u64::MAX)));
         Some(Range { earliest: time(earliest), latest: time(latest) })

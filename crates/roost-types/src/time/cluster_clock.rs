@@ -12,7 +12,6 @@
 //! are counted, and a time from before one proves nothing.
 
 mod keeping;
-mod old_peers;
 mod starting;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -49,8 +48,6 @@ pub struct ClusterClock {
     shards: Vec<Vec<NodeId>>,
     /// Voters that are not worth waiting for.
     lost: Vec<NodeId>,
-    /// Peers whose release follows a jump of most wall clocks.
-    old_peers: BTreeSet<NodeId>,
     /// The machine's clocks, as last read.
     machine: Now,
     /// The time is the monotonic clock plus this.
@@ -82,7 +79,6 @@ impl ClusterClock {
             me,
             shards: Vec::new(),
             lost: Vec::new(),
-            old_peers: BTreeSet::new(),
             machine,
             offset_ms: offset_of(machine),
             follows_wall: true,
@@ -345,16 +341,8 @@ impl ClusterClock {
 
     /// Of the peers that keep it, and know of every setback.
     fn times(&self) -> Vec<Range> {
-        let limit = self.limit_of_old_times();
-        let believed = |&(peer, time): &(NodeId, Range)| {
-            time.earliest <= limit || !self.old_peers.contains(&peer)
-        };
-        self.reported_times().filter(believed).map(|(_, time)| time).collect()
-    }
-
-    fn reported_times(&self) -> impl Iterator<Item = (NodeId, Range)> {
-        let current = self.readings.iter().filter(|(_, it)| it.setbacks() == self.setbacks);
-        current.filter_map(|(&peer, it)| Some((peer, it.time_at(self.machine.instant)?)))
+        let current = self.readings.values().filter(|it| it.setbacks() == self.setbacks);
+        current.filter_map(|it| it.time_at(self.machine.instant)).collect()
     }
 
     /// Of the nodes that are starting, this one included, if their logs know of every setback.

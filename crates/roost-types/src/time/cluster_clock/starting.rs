@@ -10,7 +10,7 @@ use super::{ClusterClock, timestamp};
 use crate::ids::NodeId;
 use crate::time::Instant;
 use crate::time::clock_quorum::{MAX_STEERING_MS, QUORUM, Range, TOLERANCE_MS, WHOLE_SHARD, Walls};
-use crate::time::clock_report::{Reading, TimeNote, signed};
+use crate::time::clock_report::{TimeNote, signed};
 
 /// The least that a node waits for more peers before it goes by wall clocks. One that is starting too may
 /// yet hear a keeper in another of its shards.
@@ -58,9 +58,7 @@ impl ClusterClock {
         let reached = surely_reached(&walls, floor);
         let is_borne_out = matches!(kept[..], [lone] if lone.widened().contains(floor))
             && walls.rule_out_later_than(floor);
-        let waited = now - *start.heard_since.get_or_insert(now);
-        let is_hasty = waited < PATIENCE && self.awaits_upgraded_keeper();
-        if (kept.len() > 1 || is_borne_out) && !is_hasty {
+        if kept.len() > 1 || is_borne_out {
             return self.begin_to_keep(floor);
         }
         let is_too_far = kept.len() == 1 && reached - floor > LONGEST_PAUSE_MS;
@@ -72,6 +70,7 @@ impl ClusterClock {
         };
         let is_founding = !start.has_run && known.is_none() && walls.rule_out_later_than(time);
         let is_ready = is_founding || self.shards.iter().any(is_complete);
+        let waited = now - *start.heard_since.get_or_insert(now);
         let has_nothing_to_learn = kept.is_empty()
             && walls.by_shard.iter().any(|shard| shard.len() >= WHOLE_SHARD)
             && (is_founding || self.awaited().all(|it| is_heard(&it)));
@@ -109,32 +108,12 @@ impl ClusterClock {
 
     /// A clock that was fast when its node stopped still is, unless `floor` shows that it was mended.
     /// So a restart does not settle a dispute.
-    ///
-    /// It may have been mended all the same, and then this makes a right clock slow. So one or two
-    /// are left to be outvoted, unless a third that joined them could delete what lasts for days.
     fn corrected_wall_of(&self, node: NodeId, floor: i64) -> Option<Range> {
         let wall = self.wall_of(node)?;
-        let by_ms = self.note_of(node).map_or(0, |note| note.fast_by_ms());
-        let were_most_fast = |voters: &Vec<NodeId>| {
-            voters.contains(&node)
-                && voters.iter().filter(|it| self.was_fast(**it)).count() >= QUORUM
-        };
-        if by_ms <= LONGEST_PAUSE_MS && !self.shards.iter().any(were_most_fast) {
-            return Some(wall);
-        }
+        let note = if node == self.me { self.own_note() } else { self.readings[&node].note() };
+        let by_ms = note.map_or(0, |note| note.fast_by_ms());
         let corrected = Range { earliest: wall.earliest - by_ms, latest: wall.latest - by_ms };
         Some(if corrected.is_far_behind(floor) { wall } else { corrected })
-    }
-
-    /// By its log, or by its report if it keeps the time.
-    fn was_fast(&self, node: NodeId) -> bool {
-        let skew_ms = self.readings.get(&node).and_then(Reading::skew_ms);
-        let noted_ms = self.note_of(node).map(|note| note.fast_by_ms());
-        skew_ms.or(noted_ms).is_some_and(|it| it > MAX_STEERING_MS)
-    }
-
-    fn note_of(&self, node: NodeId) -> Option<TimeNote> {
-        if node == self.me { self.own_note() } else { self.readings.get(&node)?.note() }
     }
 }
 
