@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 pub use roost_objects::EffectRun;
-pub use roost_objects::Lifespans;
 use roost_objects::placement::Load;
+pub use roost_objects::{Agreement, Lifespans};
 use roost_objects::{EffectTicket, backup};
 use roost_sdk::runtime::{Call, Caller, Failure};
 use roost_storage::{DiskEvent, DiskTask};
@@ -60,7 +60,7 @@ pub enum Input {
     /// of the cluster's time.
     AcceptTime(i64),
     /// Every node runs a build with these spans, which are this build's. It holds until the next start.
-    Deployed(Lifespans),
+    Deployed(Agreement),
 }
 
 pub enum Output {

@@ -112,7 +112,7 @@ impl Node {
                 router.undrain();
             }
             Input::Load(load) => owners.on_load(cx, load),
-            Input::Deployed(lifespans) => owners.on_deployed(lifespans),
+            Input::Deployed(agreement) => owners.on_deployed(agreement),
             Input::AcceptTime(by_ms) => {
                 cx.clock.accept_jump(by_ms);
                 cx.now = cx.clock.now();

@@ -19,7 +19,7 @@ use super::directory::{Bulletins, Standing, StraySlots, send_slot};
 use super::gates::{InputGate, OutputGate, disown};
 use super::migration::{MigrationBudget, MigrationState, Migrations};
 use super::object::{
-    Alarms, LastLeap, Life, LifespanSweep, Lifespans, Object, Objects, RunQueue, save,
+    Agreement, Alarms, LastLeap, Life, LifespanSweep, Object, Objects, RunQueue, save,
 };
 use super::rows::{ALARMS, Header, Presence};
 use super::tasks::{EffectPlaces, FailedCounts, TaskState, Tasks};
@@ -199,8 +199,8 @@ pub(super) struct NodeShared {
     pub bulletins: Bulletins,
     pub log_ages: LogAges,
     pub effects: EffectPlaces,
-    /// Those of this build, once every node has had them.
-    pub lifespans: Option<Lifespans>,
+    /// On this build's spans, once every node has had them.
+    pub lifespans: Option<Agreement>,
 }
 
 /// A leader at work on one input. It routes between the parts, none of which can reach it.
@@ -260,9 +260,7 @@ impl<'t> Owner<'t> {
         work: impl FnOnce(&mut Self, &mut Object) -> T,
     ) -> T {
         self.state.last_leap.apply(&mut object.header, self.txn.cx.now.wall);
-        if object.expire_after.is_some() {
-            object.rollout = self.state.lifespans.rollout(object.key.class());
-        }
+        object.rollout = self.state.lifespans.rollout(object.key.class());
         let result = work(self, &mut object);
         if let Life::Left(_) = object.life {
             self.tasks().index_failed(&object.key, FailedCounts::default());

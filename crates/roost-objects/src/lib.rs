@@ -67,7 +67,7 @@ pub use self::messages::{
 };
 use self::migration::publish_confinement;
 use self::object::RunQueue;
-pub use self::object::{Lifespans, RESERVATION_LIFETIME};
+pub use self::object::{Agreement, Lifespans, RESERVATION_LIFETIME};
 pub use self::overdue::{first_due, has_overdue_work};
 pub use self::rows::{
     DATA_PREFIX, Floor, HEADER_ROW, Header, KEY, KEY_GENERATION, Presence, TenantRows,
@@ -175,8 +175,8 @@ impl Owners {
     }
 
     /// Every node runs a build with these spans, which are this build's.
-    pub fn on_deployed(&mut self, lifespans: Lifespans) {
-        self.shared.lifespans = Some(lifespans);
+    pub fn on_deployed(&mut self, agreement: Agreement) {
+        self.shared.lifespans = Some(agreement);
     }
 
     /// `None` unless this node leads the shard.

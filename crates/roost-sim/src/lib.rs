@@ -102,6 +102,8 @@ pub struct Sim {
     classes: Arc<dyn Classes>,
     /// Of that build, if a test installed it.
     lifespans: Option<roost_core::io::Lifespans>,
+    /// When a node last started with other spans than it had.
+    lifespans_set: roost_core::time::Timestamp,
     /// By node id.
     machines: Vec<Machine>,
     network: network::Network,
@@ -188,6 +190,7 @@ impl Sim {
             events: event_queue::EventQueue::new(),
             classes: Arc::new(larkspur::app().with_class::<diarist::Diarist>()),
             lifespans: None,
+            lifespans_set: Default::default(),
             machines: map.nodes.iter().map(machine).collect(),
             map,
             network: Default::default(),

@@ -9,7 +9,7 @@ use roost_core::cadence::Cadence;
 use roost_core::cluster::{ClusterMap, NodeState};
 use roost_core::codec::MAX_FRAME_BYTES;
 use roost_core::ids::{Incarnation, NodeId};
-use roost_core::io::{Input, Lifespans, Output, PeerMessage};
+use roost_core::io::{Agreement, Input, Lifespans, Output, PeerMessage};
 use roost_core::storage::{Disk, DiskTask, MemoryDisk};
 use roost_core::time::{Instant, Now};
 use roost_core::turn::FinishedTurn;
@@ -204,7 +204,9 @@ impl Sim {
             idle_steps: 0,
             meter: Meter::default(),
         });
-        machine.lifespans = self.lifespans.clone();
+        if std::mem::replace(&mut machine.lifespans, self.lifespans.clone()) != self.lifespans {
+            self.lifespans_set = self.true_time();
+        }
         self.announce_deploy();
         self.plan_wake(id);
     }
@@ -217,8 +219,9 @@ impl Sim {
         let nodes =
             Vec::from_iter(self.nodes().filter(|&it| self.map.node(it).state != NodeState::Gone));
         if nodes.iter().all(|it| self.machines[it.0 as usize].lifespans == self.lifespans) {
+            let agreement = Agreement { spans, at: self.lifespans_set };
             for id in nodes {
-                self.deliver_after(Duration::ZERO, id, Input::Deployed(spans.clone()).into());
+                self.deliver_after(Duration::ZERO, id, Input::Deployed(agreement.clone()).into());
             }
         }
     }

@@ -30,6 +30,17 @@ pub struct Ledger {
     invitations: Table<String, (Option<String>, Timestamp)>,
     /// By node: the `expire_after` of its build's classes.
     lifespans: Table<u32, String>,
+    /// By node: when those last changed.
+    lifespans_set: Table<u32, Timestamp>,
+}
+
+/// Which nodes' builds have certain spans.
+#[roost_sdk::data]
+pub struct SpanCensus {
+    pub having: Vec<u32>,
+    pub lacking: Vec<u32>,
+    /// When any node's spans last changed.
+    pub since: Timestamp,
 }
 
 #[derive(Debug, thiserror::Error, Refusal)]
@@ -81,13 +92,19 @@ impl Ledger {
     }
 
     #[roost(internal)]
-    pub fn set_lifespans(&mut self, node: u32, spans: String) {
+    pub fn set_lifespans(&mut self, turn: &mut Turn<Self>, node: u32, spans: String) {
         self.lifespans.insert(&node, &spans);
+        self.lifespans_set.insert(&node, &turn.now());
     }
 
     #[roost(internal)]
-    pub fn nodes_with_lifespans(&self, spans: String) -> Vec<u32> {
-        self.lifespans.iter().filter(|(_, it)| *it == spans).map(|(node, _)| node).collect()
+    pub fn span_census(&self, spans: String) -> SpanCensus {
+        let nodes = |has: bool| {
+            let entries = self.lifespans.iter().filter(|(_, it)| (*it == spans) == has);
+            entries.map(|(node, _)| node).collect()
+        };
+        let since = self.lifespans_set.iter().map(|(_, at)| at).max().unwrap_or_default();
+        SpanCensus { having: nodes(true), lacking: nodes(false), since }
     }
 }
 
@@ -152,12 +169,12 @@ pub async fn redeem(node: &Handle, id: &str) -> Result<String, Problem> {
     call(node, Operation::Write, "redeem", json!({"id": id})).await
 }
 
-pub async fn set_lifespans(node: &Handle, spans: &str) -> Result<(), Problem> {
-    call(node, Operation::Write, "set_lifespans", json!({"node": node.me(), "spans": spans})).await
+pub async fn set_lifespans(node: &Handle, of: NodeId, spans: &str) -> Result<(), Problem> {
+    call(node, Operation::Write, "set_lifespans", json!({"node": of, "spans": spans})).await
 }
 
-pub async fn nodes_with_lifespans(node: &Handle, spans: &str) -> Result<Vec<NodeId>, Problem> {
-    call(node, Operation::Read, "nodes_with_lifespans", json!({"spans": spans})).await
+pub async fn span_census(node: &Handle, spans: &str) -> Result<SpanCensus, Problem> {
+    call(node, Operation::Read, "span_census", json!({"spans": spans})).await
 }
 
 async fn call<R: DeserializeOwned>(

@@ -1,22 +1,26 @@
 //! Tells the core once every node runs a build with this one's `expire_after` for each class.
 //!
-//! Each node keeps its own spans in the ledger, and reads the others' until they are the same.
+//! Each node keeps its own spans in the ledger, and reads the others'. It reads on once they are the
+//! same, since a deploy that is tried and taken back ends in a new agreement.
 
 use std::time::Duration;
 
-use roost_core::cluster::NodeState;
-use roost_core::io::{Input, Lifespans};
+use roost_core::cluster::{ClusterMap, NodeState};
+use roost_core::ids::NodeId;
+use roost_core::io::{Agreement, Input, Lifespans};
+use roost_core::time::Timestamp;
 use tokio::time::sleep;
 
-use super::ledger;
+use super::ledger::{self, SpanCensus};
 use crate::Handle;
 use crate::clients::Problem;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+const PAUSE_ONCE_AGREED: Duration = Duration::from_secs(20);
 
 /// For a build that has been admitted.
-pub async fn await_agreement(node: Handle) {
+pub async fn announce_agreements(node: Handle) {
     // The last release has no such record.
     let mut configs = node.folder().configs();
     if configs.wait_for(|config| config.map.wire_5_in_force()).await.is_err() {
@@ -24,21 +28,38 @@ pub async fn await_agreement(node: Handle) {
     }
     let spans = Lifespans::of(node.app().classes());
     let text = serde_json::to_string(&spans).expect("its keys are strings");
-    let mut pause = FIRST_PAUSE;
-    while !all_have(&node, &text).await.unwrap_or(false) {
+    let (mut pause, mut announced) = (FIRST_PAUSE, None);
+    loop {
+        if let Ok(Some(at)) = agreed_since(&node, &text).await {
+            if announced.replace(at) != Some(at) {
+                node.input(Input::Deployed(Agreement { spans: spans.clone(), at }));
+            }
+            sleep(PAUSE_ONCE_AGREED).await;
+        }
         sleep(pause.mul_f32(0.5 + fastrand::f32())).await;
         pause = LONGEST_PAUSE.min(2 * pause);
     }
-    node.input(Input::Deployed(spans));
 }
 
-async fn all_have(node: &Handle, spans: &str) -> Result<bool, Problem> {
-    let mut having = ledger::nodes_with_lifespans(node, spans).await?;
-    if !having.contains(&node.me()) {
-        ledger::set_lifespans(node, spans).await?;
-        having.push(node.me());
-    }
+/// `None` unless every node that may own an object has these spans.
+async fn agreed_since(node: &Handle, spans: &str) -> Result<Option<Timestamp>, Problem> {
     let map = node.map();
+    let is_gone = |id| map.node_ids().any(|it| it == id) && map.node(id).state == NodeState::Gone;
+    let mut census = ledger::span_census(node, spans).await?;
+    // A node that was removed has changed too, or what it wrote would keep its span.
+    let gone = census.lacking.iter().map(|&id| NodeId(id)).filter(|&id| is_gone(id));
+    let me = Some(node.me()).filter(|me| !census.having.contains(&me.0));
+    let changed = Vec::from_iter(me.into_iter().chain(gone.filter(|_| all_have(&map, &census))));
+    for &id in &changed {
+        ledger::set_lifespans(node, id, spans).await?;
+    }
+    if !changed.is_empty() {
+        census = ledger::span_census(node, spans).await?;
+    }
+    Ok(all_have(&map, &census).then_some(census.since))
+}
+
+fn all_have(map: &ClusterMap, census: &SpanCensus) -> bool {
     let may_own = |&id: &_| map.node(id).state != NodeState::Gone && map.may_hold_data(id);
-    Ok(map.node_ids().filter(may_own).all(|id| having.contains(&id)))
+    map.node_ids().filter(may_own).all(|id| census.having.contains(&id.0))
 }

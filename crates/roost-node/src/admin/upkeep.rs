@@ -34,7 +34,7 @@ pub async fn enlist(node: Handle) {
     node.shared().turns.release(&node);
     tokio::spawn(warn_when_behind(node.clone()));
     tokio::spawn(submit_details(node.clone()));
-    tokio::spawn(super::lifespans::await_agreement(node.clone()));
+    tokio::spawn(super::lifespans::announce_agreements(node.clone()));
     tokio::spawn(submit_returns(node.clone()));
 
     let me = node.folder().me;

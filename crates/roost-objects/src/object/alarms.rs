@@ -50,7 +50,7 @@ impl Alarms {
         keep_time_running(txn, object);
         let convergence = object.header.convergence;
         let task = object.header.next_task.map(|task| convergence.cluster_time(task.due));
-        let wanted = task.into_iter().chain(object.next_chore()).min();
+        let wanted = task.into_iter().chain(object.next_chore(wall)).min();
         let armed = object.header.alarm;
         let too_late = wanted.is_some_and(|wanted| armed.is_none_or(|armed| wanted < armed));
         let spent = object.alarm_has_rung(wall) && wanted.is_none_or(|wanted| wanted > wall);

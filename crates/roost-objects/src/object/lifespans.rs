@@ -4,6 +4,9 @@
 //! that has it. So a deploy that is taken back deletes nothing that it did not write, and where a
 //! shard knows of neither, the object stays. Once the nodes agree, the leader walks the objects and
 //! brings their alarms forward.
+//!
+//! An agreement speaks only of the writes before it. The next deploy may have begun since, and what
+//! that wrote keeps a longer span on the nodes that it has yet to reach.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -23,6 +26,10 @@ use crate::rows::{LIFESPANS, Presence, RowsExt};
 use crate::txn::Txn;
 
 const OBJECTS_PER_STEP: usize = 32;
+const AGREED_AT_ROW: &[u8] = b"t";
+
+/// What a write records if its build has no `expire_after`.
+const FOR_EVER: Duration = Duration::MAX;
 
 /// The `expire_after` of each class of a build.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,30 +41,52 @@ impl Lifespans {
     }
 }
 
+/// Every node has started with these spans, and none had others at that time.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Agreement {
+    pub spans: Lifespans,
+    pub at: Timestamp,
+}
+
 /// What a shard's note means for the objects of one class.
 #[derive(Clone, Copy)]
 pub enum Rollout {
+    /// The shard has no note, as before `finish-upgrade`. An object keeps its writer's span.
+    Unknown,
     /// Some node may lack this build's span. An object that was written from `since` on keeps its
     /// writer's span, and any other the `earlier` one.
-    Pending { since: Timestamp, earlier: Option<Duration> },
+    Pending { since: Timestamp, earlier: Option<Duration>, agreed_at: Timestamp },
     /// Every node has this build's span, so it applies whatever an object's alarm says.
-    Complete,
+    Complete { agreed_at: Timestamp },
 }
 
 impl Rollout {
-    /// No span has ever been agreed.
-    pub const UNKNOWN: Self = Self::Pending { since: Timestamp(0), earlier: None };
-
     /// How long an object lasts that was last `written` by a build with the `writers` span, if that
-    /// is known. This build's `own` span may always lengthen it.
+    /// is on record. This build's `own` span may always lengthen it.
     pub fn span(
         self,
         own: Option<Duration>,
         written: Timestamp,
         writers: Option<Duration>,
     ) -> Option<Duration> {
-        let Self::Pending { since, earlier } = self else { return own };
-        longer(own, writers.filter(|_| written >= since).or(earlier))
+        let (shards, agreed_at) = match self {
+            Self::Unknown => (writers, Timestamp(0)),
+            Self::Pending { since, earlier, agreed_at } => {
+                (writers.filter(|_| written >= since).or(earlier), agreed_at)
+            }
+            Self::Complete { agreed_at } => (own, agreed_at),
+        };
+        let newer = writers.filter(|_| written > agreed_at).unwrap_or_default();
+        Some(longer(own, shards)?.max(newer)).filter(|&span| span != FOR_EVER)
+    }
+
+    /// What a write by a build with the `own` span records.
+    pub fn record(self, own: Option<Duration>) -> Option<Duration> {
+        match self {
+            Self::Unknown => own,
+            Self::Pending { .. } => own.or(Some(FOR_EVER)),
+            Self::Complete { .. } => None,
+        }
     }
 }
 
@@ -94,8 +123,10 @@ impl NoteStage {
 pub struct LifespanSweep {
     /// As stored.
     note: Option<Note>,
-    /// Whether the nodes agreed at the last review, if there has been one.
-    reviewed: Option<bool>,
+    /// As stored: the time of the latest agreement that a leader of the shard has known.
+    agreed_at: Timestamp,
+    /// The time of this node's agreement at the last review, if there has been one.
+    reviewed: Option<Option<Timestamp>>,
     walk: Option<SweepCursor>,
 }
 
@@ -107,20 +138,30 @@ struct SweepCursor {
 
 impl LifespanSweep {
     pub fn load(log: &Leader<'_>) -> Self {
-        Self { note: log.space(&LIFESPANS).read(b""), reviewed: None, walk: None }
+        let rows = log.space(&LIFESPANS);
+        let agreed_at = rows.read(AGREED_AT_ROW).unwrap_or_default();
+        Self { note: rows.read(b""), agreed_at, reviewed: None, walk: None }
     }
 
-    /// Comes before a leader's first turn. `agreed` is this build's spans, once every node has them.
-    pub fn review(&mut self, txn: &mut Txn<'_>, agreed: Option<&Lifespans>) {
-        if self.reviewed.replace(agreed.is_some()) == Some(agreed.is_some()) {
+    /// Comes before a leader's first turn. `agreement` is on this build's spans, once every node has them.
+    pub fn review(&mut self, txn: &mut Txn<'_>, agreement: Option<&Agreement>) {
+        let (agreed, at) = agreement.map(|it| (&it.spans, it.at)).unzip();
+        if self.reviewed.replace(at) == Some(at) {
             return;
+        }
+        let renewed = at.filter(|&at| at > self.agreed_at);
+        if let Some(at) = renewed {
+            self.agreed_at = at;
+            txn.put(&LIFESPANS, Bytes::from_static(AGREED_AT_ROW), &at);
         }
         let own_span = |class: &str| txn.cx.classes.class(class).and_then(|it| it.expire_after);
         let is_own = |spans: &Lifespans| spans.0.iter().all(|(it, &span)| own_span(it) == span);
         let changing = self.note.as_ref().map(|it| it.stage).filter(|it| it.since().is_some());
         let stage = changing.unwrap_or(NoteStage::Changing(txn.cx.now.wall));
         let note = match (self.note.as_ref().map(|note| &note.spans), agreed) {
-            (noted, Some(agreed)) if changing.is_some() || noted != Some(agreed) => {
+            (noted, Some(agreed))
+                if changing.is_some() || renewed.is_some() || noted != Some(agreed) =>
+            {
                 let has_expiry = agreed.0.values().any(Option::is_some);
                 let stage = if has_expiry { NoteStage::Sweeping } else { NoteStage::Swept };
                 Some(Note { spans: agreed.clone(), stage })
@@ -145,11 +186,13 @@ impl LifespanSweep {
     }
 
     pub fn rollout(&self, class: &str) -> Rollout {
-        let Some(note) = &self.note else { return Rollout::UNKNOWN };
+        let Self { note: Some(ref note), agreed_at, .. } = *self else { return Rollout::Unknown };
         match (note.stage.since(), note.spans.0.get(class)) {
-            (Some(since), noted) => Rollout::Pending { since, earlier: noted.copied().flatten() },
-            (None, Some(_)) => Rollout::Complete,
-            (None, None) => Rollout::UNKNOWN,
+            (Some(since), noted) => {
+                Rollout::Pending { since, earlier: noted.copied().flatten(), agreed_at }
+            }
+            (None, Some(_)) => Rollout::Complete { agreed_at },
+            (None, None) => Rollout::Unknown,
         }
     }
 

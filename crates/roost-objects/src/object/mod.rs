@@ -26,7 +26,7 @@ use roost_types::time::{Instant, Timestamp};
 pub use self::alarms::{Alarms, disarm, object_of_alarm};
 pub use self::leap::LastLeap;
 use self::lifespans::Rollout;
-pub use self::lifespans::{LifespanSweep, Lifespans};
+pub use self::lifespans::{Agreement, LifespanSweep, Lifespans};
 pub use self::precedence::Precedence;
 use self::rate::TurnRate;
 pub use self::receipts::{receipts, store_retired_receipts};
@@ -44,6 +44,8 @@ const LONG_RUN_OF_TIMERS: Duration = Duration::from_millis(2);
 
 /// An empty object stays until its attempts have expired, so they need not go to its registrar.
 const RETIRE_AFTER: Duration = Duration::from_secs(15);
+
+const SHORTEST_REMINDER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Life {
@@ -78,7 +80,7 @@ pub struct Object {
     pub expire_after: Option<Duration>,
     /// How far that span has come among the nodes.
     pub rollout: Rollout,
-    /// Kept only if its class expires.
+    /// Loaded only if its class expires.
     pub last_write: LastWrite,
     pub waiting: FairQueue,
     /// A turn that may write is running, so no other may start.
@@ -141,7 +143,7 @@ impl Object {
     }
 
     fn has_expired(&self, wall: Timestamp) -> bool {
-        let is_certain = matches!(self.rollout, Rollout::Complete) && self.can_run();
+        let is_certain = matches!(self.rollout, Rollout::Complete { .. }) && self.can_run();
         (is_certain || self.alarm_has_rung(wall)) && self.expires_at().is_some_and(|at| at <= wall)
     }
 
@@ -164,8 +166,7 @@ impl Object {
     /// A write gives the object this build's span, which needs no record once every node has it.
     pub fn on_write(&mut self, time: Timestamp) {
         self.renew(time);
-        let is_agreed = matches!(self.rollout, Rollout::Complete);
-        self.last_write.span = self.expire_after.filter(|_| !is_agreed);
+        self.last_write.span = self.rollout.record(self.expire_after);
     }
 
     pub fn on_timer(&mut self, now: Instant) {
@@ -213,8 +214,18 @@ impl Object {
         (is_spent && !self.is_kept()).then(|| self.header.convergence.cluster_time(time + idle))
     }
 
+    /// When its alarm rings next, if this build cannot tell its span. The last release may return
+    /// until `finish-upgrade`, and it expires an object only by an alarm.
+    fn reminder(&self, wall: Timestamp) -> Option<Timestamp> {
+        let is_unknown = matches!(self.rollout, Rollout::Unknown) && self.last_write.span.is_none();
+        let span = self.expire_after.filter(|_| is_unknown)?;
+        let due = self.header.expires_at(self.last_write.at, span)?;
+        Some(if due > wall { due } else { wall + span.max(SHORTEST_REMINDER) })
+    }
+
     /// In the cluster's time.
-    pub fn next_chore(&self) -> Option<Timestamp> {
-        [self.keys_expire_at(), self.expires_at(), self.retires_at()].into_iter().flatten().min()
+    pub fn next_chore(&self, wall: Timestamp) -> Option<Timestamp> {
+        let expiry = self.expires_at().or_else(|| self.reminder(wall));
+        [self.keys_expire_at(), expiry, self.retires_at()].into_iter().flatten().min()
     }
 }

@@ -28,7 +28,8 @@ pub fn save(txn: &mut Txn<'_>, alarms: &mut Alarms, object: &mut Object, patch: 
     assert!(object.life == Life::Here, "{:?} was written after it left", object.key);
     let mut patch = end_reservation(txn, object, patch);
     alarms.arm(txn, object);
-    if object.expire_after.is_some() && object.header.schema.is_some() {
+    let may_expire = object.expire_after.or(object.last_write.span).is_some();
+    if may_expire && object.header.schema.is_some() {
         patch = object.last_write.save(&object.header, patch);
     }
     txn.write(&object.space, patch.with(HEADER_ROW.into(), &object.header.row()))

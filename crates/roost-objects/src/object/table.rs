@@ -96,7 +96,7 @@ impl Objects {
             instance: self.instances,
             class_schema: class.map(|class| class.schema),
             expire_after,
-            rollout: Rollout::UNKNOWN,
+            rollout: Rollout::Unknown,
             last_write: last_write.unwrap_or_default(),
             waiting: FairQueue::default(),
             running: false,

@@ -79,10 +79,13 @@ pub fn inspect(sim: &mut Sim, object: &ObjectKey) -> Inspection {
 
 /// How many rows of the object's space there are on all running nodes together.
 pub fn rows_anywhere(sim: &Sim, object: &ObjectKey) -> usize {
+    rows_in(sim, &object.into())
+}
+
+pub fn rows_in(sim: &Sim, space: &roost_core::storage::Space) -> usize {
     let everything = (Bound::Unbounded, Bound::Unbounded);
     let shards = sim.nodes().filter_map(|id| sim.core(id)).map(|core| core.shards());
-    let views = shards.flat_map(|shards| {
-        shards.readable().map(|shard| shards.storage().committed(shard, &object.into()))
-    });
+    let views = shards
+        .flat_map(|shards| shards.readable().map(|shard| shards.storage().committed(shard, space)));
     views.map(|view| view.scan(everything, Direction::Ascending, usize::MAX).len()).sum()
 }

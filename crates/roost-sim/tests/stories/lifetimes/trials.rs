@@ -1,5 +1,7 @@
 //! A shorter `expire_after` that only some nodes have deletes nothing that they did not write.
 
+use roost_core::ids::NodeId;
+use roost_core::storage::Space;
 use roost_sdk::{App, Class};
 use roost_sim::{Seed, Sim, metros, object_key, secs};
 use serde_json::{Value, json};
@@ -8,7 +10,7 @@ use super::expiry::{
     HourCode, LastingCode, ShortCode, code, guess_wrong, issued_under, move_to, secret,
 };
 use crate::failed_work::deploy;
-use crate::raw::{read, write};
+use crate::raw::{read, rows_in, write};
 
 /// Gives the build to every node but one, which has no objects.
 fn deploy_to_most<Build: Class>(sim: &mut Sim) {
@@ -26,6 +28,10 @@ fn try_short_span(sim: &mut Sim) {
     sim.install(App::new().with_class::<ShortCode>());
     sim.restart(node);
     sim.wait_until_healthy();
+    wait_for_owner(sim, node);
+}
+
+fn wait_for_owner(sim: &mut Sim, node: NodeId) {
     sim.eventually(secs(60), |sim| {
         (sim.owner(&code()) == Some(node)).then_some(()).ok_or("it is elsewhere".to_owned())
     });
@@ -120,6 +126,54 @@ fn one_node_that_is_rolled_back_keeps_what_a_longer_span_wrote() {
         try_short_span(&mut sim);
         assert_kept_through_a_refusal(&mut sim);
     }
+}
+
+/// Issues the code in London under a longer span, and moves it to the one node that has the short.
+fn lengthened_but_for_one_node<Build: Class>() -> Sim {
+    let mut sim = issued_under::<ShortCode>();
+    let last = sim.node("nyc1");
+    sim.install(App::new().with_class::<Build>());
+    for id in sim.others(&[last]) {
+        sim.restart(id);
+        sim.wait_until_healthy();
+    }
+    issue(&mut sim);
+    move_to(&mut sim, "lon1");
+    issue(&mut sim);
+    move_to(&mut sim, "nyc1");
+    wait_for_owner(&mut sim, last);
+    sim
+}
+
+#[test]
+fn the_last_node_with_a_short_span_keeps_what_a_longer_one_wrote() {
+    for sim in [lengthened_but_for_one_node::<HourCode>, lengthened_but_for_one_node::<LastingCode>]
+    {
+        assert_kept_through_a_refusal(&mut sim());
+    }
+}
+
+#[test]
+fn what_a_longer_span_wrote_expires_once_its_deploy_is_taken_back() {
+    let mut sim = lengthened_but_for_one_node::<LastingCode>();
+    sim.install(App::new().with_class::<ShortCode>());
+    for id in sim.others(&[sim.node("nyc1")]) {
+        sim.restart(id);
+        sim.wait_until_healthy();
+    }
+    sim.run_for(secs(10));
+    assert_eq!(secret(&mut sim), Value::Null);
+}
+
+// The interim release, which may return, expires an object only by its alarm.
+#[test]
+fn an_old_object_keeps_an_alarm_before_finish_upgrade() {
+    let mut sim = before_finish_upgrade::<LastingCode>();
+    deploy(&mut sim, App::new().with_class::<ShortCode>());
+    guess_wrong(&mut sim, 1);
+    sim.run_for(secs(1800));
+    assert_eq!(secret(&mut sim), 4711);
+    assert!(rows_in(&sim, &Space(b"A"[..].into())) > 0, "no shard has an alarm");
 }
 
 // The code's last write recorded no span, as those of the interim release do not.
