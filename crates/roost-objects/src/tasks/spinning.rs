@@ -14,6 +14,8 @@ use crate::rows::{RowsExt, TASK, TaskId};
 
 /// For each object. A delete waits for any others.
 const CHAINS_FOLLOWED: usize = 16;
+/// The most that a delete passes: each chain's timer, and a few effects of each.
+const TASKS_PASSED: usize = 4 * CHAINS_FOLLOWED;
 
 /// The timers that a timer's turn sets for now.
 #[derive(Default)]
@@ -79,13 +81,16 @@ impl Tasks<'_, '_> {
         object.chains.iter().any(|it| it.next == id && self.has_run_away(it.length, it.is_idle))
     }
 
-    /// Whether tasks are due, and all are runaway timers.
+    /// Whether a runaway timer is due, and nothing else but the start of effects, which outlive a delete.
     pub fn is_only_spinning(&self, object: &Object, wall: Timestamp) -> bool {
+        let is_due = |id: &TaskId| id.due <= object.time(wall);
         let is_runaway = |id| self.is_runaway(object, id);
-        object.header.next_task.is_some_and(is_runaway) && {
-            let first = self.txn.space(&object.space).under(TASK, None, CHAINS_FOLLOWED + 1);
-            let mut first = first.iter().map(|(row, _)| TaskId::of_row(row));
-            first.all(|id| id.due > object.time(wall) || is_runaway(id))
+        let is_effect = |id| matches!(self.task(object, id), Some((Task::Effect { .. }, _)));
+        object.chains.iter().any(|chain| is_due(&chain.next) && is_runaway(chain.next)) && {
+            let first = self.txn.space(&object.space).under(TASK, None, TASKS_PASSED + 1);
+            let due = first.iter().map(|(row, _)| TaskId::of_row(row)).take_while(is_due);
+            let due = Vec::from_iter(due);
+            due.len() <= TASKS_PASSED && due.into_iter().all(|id| is_runaway(id) || is_effect(id))
         }
     }
 }

@@ -36,13 +36,13 @@ impl Auction {
         }
     }
 
-    /// Never ends. If it `writes`, each turn changes a row too.
     pub fn spin_with_effect(&mut self, turn: &mut Turn<Self>) {
         self.results.push(&0);
         turn.run(Announce { token: 1 });
         turn.set_timer("spin", turn.now(), Self::CALL.spin_with_effect());
     }
 
+    /// Never ends. If it `writes`, each turn changes a row too.
     pub fn spin(&mut self, turn: &mut Turn<Self>, writes: bool) {
         if writes {
             self.results.push(&0);
@@ -156,8 +156,7 @@ fn a_delete_passes_two_runaways_but_not_before_their_time() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_delete_passes_a_runaway_timer_that_runs_effects() {
+fn a_delete_passes_a_runaway_timer_that_runs_effects() {
     let deleted = delete_after("spin_with_effect", json!({}));
-    assert!(deleted.is_some(), "KNOWN BUG: one of its effects is always due");
+    assert!(deleted.is_some(), "one of its effects is always due");
 }
