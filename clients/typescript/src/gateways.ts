@@ -28,7 +28,12 @@ const FIRST_STAY_MS = 50;
 const WATCH_GRACE_MS = 250;
 /** Is refused for want of the time, in place of a large write. */
 const ASK_TIME: Request = {
-  overHttp: () => ({ method: "GET", path: "/v1/time", headers: { "roost-stamp": "0" } }),
+  overHttp: () => ({
+    method: "GET",
+    path: "/v1/time",
+    headers: { "roost-stamp": "0" },
+    ignoresResult: true,
+  }),
 };
 
 export type Token = string | (() => string | Promise<string>);

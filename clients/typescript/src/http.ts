@@ -40,16 +40,22 @@ export class Http {
     if (token !== undefined) headers.set("authorization", `Bearer ${token}`);
     const attempt = new AbortController();
     const init = { method, headers, body, signal: attempt.signal };
-    const reply = this.#exchange(gateway + path, init, trickle);
+    const parse = request.ignoresResult ? () => undefined : readJson;
+    const reply = this.#exchange(gateway + path, init, trickle, parse);
     return { reply, cancel: () => attempt.abort(), length: body?.length ?? 0 };
   }
 
-  async #exchange(url: string, init: RequestInit, trickle: Trickle): Promise<Success | Failure> {
+  async #exchange(
+    url: string,
+    init: RequestInit,
+    trickle: Trickle,
+    parse: (text: string) => unknown,
+  ): Promise<Success | Failure> {
     const response = await this.fetch(url, init);
     const { ok, headers } = response;
     const owner = headers.get("roost-owner") ?? undefined;
     const time = headers.get("roost-time") ?? undefined;
-    if (ok) return { body: readJson(await readText(response, trickle)), owner, time };
+    if (ok) return { body: parse(await readText(response, trickle)), owner, time };
     const retryAfterMs = (Number(headers.get("retry-after")) || 0) * 1000;
     const isStale = response.status === STALE_STAMP && isProblem(response);
     const correction = isStale ? (readJson(await response.clone().text()) as Correction) : {};

@@ -64,6 +64,14 @@ test("a large first write is sent once, whether or not its node tells the time",
   }
 });
 
+test("a proxy's own page in place of the time holds up no large first write", async (t) => {
+  const page: Step = (response) => void response.end("<!doctype html>");
+  const gateway = await fakeGateway(t, page, answer(null, 1));
+  await logAt(gateway).call("append", { text: "x".repeat(100_000) });
+  const types = gateway.requests.map((it) => it["content-type"]);
+  assert.deepEqual(types, [undefined, "application/json"]);
+});
+
 test("a node that has no time does not set the client's", async (t) => {
   const timeless: Step = (response) => answer(null, 1)(response.setHeader("roost-time", "0"));
   const gateway = await fakeGateway(t, timeless, hangUp, stale(TIME), answer(null, 2));
