@@ -44,5 +44,4 @@ the same 7 ms. A fixed penalty would have put a hot method on the slow path for 
 - Four hung objects make their method unavailable on that node until it restarts.
 - "Slow" is wall time, since a handler that sleeps uses no CPU. A starved machine therefore names
   handlers that did nothing wrong.
-- Effects and edge handlers are tenant code too, and share one other thread. One that blocks delays
-  the rest of them, but no object.
+- Effects and edge handlers are tenant code too, and have [threads of their own](bugs/k28-blocking-handler-stops-effects.md).

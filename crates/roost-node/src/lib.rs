@@ -14,6 +14,7 @@ mod connection;
 mod counters;
 pub mod disk;
 mod driver;
+mod effects;
 mod faults;
 mod file_work;
 mod handle;

@@ -27,7 +27,7 @@ use crate::disk::Disks;
 use crate::inbox::Event;
 use crate::turns::Ran;
 use crate::workers::{Answers, Asker};
-use crate::{Handle, tenant};
+use crate::{Handle, effects};
 use cores::Cores;
 use link_thread::{Command, LinkThread};
 use rest::Rest;
@@ -205,7 +205,7 @@ impl Driver {
                 }
                 Output::Update(watch, answer) => self.node.shared().watches.publish(watch, answer),
                 Output::Stalled(watch, is) => self.node.shared().watches.set_stalled(watch, is),
-                Output::RunEffect(effect) => tenant::run_effect(&self.node, effect),
+                Output::RunEffect(effect) => effects::run_effect(&self.node, effect),
             }
         }
         self.node.shared().watches.on_round();

@@ -27,8 +27,11 @@ use crate::Handle;
 use crate::clients::token::Grant;
 use crate::clients::{Account, Place, Problem, Response, call_log};
 use crate::config::DEFAULT_TENANT;
+use crate::tenant::Unfinished;
 
 const ANSWERS_WITHIN: Duration = Duration::from_secs(30);
+/// A handler waits this long for a thread, if others of its route keep them all busy or blocked.
+const BEGINS_WITHIN: Duration = Duration::from_secs(4);
 
 pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let node = exchange.node.clone();
@@ -46,6 +49,9 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let asker = identity.as_ref().map(|it| it.caller.clone());
     // The router words the refusal, for which it needs no body.
     let is_admitted = node.app().route_admits(method, path, asker.as_ref());
+    let routes = &node.shared().tenant.routes;
+    let pool =
+        routes.pool(node.app().route_name(method, path).filter(|_| is_admitted).unwrap_or(""));
     if is_admitted && !method.is_safe() {
         exchange.account().admit_write()?;
     }
@@ -74,15 +80,22 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         has_written: Arc::clone(&has_written),
     };
     let handler = node.app().serve(request, asker, Arc::new(objects));
-    // The inner timeout frees the handler's memory. The outer one answers even if it blocks.
-    let handling = node.shared().tenant.runtime().spawn(async move {
+    let run = pool.spawn(handler.instrument(trace.map_or_else(Span::none, |it| it.span())));
+    // The inner timeout frees the handler's memory, and goes on if the client leaves. The outer one
+    // answers even if a task that a handler has spawned blocks that runtime.
+    let handling = routes.runtime().spawn(async move {
         let _share = share;
-        timeout(ANSWERS_WITHIN, handler.instrument(trace.map_or_else(Span::none, |it| it.span())))
-            .await
+        timeout(ANSWERS_WITHIN, run.output(BEGINS_WITHIN)).await
     });
-    let Ok(Ok(Ok(response))) = timeout(ANSWERS_WITHIN, handling).await else {
-        let late = Problem::new(504, "handler_timeout", "the edge handler did not answer in time");
-        return Err(late.with_outcome(Outcome::Unknown));
+    let response = match timeout(ANSWERS_WITHIN, handling).await {
+        Ok(Ok(Ok(Ok(response)))) => response,
+        Ok(Ok(Ok(Err(Unfinished::NeverBegan)))) => {
+            return Err(Problem::new(503, "unavailable", "this route's threads are all taken"));
+        }
+        _ => {
+            let detail = "the edge handler did not answer in time";
+            return Err(Problem::new(504, "handler_timeout", detail).with_outcome(Outcome::Unknown));
+        }
     };
     exchange.may_overdraw |= has_written.load(Relaxed);
     Ok(response.map(|body| Either::Left(Full::new(body))))

@@ -159,4 +159,10 @@ fn handlers(page: &mut Page, node: &Handle) {
     page.family("roost_slow_turns_total", "Turns that took 10 ms or more.", turns);
     let threads = slow.iter().map(|&(method, _, count)| (labels(method), ConstGauge::new(count)));
     page.family("roost_slow_threads", "Threads that a slow method occupies now.", threads);
+    // The names of effects and routes are from the tenant's code too, but may be any text.
+    let stuck = node.shared().tenant.stuck_threads().into_iter().filter(|it| it.1 > 0);
+    let stuck = stuck.map(|(name, count)| {
+        ([("handler", name.replace(['"', '\\', '\n'], "_"))], ConstGauge::new(count))
+    });
+    page.family("roost_stuck_threads", "Threads that a handler has not given back.", stuck);
 }

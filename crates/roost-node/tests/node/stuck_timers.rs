@@ -5,7 +5,7 @@ use std::time::Duration;
 use roost_sdk::serde_json::json;
 
 use crate::cluster::{Cluster, eventually};
-use crate::known_bugs::slow_handlers::{FOR_EVER_MS, comes_within, offer};
+use crate::slow_handlers::{FOR_EVER_MS, comes_within, offer};
 
 // The timer's method is stuck on four other objects of the node.
 #[tokio::test]

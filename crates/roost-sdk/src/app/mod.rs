@@ -184,6 +184,10 @@ impl App {
         self.effects.attempt(name, key, args, is_awaited)
     }
 
+    pub fn has_effect(&self, name: &str) -> bool {
+        self.effect_types.contains_key(name)
+    }
+
     /// Fails if the effect has a member that this build lacks, and so must wait for another.
     pub fn check_effect(&self, gaps: &Gaps, name: &str, args: &[u8]) -> Result<(), Failure> {
         self.effect_types.get(name).map_or(Ok(()), |effect| effect.check_effect(name, args, gaps))
@@ -221,6 +225,11 @@ impl App {
 
     pub fn has_route(&self, method: &http::Method, path: &str) -> bool {
         self.router.has(method, path)
+    }
+
+    /// The method and pattern of the route that matches, such as `GET /sales/{sale}`.
+    pub fn route_name(&self, method: &http::Method, path: &str) -> Option<&str> {
+        self.router.name(method, path)
     }
 
     /// Whether [`serve`](Self::serve) would run a handler for this caller.

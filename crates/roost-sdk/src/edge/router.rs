@@ -77,8 +77,10 @@ pub(crate) struct Router {
     pub names: BTreeSet<String>,
 }
 
-type Paths = matchit::Router<(Audience, Arc<Handler>)>;
-type Match<'router, 'path> = matchit::Match<'router, 'path, &'router (Audience, Arc<Handler>)>;
+/// The last is the route's name.
+type Entry = (Audience, Arc<Handler>, String);
+type Paths = matchit::Router<Entry>;
+type Match<'router, 'path> = matchit::Match<'router, 'path, &'router Entry>;
 
 impl Router {
     pub fn insert<F>(&mut self, route: Route, handler: impl Fn(Edge) -> F + Send + Sync + 'static)
@@ -92,8 +94,10 @@ impl Router {
             "the route `{path}` must start with `/` and lie outside Roost's own paths"
         );
         let handler: Arc<Handler> = Arc::new(move |edge| handler(edge).boxed());
-        self.names.insert(format!("{method} {path}"));
-        let inserted = self.paths.entry(method).or_default().insert(path, (audience, handler));
+        let name = format!("{method} {path}");
+        self.names.insert(name.clone());
+        let inserted =
+            self.paths.entry(method).or_default().insert(path, (audience, handler, name));
         inserted.unwrap_or_else(|error| panic!("the route `{path}` cannot be added: {error}"));
     }
 
@@ -127,6 +131,10 @@ impl Router {
         self.route(method, path).is_some()
     }
 
+    pub fn name(&self, method: &Method, path: &str) -> Option<&str> {
+        self.route(method, path).map(|matched| matched.value.2.as_str())
+    }
+
     pub fn admits(&self, method: &Method, path: &str, caller: Option<&Caller>) -> bool {
         self.route(method, path).is_some_and(|matched| matched.value.0.admit(caller).is_ok())
     }
@@ -155,7 +163,7 @@ impl Router {
     fn find(&self, mut edge: Edge) -> Result<(Arc<Handler>, Edge), Problem> {
         let matched = self.route(edge.request.method(), edge.request.uri().path());
         let matched = matched.expect("a request with no route has been refused");
-        let (audience, handler) = matched.value;
+        let (audience, handler, _) = matched.value;
         audience.admit(edge.caller.as_ref())?;
         for (name, encoded) in matched.params.iter() {
             let value = percent_decode_str(encoded).decode_utf8();

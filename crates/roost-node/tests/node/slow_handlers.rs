@@ -1,4 +1,4 @@
-//! Tenant code that is slow, or never returns, harms more than itself.
+//! Tenant code that is slow, or never returns, harms only itself.
 
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -6,20 +6,37 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use roost_sdk::edge::{self, Route};
 use roost_sdk::serde_json::{Value, json};
-use roost_sdk::{App, Cell, Class, State, Turn, class};
+use roost_sdk::{App, Cell, Class, Effect, Outcome, State, Turn, class, data};
 
 use crate::client::{Client, Reply};
 use crate::cluster::{Cluster, SITES, eventually};
 
 pub const FOR_EVER_MS: u64 = 3_600_000;
 const BLOCKING: &str = "the edge handler blocks";
+const PRINTING: &str = "the effect begins";
 
 pub fn add_to(app: App) -> App {
+    let app = app.with_effect(|_key, Print { millis }| async move {
+        tracing::info!(millis, "{PRINTING}");
+        sleep(Duration::from_millis(millis));
+        Ok(())
+    });
     app.with_class::<Offer>().with_route(Route::get("/announce-and-block").public(), |_| async {
         tracing::info!("{BLOCKING}");
         sleep(Duration::from_millis(FOR_EVER_MS));
         Ok(edge::json(&()))
     })
+}
+
+/// Blocks its thread for that long.
+#[data]
+pub struct Print {
+    millis: u64,
+}
+
+impl Effect for Print {
+    const NAME: &'static str = "print";
+    type Output = ();
 }
 
 #[derive(State)]
@@ -37,6 +54,16 @@ impl Offer {
 
     pub fn is_closed(&self) -> bool {
         self.is_closed.get()
+    }
+
+    pub fn print_and_close(&mut self, turn: &mut Turn<Self>, millis: u64) {
+        self.is_closed.set(&false);
+        turn.run_then(Print { millis }, Self::CALL.on_printed());
+    }
+
+    #[roost(internal)]
+    fn on_printed(&mut self, outcome: Outcome<()>) {
+        self.is_closed.set(&outcome.is_ok());
     }
 
     #[roost(internal)]
@@ -64,8 +91,7 @@ pub async fn comes_within(limit: Duration, mut holds: impl AsyncFnMut() -> bool)
 
 // An edge handler blocks its thread, on whichever node owns the object.
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_a_handler_that_blocks_holds_up_no_effect() {
+async fn a_handler_that_blocks_holds_up_no_effect() {
     let cluster = Cluster::start().await;
     for node in 0..SITES.len() {
         let client = cluster.client(node);
@@ -77,7 +103,44 @@ async fn known_bug_a_handler_that_blocks_holds_up_no_effect() {
     until_applied(&client, "c@a/double", json!({})).await;
     let is_doubled = async || client.read("c@a/total").await.json["result"] == 2;
     let has_run = comes_within(Duration::from_secs(10), is_doubled).await;
-    assert!(has_run, "KNOWN BUG: an effect that takes no time has not run after 10 s");
+    assert!(has_run, "an effect that takes no time has not run after 10 s");
+}
+
+#[tokio::test]
+async fn an_effect_that_blocks_holds_up_no_other_of_its_kind_and_is_reported() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client(0);
+    let print = async |id: &str, millis: u64| {
+        let (keyed, args) = (client.with("idempotency-key", id), json!({"millis": millis}));
+        let call = async || offer(&keyed, id, "print_and_close", args.clone()).await.status == 200;
+        eventually("it is ordered", call).await;
+    };
+    print("stuck@a", FOR_EVER_MS).await;
+    let has_begun = async || (0..SITES.len()).any(|node| cluster.log(node).contains(PRINTING));
+    eventually("the first blocks", has_begun).await;
+    print("quick@a", 0).await;
+    let is_closed =
+        async || offer(&client, "quick@a", "is_closed", json!({})).await.json["result"] == true;
+    eventually("the second ends", is_closed).await;
+    let stuck = r#"roost_stuck_threads{handler="print"}"#;
+    eventually("the first is reported", async || cluster.metric(stuck).await > 0.0).await;
+}
+
+#[tokio::test]
+async fn a_route_whose_threads_are_all_blocked_refuses_and_other_routes_answer() {
+    const THREADS: usize = 16;
+    let cluster = Cluster::start().await;
+    let client = cluster.client(0);
+    for blocked in 1..=THREADS {
+        let client = cluster.client(0);
+        tokio::spawn(async move { client.get("/announce-and-block").await });
+        eventually(BLOCKING, async || cluster.log(0).matches(BLOCKING).count() == blocked).await;
+    }
+    let refused = client.get("/announce-and-block").await;
+    assert_eq!(refused.refusal(), (503, "unavailable"));
+    assert_eq!(refused.json["outcome"], "not_applied");
+    assert_eq!(client.get("/logo").await.status, 200);
+    assert_eq!(cluster.log(0).matches(BLOCKING).count(), THREADS);
 }
 
 /// Calls a counter once, however many tries that takes.
