@@ -188,14 +188,14 @@ fn an_answer_holds_while_members_change() {
 
 #[test]
 #[ignore = "takes minutes"]
-fn an_answer_holds_through_a_restart_among_three_leaders() {
-    assert_safe(Bounds { restarts: 1, ..ELECTIONS });
+fn an_answer_holds_through_two_restarts_among_three_leaders() {
+    assert_safe(Bounds { restarts: 2, ..ELECTIONS });
 }
 
 #[test]
 #[ignore = "takes minutes"]
-fn an_answer_holds_through_two_crashes_before_a_sync() {
-    assert_safe(Bounds { restarts: 2, ..CRASHES });
+fn an_answer_holds_through_three_crashes_before_a_sync() {
+    assert_safe(Bounds { restarts: 3, ..CRASHES });
 }
 
 #[test]
