@@ -6,12 +6,13 @@
 use std::time::Duration;
 
 use roost_raft::Shards;
+use roost_sdk::runtime::Caller;
 use roost_types::Context;
 use roost_types::cluster::Slot;
 use roost_types::collections::Map;
 use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::request::{
-    AttemptId, Location, Problem, Reply, ReplyTo, Request, Response, SendTime, Verdict,
+    AttemptId, Delivery, Location, Operation, Problem, Reply, ReplyTo, Request, Response, SendTime, Verdict,
     is_long_pause,
 };
 use roost_types::time::{Era, Instant, Now, Timestamp, backoff};
@@ -21,6 +22,7 @@ use super::dispatcher::Dispatcher;
 use super::lanes::goes_by;
 use super::locations::Locations;
 use super::pending::{Next, PendingRequest, Stage, TRY_BITS};
+use super::rechecks::Rechecks;
 use super::request_table::RequestTable;
 use super::throttle::Throttles;
 use crate::io::ClientId;
@@ -45,10 +47,13 @@ const MAX_RELEASED_AT_ONCE: usize = 64;
 const SKEW_LIFE: Duration = Duration::from_secs(2);
 /// About 60,000 small requests. Those for a shard with no leader may take half.
 const MAX_BYTES: usize = 64 << 20;
+/// A second one makes up for a holder that has missed a move.
+const HOLDERS_RECHECKED: usize = 2;
 
 pub(super) struct Gateway {
     pub locations: Locations,
     requests: RequestTable,
+    rechecks: Rechecks,
     bytes: usize,
     /// Both start at random, so that they do not repeat after a restart.
     last_id: u64,
@@ -64,6 +69,7 @@ impl Gateway {
         Self {
             locations: Locations::default(),
             requests: RequestTable::default(),
+            rechecks: Rechecks::default(),
             bytes: 0,
             last_id: cx.random.u64(..) << TRY_BITS,
             last_nonce: cx.random.u64(..),
@@ -103,6 +109,9 @@ impl Gateway {
     ) {
         let id = reply.try_id >> TRY_BITS << TRY_BITS;
         let Some(mut pending) = self.requests.take(id) else {
+            if let Verdict::Answered { location, .. } = reply.verdict {
+                self.on_rechecked(cx, id, location);
+            }
             return;
         };
         self.learn(cx, dispatcher, &mut pending, &reply.verdict);
@@ -186,6 +195,7 @@ impl Gateway {
             match pending.stage {
                 _ if pending.deadline <= now => self.fail(out, pending, Problem::Unavailable),
                 Stage::Parked if dispatcher.is_lost(pending.shard) => {
+                    self.recheck(cx, out, dispatcher, id, &pending.request.object);
                     self.park(cx, out, dispatcher, id, pending)
                 }
                 Stage::Awaiting if let Some(grace) = pending.grace.take() => {
@@ -211,6 +221,7 @@ impl Gateway {
 
     pub fn validate(&self) {
         assert_eq!(self.requests.validate(), self.bytes, "a request was dropped with no response");
+        self.rechecks.validate();
         self.locations.directory.validate();
     }
 
@@ -318,6 +329,42 @@ impl Gateway {
         let holder =
             holders.into_iter().find(|&it| it == cx.me || dispatcher.is_responsive(cx, it));
         holder.filter(|&holder| holder != cx.me)
+    }
+
+    /// Asks for the object of a parked request by way of its registrar and its nearest holders.
+    fn recheck(
+        &mut self,
+        cx: &Context,
+        out: &mut Outbox,
+        dispatcher: &mut Dispatcher,
+        id: u64,
+        object: &ObjectKey,
+    ) {
+        // Shards that a full network has cost their leaders return only once it has drained.
+        if cx.must_spare_network() {
+            return;
+        }
+        self.last_id = self.last_id.wrapping_add(1 << TRY_BITS);
+        if !self.rechecks.join(cx.now.instant, object, id, self.last_id) {
+            return;
+        }
+        let registrar = cx.map.registrar(Slot::of(object));
+        let registrar = (!dispatcher.is_lost(registrar)).then_some(Address::Shard(registrar));
+        let holders = self.locations.directory.holders(cx, object).into_iter();
+        let holders = holders.filter(|&it| it != cx.me && dispatcher.is_responsive(cx, it));
+        let ways = registrar.into_iter().chain(holders.take(HOLDERS_RECHECKED).map(Address::Node));
+        for (way, number) in ways.zip(0..) {
+            let inspection = Request::new(object.clone(), Operation::Inspect, Caller::Itself);
+            let reply_to = ReplyTo { gateway: cx.me, try_id: self.last_id + number };
+            out.post(way, Message::Delivery(Delivery::first(inspection, reply_to)));
+        }
+    }
+
+    /// An owner has answered, so the requests that waited for the recheck `id` may go to it.
+    fn on_rechecked(&mut self, cx: &mut Context, id: u64, location: Option<Location>) {
+        let Some((object, requests)) = self.rechecks.close(id) else { return };
+        self.locations.correct(cx, &object, location);
+        requests.into_iter().for_each(|id| self.requests.unpark(cx, id));
     }
 
     fn stamp(&mut self, cx: &Context, shard: ShardId) -> AttemptId {

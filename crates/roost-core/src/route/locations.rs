@@ -7,6 +7,7 @@ use std::mem;
 
 use roost_raft::Shards;
 use roost_types::Context;
+use roost_types::cluster::Slot;
 use roost_types::collections::Map;
 use roost_types::ids::{MoveNumber, ObjectKey};
 use roost_types::request::Location;
@@ -66,6 +67,15 @@ impl Locations {
             self.young.clear();
         }
         self.young.insert(hash, newer.unwrap_or(location));
+    }
+
+    /// Replaces all hints by its owner's word. With `None`, the id is unborn at its registrar.
+    pub fn correct(&mut self, cx: &Context, object: &ObjectKey, location: Option<Location>) {
+        let shard = cx.map.registrar(Slot::of(object));
+        let at_registrar = Location { shard, move_number: MoveNumber(0), via: None };
+        self.directory.keep_only(object, location.map(|at| at.shard));
+        self.forget(object.stable_hash());
+        self.learn(cx, object, location.or(Some(at_registrar)));
     }
 
     pub fn on_message(

@@ -5,6 +5,7 @@
 //!
 //! - The `gateway` retries a client's request until it has an answer or its time is up.
 //! - The `directory` tells it where an object is that it has never asked for.
+//! - `rechecks` find an object that is not in the lost shard where it was last seen.
 //! - The `commit_gate` holds a provisional reply until its entry is committed.
 //! - The `dispatcher` carries a message to a node or to a shard's leader, and a request at most
 //!   once.
@@ -20,6 +21,7 @@ mod lanes;
 mod leaders;
 mod locations;
 mod pending;
+mod rechecks;
 mod request_table;
 mod throttle;
 

@@ -60,11 +60,18 @@ impl RequestTable {
     ) {
         for (&id, pending) in &mut self.waiting {
             if wanted(cx, pending) {
-                self.backlog.push(id, Pace::of_writes_to(cx, pending.shard));
-                let due = cx.now.instant + LONGEST_BACKLOG.mul_f32(cx.random.f32());
-                (pending.stage, pending.due) = (Stage::InBacklog, pending.deadline.min(due));
-                self.sweep_at = earliest(self.sweep_at, pending.due);
+                let due = join_backlog(cx, &mut self.backlog, id, pending);
+                self.sweep_at = earliest(self.sweep_at, due);
             }
+        }
+    }
+
+    /// Moves the request to the backlog if it is still parked, now that its object has been found.
+    pub fn unpark(&mut self, cx: &mut Context, id: u64) {
+        if let Some(pending) = self.waiting.get_mut(&id).filter(|it| it.stage == Stage::Parked) {
+            pending.misled_by = None;
+            let due = join_backlog(cx, &mut self.backlog, id, pending);
+            self.sweep_at = earliest(self.sweep_at, due);
         }
     }
 
@@ -117,4 +124,17 @@ impl RequestTable {
     fn is_at(&self, id: u64, stage: Stage) -> bool {
         self.get(id).is_some_and(|pending| pending.stage == stage)
     }
+}
+
+/// Returns when it leaves at the latest.
+fn join_backlog(
+    cx: &mut Context,
+    backlog: &mut Backlog,
+    id: u64,
+    pending: &mut PendingRequest,
+) -> Instant {
+    backlog.push(id, Pace::of_writes_to(cx, pending.shard));
+    let due = cx.now.instant + LONGEST_BACKLOG.mul_f32(cx.random.f32());
+    (pending.stage, pending.due) = (Stage::InBacklog, pending.deadline.min(due));
+    pending.due
 }

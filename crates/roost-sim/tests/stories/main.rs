@@ -51,6 +51,7 @@ mod seeds;
 mod shortcuts;
 mod slow_disks;
 mod snapshots;
+mod stale_hints;
 mod stalled_watches;
 mod stand_ins;
 mod stopped_clocks;

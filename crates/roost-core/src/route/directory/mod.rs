@@ -52,6 +52,13 @@ impl Directory {
         hint.filter(|&hint| self.fetches.is_current(hint)).map(Hint::shard)
     }
 
+    /// Drops the object's hint unless it names this shard.
+    pub fn keep_only(&mut self, object: &ObjectKey, shard: Option<ShardId>) {
+        if let Some(wrong) = self.find(object).filter(|&hint| Some(hint) != shard) {
+            self.table.remove(object.stable_hash(), wrong);
+        }
+    }
+
     /// The object's holder in this region, if that is a better way to it than its registrar.
     pub fn holder_before(
         &mut self,

@@ -1,32 +1,11 @@
 //! The loss of a region should reach only the objects that were in it.
 
-use roost_core::ids::NodeId;
 use roost_sim::{Ask, Call, Class, Object, ms, object_key, secs};
 use serde_json::json;
 
-use super::setup::{
-    cluster, crash_all_in, nodes_in, pin, put_off_checkpoints, register_in, sibling_of,
-};
+use super::setup::{cluster, crash_all_in, put_off_checkpoints, sibling_of};
 use crate::raw::write_request;
 use crate::{get, holds, put};
-
-// Gateways in a third region read the object while it was in London.
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_every_gateway_reaches_an_object_that_has_left_a_lost_region() {
-    let mut sim = cluster(&[5, 5, 5], 1);
-    let (register, gateways) = (register_in(&mut sim, "nyc1"), nodes_in(&sim, "sin"));
-    pin(&mut sim, &register.key, "lon1");
-    gateways.iter().for_each(|&it| assert_eq!(get(&mut sim, it, &register), holds(1)));
-    sim.run_for(secs(70));
-    pin(&mut sim, &register.key, "nyc1");
-    sim.run_for(secs(10));
-    crash_all_in(&mut sim, "lon");
-    sim.run_for(secs(12));
-    let fails = |&gateway: &NodeId| (0..3).all(|_| get(&mut sim, gateway, &register).is_none());
-    let failing: Vec<_> = gateways.into_iter().filter(fails).collect();
-    assert!(failing.is_empty(), "KNOWN BUG: {failing:?} still look for it in London");
-}
 
 // A first write names a birth site whose shards stopped 12 s ago.
 #[test]
