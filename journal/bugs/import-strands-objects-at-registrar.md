@@ -10,6 +10,6 @@ Found by a model tester of the operator's tools, and reported as `import-strands
 
 **Test.** `objects_that_wait_for_their_last_page_all_return_to_their_site`: 255 of 600 stayed behind before.
 
-**What is left.** An id that is not unborn, because it was read or deleted lately, still meets [that limit](birth-hint-dropped.md).
+**What is left.** An id that is not unborn, because it was read or deleted lately, met [that limit](birth-hint-dropped.md) until births were queued.
 
 **Cost.** Later pages take a hop more, and the copy afterwards is spared. Not measured.

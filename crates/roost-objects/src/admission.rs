@@ -82,7 +82,6 @@ impl Owner<'_> {
         let held = if delivery.forwards < MAX_FORWARDS {
             delivery.forwards += 1;
             delivery.via = location.via;
-            delivery.site_commits |= self.txn.origin(&delivery) == Some(self.txn.site());
             HeldOutput::Forward(location.shard, Box::new(delivery))
         } else {
             HeldOutput::hint(delivery.reply_to, Verdict::Elsewhere(Some(location)))

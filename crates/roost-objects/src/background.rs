@@ -6,8 +6,12 @@ use roost_storage::Patch;
 use roost_types::time::Timestamp;
 
 use super::leader::Owner;
+use super::migration::NewbornStep;
 use super::object::object_of_alarm;
 use super::rows::ALARMS;
+
+/// So many take about a slice of background work.
+const NEWBORNS_AT_ONCE: usize = 64;
 
 impl Owner<'_> {
     pub fn do_background_work(&mut self) {
@@ -15,6 +19,7 @@ impl Owner<'_> {
         for key in stopped.into_iter().chain(self.state.lifespans.step(&mut self.txn)) {
             self.with_object(&key, |owner, object| owner.save(object, Patch::default()));
         }
+        self.send_newborns();
         self.advance_transfers();
         let Self { txn, state, .. } = self;
         if let Some(stray) = state.stray_slots.next_to_send(txn, &mut state.channels) {
@@ -54,6 +59,29 @@ impl Owner<'_> {
         let (places, now) = (&mut self.node.effects, self.txn.cx.now.instant);
         if let Some(((key, id), task)) = self.state.tasks.waiting_effects.pop(places, now) {
             self.with_object(&key, |owner, it| owner.tasks().run_waiting_effect(it, id, task));
+        }
+    }
+
+    fn send_newborns(&mut self) {
+        let mut steps = 0;
+        for shard in self.migrations().begin_newborn_review() {
+            while steps < NEWBORNS_AT_ONCE && !self.txn.is_entry_full() {
+                let key = match self.migrations().next_newborn_step(shard) {
+                    Some(NewbornStep::Stay(key)) => key,
+                    Some(NewbornStep::Leave(key)) => {
+                        let is_over = self.with_object(&key, |owner, object| {
+                            owner.migrations().leave_for_birth_site(object, shard)
+                        });
+                        if is_over == Some(false) {
+                            break;
+                        }
+                        key
+                    }
+                    None => break,
+                };
+                self.migrations().unqueue_newborn(&key);
+                steps += 1;
+            }
         }
     }
 

@@ -109,6 +109,7 @@ impl Owners {
                 }
                 if let Some(mut owner) = self.owner(cx, shards, shard) {
                     owner.migrations().inherit_transfers();
+                    owner.migrations().inherit_newborns();
                     publish_confinement(&mut owner.txn);
                     record_log_age(&mut owner.txn, &owner.node.log_ages);
                 }

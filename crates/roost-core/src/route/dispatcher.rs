@@ -12,7 +12,7 @@ use roost_types::Context;
 use roost_types::bugs::Bug;
 use roost_types::cluster::{MEMBERS, NodeState, Slot};
 use roost_types::ids::{NodeId, ShardId, SiteId};
-use roost_types::request::Verdict;
+use roost_types::request::{Delivery, Verdict};
 use roost_types::time::Instant;
 use roost_types::wire::envelope::{Content, Envelope, LeaderLookup, answering_shard};
 use roost_types::wire::packet::Datagram;
@@ -248,9 +248,12 @@ impl Dispatcher {
         guesses.into_iter().flatten().filter(|&node| node != cx.me && cx.map.has_node(node))
     }
 
-    fn route(&mut self, cx: &Context, out: &mut Outbox, shards: &Shards, envelope: Envelope) {
+    fn route(&mut self, cx: &Context, out: &mut Outbox, shards: &Shards, mut envelope: Envelope) {
         if !envelope.fits(&cx.map) {
             return;
+        }
+        if let Content::Message(Message::Delivery(delivery)) = &mut envelope.content {
+            delivery.site_commits = delivery.site_commits || is_home_served(cx, shards, delivery);
         }
         if let Some((shard, leader)) = envelope.leader() {
             self.learn_leader(cx, shard, leader);
@@ -391,6 +394,14 @@ fn address(cx: &Context, to: Address, content: Content) -> Envelope {
         Address::Shard(_) => cx.me,
     };
     Envelope { origin: cx.me, to, target, hops: 0, from_leader: false, content }
+}
+
+/// Whether this node sees a lease in the shard that the object would have in its gateway's site. The
+/// gateway may be in another lane, so each node on the way looks.
+fn is_home_served(cx: &Context, shards: &Shards, delivery: &Delivery) -> bool {
+    let site = cx.map.find_node(delivery.reply_to.gateway).map(|gateway| gateway.site);
+    let home = site.and_then(|site| cx.map.home_shard(site, &delivery.request.object));
+    home.is_some_and(|home| shards.is_served(home, cx.now.instant))
 }
 
 fn is_here(cx: &Context, shards: &Shards, address: Address) -> bool {

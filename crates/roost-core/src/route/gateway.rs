@@ -12,8 +12,8 @@ use roost_types::cluster::Slot;
 use roost_types::collections::Map;
 use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::request::{
-    AttemptId, Delivery, Location, Operation, Problem, Reply, ReplyTo, Request, Response, SendTime, Verdict,
-    is_long_pause,
+    AttemptId, Delivery, Location, Operation, Problem, Reply, ReplyTo, Request, Response, SendTime,
+    Verdict, is_long_pause,
 };
 use roost_types::time::{Era, Instant, Now, Timestamp, backoff};
 use roost_types::wire::{Address, Message};
@@ -296,9 +296,6 @@ impl Gateway {
         cx.counters.retries += u64::from(delivery.reply_to != first);
         delivery.via = location.and_then(|at| at.via);
         delivery.is_delayed = location.is_none() && dispatcher.is_delayed(cx, shard);
-        let own_shards = &cx.map.site(cx.site()).shards;
-        delivery.site_commits = cx.map.shard_site(shard) != cx.site()
-            && own_shards.iter().any(|&own| shards.is_served(own, cx.now.instant));
         out.post(
             pending.holder.map_or(Address::Shard(shard), Address::Node),
             Message::Delivery(delivery),

@@ -32,6 +32,9 @@ const LONGEST_RESEND: Duration = Duration::from_millis(500);
 /// Acknowledged records are removed by an entry that is made anyway, unless none is for this long.
 const TRIM_AFTER: Duration = Duration::from_secs(10);
 
+/// How long an acknowledgement shows that its shard can commit. A lease says as much for as long.
+const ANSWER_LASTS: Duration = Duration::from_millis(500);
+
 const RECEIVED: &[u8] = b"r";
 
 #[derive(Default)]
@@ -39,6 +42,8 @@ pub struct Channels {
     /// Only shards with unacknowledged records.
     outbound: BTreeMap<ShardId, Outbound>,
     bytes: usize,
+    /// When each shard last acknowledged a record.
+    answered_at: BTreeMap<ShardId, Instant>,
     /// Rows of acknowledged records, and when the first was acknowledged.
     spent: Option<(Instant, Patch)>,
     /// Messages that came before their predecessors, by sender and first number.
@@ -69,6 +74,12 @@ impl Channels {
     /// Whether the shard has lately failed to acknowledge in time.
     pub fn is_stalled(&self, peer: ShardId) -> bool {
         self.is_full() || self.outbound.get(&peer).is_some_and(|outbound| outbound.timeouts > 0)
+    }
+
+    /// Whether the shard has committed a record a moment ago, and failed to acknowledge none since.
+    pub fn has_just_answered(&self, peer: ShardId, now: Instant) -> bool {
+        let is_recent = self.answered_at.get(&peer).is_some_and(|&at| now - at < ANSWER_LASTS);
+        is_recent && !self.is_stalled(peer)
     }
 
     pub fn is_acknowledged(&self, peer: ShardId, seq: ChannelSeq) -> bool {
@@ -151,6 +162,7 @@ impl Channels {
             outbound.window.pop_if(|queued| queued.seq <= through)
         {
             self.bytes -= record.len();
+            self.answered_at.insert(peer, now);
             (outbound.resend_at, outbound.timeouts) = (None, 0);
             let (_, spent) = self.spent.get_or_insert_with(|| (now, Patch::default()));
             spent.rows.insert(outbox_row(peer, seq), None);

@@ -3,6 +3,8 @@
 //! A first write sends the new object there. A first call that leaves the id empty sends it there
 //! too, as a reservation, unless the registrar is near anyway. The id leaves in the log entry that
 //! registers it, and the reply says where it went, so only that one call crosses to the registrar.
+//! That needs a sign that the very shard which is to take it can commit. Without one it waits among
+//! the `newborns`.
 
 use std::time::Duration;
 
@@ -24,19 +26,12 @@ pub struct BirthHints {
     /// The caller's site, if this node's map has it.
     pub origin: Option<SiteId>,
     pub hint: Option<SiteId>,
-    /// The caller's site has a shard that holds a lease.
+    /// The object's shard in the caller's site held a lease as the call left.
     pub origin_commits: bool,
     /// The call came by a troubled link.
     pub is_delayed: bool,
     /// The id was not registered before this call.
     pub is_first: bool,
-}
-
-impl BirthHints {
-    /// An id that is sent to a shard which cannot commit is out of everybody's reach until it can.
-    fn vouches_for(self, site: SiteId) -> bool {
-        self.origin_commits && self.origin == Some(site)
-    }
 }
 
 impl Migrations<'_, '_> {
@@ -47,17 +42,33 @@ impl Migrations<'_, '_> {
             object.header.set_up_from = Some((creator, self.txn.cx.now.wall + SET_UP_TIME));
             self.save(object, Patch::default());
         }
-        if !self.is_worth_leaving_for(site, shard) {
+        self.unqueue_newborn(&object.key);
+        if !self.is_worth_leaving_for(site) {
             return;
         }
-        let destination = Destination::new(shard, MoveReason::Birth, &object.header);
-        if hints.is_first {
-            return self.depart_newborn(object, destination);
+        let commits = self.is_seen_to_commit(shard, hints.origin.filter(|_| hints.origin_commits));
+        if commits && hints.is_first {
+            self.depart_newborn(object, Destination::new(shard, MoveReason::Birth, &object.header));
+        } else if !(commits && self.leave_for_birth_site(object, shard)) {
+            self.queue_newborn(&object.key, shard);
         }
-        let has_left = hints.vouches_for(site) && self.depart_if_small(object, &destination);
-        if !has_left && self.may_move(object) {
+    }
+
+    /// For a shard that has just been seen to commit. False if the object must try again later.
+    pub fn leave_for_birth_site(&mut self, object: &mut Object, shard: ShardId) -> bool {
+        let is_moving = self.state.transfer(&object.key).is_some();
+        if object.header.placed || is_moving || self.txn.cx.clock.is_late() {
+            return true;
+        }
+        let destination = Destination::new(shard, MoveReason::Birth, &object.header);
+        if self.depart_if_small(object, &destination) {
+            return true;
+        }
+        let has_room = self.budget.has_room_for_transfer();
+        if has_room {
             self.begin_transfer(object, destination);
         }
+        has_room
     }
 
     /// Reserves the id near its caller, after a call that left it empty. `is_logged` if it has cost
@@ -71,7 +82,7 @@ impl Migrations<'_, '_> {
             true => hints.is_delayed || !map.writes_locally(origin, here),
             false => reservation.on_call(!map.is_nearby(origin, here)),
         };
-        let leaves = is_drawn && hints.vouches_for(site) && self.is_worth_leaving_for(site, shard);
+        let leaves = is_drawn && origin == site && self.is_worth_leaving_for(site);
         let age = object.time(self.txn.cx.now.wall).since(object.header.time);
         let is_due = match object.reservation {
             Some(_) => age >= RENEW_AFTER,
@@ -86,11 +97,13 @@ impl Migrations<'_, '_> {
             reservation.count_move();
         }
         write_reservation(self.txn, self.alarms, object, reservation);
-        if leaves {
+        if leaves && self.is_seen_to_commit(shard, hints.origin_commits.then_some(origin)) {
             self.depart_if_small(
                 object,
                 &Destination::new(shard, MoveReason::Birth, &object.header),
             );
+        } else if leaves {
+            self.queue_newborn(&object.key, shard);
         }
     }
 
@@ -112,8 +125,7 @@ impl Migrations<'_, '_> {
         places.next().filter(|_| !is_decided)
     }
 
-    /// Staying far from its users is better than waiting in the channel to a shard that is down.
-    fn is_worth_leaving_for(&self, site: SiteId, shard: ShardId) -> bool {
-        site != self.txn.site() && !self.channels.is_stalled(shard) && !self.txn.cx.clock.is_late()
+    fn is_worth_leaving_for(&self, site: SiteId) -> bool {
+        site != self.txn.site() && !self.txn.cx.clock.is_late()
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use roost_storage::Patch;
 use roost_types::cluster::Slot;
-use roost_types::ids::{ObjectKey, ShardId, Version};
+use roost_types::ids::{ObjectKey, ShardId, SiteId, Version};
 use roost_types::request::{Delivery, Location};
 use roost_types::time::{Instant, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -66,6 +66,15 @@ pub struct PastMove {
 }
 
 impl Migrations<'_, '_> {
+    /// Whether an object may go to its shard in some site with no invitation. One that is sent to a
+    /// shard which cannot commit is out of everybody's reach until it can. `vouched` is the site, if
+    /// any, in which a request has just seen the object's shard hold a lease.
+    pub(super) fn is_seen_to_commit(&self, shard: ShardId, vouched: Option<SiteId>) -> bool {
+        let is_vouched_for = vouched == Some(self.txn.cx.map.shard_site(shard));
+        (is_vouched_for && !self.channels.is_stalled(shard))
+            || self.channels.has_just_answered(shard, self.txn.cx.now.instant)
+    }
+
     /// Moves an object that was born in this entry, and so is small, with no copy beforehand.
     pub(super) fn depart_newborn(&mut self, object: &mut Object, destination: Destination) {
         let rows = self.txn.space(&object.space).under(b"", None, usize::MAX);
@@ -98,7 +107,7 @@ impl Migrations<'_, '_> {
         let is_small = page.more_after.is_none() && bytes < SMALL_BYTES;
         let goes = is_small && destination.confined_to.is_empty();
         if goes {
-            self.abort_transfer(&object.key);
+            self.supersede_transfer(&object.key, destination.shard);
             self.depart_whole(object, destination.clone(), chunk);
         }
         goes
@@ -164,6 +173,7 @@ impl Migrations<'_, '_> {
     fn vacate(&mut self, object: &mut Object, location: Location, leaves_pointer: bool) {
         set_confinement(self.txn, object, Vec::new());
         unlist_resident(self.txn, &object.key);
+        self.unqueue_newborn(&object.key);
         object.life = Life::Left(location);
         let mut patch = Patch::clearing(b"");
         if leaves_pointer {

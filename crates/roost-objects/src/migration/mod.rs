@@ -2,7 +2,7 @@
 //!
 //! `birth` and `place` decide where it goes. The source copies its rows ahead (`precopy`), the
 //! target keeps them (`staging`), and one channel record then carries the object itself
-//! (`handoff`).
+//! (`handoff`). No object goes to a shard that has not just been seen to commit (`newborns`).
 
 mod birth;
 mod bookmark;
@@ -10,6 +10,7 @@ mod budget;
 mod claim;
 mod confinement;
 mod handoff;
+mod newborns;
 mod place;
 mod precopy;
 mod reader;
@@ -28,6 +29,8 @@ pub use self::claim::ClaimPlaced;
 pub use self::confinement::{publish_confinement, set_confinement};
 pub use self::handoff::PastMove;
 use self::handoff::RecentMisses;
+pub use self::newborns::NewbornStep;
+use self::newborns::Newborns;
 use self::precopy::Transfer;
 use crate::channel::Channels;
 use crate::dedup::Attempts;
@@ -59,6 +62,7 @@ pub struct MigrationState {
     /// Each has a row among [`TRANSFERS`].
     transfers: BTreeMap<ObjectKey, Transfer>,
     misses: RecentMisses,
+    newborns: Newborns,
 }
 
 impl MigrationState {
@@ -83,7 +87,7 @@ impl MigrationState {
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        self.transfers.values().map(Transfer::wake_at).min()
+        self.transfers.values().map(Transfer::wake_at).chain(self.newborns.wake_at()).min()
     }
 
     /// The requests that wait for a move to end.

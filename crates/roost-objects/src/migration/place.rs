@@ -61,6 +61,7 @@ impl Migrations<'_, '_> {
         let hysteresis = header.hysteresis;
         let situation =
             Situation { map, site: here, hysteresis, allows: &allows, surcharge: &surcharge };
+        let vouched = delivery.site_commits.then_some(origin);
         match object.demand.on_request(situation, origin, writes, now) {
             Advice::Move(site, evidence) if self.may_move(object) => {
                 let shard = shard_for(site).expect("the site was allowed");
@@ -68,12 +69,9 @@ impl Migrations<'_, '_> {
                 if let Some(neighbour) = neighbour_in(site) {
                     self.budget.loads.book(instant, neighbour, turns);
                 }
-                // An object that is sent to a shard which cannot commit is out of reach until it
-                // can. So it skips the invitation only if a site in the same metro is known to
-                // commit.
-                let is_vouched_for = delivery.site_commits && map.is_nearby(origin, site);
+                let commits = self.is_seen_to_commit(shard, vouched);
                 if !(self.channels.is_stalled(shard)
-                    || is_vouched_for && self.depart_if_small(object, &destination))
+                    || commits && self.depart_if_small(object, &destination))
                 {
                     self.begin_transfer(object, destination);
                 }
@@ -85,7 +83,18 @@ impl Migrations<'_, '_> {
                     self.abort_transfer(&object.key);
                 }
             }
-            Advice::Move(..) | Advice::Wait => {}
+            Advice::Move(..) | Advice::Wait => self.hasten(object, vouched),
+        }
+    }
+
+    /// Spares a small object the rest of its invitation, once its target is seen to commit.
+    fn hasten(&mut self, object: &mut Object, vouched: Option<SiteId>) {
+        let invited = self.state.transfer(&object.key).filter(|it| it.copied_bytes == 0);
+        let destination = invited.map(|transfer| transfer.destination.clone());
+        if let Some(to) = destination.filter(|it| matches!(it.reason, MoveReason::Demand(_)))
+            && self.is_seen_to_commit(to.shard, vouched)
+        {
+            self.depart_if_small(object, &to);
         }
     }
 

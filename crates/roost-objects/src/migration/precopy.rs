@@ -167,6 +167,18 @@ impl Migrations<'_, '_> {
         self.give_up_transfer(key, AbortReason::Cancelled);
     }
 
+    /// Ends any transfer of an object that is about to leave whole for `target`. Its arrival there
+    /// drops what was copied.
+    pub(super) fn supersede_transfer(&mut self, key: &ObjectKey, target: ShardId) {
+        let is_same = |it: &Transfer| it.destination.shard == target && it.orders.is_empty();
+        if self.state.transfer(key).is_some_and(is_same) {
+            self.state.transfers.remove(key);
+            self.close_transfer(key);
+        } else {
+            self.abort_transfer(key);
+        }
+    }
+
     fn give_up_transfer(&mut self, key: &ObjectKey, abort_reason: AbortReason) {
         if let Some(transfer) = self.state.transfers.remove(key) {
             self.log_abort(key.clone(), transfer.destination.shard, transfer.id, abort_reason);

@@ -110,6 +110,9 @@ pub static OLD_THROUGH: Space = space(b"L");
 /// The hash of an object's key: it is here, and its registrar is not.
 pub static RESIDENTS: Space = space(b"N");
 
+/// Object key: the shard that it waits to leave for, after its birth.
+pub static NEWBORNS: Space = space(b"Q");
+
 /// Object key: how far its move has come.
 pub static BOOKMARKS: Space = space(b"R");
 

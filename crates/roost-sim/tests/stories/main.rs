@@ -3,6 +3,7 @@
 mod backups;
 mod bad_disks;
 mod barriers;
+mod births;
 mod bugs;
 mod busy_shards;
 mod clean_stops;

@@ -49,7 +49,8 @@ fn snapshot_reads_and_watches_reach_an_object_that_has_left_a_lost_region() {
     let mut sim = cluster(&[5, 5, 5], 1);
     let (register, home) = (register_in(&mut sim, "nyc1"), sim.node("nyc1"));
     let gateways = evacuate(&mut sim, &register);
-    let watches = Vec::from_iter(gateways[..3].iter().map(|&it| sim.watch(it, &register, Call::Get)));
+    let watches =
+        Vec::from_iter(gateways[..3].iter().map(|&it| sim.watch(it, &register, Call::Get)));
     for value in 2..4 {
         put(&mut sim, home, &register, value);
         assert!(sim.run_until(secs(5), |sim| {

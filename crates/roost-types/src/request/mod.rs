@@ -222,7 +222,8 @@ pub struct Delivery {
     pub via: Option<Via>,
     /// How often shards have passed it on.
     pub forwards: u8,
-    /// The gateway's site could commit when it was sent, so an object may be sent there unasked.
+    /// A node on its way saw that the object's shard in the gateway's site could commit, so the
+    /// object may be sent there unasked.
     pub site_commits: bool,
     /// It went to the registrar by a troubled link, so that is further away than the map says.
     pub is_delayed: bool,

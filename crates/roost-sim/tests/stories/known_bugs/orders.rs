@@ -1,10 +1,10 @@
 //! Move orders and birth sites that are not obeyed.
 
-use roost_sim::{Ask, Call, Class, Flood, Object, secs};
+use roost_sim::{Class, Flood, Object, secs};
 
 use super::setup::cluster;
+use crate::put;
 use crate::raw::inspect;
-use crate::{get, put};
 
 /// Orders a log of so many MiB to two sites, a second apart, and repeats each order when it fails.
 fn both_orders_return(mebibytes: usize) -> bool {
@@ -53,21 +53,4 @@ fn known_bug_demand_leaves_an_object_for_seven_seconds_after_an_order_to_stay() 
     }
     let site = inspect(&mut sim, &register.key).site;
     assert!(site == "nyc1", "KNOWN BUG: it is in {site} after 6 s");
-}
-
-// An office reads 150 new ids, and then creates them all at once for London.
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_reserved_ids_that_are_created_in_bulk_are_born_in_their_birth_site() {
-    let mut sim = cluster(&[5, 5], 1);
-    let (office, birth_site) = (sim.node("nyc1"), Some(sim.site("lon1")));
-    let registers = (0..150).map(|number| Object::new(Class::Register, &format!("seat{number}")));
-    let registers: Vec<_> = registers.collect();
-    registers.iter().for_each(|it| assert!(get(&mut sim, office, it).is_some()));
-    let create = |it| Ask { birth_site, ..Ask::new(it, Call::Put { value: 1 }) };
-    let writes: Vec<_> = registers.iter().map(|it| sim.begin(office, create(it))).collect();
-    writes.into_iter().for_each(|write| assert!(sim.wait_for(write).unwrap().answer.is_ok()));
-    sim.run_for(secs(10));
-    let strays = registers.iter().filter(|it| inspect(&mut sim, &it.key).site != "lon1").count();
-    assert!(strays == 0, "KNOWN BUG: {strays} of 150 are elsewhere");
 }

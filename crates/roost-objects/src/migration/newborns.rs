@@ -1,0 +1,112 @@
+//! New objects that wait to leave for their birth site. They serve meanwhile.
+//!
+//! A handoff cannot be taken back, so one waits until its shard has answered. One that is too large
+//! for a single record also waits until its node has room for another transfer.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use roost_types::collections::Map;
+use roost_types::ids::{ChannelSeq, ObjectKey, ShardId};
+use roost_types::time::Instant;
+
+use super::Migrations;
+use crate::messages::ChannelRecord;
+use crate::rows::{NEWBORNS, RowsExt, decode};
+
+/// Enough for a failover or two. Objects then stay where they are, until demand moves them.
+const LONGEST_SILENCE: Duration = Duration::from_secs(15);
+
+/// Room for a transfer may come from another shard of the node, which does not wake this one.
+const REVIEW_GAP: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub struct Newborns {
+    /// Where each is to go.
+    targets: Map<ObjectKey, ShardId>,
+    lines: BTreeMap<ShardId, BirthLine>,
+    review_at: Option<Instant>,
+}
+
+#[derive(Default)]
+struct BirthLine {
+    /// Oldest first. Those that `targets` no longer sends here are skipped.
+    objects: VecDeque<ObjectKey>,
+    /// The last probe of the shard, and when it was made.
+    probe: Option<(ChannelSeq, Instant)>,
+}
+
+/// What is to become of the first object of a line.
+pub enum NewbornStep {
+    Leave(ObjectKey),
+    Stay(ObjectKey),
+}
+
+impl Newborns {
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.review_at
+    }
+
+    fn add(&mut self, key: ObjectKey, shard: ShardId, now: Instant) {
+        self.targets.insert(key.clone(), shard);
+        self.lines.entry(shard).or_default().objects.push_back(key);
+        self.review_at = Some(now);
+    }
+}
+
+impl Migrations<'_, '_> {
+    pub(super) fn queue_newborn(&mut self, key: &ObjectKey, shard: ShardId) {
+        self.state.newborns.add(key.clone(), shard, self.txn.cx.now.instant);
+        // The last release would leave these rows behind for ever.
+        if self.txn.cx.map.wire_5_in_force() {
+            self.txn.put(&NEWBORNS, key.as_bytes().clone(), &shard);
+        }
+    }
+
+    /// The object no longer waits, if it did.
+    pub fn unqueue_newborn(&mut self, key: &ObjectKey) {
+        if self.state.newborns.targets.remove(key).is_some() && self.txn.cx.map.wire_5_in_force() {
+            self.txn.remove(&NEWBORNS, key.as_bytes().clone());
+        }
+    }
+
+    /// Goes on with those that an earlier leader left.
+    pub fn inherit_newborns(&mut self) {
+        for (row, shard) in self.txn.space(&NEWBORNS).under(b"", None, usize::MAX) {
+            let key = row.try_into().expect("a newborn's row is its object's key");
+            self.state.newborns.add(key, decode(&shard), self.txn.cx.now.instant);
+        }
+    }
+
+    /// The shards that objects wait for. The caller takes the [steps](Self::next_newborn_step) of each.
+    pub fn begin_newborn_review(&mut self) -> Vec<ShardId> {
+        let newborns = &mut self.state.newborns;
+        let next = self.txn.cx.now.instant + REVIEW_GAP;
+        newborns.review_at = (!newborns.targets.is_empty()).then_some(next);
+        newborns.lines.keys().copied().collect()
+    }
+
+    /// The object stays first in its line until it is [unqueued](Self::unqueue_newborn).
+    pub fn next_newborn_step(&mut self, shard: ShardId) -> Option<NewbornStep> {
+        let Newborns { targets, lines, .. } = &mut self.state.newborns;
+        let (line, now) = (lines.get_mut(&shard)?, self.txn.cx.now.instant);
+        while line.objects.pop_front_if(|key| targets.get(key) != Some(&shard)).is_some() {}
+        let open_probe = line.probe.filter(|&(seq, _)| !self.channels.is_acknowledged(shard, seq));
+        let Some(key) = line.objects.front().cloned() else {
+            // The line of a silent shard is kept for its probe, so that it gets no more.
+            if open_probe.is_none() {
+                lines.remove(&shard);
+            }
+            return None;
+        };
+        if self.channels.has_just_answered(shard, now) {
+            return Some(NewbornStep::Leave(key));
+        }
+        let Some((_, since)) = open_probe else {
+            let probe = self.channels.send_record(self.txn, shard, &ChannelRecord::Probe);
+            line.probe = Some((probe.seq, now));
+            return None;
+        };
+        (now - since >= LONGEST_SILENCE).then_some(NewbornStep::Stay(key))
+    }
+}
