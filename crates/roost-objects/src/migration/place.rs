@@ -1,10 +1,12 @@
 //! Where an object goes after its birth: by its demand, by a person's order, or back to its lane.
 
+use std::collections::BTreeSet;
+
 use roost_sdk::runtime::Failure;
 use roost_storage::Patch;
 use roost_types::cluster::ClusterMap;
 use roost_types::ids::{ObjectKey, ShardId, SiteId};
-use roost_types::request::{Delivery, Location, Placement, Problem, Verdict};
+use roost_types::request::{Delivery, Location, Operation, Placement, Problem, Verdict};
 use roost_types::time::age;
 
 use super::birth::SET_UP_TIME;
@@ -13,7 +15,7 @@ use super::{Destination, Migrations};
 use crate::gates::HeldOutput;
 use crate::messages::{ChannelRecord, MoveReason};
 use crate::object::{Life, Object};
-use crate::placement::{Advice, Evidence, Situation};
+use crate::placement::{Advice, Evidence, Hysteresis, Situation};
 
 const MAX_ORDERS: usize = 16;
 const NO_PLACE: &str = "an object's five copies lie in its site and the four nearest, which must \
@@ -156,6 +158,7 @@ impl Migrations<'_, '_> {
         if self.is_moving_by_order(&object.key) {
             return None;
         }
+        let names_site = placement.site.is_some();
         let destination = match self.destination(object, placement) {
             Ok(destination) => destination,
             Err(failure) => return Some(Err(failure)),
@@ -164,6 +167,9 @@ impl Migrations<'_, '_> {
         if destination.shard == self.txn.shard {
             self.abort_transfer(&object.key);
             object.header.pinned = destination.pinned;
+            if names_site {
+                object.header.hysteresis = Hysteresis::after_order(self.txn.cx.now.wall);
+            }
             set_confinement(self.txn, object, destination.confined_to);
             return Some(Ok(()));
         }
@@ -207,6 +213,26 @@ impl Migrations<'_, '_> {
         let shard = shard.ok_or_else(|| Failure::refused("no_place", NO_PLACE))?;
         let pinned = placement.pin.unwrap_or(object.header.pinned);
         Ok(Destination { shard, reason: MoveReason::Order, pinned, confined_to })
+    }
+
+    /// The orders that may follow an object to `destination`: those that it meets. The rest are
+    /// declined. Their callers may be gone, and one would send the object on before the others were answered.
+    pub(super) fn orders_met_at(
+        &mut self,
+        to: &Destination,
+        orders: Vec<Delivery>,
+    ) -> Vec<Delivery> {
+        let site = self.txn.cx.map.shard_site(to.shard);
+        let is_same =
+            |sites: &Vec<SiteId>| BTreeSet::from_iter(sites).into_iter().eq(&to.confined_to);
+        let (met, others) = orders.into_iter().partition(|order| {
+            matches!(&order.request.operation, Operation::Place(wanted)
+                if wanted.site.is_none_or(|it| it == site)
+                    && wanted.pin.is_none_or(|it| it == to.pinned)
+                    && wanted.confine.as_ref().is_none_or(is_same))
+        });
+        self.fail_orders(others);
+        met
     }
 
     pub(super) fn fail_orders(&mut self, orders: Vec<Delivery>) {

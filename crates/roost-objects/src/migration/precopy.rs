@@ -268,8 +268,9 @@ impl Migrations<'_, '_> {
         let remainder = changes(self.txn.state, &object.key).take_all();
         self.close_transfer(&object.key);
         self.budget.note_outcome(&object.key, None);
+        let orders = self.orders_met_at(&transfer.destination, transfer.orders);
         self.depart(object, transfer.destination, Some(transfer.id), remainder);
-        transfer.orders
+        orders
     }
 
     /// There is always a first chunk, even if empty, since its answer is the target's consent.

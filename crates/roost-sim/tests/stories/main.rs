@@ -31,6 +31,7 @@ mod long_errors;
 mod mail_backlogs;
 mod mail_routes;
 mod membership;
+mod move_orders;
 mod moves;
 mod old_maps;
 mod one_time;

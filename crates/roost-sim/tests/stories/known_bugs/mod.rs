@@ -9,7 +9,6 @@ mod joins;
 mod late_requests;
 mod loads;
 mod lost_regions;
-mod orders;
 mod repairs;
 pub mod setup;
 mod slow_disks;

@@ -1,8 +1,8 @@
-//! Move orders and birth sites that are not obeyed.
+//! Move orders return, and hold their object.
 
 use roost_sim::{Class, Flood, Object, secs};
 
-use super::setup::cluster;
+use crate::known_bugs::setup::cluster;
 use crate::put;
 use crate::raw::inspect;
 
@@ -32,16 +32,14 @@ fn both_orders_return(mebibytes: usize) -> bool {
 
 // Each move takes 7 to 10 s, so tries that their callers have given up still wait for its end.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_two_move_orders_for_a_large_object_both_return() {
+fn two_move_orders_for_a_large_object_both_return() {
     let stuck = [210, 230, 290].into_iter().find(|&mebibytes| !both_orders_return(mebibytes));
-    assert!(stuck.is_none(), "KNOWN BUG: they undo each other at {stuck:?} MiB");
+    assert!(stuck.is_none(), "they undo each other at {stuck:?} MiB");
 }
 
 // The order names the site where the object is, and London then writes to it.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_demand_leaves_an_object_for_seven_seconds_after_an_order_to_stay() {
+fn demand_leaves_an_object_for_seven_seconds_after_an_order_to_stay() {
     let mut sim = cluster(&[5, 5], 1);
     let (register, home) = (Object::new(Class::Register, "price@nyc1"), sim.node("nyc1"));
     put(&mut sim, home, &register, 1);
@@ -52,5 +50,5 @@ fn known_bug_demand_leaves_an_object_for_seven_seconds_after_an_order_to_stay() 
         put(&mut sim, london, &register, 2);
     }
     let site = inspect(&mut sim, &register.key).site;
-    assert!(site == "nyc1", "KNOWN BUG: it is in {site} after 6 s");
+    assert!(site == "nyc1", "it is in {site} after 6 s");
 }
