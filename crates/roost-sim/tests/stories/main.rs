@@ -16,6 +16,7 @@ mod effect_backlogs;
 mod failed_work;
 mod failover;
 mod far_objects;
+mod foreign_times;
 mod full_networks;
 mod full_nodes;
 mod guarded_halls;

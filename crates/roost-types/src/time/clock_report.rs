@@ -74,6 +74,10 @@ pub(super) struct Reading {
 }
 
 impl Reading {
+    pub fn of_wall_alone(self) -> Self {
+        Self { report: ClockReport { knows: Knowledge::Nothing, ..self.report }, ..self }
+    }
+
     pub fn wall_at(&self, now: Instant) -> Range {
         let age = millis(now - self.received);
         let wall = signed(self.report.wall) + age;

@@ -11,6 +11,7 @@
 //! jump: what it would expire cannot be brought back. An accepted jump back is a *setback*. Setbacks
 //! are counted, and a time from before one proves nothing.
 
+mod fellows;
 mod keeping;
 mod starting;
 
@@ -48,6 +49,8 @@ pub struct ClusterClock {
     shards: Vec<Vec<NodeId>>,
     /// Voters that are not worth waiting for.
     lost: Vec<NodeId>,
+    /// Voters that joined this node while it kept the time, and have yet to show the same time.
+    newcomers: BTreeSet<NodeId>,
     /// The machine's clocks, as last read.
     machine: Now,
     /// The time is the monotonic clock plus this.
@@ -79,6 +82,7 @@ impl ClusterClock {
             me,
             shards: Vec::new(),
             lost: Vec::new(),
+            newcomers: BTreeSet::new(),
             machine,
             offset_ms: offset_of(machine),
             follows_wall: true,
@@ -113,10 +117,13 @@ impl ClusterClock {
     }
 
     pub fn set_shards<'a>(&mut self, voters: impl Iterator<Item = &'a [NodeId]>) {
-        self.shards = voters.map(Vec::from).collect();
+        let former = std::mem::replace(&mut self.shards, voters.map(Vec::from).collect());
         self.shards.iter_mut().for_each(|voters| voters.sort_unstable());
         self.shards.sort_unstable();
         self.shards.dedup();
+        if self.shards != former {
+            self.change_fellows(&former);
+        }
         // Nobody checks the time of a node that is in no shard, so it must not bring it into one.
         if self.shards.is_empty() && self.keeps_time() {
             self.start = Some(Starting::again(None, self.machine.instant));
@@ -128,12 +135,13 @@ impl ClusterClock {
     }
 
     /// The members to ask for their clocks. Followers do not otherwise hear each other, which
-    /// matters only at a start, or while some clock or time that this node hears is not its own.
+    /// matters only at a start, as a member joins, or while some clock or time that this node hears
+    /// is not its own.
     pub fn witnesses(&self) -> BTreeSet<NodeId> {
         let (time, times) = (self.time_ms(), self.times());
         let agrees = |it: &Range| it.widened().contains(time);
         if self.keeps_time() && self.walls().all.iter().chain(&times).all(agrees) {
-            return BTreeSet::new();
+            return self.awaited().filter(|it| self.newcomers.contains(it)).collect();
         }
         self.awaited().collect()
     }
@@ -286,6 +294,7 @@ impl ClusterClock {
             return;
         }
         let reading = Reading { report, received: now, round_trip };
+        let Some(reading) = self.admit(peer, reading) else { return };
         let (time, setbacks) = (reading.time_at(now), reading.setbacks());
         let before = self.readings.insert(peer, reading).and_then(|it| it.time_at(now));
         let has_leapt = |from: i64| time.is_some_and(|it| it.earliest > from + millis(MAX_STEP));
