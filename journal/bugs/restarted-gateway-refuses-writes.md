@@ -10,14 +10,13 @@ one tester watched, and in 46 tries over 45 s for the other. It lasted until the
 Until `finish-upgrade` that is every stamp. That was meant for the first seconds of a start, but since 8532b60 a node guesses until it has heard a whole shard.
 
 **Fix.** Such a node passes a keyed call with a stamp of 0 to its owner, whose refusal bears the true time. Where no owner judges (edge routes, writes with no key,
-and everything until `finish-upgrade`) it judges by its guess, as it does tokens.
+and everything until `finish-upgrade`) it judged by its guess, as it does tokens. It [now refuses](guess-passes-late-copy.md) those again.
 
 **Considered, and dropped.**
 
 - Telling and judging by the guess everywhere. It is simpler, but a guess that is far ahead would hand out stamps that come good later, even where an owner knows better.
 - Running a write with a stamp of 0 as if it had none. A proxy's late copy of it would apply again.
 
-**Cost.** A first write through such a node goes to the owner twice, is charged twice, and sends its body twice. Where the guess judges, it is trusted: if it is
-wrong by over 15 minutes, a copy that a proxy holds for just that long, to within a minute, passes. That follows from reading, and was not run.
+**Cost.** A first write through such a node goes to the owner twice, is charged twice, and sends its body twice.
 
-**Tests.** `timeless_gateway.rs` in the cluster tests, and `a_node_without_the_time_judges_by_its_guess_where_no_owner_will`.
+**Test.** `timeless_gateway.rs` in the cluster tests.

@@ -31,12 +31,7 @@ impl CoreTime {
 
     /// What clients go by. `None` while the time is only a guess.
     pub fn stamp(&self) -> Option<Timestamp> {
-        self.is_kept.load(Relaxed).then(|| self.best_stamp())
-    }
-
-    /// The same, even if it is a guess.
-    pub fn best_stamp(&self) -> Timestamp {
-        self.stamp_at(clock::instant())
+        self.is_kept.load(Relaxed).then(|| self.stamp_at(clock::instant()))
     }
 
     /// As [`ClusterClock::paused_at`].

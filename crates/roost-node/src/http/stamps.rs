@@ -36,16 +36,20 @@ pub fn check(node: &Handle, headers: &HeaderMap) -> Result<Response, Problem> {
     Ok(response("application/json", "{}"))
 }
 
-/// Judges a stamp by this node's time, where no owner will. A guess must do, since the node may
-/// have no better for as long as a member of its shards is down.
+/// Judges a stamp by this node's time, where no owner will. A node that has yet to find the time
+/// refuses, since by a slow clock a late copy would pass.
 pub fn require_fresh(
     node: &Handle,
     caller: Option<&Arc<Identity>>,
     stamp: Option<Timestamp>,
 ) -> Result<(), Problem> {
+    let verdict = match node.shared().clients.time.stamp() {
+        Some(now) => judge(stamp, now),
+        None if stamp.is_none() => Ok(()),
+        None => Err(Problem::new(503, "unavailable", "this node has yet to find the time")),
+    };
     // The write will be charged when it comes again.
-    judge(stamp, node.shared().clients.time.best_stamp())
-        .inspect_err(|_| caller.into_iter().for_each(|caller| access::refund(node, caller)))
+    verdict.inspect_err(|_| caller.into_iter().for_each(|caller| access::refund(node, caller)))
 }
 
 fn judge(stamp: Option<Timestamp>, now: Timestamp) -> Result<(), Problem> {

@@ -1,5 +1,7 @@
 //! Learning the time costs a client little, and works at a node that has yet to find it.
 
+use std::time::UNIX_EPOCH;
+
 use roost_node::config::{Mode, Quota};
 use tokio_tungstenite::client_async;
 
@@ -30,11 +32,18 @@ async fn a_node_without_the_time_says_that_its_sockets_take_stamps() {
 }
 
 #[tokio::test]
-async fn a_node_without_the_time_judges_by_its_guess_where_no_owner_will() {
+async fn a_node_without_the_time_refuses_a_stamp_that_no_owner_will_judge() {
     let cluster = after_a_power_cut().await;
-    let client = cluster.client(0).with("roost-stamp", 0);
-    assert_eq!(client.call("c@a/add", ONE).await.refusal(), (412, "stale_stamp"));
-    assert_eq!(client.get("/v1/time").await.status, 200);
+    let by_its_clock = UNIX_EPOCH.elapsed().unwrap().as_millis();
+    for stamp in [0, by_its_clock] {
+        let client = cluster.client(0).with("roost-stamp", stamp);
+        let refused = client.call("c@a/add", ONE).await;
+        assert_eq!(refused.refusal(), (503, "unavailable"));
+        assert_eq!(refused.json["detail"], "this node has yet to find the time");
+        assert_eq!(refused.json["retryable"], true);
+        assert_eq!(refused.json["outcome"], "not_applied");
+        assert_eq!(client.get("/v1/time").await.status, 200);
+    }
 }
 
 #[tokio::test]
