@@ -91,6 +91,7 @@ impl Node {
                 }
             }
             Input::LinkDown(peer) => router.on_link_down(cx, peer),
+            Input::PeerIsOld(peer, is_old) => cx.clock.set_peer_is_old(peer, is_old),
             Input::Disk(event) => {
                 shards.on_disk(cx, event);
                 out.pass_on(shards.storage_mut().drain_tasks().map(Output::Disk));

@@ -146,6 +146,9 @@ impl Shards {
             cx.now = cx.clock.now();
         }
         self.check_pause(cx);
+        if cx.clock.shuns(from, message.clock) {
+            return;
+        }
         let host = &mut self.host;
         host.peers.on_message(cx.now.instant, sender);
         if message.ping {

@@ -107,6 +107,21 @@ impl Sim {
         }
     }
 
+    /// Has the node's peers take it for one of the last release.
+    pub fn pass_off_as_old(&mut self, id: NodeId) {
+        for peer in self.nodes().filter(|&it| it != id) {
+            self.deliver(peer, Input::PeerIsOld(id, true).into());
+        }
+    }
+
+    /// Has the node follow a jump of most wall clocks by itself, as the last release does.
+    pub fn follow_clocks(&mut self, id: NodeId) {
+        if let Some(by_ms) = self.core(id).and_then(|it| it.context().clock.dispute_ms()) {
+            self.excuse_any_clocks_time();
+            self.deliver(id, Input::AcceptTime(by_ms).into());
+        }
+    }
+
     /// Sets every wall clock, and makes that the cluster's time, as an operator would.
     pub fn set_time(&mut self, offset_ms: i64) {
         self.nodes().for_each(|id| self.step_clock(id, offset_ms));

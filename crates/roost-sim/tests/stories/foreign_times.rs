@@ -20,7 +20,7 @@ fn hall_with_a_hold(sizes: &[usize]) -> (Sim, ObjectKey) {
 
 fn hold(sim: &mut Sim, hall: &ObjectKey, seat: u32) {
     let hold = json!({"buyer": "ann", "seats": [seat], "ttl_ms": 600_000});
-    write(sim, NodeId(0), hall, "hold", hold);
+    write(sim, NodeId(2), hall, "hold", hold);
 }
 
 fn chart(sim: &mut Sim, hall: &ObjectKey) -> serde_json::Value {
@@ -82,4 +82,18 @@ fn known_bug_a_member_that_restarts_beside_a_spare_that_is_ahead_does_not_take_i
     sim.start(NodeId(3));
     sim.run_for(secs(10));
     assert_eq!(chart(&mut sim, &hall), "h.", "KNOWN BUG: the hold was freed");
+}
+
+#[test]
+fn an_old_leader_that_follows_a_jump_frees_no_seat() {
+    let (mut sim, hall) = hall_with_a_hold(&[5]);
+    let old = sim.owner(&hall).unwrap();
+    sim.pass_off_as_old(old);
+    sim.nodes().for_each(|id| sim.step_clock(id, JUMP_MS));
+    sim.run_for(secs(1));
+    sim.follow_clocks(old);
+    sim.run_for(secs(15));
+    assert_ne!(sim.owner(&hall), Some(old));
+    assert_eq!(chart(&mut sim, &hall), "h.");
+    hold(&mut sim, &hall, 1);
 }

@@ -13,6 +13,7 @@
 
 mod fellows;
 mod keeping;
+mod old_peers;
 mod starting;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -51,6 +52,8 @@ pub struct ClusterClock {
     lost: Vec<NodeId>,
     /// Voters that joined this node while it kept the time, and have yet to show the same time.
     newcomers: BTreeSet<NodeId>,
+    /// Peers whose release follows a jump of most wall clocks.
+    old_peers: BTreeSet<NodeId>,
     /// The machine's clocks, as last read.
     machine: Now,
     /// The time is the monotonic clock plus this.
@@ -82,6 +85,7 @@ impl ClusterClock {
             me,
             shards: Vec::new(),
             lost: Vec::new(),
+            old_peers: BTreeSet::new(),
             newcomers: BTreeSet::new(),
             machine,
             offset_ms: offset_of(machine),
@@ -348,10 +352,16 @@ impl ClusterClock {
         own.or_else(|| Some(self.readings.get(&node)?.wall_at(self.machine.instant)))
     }
 
-    /// Of the peers that keep it, and know of every setback.
+    /// Of the peers that have kept it.
     fn times(&self) -> Vec<Range> {
-        let current = self.readings.values().filter(|it| it.setbacks() == self.setbacks);
-        current.filter_map(|it| it.time_at(self.machine.instant)).collect()
+        let kept = self.reported_times().filter(|&(peer, time)| !self.has_strayed(peer, time));
+        kept.map(|(_, time)| time).collect()
+    }
+
+    /// Of the peers that say that they keep it, and know of every setback.
+    fn reported_times(&self) -> impl Iterator<Item = (NodeId, Range)> {
+        let current = self.readings.iter().filter(|(_, it)| it.setbacks() == self.setbacks);
+        current.filter_map(|(&peer, it)| Some((peer, it.time_at(self.machine.instant)?)))
     }
 
     /// Of the nodes that are starting, this one included, if their logs know of every setback.

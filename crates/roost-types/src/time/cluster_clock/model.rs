@@ -138,6 +138,7 @@ impl Model {
             let knows = if is_old { Knowledge::Time { skew_ms: 0 } } else { report.knows };
             let report = ClockReport { knows, ..report };
             let clock = self.machines[to].clock.as_mut().unwrap();
+            clock.set_peer_is_old(NodeId(from as u32), is_old);
             clock.hear(NodeId(from as u32), report, now.instant);
         }
     }
@@ -325,6 +326,43 @@ fn a_third_clock_that_joins_two_far_ahead_during_an_outage_moves_no_time() {
     model.stay_on_time_for(3000);
 }
 
+/// Two clocks are 20 s fast as all nodes stop. These are the errors as they start again.
+fn after_an_outage(outage_ms: i64, errors_ms: [i64; MEMBERS]) -> Model {
+    let mut model = Model::new(0, TWO_WRONG);
+    model.machines[..2].iter_mut().for_each(|machine| machine.wall_error_ms = 20_000);
+    model.stay_on_time_for(300);
+    model.stop_all_but(0);
+    model.truth += outage_ms;
+    for (node, error_ms) in errors_ms.into_iter().enumerate() {
+        model.machines[node].wall_error_ms = error_ms;
+        model.start(node);
+    }
+    (0..30).for_each(|_| model.tick());
+    model
+}
+
+/// The nodes' logs and clocks read the same in both runs, so whatever time they find is wrong in one.
+#[test]
+fn two_mended_clocks_look_like_two_more_that_went_wrong_and_the_time_is_early_in_neither_run() {
+    let mended = after_an_outage(22_000, [0, 0, -20_000, 0, 0]);
+    let spread = after_an_outage(2000, [20_000, 20_000, 0, 20_000, 20_000]);
+    for node in 0..MEMBERS {
+        assert_eq!(mended.now(node).wall, spread.now(node).wall);
+        let [one, other] = [&mended, &spread].map(|model| model.running(node).unwrap());
+        assert_eq!(one.time_ms(), other.time_ms());
+        assert!(other.keeps_time());
+        assert_on_time(&spread, node, other);
+    }
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_two_mended_clocks_beside_a_slow_one_leave_the_time_right() {
+    let model = after_an_outage(22_000, [0, 0, -20_000, 0, 0]);
+    let late_ms = model.late_by_ms(model.running(0).unwrap());
+    assert!(late_ms <= TOLERANCE_MS, "KNOWN BUG: the time is {late_ms} ms late");
+}
+
 /// No node can tell this from an outage of 2 s with clocks that are still fast.
 #[test]
 #[should_panic(expected = "KNOWN BUG")]
@@ -351,15 +389,78 @@ fn an_upgraded_node_takes_the_time_from_old_ones_if_it_hears_no_others() {
     assert!(model.running(2).unwrap().is_confirmed());
 }
 
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_upgraded_members_beside_an_old_one_follow_no_jump() {
+/// How early the last node is after all clocks have jumped, if the first so many are old.
+fn early_ms_after_a_jump(old: usize) -> i64 {
     let mut model = Model::new(0, TWO_WRONG);
-    model.machines[0].is_old = true;
+    model.machines[..old].iter_mut().for_each(|machine| machine.is_old = true);
     model.set_clocks(MEMBERS, |_| HOUR);
     (0..10).for_each(|_| model.tick());
-    let early_ms = -model.late_by_ms(model.running(MEMBERS - 1).unwrap());
+    -model.late_by_ms(model.running(MEMBERS - 1).unwrap())
+}
+
+#[test]
+fn upgraded_members_beside_an_old_one_follow_no_jump() {
+    let early_ms = early_ms_after_a_jump(1);
+    assert!(early_ms <= TOLERANCE_MS, "the time is {early_ms} ms early");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_two_upgraded_members_among_three_old_ones_follow_no_jump() {
+    let early_ms = early_ms_after_a_jump(QUORUM);
     assert!(early_ms <= TOLERANCE_MS, "KNOWN BUG: the time is {early_ms} ms early");
+}
+
+#[test]
+fn one_or_two_old_nodes_take_no_upgraded_one_along_either_way_even_if_it_restarts() {
+    for seed in 0..SEEDS {
+        let mut model = Model::new(seed, TWO_WRONG);
+        let old = model.random.usize(1..QUORUM);
+        model.machines[..old].iter_mut().for_each(|machine| machine.is_old = true);
+        for _ in 0..5 {
+            let error_ms = model.random.choice([0, 25_000, HOUR, 800 * HOUR]).unwrap();
+            let error_ms = if model.random.bool() { error_ms } else { -error_ms };
+            let wrong = model.random.usize(QUORUM..=MEMBERS);
+            model.set_clocks(wrong, |_| error_ms);
+            model.stay_on_time_for(1000);
+            model.stop_all_but(MEMBERS - 1);
+            let down_ms = model.random.choice([0, 3000]).unwrap();
+            model.stay_on_time_for(down_ms);
+            model.start_the_rest();
+            model.stay_on_time_for(3000);
+            assert!(model.running(MEMBERS - 1).unwrap().keeps_time(), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn upgrading_the_last_old_node_during_a_jump_moves_no_time() {
+    for seed in 0..SEEDS {
+        let mut model = Model::new(seed, TWO_WRONG);
+        model.machines[0].is_old = true;
+        model.set_clocks(MEMBERS, |_| HOUR);
+        model.stay_on_time_for(1000);
+        (model.machines[0].is_old, model.machines[0].log) = (false, None);
+        model.start(0);
+        // The link opens before the new process's first report counts.
+        for clock in model.machines.iter_mut().flat_map(|machine| &mut machine.clock) {
+            clock.set_peer_is_old(NodeId(0), false);
+        }
+        model.stay_on_time_for(3000);
+    }
+}
+
+#[test]
+fn upgraded_members_that_are_no_quorum_come_back_from_a_jump_with_the_old_ones() {
+    for error_ms in [HOUR, -HOUR] {
+        let mut model = Model::new(0, TWO_WRONG);
+        model.machines[..QUORUM].iter_mut().for_each(|machine| machine.is_old = true);
+        for wrong in [MEMBERS, 0] {
+            model.set_clocks(wrong, |_| error_ms);
+            (0..30).for_each(|_| model.tick());
+        }
+        model.stay_on_time_for(1000);
+    }
 }
 
 #[test]

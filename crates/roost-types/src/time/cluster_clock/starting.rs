@@ -58,7 +58,9 @@ impl ClusterClock {
         let reached = surely_reached(&walls, floor);
         let is_borne_out = matches!(kept[..], [lone] if lone.widened().contains(floor))
             && walls.rule_out_later_than(floor);
-        if kept.len() > 1 || is_borne_out {
+        let waited = now - *start.heard_since.get_or_insert(now);
+        let is_hasty = waited < PATIENCE && self.awaits_upgraded_keeper();
+        if (kept.len() > 1 || is_borne_out) && !is_hasty {
             return self.begin_to_keep(floor);
         }
         let is_too_far = kept.len() == 1 && reached - floor > LONGEST_PAUSE_MS;
@@ -70,7 +72,6 @@ impl ClusterClock {
         };
         let is_founding = !start.has_run && known.is_none() && walls.rule_out_later_than(time);
         let is_ready = is_founding || self.shards.iter().any(is_complete);
-        let waited = now - *start.heard_since.get_or_insert(now);
         let has_nothing_to_learn = kept.is_empty()
             && walls.by_shard.iter().any(|shard| shard.len() >= WHOLE_SHARD)
             && (is_founding || self.awaited().all(|it| is_heard(&it)));
