@@ -11,6 +11,6 @@ one counted 1, refunded only 0, and charged the refunded reference 1. The guess 
 **Fix.** The hall no longer reads restores from its version. `Turn::restored_from` gives the id's last import receipt, which was already stored and moves with the object.
 Only an import of that very id changes it. Unique names alone would not have done: the old hall would have taken one that the file lacks.
 
-**Cost.** The receipt is read only by turns that ask. Not measured. A checkout still goes by its version, so a live import refunds orders that are paying, which loses no money.
+**Cost.** The receipt is read only by turns that ask. Not measured. The checkout was [mended later](live-import-fails-good-orders.md).
 
 **Test.** `imports_of_other_objects_do_not_hide_a_charge_from_a_later_restore`, in `stories/repeated_effects.rs`.

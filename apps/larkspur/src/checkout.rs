@@ -29,6 +29,8 @@ const MAX_PAYMENT_TIME: Duration = Duration::from_mins(2);
 pub struct Checkout {
     order: Cell<Order>,
     stage: Cell<Option<Stage>>,
+    /// What the turn that started the order said. An id may have been restored before that.
+    restored_from: Cell<Option<u64>>,
 }
 
 #[data]
@@ -156,6 +158,9 @@ impl Checkout {
         };
         self.order.set(&order.clone().without_card());
         self.stage.set(&Some(Stage::Reserving));
+        if let Some(file) = turn.restored_from() {
+            self.restored_from.set(&Some(file));
+        }
         let position = Queue::CALL.position(&order.buyer);
         turn.ask(&order.sale, position, Self::CALL.on_place(order.clone()));
         Ok(())
@@ -184,7 +189,7 @@ impl Checkout {
         let Ok(Some(Place { admitted: true, .. } | Place { admitting: true, .. })) = outcome else {
             return self.give_up(turn, order, Reason::NotAdmitted);
         };
-        if order.card.is_some() && order.is_restored(turn) {
+        if order.card.is_some() && self.is_restored(turn, &order, Stage::Reserving) {
             // The buyer keeps the hold, and may order again.
             return self.give_up(turn, order, Reason::NotHeld);
         }
@@ -202,7 +207,7 @@ impl Checkout {
     #[roost(internal)]
     fn on_locked(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<()>) {
         match outcome {
-            Ok(()) => self.pay(turn, order),
+            Ok(()) => self.pay(turn, order, Stage::Reserving),
             Err(_) => self.give_up(turn, order, Reason::NotHeld),
         }
     }
@@ -211,7 +216,7 @@ impl Checkout {
     fn on_locked_to_pay(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<Payment>) {
         match outcome {
             Ok(Payment { reference, lost }) => {
-                self.pay(turn, Order { payment: Some(reference), lost, ..order })
+                self.pay(turn, Order { payment: Some(reference), lost, ..order }, Stage::Reserving)
             }
             Err(_) => self.give_up(turn, order, Reason::NotHeld),
         }
@@ -224,7 +229,7 @@ impl Checkout {
             return self.refund(turn, &order.without_card(), Reason::PaymentUnanswered);
         }
         order.lost.pop();
-        self.pay(turn, order);
+        self.pay(turn, order, Stage::Paying);
     }
 
     #[roost(internal)]
@@ -242,7 +247,7 @@ impl Checkout {
     fn on_charged(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<Verdict>) {
         let order = order.without_card();
         match outcome {
-            Ok(Verdict::Approved) if order.is_restored(turn) => {
+            Ok(Verdict::Approved) if self.is_restored(turn, &order, Stage::Paying) => {
                 order.unlock(turn);
                 self.refund(turn, &order, Reason::PaidTooLate);
             }
@@ -292,9 +297,9 @@ impl Checkout {
     }
 
     /// Takes an order that has its lock to the charge, by way of a refund of each lost payment.
-    fn pay(&mut self, turn: &mut Turn<Self>, mut order: Order) {
+    fn pay(&mut self, turn: &mut Turn<Self>, mut order: Order, stage: Stage) {
         let Some(card) = order.card.clone() else { return order.sell(turn) };
-        if order.is_restored(turn) {
+        if self.is_restored(turn, &order, stage) {
             // The old cluster may have been of the last release, which named no payments.
             order.lost.extend(order.payment.take());
             order.unlock(turn);
@@ -323,7 +328,8 @@ impl Checkout {
     }
 
     fn end_unpaid(&mut self, turn: &mut Turn<Self>, order: Order, reason: Reason) {
-        if order.had_card && (order.is_restored(turn) || !order.lost.is_empty()) {
+        let is_restored = self.is_restored(turn, &order, Stage::Reserving);
+        if order.had_card && (is_restored || !order.lost.is_empty()) {
             self.refund(turn, &order, reason);
         } else {
             self.enter(&order, Stage::Failed { reason });
@@ -335,6 +341,18 @@ impl Checkout {
         let refund = Refund { reference: order.lost.last().unwrap_or(order.charged_as()).clone() };
         turn.run_then(refund, Self::CALL.on_refunded(order.clone(), reason.clone()));
         self.enter(order, Stage::Refunding { reason });
+    }
+
+    /// Whether this step, which belongs to `stage`, may come from a backup. Every import raises the
+    /// version so far, so the state must show that the order has been here all along. The receipt
+    /// alone cannot: a restored hall may answer an order that has ended, or that the file lacks.
+    fn is_restored(&self, turn: &Turn<Self>, order: &Order, stage: Stage) -> bool {
+        let has_stayed = || {
+            self.order.get().reference == order.reference
+                && self.stage.get() == Some(stage)
+                && self.restored_from.get() == turn.restored_from()
+        };
+        turn.version() >= order.version + RESTORE_GAP && !has_stayed()
     }
 
     /// An order that has been deleted has no status.
@@ -349,11 +367,6 @@ impl Checkout {
 impl Order {
     fn without_card(self) -> Self {
         Self { had_card: self.had_card || self.card.is_some(), card: None, ..self }
-    }
-
-    /// Only a restore raises an order's version so far.
-    fn is_restored(&self, turn: &Turn<Checkout>) -> bool {
-        turn.version() >= self.version + RESTORE_GAP
     }
 
     fn charged_as(&self) -> &String {

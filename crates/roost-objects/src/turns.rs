@@ -15,7 +15,7 @@ use roost_types::trace::TraceId;
 
 use super::dedup::fingerprint;
 use super::leader::Owner;
-use super::object::{Applied, Life, Object, RunQueue, raise_version, rise_to_floor};
+use super::object::{Applied, Life, Object, RunQueue, raise_version, receipts, rise_to_floor};
 use super::requests::Serving;
 use super::rows::{DATA_PREFIX, Descendants, Lineage, LineageStep, TenantRows, TurnRows, row};
 use super::tasks::{DueTask, Task};
@@ -187,6 +187,10 @@ impl Owner<'_> {
                 rows: TenantRows(rows),
                 node: self.txn.cx.incarnation,
                 object: object.key.clone(),
+                retired_receipt: match object.life {
+                    Life::Unborn => receipts(&self.txn, object).pop(),
+                    Life::Here | Life::Left(_) => None,
+                },
             }),
             ticket,
         }

@@ -14,6 +14,8 @@ pub struct TurnRows {
     /// No other cluster has it.
     pub node: Incarnation,
     pub object: ObjectKey,
+    /// The last receipt of an id that is unborn, and so has none among its rows.
+    pub retired_receipt: Option<FileId>,
 }
 
 impl Rows for TurnRows {
@@ -34,6 +36,7 @@ impl Rows for TurnRows {
     }
 
     fn restored_from(&self) -> Option<u64> {
-        self.rows.0.read::<Vec<FileId>>(RECEIPTS)?.last().map(|file| file.0)
+        let own = || self.rows.0.read::<Vec<FileId>>(RECEIPTS)?.pop();
+        self.retired_receipt.or_else(own).map(|file| file.0)
     }
 }

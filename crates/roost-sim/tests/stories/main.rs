@@ -28,6 +28,7 @@ mod large_values;
 mod late_copies;
 mod leases;
 mod lifetimes;
+mod live_imports;
 mod long_errors;
 mod mail_backlogs;
 mod mail_routes;

@@ -15,7 +15,7 @@ fn hall() -> ObjectKey {
     object_key("seatmap", "gig")
 }
 
-fn order() -> ObjectKey {
+pub fn order() -> ObjectKey {
     object_key("checkout", "ada~1")
 }
 
@@ -25,17 +25,21 @@ fn admit_and_hold(sim: &mut Sim) {
     write(sim, gateway, &hall(), "create", json!({"seats": 1}));
     write(sim, gateway, &queue, "join", json!({"buyer": "ada"}));
     write(sim, gateway, &queue, "admit", json!({"count": 1}));
-    let hold = json!({"buyer": "ada", "seats": [0], "ttl_ms": 600_000});
-    write(sim, gateway, &hall(), "hold", hold);
+    hold(sim);
 }
 
-fn open_sale() -> Sim {
+pub fn hold(sim: &mut Sim) {
+    let hold = json!({"buyer": "ada", "seats": [0], "ttl_ms": 600_000});
+    write(sim, sim.node("nyc4"), &hall(), "hold", hold);
+}
+
+pub fn open_sale() -> Sim {
     let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
     admit_and_hold(&mut sim);
     sim
 }
 
-fn check_out(sim: &mut Sim) {
+pub fn check_out(sim: &mut Sim) {
     sim.expect_another_order(order().id());
     let key = Some(IdempotencyKey { text: "k1".to_owned(), sequence: 0 });
     let start = json!({"sale": "gig", "seats": [0], "card": "visa"});
@@ -44,7 +48,7 @@ fn check_out(sim: &mut Sim) {
 }
 
 #[track_caller]
-fn await_stage(sim: &mut Sim, stages: &[&str]) {
+pub fn await_stage(sim: &mut Sim, stages: &[&str]) {
     sim.eventually(secs(60), |sim| {
         let status = read(sim, sim.node("nyc4"), &order(), "status", json!({}));
         let is_there = stages.iter().any(|stage| status["stage"] == *stage);
@@ -52,14 +56,14 @@ fn await_stage(sim: &mut Sim, stages: &[&str]) {
     });
 }
 
-fn restore(old: Sim, backup: &Backup) -> Sim {
+pub fn restore(old: Sim, backup: &Backup) -> Sim {
     let mut sim = old.into_successor(&metros(&[5]), secs(5));
     sim.import(backup);
     sim
 }
 
 /// Once the order has ended: the seats that are sold, and the charges that were not refunded.
-fn seats_and_charges(sim: &mut Sim) -> (Value, usize) {
+pub fn seats_and_charges(sim: &mut Sim) -> (Value, usize) {
     await_stage(sim, &["sold", "failed", "refunded"]);
     sim.run_for(secs(10));
     let counts = read(sim, sim.node("nyc4"), &hall(), "counts", json!({}));
@@ -138,7 +142,7 @@ fn a_repeated_checkout_whose_hold_has_lapsed_gets_its_money_back() {
 fn hold_again(sim: &mut Sim) {
     let gateway = sim.node("nyc4");
     write(sim, gateway, &hall(), "release", json!({"buyer": "ada", "seats": [0]}));
-    write(sim, gateway, &hall(), "hold", json!({"buyer": "ada", "seats": [0], "ttl_ms": 600_000}));
+    hold(sim);
 }
 
 #[test]
@@ -233,8 +237,7 @@ fn repeat_an_order_whose_id_was_used(tries: usize) -> (Value, usize) {
     for _ in 0..tries {
         check_out_too_slowly(&mut sim);
         answer(&mut sim, gateway, plain_request(&order(), Operation::Delete));
-        let hold = json!({"buyer": "ada", "seats": [0], "ttl_ms": 600_000});
-        write(&mut sim, gateway, &hall(), "hold", hold);
+        hold(&mut sim);
     }
     check_out(&mut sim);
     await_stage(&mut sim, &["sold"]);
@@ -295,7 +298,7 @@ fn orders_of_two_tenants_pay_under_references_of_their_own() {
 }
 
 /// The lock lapses before the bank answers, so the order is charged and refunded.
-fn check_out_too_slowly(sim: &mut Sim) {
+pub fn check_out_too_slowly(sim: &mut Sim) {
     sim.expect_another_order(order().id());
     sim.set_hazards(Hazards { effect_time: Some(secs(2)), ..Hazards::default() });
     let start = json!({"sale": "gig", "seats": [0], "card": "visa", "pay_within_ms": 1});
