@@ -1,6 +1,7 @@
 //! The export file: a header line, a line for each record, and a last line with a count and a
 //! checksum. A file that was cut short or damaged is refused by its line.
 
+use std::collections::BTreeSet;
 use std::io::{BufRead, Read, Write};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -138,6 +139,13 @@ impl<W: Write> Writer<W> {
     }
 }
 
+/// What the records of a file are of.
+#[derive(Default)]
+pub struct Contents {
+    pub objects: u64,
+    pub tenants: BTreeSet<String>,
+}
+
 pub struct Reader<R> {
     input: R,
     line: usize,
@@ -168,10 +176,13 @@ impl<R: BufRead> Reader<R> {
         Ok((serde_json::from_str(first).context("its header is damaged")?, reader))
     }
 
-    /// Reads to the end, and returns how many objects the file has.
-    pub fn verify(mut self) -> Result<u64> {
-        while self.next()?.is_some() {}
-        Ok(self.tally.objects)
+    /// Reads to the end.
+    pub fn verify(mut self) -> Result<Contents> {
+        let mut contents = Contents::default();
+        while let Some(Record { name, .. }) = self.next()? {
+            contents.tenants.insert(name.tenant);
+        }
+        Ok(Contents { objects: self.tally.objects, ..contents })
     }
 
     /// `None` only once the whole file has proved sound.
@@ -243,6 +254,7 @@ mod tests {
     fn verify(file: &str) -> Result<u64, String> {
         Reader::begin(file.as_bytes())
             .and_then(|(_, reader)| reader.verify())
+            .map(|contents| contents.objects)
             .map_err(|error| format!("{error:#}"))
     }
 

@@ -19,13 +19,14 @@ use roost_core::ids::{NodeId, ObjectKey, Version};
 use roost_core::owner::backup::{FileId, Order, PageNumber, floor_for_restore, wait_for_restore};
 use roost_node::admin::backup::{Imported, Record};
 use roost_node::admin::catalog::{Name, Summary};
-use roost_node::config::ConfigChange;
+use roost_node::config::{ConfigChange, ImportedFile};
 use roost_sdk::shape::ShapeRecord;
 
 use super::endings::{Ending, Endings};
-use super::format::{Header, Reader};
+use super::format::{Contents, Header, Reader};
 use super::progress::Progress;
 use super::shards::Shards;
+use super::unfinished;
 use crate::operator::random_bytes;
 use crate::remote::{Gateways, Remote};
 
@@ -60,19 +61,22 @@ pub struct Args {
     /// TENANT, TENANT/CLASS or TENANT/CLASS/ID. May be repeated
     #[arg(long, value_name = "NAME")]
     start: Vec<String>,
+    /// Go on though an import of another export was stopped. Its objects stay
+    #[arg(long)]
+    abandon_unfinished: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let checked = open_checked(&args.file);
-    let (header, reader, total) =
+    let (header, reader, contents) =
         checked.with_context(|| format!("cannot import {}", args.file.display()))?;
     let remote = Remote::connect_agreed(args.target.clone()).await?;
-    import(remote, (header, reader), total, &args).await
+    import(remote, (header, reader), contents, &args).await
 }
 
-/// Also returns how many objects the file has. A pipe is kept in a temporary file, since an object
+/// A pipe is kept in a temporary file, since an object
 /// that is damaged shows only at the end, and no later run would mend it.
-fn open_checked(path: &Path) -> Result<(Header, Reader<impl BufRead + use<>>, u64)> {
+fn open_checked(path: &Path) -> Result<(Header, Reader<impl BufRead + use<>>, Contents)> {
     let keep = |mut pipe: Box<dyn Read>| {
         let mut file = tempfile::tempfile()?;
         std::io::copy(&mut pipe, &mut file)?;
@@ -84,10 +88,10 @@ fn open_checked(path: &Path) -> Result<(Header, Reader<impl BufRead + use<>>, u6
         false if path.is_file() => File::open(path)?,
         false => keep(Box::new(File::open(path)?)).with_context(cannot_keep)?,
     };
-    let total = Reader::begin(BufReader::new(&file))?.1.verify()?;
+    let contents = Reader::begin(BufReader::new(&file))?.1.verify()?;
     file.rewind()?;
     let (header, reader) = Reader::begin(BufReader::new(file))?;
-    Ok((header, reader, total))
+    Ok((header, reader, contents))
 }
 
 async fn raise_version_floor(shards: &Shards, header: &Header) -> Result<()> {
@@ -126,32 +130,45 @@ async fn record_shapes(
 async fn import(
     mut remote: Remote,
     (header, reader): (Header, Reader<impl BufRead>),
-    total: u64,
+    contents: Contents,
     args: &Args,
 ) -> Result<()> {
     ensure!(remote.config.map.wire_5_in_force() || !header.needs_finished_upgrade(), UNFINISHED);
+    let file = ImportedFile {
+        id: header.file_id(),
+        began: header.began.clone(),
+        only_class: header.only_class.clone(),
+        tenants: contents.tenants,
+    };
+    if !args.abandon_unfinished {
+        unfinished::require_none_beside(&remote, &file).context("nothing was imported")?;
+    }
     if header.cut.is_none() {
         eprintln!("{NOT_ONE_CUT}");
     }
     if let Some(shapes) = header.shapes.clone() {
         record_shapes(&mut remote, shapes, &args.retire).await.context("nothing was imported")?;
     }
-    let shards = Shards::find(remote).await?;
+    let mut shards = Shards::find(remote).await?;
     raise_version_floor(&shards, &header).await.context("nothing was imported")?;
+    if args.abandon_unfinished {
+        unfinished::abandon_those_beside(&mut shards.remote, &file).await?;
+    }
+    unfinished::begin(&mut shards.remote, &file).await.context("nothing was imported")?;
     let remote = &shards.remote;
     let import = Import {
         remote,
         may_meet_last_release: shards.may_run_last_release(),
         runs_only_this_release: shards.runs_only_this_release(),
-        file: header.file_id(),
+        file: file.id,
         started_anyway: &args.start,
         gateways: Gateways::new(remote),
         endings: Endings::new()?.into(),
-        progress: Progress::new("Imported", Some(total)).into(),
+        progress: Progress::new("Imported", Some(contents.objects)).into(),
         imported: Cell::new(0),
         existing: Cell::new(0),
         refused: Cell::new(0),
-        lacks_an_object: Cell::new(header.only_class.is_some()),
+        lacks_an_object: Cell::new(file.only_class.is_some()),
         held_back: Cell::new(0),
     };
     let stopped = "the import stopped part of the way; run it again with the very same export, \
@@ -161,9 +178,11 @@ async fn import(
     let summary = format!("Imported {imported} objects, beside {existing} from an earlier run,");
     import.progress.into_inner().finish(&summary);
     let (refused, held_back) = (import.refused.get(), import.held_back.get());
+    let ending = unfinished::end(&mut shards.remote, &file, refused + held_back == 0);
+    ending.await.context("cannot record that the import has ended; run it again")?;
     let left_out =
         format!("{refused} objects were left out; remove the causes above and run again");
-    if let Some(class) = header.only_class.filter(|_| refused == 0) {
+    if let Some(class) = file.only_class.filter(|_| refused == 0) {
         ensure!(
             held_back == 0,
             "the file has only the class `{class}`, so {held_back} objects were left out {HELD_BACK}"

@@ -8,6 +8,7 @@ pub mod import;
 mod output;
 mod progress;
 mod shards;
+mod unfinished;
 
 use std::path::Path;
 

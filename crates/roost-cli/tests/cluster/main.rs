@@ -33,6 +33,7 @@ mod stored_keys;
 mod supervision;
 mod text_keys;
 mod timeless_gateway;
+mod unfinished_imports;
 mod unfit_keys;
 mod unusual_requests;
 mod upgrade;

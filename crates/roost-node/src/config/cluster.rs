@@ -13,10 +13,11 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use roost_core::cluster::{ClusterMap, Landmarks, MapChange, NodeState};
 use roost_core::ids::{NodeId, ShardId, SiteId};
+use roost_core::owner::backup::FileId;
 use roost_sdk::shape::{Description, Manifest, ShapeRecord};
 use serde::{Deserialize, Serialize};
 
-use super::files;
+use super::{ImportedFile, files};
 
 /// Format 1 had no shapes.
 const FORMAT: u16 = 3;
@@ -136,6 +137,13 @@ pub enum ConfigChange {
     RecordDeploy(Description),
     /// The details of a build that was serving before then.
     RecordRunning(Description),
+    /// Before an import's first object, from wire version 5 on.
+    BeginImport(ImportedFile),
+    /// An import has reached the end of its file, or the operator has given it up.
+    EndImport {
+        file: FileId,
+        is_all_in: bool,
+    },
 }
 
 /// Tells configurations of one cluster apart.
@@ -360,6 +368,11 @@ impl ClusterConfig {
             ConfigChange::RecordDeploy(build) => self.shapes.deploy(build)?,
             ConfigChange::RecordRunning(build) => self.shapes.add_running(build),
             ConfigChange::RecordImport(shapes) => self.shapes.import(shapes)?,
+            ConfigChange::BeginImport(file) => ensure!(
+                self.unfinished_imports_beside(file).is_empty(),
+                "an import of another export has begun and not ended"
+            ),
+            ConfigChange::EndImport { .. } => {}
             ConfigChange::Retire(name) => ensure!(
                 self.shapes.retire(name),
                 "no build has had a class, field, member, method or effect named {name:?}"

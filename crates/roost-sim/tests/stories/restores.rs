@@ -237,25 +237,3 @@ fn an_import_does_not_start_an_objects_expiry_anew() {
     sim.run_for(secs(20));
     assert!(!inspect(&mut sim, &cart).exists, "it is back for another 30 days");
 }
-
-// The newer file's import is killed when it has ended one of the two objects that only it has.
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_an_older_export_leaves_no_object_of_an_abandoned_import() {
-    let mut sim = Sim::new(Seed(7));
-    let [log, ended, begun] = ["sales", "ended", "begun"].map(|id| object_key("log", id));
-    append(&mut sim, &log);
-    let older = sim.export();
-    [&ended, &begun].into_iter().for_each(|it| append(&mut sim, it));
-    let newer = sim.export();
-
-    let mut sim = successor(sim, secs(1));
-    newer.objects.keys().for_each(|it| begin_import(&mut sim, &newer, it));
-    let page = &newer.objects[&ended][0];
-    let ending = ObjectPage { first: false, last: true, rows: Vec::new(), ..*page };
-    sim.import_page(newer.id, &ended, ending, FIRST_PAGE.next()).unwrap();
-    assert_eq!(sim.import(&older), 1);
-    sim.run_for(secs(20));
-    let stay = Vec::from_iter([ended, begun].into_iter().filter(|it| inspect(&mut sim, it).exists));
-    assert!(stay.is_empty(), "KNOWN BUG: the older file lacks {stay:?}");
-}

@@ -1,0 +1,44 @@
+//! Keeps an import in the cluster's ledger while it runs, so that no other export takes its place
+//! unnoticed if it is stopped.
+
+use anyhow::{Result, ensure};
+use roost_node::config::{ConfigChange, ImportedFile};
+
+use crate::remote::Remote;
+
+/// Fails if the file would join the objects of an unfinished import.
+pub fn require_none_beside(remote: &Remote, file: &ImportedFile) -> Result<()> {
+    let others = remote.config.unfinished_imports_beside(file);
+    let times = Vec::from_iter(others.into_iter().map(|other| other.began));
+    ensure!(
+        times.is_empty(),
+        "an import of the export of {} has begun here and not ended, and its objects would stay \
+         beside this file's. Let it end or run it again, or use a fresh cluster. To go on all the \
+         same, delete what it brought and add `--abandon-unfinished`",
+        times.join(" and of ")
+    );
+    Ok(())
+}
+
+pub async fn abandon_those_beside(remote: &mut Remote, file: &ImportedFile) -> Result<()> {
+    for other in remote.config.unfinished_imports_beside(file) {
+        remote.propose(ConfigChange::EndImport { file: other.id, is_all_in: false }).await?;
+    }
+    Ok(())
+}
+
+pub async fn begin(remote: &mut Remote, file: &ImportedFile) -> Result<()> {
+    record(remote, file, ConfigChange::BeginImport(file.clone())).await
+}
+
+pub async fn end(remote: &mut Remote, file: &ImportedFile, is_all_in: bool) -> Result<()> {
+    record(remote, file, ConfigChange::EndImport { file: file.id, is_all_in }).await
+}
+
+/// The last release could not read the change.
+async fn record(remote: &mut Remote, file: &ImportedFile, change: ConfigChange) -> Result<()> {
+    if !remote.config.map.wire_5_in_force() || remote.config.has_imported_all_of(file.id) {
+        return Ok(());
+    }
+    remote.propose(change).await
+}

@@ -1,0 +1,52 @@
+//! No export is imported in the place of one whose import was stopped, unless the operator says so.
+
+use std::process::Stdio;
+
+use crate::harness::{Cluster, ROOST, get, put, until};
+
+#[tokio::test]
+async fn an_older_export_is_refused_beside_the_objects_of_a_killed_import() {
+    let (old, new) = tokio::join!(Cluster::dev(), Cluster::dev());
+    let [older, newer, unrelated] =
+        ["older", "newer", "unrelated"].map(|it| new.dir().join(it).display().to_string());
+    put(&old.client("lon1-0"), "r@lon1", "older").await;
+    old.roost(&["export", &older]).await.ok();
+    put(&old.client("lon1-0"), "r@lon1", "newer").await;
+    put(&old.client("lon1-0"), "late@lon2", 1).await;
+    old.roost(&["export", &newer]).await.ok();
+    old.roost(&["export", "--class", "log", &unrelated]).await.ok();
+    drop(old);
+
+    // The import waits for an id whose registrar cannot reach its owner.
+    new.roost(&["move", "register", "r@lon1", "nyc2"]).await.ok();
+    let [nyc, lon] = ["nyc1,nyc2,nyc3,nyc4,nyc5", "lon1,lon2,lon3,lon4,lon5"];
+    new.roost(&["fault", "partition", nyc, lon]).await.ok();
+    let mut import = tokio::process::Command::new(ROOST);
+    import.args(["import", &newer, "--url", &new.node("lon1-0").url]).stderr(Stdio::null());
+    let mut import = import.kill_on_drop(true).spawn().unwrap();
+    let client = new.client("lon2-0");
+    until("an object is in", async || (get(&client, "late@lon2").await == 1).then_some(())).await;
+    import.kill().await.unwrap();
+    new.roost(&["fault", "heal"]).await.ok();
+
+    let error = new.roost(&["import", &older]).await.error();
+    assert!(error.contains("nothing was imported") && error.contains("not ended"), "{error}");
+    assert_ne!(get(&client, "r@lon1").await, "older");
+    new.roost(&["import", &unrelated]).await.ok();
+
+    // Its last request may have got through after the healing.
+    for id in ["r@lon1", "late@lon2"] {
+        client.object("register", id).delete().await.unwrap();
+    }
+    let abandon = ["import", &older, "--abandon-unfinished"];
+    until("the older export is in", async || {
+        if new.roost(&abandon).await.has_succeeded() {
+            return Some(());
+        }
+        client.object("register", "r@lon1").delete().await.unwrap();
+        None
+    })
+    .await;
+    assert_eq!(get(&client, "r@lon1").await, "older");
+    new.roost(&["import", &older]).await.ok();
+}

@@ -1,0 +1,73 @@
+//! The imports that have begun and not ended, as the list of changes tells.
+//!
+//! An import replaces what an unfinished one left only at the ids that its own file names. So it must
+//! not begin beside one that it overlaps, or the cluster would hold parts of two cuts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use roost_core::owner::backup::FileId;
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterConfig, ConfigChange};
+
+/// An export, and the ids that its import may fill.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ImportedFile {
+    pub id: FileId,
+    /// The time of its cut, by which an operator can find it.
+    pub began: String,
+    pub tenants: BTreeSet<String>,
+    pub only_class: Option<String>,
+}
+
+impl ImportedFile {
+    fn overlaps(&self, other: &Self) -> bool {
+        let classes = self.only_class.as_ref().zip(other.only_class.as_ref());
+        !self.tenants.is_disjoint(&other.tenants) && classes.is_none_or(|(a, b)| a == b)
+    }
+}
+
+impl ClusterConfig {
+    /// The other files that overlap this one, and whose import is running or was stopped.
+    pub fn unfinished_imports_beside(&self, file: &ImportedFile) -> Vec<ImportedFile> {
+        let mut unfinished = BTreeMap::new();
+        for change in self.changes_after(0) {
+            match change {
+                ConfigChange::BeginImport(begun) => unfinished.insert(begun.id.0, begun),
+                ConfigChange::EndImport { file, .. } => unfinished.remove(&file.0),
+                _ => None,
+            };
+        }
+        // A second run of a file may begin just as the first ends.
+        unfinished.retain(|_, it| !self.has_imported_all_of(it.id));
+        unfinished
+            .into_values()
+            .filter(|it| it.id != file.id && it.overlaps(file))
+            .cloned()
+            .collect()
+    }
+
+    /// If so, another run of the file brings nothing in.
+    pub fn has_imported_all_of(&self, file: FileId) -> bool {
+        self.has_made(&ConfigChange::EndImport { file, is_all_in: true })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn files_of_other_tenants_or_other_classes_do_not_overlap() {
+        let file = |tenants: &[&str], class: Option<&str>| ImportedFile {
+            id: FileId(0),
+            began: String::new(),
+            tenants: tenants.iter().map(|&it| it.into()).collect(),
+            only_class: class.map(Into::into),
+        };
+        let halls = file(&["north", "south"], Some("hall"));
+        assert!(halls.overlaps(&file(&["south"], None)) && halls.overlaps(&halls));
+        assert!(!halls.overlaps(&file(&["west"], None)));
+        assert!(!halls.overlaps(&file(&["south"], Some("cart"))));
+    }
+}
