@@ -35,7 +35,10 @@ pub struct Header {
     pub shapes: Option<ShapeRecord>,
     /// The only class that was exported.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub only_class: Option<String>,
+    only_class: Option<String>,
+    /// No class was left out. An earlier release says neither this nor the opposite.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    all_classes: bool,
 }
 
 impl Header {
@@ -55,8 +58,19 @@ impl Header {
             cut: Some(cut),
             version_floor,
             shapes: Some(config.shapes_in_use()),
+            all_classes: only_class.is_none(),
             only_class,
         }
+    }
+
+    /// The class that the export was limited to, or may have been. An earlier release's file of one
+    /// class looks just like a whole export of a cluster whose other classes had no objects.
+    pub fn only_class(&self, contents: &Contents, ours: &ShapeRecord) -> Option<String> {
+        let shapes = self.shapes.as_ref().unwrap_or(ours);
+        let is_in_doubt = |class: &&String| {
+            !self.all_classes && contents.classes.len() == 1 && shapes.has_class_besides(class)
+        };
+        self.only_class.as_ref().or(contents.classes.first().filter(is_in_doubt)).cloned()
     }
 
     /// Whether its cluster had finished its upgrade, so that its objects may count on that.
@@ -144,6 +158,7 @@ impl<W: Write> Writer<W> {
 pub struct Contents {
     pub objects: u64,
     pub tenants: BTreeSet<String>,
+    classes: BTreeSet<String>,
 }
 
 pub struct Reader<R> {
@@ -181,6 +196,7 @@ impl<R: BufRead> Reader<R> {
         let mut contents = Contents::default();
         while let Some(Record { name, .. }) = self.next()? {
             contents.tenants.insert(name.tenant);
+            contents.classes.insert(name.class);
         }
         Ok(Contents { objects: self.tally.objects, ..contents })
     }

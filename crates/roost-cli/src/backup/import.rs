@@ -137,7 +137,7 @@ async fn import(
     let file = ImportedFile {
         id: header.file_id(),
         began: header.began.clone(),
-        only_class: header.only_class.clone(),
+        only_class: header.only_class(&contents, &remote.config.shapes),
         tenants: contents.tenants,
     };
     if !args.abandon_unfinished {

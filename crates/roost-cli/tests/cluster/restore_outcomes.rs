@@ -185,8 +185,7 @@ async fn a_file_of_one_class_starts_no_work_until_it_is_named() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_an_earlier_releases_file_of_one_class_starts_no_work() {
+async fn an_earlier_releases_file_of_one_class_starts_no_work() {
     let (old, new) = tokio::join!(Cluster::production(), Cluster::production());
     let client = old.client("nyc1-0");
     call(&client, "seatmap", "busy", "create", json!({"seats": 3})).await;
@@ -196,5 +195,7 @@ async fn known_bug_an_earlier_releases_file_of_one_class_starts_no_work() {
     old.roost(&["export", "--class", "seatmap", &file]).await.ok();
     rewrite(&file, |header, _| drop(header.as_object_mut().unwrap().remove("only_class")));
     let has_started = new.roost(&["import", &file]).await.has_succeeded();
-    assert!(!has_started, "KNOWN BUG: work has started without the rest of its cut");
+    assert!(!has_started, "work has started without the rest of its cut");
+    new.roost(&["import", &file, "--start", "default"]).await.ok();
+    assert_eq!(read::<Value>(&new.client("nyc1-0"), "seatmap", "busy", "counts").await["held"], 1);
 }

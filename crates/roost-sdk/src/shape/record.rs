@@ -66,6 +66,11 @@ impl ShapeRecord {
         self.classes.get(name).filter(|_| !self.retired.contains(name))
     }
 
+    /// Retired or not.
+    pub fn has_class_besides(&self, name: &str) -> bool {
+        self.classes.keys().any(|other| other != name)
+    }
+
     /// Whether the newest build has an edge handler for such a request.
     pub fn has_route(&self, method: &http::Method, path: &str) -> bool {
         let matches = |pattern| {
