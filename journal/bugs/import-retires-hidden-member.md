@@ -1,12 +1,20 @@
-# An import retires a hidden member that is in use
+# An import retired a hidden member that was in use
 
-**Open.** Found by a model that read the code of stored shapes.
+Found by a model that read the code of stored shapes.
 
-**How it shows.** One cluster has retired a member of a tagged type with no `#[data]`. Its export is imported into a cluster whose rows hold that member. After a rollback there,
-the old build rewrites such a row without it. Shown on the record of shapes, and not on real nodes.
+**How it showed.** One cluster had retired a member of a tagged type with no `#[data]`. Its export was imported into a cluster whose rows held that member. After a rollback there,
+the old build rewrote such a row without it.
 
 **Cause.** `ShapeRecord::import` takes over the export's retirements, except for the paths that a build here has shown. No shape shows a hidden member.
 
-**A fix.** The record does not know which hidden members are in use. It cannot just drop such retirements, since the imported rows need them, and `roost retire` sends its own the same way.
+**Fix.** The record cannot tell: a cluster that uses the member and one that never had it have the same record. But only objects can hold it. So the command lists the cluster's objects, if the file
+brings a retirement inside a type that hides its members here. If the class has any, it leaves that retirement out and says so. For a member of an argument or an effect, any object counts.
+`--retire` still retires it.
 
-**Test.** `known_bug_an_import_retires_no_hidden_member_that_is_in_use`.
+**Rejected.** Leaving all such retirements out would make the rows of a plain restore wait. Refusing the import would leave no way on for a cluster that does use the member.
+
+**What stays.** The listing and the change of the record are two steps. If the very first object of the class is written with the member between them, it is not guarded until its like is written again.
+
+**Cost.** In a cluster that has objects of the class and a build without the member, imported values with it wait for `roost retire`. The listing was not measured.
+
+**Tests.** `an_import_retires_a_hidden_member_only_where_no_object_can_hold_it` on real processes, and `an_import_retires_no_hidden_member_that_is_in_use`, which now takes the command's step too.

@@ -3,7 +3,7 @@
 //! only then starts their work.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::env::temp_dir;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read, Seek};
@@ -16,7 +16,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_client::{Method, Target};
 use roost_core::cluster::Slot;
 use roost_core::ids::{NodeId, ObjectKey, Version};
-use roost_core::owner::backup::{FileId, Order, PageNumber, floor_for_restore, wait_for_restore};
+use roost_core::owner::backup::{
+    FileId, Filter, Order, PageNumber, floor_for_restore, wait_for_restore,
+};
 use roost_node::admin::backup::{Imported, Record};
 use roost_node::admin::catalog::{Name, Summary};
 use roost_node::config::{ConfigChange, ImportedFile};
@@ -27,6 +29,7 @@ use super::format::{Contents, Header, Reader};
 use super::progress::Progress;
 use super::shards::Shards;
 use super::unfinished;
+use crate::objects::Catalog;
 use crate::operator::random_bytes;
 use crate::remote::{Gateways, Remote};
 
@@ -105,6 +108,34 @@ async fn raise_version_floor(shards: &Shards, header: &Header) -> Result<()> {
     shards.order(Order::RaiseFloor(floor)).await.map(drop)
 }
 
+/// A retired member may be erased, and objects that are here already may hold one that no shape shows.
+async fn spare_hidden_members(
+    remote: &Remote,
+    shapes: &mut ShapeRecord,
+    retired: &[String],
+) -> Result<()> {
+    let mut members = remote.config.shapes_in_use().hidden_members_retired_in(shapes);
+    members.retain(|(path, _)| !retired.contains(path));
+    if members.is_empty() {
+        return Ok(());
+    }
+    let mut classes = BTreeSet::new();
+    for batch in Catalog::gather(remote, &Filter::default()).await?.batches() {
+        classes.extend(batch?.names.into_iter().map(|name| name.class));
+    }
+    for (path, class) in members {
+        if class.map_or(!classes.is_empty(), |class| classes.contains(&class)) {
+            shapes.leave_out_retirement(&path);
+            eprintln!(
+                "{path} is retired in the file, but not here, where objects may hold it. If this \
+                 cluster's build lacks it too, run `roost retire '{path}'`: values with it wait \
+                 until then."
+            );
+        }
+    }
+    Ok(())
+}
+
 /// Fails if the cluster's build would misread the file. Later builds are then held to it too.
 async fn record_shapes(
     remote: &mut Remote,
@@ -117,6 +148,7 @@ async fn record_shapes(
             "the file has no field, member, method or effect named {name:?}"
         );
     }
+    spare_hidden_members(remote, &mut shapes, retired).await?;
     let mut with_the_file = remote.config.shapes.clone();
     if let Err(misfit) = with_the_file.import(&shapes) {
         bail!("{misfit}. To retire what only the file has, import it with `--retire NAME`");

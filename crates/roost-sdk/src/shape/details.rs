@@ -75,7 +75,7 @@ impl Description {
 
     /// Whether the path is inside a part of which this build does not show the members.
     pub(super) fn hides(&self, path: &str) -> bool {
-        self.details.all_facts().flat_map(Facts::hidden).any(|hidden| is_inside(path, hidden))
+        self.details.hides(path)
     }
 }
 
@@ -86,6 +86,10 @@ impl Details {
 
     fn member_paths(&self) -> BTreeSet<String> {
         self.all_facts().flat_map(Facts::members).map(|(path, ..)| path).collect()
+    }
+
+    fn hides(&self, path: &str) -> bool {
+        self.all_facts().flat_map(Facts::hidden).any(|hidden| is_inside(path, hidden))
     }
 
     /// The classes that both have at one schema, with the facts of each side.
@@ -177,6 +181,11 @@ impl DetailRecord {
 
     pub fn has(&self, build: &Description) -> bool {
         self.builds.contains(&build.digest())
+    }
+
+    /// Whether the path is inside a part of which some build has not shown the members.
+    pub fn hides(&self, path: &str) -> bool {
+        self.all.hides(path)
     }
 
     pub fn objections_to(&self, build: &Description, retired: &BTreeSet<String>) -> Vec<String> {

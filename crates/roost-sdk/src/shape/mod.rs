@@ -13,6 +13,7 @@ mod compare;
 pub(crate) mod describe;
 mod details;
 mod facts;
+mod foreign_retirements;
 mod gaps;
 mod holders;
 mod manifest_era;

@@ -301,8 +301,7 @@ fn a_new_member_of_a_strict_variant_does_not_make_it_another_in_the_upgrade() {
 
 // The export is of a cluster that has retired the member, and this one has rows that hold it.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_an_import_retires_no_hidden_member_that_is_in_use() {
+fn an_import_retires_no_hidden_member_that_is_in_use() {
     let keeps_member = |is_retired_there: bool| {
         let [mut here, mut there] = [(); 2].map(|()| {
             let mut record = ShapeRecord::default();
@@ -313,12 +312,16 @@ fn known_bug_an_import_retires_no_hidden_member_that_is_in_use() {
         if is_retired_there {
             assert!(there.record.retire("hall.order.source"));
         }
+        for (path, class) in here.record.hidden_members_retired_in(&there.record) {
+            assert_eq!(class.as_deref(), Some("hall"));
+            there.record.leave_out_retirement(&path);
+        }
         here.record.import(&there.record).unwrap();
         here.record.deploy(&plain::app().description()).unwrap();
         !here.runs(&plain::app(), "pay_again", "{}")
     };
     assert!(keeps_member(false));
-    assert!(keeps_member(true), "KNOWN BUG: the rollback erases the member");
+    assert!(keeps_member(true), "the rollback erases the member");
 }
 
 // Before `finish-upgrade`, a newer build adds two members to a variant that has no schema.

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use super::deploys::released_cluster;
 use super::{founded_with, restart_with, start};
-use crate::harness::{Cluster, NYC, read, until};
+use crate::harness::{Cluster, NYC, put, read, until};
 
 macro_rules! tills {
     ($($module:ident { $($note:tt)* })*) => {$(
@@ -93,4 +93,33 @@ async fn so_is_any_member_before_the_upgrade_is_finished() {
     cluster.renew_token().await;
     cluster.until_healthy(&NYC).await;
     retire_and_bring_back(&mut cluster).await;
+}
+
+#[tokio::test]
+async fn an_import_retires_a_hidden_member_only_where_no_object_can_hold_it() {
+    let (source, mut live, fresh) = tokio::join!(
+        founded_with("till with notes"),
+        founded_with("till with notes"),
+        founded_with("bare till")
+    );
+    for cluster in [&source, &live] {
+        assert!(is_put(cluster, "hidden").await);
+    }
+    for path in ["till.shown.note", "till.hidden.note"] {
+        source.roost(&["retire", path]).await.ok();
+    }
+    let [tills, logs] = ["till", "log"].map(|it| source.dir().join(it).display().to_string());
+    source.roost(&["export", &tills]).await.ok();
+    source.roost(&["export", "--class", "log", &logs]).await.ok();
+
+    put(&fresh.client("nyc1-0"), "of another class", 1).await;
+    fresh.roost(&["import", &tills]).await.ok();
+    until("the restored row is free", async || is_put(&fresh, "hidden").await.then_some(())).await;
+
+    let notice = live.roost(&["import", &logs]).await.remarks();
+    // Its namesake would hold the write up too.
+    live.roost(&["retire", "till.shown.note"]).await.ok();
+    restart_with(&mut live, "bare till").await;
+    assert!(!is_put(&live, "hidden").await, "the rollback erased the note");
+    assert!(notice.contains("roost retire 'till.hidden.note'"), "{notice}");
 }
