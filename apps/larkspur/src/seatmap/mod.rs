@@ -19,8 +19,8 @@ use roost_sdk::{Caller, Cell, Outcome, Refusal, State, Table, Timestamp, Turn, c
 pub(crate) use self::claim::fits_one_lock;
 use self::claim::{Claim, held_by, locked_by};
 use self::lapses::Lapse;
-use self::references::Life;
 pub use self::references::Payment;
+use self::references::{Life, name_of};
 use crate::page::DEFAULT_PAGE;
 
 /// Servers choose freely, but a user must not keep a hall to themselves.
@@ -47,7 +47,8 @@ pub struct SeatMap {
     admitted: Table<String, Timestamp>,
     admissions: Cell<u64>,
     life: Cell<Life>,
-    /// How many payments each order's id has had. An id may be used again after a delete.
+    /// How many payments there have been, by the name of an order's id and seats. An id may be used
+    /// again after a delete.
     payments: Table<String, u64>,
 }
 
@@ -247,7 +248,8 @@ impl SeatMap {
     ) -> Result<Payment> {
         self.lock(turn, order, buyer, seats.clone(), ttl)?;
         let payment = self.next_payment(turn, &id, &seats);
-        self.payments.insert(&id, &(self.payments.get(&id).unwrap_or(0) + 1));
+        let name = name_of(&(&id, &seats));
+        self.payments.insert(&name, &(self.payments.get(&name).unwrap_or(0) + 1));
         Ok(payment)
     }
 
@@ -333,7 +335,7 @@ impl SeatMap {
     }
 
     fn next_payment(&mut self, turn: &Turn<Self>, id: &String, seats: &Seats) -> Payment {
-        let uses = self.payments.get(id).unwrap_or(0);
+        let uses = self.payments.get(&name_of(&(id, seats))).unwrap_or(0);
         self.current_life(turn).payment(turn.id(), id, seats, uses)
     }
 

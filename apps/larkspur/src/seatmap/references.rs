@@ -5,13 +5,14 @@
 //! refunds the references that it could have had there, and pays under one that no other hall has.
 
 use ring::digest::{SHA256, digest};
+use roost_sdk::serde::Serialize;
 use roost_sdk::{Turn, data, serde_json};
 
 use super::{SeatMap, Seats};
 
 /// An order refunds each reference in turn, so only this many of the last restores count.
 const RESTORES_UNDONE: usize = 3;
-/// And only this many payments of one order's id after each export.
+/// And only this many payments for the same seats under one order's id, after each export.
 const USES_UNDONE: u64 = 3;
 
 /// The time from a hall's creation, or its restore, to its next restore.
@@ -49,15 +50,11 @@ impl Life {
         Self { earlier, ..Self::new(turn) }
     }
 
-    /// For an order whose id has had `uses` payments in this hall. Those are accounted for, and any
-    /// that an earlier life made beyond them is lost.
+    /// For an order whose id has paid for these seats `uses` times. Those are accounted for, and
+    /// any that an earlier life made beyond them is lost.
     pub fn payment(&self, hall: &str, order: &str, seats: &Seats, uses: u64) -> Payment {
         let reference = |life: &String, uses: u64| {
-            // A buyer chooses part of this, and must not be able to make two alike.
-            let parts = (hall, life, order, seats, uses);
-            let hash = digest(&SHA256, &serde_json::to_vec(&parts).expect("it is plain data"));
-            let hash = hash.as_ref().first_chunk().expect("it has 32 bytes");
-            format!("{order}/pay-{:032x}", u128::from_be_bytes(*hash))
+            format!("{order}/pay-{}", name_of(&(hall, life, order, seats, uses)))
         };
         let lost = |life| (uses..uses + USES_UNDONE).map(move |uses| reference(life, uses));
         Payment {
@@ -65,4 +62,11 @@ impl Life {
             lost: self.earlier.iter().flat_map(lost).collect(),
         }
     }
+}
+
+/// A buyer chooses some of the parts, and must not be able to make two names alike.
+pub fn name_of(parts: &impl Serialize) -> String {
+    let hash = digest(&SHA256, &serde_json::to_vec(parts).expect("it is plain data"));
+    let hash = hash.as_ref().first_chunk().expect("it has 32 bytes");
+    format!("{:032x}", u128::from_be_bytes(*hash))
 }

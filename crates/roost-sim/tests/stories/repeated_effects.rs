@@ -21,8 +21,12 @@ pub fn order() -> ObjectKey {
 
 /// Ada is admitted, and holds the only seat.
 fn admit_and_hold(sim: &mut Sim) {
+    admit_and_hold_among(sim, 1);
+}
+
+fn admit_and_hold_among(sim: &mut Sim, seats: u64) {
     let (gateway, queue) = (sim.node("nyc4"), object_key("queue", "gig"));
-    write(sim, gateway, &hall(), "create", json!({"seats": 1}));
+    write(sim, gateway, &hall(), "create", json!({"seats": seats}));
     write(sim, gateway, &queue, "join", json!({"buyer": "ada"}));
     write(sim, gateway, &queue, "admit", json!({"count": 1}));
     hold(sim);
@@ -250,6 +254,30 @@ fn repeat_an_order_whose_id_was_used(tries: usize) -> (Value, usize) {
 #[test]
 fn a_repeated_checkout_is_paid_for_once_though_its_id_was_used_again_after_the_export() {
     assert_eq!(repeat_an_order_whose_id_was_used(2), (json!(1), 1));
+}
+
+// The shop gives all of a buyer's orders one id, and deletes each when it has ended.
+#[test]
+fn a_repeated_checkout_is_paid_for_once_however_many_other_seats_its_id_has_bought() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+    admit_and_hold_among(&mut sim, 6);
+    let (backup, gateway) = (sim.export(), sim.node("nyc4"));
+    for seat in 1..=5 {
+        let hold = json!({"buyer": "ada", "seats": [seat], "ttl_ms": 600_000});
+        write(&mut sim, gateway, &hall(), "hold", hold);
+        sim.expect_another_order(order().id());
+        let start = json!({"sale": "gig", "seats": [seat], "card": "visa"});
+        write(&mut sim, gateway, &order(), "start", start);
+        await_stage(&mut sim, &["sold"]);
+        answer(&mut sim, gateway, plain_request(&order(), Operation::Delete));
+    }
+    check_out(&mut sim);
+    await_stage(&mut sim, &["sold"]);
+
+    let mut sim = restore(sim, &backup);
+    check_out(&mut sim);
+    // The five others were not sent again, so their charges stand.
+    assert_eq!(seats_and_charges(&mut sim), (json!(1), 5 + 1));
 }
 
 #[test]
