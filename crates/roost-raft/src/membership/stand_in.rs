@@ -215,9 +215,13 @@ pub fn direct_stand_ins(
     silent: &SilentMembers,
 ) {
     let (stand_ins, membership) = (StandIns { cx, state, followers }, state.log().membership());
-    // A new leader gives its followers time to answer.
     let has_copies = stand_ins.has_three_copies(|it| {
-        !it.is_silent(cx.now.instant) && (!it.has_answered() || it.holding == Holding::Whole)
+        // A joint change ends only once three of the new voters are whole, and the member that made
+        // way cannot return before that.
+        let counts = !membership.is_joint() || membership.voters.contains(&it.node);
+        // A new leader gives its followers time to answer.
+        let is_whole = !it.has_answered() || it.holding == Holding::Whole;
+        counts && is_whole && !it.is_silent(cx.now.instant)
     });
     let brief = stand_ins.current().filter(|it| has_copies && !silent.overdue.contains(&it.missed));
     followers.direct_stand_ins(silent.wanted.map(|it| it.stand_in), |follower| {

@@ -45,6 +45,7 @@ mod placement;
 mod raw;
 mod regions;
 mod removed_rows;
+mod repairs;
 mod repeated_effects;
 mod replies;
 mod reservations;

@@ -1,0 +1,107 @@
+//! A shard goes on, and gets its fifth copy back, while enough of its members and spares run.
+
+use std::time::Duration;
+
+use roost_core::copier::Limits;
+use roost_core::ids::{NodeId, ShardId};
+use roost_core::shard::ShardStatus;
+use roost_sim::{Ask, Call, Object, Sim, ms, secs};
+use serde_json::json;
+
+use crate::known_bugs::setup::{
+    cluster, crash_all_in, register_in, status_at, takes_a_write_within,
+};
+use crate::raw::write_request;
+
+/// A shard that `nyc1` leads, with a register whose keys fill many pages.
+pub struct Shard {
+    pub sim: Sim,
+    register: Object,
+    id: ShardId,
+    /// Nearest first, so the first is the leader.
+    pub members: [NodeId; 5],
+    /// In bytes a second.
+    pub copy_pace: usize,
+}
+
+impl Shard {
+    pub fn new(sites: &[usize], nodes_per_site: u16) -> Self {
+        let mut sim = cluster(sites, nodes_per_site);
+        let register = register_in(&mut sim, "nyc1");
+        let mut members: [NodeId; 5] = sim.members(&register.key).try_into().unwrap();
+        members.sort();
+        for key in 0..400 {
+            sim.ask(members[0], Ask::new(&register, Call::Put { value: 1 }).keyed(key)).unwrap();
+        }
+        let id = sim.holding_lease(&register.key).unwrap().0;
+        Self { sim, register, id, members, copy_pace: 1 << 20 }
+    }
+
+    /// Sends a write every 20 ms without waiting for answers, until `done`. Says whether it is.
+    pub fn write_until(
+        &mut self,
+        limit: Duration,
+        mut done: impl FnMut(&ShardStatus) -> bool,
+    ) -> bool {
+        let (leader, id) = (self.members[0], self.id);
+        (0..limit.as_millis() / 20).any(|_| {
+            let (bytes_per_second, page_bytes) = (self.copy_pace, 128);
+            self.sim.set_copy_limits(Limits { bytes_per_second, page_bytes, ..Limits::default() });
+            self.sim.begin(leader, Ask::new(&self.register, Call::Put { value: 2 }));
+            self.sim.run_until(ms(20), |sim| done(&status_at(sim, leader, id).unwrap()))
+        })
+    }
+
+    pub fn write_for(&mut self, span: Duration) {
+        self.write_until(span, |_| false);
+    }
+
+    pub fn write_until_a_stand_in_enters(&mut self) {
+        assert!(self.write_until(secs(5), |status| status.voters.len() == 2));
+    }
+
+    pub fn takes_a_write_within(&mut self, limit: Duration) -> bool {
+        takes_a_write_within(&mut self.sim, limit, self.members[0], &self.register)
+    }
+}
+
+// A site is dead, a member pauses, and the far member dies as the paused one's stand-in enters.
+#[test]
+fn a_shard_with_three_whole_members_serves_however_its_stand_in_entered() {
+    let mut shard = Shard::new(&[4, 1], 2);
+    let [leader, _, paused, _, far] = shard.members;
+    crash_all_in(&mut shard.sim, "nyc4");
+    shard.write_for(secs(2));
+    shard.sim.pause(paused);
+    shard.write_until_a_stand_in_enters();
+    shard.sim.crash(far);
+    shard.sim.resume(paused);
+    shard.write_for(secs(16));
+
+    let large = write_request(&shard.register.key, "put", json!({"value": "v".repeat(500_000)}));
+    let is_answered = |_: &_| shard.sim.request(leader, large.clone()).unwrap().answer.is_ok();
+    let answered = (0..24).take_while(is_answered).count();
+    assert!(answered == 24, "it stopped after {answered} writes of 0.5 MB");
+}
+
+// The same, but the stand-in has taken all the log that it may before its copy ends.
+#[test]
+fn a_shard_that_has_outrun_its_stand_ins_copy_goes_on_once_that_ends() {
+    let mut shard = Shard::new(&[4, 1], 2);
+    let [leader, _, paused, _, far] = shard.members;
+    shard.copy_pace = 400;
+    crash_all_in(&mut shard.sim, "nyc4");
+    shard.write_for(secs(2));
+    shard.sim.pause(paused);
+    shard.write_until_a_stand_in_enters();
+    shard.sim.crash(far);
+    shard.sim.resume(paused);
+    let large = write_request(&shard.register.key, "put", json!({"value": "v".repeat(500_000)}));
+    let is_answered = |_: &_| shard.sim.request(leader, large.clone()).unwrap().answer.is_ok();
+    assert!((0..24).take_while(is_answered).count() < 24, "the copy was not slow enough");
+
+    shard.copy_pace = 1 << 20;
+    let is_repaired = |it: &ShardStatus| it.voters.len() == 1 && !it.voters[0].contains(&far);
+    assert!(shard.write_until(secs(30), is_repaired));
+    assert!(shard.takes_a_write_within(secs(1)));
+}
