@@ -23,7 +23,7 @@ use crate::{Barred, Handle, admin, clock, driver, http, link, net, renewal, star
 /// How many client tasks run between two polls of the driver, at most.
 const TASKS_PER_ROUND: u32 = 256;
 
-const STOP_LIMIT: Duration = Duration::from_secs(1);
+const STOP_LIMIT: Duration = Duration::from_millis(1500);
 const STOP_POLL: Duration = Duration::from_millis(5);
 
 /// For files and exports. They are started as needed. Lookups can hang, so they have their own.

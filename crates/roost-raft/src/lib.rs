@@ -129,8 +129,11 @@ impl Shards {
     }
 
     pub fn on_message(&mut self, cx: &mut Context, from: NodeId, message: ShardMessage) {
-        if let Some(stop) = self.stop.as_mut().filter(|stop| stop.is_silent()) {
-            return message.messages.into_iter().for_each(|part| stop.on_message(cx, from, part));
+        if let Some(stop) = &mut self.stop {
+            message.messages.iter().for_each(|part| stop.on_message(cx, from, part));
+            if stop.is_silent() {
+                return;
+            }
         }
         if self.health.fault().is_some() || from == cx.me || !roster::is_present(&cx.map, from) {
             return;
@@ -459,6 +462,7 @@ impl Shards {
     /// stopped](Self::has_stopped).
     pub fn stop(&mut self, cx: &Context) {
         self.stop.get_or_insert(Stop::begin(cx.now.instant));
+        self.host.stopping = true;
         self.advance_stop(cx);
     }
 

@@ -14,7 +14,7 @@ use crate::{Nemesis, Sim, Traffic};
 pub const SMALL_METROS: [(&[usize], u16); 3] = [(&[4, 1], 2), (&[3, 2], 2), (&[4, 2], 2)];
 
 /// As long as a real node waits for its stop to be synced.
-const STOP_LIMIT: Duration = secs(1);
+const STOP_LIMIT: Duration = ms(1500);
 
 impl Sim {
     /// Stops the nodes at once, as SIGTERM does.

@@ -36,6 +36,8 @@ pub struct Host {
     pub started: Instant,
     /// The node is about to be stopped, and hands over whatever it leads.
     pub draining: bool,
+    /// It has been told to stop, and will fall silent in a moment.
+    pub stopping: bool,
     /// When the followers that were passed over get what they lack. One moment for all shards, so
     /// that they share the packets and the syncs.
     pub lazy_at: Option<Instant>,
@@ -54,6 +56,7 @@ impl Host {
             pre_votes: PreVotePacer::default(),
             started,
             draining: false,
+            stopping: false,
             lazy_at: None,
             forced_promise: None,
         }

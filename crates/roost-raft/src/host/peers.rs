@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use roost_types::Context;
 use roost_types::collections::Map;
-use roost_types::ids::NodeId;
+use roost_types::ids::{Incarnation, NodeId};
 use roost_types::time::{Instant, Liveness};
 use roost_types::wire::raft::{SendStamp, SenderInfo};
 
@@ -62,6 +62,8 @@ struct Peer {
     asked_at: Option<Instant>,
     /// Whether it says that this node limps, and when it last did as a leader.
     verdict: Option<(bool, Instant)>,
+    /// The last incarnation to say that it is about to stop.
+    leaving: Option<Incarnation>,
 }
 
 impl Peers {
@@ -77,6 +79,15 @@ impl Peers {
             peer.answering.hear(at);
             peer.lapses.on_answer(now, at);
         }
+    }
+
+    /// The sender is about to stop.
+    pub fn on_notice(&mut self, sender: SenderInfo) {
+        self.peers.entry(sender.node).or_default().leaving = Some(sender.incarnation);
+    }
+
+    pub fn has_given_notice(&self, node: NodeId, incarnation: Option<Incarnation>) -> bool {
+        incarnation.is_some() && self.peers.get(&node).is_some_and(|it| it.leaving == incarnation)
     }
 
     /// A leader has said whether this node limps.

@@ -10,6 +10,14 @@ use crate::roster;
 use crate::timing::PROMISE;
 
 impl Member {
+    /// Warns the other members, any of which may lead by the time that this one falls silent.
+    pub fn give_notice(&self, host: &mut Host) {
+        let me = host.me;
+        for node in self.state.log().membership().nodes().filter(|&node| node != me) {
+            self.send(host, node, Rpc::Stop(StopMessage::Leaving));
+        }
+    }
+
     /// Tells the other voters that this member is stopping. Returns false if they could not
     /// attest that.
     pub fn announce_stop(&self, host: &mut Host) -> bool {
@@ -45,6 +53,12 @@ impl Member {
         message: StopMessage,
     ) {
         let answer = match message {
+            StopMessage::Leaving => {
+                host.peers.on_notice(from);
+                let (log, is_settled) = (self.state.log(), self.state.is_settled());
+                (is_settled && !log.membership().is_joint())
+                    .then(|| StopMessage::Noted(from.incarnation, log.membership_index()))
+            }
             StopMessage::Stopping { voters } => self.attester(cx, from, &voters),
             StopMessage::Resuming(receipt) => {
                 let vouches = self.state.attested.vouch(from.node, from.incarnation, receipt);
@@ -61,7 +75,8 @@ impl Member {
             StopMessage::Seconded(incarnation) if incarnation == cx.incarnation => {
                 return self.confirmation.on_seconded(cx, &self.state, from.node);
             }
-            StopMessage::Vouched(_) | StopMessage::Seconded(_) | StopMessage::Attested(..) => None,
+            StopMessage::Vouched(_) | StopMessage::Seconded(_) => None,
+            StopMessage::Attested(..) | StopMessage::Noted(..) => None,
         };
         if let Some(answer) = answer {
             self.send(host, from.node, Rpc::Stop(answer));

@@ -93,7 +93,10 @@ impl<'a> Repair<'a> {
     /// What the leader should append now, if anything.
     pub fn next_membership(&self, host: &mut Host, may_replace: bool) -> Option<Membership> {
         let may_replace = may_replace && self.confinement.as_of <= self.state.commit();
-        self.confirmation().or_else(|| may_replace.then(|| self.replacement(host))?)
+        self.confirmation().or_else(|| {
+            let next = may_replace.then(|| self.replacement(host))??;
+            (!next.is_joint() || self.could_commit(host, &next)).then_some(next)
+        })
     }
 
     /// The membership that names the incarnations that are waiting for it, if any are.
@@ -120,7 +123,7 @@ impl<'a> Repair<'a> {
             return (is_backed || Bug::EarlyEndOfJoint.is_planted())
                 .then(|| current.leaving_joint());
         }
-        if !self.may_change_voters() {
+        if !self.could_commit(host, current) {
             return None;
         }
         let stand_ins = StandIns { cx, state, followers };
@@ -159,14 +162,15 @@ impl<'a> Repair<'a> {
         }
     }
 
-    /// Whether a change of voters could commit without the members that are known to have stopped.
-    /// One that could not would only make the attesters forget them.
-    fn may_change_voters(&self) -> bool {
+    /// Whether it has a quorum without the members that have stopped, or are about to. A change of
+    /// voters that had none would only make the attesters forget them.
+    fn could_commit(&self, host: &Host, membership: &Membership) -> bool {
         let runs = |it: &FollowerProgress| {
             !it.is_silent(self.cx.now.instant)
                 && !self.state.attested.has_stopped(it.node, it.incarnation())
+                && !host.peers.has_given_notice(it.node, it.incarnation())
         };
-        self.state.log().membership().has_quorum(|node| self.followers.get(node).is_none_or(runs))
+        membership.has_quorum(|node| self.followers.get(node).map_or(!host.stopping, runs))
     }
 
     /// With no node to turn to there is no copy to protect.

@@ -105,3 +105,41 @@ fn a_shard_that_has_outrun_its_stand_ins_copy_goes_on_once_that_ends() {
     assert!(shard.write_until(secs(30), is_repaired));
     assert!(shard.takes_a_write_within(secs(1)));
 }
+
+// A site is dead, and the second clean stop comes as the first one's stand-in enters.
+#[test]
+fn two_clean_restarts_beside_a_dead_site_need_no_operator_as_a_stand_in_enters() {
+    let mut shard = Shard::new(&[4, 1], 2);
+    let [_, _, first, _, far] = shard.members;
+    crash_all_in(&mut shard.sim, "nyc4");
+    shard.write_for(secs(2));
+    shard.sim.stop_cleanly(&[first]);
+    shard.write_until_a_stand_in_enters();
+    shard.sim.stop_cleanly(&[far]);
+    [first, far].into_iter().for_each(|id| shard.sim.start(id));
+    assert!(shard.takes_a_write_within(secs(20)), "it waits for the dead site");
+}
+
+// The same at every moment of the change, and with the change back that the first one's return brings.
+#[test]
+fn a_clean_stop_never_crosses_a_change_of_voters_that_needs_it() {
+    for (is_change_back, delay) in
+        [false, true].into_iter().flat_map(|it| [0, 30, 60, 90, 120, 150].map(|delay| (it, delay)))
+    {
+        let mut shard = Shard::new(&[4, 1], 2);
+        let [_, _, first, _, far] = shard.members;
+        crash_all_in(&mut shard.sim, "nyc4");
+        shard.write_for(secs(2));
+        shard.sim.stop_cleanly(&[first]);
+        if is_change_back {
+            shard.write_for(secs(2));
+            shard.sim.start(first);
+        } else {
+            assert!(shard.write_until(secs(5), |status| status.members.len() == 6));
+        }
+        shard.write_for(ms(delay));
+        shard.sim.stop_cleanly(&[first, far][usize::from(!is_change_back)..]);
+        [first, far].into_iter().for_each(|id| shard.sim.start(id));
+        assert!(shard.takes_a_write_within(secs(10)), "after {delay} ms, back: {is_change_back}");
+    }
+}

@@ -3,23 +3,8 @@
 use roost_core::shard::ShardStatus;
 use roost_sim::secs;
 
-use super::setup::{cluster, crash_all_in, register_in, takes_a_write_within};
+use super::setup::{cluster, register_in, takes_a_write_within};
 use crate::repairs::Shard;
-
-// A site is dead, and the second clean stop comes as the first one's stand-in enters.
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_two_clean_restarts_beside_a_dead_site_need_no_operator_as_a_stand_in_enters() {
-    let mut shard = Shard::new(&[4, 1], 2);
-    let [_, _, first, _, far] = shard.members;
-    crash_all_in(&mut shard.sim, "nyc4");
-    shard.write_for(secs(2));
-    shard.sim.stop_cleanly(&[first]);
-    shard.write_until_a_stand_in_enters();
-    shard.sim.stop_cleanly(&[far]);
-    [first, far].into_iter().for_each(|id| shard.sim.start(id));
-    assert!(shard.takes_a_write_within(secs(20)), "KNOWN BUG: it waits for the dead site");
-}
 
 // A site is dead, and two more members crash together and return with their disks intact.
 #[test]

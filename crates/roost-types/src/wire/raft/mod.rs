@@ -337,6 +337,11 @@ pub enum StopMessage {
     },
     /// At most one of them has, as far as the sender knows. For this incarnation.
     Seconded(Incarnation),
+    /// From wire version 5 on: the sender still takes part, but is about to fall silent.
+    Leaving,
+    /// The sender will begin no change of voters that needs this incarnation, and knows of none
+    /// that is open. The membership that it has is committed at this index.
+    Noted(Incarnation, LogIndex),
 }
 
 /// Names one entry of one shard.
