@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use roost_types::Context;
 use roost_types::cluster::MapChange;
+use roost_types::ids::NodeId;
 use roost_types::time::Instant;
 
+use crate::host::Host;
 use crate::timing::REPAIR_GRACE;
 use crate::{Shards, roster};
 
@@ -37,22 +39,31 @@ impl Joining {
             self.since = None;
             return None;
         }
-        if now - *self.since.get_or_insert(now) < self.patience {
+        let since = *self.since.get_or_insert(now);
+        if now - since < self.patience {
             return None;
         }
         let host = &mut shards.host;
-        let mut absent: Vec<_> =
-            cx.map.node_ids().filter(|&node| roster::is_lost(&cx.map, node)).collect();
-        for _ in 0..MOST_SILENT {
-            let mut others = cx.map.running_founders(cx.me, &absent)?.into_iter().skip(1);
-            match others.find(|&node| !host.peers.answers(now, &mut host.outbox, node)) {
-                Some(silent) => absent.push(silent),
-                None => {
-                    (self.since, self.patience) = (None, self.patience * 2);
-                    return Some(MapChange::Refound { node: cx.me, absent });
-                }
-            }
-        }
-        None
+        let lost = Vec::from_iter(cx.map.node_ids().filter(|&node| roster::is_lost(&cx.map, node)));
+        let failing = cx.map.node_ids().filter(|&node| host.peers.keeps_failing(now, node));
+        let doubtful: Vec<_> = lost.iter().copied().chain(failing).collect();
+        // Others may only be slow to answer their first ping, so it takes its time to settle for less.
+        let is_desperate = now - since >= self.patience + REPAIR_GRACE;
+        let absent = passing_over(cx, host, doubtful)
+            .or_else(|| is_desperate.then(|| passing_over(cx, host, lost))?)?;
+        (self.since, self.patience) = (None, self.patience * 2);
+        Some(MapChange::Refound { node: cx.me, absent })
     }
+}
+
+/// Adds to the `absent` nodes until all the founders that are left answer.
+fn passing_over(cx: &Context, host: &mut Host, mut absent: Vec<NodeId>) -> Option<Vec<NodeId>> {
+    for _ in 0..MOST_SILENT {
+        let mut others = cx.map.running_founders(cx.me, &absent)?.into_iter().skip(1);
+        match others.find(|&node| !host.peers.answers(cx.now.instant, &mut host.outbox, node)) {
+            Some(silent) => absent.push(silent),
+            None => return Some(absent),
+        }
+    }
+    None
 }

@@ -1,6 +1,7 @@
 //! What the replicas on one node share.
 
 mod lapses;
+mod outages;
 mod outbox;
 mod peers;
 mod pre_votes;

@@ -9,6 +9,7 @@ use roost_types::time::{Instant, Liveness};
 use roost_types::wire::raft::{SendStamp, SenderInfo};
 
 use super::lapses::{Lapses, is_majority};
+use super::outages::Outages;
 use super::outbox::RaftOutbox;
 use crate::roster;
 
@@ -58,6 +59,7 @@ struct Peer {
     /// How far samples stray from `latency`, smoothed.
     jitter: Duration,
     lapses: Lapses,
+    outages: Outages,
     /// When this node, as a leader, last asked it something.
     asked_at: Option<Instant>,
     /// Whether it says that this node limps, and when it last did as a leader.
@@ -71,11 +73,18 @@ impl Peers {
         let peer = self.peers.entry(sender.node).or_default();
         if peer.stamp.is_some_and(|last| last.incarnation != sender.incarnation) {
             peer.lapses.on_restart();
+            peer.outages.on_return(now);
         }
         peer.stamp = Some(SendStamp { incarnation: sender.incarnation, at: sender.sent });
         peer.heard.hear(now);
         peer.missed = None;
         if let Some(at) = sender.sent_after {
+            // A peer that was not being asked had no reason to answer.
+            let was_asked =
+                !peer.pinged.is_silent(now) && peer.answering.last() >= peer.pinged.since();
+            if was_asked && peer.answering.is_silent(at) {
+                peer.outages.on_return(now);
+            }
             peer.answering.hear(at);
             peer.lapses.on_answer(now, at);
         }
@@ -181,6 +190,11 @@ impl Peers {
         let usual = self.latency(cx, node);
         let jitter = self.peers.get(&node).map_or(Duration::ZERO, |peer| peer.jitter);
         usual + (usual / 4 + jitter * 4).clamp(MIN_SLACK, MAX_SLACK)
+    }
+
+    /// Whether the node has lately gone down again and again, so that another is the better choice.
+    pub fn keeps_failing(&self, now: Instant, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.outages.are_frequent(now))
     }
 
     /// Whether the node has answered a recent ping. Unlike [`Self::reach`], it asks for no probation.

@@ -4,6 +4,9 @@
 //! working node in each of the five sites nearest its anchor, and moves towards that one member at
 //! a time: a learner, then a joint membership, then the new one. A [stand-in](super::stand_in) goes
 //! the same way, and goes first, but only once while failed voters are being replaced.
+//!
+//! While a voter has failed, ending a copy matters more than where it goes. So the shard keeps the
+//! learner that it has, and passes over nodes that keep failing. It moves to the nearest afterwards.
 
 use roost_types::Context;
 use roost_types::bugs::Bug;
@@ -26,6 +29,14 @@ enum RepairPlan {
         incoming: NodeId,
         outgoing: NodeId,
     },
+}
+
+/// Which nodes may become members.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Choice {
+    Any,
+    /// None that keeps failing.
+    Reliable,
 }
 
 /// The only sites in which members may be added.
@@ -189,11 +200,69 @@ impl<'a> Repair<'a> {
     /// The member that made way for a stand-in is `missed`. It returns by another rule, and must not
     /// keep other repairs undecided meanwhile.
     fn plan(&self, host: &mut Host, missed: Option<NodeId>) -> RepairPlan {
-        let (map, now) = (&*self.cx.map, self.cx.now.instant);
-        let voters = &self.state.log().membership().voters;
-        if voters.iter().any(|&voter| roster::site(map, voter).is_none()) {
+        let (now, current) = (self.cx.now.instant, self.state.log().membership());
+        if current.voters.iter().any(|&voter| roster::site(&self.cx.map, voter).is_none()) {
             return RepairPlan::Wait; // Our map is older than the log.
         }
+        let nearest = self.towards_nearest(host, missed, Choice::Any);
+        if !current.voters.iter().any(|&voter| self.has_failed(voter)) {
+            return nearest;
+        }
+
+        let learner = current.learner.filter(|&node| Some(node) != missed);
+        let under_way = learner.and_then(|node| Some((node, self.failed_voter_for(node)?)));
+        if let Some((incoming, outgoing)) = under_way
+            && !host.peers.keeps_failing(now, incoming)
+        {
+            match host.peers.reach(now, &mut host.outbox, incoming) {
+                Reachability::Up => return RepairPlan::Swap { incoming, outgoing },
+                Reachability::Unknown => return RepairPlan::Wait,
+                Reachability::Down => {}
+            }
+        }
+        let may_return = under_way.is_some_and(|(it, _)| !self.findings.overdue.contains(&it));
+        match (self.towards_nearest(host, missed, Choice::Reliable), nearest) {
+            (plan @ RepairPlan::Swap { outgoing, .. }, _) if self.has_failed(outgoing) => plan,
+            (RepairPlan::Wait, _) => RepairPlan::Wait,
+            (_, plan @ RepairPlan::Swap { outgoing, .. }) if self.has_failed(outgoing) => plan,
+            // There is no other to turn to, and its copy goes on from where it stopped.
+            _ if may_return => RepairPlan::Wait,
+            (_, nearest) => nearest,
+        }
+    }
+
+    /// The failed voter whose place the node could take, if it may have one.
+    fn failed_voter_for(&self, node: NodeId) -> Option<NodeId> {
+        let (map, voters) = (&*self.cx.map, &self.state.log().membership().voters);
+        if !roster::is_active(map, node) || !self.confinement.allows(map.node(node).site) {
+            return None;
+        }
+        self.first_to_go(node, voters.iter().copied()).filter(|&voter| self.has_failed(voter))
+    }
+
+    /// Which of the voters should make way. No site has two.
+    fn first_to_go(
+        &self,
+        incoming: NodeId,
+        voters: impl Iterator<Item = NodeId>,
+    ) -> Option<NodeId> {
+        let map = &*self.cx.map;
+        let anchor = map.shard(self.state.shard).anchor;
+        voters.max_by_key(|&voter| {
+            let shares_site = map.node(voter).site == map.node(incoming).site;
+            (shares_site, self.has_failed(voter), roster::rtt(map, anchor, voter))
+        })
+    }
+
+    /// The plan that leads to the five nearest sites.
+    fn towards_nearest(
+        &self,
+        host: &mut Host,
+        missed: Option<NodeId>,
+        choice: Choice,
+    ) -> RepairPlan {
+        let (map, now) = (&*self.cx.map, self.cx.now.instant);
+        let voters = &self.state.log().membership().voters;
         let has_failed = |voter| self.has_failed(voter);
         let mut reach = |node| {
             let is_allowed = self.confinement.allows(map.node(node).site);
@@ -204,6 +273,7 @@ impl<'a> Repair<'a> {
                 || missed == Some(node)
                 || !is_allowed
                 || !roster::is_active(map, node)
+                || (choice == Choice::Reliable && host.peers.keeps_failing(now, node))
             {
                 Reachability::Down
             } else {
@@ -225,11 +295,7 @@ impl<'a> Repair<'a> {
         let is_wanted = |node| wanted.iter().any(|&(wanted, _)| wanted == node);
         let swap = |incoming| {
             let unwanted = voters.iter().copied().filter(|&voter| !is_wanted(voter));
-            let outgoing = unwanted.max_by_key(|&voter| {
-                let shares_site = map.node(voter).site == map.node(incoming).site;
-                (shares_site, has_failed(voter), roster::rtt(map, anchor, voter))
-            })?;
-            Some((incoming, outgoing))
+            Some((incoming, self.first_to_go(incoming, unwanted)?))
         };
         let swaps = wanted.iter().filter(|(node, _)| !voters.contains(node));
         // Restoring a lost copy comes before moving a good one.

@@ -116,8 +116,7 @@ fn a_replacement_that_has_waited_long_for_the_other_joins_soon_after_it() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_joining_node_passes_over_a_founder_that_keeps_crashing() {
+fn a_joining_node_passes_over_a_founder_that_keeps_crashing() {
     let mut sim = cluster(&[6], 1);
     let flapping = sim.node("nyc2");
     sim.crash(flapping);
@@ -130,5 +129,5 @@ fn known_bug_a_joining_node_passes_over_a_founder_that_keeps_crashing() {
         sim.run_for(ms(200));
         has_joined
     });
-    assert!(has_joined, "KNOWN BUG: it names that founder again");
+    assert!(has_joined, "it names that founder again");
 }

@@ -143,3 +143,58 @@ fn a_clean_stop_never_crosses_a_change_of_voters_that_needs_it() {
         assert!(shard.takes_a_write_within(secs(10)), "after {delay} ms, back: {is_change_back}");
     }
 }
+
+// A member is dead, and the nearest spare runs for 5 s in every 8, which is less than a copy takes.
+#[test]
+fn a_dead_member_is_replaced_though_the_nearest_spare_keeps_crashing() {
+    let mut shard = Shard::new(&[7], 1);
+    let (dead, flapping) = (shard.members[4], shard.sim.node("nyc6"));
+    shard.copy_pace = 4000;
+    shard.sim.crash(dead);
+    let is_whole = |it: &ShardStatus| it.voters.len() == 1 && !it.voters[0].contains(&dead);
+    let is_replaced = (0..10).any(|_| {
+        shard.sim.crash(flapping);
+        shard.write_for(secs(3));
+        shard.sim.start(flapping);
+        shard.write_until(secs(5), is_whole)
+    });
+    assert!(is_replaced, "after 80 s the shard still has four copies");
+}
+
+// The nearest spare has begun its copy, and from then on never runs for long enough to go on with it.
+#[test]
+fn a_learner_that_keeps_restarting_makes_way_for_another_spare() {
+    let mut shard = Shard::new(&[7], 1);
+    let (dead, flapping) = (shard.members[4], shard.sim.node("nyc6"));
+    shard.copy_pace = 4000;
+    shard.sim.crash(dead);
+    assert!(shard.write_until(secs(20), |it| it.members.contains(&flapping)));
+    let is_whole = |it: &ShardStatus| it.voters.len() == 1 && !it.voters[0].contains(&dead);
+    let is_replaced = (0..50).any(|_| {
+        shard.sim.destroy(flapping);
+        shard.write_for(ms(200));
+        shard.sim.start(flapping);
+        shard.write_until(ms(800), is_whole)
+    });
+    assert!(is_replaced, "after 50 s the shard still has four copies");
+}
+
+#[test]
+fn the_only_spare_goes_on_with_its_copy_after_each_crash() {
+    let mut shard = Shard::new(&[6], 1);
+    let (dead, flapping) = (shard.members[4], shard.sim.node("nyc6"));
+    let Shard { sim, register, .. } = &mut shard;
+    sim.crash(dead);
+    let is_replaced = (0..20).any(|_| {
+        sim.kill(flapping);
+        sim.run_for(secs(3));
+        sim.start(flapping);
+        sim.set_copy_limits(Limits {
+            bytes_per_second: 4000,
+            page_bytes: 128,
+            ..Limits::default()
+        });
+        sim.run_until(secs(5), |sim| !sim.members(&register.key).contains(&dead))
+    });
+    assert!(is_replaced, "after 160 s the shard still has four copies");
+}
