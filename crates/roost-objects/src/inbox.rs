@@ -43,6 +43,9 @@ impl Owner<'_> {
     }
 
     fn on_records(&mut self, peer: ShardId, first: ChannelSeq, records: Vec<Bytes>) {
+        if self.txn.log().is_handing_over() {
+            return; // The peer sends them again, to whoever then leads.
+        }
         let Some(mut inbound) = self.state.channels.on_records(&self.txn, peer, first, records)
         else {
             return;
@@ -140,6 +143,9 @@ impl Owner<'_> {
     pub fn on_effect_done(&mut self, ticket: EffectTicket, result: Result<Bytes, Failure>) {
         if self.state.cuts.barrier.is_up() {
             return self.state.cuts.barrier.keep(Barred::EffectResult(ticket, result));
+        }
+        if self.txn.log().is_handing_over() {
+            return self.state.results_in_handover.push((ticket, result));
         }
         if self.txn.is_entry_full() {
             return; // As if it had been lost: the effect runs again.

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use roost_raft::{Leader, RollCall};
+use roost_sdk::runtime::Failure;
 use roost_storage::{Patch, Space, SpaceView};
 use roost_types::Context;
 use roost_types::background::Job;
@@ -17,6 +19,7 @@ use super::channel::Channels;
 use super::dedup::{Attempts, LogAges};
 use super::directory::{Bulletins, Standing, StraySlots, send_slot};
 use super::gates::{InputGate, OutputGate, disown};
+use super::messages::EffectTicket;
 use super::migration::{MigrationBudget, MigrationState, Migrations};
 use super::object::{
     Agreement, Alarms, LastLeap, Life, LifespanSweep, Object, Objects, RunQueue, save,
@@ -45,6 +48,8 @@ pub(super) struct LeaderState {
     pub tasks: TaskState,
     pub migrations: MigrationState,
     pub cuts: Cuts,
+    /// Effects' results, kept in case the handover fails. A later leader runs the effects again.
+    pub results_in_handover: Vec<(EffectTicket, Result<Bytes, Failure>)>,
     /// As last seen, to notice that it has been set back.
     last_wall: Timestamp,
     last_leap: LastLeap,
@@ -90,6 +95,7 @@ impl LeaderState {
             tasks: TaskState::load(log, now.instant),
             migrations: MigrationState::default(),
             cuts: Cuts::load(log, now.instant),
+            results_in_handover: Vec::new(),
             last_wall: now.wall,
             last_leap: LastLeap::load(log),
             flushed: None,
@@ -342,6 +348,11 @@ impl<'t> Owner<'t> {
     pub fn flush(&mut self) {
         self.state.cuts.review(&mut self.txn);
         self.review_barrier();
+        if !self.txn.log().is_handing_over() {
+            for (ticket, result) in std::mem::take(&mut self.state.results_in_handover) {
+                self.on_effect_done(ticket, result);
+            }
+        }
         self.state.log_full = !self.txn.log().has_room();
         if !self.state.log_full {
             self.do_background_work();

@@ -151,9 +151,14 @@ impl<'a> Leader<'a> {
         let sealed = log.bytes_between(self.committed(), log.last_index());
         let open = self.open_bytes() as u64;
         sealed + open < UNCOMMITTED_BYTES
-            && self.leadership.handover.is_none()
+            && !self.is_handing_over()
             && self.leadership.throttle.admits(open)
             && !self.storage.is_behind()
+    }
+
+    /// The lead passes only once all is committed, so whatever can wait should write nothing.
+    pub fn is_handing_over(&self) -> bool {
+        self.leadership.handover.is_some()
     }
 
     /// Has all members keep the log after this entry, up to a backlog of it. It is not stored.

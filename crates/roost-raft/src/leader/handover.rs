@@ -9,12 +9,14 @@ use std::time::Duration;
 use roost_types::Context;
 use roost_types::ids::NodeId;
 use roost_types::time::{Instant, backoff};
+use roost_types::wire::raft::QUORUM;
 
 use super::siting::Siting;
 use crate::host::Host;
 use crate::log::PersistentState;
 use crate::member::Member;
 use crate::replication::Followers;
+use crate::timing::SILENCE;
 
 /// How long a successor must have been eligible. It doubles with each handover that follows another.
 const FIRST_WAIT: Duration = Duration::from_millis(400);
@@ -105,7 +107,10 @@ impl Handover {
             backoff.allows(now, since).then_some(first)
         }?;
         backoff.on_try(now);
-        Some(Self { successor, deadline: now + member.exchange_time(cx) * 2 })
+        // The log takes a commit to drain, which on slow disks is far longer than a round trip.
+        let ranked = followers.ranked(cx, &host.peers, member.state.log());
+        let commit_time = ranked.get(QUORUM - 2).map_or(Duration::ZERO, |it| it.0.min(SILENCE));
+        Some(Self { successor, deadline: now + member.exchange_time(cx).max(commit_time) * 2 })
     }
 
     /// The successor, once it has the whole log and all of that is committed.

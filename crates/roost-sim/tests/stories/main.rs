@@ -20,6 +20,7 @@ mod foreign_times;
 mod full_networks;
 mod full_nodes;
 mod guarded_halls;
+mod handovers;
 mod holds;
 mod joins;
 mod kept_time;

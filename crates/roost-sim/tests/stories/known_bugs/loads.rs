@@ -12,31 +12,8 @@ use roost_sim::{
 };
 use serde_json::json;
 
-use super::setup::{cluster, pin, put_off_checkpoints, register_in};
+use super::setup::{cluster, put_off_checkpoints, register_in};
 use crate::raw::{write, write_request};
-
-// Its commits cross an ocean, and another shard sends its object 100 messages a second.
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_drained_node_hands_over_a_shard_that_keeps_getting_messages() {
-    let (mut sim, hall) = (cluster(&[2, 5], 1), "hall@nyc1");
-    let (drained, gateway) = (sim.node("nyc1"), sim.node("lon1"));
-    write(&mut sim, drained, &diarist_key(hall), "chime", json!({"times": 1}));
-    pin(&mut sim, &diarist_key(hall), "nyc1");
-    let mut orders = (0..).map(|number| format!("{number}@lon1"));
-    let mut send = |sim: &mut Sim| {
-        let order = orders.next().unwrap();
-        sim.begin_task(gateway, &order, Task::Send { to: hall.to_owned() });
-        sim.run_for(ms(10));
-    };
-    (0..200).for_each(|_| send(&mut sim));
-    sim.drain(drained);
-    let has_handed_over = (0..1000).any(|_| {
-        send(&mut sim);
-        sim.core(drained).unwrap().shards().leads_nothing()
-    });
-    assert!(has_handed_over, "KNOWN BUG: it still leads after 10 s");
-}
 
 // One caller's objects send it a third more messages than it can handle.
 #[test]
