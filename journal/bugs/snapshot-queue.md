@@ -1,14 +1,22 @@
 # Snapshot reads queue with no deadline
 
-**Open.** Covers `stress/snapshot-queue`, found by the model tester of stress.
+Covers `stress/snapshot-queue`, found by the model tester of stress.
 
 **How it showed.** One client sent 2,000 snapshot reads a second for 8 s, each of 2 to 3 ms. None was refused, 13,022 took over 5.5 s, and another client's read
 of an unrelated object took up to 31 s.
 
-**Cause.** `Reads::ready` is one queue for the whole node, with no time of arrival, deadline or shares. A snapshot read never reaches the gateway's deadline,
-and rounds stay short, so no shedder sees it.
+**Cause.** `Reads::ready` was one queue for the whole node, with no time of arrival, deadline or shares. A snapshot read never reached the gateway's deadline,
+and rounds stayed short, so no shedder saw it.
 
-**A fix.** Keep one deadline from arrival, also for a read that goes on to the owner, drop late reads before they run, and take turns by object. Other gateways'
-regional reads join the same queue.
+**Fix.** A read has a time of arrival. It is refused with 429 once it has waited 1 s for its turn, and another gateway's read is sent back after 120 ms, when
+that gateway gives up anyway. The deadlines of a slow handler and of a read that goes on to the owner count from the same arrival. Once a read has waited 5 ms,
+callers take turns, and within a caller its objects (`snapshot/ready.rs`).
 
-**Test.** `known_bug_each_snapshot_read_is_answered_or_refused_within_five_seconds`. It holds with owner reads.
+**Options not taken.** Turns by object alone would refuse everyone who reads the flooded object, and turns by caller alone every read of a server that has one hot
+object. A bound on the count, as 0.1.0 had, is a different time for each method. To pass late reads to the owner would move the overload to the node that takes
+the object's writes.
+
+**Tests.** `each_snapshot_read_is_answered_or_refused_within_five_seconds` and `a_flood_of_snapshot_reads_holds_up_no_other_object_or_caller`.
+
+**Cost.** A burst that takes a node over 1 s is partly refused, where it was answered late. While the node is behind, each read costs two more lookups, which was
+not measured. Shares are in turns and not in time, so a caller with dear reads gets more of the thread.

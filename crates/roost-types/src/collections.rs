@@ -1,10 +1,12 @@
-//! Hash tables that iterate in the same order in every run, and a sender's window.
+//! Hash tables that iterate in the same order in every run, a fair queue and a sender's window.
 
 #![expect(clippy::disallowed_types, reason = "these aliases replace the randomly seeded hasher")]
 
+mod round_robin;
 mod window;
 
 use foldhash::fast::FixedState;
+pub use round_robin::{Line, RoundRobin};
 pub use window::SendWindow;
 
 pub type Map<K, V> = std::collections::HashMap<K, V, FixedState>;

@@ -84,12 +84,12 @@ impl Gateway {
         out: &mut Outbox,
         shards: &Shards,
         dispatcher: &mut Dispatcher,
-        client: ClientId,
+        (client, arrived): (ClientId, Instant),
         mut request: Request,
     ) {
         let now = cx.now.instant;
         request.sent.get_or_insert(SendTime::After(cx.now));
-        let pending = PendingRequest::new(client, request, now + DEADLINE);
+        let pending = PendingRequest::new(client, request, arrived + DEADLINE);
         self.bytes += pending.bytes();
         if self.bytes > MAX_BYTES || !self.throttles.admit(now, &pending.request) {
             cx.counters.shed += 1;

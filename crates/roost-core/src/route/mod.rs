@@ -68,7 +68,19 @@ impl Router {
         client: ClientId,
         request: Request,
     ) {
-        self.gateway.on_request(cx, out, shards, &mut self.dispatcher, client, request);
+        self.on_request_since(cx, out, shards, (client, cx.now.instant), request);
+    }
+
+    /// For a request that has been at this node since an earlier time, from which its deadline counts.
+    pub fn on_request_since(
+        &mut self,
+        cx: &mut Context,
+        out: &mut Outbox,
+        shards: &Shards,
+        arrival: (ClientId, Instant),
+        request: Request,
+    ) {
+        self.gateway.on_request(cx, out, shards, &mut self.dispatcher, arrival, request);
     }
 
     pub fn on_reply(&mut self, cx: &mut Context, out: &mut Outbox, shards: &Shards, reply: Reply) {

@@ -31,7 +31,7 @@ impl Snapshots {
         shards: &Shards,
         router: &mut Router,
     ) -> Option<PreparedTurn<SnapshotTicket>> {
-        while let Some(read) = self.reads.pop() {
+        while let Some(read) = self.reads.ready.pop(cx.now.instant) {
             let object = &read.question.object;
             let may_run = |state: &ServableState| can_run(cx, &read.question, state.schema);
             let (state, holder) = self.find(cx, shards, router, &read);
@@ -40,7 +40,7 @@ impl Snapshots {
                 _ if self.turns.is_running(object) => Some(read),
                 Some(state) if state.version >= read.min_version => {
                     let Some(answer) = self.turns.remembered(&read.question, state.version) else {
-                        let asker = Asker::Reader(read.reader);
+                        let asker = Asker::Reader(read.reader, read.arrived);
                         return Some(self.turns.start(cx, asker, read.question, state));
                     };
                     respond(cx, out, read.reader, answer, state.origin, Timing::default());
@@ -127,10 +127,18 @@ impl Snapshots {
         (is_nearer && (holder == cx.me || router.is_responsive(cx, holder))).then_some(holder)
     }
 
-    pub(super) fn on_regional_read(&mut self, read: RegionalRead) {
+    pub(super) fn on_regional_read(&mut self, cx: &Context, read: RegionalRead) {
         let RegionalRead { gateway, id, object, call, caller, min_version, follows_owner } = read;
         let (reader, question) = (Reader::Gateway(gateway, id), Watch { object, call, caller });
-        self.reads.push(Read { reader, question, min_version, follows_owner, wait_until: None });
+        let (wait_until, arrived) = (None, cx.now.instant);
+        self.reads.ready.push(Read {
+            reader,
+            question,
+            min_version,
+            follows_owner,
+            wait_until,
+            arrived,
+        });
     }
 
     pub(super) fn on_holders_answer(
@@ -167,12 +175,12 @@ impl Snapshots {
         let answer = result
             .map(|result| Answer { result: result.map(|it| it.result), version: turn.version });
         match (turn.asker, answer) {
-            (Some(Asker::Reader(reader)), Some(answer)) => {
+            (Some(Asker::Reader(reader, _)), Some(answer)) => {
                 self.turns.remember(turn.question, &answer);
                 let timing = Timing { turn: took, ..Timing::default() };
                 respond(cx, out, reader, answer, turn.origin, timing);
             }
-            (Some(Asker::Reader(reader)), None) => decline(out, reader),
+            (Some(Asker::Reader(reader, _)), None) => decline(out, reader, Problem::Unavailable),
             (Some(Asker::Watcher(client)), answer) => {
                 let (watch, answer) = ((client, &turn.question), answer.map(|it| (it, took)));
                 self.watches.finish_turn(cx, out, &mut self.subscriptions, watch, answer);
@@ -196,7 +204,8 @@ pub fn leave_to_owner(
             if location.is_some() {
                 router.learn(cx, &read.question.object, location);
             }
-            router.on_request(cx, out, shards, client, read.question.into_read(read.min_version));
+            let request = read.question.into_read(read.min_version);
+            router.on_request_since(cx, out, shards, (client, read.arrived), request);
         }
         Reader::Gateway(gateway, id) => {
             tell_gateway(out, gateway, id, RegionalAnswer::AskOwner(location))
@@ -229,11 +238,11 @@ fn response(cx: &Context, answer: Answer, origin: Origin, timing: Timing) -> Res
     Response { answer: Ok(answer), owner, timing }
 }
 
-/// For a read whose handler did not finish.
-pub fn decline(out: &mut Outbox, reader: Reader) {
+/// For a read whose handler did not begin, or did not finish.
+pub fn decline(out: &mut Outbox, reader: Reader, problem: Problem) {
     match reader {
         Reader::Client(client) => {
-            let response = Response::failed(Problem::Unavailable, Outcome::NotApplied);
+            let response = Response::failed(problem, Outcome::NotApplied);
             out.respond(client, response);
         }
         Reader::Gateway(gateway, id) => {

@@ -25,6 +25,7 @@ mod outline;
 mod polls;
 mod publisher;
 mod reads;
+mod ready;
 mod sharing;
 mod source;
 mod subscription;
@@ -37,7 +38,7 @@ use std::time::Duration;
 use roost_raft::Shards;
 use roost_types::cluster::Regions;
 use roost_types::ids::{ObjectKey, ShardId, Version};
-use roost_types::request::{Delivery, Operation, Request};
+use roost_types::request::{Delivery, Operation, Problem, Request};
 use roost_types::time::Instant;
 use roost_types::wire::Address;
 use roost_types::wire::snapshot::{Bundle, SnapshotMessage, StreamMessage};
@@ -111,7 +112,15 @@ impl Snapshots {
         let follows_owner =
             self.asked_owner_at.get(&object).is_some_and(|at| now - at < JUST_ASKED);
         let (reader, question) = (Reader::Client(client), Watch { object, call, caller });
-        self.reads.push(Read { reader, question, min_version, follows_owner, wait_until: None });
+        let (wait_until, arrived) = (None, now);
+        self.reads.ready.push(Read {
+            reader,
+            question,
+            min_version,
+            follows_owner,
+            wait_until,
+            arrived,
+        });
         None
     }
 
@@ -171,7 +180,7 @@ impl Snapshots {
                 self.subscriptions.on_news(cx, out, &mut self.watches, &object, news);
                 self.reads.release(&object);
             }
-            (_, SnapshotMessage::Read(read)) => self.on_regional_read(*read),
+            (_, SnapshotMessage::Read(read)) => self.on_regional_read(cx, *read),
             (_, SnapshotMessage::Answer { id, answer }) => {
                 self.on_holders_answer(cx, out, (shards, router), id, answer);
             }
@@ -249,7 +258,11 @@ impl Snapshots {
         let now = cx.now.instant;
         self.regions.follow(&cx.map);
         while let Some(reader) = self.turns.give_up(now) {
-            decline(out, reader);
+            decline(out, reader, Problem::Unavailable);
+        }
+        for read in self.reads.ready.take_late(now) {
+            cx.counters.shed += 1;
+            decline(out, read.reader, Problem::Overloaded);
         }
         self.reads.release_overdue(now);
         while let Some(read) = self.reads.take_unanswered(now) {

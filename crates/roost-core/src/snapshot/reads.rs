@@ -4,7 +4,7 @@
 //! A read that is ahead of a copy waits for it only if the update should come before the owner's
 //! answer could.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use roost_types::Context;
@@ -14,6 +14,7 @@ use roost_types::time::{Instant, pop_due};
 use roost_types::wire::snapshot::{RegionalRead, SnapshotMessage};
 use roost_types::wire::{Address, Message};
 
+use super::ready::ReadyReads;
 use crate::io::{ClientId, Watch};
 use crate::outbox::Outbox;
 
@@ -24,6 +25,8 @@ pub const PROMPT_DELAY: Duration = Duration::from_millis(30);
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
 /// How much longer than that and the round trip it gives a holder.
 const HOLDER_SLACK: Duration = Duration::from_millis(20);
+/// A client's read that has waited this long for its turn is refused, as it would be by an owner.
+const LONGEST_WAIT_FOR_TURN: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub enum Reader {
@@ -40,11 +43,24 @@ pub struct Read {
     pub follows_owner: bool,
     /// Set once it has been ahead of a copy: until when it waits for that.
     pub wait_until: Option<Instant>,
+    /// At this node. All of its deadlines count from then.
+    pub arrived: Instant,
+}
+
+impl Read {
+    pub fn is_late(&self, now: Instant) -> bool {
+        let longest = match self.reader {
+            Reader::Client(_) => LONGEST_WAIT_FOR_TURN,
+            // Its gateway has gone to the owner by then.
+            Reader::Gateway(..) => LONGEST_WAIT + HOLDER_SLACK,
+        };
+        now - self.arrived >= longest
+    }
 }
 
 #[derive(Default)]
 pub struct Reads {
-    ready: VecDeque<Read>,
+    pub ready: ReadyReads,
     held: Map<ObjectKey, Vec<Read>>,
     /// At least one for each held read.
     deadlines: BTreeSet<(Instant, ObjectKey)>,
@@ -54,14 +70,6 @@ pub struct Reads {
 }
 
 impl Reads {
-    pub fn push(&mut self, read: Read) {
-        self.ready.push_back(read);
-    }
-
-    pub fn pop(&mut self) -> Option<Read> {
-        self.ready.pop_front()
-    }
-
     /// Keeps a read until its copy next changes. Hands it back if it should go to the owner.
     ///
     /// No read waits for a stream's beat, since the batch on its way may be older than its version.
@@ -91,8 +99,7 @@ impl Reads {
     }
 
     pub fn release(&mut self, object: &ObjectKey) {
-        let held = self.held.remove(object).unwrap_or_default();
-        held.into_iter().rev().for_each(|read| self.ready.push_front(read));
+        self.ready.release(self.held.remove(object).unwrap_or_default());
     }
 
     pub fn release_overdue(&mut self, now: Instant) {
@@ -137,7 +144,7 @@ impl Reads {
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        let ready = self.ready.front().map(|_| Instant::default());
+        let ready = (!self.ready.is_empty()).then(Instant::default);
         let held = self.deadlines.first().map(|&(at, _)| at);
         [ready, held, self.ask_deadlines.first().map(|&(at, _)| at)].into_iter().flatten().min()
     }

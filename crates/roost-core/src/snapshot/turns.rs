@@ -22,7 +22,7 @@ use crate::io::{ClientId, Watch};
 const MAX_ANSWERS_BYTES: usize = 2 << 20;
 const ANSWER_OVERHEAD_BYTES: usize = 400;
 
-/// A client whose handler has run this long is told to try again.
+/// A client whose handler still runs this long after its read arrived is told to try again.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
 
 /// A committed version of an object that is fresh enough to serve.
@@ -46,7 +46,8 @@ impl From<&LocalCopy> for ServableState {
 
 #[derive(Clone, Copy)]
 pub enum Asker {
-    Reader(Reader),
+    /// And when its read arrived.
+    Reader(Reader, Instant),
     Watcher(ClientId),
 }
 
@@ -118,7 +119,7 @@ impl Turns {
     /// A reader who has waited too long for a handler, and is now the caller's to answer.
     pub fn give_up(&mut self, now: Instant) -> Option<Reader> {
         self.running.iter_mut().find_map(|running| match running.asker {
-            Some(Asker::Reader(reader)) if now - running.since >= GIVE_UP_AFTER => {
+            Some(Asker::Reader(reader, arrived)) if now - arrived >= GIVE_UP_AFTER => {
                 running.asker = None;
                 Some(reader)
             }
@@ -127,9 +128,11 @@ impl Turns {
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        let read =
-            self.running.iter().filter(|running| matches!(running.asker, Some(Asker::Reader(_))));
-        read.map(|running| running.since + GIVE_UP_AFTER).min()
+        let deadlines = self.running.iter().filter_map(|running| match running.asker {
+            Some(Asker::Reader(_, arrived)) => Some(arrived + GIVE_UP_AFTER),
+            _ => None,
+        });
+        deadlines.min()
     }
 }
 

@@ -43,6 +43,7 @@ mod pacing;
 mod paths;
 mod paused_machines;
 mod placement;
+mod queues;
 mod raw;
 mod regions;
 mod removed_rows;

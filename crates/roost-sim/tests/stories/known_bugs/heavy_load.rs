@@ -1,14 +1,13 @@
 //! Load that a node cannot serve should be refused in time, and harm nobody else.
 
 use roost_core::codec;
-use roost_core::ids::{NodeId, ObjectKey, Version};
+use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::io::PeerMessage;
 use roost_core::request::Operation;
 use roost_core::wire::packet::{Datagram, DatagramBody};
 use roost_sdk::runtime;
 use roost_sim::{
-    Call, Class, CpuCosts, Hazards, Object, Packet, Seed, Sim, metros, ms, object_key,
-    plain_request, secs,
+    Call, Class, CpuCosts, Object, Packet, Seed, Sim, metros, ms, object_key, plain_request, secs,
 };
 use serde_json::{Value, json};
 
@@ -28,26 +27,6 @@ fn register(sim: &mut Sim, name: &str) -> ObjectKey {
 
 fn call(method: &str, args: Value) -> runtime::Call {
     runtime::Call { method: method.to_owned(), args: args.to_string().into() }
-}
-
-// A node that has time for about 1,000 turns a second gets 10,000 distinct snapshot reads.
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_each_snapshot_read_is_answered_or_refused_within_five_seconds() {
-    let (mut sim, node) = one_metro();
-    let log = object_key("log", "sales@nyc1");
-    write(&mut sim, node, &log, "append", json!({"value": 1}));
-    sim.run_for(secs(1));
-    // Each step then runs one turn, and takes up to 2 ms.
-    sim.set_hazards(Hazards { held_batch: 1.0, ..Hazards::default() });
-    for from in 0..10_000 {
-        let call = call("read", json!({"from": from}));
-        let read = Operation::SnapshotRead { call, min_version: Version::default() };
-        sim.begin_request(node, plain_request(&log, read));
-    }
-    sim.run_for(secs(5));
-    let waiting = sim.requests_in_flight();
-    assert!(waiting == 0, "KNOWN BUG: {waiting} reads have no answer after 5 s");
 }
 
 // One caller has 24 writes of 1.9 MB in flight to one object.

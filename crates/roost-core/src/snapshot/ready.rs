@@ -1,0 +1,69 @@
+//! The snapshot reads that wait for the node's thread. None waits long, and a caller or an object
+//! with many is the one that waits.
+//!
+//! While nobody waits long it is a plain queue, which costs a read nothing.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use roost_sdk::runtime::Caller;
+use roost_types::collections::{Line, RoundRobin};
+use roost_types::ids::ObjectKey;
+use roost_types::time::Instant;
+
+use super::reads::Read;
+
+/// Reads are served in the order in which they came until one has waited this long.
+const SHARED_AFTER: Duration = Duration::from_millis(5);
+/// A search for late reads visits every line.
+const SEARCH_EVERY: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub struct ReadyReads {
+    /// Those that a copy has held, which have had their turn once.
+    released: VecDeque<Read>,
+    /// Older than all in `recent`.
+    shared: RoundRobin<Caller, RoundRobin<ObjectKey, VecDeque<Read>>>,
+    recent: VecDeque<Read>,
+    searched: Instant,
+}
+
+impl ReadyReads {
+    pub fn is_empty(&self) -> bool {
+        self.released.is_empty() && self.shared.is_empty() && self.recent.is_empty()
+    }
+
+    pub fn push(&mut self, read: Read) {
+        self.recent.push_back(read);
+    }
+
+    pub fn release(&mut self, reads: Vec<Read>) {
+        self.released.extend(reads);
+    }
+
+    pub fn pop(&mut self, now: Instant) -> Option<Read> {
+        self.share_if_behind(now);
+        self.released.pop().or_else(|| self.shared.pop()).or_else(|| self.recent.pop())
+    }
+
+    pub fn take_late(&mut self, now: Instant) -> Vec<Read> {
+        let mut late = Vec::new();
+        if now - self.searched >= SEARCH_EVERY {
+            self.searched = now;
+            self.share_if_behind(now);
+            self.released.take_late(&|read| read.is_late(now), &mut late);
+            self.shared.take_late(&|read| read.is_late(now), &mut late);
+        }
+        late
+    }
+
+    fn share_if_behind(&mut self, now: Instant) {
+        let is_late = self.recent.front().is_some_and(|read| now - read.arrived >= SHARED_AFTER);
+        if is_late || !self.shared.is_empty() {
+            for read in self.recent.drain(..) {
+                let of_caller = self.shared.join(read.question.caller.clone());
+                of_caller.join(read.question.object.clone()).push_back(read);
+            }
+        }
+    }
+}
