@@ -60,6 +60,7 @@ use roost_types::{Context, PreparedTurn};
 use self::dedup::record_log_age;
 pub use self::directory::{Standing, directory_entry, locate, predates_restore, residents_page};
 use self::gates::disown;
+pub use self::gates::{LargeBodies, is_large};
 pub use self::inspect::{HotObject, Inspection};
 use self::leader::{LeaderState, NodeShared, Owner};
 pub use self::messages::{

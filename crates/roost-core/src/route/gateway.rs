@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use roost_objects::{LargeBodies, is_large};
 use roost_raft::Shards;
 use roost_sdk::runtime::Caller;
 use roost_types::Context;
@@ -49,12 +50,16 @@ const SKEW_LIFE: Duration = Duration::from_secs(2);
 const MAX_BYTES: usize = 64 << 20;
 /// A second one makes up for a holder that has missed a move.
 const HOLDERS_RECHECKED: usize = 2;
+/// For large requests, beside that. As many bytes of them as of small ones may wait for a leader.
+const MAX_LARGE_BYTES: usize = 2 * MAX_BYTES;
 
 pub(super) struct Gateway {
     pub locations: Locations,
     requests: RequestTable,
     rechecks: Rechecks,
+    /// Of all the requests, and of the large ones among them.
     bytes: usize,
+    large: LargeBodies<MAX_LARGE_BYTES>,
     /// Both start at random, so that they do not repeat after a restart.
     last_id: u64,
     last_nonce: u64,
@@ -71,6 +76,7 @@ impl Gateway {
             requests: RequestTable::default(),
             rechecks: Rechecks::default(),
             bytes: 0,
+            large: LargeBodies::default(),
             last_id: cx.random.u64(..) << TRY_BITS,
             last_nonce: cx.random.u64(..),
             skews: Map::default(),
@@ -91,7 +97,14 @@ impl Gateway {
         request.sent.get_or_insert(SendTime::After(cx.now));
         let pending = PendingRequest::new(client, request, arrived + DEADLINE);
         self.bytes += pending.bytes();
-        if self.bytes > MAX_BYTES || !self.throttles.admit(now, &pending.request) {
+        let is_full = if is_large(&pending.request) {
+            let excess = self.large.excess(&pending.request);
+            self.large.add(&pending.request);
+            excess.is_some()
+        } else {
+            self.bytes_like(&pending) > MAX_BYTES
+        };
+        if is_full || !self.throttles.admit(now, &pending.request) {
             cx.counters.shed += 1;
             return self.fail(out, pending, Problem::Overloaded);
         }
@@ -383,10 +396,16 @@ impl Gateway {
         pending: PendingRequest,
     ) {
         dispatcher.search(cx, pending.shard);
-        if self.bytes > MAX_BYTES / 2 {
+        if self.bytes_like(&pending) > MAX_BYTES / 2 {
             return self.fail(out, pending, Problem::Unavailable);
         }
         self.requests.wait(cx, id, pending, Stage::Parked, TRY_TIMEOUT);
+    }
+
+    /// Those of the large requests if this one is large, and otherwise the rest.
+    fn bytes_like(&self, pending: &PendingRequest) -> usize {
+        let large = self.large.bytes();
+        if is_large(&pending.request) { large } else { self.bytes - large }
     }
 
     fn fail(&mut self, out: &mut Outbox, pending: PendingRequest, problem: Problem) {
@@ -396,6 +415,9 @@ impl Gateway {
 
     fn respond(&mut self, out: &mut Outbox, pending: PendingRequest, response: Response) {
         self.bytes -= pending.bytes();
+        if is_large(&pending.request) {
+            self.large.remove(&pending.request);
+        }
         out.respond(pending.client, response);
     }
 }

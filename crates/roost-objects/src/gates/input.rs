@@ -9,9 +9,10 @@ use roost_types::request::{Delivery, ReplyTo, Via};
 use roost_types::time::Instant;
 
 use super::fair_queue::{Excess, FairQueue, LONGEST_WAIT, WaitingRequest};
+use super::large_bodies::{LargeBodies, is_large};
 
-/// The most that may wait in one shard, by [`weight`]. One flow may have half, and one object
-/// three quarters.
+/// The most that may wait in one shard: of small requests by [`weight`], and as much again of large
+/// ones. One flow may have half, and one object three quarters.
 const SHARD_QUEUE_BYTES: usize = 16 << 20;
 
 /// Queues shorter than this are not to blame for pressure.
@@ -24,8 +25,9 @@ pub type Refused = (ReplyTo, Excess);
 pub struct InputGate {
     /// Requests that outran the channel record with their object, oldest first.
     early: VecDeque<WaitingRequest>,
-    /// The weight of `early` and of every object's queue.
+    /// The weight of the small requests in `early` and in every object's queue.
     bytes: usize,
+    large: LargeBodies<SHARD_QUEUE_BYTES>,
 }
 
 impl InputGate {
@@ -37,7 +39,7 @@ impl InputGate {
         is_throttled: bool,
         now: Instant,
     ) -> Result<(), Refused> {
-        let excess = self.excess(queue.len(), queue.len_ahead_of(&delivery));
+        let excess = self.excess(&delivery, queue.len(), queue.len_ahead_of(&delivery));
         queue.push(self.enter(delivery, excess.or(is_throttled.then_some(Excess::OfAll)), now)?);
         Ok(())
     }
@@ -62,7 +64,8 @@ impl InputGate {
 
     /// Keeps a request whose object is still in the channel to this shard.
     pub fn hold_early(&mut self, delivery: Delivery, now: Instant) -> Result<(), Refused> {
-        let excess = self.excess(self.early.len(), self.early.len()).and(Some(Excess::OfAll));
+        let excess =
+            self.excess(&delivery, self.early.len(), self.early.len()).and(Some(Excess::OfAll));
         let waiting = self.enter(delivery, excess, now)?;
         self.early.push_back(waiting);
         Ok(())
@@ -84,7 +87,10 @@ impl InputGate {
     }
 
     pub fn leave(&mut self, waiting: WaitingRequest) -> Delivery {
-        self.bytes -= weight(&waiting.delivery);
+        match is_large(&waiting.delivery.request) {
+            true => self.large.remove(&waiting.delivery.request),
+            false => self.bytes -= weight(&waiting.delivery),
+        }
         waiting.delivery
     }
 
@@ -95,12 +101,17 @@ impl InputGate {
     /// `queues` are those of all the shard's objects.
     pub fn validate<'q>(&'q self, queues: impl Iterator<Item = &'q FairQueue>) {
         let queued = queues.inspect(|queue| queue.validate()).flat_map(FairQueue::iter);
-        let bytes: usize = queued.chain(&self.early).map(|it| weight(&it.delivery)).sum();
-        assert_eq!(self.bytes, bytes, "a request was lost, or left without being counted");
+        let mut expected = Self::default();
+        queued.chain(&self.early).for_each(|it| expected.count(&it.delivery));
+        let is_counted = self.bytes == expected.bytes && self.large == expected.large;
+        assert!(is_counted, "a request was lost, or left without being counted");
     }
 
     /// Why there is no room behind so many requests of the same object, and of the same flow.
-    fn excess(&self, of_object: usize, of_flow: usize) -> Option<Excess> {
+    fn excess(&self, delivery: &Delivery, of_object: usize, of_flow: usize) -> Option<Excess> {
+        if is_large(&delivery.request) {
+            return self.large.excess(&delivery.request);
+        }
         let (quarters, excess) = match (of_object, of_flow) {
             (..SHORT_QUEUE, _) => (4, Excess::OfAll),
             (_, ..SHORT_QUEUE) => (3, Excess::OfAll),
@@ -118,8 +129,15 @@ impl InputGate {
         if let Some(excess) = excess {
             return Err((delivery.reply_to, excess));
         }
-        self.bytes += weight(&delivery);
+        self.count(&delivery);
         Ok(WaitingRequest { delivery, since })
+    }
+
+    fn count(&mut self, delivery: &Delivery) {
+        match is_large(&delivery.request) {
+            true => self.large.add(&delivery.request),
+            false => self.bytes += weight(delivery),
+        }
     }
 }
 
@@ -140,9 +158,9 @@ mod tests {
 
     const START: Instant = Instant(0);
 
-    /// A call that weighs 64 KiB, so 256 fill the gate.
+    /// A call that weighs 4 KiB, so 4,096 fill the gate.
     fn request(user: &str) -> Delivery {
-        let call = Call { method: String::new(), args: vec![0; (64 << 10) - 512].into() };
+        let call = Call { method: String::new(), args: vec![0; (4 << 10) - 512].into() };
         let object = ObjectKey::new("t", "hall", "h").unwrap();
         let request = Request::new(object, Operation::Write(call), Caller::User(user.to_owned()));
         Delivery::first(request, ReplyTo { gateway: NodeId(0), try_id: 0 })
@@ -160,17 +178,17 @@ mod tests {
     ) -> (usize, Excess) {
         let refusal =
             |nth| Some((nth, gate.enqueue(queue, request(&user(nth)), false, START).err()?.1));
-        (0..1000).find_map(refusal).expect("the gate is bounded")
+        (0..10_000).find_map(refusal).expect("the gate is bounded")
     }
 
     #[test]
     fn a_greedy_caller_leaves_room_for_others_and_a_hot_object_for_its_neighbours() {
         let (mut gate, mut hot, mut quiet) =
             (InputGate::default(), FairQueue::default(), FairQueue::default());
-        assert_eq!(fill(&mut gate, &mut hot, |_| "greedy".into()), (128, Excess::OfFlow));
+        assert_eq!(fill(&mut gate, &mut hot, |_| "greedy".into()), (2048, Excess::OfFlow));
         // The queue is split by caller once a request has waited a little.
         assert!(gate.pop_late(&mut hot, START + Duration::from_millis(5), START, None).is_none());
-        assert_eq!(fill(&mut gate, &mut hot, |nth| format!("user{nth}")), (64, Excess::OfAll));
+        assert_eq!(fill(&mut gate, &mut hot, |nth| format!("user{nth}")), (1024, Excess::OfAll));
         assert_eq!(fill(&mut gate, &mut quiet, |_| "ann".into()).0, SHORT_QUEUE);
         gate.validate([&hot, &quiet].into_iter());
     }

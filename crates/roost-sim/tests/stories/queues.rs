@@ -6,7 +6,7 @@ use roost_sdk::runtime::{Call, Caller};
 use roost_sim::{Hazards, Seed, Sim, metros, ms, object_key, plain_request, secs};
 use serde_json::{Value, json};
 
-use crate::raw::write;
+use crate::raw::{write, write_request};
 
 fn one_metro() -> (Sim, NodeId) {
     let sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
@@ -69,4 +69,44 @@ fn a_flood_of_snapshot_reads_holds_up_no_other_object_or_caller() {
     }
     let refusal = sim.wait_for(last).unwrap().answer.unwrap_err();
     assert_eq!(refusal, (Problem::Overloaded, Outcome::NotApplied));
+}
+
+// One caller has 24 writes of 1.9 MB in flight to one object.
+#[test]
+fn one_callers_large_bodies_get_no_other_objects_calls_refused() {
+    let (mut sim, node) = one_metro();
+    let large = register(&mut sim, "large");
+    let neighbour = (0..100).find_map(|nth| {
+        let other = register(&mut sim, &nth.to_string());
+        (sim.holding_lease(&other) == sim.holding_lease(&large)).then_some(other)
+    });
+    let neighbour = neighbour.expect("some object is in the same shard");
+    sim.slow_down("put", ms(20));
+    let value = "x".repeat(1_900_000);
+    for _ in 0..24 {
+        sim.begin_request(node, write_request(&large, "put", json!({"value": value})));
+    }
+    let mut read = plain_request(&neighbour, Operation::Read(call("get", json!({}))));
+    read.caller = Caller::Server("polite".to_owned());
+    let answer = sim.request(node, read).unwrap().answer;
+    assert!(answer.is_ok(), "another caller's read of another object got {answer:?}");
+}
+
+#[test]
+fn one_callers_large_bodies_for_many_objects_fill_no_shard_and_no_gateway() {
+    let (mut sim, node) = one_metro();
+    let objects = Vec::from_iter((0..40).map(|nth| register(&mut sim, &nth.to_string())));
+    let (neighbour, objects) = objects.split_first().unwrap();
+    let value = "x".repeat(1_900_000);
+    // A queue forms, since each step runs one turn.
+    sim.set_hazards(Hazards { held_batch: 1.0, ..Hazards::default() });
+    let large = write_request(neighbour, "put", json!({"value": value}));
+    for object in objects.iter().cycle().take(80) {
+        sim.begin_request(node, Request { object: object.clone(), ..large.clone() });
+    }
+    let small = write_request(neighbour, "put", json!({"value": 1}));
+    let calls = [small, politely(large)].map(|request| sim.begin_request(node, request));
+    for call in calls {
+        assert_eq!(sim.wait_for(call).unwrap().answer.err(), None);
+    }
 }

@@ -3,13 +3,9 @@
 use roost_core::codec;
 use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::io::PeerMessage;
-use roost_core::request::Operation;
 use roost_core::wire::packet::{Datagram, DatagramBody};
-use roost_sdk::runtime;
-use roost_sim::{
-    Call, Class, CpuCosts, Object, Packet, Seed, Sim, metros, ms, object_key, plain_request, secs,
-};
-use serde_json::{Value, json};
+use roost_sim::{Call, Class, CpuCosts, Object, Packet, Seed, Sim, metros, ms, object_key, secs};
+use serde_json::json;
 
 use crate::raw::{pinned, place, write, write_request};
 
@@ -23,32 +19,6 @@ fn register(sim: &mut Sim, name: &str) -> ObjectKey {
     let register = object_key("register", &format!("{name}@nyc1"));
     write(sim, sim.node("nyc1"), &register, "put", json!({"value": 0}));
     register
-}
-
-fn call(method: &str, args: Value) -> runtime::Call {
-    runtime::Call { method: method.to_owned(), args: args.to_string().into() }
-}
-
-// One caller has 24 writes of 1.9 MB in flight to one object.
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_one_callers_large_bodies_get_no_other_objects_calls_refused() {
-    let (mut sim, node) = one_metro();
-    let large = register(&mut sim, "large");
-    let neighbour = (0..100).find_map(|nth| {
-        let other = register(&mut sim, &nth.to_string());
-        (sim.holding_lease(&other) == sim.holding_lease(&large)).then_some(other)
-    });
-    let neighbour = neighbour.expect("some object is in the same shard");
-    sim.slow_down("put", ms(20));
-    let value = "x".repeat(1_900_000);
-    for _ in 0..24 {
-        sim.begin_request(node, write_request(&large, "put", json!({"value": value})));
-    }
-    let mut read = plain_request(&neighbour, Operation::Read(call("get", json!({}))));
-    read.caller = runtime::Caller::Server("polite".to_owned());
-    let answer = sim.request(node, read).unwrap().answer;
-    assert!(answer.is_ok(), "KNOWN BUG: another caller's read of another object got {answer:?}");
 }
 
 // One client writes, a call at a time, and each write takes its owner's thread 60 ms, as a large one does.
