@@ -29,8 +29,9 @@ use super::throttle::Throttles;
 use crate::io::ClientId;
 use crate::outbox::Outbox;
 
-/// Leaves room within the promised 5 s for a slow clock and a busy node.
-const DEADLINE: Duration = Duration::from_millis(4400);
+/// Leaves room within the promised 5 s for a slow clock, and for a starved node, whose thread has been
+/// seen to wait 0.7 s for a core.
+const DEADLINE: Duration = Duration::from_secs(4);
 /// The timeout of a first try, beyond its round trips. Links notice most losses sooner.
 const TRY_TIMEOUT: Duration = Duration::from_millis(500);
 /// A try that is this late makes the gateway ask who leads the shard. That is sooner than an

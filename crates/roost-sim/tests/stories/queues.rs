@@ -110,3 +110,19 @@ fn one_callers_large_bodies_for_many_objects_fill_no_shard_and_no_gateway() {
         assert_eq!(sim.wait_for(call).unwrap().answer.err(), None);
     }
 }
+
+// The gateway gets no core for 0.7 s after a request arrives, and no owner answers it.
+#[test]
+fn a_starved_gateway_refuses_a_call_within_five_seconds() {
+    let (mut sim, _) = one_metro();
+    let price = register(&mut sim, "price");
+    let gateway = sim.node("nyc5");
+    sim.isolate(&[gateway]);
+    sim.pause(gateway);
+    let (call, deadline) = (write_request(&price, "put", json!({"value": 2})), sim.now() + secs(5));
+    let call = sim.begin_request(gateway, call);
+    sim.run_for(ms(700));
+    sim.resume(gateway);
+    sim.run_for(deadline - sim.now());
+    assert!(sim.poll(call).is_some(), "the call has no answer after 5 s");
+}

@@ -6,7 +6,6 @@ mod cut_links;
 mod heavy_load;
 mod hidden_pauses;
 mod joins;
-mod late_requests;
 mod loads;
 mod lost_regions;
 mod repairs;
