@@ -2,11 +2,11 @@
 
 #![expect(clippy::disallowed_types, reason = "these aliases replace the randomly seeded hasher")]
 
-mod round_robin;
+mod fair_lines;
 mod window;
 
+pub use fair_lines::{FairLines, Line};
 use foldhash::fast::FixedState;
-pub use round_robin::{Line, RoundRobin};
 pub use window::SendWindow;
 
 pub type Map<K, V> = std::collections::HashMap<K, V, FixedState>;

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use roost_sdk::runtime::Caller;
-use roost_types::collections::{Line, RoundRobin};
+use roost_types::collections::{FairLines, Line};
 use roost_types::ids::ObjectKey;
 use roost_types::time::Instant;
 
@@ -23,7 +23,7 @@ pub struct ReadyReads {
     /// Those that a copy has held, which have had their turn once.
     released: VecDeque<Read>,
     /// Older than all in `recent`.
-    shared: RoundRobin<Caller, RoundRobin<ObjectKey, VecDeque<Read>>>,
+    shared: FairLines<Caller, FairLines<ObjectKey, VecDeque<Read>>>,
     recent: VecDeque<Read>,
     searched: Instant,
 }

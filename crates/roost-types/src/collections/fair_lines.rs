@@ -5,7 +5,7 @@ use std::hash::Hash;
 
 use super::Map;
 
-/// One key's items. A [`RoundRobin`] is one too, which shares a key's turns among further keys.
+/// One key's items. A [`FairLines`] is one too, which shares a key's turns among further keys.
 pub trait Line: Default {
     type Item;
 
@@ -17,20 +17,20 @@ pub trait Line: Default {
     fn take_late(&mut self, is_late: &impl Fn(&Self::Item) -> bool, late: &mut Vec<Self::Item>);
 }
 
-pub struct RoundRobin<K, L> {
+pub struct FairLines<K, L> {
     /// None is empty.
     lines: Map<K, L>,
     /// Each key of `lines` once, the next first.
     round: VecDeque<K>,
 }
 
-impl<K, L> Default for RoundRobin<K, L> {
+impl<K, L> Default for FairLines<K, L> {
     fn default() -> Self {
         Self { lines: Map::default(), round: VecDeque::new() }
     }
 }
 
-impl<K: Clone + Eq + Hash, L: Line> RoundRobin<K, L> {
+impl<K: Clone + Eq + Hash, L: Line> FairLines<K, L> {
     /// The key's line, to which the caller must add an item.
     pub fn join(&mut self, key: K) -> &mut L {
         self.lines.entry(key).or_insert_with_key(|key| {
@@ -40,7 +40,7 @@ impl<K: Clone + Eq + Hash, L: Line> RoundRobin<K, L> {
     }
 }
 
-impl<K: Eq + Hash, L: Line> Line for RoundRobin<K, L> {
+impl<K: Eq + Hash, L: Line> Line for FairLines<K, L> {
     type Item = L::Item;
 
     fn is_empty(&self) -> bool {
@@ -88,7 +88,7 @@ impl<T> Line for VecDeque<T> {
 mod tests {
     use super::*;
 
-    type Nested = RoundRobin<char, RoundRobin<char, VecDeque<u32>>>;
+    type Nested = FairLines<char, FairLines<char, VecDeque<u32>>>;
 
     fn queue() -> Nested {
         let mut queue = Nested::default();
