@@ -133,10 +133,10 @@ groups:
         annotations: { summary: "Shards near {{ $labels.instance }} keep losing their leader" }
 
       - alert: RoostHandlerHangs
-        expr: roost_slow_threads > 0
+        expr: roost_stuck_threads > 0
         for: 2m
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.class }}.{{ $labels.method }} is stuck on {{ $labels.instance }}" }
+        annotations: { summary: "{{ $labels.handler }} is stuck on {{ $labels.instance }}" }
 
       # Errors that a handler returns are often passing, and RoostTenantCodeFails covers them.
       - alert: RoostWorkIsStuck

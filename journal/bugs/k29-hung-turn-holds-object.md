@@ -1,14 +1,33 @@
 # A turn that never returns holds its object
 
-**Open.** Covers K29, which [the journal](../hung-handlers.md) admitted.
+Covers K29, which [the journal](../hung-handlers.md) admitted.
 
-**How it showed.** The object answers nobody until its node restarts. If the turn is a timer's or a message's, it hangs the next owner too. Four such objects
-take all of the method's threads on that node.
+**How it showed.** The object answered nobody until its node restarted. If the turn was a timer's or a message's, it hung the next owner too. Four such objects
+took all of the method's threads on that node.
 
-**Cause.** A turn has no deadline, and nothing may pass one that writes.
+**Cause.** A turn had no deadline, and nothing may pass one that writes.
 
-**A fix.** Abandon the turn at a deadline, ignore its late result, and free the object. Keep a hung message or timer as failed work, or it hangs node after
-node. The thread itself is lost.
+**Fix.** A turn is split into its handler and its ticket, and the ticket stays under the watchdog's lock. After 8 s the watchdog ends the turn with it, so exactly one
+of the two can, and a late result is dropped. A request is declined and spends no key. A timer, a message or a callback becomes `crashed` work.
 
-**Test.** `known_bug_an_object_outlives_a_turn_that_never_returns`, on real processes. No deadline is promised yet, so it allows 10 s, as an effect has. It
-holds with a turn of 0.1 s.
+Three things would have made that worse than the bug, and each has a rule:
+
+| Trap | Rule |
+|---|---|
+| Failed work is tried again after 250 ms, and clients repeat calls, so one bad call would hold its object nearly always and take a thread every 8 s | While an abandoned call still runs, the same arguments on the same object fail at once |
+| A timer that takes 9 s works in the last release, and would never finish | Once an abandoned turn has returned, its method gets twice that time on that node |
+| A process that is paused for 8 s would abandon innocent turns | Time is counted in the watchdog's ticks, of 100 ms at most |
+
+To accept a late result if its object has not changed meanwhile was not tried: it needs a ticket that can be used twice.
+
+`RoostHandlerHangs` fired for any slow method in steady use, since it watched `roost_slow_threads`. It now watches `roost_stuck_threads`, which counts only the
+threads of abandoned turns, and of effects and routes that have blocked for 10 s.
+
+**Tests.** `an_object_outlives_a_turn_that_never_returns`, `a_write_that_hangs_takes_one_thread_however_often_it_is_repeated_and_spends_no_key` and
+`a_message_that_outlasts_its_turn_is_kept_and_then_given_longer`, on real processes, and `only_a_thread_that_is_stuck_counts_as_a_handler_that_hangs`.
+
+**Cost.** A method's first turn of over 8 s on a node runs twice, and calls pass a timer that was abandoned, as they pass one that panicked. The watchdog cannot tell
+a handler that hangs from one that waits 8 s for its disk.
+
+**What is left.** The thread is lost, and may spin. A method that has lost 16 on a node runs no more there, and objects whose timers or messages need it wait
+until a restart: to fail those would let calls pass timers that have done nothing wrong. Hung work takes one thread on each node that comes to own it.

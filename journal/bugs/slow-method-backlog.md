@@ -1,13 +1,20 @@
 # A slow method's turns queue with no deadline, so it serves nobody
 
-**Open.** Covers `stress/slow-method-backlog`, found by the model tester of stress.
+Covers `stress/slow-method-backlog`, found by the model tester of stress.
 
 **How it showed.** For 15 s, 400 calls a second each asked another hall for 20,000 seats. Only 241 were answered, and an unrelated hall got 503 for 12 s after
 the load.
 
-**Cause.** `Aside::waiting` in the node has no bound or age. It is cleared only when no turn has begun for 2 s. So turns whose callers have gone still run,
+**Cause.** `Aside::waiting` in the node had no bound or age. It was cleared only when no turn had begun for 2 s. So turns whose callers had gone still ran,
 ahead of all live ones.
 
-**A fix.** Drop a request's turn once its deadline has passed, and refuse early. Never drop a message, and [do not skip timers](skipped-timer-is-passed.md).
+**Fix.** A request waits 2 s for one of the method's threads, and then gets 429 without having run (`aside.rs`). For a second after any such refusal the limit is
+0.4 s. Callers take turns, and timers, messages and callbacks get every other turn and are never dropped. If no turn has ended for 2 s the method is stuck and not
+overloaded, so the refusal is still 503.
 
-**Test.** `known_bug_a_slow_method_serves_again_within_five_seconds_of_its_loads_end`, on real processes. It holds if all the calls go to one object.
+**Why two limits.** A gateway sends a request again after 0.65 s, and withholds a refusal by the handler until that try has ended too. With one limit of 1 or 2 s,
+every call under overload would queue twice. With 0.4 s alone, a fifth call to a method of half a second would be refused. This was reasoned, not measured.
+
+**Test.** `a_slow_method_serves_again_within_five_seconds_of_its_loads_end`, on real processes.
+
+**Cost.** A burst that takes the four threads over 2 s is partly refused, where up to 4.4 s of it was answered.

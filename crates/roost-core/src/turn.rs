@@ -4,10 +4,11 @@
 //! from another thread, so leases are kept and other objects are served.
 
 use roost_objects::OwnerTicket;
-use roost_sdk::runtime::{Call, Classes, Completion, Failure, Invocation};
-use roost_types::PreparedTurn;
+use roost_sdk::runtime::{Call, Caller, Classes, Completion, Failure, Invocation};
 use roost_types::ids::ObjectKey;
+use roost_types::request::Problem;
 use roost_types::trace::TraceId;
+use roost_types::{PreparedTurn, TurnResult};
 
 use crate::snapshot::SnapshotTicket;
 
@@ -21,9 +22,14 @@ pub(crate) enum Ticket {
 
 pub struct FinishedTurn {
     pub(crate) ticket: Ticket,
-    /// `None` if the turn was skipped.
-    pub(crate) result: Option<Result<Completion, Failure>>,
+    pub(crate) result: TurnResult,
 }
+
+/// The part of a turn that runs. It changes nothing until its result is given to the other part.
+pub struct Handler(PreparedTurn<Option<TraceId>>);
+
+/// The part of a turn that ends it, which need not wait for its [`Handler`].
+pub struct OpenTurn(Ticket);
 
 impl Turn {
     pub fn object(&self) -> &ObjectKey {
@@ -32,6 +38,10 @@ impl Turn {
 
     pub fn call(&self) -> &Call {
         &self.0.call
+    }
+
+    pub fn caller(&self) -> &Caller {
+        &self.0.caller
     }
 
     /// Whether a busy driver does well to [run it elsewhere](PreparedTurn::is_cold).
@@ -48,8 +58,41 @@ impl Turn {
     }
 
     pub fn run(self, classes: &dyn Classes) -> FinishedTurn {
-        let _span = self.trace().map(|trace| trace.span().entered());
-        let result = classes.invoke(Invocation {
+        let (turn, handler) = self.split();
+        turn.finish(handler.run(classes))
+    }
+
+    pub fn split(self) -> (OpenTurn, Handler) {
+        let (trace, mut ticket) = (self.trace().copied(), None);
+        let handler = self.0.map_ticket(|it| {
+            ticket = Some(it);
+            trace
+        });
+        (OpenTurn(ticket.expect("it has just been set")), Handler(handler))
+    }
+
+    /// The turn of a timer, a message or a callback is never skipped: nobody would send it again, and
+    /// later calls may not overtake it.
+    pub fn may_be_skipped(&self) -> bool {
+        !self.0.ticket.is_for_task()
+    }
+
+    /// Ends the turn without running it. Its caller is told to try again.
+    pub fn skip(self, problem: Problem) -> FinishedTurn {
+        FinishedTurn { ticket: self.0.ticket, result: Err(problem) }
+    }
+}
+
+impl Ticket {
+    fn is_for_task(&self) -> bool {
+        matches!(self, Self::Owner(ticket) if ticket.is_for_task())
+    }
+}
+
+impl Handler {
+    pub fn run(self, classes: &dyn Classes) -> Result<Completion, Failure> {
+        let _span = self.0.ticket.map(|trace| trace.span().entered());
+        classes.invoke(Invocation {
             class: self.0.object.class(),
             id: self.0.object.id(),
             call: &self.0.call,
@@ -58,21 +101,27 @@ impl Turn {
             version: self.0.version.0,
             schema: self.0.schema,
             rows: self.0.rows,
-        });
-        // A snapshot read may be retried, since another build has what this one lacks.
-        let is_for_another_build =
-            matches!((&self.0.ticket, &result), (Ticket::Snapshot(_), Err(Failure::NoSuchMethod)));
-        FinishedTurn { ticket: self.0.ticket, result: (!is_for_another_build).then_some(result) }
+        })
+    }
+}
+
+impl OpenTurn {
+    pub fn finish(self, result: Result<Completion, Failure>) -> FinishedTurn {
+        let result = match (&self.0, result) {
+            // A snapshot read may be retried, since another build has what this one lacks.
+            (Ticket::Snapshot(_), Err(Failure::NoSuchMethod)) => Err(Problem::Unavailable),
+            (_, result) => Ok(result),
+        };
+        FinishedTurn { ticket: self.0, result }
     }
 
-    /// The turn of a timer, a message or a callback is never skipped: nobody would send it again, and
-    /// later calls may not overtake it.
-    pub fn may_be_skipped(&self) -> bool {
-        !matches!(&self.0.ticket, Ticket::Owner(ticket) if ticket.is_for_task())
-    }
-
-    /// Ends the turn without running it. Its caller is told to try again.
-    pub fn skip(self) -> FinishedTurn {
-        FinishedTurn { ticket: self.0.ticket, result: None }
+    /// Frees the object of a handler that does not return. A request spends no key, and a timer, a
+    /// message or a callback is kept as failed work, as after a panic.
+    pub fn abandon(self) -> FinishedTurn {
+        let result = match self.0.is_for_task() {
+            true => Ok(Err(Failure::TooLarge("its handler did not return in time".to_owned()))),
+            false => Err(Problem::Unavailable),
+        };
+        FinishedTurn { ticket: self.0, result }
     }
 }

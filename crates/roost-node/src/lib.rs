@@ -6,6 +6,7 @@
 //! and watch for a handler that hangs.
 
 pub mod admin;
+mod aside;
 mod build;
 mod clients;
 mod clock;

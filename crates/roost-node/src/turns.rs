@@ -2,22 +2,21 @@
 //!
 //! Turns run on the driver. Once that is full, those that will wait for the store go to a *helper*.
 //!
-//! A method whose turn held up either thread is *set aside*: its turns go to a few threads of its own
-//! until none has been slow for a second. So each method can stall the node once, for two ticks of the watchdog,
-//! and tie up [`THREADS_PER_METHOD`] threads at most, however many objects it hangs on.
+//! A method whose turn held up either thread is [set aside](Aside): its turns go to a few threads of its
+//! own until none has been slow for a second. So each method can stall the node once, for two ticks of
+//! the watchdog, and tie up few threads, however many objects it hangs on.
 
 use std::collections::VecDeque;
-use std::thread;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use roost_core::ids::ObjectKey;
+use roost_core::request::Problem;
 use roost_core::time::Instant;
-use roost_core::trace::TraceId;
-use roost_core::turn::{FinishedTurn, Turn};
-use roost_sdk::runtime::Classes;
+use roost_core::turn::{FinishedTurn, Handler, Turn};
+use roost_sdk::runtime::{Classes, Completion, Failure};
 
+use crate::aside::{Aside, Running};
 use crate::in_cluster::InCluster;
 use crate::inbox::Event;
 use crate::side_thread::exit_on_panic;
@@ -26,9 +25,8 @@ use crate::{Handle, clock, side_thread};
 const WATCHDOG_TICK: Duration = Duration::from_millis(20);
 /// A turn that takes this long is counted and logged.
 const SLOW: Duration = Duration::from_millis(10);
-const THREADS_PER_METHOD: usize = 4;
-/// How long every thread of a method may stay in one turn before its waiting turns are skipped.
-const STUCK_AFTER: Duration = Duration::from_secs(2);
+/// A tick that took longer shows that the process stood still, which is no handler's fault.
+const LONGEST_TICK: Duration = Duration::from_millis(100);
 /// One quick turn does not show that a method has recovered: the next caller's may be slow again.
 const WELL_AFTER: Duration = Duration::from_secs(1);
 const MAX_HELD: usize = 4096;
@@ -38,9 +36,6 @@ const LOG_EVERY: Duration = Duration::from_secs(10);
 
 /// A class and one of its methods.
 pub type Method = (&'static str, &'static str);
-
-/// What the log says of a slow turn.
-type Subject = (ObjectKey, Option<TraceId>);
 
 #[expect(clippy::large_enum_variant, reason = "nearly every one is the large variant")]
 pub enum Ran {
@@ -65,7 +60,10 @@ struct State {
     /// For the helper, which starts on first use.
     cold: VecDeque<(Method, Turn)>,
     has_helper: bool,
+    /// Each method that has ever been set aside.
     aside: HashMap<Method, Aside>,
+    /// How many turns have begun, on any thread.
+    begun: u64,
     /// The tenant's turns, until the node's build is admitted. A few for each object at most.
     held: Vec<(Method, Turn)>,
     slow: HashMap<Method, Slow>,
@@ -83,17 +81,18 @@ enum Runner {
 
 #[derive(Default)]
 struct Watched {
-    /// How many turns it and those that it replaced have begun. The last of them is `running`.
+    /// The id of the last turn that it, or one that it replaced, has begun.
     begun: u64,
-    running: Option<(Method, Subject)>,
+    running: Option<(Method, Running)>,
 }
 
-#[derive(Default)]
-struct Aside {
-    threads: usize,
-    /// A few for each object at most: one that may write, and the slow reads that it has overtaken.
-    waiting: VecDeque<Turn>,
-    last_begun: Instant,
+/// What the metrics say of a method that has been slow.
+pub struct SlowMethod {
+    pub method: Method,
+    pub slow_turns: u64,
+    pub threads: usize,
+    /// Those that are still in an abandoned turn.
+    pub lost_threads: usize,
 }
 
 #[derive(Default)]
@@ -113,14 +112,12 @@ impl Turns {
         let build = &node.shared().build;
         if !build.is_admitted() && build.description.manifest.classes.contains_key(method.0) {
             if state.held.len() >= MAX_HELD && turn.may_be_skipped() {
-                return Ran::Here(turn.skip());
+                return Ran::Here(turn.skip(Problem::Unavailable));
             }
             state.held.push((method, turn));
             return Ran::Aside;
         }
-        if std::mem::take(&mut state.watchdog_asleep) {
-            self.watchdog.notify_one();
-        }
+        self.wake_watchdog(&mut state);
         let is_full = node.shared().workers.leave_links_a_core();
         if is_full && turn.is_cold() && state.cold.len() < MAX_COLD && state.start_helper(node) {
             state.cold.push_back((method, turn));
@@ -132,6 +129,12 @@ impl Turns {
     /// Called by the driver after a round's turns, so that the helper wakes once for all of them.
     pub fn wake_helper(&self) {
         self.helper.notify_one();
+    }
+
+    fn wake_watchdog(&self, state: &mut State) {
+        if std::mem::take(&mut state.watchdog_asleep) {
+            self.watchdog.notify_one();
+        }
     }
 
     fn help(&self, node: &Handle) {
@@ -155,75 +158,98 @@ impl Turns {
         (method, turn): (Method, Turn),
         now: Instant,
     ) -> Ran {
-        if let Some(aside) = state.aside.get_mut(&method) {
-            aside.push(node, method, turn);
-            return Ran::Aside;
+        match state.aside.get_mut(&method) {
+            Some(aside) if aside.still_hangs(&turn) => return Ran::Here(turn.split().0.abandon()),
+            Some(aside) if aside.is_in_force => {
+                aside.push(turn, now);
+                add_thread(node, method, aside);
+                return Ran::Aside;
+            }
+            _ => {}
         }
-        let watched = &mut state.watched[runner as usize];
-        watched.begun += 1;
-        watched.running = Some((method, subject_of(&turn)));
-        let mine = watched.begun;
+        state.begun += 1;
+        let id = state.begun;
+        let (running, handler) = Running::begin(id, turn);
+        state.watched[runner as usize] = Watched { begun: id, running: Some((method, running)) };
         drop(state);
 
-        let finished = turn.run(&InCluster(node));
+        let result = handler.run(&InCluster(node));
 
         let took = clock::instant() - now;
         let mut state = self.state.lock();
-        let watched = &mut state.watched[runner as usize];
-        let running = if watched.begun == mine { watched.running.take() } else { None };
-        if let Some((_, subject)) = running {
+        let running = state.watched[runner as usize].running.take_if(|(_, it)| it.id == id);
+        if let Some((_, running)) = running {
             if took >= SLOW {
-                state.note_slow(method, subject, took);
+                state.note_slow(method, &running, took);
             }
-            return Ran::Here(finished);
+            return Ran::Here(running.turn.expect("only those aside are abandoned").finish(result));
         }
         drop(state);
-        node.shared().inbox.push(Event::Turn(finished));
-        self.work_aside(node, method);
+        if self.end_aside(node, method, id, result, None) {
+            self.work_aside(node, method);
+        }
         Ran::Replaced
     }
 
     /// Runs the turns that waited for the node's build to be admitted.
     pub fn release(&self, node: &Handle) {
         let mut state = self.state.lock();
+        self.wake_watchdog(&mut state);
         for (method, turn) in std::mem::take(&mut state.held) {
-            let idle = Aside { last_begun: clock::instant(), ..Aside::default() };
-            state.aside.entry(method).or_insert(idle).push(node, method, turn);
+            let aside = state.aside.entry(method).or_default();
+            aside.push(turn, clock::instant());
+            add_thread(node, method, aside);
         }
     }
 
     /// Called by a thread that `method`'s [`Aside`] counts.
     fn work_aside(&self, node: &Handle, method: Method) {
         let mut was_quick = false;
-        while let Some(turn) = self.next_aside(method, was_quick) {
-            let (subject, started) = (subject_of(&turn), clock::instant());
-            let finished = turn.run(&InCluster(node));
+        while let Some((id, handler)) = self.next_aside(method, was_quick) {
+            let started = clock::instant();
+            let result = handler.run(&InCluster(node));
             let took = clock::instant() - started;
-            node.shared().inbox.push(Event::Turn(finished));
             was_quick = took < SLOW;
-            if !was_quick {
-                self.state.lock().note_slow(method, subject, took);
+            if !self.end_aside(node, method, id, result, (!was_quick).then_some(took)) {
+                return;
             }
         }
     }
 
-    fn next_aside(&self, method: Method, was_quick: bool) -> Option<Turn> {
+    fn next_aside(&self, method: Method, was_quick: bool) -> Option<(u64, Handler)> {
         let mut state = self.state.lock();
         let is_well = was_quick
             && state
                 .slow
                 .get(&method)
                 .is_none_or(|slow| clock::instant() - slow.last >= WELL_AFTER);
-        let aside = state.aside.get_mut(&method).expect("it stays while it has threads");
-        if let Some(turn) = aside.waiting.pop_front() {
-            aside.last_begun = clock::instant();
-            return Some(turn);
+        state.begun += 1;
+        let id = state.begun;
+        let aside = state.aside.get_mut(&method).expect("it has a thread");
+        let handler = aside.begin_turn(id);
+        aside.is_in_force = aside.threads() > 0 || !is_well;
+        Some((id, handler?))
+    }
+
+    /// Returns false if the turn had been abandoned. `slow_for` is its time, if that is to be noted.
+    fn end_aside(
+        &self,
+        node: &Handle,
+        method: Method,
+        id: u64,
+        result: Result<Completion, Failure>,
+        slow_for: Option<Duration>,
+    ) -> bool {
+        let mut state = self.state.lock();
+        let aside = state.aside.get_mut(&method).expect("it has a thread");
+        let ended = aside.end_turn(id, clock::instant());
+        if let Some(took) = slow_for {
+            state.note_slow(method, &ended, took);
         }
-        aside.threads -= 1;
-        if aside.threads == 0 && is_well {
-            state.aside.remove(&method);
-        }
-        None
+        drop(state);
+        let Some(turn) = ended.turn else { return false };
+        node.shared().inbox.push(Event::Turn(turn.finish(result)));
+        true
     }
 
     /// Called by the watchdog. Returns true once the driver is stuck in a turn and must be
@@ -231,9 +257,9 @@ impl Turns {
     pub fn wait_for_hang(&self, node: &Handle) -> bool {
         let mut state = self.state.lock();
         while !state.stopped {
-            let begun = state.begun();
+            let (begun, slept) = (state.begun(), clock::instant());
             self.watchdog.wait_for(&mut state, WATCHDOG_TICK);
-            state.aside.values_mut().for_each(|aside| aside.skip_if_stuck(node));
+            state.end_late_turns(node, (clock::instant() - slept).min(LONGEST_TICK));
             if state.stopped {
                 break;
             }
@@ -244,8 +270,8 @@ impl Turns {
             if state.set_aside_if_stuck(Runner::Driver, begun) {
                 return true;
             }
-            let none_waits = state.aside.values().all(|aside| aside.waiting.is_empty());
-            if state.begun() == begun && state.cold.is_empty() && none_waits {
+            let is_idle = state.aside.values().all(Aside::is_idle);
+            if state.begun() == begun && state.cold.is_empty() && is_idle {
                 state.watchdog_asleep = true;
                 self.watchdog.wait(&mut state);
             }
@@ -259,11 +285,14 @@ impl Turns {
         self.watchdog.notify_one();
     }
 
-    /// Each method that has been slow: how often, and how many threads it occupies now.
-    pub fn slow_methods(&self) -> Vec<(Method, u64, usize)> {
+    pub fn slow_methods(&self) -> Vec<SlowMethod> {
         let state = self.state.lock();
-        let threads = |method| state.aside.get(method).map_or(0, |aside| aside.threads);
-        state.slow.iter().map(|(method, slow)| (*method, slow.turns, threads(method))).collect()
+        let describe = |(&method, slow): (&Method, &Slow)| {
+            let count = |of: fn(&Aside) -> usize| state.aside.get(&method).map_or(0, of);
+            let (threads, lost_threads) = (count(Aside::threads), count(Aside::lost_threads));
+            SlowMethod { method, slow_turns: slow.turns, threads, lost_threads }
+        };
+        state.slow.iter().map(describe).collect()
     }
 }
 
@@ -286,15 +315,31 @@ impl State {
     fn set_aside_if_stuck(&mut self, runner: Runner, begun_before: [u64; 2]) -> bool {
         let Watched { begun, running } = &mut self.watched[runner as usize];
         let stuck = running.take_if(|_| *begun == begun_before[runner as usize]);
-        let Some((method, subject)) = stuck else { return false };
-        self.note_slow(method, subject, WATCHDOG_TICK);
-        let aside = self.aside.entry(method).or_default();
-        aside.threads += 1;
-        aside.last_begun = clock::instant();
+        let Some((method, running)) = stuck else { return false };
+        self.note_slow(method, &running, WATCHDOG_TICK);
+        self.aside.entry(method).or_default().adopt(running);
         true
     }
 
-    fn note_slow(&mut self, (class, method): Method, (object, trace): Subject, at_least: Duration) {
+    fn end_late_turns(&mut self, node: &Handle, elapsed: Duration) {
+        let finish = |turn| node.shared().inbox.push(Event::Turn(turn));
+        for (&(class, method), aside) in &mut self.aside {
+            aside.skip_late(clock::instant()).for_each(finish);
+            for (object, turn) in aside.abandon_overdue(elapsed) {
+                tracing::error!(
+                    class,
+                    method,
+                    ?object,
+                    "a handler hangs, so its turn is abandoned"
+                );
+                finish(turn);
+            }
+            add_thread(node, (class, method), aside);
+        }
+    }
+
+    fn note_slow(&mut self, (class, method): Method, turn: &Running, at_least: Duration) {
+        let Running { object, trace, .. } = turn;
         let (slow, now) = (self.slow.entry((class, method)).or_default(), clock::instant());
         slow.turns += 1;
         slow.last = now;
@@ -306,35 +351,12 @@ impl State {
     }
 }
 
-impl Aside {
-    fn push(&mut self, node: &Handle, method: Method, turn: Turn) {
-        self.waiting.push_back(turn);
-        if self.threads < THREADS_PER_METHOD {
-            let node = node.clone();
-            let work = move || node.shared().turns.work_aside(&node, method);
-            // If no thread can be had, the turn waits for one that exists, or is skipped.
-            self.threads +=
-                usize::from(thread::Builder::new().name("slow".into()).spawn(work).is_ok());
-            self.last_begun = clock::instant();
-        }
-    }
-
-    fn skip_if_stuck(&mut self, node: &Handle) {
-        if clock::instant() - self.last_begun < STUCK_AFTER {
-            return;
-        }
-        for turn in std::mem::take(&mut self.waiting) {
-            if turn.may_be_skipped() {
-                node.shared().inbox.push(Event::Turn(turn.skip()));
-            } else {
-                self.waiting.push_back(turn);
-            }
-        }
-    }
-}
-
-fn subject_of(turn: &Turn) -> Subject {
-    (turn.object().clone(), turn.trace().copied())
+/// If no thread can be had, the turns wait for one that exists, and the watchdog tries again.
+fn add_thread(node: &Handle, method: Method, aside: &mut Aside) {
+    aside.add_thread(|| {
+        let node = node.clone();
+        side_thread::spawn("slow", move || node.shared().turns.work_aside(&node, method)).is_ok()
+    });
 }
 
 fn method_of(node: &Handle, turn: &Turn) -> Option<Method> {

@@ -51,11 +51,11 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use roost_raft::{ShardEvent, Shards};
-use roost_sdk::runtime::{Completion, Failure};
+use roost_sdk::runtime::Failure;
 use roost_types::ids::ShardId;
 use roost_types::request::Delivery;
 use roost_types::time::Instant;
-use roost_types::{Context, PreparedTurn};
+use roost_types::{Context, PreparedTurn, TurnResult};
 
 use self::dedup::record_log_age;
 pub use self::directory::{Standing, directory_entry, locate, predates_restore, residents_page};
@@ -244,7 +244,7 @@ impl Owners {
         cx: &mut Context,
         shards: &mut Shards,
         ticket: OwnerTicket,
-        result: Option<Result<Completion, Failure>>,
+        result: TurnResult,
     ) {
         let shard = ticket.shard;
         match self.owner(cx, shards, shard) {

@@ -5,15 +5,16 @@ use std::time::Duration;
 
 use roost_sdk::runtime::{Call, Caller, Changes, Completion, Effect, Failure};
 use roost_storage::Patch;
-use roost_types::PreparedTurn;
 use roost_types::background::{Job, OBJECT_COST, ROW_COST, SLICE};
 use roost_types::bugs::Bug;
 use roost_types::ids::{ObjectKey, ShardId, Term};
 use roost_types::request::{Delivery, Operation, Problem, Verdict};
 use roost_types::time::{Instant, Timestamp};
 use roost_types::trace::TraceId;
+use roost_types::{PreparedTurn, TurnResult};
 
 use super::dedup::fingerprint;
+use super::gates::Excess;
 use super::leader::Owner;
 use super::object::{Applied, Life, Object, RunQueue, raise_version, receipts, rise_to_floor};
 use super::requests::Serving;
@@ -196,11 +197,7 @@ impl Owner<'_> {
         }
     }
 
-    pub fn finish_turn(
-        &mut self,
-        ticket: OwnerTicket,
-        result: Option<Result<Completion, Failure>>,
-    ) {
+    pub fn finish_turn(&mut self, ticket: OwnerTicket, result: TurnResult) {
         if let Some((job, began)) = ticket.charged_to {
             let now = self.txn.cx.now.instant;
             let took = Some(now - began).filter(|&took| took < SLOWEST_ON_THIS_THREAD);
@@ -224,7 +221,7 @@ impl Owner<'_> {
         &mut self,
         object: &mut Object,
         ticket: OwnerTicket,
-        result: Option<Result<Completion, Failure>>,
+        result: TurnResult,
     ) -> Option<Delivery> {
         object.running &= ticket.cause.passable_read().is_some();
         if let TurnCause::Request(serving) = &ticket.cause {
@@ -234,26 +231,29 @@ impl Owner<'_> {
         if self.txn.is_entry_full() {
             return ticket.into_delivery();
         }
-        if let Some(Err(Failure::Panicked(_))) = result {
+        if let Ok(Err(Failure::Panicked(_))) = result {
             self.txn.cx.counters.handler_panics += 1;
         }
         match (ticket.cause, result) {
             // The gateway's build has the method, so a retry may succeed. The answer must not be
             // kept under a key.
-            (TurnCause::Request(serving), Some(Err(Failure::NoSuchMethod))) => {
+            (TurnCause::Request(serving), Ok(Err(Failure::NoSuchMethod))) => {
                 self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild))
             }
-            (TurnCause::Request(serving), Some(result)) => {
+            (TurnCause::Request(serving), Ok(result)) => {
                 self.finish_request(object, *serving, ticket.time, result)
             }
-            (TurnCause::Request(serving), None) => {
-                self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::Unavailable))
+            (TurnCause::Request(serving), Err(Problem::Overloaded)) => {
+                self.shed(serving.delivery.reply_to, Excess::OfAll)
             }
-            (TurnCause::Task(due), Some(result)) => {
+            (TurnCause::Request(serving), Err(problem)) => {
+                self.decline(serving.delivery.reply_to, Verdict::Declined(problem))
+            }
+            (TurnCause::Task(due), Ok(result)) => {
                 self.finish_task(object, *due, ticket.time, result)
             }
             // It has not failed, so it keeps its place.
-            (TurnCause::Task(_), None) => {}
+            (TurnCause::Task(_), Err(_)) => {}
         }
         None
     }

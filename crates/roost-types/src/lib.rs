@@ -23,4 +23,4 @@ pub mod wire;
 
 pub use context::Context;
 pub use counters::Counters;
-pub use turn::PreparedTurn;
+pub use turn::{PreparedTurn, TurnResult};

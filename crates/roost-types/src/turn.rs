@@ -2,10 +2,14 @@
 
 use std::sync::Arc;
 
-use roost_sdk::runtime::{Call, Caller, Rows};
+use roost_sdk::runtime::{Call, Caller, Completion, Failure, Rows};
 
 use crate::ids::{ObjectKey, Version};
+use crate::request::Problem;
 use crate::time::Timestamp;
+
+/// What a turn's handler returned, or else why its caller should try again. Nothing has changed then.
+pub type TurnResult = Result<Result<Completion, Failure>, Problem>;
 
 pub struct PreparedTurn<T> {
     pub object: ObjectKey,

@@ -16,3 +16,9 @@ fn an_alert_fires_when_no_node_is_scraped() {
     assert!(ALERTS.contains(r#"up{job="roost"}"#));
     assert!(ALERTS.contains("absent"), "no rule looks for a missing series");
 }
+
+/// A slow method in steady use always has some `roost_slow_threads`.
+#[test]
+fn only_a_thread_that_is_stuck_counts_as_a_handler_that_hangs() {
+    assert!(ALERTS.contains("roost_stuck_threads") && !ALERTS.contains("roost_slow_threads"));
+}

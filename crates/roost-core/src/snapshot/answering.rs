@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use roost_raft::Shards;
-use roost_sdk::runtime::{Completion, Failure};
 use roost_types::cluster::Slot;
 use roost_types::ids::{NodeId, ObjectKey};
 use roost_types::request::{Answer, Location, Outcome, Problem, Response, Timing};
 use roost_types::wire::snapshot::{Origin, RegionalAnswer, RegionalRead, SnapshotMessage};
 use roost_types::wire::{Address, Message};
-use roost_types::{Context, PreparedTurn};
+use roost_types::{Context, PreparedTurn, TurnResult};
 
 use super::Snapshots;
 use super::reads::{Read, Reader};
@@ -168,21 +167,21 @@ impl Snapshots {
         cx: &mut Context,
         out: &mut Outbox,
         ticket: SnapshotTicket,
-        result: Option<Result<Completion, Failure>>,
+        result: TurnResult,
     ) {
         let turn = self.turns.finish(ticket);
         let took = cx.now.instant - turn.since;
         let answer = result
             .map(|result| Answer { result: result.map(|it| it.result), version: turn.version });
         match (turn.asker, answer) {
-            (Some(Asker::Reader(reader, _)), Some(answer)) => {
+            (Some(Asker::Reader(reader, _)), Ok(answer)) => {
                 self.turns.remember(turn.question, &answer);
                 let timing = Timing { turn: took, ..Timing::default() };
                 respond(cx, out, reader, answer, turn.origin, timing);
             }
-            (Some(Asker::Reader(reader, _)), None) => decline(out, reader, Problem::Unavailable),
+            (Some(Asker::Reader(reader, _)), Err(problem)) => decline(out, reader, problem),
             (Some(Asker::Watcher(client)), answer) => {
-                let (watch, answer) = ((client, &turn.question), answer.map(|it| (it, took)));
+                let (watch, answer) = ((client, &turn.question), answer.ok().map(|it| (it, took)));
                 self.watches.finish_turn(cx, out, &mut self.subscriptions, watch, answer);
             }
             (None, _) => {}

@@ -155,12 +155,13 @@ fn clients(page: &mut Page, node: &Handle) {
 fn handlers(page: &mut Page, node: &Handle) {
     let slow = node.shared().turns.slow_methods();
     let labels = |(class, method)| [("class", class), ("method", method)];
-    let turns = slow.iter().map(|&(method, turns, _)| (labels(method), ConstCounter::new(turns)));
+    let turns = slow.iter().map(|it| (labels(it.method), ConstCounter::new(it.slow_turns)));
     page.family("roost_slow_turns_total", "Turns that took 10 ms or more.", turns);
-    let threads = slow.iter().map(|&(method, _, count)| (labels(method), ConstGauge::new(count)));
+    let threads = slow.iter().map(|it| (labels(it.method), ConstGauge::new(it.threads)));
     page.family("roost_slow_threads", "Threads that a slow method occupies now.", threads);
+    let lost = slow.iter().map(|it| (format!("{}.{}", it.method.0, it.method.1), it.lost_threads));
     // The names of effects and routes are from the tenant's code too, but may be any text.
-    let stuck = node.shared().tenant.stuck_threads().into_iter().filter(|it| it.1 > 0);
+    let stuck = node.shared().tenant.stuck_threads().into_iter().chain(lost).filter(|it| it.1 > 0);
     let stuck = stuck.map(|(name, count)| {
         ([("handler", name.replace(['"', '\\', '\n'], "_"))], ConstGauge::new(count))
     });

@@ -151,8 +151,7 @@ async fn until_applied(client: &Client, call: &str, args: Value) {
 
 // A timer's turn never returns, so it holds the object under any later owner too.
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_an_object_outlives_a_turn_that_never_returns() {
+async fn an_object_outlives_a_turn_that_never_returns() {
     let cluster = Cluster::start().await;
     let client = cluster.client(0);
     let hang = json!({"millis": FOR_EVER_MS});
@@ -164,13 +163,45 @@ async fn known_bug_an_object_outlives_a_turn_that_never_returns() {
     .await;
     let answers = async || offer(&client, "o@a", "is_closed", json!({})).await.status == 200;
     let is_free = comes_within(Duration::from_secs(10), answers).await;
-    assert!(is_free, "KNOWN BUG: the object still answers nobody after 10 s");
+    assert!(is_free, "the object still answers nobody after 10 s");
+}
+
+#[tokio::test]
+async fn a_write_that_hangs_takes_one_thread_however_often_it_is_repeated_and_spends_no_key() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client(0);
+    until_applied(&client, "c@a/add", json!({"amount": 1})).await;
+    let (keyed, hang) = (client.with("idempotency-key", "k"), json!({"millis": FOR_EVER_MS}));
+    let stuck = r#"roost_stuck_threads{handler="counter.stall"}"#;
+    let repeat = async || assert_ne!(keyed.call("c@a/stall", hang.to_string()).await.status, 200);
+    eventually("it is abandoned", async || {
+        repeat().await;
+        cluster.metric(stuck).await > 0.0
+    })
+    .await;
+    repeat().await;
+    let stall = async || keyed.call("c@a/stall", r#"{"millis":2}"#).await.status == 200;
+    eventually("the method serves the object again, under the same key", stall).await;
+    assert_eq!(client.read("c@a/total").await.result(), 2);
+    for node in 0..SITES.len() {
+        assert!(cluster.client(node).metric(stuck).await <= 1.0);
+    }
+}
+
+#[tokio::test]
+async fn a_message_that_outlasts_its_turn_is_kept_and_then_given_longer() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client(0);
+    until_applied(&client, "told@a/add", json!({"amount": 1})).await;
+    until_applied(&client, "sender@a/tell_to_stall", json!({"id": "told@a", "millis": 9000})).await;
+    let is_told = async || client.read("told@a/total").await.json["result"] == 9000;
+    eventually("the message takes effect", is_told).await;
+    assert_eq!(cluster.metric(r#"roost_stuck_threads{handler="counter.stall"}"#).await, 0.0);
 }
 
 // Three hundred objects of one node each get a call whose turn takes 0.4 s.
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_a_slow_method_serves_again_within_five_seconds_of_its_loads_end() {
+async fn a_slow_method_serves_again_within_five_seconds_of_its_loads_end() {
     let cluster = Cluster::start().await;
     let client = cluster.client(0);
     let stall = async |id: &str, millis: u64| {
@@ -187,6 +218,6 @@ async fn known_bug_a_slow_method_serves_again_within_five_seconds_of_its_loads_e
 
         let is_served = async || stall(bystander, 0).await == 200;
         let is_back = comes_within(Duration::from_secs(5), is_served).await;
-        assert!(is_back, "KNOWN BUG: the method still serves nobody 5 s after its last answer");
+        assert!(is_back, "the method still serves nobody 5 s after its last answer");
     }
 }
