@@ -18,6 +18,18 @@ reasoned through, and none was built:
 | Its arguments | Messages that hold the time |
 | Its rank by arguments | A list that lost a late entry in the restore, which is right today and on d031bd6 |
 
-**Left to try.** The receiver could number equal effects itself, in place of the sender. It would have to store a count for each chain, with nothing to say when to drop it.
+Sorting only what looks shuffled does not help. A list of 5 and 3 is one order of a set, so it must get the names that 3 and 5 get. Each list may lose its late entry in the restore, so
+each message must be named as if it were alone. That leaves only its arguments. Nor can the order be pinned: the standard library seeds each new table differently.
+
+**What the receiver could do.** Siblings need different names only so that *equal* effects get different keys. So they could share a name, and the object that runs an effect could count the equal ones.
+This was designed and not built:
+
+| Keep the counts | Trouble |
+|---|---|
+| For good | It is right, but each effect that descends from such a message leaves a row that outlives deletes and is exported. A timer that repeats leaves one each time. |
+| For a while | A sibling can come any time later, by a timer or as failed work. It then gets a key that has been used, and a real charge is swallowed, with no restore at all. |
+| Until the turn's last message is handled | It is bounded, but mends only the first hop: a receiver that passes each message on to one object has the same bug. Messages must say which is last, and discarding that one must still drop the counts. |
+
+The last is the one left to try. It needs new kinds of message, task and row.
 
 **Test.** `known_bug_effects_keep_their_keys_whatever_the_order_of_the_messages_that_led_to_them`, in `stories/repeated_effects.rs`.
