@@ -31,3 +31,5 @@ The shares take one lock for each large chunk. Small calls take it only for a wr
 
 A model tester broke three of these rules. [Scrapes](bugs/anonymous-non-reader-blinds-metrics.md) no longer overdraw, [the anonymous](bugs/anonymous-get-bodies-close-public-pages.md) have a share each way,
 and [an overdraft](bugs/write-answers-starve-tenants.md) counts against its caller alone.
+
+Later still, [overdrafts got shares of their own](bugs/crowds-overdraw-without-limit.md), and [those who hold little a reserve](bugs/greedy-few-fill-a-share.md).

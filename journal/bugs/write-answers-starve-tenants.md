@@ -14,5 +14,4 @@
 
 **Cost.** Overdrafts come on top of the node's 256 MiB, and as before are bounded only for each caller. An answer that overdraws takes the lock twice, which was not measured.
 
-**Still open.** So a crowd that leaves large answers to writes unread can grow a node without limit. One run of the tester's script took a debug build from 48 to 1,592 MiB of resident memory, against 263 MiB with reads.
-How much of that was overdraft was not measured. `known_bug_the_overdrafts_of_a_crowd_stay_within_twice_the_nodes_memory` shows it.
+That left a crowd unbounded, which was [fixed later](crowds-overdraw-without-limit.md) by the option that was not taken here.

@@ -6,9 +6,10 @@
 //! A connection that takes nothing of the large bodies on offer, or nothing at all of its watches, is
 //! closed, busy or not.
 
-use std::sync::Arc;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -109,6 +110,15 @@ struct Held {
     open: Arc<Mutex<Open>>,
     scrapes: Budget,
     awake: Arc<Awake>,
+    address: OnceLock<IpAddr>,
+}
+
+/// Where a request comes from.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    /// Of IPv6 only the first 64 bits, since one host often has all the rest.
+    pub address: IpAddr,
+    pub connection: u64,
 }
 
 /// Keeps its connection from being closed as idle.
@@ -160,7 +170,8 @@ impl Connections {
         let id = open.admitted;
         open.by_id.insert(id, Arc::clone(&activity));
         let (scrapes, awake) = (Budget::new(1), Arc::clone(&open.awake));
-        let held = Held { id, activity, open: Arc::clone(&self.open), scrapes, awake };
+        let address = OnceLock::new();
+        let held = Held { id, activity, open: Arc::clone(&self.open), scrapes, awake, address };
         Some(Place(Arc::new(held)))
     }
 
@@ -232,6 +243,18 @@ impl Place {
     /// Connections are numbered in the order that they came.
     pub fn number(&self) -> u64 {
         self.0.id
+    }
+
+    pub fn set_address(&self, address: IpAddr) {
+        let _ = self.0.address.set(match address.to_canonical() {
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+            address => address,
+        });
+    }
+
+    pub fn origin(&self) -> Origin {
+        let address = self.0.address.get().copied().unwrap_or(Ipv4Addr::UNSPECIFIED.into());
+        Origin { address, connection: self.0.id }
     }
 
     /// No request that is read from it now came much earlier than this.

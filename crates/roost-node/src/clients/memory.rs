@@ -1,9 +1,13 @@
 //! Shares the node's memory for large bodies among its callers, so that none can shut out the rest.
 //!
 //! A byte counts against its caller and each group that the caller is in, and is refused if any of
-//! them is full. The answer to a write is different, since the write has happened. It may overdraw
-//! at its caller's cost alone, and the caller's next writes are refused on entry instead.
+//! them is full. Members who hold little may go a little past a full group's limit, so that a few
+//! greedy ones cannot shut them out either.
+//!
+//! The answer to a write is different, since the write has happened. It may overdraw, from room that
+//! serves nothing else, and the caller's next writes are refused on entry instead.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,6 +20,7 @@ use roost_sdk::Caller;
 
 use super::Problem;
 use super::budget::attach;
+use super::connections::Origin;
 use super::token::Identity;
 
 /// A body up to this size is bounded well enough by the number of requests.
@@ -29,6 +34,16 @@ const SERVER_BYTES: usize = 128 << 20;
 const USER_BYTES: usize = 16 << 20;
 /// Writes that were in flight together may take a caller to this many times its share.
 const MAX_OVERDRAFT: usize = 2;
+/// For all overdrafts, for a tenant's, and for those of all its users.
+const NODE_OVERDRAFT_BYTES: usize = 384 << 20;
+const TENANT_OVERDRAFT_BYTES: usize = 320 << 20;
+const USERS_OVERDRAFT_BYTES: usize = 192 << 20;
+/// Beyond the node's limit, for the tenants and visitors who hold little.
+const NODE_RESERVE_BYTES: usize = 64 << 20;
+/// What is little, with the bytes that are asked for. A visitor's first answer always is.
+const LITTLE_FOR_TENANT: usize = 16 << 20;
+const LITTLE_FOR_ADDRESS: usize = 4 << 20;
+const LITTLE_FOR_CONNECTION: usize = 1 << 20;
 
 #[derive(Clone, Default)]
 pub struct Memory(Arc<Usage>);
@@ -50,8 +65,14 @@ enum Holder {
     /// Apart from the answers, so that one stranger's uploads stop no visitor's page.
     AnonymousUploads,
     AnonymousAnswers,
+    /// Of the answers to the anonymous.
+    Address(IpAddr),
+    Connection(u64),
     OutsizeOf(Option<Arc<Identity>>),
     OverdraftOf(Option<Arc<Identity>>),
+    Overdrafts,
+    OverdraftsOfTenant(String),
+    OverdraftsOfUsers(String),
 }
 
 /// What a charge is for, which decides the shares that it counts against.
@@ -71,6 +92,8 @@ pub struct Account {
     memory: Memory,
     /// `None` for a caller with no token.
     identity: Option<Arc<Identity>>,
+    /// All that tells one such caller from another.
+    origin: Option<Origin>,
 }
 
 /// Bytes that count against an account until this is dropped.
@@ -82,11 +105,15 @@ pub struct Charge {
 
 impl Memory {
     pub fn account(&self, identity: Option<&Arc<Identity>>) -> Account {
-        Account { memory: self.clone(), identity: identity.cloned() }
+        Account { memory: self.clone(), identity: identity.cloned(), origin: None }
     }
 }
 
 impl Account {
+    pub fn coming_from(self, origin: Origin) -> Self {
+        Self { origin: self.identity.is_none().then_some(origin), ..self }
+    }
+
     /// An empty charge, to grow as bytes arrive.
     pub fn open_charge(&self) -> Charge {
         Charge { account: self.clone(), purpose: Purpose::Upload, bytes: 0 }
@@ -103,7 +130,7 @@ impl Account {
     }
 
     /// Like [`hold`](Self::hold), but the answer to a write is dropped only when its own caller is
-    /// far past its share. The caller then hears that the outcome is unknown, as if it had been lost.
+    /// far past its share, or a crowd is. The caller then hears that the outcome is unknown, as if it had been lost.
     pub fn hold_answer(&self, body: impl Into<Bytes>, wrote: bool) -> Result<Bytes, Problem> {
         let body = body.into();
         let bytes = body.len();
@@ -140,7 +167,13 @@ impl Account {
         let mut shares = self.ordinary_shares();
         match purpose {
             Purpose::Upload if self.identity.is_none() => shares[0].0 = Holder::AnonymousUploads,
-            Purpose::Upload | Purpose::Answer => {}
+            Purpose::Upload => {}
+            Purpose::Answer => {
+                let origins = self.origin.iter().flat_map(|origin| {
+                    [Holder::Address(origin.address), Holder::Connection(origin.connection)]
+                });
+                shares.extend(origins.map(|holder| (holder, usize::MAX)));
+            }
             Purpose::Outsize(bytes) => {
                 shares[0] = (Holder::OutsizeOf(self.identity.clone()), bytes)
             }
@@ -148,6 +181,17 @@ impl Account {
                 shares.truncate(1);
                 shares[0].1 *= MAX_OVERDRAFT;
                 shares.push((Holder::OverdraftOf(self.identity.clone()), usize::MAX));
+                shares.push((Holder::Overdrafts, NODE_OVERDRAFT_BYTES));
+                if let Some(Identity { tenant, caller, .. }) = self.identity.as_deref() {
+                    shares
+                        .push((Holder::OverdraftsOfTenant(tenant.clone()), TENANT_OVERDRAFT_BYTES));
+                    if matches!(caller, Caller::User(_)) {
+                        shares.push((
+                            Holder::OverdraftsOfUsers(tenant.clone()),
+                            USERS_OVERDRAFT_BYTES,
+                        ));
+                    }
+                }
             }
         }
         shares
@@ -177,7 +221,21 @@ impl Charge {
     pub fn grow(&mut self, bytes: usize) -> Result<(), Problem> {
         let (usage, shares) = (&self.account.memory.0, self.account.shares(self.purpose));
         let mut used = usage.by_holder.lock();
-        if shares.iter().any(|(holder, limit)| used.get(holder).unwrap_or(&0) + bytes > *limit) {
+        let held = |holder: &Holder| used.get(holder).copied().unwrap_or(0);
+        let is_light = |member: &Holder| match (member, held(member)) {
+            (Holder::Tenant(_), held) => held + bytes <= LITTLE_FOR_TENANT,
+            (Holder::Address(_), held) => held == 0 || held + bytes <= LITTLE_FOR_ADDRESS,
+            (Holder::Connection(_), held) => held == 0 || held + bytes <= LITTLE_FOR_CONNECTION,
+            _ => false,
+        };
+        let light = shares.iter().filter(|(member, _)| is_light(member)).count();
+        let reserve = |group: &Holder| match group {
+            Holder::Node if light > 0 => NODE_RESERVE_BYTES,
+            // Once for a light connection, and again for a light address.
+            Holder::AnonymousAnswers => light * USER_BYTES,
+            _ => 0,
+        };
+        if shares.iter().any(|(holder, limit)| held(holder) + bytes > limit + reserve(holder)) {
             return Err(no_room());
         }
         if bytes > 0 {
@@ -259,6 +317,42 @@ mod tests {
     }
 
     #[test]
+    fn greedy_tenants_together_leave_room_for_one_that_holds_little() {
+        let memory = Memory::default();
+        let take = |tenant| all_it_can_take(&server(&memory, tenant, "a"));
+        let charges = ["a", "b", "c", "d", "e", "f", "g"].map(take);
+        assert_eq!(charges.each_ref().map(|it| it.bytes / MIB), [128, 128, 16, 16, 16, 16, 0]);
+    }
+
+    #[test]
+    fn a_visitor_with_many_connections_leaves_room_for_other_addresses() {
+        let (memory, page) = (Memory::default(), Bytes::from(vec![0; MIB]));
+        let answer = |host: u8, connection| {
+            let origin = Origin { address: [192, 0, 2, host].into(), connection };
+            memory.account(None).coming_from(origin).hold_answer(page.clone(), false).ok()
+        };
+        let of_one_connection = Vec::from_iter((0..).map_while(|_| answer(0, 0)));
+        let of_one_address = Vec::from_iter((1..).map_while(|nth| answer(0, nth)));
+        let of_others = Vec::from_iter((1..).map_while(|host| answer(host, 100 + u64::from(host))));
+        assert_eq!([&of_one_connection, &of_one_address, &of_others].map(Vec::len), [16; 3]);
+    }
+
+    #[test]
+    fn the_overdrafts_of_a_crowd_of_users_leave_room_for_their_servers_and_for_other_tenants() {
+        let (memory, answer) = (Memory::default(), Bytes::from(vec![0; 8 * MIB]));
+        let mut unread = Vec::new();
+        let mut hoard = |account: Account| {
+            let answers = std::iter::from_fn(|| account.hold_answer(answer.clone(), true).ok());
+            let before = unread.len();
+            unread.extend(answers);
+            8 * (unread.len() - before)
+        };
+        assert_eq!((0..100).map(|name| hoard(user(&memory, name))).sum::<usize>(), 128 + 192);
+        assert_eq!(hoard(server(&memory, "shop", "a")), 64 + 128);
+        assert_eq!(hoard(server(&memory, "rival", "a")), 64 + 64);
+    }
+
+    #[test]
     fn the_one_caller_of_a_test_bed_has_the_whole_node() {
         let account = Memory::default().account(Some(&Grant::open().identity));
         assert_eq!(all_it_can_take(&account).bytes, NODE_BYTES);
@@ -293,12 +387,11 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "KNOWN BUG")]
-    fn known_bug_the_overdrafts_of_a_crowd_stay_within_twice_the_nodes_memory() {
+    fn the_overdrafts_of_a_crowd_stay_within_twice_the_nodes_memory() {
         let (memory, answer) = (Memory::default(), Bytes::from(vec![0; 8 * MIB]));
         let answers = (0..100).map(|name| user(&memory, name).hold_answer(answer.clone(), true));
         let _unread = Vec::from_iter(answers);
         let held = memory.0.total.load(Relaxed);
-        assert!(held <= MAX_OVERDRAFT * NODE_BYTES, "KNOWN BUG: only each caller's are bounded");
+        assert!(held <= MAX_OVERDRAFT * NODE_BYTES, "only each caller's are bounded");
     }
 }

@@ -53,7 +53,8 @@ impl Exchange {
 
     /// That of the anonymous, until a token has been checked.
     pub fn account(&self) -> Account {
-        self.node.shared().clients.memory.account(self.grant.as_ref().map(|it| &it.identity))
+        let identity = self.grant.as_ref().map(|it| &it.identity);
+        self.node.shared().clients.memory.account(identity).coming_from(self.place.origin())
     }
 
     /// Counts a large answer against the caller while it waits to be read.

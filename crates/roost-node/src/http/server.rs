@@ -91,6 +91,7 @@ fn note_awake(clients: &Clients, listener: &TcpListener, last: Now) -> Now {
 
 fn prepare(socket: TcpStream, client: &Client) -> std::io::Result<Intake<Socket>> {
     socket.set_nodelay(true)?;
+    client.place.set_address(socket.peer_addr()?.ip());
     // The kernel drops a client that leaves its socket unread.
     set_tcp_user_timeout(&socket, TAKES_SOMETHING_WITHIN.as_millis() as u32)?;
     let memory = client.node.shared().clients.read_ahead.clone();

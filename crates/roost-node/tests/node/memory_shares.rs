@@ -191,13 +191,12 @@ async fn scrapes_that_are_left_unread_stop_no_other_connections() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_a_visitor_who_leaves_pages_unread_stops_no_other_visitors_page() {
+async fn a_visitor_who_leaves_pages_unread_stops_no_other_visitors_page() {
     let shop = Shop::open().await;
     let mut deaf = NonReader::connect(&shop).await;
     deaf.hoard("GET", "/poster").await;
     let status = shop.cluster.client(0).get("/poster").await.status;
-    assert_eq!(status, 200, "KNOWN BUG: callers with no token have one share for answers");
+    assert_eq!(status, 200, "callers with no token have one share for answers");
 }
 
 #[tokio::test]
