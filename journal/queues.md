@@ -20,17 +20,18 @@ feed it. A queue between nodes may drop, since its sender tries again.
 | The driver's inbox | Workers wait at 1,024 | Emptied in every round | None |
 | A gateway's requests, sent or waiting for a leader | 64 MiB of small ones and 128 MiB of large, and 32 MiB of each with no leader | 4 s from arrival | Large ones by flow and object. Whoever an owner refuses is held back |
 | Of those, the ones that a failover held up (`backlog.rs`) | The same | 750 ms | Oldest first, behind new requests |
-| Answers held for news of their commit (`commit_gate.rs`) | 1,024 | Their requests' | None |
+| Requests and messages held for a shard that is changing its leader (`dispatcher.rs`) | 1,024 | 1 s for a message, and a handover's time for a request | None |
+| Answers held for news of their commit (`commit_gate.rs`) | Only the tries that are in progress | 5 s | None |
 | Snapshot reads that wait for a turn (`ready.rs`) | The node's calls in progress | 1 s, and 120 ms for another gateway's | By caller, then object |
 | Those that wait for a copy, or for a holder | The same | 100 ms; a round trip and 120 ms | None needed |
-| Writes that wait for an export's cut (`barrier.rs`) | Refused when it is full | The barrier comes down by itself | None |
+| Writes that wait for an export's cut (`barrier.rs`) | 65,536 in a shard, and in bytes only by their gateways | 3.6 s | None |
 | An object's requests, and those that outran their object (`input.rs`) | 16 MiB of small ones and 16 MiB of large in a shard | 1 s, or 3 s behind timers. Shed once they stand at 100 ms | Half for a flow, three quarters for an object. Time by flow |
 | Objects that want a turn (`run_queue.rs`) | Each object once | Their requests' | Shards take turns, and so do objects. Background work is offered one turn in eight |
 | Turns for the helper thread | 256, and then the driver runs them | A helper that sticks is replaced in 40 ms | None |
 | Turns that wait for the build to be admitted | 4,096, and one task for each object | Only their gateways' | None |
 | A slow method's turns (`aside.rs`) | A few for each object | 2 s, or 0.4 s in overload. None for tasks | By method, then caller. Tasks get every other turn |
 | A running turn | 4 threads for a method, and 16 with the lost | 8 s | By method |
-| Replies that wait for their commit (`output.rs`) | No turn starts while the log has no room | The leader's lease | In the log's order |
+| Replies that wait for their commit (`output.rs`) | No turn starts while 2 MiB of the log are uncommitted | The leader's lease | In the log's order |
 | Edge handlers (`pool.rs`) | 10,000 | 4 s to begin, 30 s to end | 16 threads for each route |
 
 ## Accepted work
@@ -49,12 +50,14 @@ feed it. A queue between nodes may drop, since its sender tries again.
 | Queue | Bound | Deadline | Shares |
 |---|---|---|---|
 | A link's outbox | 4, 32 and 16 MiB by priority, and 256 MiB over all links | The link's silence | By priority |
+| Packets kept for a second copy | 4 MiB, and then the oldest go | Their acknowledgement | None |
+| Entries on their way to a follower | 2 MiB | None | A window for each follower |
 | What the links' thread has read | 16 readings, and then it stops reading | Emptied in every round | None |
 | Handshakes of peers | 1,024 | Each times out | None |
 | Watches' updates | 128 MiB of the latest, and 128 MiB of older ones | Stalled after 2 s, closed after 30 s unread | A watch keeps only its newest |
 | Watches that wait for a turn or a poll | One entry for each watch | Stalled after 2 s | Objects take turns, and polls have a window for each shard |
 | Changed rows that wait for a checkpoint | A checkpoint starts at 128 MiB of log | None | None |
-| Lines for the log | 1 MiB | None | None |
+| Lines for the log | 1 MiB, and then they are dropped and counted | None | None |
 
 ## Gaps
 

@@ -21,7 +21,7 @@ id that it first saw. No clock is trusted, and nothing new is stored or sent bet
 **Tests.** `an_export_never_has_a_clients_second_write_without_its_first`, which also shows that a cut by clocks tears under the same load. Its client had to stop blocking the simulated command, which would now wait for
 its own barrier. `an_export_that_stalls_keeps_no_write_for_long_and_gets_no_cut` and `a_write_that_waits_for_a_cut_applies_once_if_its_leader_fails_and_the_cut_is_void`.
 
-**Cost.** Writes wait for about two round trips between the command and the furthest node, once in each export. If the command dies or a leader fails just then, they wait 1 s, and up to 4 s in later tries. Those that waited
+**Cost.** Writes wait for about two round trips between the command and the furthest node, once in each export. If the command dies or a leader fails just then, they wait 1 s, and up to 3.6 s in later tries. Those that waited
 arrive together, so a very busy object may shed some. Not measured on a wide network. While a node runs d031bd6, an export still cuts by clocks.
 
 **Still open.** `known_bug_an_export_in_an_upgrade_never_has_a_clients_second_write_without_its_first` shows the cut by clocks.

@@ -6,7 +6,8 @@ Covers K26, seen in [the audit](../audit.md).
 
 **Cause.** A gateway gave up 4.4 s after it read a request, so 0.6 s had to cover all the time in sockets and without a core.
 
-**Fix.** It gives up after 4 s, which leaves 1 s.
+**Fix.** It gives up after 4 s, which leaves 1 s. So does a watch that has not started, which took 4.5 s. An export's longest barrier went from 4 s to 3.6 s with it, so that a write which waits there still has time to commit. The
+first version of the fix missed that, and no test noticed: it was found while [listing the queues](../queues.md).
 
 **Options not taken.** To count from the request's arrival needs the kernel's timestamps through TLS and HTTP/2, and misses a wait for a core at the other end,
 when the time is up. To shorten the deadline only on a node that has lately stalled misses the first stall.

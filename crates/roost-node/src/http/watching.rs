@@ -12,7 +12,7 @@ use crate::clients::token::Grant;
 use crate::clients::{Place, Problem};
 use crate::watch::{News, Watcher};
 
-const STARTS_WITHIN: Duration = Duration::from_millis(4500);
+const STARTS_WITHIN: Duration = Duration::from_secs(4);
 
 pub struct Watching {
     watcher: Watcher,

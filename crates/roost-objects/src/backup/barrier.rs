@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::messages::{EffectTicket, Epoch};
 
 /// Leaves a write time to commit before its gateway gives up.
-pub const LONGEST_BARRIER: Duration = Duration::from_secs(4);
+pub const LONGEST_BARRIER: Duration = Duration::from_millis(3600);
 
 /// Further writes are shed.
 const MAX_WAITING: usize = 1 << 16;
