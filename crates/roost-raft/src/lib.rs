@@ -381,7 +381,8 @@ impl Shards {
     }
 
     /// Whether each shard in which this node votes serves, and has a quorum of other voters that
-    /// answer and that `stays` accepts. They are pinged for as long as somebody keeps asking.
+    /// answer, are caught up, and that `stays` accepts. They are pinged for as long as somebody keeps
+    /// asking. Only a drained node is told who is caught up.
     pub fn can_spare_this_node(
         &mut self,
         cx: &Context,
@@ -397,8 +398,13 @@ impl Shards {
                 continue;
             }
             let others = membership.nodes().filter(|&node| node != cx.me && cx.map.has_node(node));
+            let is_current = |&node: &NodeId| {
+                !cx.map.wire_5_in_force()
+                    || replica.follower().is_some_and(|it| it.has_current_copy(now, node))
+            };
             let rest: Vec<_> = others
                 .filter(|&node| host.peers.answers(now, &mut host.outbox, node) && stays(node))
+                .filter(is_current)
                 .collect();
             can_spare &=
                 replica.is_served(now) && membership.has_quorum(|node| rest.contains(&node));

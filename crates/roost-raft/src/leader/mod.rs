@@ -276,6 +276,9 @@ impl Leadership {
             }
         }
         self.replicate(cx, host, member, due);
+        if due.heartbeat && cx.map.wire_5_in_force() {
+            self.inform_drained(cx.now.instant, host, member);
+        }
         if let Some(successor) =
             self.handover.and_then(|it| it.ready(&member.state, &self.followers))
         {
@@ -284,6 +287,16 @@ impl Leadership {
         self.handover.take_if(|handover| cx.now.instant >= handover.deadline);
         self.idle_until = self.is_steady().then(|| self.next_timer(&member.state));
         Ok(())
+    }
+
+    /// A drained node must judge whether it can be spared, and only a leader knows who is caught up.
+    fn inform_drained(&self, now: Instant, host: &mut Host, member: &Member) {
+        let log = member.state.log();
+        for drained in self.followers.iter().filter(|it| it.draining && !it.is_silent(now)) {
+            let nodes = log.membership().nodes();
+            let current = nodes.filter(|&node| self.followers.has_current_copy(node, now, log));
+            member.send(host, drained.node, Rpc::CurrentCopies(current.collect()));
+        }
     }
 
     /// Changes of the members and of the leader go one at a time.

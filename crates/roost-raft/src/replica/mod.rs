@@ -89,6 +89,9 @@ impl Replica {
             (Rpc::Report { index, gateway }, Role::Following(follower)) if is_current => {
                 follower.owe_report(index, gateway);
             }
+            (Rpc::CurrentCopies(nodes), Role::Following(follower)) if is_current => {
+                follower.on_current_copies(cx.now.instant, nodes);
+            }
             (Rpc::Release { term, successor }, _) => {
                 self.on_release(cx, host, from.node, term, successor);
             }
@@ -113,7 +116,7 @@ impl Replica {
             }
             // These are late, or for a role that it no longer has.
             (Rpc::AppendReply(_) | Rpc::AppendReject(_) | Rpc::Report { .. }, _) => {}
-            (Rpc::Members(_) | Rpc::Outdated, _) => {}
+            (Rpc::Members(_) | Rpc::Outdated | Rpc::CurrentCopies(_), _) => {}
         }
     }
 

@@ -16,7 +16,7 @@ use crate::catch_up::{PieceOutcome, start_copy, take_piece};
 use crate::host::Host;
 use crate::log::{PersistentState, StateChange};
 use crate::member::Member;
-use crate::timing::LONGEST_LAG;
+use crate::timing::{LONGEST_LAG, SILENCE};
 
 /// A follower keeps this part of [a backlog](roost_storage::copier::Limits::backlog_bytes) of applied log
 /// for others, in case it comes to lead.
@@ -39,6 +39,8 @@ pub struct Follower {
     /// The pass of the last piece of a copy, if that had to be dropped.
     missed: Option<Pass>,
     owed: OwedReports,
+    /// The members that the leader last called current, and when. It tells only a drained node.
+    current_copies: (Vec<NodeId>, Instant),
     /// What the last ack said was stored, missed and confirmed. Any change makes another ack due,
     /// and so does `None`.
     acked: Option<(FollowerHas, Option<Pass>, bool)>,
@@ -57,6 +59,7 @@ impl Follower {
             caught_up_at: None,
             missed: None,
             owed: OwedReports::default(),
+            current_copies: Default::default(),
             acked: None,
         }
     }
@@ -187,6 +190,16 @@ impl Follower {
             let reply = AppendReply { grant, confirmed, draining, limping, has, missed };
             member.send(host, self.leader, Rpc::AppendReply(reply));
         }
+    }
+
+    pub fn on_current_copies(&mut self, now: Instant, nodes: Vec<NodeId>) {
+        self.current_copies = (nodes, now);
+    }
+
+    /// Whether the leader has lately said that the member is whole and caught up.
+    pub fn has_current_copy(&self, now: Instant, member: NodeId) -> bool {
+        let (nodes, told_at) = &self.current_copies;
+        nodes.contains(&member) && now - *told_at < SILENCE
     }
 
     pub fn leader(&self) -> NodeId {

@@ -1,9 +1,9 @@
 mod bad_disks;
 mod catch_up;
 mod chaos;
+mod drains;
 mod failover;
 mod health;
-mod known_bugs;
 mod large_entries;
 mod membership;
 mod recovery;

@@ -126,6 +126,8 @@ pub enum Rpc {
     Members(LogBase),
     LogTail(LogTail),
     Stop(StopMessage),
+    /// From wire version 5 on: tells a drained follower which members hold a current copy.
+    CurrentCopies(Vec<NodeId>),
 }
 
 impl Rpc {

@@ -1,5 +1,4 @@
-//! Bugs that are still open. Each test asserts a promise that is broken today, and is expected to
-//! fail. When one is fixed, move its test among the others, and drop its line from the README.
+//! What a drained node says of whether it may be stopped.
 
 use roost_storage::MemoryDisk;
 
@@ -17,10 +16,11 @@ fn says_it_can_be_spared(rig: &mut Rig) -> bool {
 
 // One member is dead, and another answers pings but has yet to fill its empty disk.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_drain_does_not_count_on_a_member_that_is_catching_up() {
+fn a_drain_does_not_count_on_a_member_that_is_catching_up() {
     let mut rig = Rig::serving(5, 1, 1);
     rig.write_for(ms(500));
+    rig.drive(2, |it| it.shards.drain(&it.cx));
+    assert!(says_it_can_be_spared(&mut rig));
     [3, 4].into_iter().for_each(|node| rig.crash(node));
     rig.run_for(ms(3000));
     assert!(rig.all_shards_serve() && !says_it_can_be_spared(&mut rig));
@@ -29,5 +29,5 @@ fn known_bug_a_drain_does_not_count_on_a_member_that_is_catching_up() {
     rig.machine(3).is_disk_hung = true;
     let can_spare = says_it_can_be_spared(&mut rig);
     assert!(rig.status(3).is_none_or(|it| it.catching_up));
-    assert!(!can_spare, "KNOWN BUG: stopping it would leave two whole members");
+    assert!(!can_spare, "stopping it would leave two whole members");
 }
