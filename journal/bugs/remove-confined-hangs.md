@@ -14,6 +14,7 @@ again in each round of its wait, since a confinement can race with the first che
 
 **Cost.** One more survey, and a call for each shard that needs a spare site. The search stops after 10 s, and then only counts. Not measured on a large shard.
 
-**Left.** A leader of the last release cannot be asked, so its shards are passed over.
+**Later.** Model testers found that it still waited in silence if the only spare site was dead, or if a node of d031bd6 led the shard, which cannot be asked. After 5 s in which a shard has chosen no learner, it now names the nodes that are down, the objects
+that need them, and such leaders. It does not refuse there: it has retired the nodes by then, and ends by itself once the spare returns.
 
 **Tests.** `confinements.rs`.

@@ -8,6 +8,12 @@ Covers `two-confinements-block-repair`. Found by a model tester of the operator'
 
 **Done.** `remove` refuses, and it and `status` [name the objects](remove-confined-hangs.md). Giving them a spare site in common lets repair go on.
 
-**Not tried.** Repair by itself needs the objects in different shards. But a shard takes an object only if its members already lie within the object's sites, so one would have to be repaired for it first.
+**Not built.** Each of these was set aside by reasoning.
+
+| Option | Why not |
+|---|---|
+| Repair with a site that only some objects allow | It copies the others out of their confinement. |
+| Refuse a confinement that leaves its shard no spare | An object's shard follows from its id, so whether an order worked would depend on other tenants' objects. |
+| Move the objects apart when repair is stuck | A shard takes an object only if its members lie within the object's sites, and the site's other shards are repaired towards the nearest spare, whatever the object needs. So it takes shards that are placed by confinement, and routes to objects outside their lane. That is a new design. |
 
 **Tests.** `status_and_remove_name_confinements_that_share_no_spare_site`, and `known_bug_objects_with_different_spare_sites_get_their_fifth_copies_back`.

@@ -5,6 +5,7 @@ pub mod drain;
 mod fence;
 pub mod join;
 pub mod remove;
+mod stall;
 
 use anyhow::Result;
 

@@ -11,6 +11,7 @@ use roost_core::ids::NodeId;
 use roost_node::config::{ClusterConfig, ConfigChange};
 
 use super::fence::{Caution, Refusal, fence};
+use super::stall::Stall;
 use crate::remote::Remote;
 use crate::status::{FenceCheck, Survey, confinements_in_the_way};
 
@@ -104,7 +105,7 @@ async fn require_room(remote: &Remote, survey: &Survey, nodes: &[NodeId]) -> Res
 }
 
 async fn until_replaced(remote: &mut Remote, nodes: &[NodeId]) -> Result<()> {
-    let mut reported = String::new();
+    let (mut reported, mut stall) = (String::new(), Stall::new());
     loop {
         let survey = Survey::take_afresh(remote).await;
         let Some(hindrance) = hindrance(remote, &survey, nodes) else { return Ok(()) };
@@ -123,7 +124,9 @@ async fn until_replaced(remote: &mut Remote, nodes: &[NodeId]) -> Result<()> {
         if hindrance != reported {
             eprintln!("{hindrance}");
             reported = hindrance;
+            stall.on_progress();
         }
+        stall.explain(remote, &survey, nodes).await;
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
 }

@@ -17,6 +17,7 @@ use super::survey::ShardView;
 use crate::output::printable;
 use crate::remote::Remote;
 
+const PATH: &str = "/v1/admin/confinements";
 const SHARDS_AT_ONCE: usize = 32;
 /// After this long, objects that have not been found are only counted.
 const SEARCH_LIMIT: Duration = Duration::from_secs(10);
@@ -60,6 +61,13 @@ pub async fn confinements_in_the_way(
     })
 }
 
+/// Whether the shard's leader is of the last release, which has no call for this.
+pub async fn hides_confinements(remote: &Remote, leader: NodeId, shard: ShardId) -> bool {
+    let query = Query { shard, with_names: false, after: None };
+    let answer = remote.call::<Page>(leader, Method::POST, PATH, &query).await;
+    answer.is_err_and(|error| error.problem().is_some_and(|problem| problem.status == 404))
+}
+
 struct Search<'a> {
     remote: &'a Remote,
     out: &'a [NodeId],
@@ -84,8 +92,7 @@ impl Search<'_> {
         let leader = view.leader?;
         let ask = async |with_names, after| {
             let query = Query { shard, with_names, after };
-            let page =
-                self.remote.call::<Page>(leader, Method::POST, "/v1/admin/confinements", &query);
+            let page = self.remote.call::<Page>(leader, Method::POST, PATH, &query);
             page.await.ok()
         };
         let allowed_by = |all: &[Confinement]| {

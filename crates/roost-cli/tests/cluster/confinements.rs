@@ -1,10 +1,12 @@
 //! Commands name the confined objects that keep a member from being replaced.
 
+use std::process::Stdio;
 use std::time::Duration;
 
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::timeout;
 
-use crate::harness::{Cluster, get, put, until};
+use crate::harness::{Cluster, DEADLINE, ROOST, get, put, until};
 
 const LONDON: &str = "lon1,lon2,lon3,lon4,lon5";
 
@@ -60,4 +62,26 @@ async fn status_and_remove_name_confinements_that_share_no_spare_site() {
     let is_named = async || names_both(cluster.status().await["advice"].to_string()).then_some(());
     until("status names the objects", is_named).await;
     assert!(names_both(cluster.roost(&["remove", "--site", "lon4"]).await.error()));
+}
+
+#[tokio::test]
+async fn a_removal_names_the_dead_spare_that_it_waits_for_and_ends_once_that_returns() {
+    let mut cluster = Cluster::dev().await;
+    let sites = format!("{LONDON},nyc1");
+    cluster.roost(&["move", "register", "private@lon1", "--confine", &sites]).await.ok();
+    cluster.kill(&["nyc1-0"]).await;
+
+    let mut command = tokio::process::Command::new(ROOST);
+    command.args(["remove", "--site", "lon4", "--dir"]).arg(cluster.dir());
+    let mut removal = command.stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut lines = BufReader::new(removal.stderr.take().unwrap()).lines();
+    let explained = async {
+        for words in ["do not answer: nyc1-0", "default/register/private@lon1"] {
+            while !lines.next_line().await.unwrap().expect("it waits").contains(words) {}
+        }
+    };
+    timeout(DEADLINE, explained).await.expect("it says what it waits for");
+
+    cluster.start(&["nyc1-0"]);
+    assert!(timeout(DEADLINE, removal.wait()).await.unwrap().unwrap().success());
 }
