@@ -13,6 +13,21 @@ always subtracted, or a third clock that joined two such during the outage would
 **Why it was undone.** It passed this script, but turned lateness into loss. A second model tester had three clocks an hour fast, and restarted all nodes, one of the three with an empty disk. Only two notes were left, so
 the time jumped and every hold was freed (`empty-disk-ends-dispute`). So it did if a third clock joined two fast ones during an outage. No node can tell that from two mended clocks beside two slow ones, and being late deletes nothing.
 
-With three or more mended clocks no fix exists: an outage of 22 s looks just like one of 2 s with clocks that are still 20 s fast.
+**The second attempt.** Drop the correction only if *four* clocks agree and fewer than three logs noted an error. In the model that put the report's run on time, and broke none of the older tests. But it made run B below 20 s early, and an hour would do as well. We did not keep it.
 
-**Tests.** `known_bug_clocks_that_were_put_right_during_an_outage_do_not_count_as_wrong` and `known_bug_most_clocks_that_are_put_right_during_a_longer_outage_leave_the_time_right`, in the model.
+**Why no fix exists.** Two clocks are 20 s fast as all nodes stop at time 0. At the start, four clocks read 22 s and one reads 2 s.
+
+| | Run A | Run B |
+|---|---|---|
+| The outage | 22 s | 2 s |
+| The two fast clocks | Were put right | Are still fast |
+| Two others | Are right | Took the same wrong time server's time at boot |
+| The fifth | Is 20 s slow | Is right |
+
+Logs, clocks and messages are the same, so every rule is wrong in one run: late in A, or early in B, which frees holds. With a member lost, leave out the fifth. With three or more mended clocks, B needs no clock to change at all.
+Only A is within the promise of two wrong clocks, so being late does break it. We still choose that, since it deletes nothing and raises the alert on disputes, where B would pass unseen.
+
+Noting an error only during a dispute would survive the empty disk, but is early in B too, so we did not build it. A monotonic clock could measure an outage in which no machine rebooted, but not a power cut.
+
+**Tests,** in the model. `two_mended_clocks_look_like_two_more_that_went_wrong_and_the_time_is_early_in_neither_run` plays both runs, and `clocks_that_were_put_right_during_an_outage_never_make_the_time_early` 250 seeds.
+Expected to fail: `known_bug_two_mended_clocks_beside_a_slow_one_leave_the_time_right`, `known_bug_clocks_that_were_put_right_during_an_outage_do_not_count_as_wrong` and `known_bug_most_clocks_that_are_put_right_during_a_longer_outage_leave_the_time_right`.

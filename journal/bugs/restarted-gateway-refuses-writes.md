@@ -19,4 +19,4 @@ and everything until `finish-upgrade`) it judged by its guess, as it does tokens
 
 **Cost.** A first write through such a node goes to the owner twice, is charged twice, and sends its body twice.
 
-**Test.** `timeless_gateway.rs` in the cluster tests.
+**Test.** `timeless_gateway.rs` in the cluster tests, which fails with 503 if the node does not pass a stamp of 0 on.

@@ -37,6 +37,8 @@ struct Machine {
     is_old: bool,
 }
 
+type Check = fn(&Model, usize, &ClusterClock);
+
 struct Model {
     seed: u64,
     random: fastrand::Rng,
@@ -45,14 +47,17 @@ struct Model {
     machines: [Machine; MEMBERS],
     /// The order in which clocks may go wrong, so that they may or may not be the paused ones.
     suspects: [usize; MEMBERS],
+    /// What it takes to stay on time.
+    on_time: Check,
 }
 
 impl Model {
     fn new(seed: u64, faults: Faults) -> Self {
         let (mut random, mut suspects) = (fastrand::Rng::with_seed(seed), [0, 1, 2, 3, 4]);
         random.shuffle(&mut suspects);
-        let machines = Default::default();
-        let mut model = Self { seed, random, faults, truth: TRUE_START, machines, suspects };
+        let (machines, on_time) = (Default::default(), assert_on_time);
+        let mut model =
+            Self { seed, random, faults, truth: TRUE_START, machines, suspects, on_time };
         (0..MEMBERS).for_each(|node| model.start(node));
         (0..3).for_each(|_| model.tick());
         model
@@ -150,7 +155,7 @@ impl Model {
             for node in 0..MEMBERS {
                 let is_old = self.machines[node].is_old;
                 let keeper = self.running(node).filter(|clock| clock.keeps_time() && !is_old);
-                keeper.into_iter().for_each(|clock| assert_on_time(self, node, clock));
+                keeper.into_iter().for_each(|clock| (self.on_time)(self, node, clock));
             }
         }
     }
@@ -295,12 +300,12 @@ fn no_run_of_restarts_settles_a_dispute() {
 }
 
 /// In bursts only the same two clocks are ever wrong, and outages are shorter than their errors.
-fn put_clocks_right_during_outages() {
+fn put_clocks_right_during_outages(check: Check) {
     let error_ms = |random: &mut fastrand::Rng| {
         random.choice([-HOUR, -22_000, -12_000, 12_000, 20_000, HOUR]).unwrap()
     };
     for seed in 0..SEEDS {
-        let mut model = Model::new(seed, TWO_WRONG);
+        let mut model = Model { on_time: check, ..Model::new(seed, TWO_WRONG) };
         for _ in 0..5 {
             model.set_clocks(2, error_ms);
             model.stay_on_time_for(3000);
@@ -313,6 +318,14 @@ fn put_clocks_right_during_outages() {
             model.stay_on_time_for(SETTLING_MS);
         }
     }
+}
+
+#[test]
+fn clocks_that_were_put_right_during_an_outage_never_make_the_time_early() {
+    put_clocks_right_during_outages(|model, node, clock| {
+        let (seed, early_ms) = (model.seed, -model.late_by_ms(clock));
+        assert!(early_ms <= TOLERANCE_MS, "seed {seed}: node {node} is {early_ms} ms early");
+    });
 }
 
 #[test]
@@ -466,6 +479,8 @@ fn upgraded_members_that_are_no_quorum_come_back_from_a_jump_with_the_old_ones()
 #[test]
 #[should_panic(expected = "KNOWN BUG")]
 fn known_bug_clocks_that_were_put_right_during_an_outage_do_not_count_as_wrong() {
-    let stays_on_time = std::panic::catch_unwind(put_clocks_right_during_outages).is_ok();
-    assert!(stays_on_time, "KNOWN BUG: a start corrects a clock that is right");
+    put_clocks_right_during_outages(|model, _, clock| {
+        let late_ms = model.late_by_ms(clock);
+        assert!(late_ms <= TOLERANCE_MS, "KNOWN BUG: the time is {late_ms} ms late");
+    });
 }
