@@ -25,7 +25,7 @@ By reading, and not measured: each batch and each acknowledgement between two sh
 distant objects needs three round trips for each 64 KiB, where it needed one. Mail that meets its receiver in the middle of a move waits for the next round, 100 ms or more.
 A receiver that only the search finds costs each shard one unanswered round or two. After five rounds a shard searches for 500 receivers a second at most.
 At first that paced every question, which [held up healthy mail](bugs/healthy-mail-queues-behind-lost-region.md) and [prolonged cuts](bugs/mail-trickles-after-cut.md).
-Searches are still [slow](bugs/search-misses-object-after-add.md) and [costly](bugs/search-storm.md) in an outage.
+The paced searches were [slow](bugs/search-misses-object-after-add.md) and [costly](bugs/search-storm.md) in an outage, and gave way to one pass over all shards.
 
 The last release cannot be asked, so all this begins with `finish-upgrade`.
 

@@ -11,7 +11,7 @@ A receiver that had missed five rounds, which is 1.6 s nearby, joined the end of
 
 **Fix.** Only searches keep to the queue. Each receiver has *suspects*: the shards that a hint, a pointer or its slot names. Every 500 ms the leader reminds each suspect of the paced receivers that it has not answered for:
 8,192 of them if it answered anything since the last reminder, and one if not. A new leader takes no shard to be silent, so it asks them all at once. The rule for sending is unchanged.
-Mail that only a search can deliver [still waits its turn](search-misses-object-after-add.md).
+Mail that only a search can deliver [still waited its turn](search-misses-object-after-add.md).
 
 **Not chosen,** by reasoning. Unpaced first rounds for a new leader: 100,000 receivers in 16 sites are 1.6 million names a round, which could cost it the lead again.
 Asking again at each answer, with no timer: two shards that point at each other during a move would be asked without pause.

@@ -20,6 +20,7 @@ use roost_types::time::Instant;
 use roost_types::wire::objects::MailMark;
 
 use super::Tasks;
+use super::search::Search;
 use crate::directory::Standing;
 use crate::messages::{ChannelRecord, Epoch, Mail, OwnerMessage, OwnerPayload};
 use crate::rows::{HELD_MAIL, RowsExt, UNADDRESSED, decode, row};
@@ -38,18 +39,17 @@ const OBJECTS_PER_QUESTION: usize = 64;
 /// What one answer lets into the channel. The rest is asked for again at once.
 const BYTES_PER_ANSWER: usize = 1 << 20;
 
-/// The first round asks the hint, the second the registrar too, and from this one on the sites are
-/// searched, since both may be down.
+/// The first round asks the hint, the second the registrar too, and from this one on the nearest
+/// sites are asked, since both may be down.
 const FIRST_SEARCH: usize = 2;
 const SITES_PER_ROUND: usize = 16;
 const LONGEST_ROUND: Duration = Duration::from_millis(500);
 
-/// From this round on, a shard searches for one receiver in [`PACE`], however many are missing.
-const FIRST_PACED_ROUND: usize = 5;
-const PACE: Duration = Duration::from_millis(2);
+/// After so many a receiver is *missing*, and is left to the [`Search`].
+const ROUNDS: usize = 5;
 
-/// A paced turn can be minutes away, so between turns each shard is reminded of the answers that it
-/// owes: of this many at a time, or of just one while it is silent.
+/// The search asks each shard only once, so a missing receiver's suspects are reminded of the answers
+/// that they owe: of this many at a time, or of just one while they are silent.
 const OBJECTS_PER_REMINDER: usize = 8192;
 const REMINDER_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -59,9 +59,9 @@ pub struct Addressing {
     mark: MailMark,
     receivers: Map<ObjectKey, WaitingMail>,
     bytes: usize,
-    /// When each receiver's round ends.
+    /// When the round ends of each receiver that is not missing.
     rounds: BTreeSet<(Instant, ObjectKey)>,
-    paced_until: Instant,
+    search: Search,
     remind_at: Option<Instant>,
     /// The shards that have answered nothing since the last reminder.
     silent: BTreeSet<ShardId>,
@@ -84,8 +84,8 @@ struct WaitingMail {
     asked: Vec<ShardId>,
     /// The last pointer that was followed.
     lead: Option<ShardId>,
-    /// Whether its round ends at a paced turn.
-    is_paced: bool,
+    /// Its number in the search, while it is missing.
+    missing: Option<u64>,
     /// The shards that a hint, a pointer or its slot names, and that have not pointed elsewhere.
     suspects: BTreeSet<ShardId>,
 }
@@ -101,7 +101,7 @@ impl Addressing {
             receivers: Map::default(),
             bytes: 0,
             rounds: BTreeSet::new(),
-            paced_until: now,
+            search: Search::default(),
             remind_at: None,
             silent: BTreeSet::new(),
             hints: Map::default(),
@@ -114,7 +114,7 @@ impl Addressing {
             let rows = &mut addressing.receivers.entry(to.clone()).or_default().rows;
             rows.push_back(row);
             if rows.len() == 1 {
-                addressing.end_round_at_paced_turn(&to, now);
+                addressing.leave_to_search(&to, now);
             }
         }
         addressing
@@ -122,6 +122,10 @@ impl Addressing {
 
     pub fn wake_at(&self) -> Option<Instant> {
         self.rounds.first().map(|(at, _)| *at).into_iter().chain(self.remind_at).min()
+    }
+
+    pub fn search_at(&self) -> Option<Instant> {
+        self.search.wake_at()
     }
 
     /// Whether a request may add mail. `receivers` are read only if much is waiting.
@@ -145,7 +149,8 @@ impl Addressing {
     }
 
     pub fn validate(&self) {
-        assert_eq!(self.rounds.len(), self.receivers.len(), "mail waits with no search");
+        let sought = self.rounds.len() + self.search.len();
+        assert_eq!(sought, self.receivers.len(), "mail waits with no search");
         assert!(self.rounds.iter().all(|(at, to)| self.receivers[to].ends_at == *at));
         assert_eq!(self.bytes == 0, self.receivers.is_empty());
     }
@@ -171,24 +176,33 @@ impl Addressing {
         self.receivers.get_mut(to).expect("mail waits for it")
     }
 
+    /// Takes the receiver out of its round, or out of the search.
+    fn stop_seeking(&mut self, to: &ObjectKey) {
+        let waiting = self.waiting(to);
+        match (waiting.missing.take(), waiting.ends_at) {
+            (Some(number), _) => self.search.remove(number),
+            (None, at) => _ = self.rounds.remove(&(at, to.clone())),
+        }
+    }
+
     fn end_round_at(&mut self, to: &ObjectKey, at: Instant) {
-        let earlier = std::mem::replace(&mut self.waiting(to).ends_at, at);
-        self.rounds.remove(&(earlier, to.clone()));
+        self.stop_seeking(to);
+        self.waiting(to).ends_at = at;
         self.rounds.insert((at, to.clone()));
     }
 
-    fn end_round_at_paced_turn(&mut self, to: &ObjectKey, earliest: Instant) {
-        let turn = self.paced_until.max(earliest);
-        self.paced_until = turn + PACE;
-        self.end_round_at(to, turn);
-        self.waiting(to).is_paced = true;
-        self.remind_at.get_or_insert(earliest);
+    fn leave_to_search(&mut self, to: &ObjectKey, now: Instant) {
+        self.stop_seeking(to);
+        let number = self.search.add(to.clone(), now);
+        let waiting = self.waiting(to);
+        (waiting.missing, waiting.round) = (Some(number), ROUNDS);
+        self.remind_at.get_or_insert(now);
     }
 
-    /// Asks the suspects of paced receivers again.
+    /// Asks the suspects of missing receivers again.
     fn remind(&mut self, txn: &Txn<'_>) {
         let mut owed: BTreeMap<ShardId, Vec<ObjectKey>> = BTreeMap::new();
-        for (to, waiting) in self.receivers.iter_mut().filter(|(_, it)| it.is_paced) {
+        for (to, waiting) in self.receivers.iter_mut().filter(|(_, it)| it.missing.is_some()) {
             if waiting.suspects.is_empty() {
                 waiting.suspects.insert(next_shard(txn, to).unwrap_or(txn.shard));
             }
@@ -268,14 +282,8 @@ impl Tasks<'_, '_> {
                 addressing.ask(to, shard);
             }
         }
-        let ends_at = txn.cx.now.instant + LONGEST_ROUND;
-        if round >= FIRST_PACED_ROUND {
-            addressing.end_round_at_paced_turn(to, ends_at);
-        } else {
-            let answers_due = txn.cx.now.instant + timeout * (round as u32 + 1);
-            addressing.end_round_at(to, ends_at.min(answers_due));
-            addressing.waiting(to).is_paced = false;
-        }
+        let length = LONGEST_ROUND.min(timeout * (round as u32 + 1));
+        addressing.end_round_at(to, txn.cx.now.instant + length);
     }
 
     /// Begins the rounds that are due, and sends the questions and answers that are ready.
@@ -286,7 +294,14 @@ impl Tasks<'_, '_> {
             let waiting = self.state.addressing.waiting(&to);
             waiting.round += 1;
             waiting.asked.clear();
-            self.begin_round(&to);
+            if waiting.round < ROUNDS {
+                self.begin_round(&to);
+            } else {
+                self.state.addressing.leave_to_search(&to, now);
+            }
+        }
+        for (shard, receivers) in self.state.addressing.search.review(self.txn) {
+            self.state.addressing.questions.entry(shard).or_default().extend(receivers);
         }
         if self.state.addressing.remind_at.is_some_and(|at| at <= now) {
             self.state.addressing.remind(self.txn);
@@ -321,6 +336,7 @@ impl Tasks<'_, '_> {
         self.state.addressing.silent.remove(&shard);
         for (to, next) in objects {
             let addressing = &mut self.state.addressing;
+            addressing.search.on_answer(shard, &to);
             match next {
                 _ if !addressing.receivers.contains_key(&to) => {}
                 None => self.release_mail(&to, shard, mark),
@@ -355,11 +371,11 @@ impl Tasks<'_, '_> {
         addressing.bytes -= bytes;
         let waiting = addressing.waiting(to);
         let Some(next) = waiting.rows.front() else {
-            let ends_at = waiting.ends_at;
-            addressing.rounds.remove(&(ends_at, to.clone()));
+            addressing.stop_seeking(to);
             addressing.receivers.remove(to);
             return;
         };
+        waiting.suspects.insert(shard);
         if bytes > 0 {
             // Later mail has brought on a question of its own.
             waiting.asked.retain(|&asked| *next > last && asked == shard);
@@ -378,18 +394,9 @@ fn next_shard(txn: &Txn<'_>, object: &ObjectKey) -> Option<ShardId> {
     }
 }
 
-/// A shard in each of a few sites, nearest first. The steps come to every shard in the end, and
-/// every other pass over the sites tries those where the object belongs.
+/// The object's shard in each of a few sites, nearest first.
 fn shards_to_search(map: &ClusterMap, here: SiteId, to: &ObjectKey, step: usize) -> Vec<ShardId> {
-    let sites: Vec<_> = [here].into_iter().chain(map.site(here).nearest.iter().copied()).collect();
-    let width = sites.len().min(SITES_PER_ROUND);
-    let pick = |position: usize| {
-        let (site, pass) = (sites[position % sites.len()], position / sites.len());
-        let shards = &map.site(site).shards;
-        match pass % 2 {
-            0 => map.home_shard(site, to),
-            _ => Some(shards[(pass / 2).checked_rem(shards.len())?]),
-        }
-    };
-    (step * width..(step + 1) * width).filter_map(pick).collect()
+    let sites = [here].into_iter().chain(map.site(here).nearest.iter().copied());
+    let sites = sites.skip(step * SITES_PER_ROUND).take(SITES_PER_ROUND);
+    sites.filter_map(|site| map.home_shard(site, to)).collect()
 }

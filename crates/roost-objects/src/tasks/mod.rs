@@ -17,6 +17,7 @@ mod newer_schema;
 mod next;
 mod passing;
 mod queue;
+mod search;
 mod spinning;
 
 use roost_raft::Leader;
@@ -66,7 +67,9 @@ impl TaskState {
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        self.held_mail.wake_at().into_iter().chain(self.failed.wake_at()).min()
+        let reviews =
+            [self.held_mail.wake_at(), self.failed.wake_at(), self.addressing.search_at()];
+        reviews.into_iter().flatten().min()
     }
 
     pub fn validate(&self, view: impl Fn(&Space) -> SpaceView) {

@@ -1,12 +1,12 @@
 //! Mail waits for its own receiver's shard, however much other mail waits beside it.
 
 use roost_sim::diarist::Note;
-use roost_sim::{Sim, Task, secs};
+use roost_sim::{Sim, Task, diarist_key, secs};
 
 use crate::known_bugs::setup::{cluster, crash_all_in, id_registered_in, nodes_in};
 use crate::mail_routes::create_diarist;
 
-/// So many that their paced rounds take 8 s.
+/// So many that 2 ms for each would come to 8 s.
 const RECEIVERS: usize = 4000;
 
 fn receivers_in_london() -> Vec<String> {
@@ -64,9 +64,43 @@ fn mail_for_many_receivers_arrives_soon_after_a_cut_has_healed() {
 
 // Only a search finds the receiver, since its registrar is in London.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_search_for_a_healthy_object_does_not_wait_behind_those_for_a_lost_region() {
+fn a_search_for_a_healthy_object_does_not_wait_behind_those_for_a_lost_region() {
     let sim = cluster(&[5, 5, 5], 1);
-    let hall = id_registered_in(&sim, roost_sim::diarist_key("hall").class(), "lon");
-    assert!(passes_mail_for_a_lost_region(sim, &hall), "KNOWN BUG: the search waits its turn");
+    let hall = id_registered_in(&sim, diarist_key("hall").class(), "lon");
+    assert!(passes_mail_for_a_lost_region(sim, &hall), "the search waits its turn");
+}
+
+// The site has gained a node, so some receivers are not in the shard that they would have now.
+#[test]
+fn a_search_finds_objects_that_are_out_of_their_lane_beside_much_mail_for_a_lost_region() {
+    let mut sim = cluster(&[5, 5], 1);
+    let london = nodes_in(&sim, "lon");
+    let is_in_london = |id: &String| london.contains(&sim.registrar(&diarist_key(id)).unwrap());
+    let halls = (0..).map(|number| format!("hall{number}")).filter(is_in_london);
+    let halls: Vec<_> = halls.take(8).collect();
+    halls.iter().for_each(|hall| create_diarist(&mut sim, hall, "nyc3"));
+    let added = sim.add_node(sim.site("nyc3"));
+    sim.run_for(secs(5));
+    sim.enlist(added);
+    crash_all_in(&mut sim, "lon");
+    send_to_each(&mut sim, &receivers_in_london());
+    send_to_each(&mut sim, &halls);
+    sim.run_for(secs(5));
+    assert!(halls.iter().all(|hall| has_mail(&mut sim, "nyc3", hall)));
+}
+
+#[test]
+fn mail_that_waits_for_a_lost_region_soon_costs_the_healthy_one_little() {
+    let bytes_at_rest = |receivers: &[String]| {
+        let mut sim = cluster(&[5, 5], 1);
+        crash_all_in(&mut sim, "lon");
+        send_to_each(&mut sim, receivers);
+        sim.run_for(secs(5));
+        let before = sim.bytes_sent();
+        sim.run_for(secs(3));
+        sim.bytes_sent() - before
+    };
+    let receivers = receivers_in_london();
+    let [one, many] = [1, 1000].map(|count| bytes_at_rest(&receivers[..count]));
+    assert!(many < one * 3 / 2, "{many} bytes for 1,000 receivers, and {one} for one");
 }
