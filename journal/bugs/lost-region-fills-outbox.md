@@ -8,8 +8,13 @@ Covers `core/lost-region-fills-outbox`. Found by the model tester of the core.
 
 **Fix.** A lost shard [answers for nobody](../addressing-mail.md), so its mail stays out of the outbox. Once 64 MiB wait for answers, only requests that send to a receiver which is being searched for are shed. It takes effect with `finish-upgrade`.
 
-**Still so.** The first mail to a receiver cannot be told from healthy mail. So mail to ever new receivers in a lost region goes on to a second bound, of 256 MiB or 100,000 receivers in a shard, where every request that sends is shed. Moves and news for registrars still share one outbox.
+**The second bound.** The first mail to a receiver cannot be told from healthy mail. So mail to ever new receivers in a lost region goes on to 256 MiB or 100,000 receivers in a shard, and at first every request that sent was shed there.
+Now a full shard asks for a request's receivers before it accepts the mail, and declines the try meanwhile, which its gateway repeats. If the likeliest shard is known to be silent it sheds at once, and asks all the same for the sake of a retry.
+Judging by the registrar alone was ruled out by reasoning: a healthy registrar may point into the outage, and the bound would be gone.
+In a full shard the first message to a receiver in 30 s costs a round trip and a few runs of its handler. That was not measured.
+
+**Still so,** by reading. Moves and news for registrars share one outbox with mail that has been answered for. If 64 MiB are in it for a region as that is lost, every request that sends is shed.
 
 **Test.** `mail_for_a_lost_region_gets_no_other_sales_checkout_refused`, in `stories/mail_routes.rs`.
 
-`known_bug_mail_for_many_objects_of_a_lost_region_gets_no_healthy_checkout_refused` shows the bound in bytes, with 280 MB of mail. With 200 MB the checkout is accepted.
+`mail_for_many_objects_of_a_lost_region_gets_no_healthy_checkout_refused` shows the second bound, with 280 MB of mail.

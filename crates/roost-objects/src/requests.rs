@@ -17,6 +17,7 @@ use super::gates::{Excess, HeldOutput, HeldReply};
 use super::leader::Owner;
 use super::migration::BirthHints;
 use super::object::{Applied, Life, Object};
+use super::tasks::MailRoom;
 use super::turns::{ChainStart, OwnerTicket, TurnCause};
 
 pub const NULL: Bytes = Bytes::from_static(b"null");
@@ -154,6 +155,15 @@ impl Owner<'_> {
         }
         if !self.tasks().has_room_for_request(object, &changes) {
             return self.shed(serving.delivery.reply_to, Excess::OfAll);
+        }
+        match self.tasks().room_for_messages(object, &changes) {
+            MailRoom::Enough => {}
+            // The gateway tries again at once.
+            MailRoom::Unknown => {
+                let verdict = Verdict::Declined(Problem::Unavailable);
+                return self.decline(serving.delivery.reply_to, verdict);
+            }
+            MailRoom::None => return self.shed(serving.delivery.reply_to, Excess::OfAll),
         }
         let start = ChainStart::New(serving.delivery.request.trace.as_deref());
         let applied = self.apply(object, changes, time, start);

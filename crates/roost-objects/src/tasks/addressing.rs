@@ -29,9 +29,12 @@ use crate::txn::Txn;
 /// Beyond this much waiting mail, requests may add none for a receiver that is being searched for.
 const BYTES_FOR_MISSING: usize = 64 << 20;
 
-/// Beyond either of these, requests may add no mail at all.
+/// Beyond either of these, requests may add mail only for receivers that have just been answered for.
 const MAX_BYTES: usize = 4 * BYTES_FOR_MISSING;
 const MAX_RECEIVERS: usize = 100_000;
+
+/// Long enough for a caller that was refused meanwhile to come back.
+const FOUND_FOR: Duration = Duration::from_secs(30);
 
 const HINTS_KEPT: usize = 16_384;
 const OBJECTS_PER_QUESTION: usize = 64;
@@ -67,6 +70,8 @@ pub struct Addressing {
     silent: BTreeSet<ShardId>,
     /// Where each object was last heard of.
     hints: Map<ObjectKey, ShardId>,
+    /// When each was last answered for, while the shard was full.
+    found: Map<ObjectKey, Instant>,
     /// Questions that leave with the next flush.
     questions: BTreeMap<ShardId, Vec<ObjectKey>>,
     /// Answers that wait for proof that this node still leads. Sorted.
@@ -76,6 +81,7 @@ pub struct Addressing {
 #[derive(Default)]
 struct WaitingMail {
     /// The rows of its mail, oldest first. A scan would have to pass all that have been removed.
+    /// With none, a request waits to hear whether it may send any.
     rows: VecDeque<Bytes>,
     round: usize,
     ends_at: Instant,
@@ -88,6 +94,15 @@ struct WaitingMail {
     missing: Option<u64>,
     /// The shards that a hint, a pointer or its slot names, and that have not pointed elsewhere.
     suspects: BTreeSet<ShardId>,
+}
+
+/// Whether a request may add its mail. Later variants are worse.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum MailRoom {
+    Enough,
+    /// A receiver is being asked for, and the request should be tried again.
+    Unknown,
+    None,
 }
 
 fn mail_row(to: &ObjectKey, MailMark { term, number }: MailMark) -> Bytes {
@@ -105,6 +120,7 @@ impl Addressing {
             remind_at: None,
             silent: BTreeSet::new(),
             hints: Map::default(),
+            found: Map::default(),
             questions: BTreeMap::new(),
             answers: VecDeque::new(),
         };
@@ -128,13 +144,15 @@ impl Addressing {
         self.search.wake_at()
     }
 
-    /// Whether a request may add mail. `receivers` are read only if much is waiting.
-    pub fn has_room_for(&self, mut receivers: impl Iterator<Item = ObjectKey>) -> bool {
-        let is_missing = |to| self.receivers.get(&to).is_some_and(|it| it.round >= FIRST_SEARCH);
-        if self.bytes > MAX_BYTES || self.receivers.len() > MAX_RECEIVERS {
-            return receivers.next().is_none();
+    fn is_full(&self) -> bool {
+        self.bytes > MAX_BYTES || self.receivers.len() > MAX_RECEIVERS
+    }
+
+    fn note_found(&mut self, object: &ObjectKey, now: Instant) {
+        if self.found.len() >= HINTS_KEPT {
+            self.found.clear();
         }
-        self.bytes <= BYTES_FOR_MISSING || !receivers.any(is_missing)
+        self.found.insert(object.clone(), now);
     }
 
     pub fn learn(&mut self, object: &ObjectKey, shard: ShardId) {
@@ -152,7 +170,7 @@ impl Addressing {
         let sought = self.rounds.len() + self.search.len();
         assert_eq!(sought, self.receivers.len(), "mail waits with no search");
         assert!(self.rounds.iter().all(|(at, to)| self.receivers[to].ends_at == *at));
-        assert_eq!(self.bytes == 0, self.receivers.is_empty());
+        assert_eq!(self.bytes == 0, self.receivers.values().all(|it| it.rows.is_empty()));
     }
 
     /// Says whether the question is new.
@@ -248,6 +266,35 @@ impl Tasks<'_, '_> {
         }
     }
 
+    /// Whether a request may add mail for these. They are read only if much is waiting.
+    pub fn room_for_mail(&mut self, receivers: impl Iterator<Item = ObjectKey>) -> MailRoom {
+        let addressing = &self.state.addressing;
+        if addressing.bytes <= BYTES_FOR_MISSING && !addressing.is_full() {
+            return MailRoom::Enough;
+        }
+        receivers.map(|to| self.room_for_mail_to(&to)).max().unwrap_or(MailRoom::Enough)
+    }
+
+    /// The first mail for a lost receiver looks like any other. So a full shard asks before it accepts.
+    fn room_for_mail_to(&mut self, to: &ObjectKey) -> MailRoom {
+        let Some(next) = next_shard(self.txn, to) else { return MailRoom::Enough };
+        let (addressing, now) = (&mut self.state.addressing, self.txn.cx.now.instant);
+        let round = addressing.receivers.get(to).map(|waiting| waiting.round);
+        if round >= Some(FIRST_SEARCH) {
+            return MailRoom::None;
+        }
+        let is_found = addressing.found.get(to).is_some_and(|&at| now - at < FOUND_FOR);
+        if is_found || !addressing.is_full() {
+            return MailRoom::Enough;
+        }
+        let is_doubtful = addressing.silent.contains(&addressing.hint(to).unwrap_or(next));
+        if round.is_none() {
+            addressing.receivers.insert(to.clone(), WaitingMail::default());
+            self.begin_round(to);
+        }
+        if is_doubtful { MailRoom::None } else { MailRoom::Unknown }
+    }
+
     fn shard_without_asking(&self, to: &ObjectKey) -> Option<ShardId> {
         match next_shard(self.txn, to) {
             None => Some(self.txn.shard),
@@ -296,6 +343,9 @@ impl Tasks<'_, '_> {
             waiting.asked.clear();
             if waiting.round < ROUNDS {
                 self.begin_round(&to);
+            } else if waiting.rows.is_empty() {
+                self.state.addressing.stop_seeking(&to);
+                self.state.addressing.receivers.remove(&to);
             } else {
                 self.state.addressing.leave_to_search(&to, now);
             }
@@ -357,6 +407,9 @@ impl Tasks<'_, '_> {
     fn release_mail(&mut self, to: &ObjectKey, shard: ShardId, mark: MailMark) {
         let (addressing, txn) = (&mut self.state.addressing, &mut *self.txn);
         addressing.learn(to, shard);
+        if addressing.is_full() {
+            addressing.note_found(to, txn.cx.now.instant);
+        }
         let (last, mut bytes) = (mail_row(to, mark), 0);
         while bytes < BYTES_PER_ANSWER
             && txn.log().has_room()

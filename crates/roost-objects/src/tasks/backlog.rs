@@ -7,8 +7,8 @@
 use roost_sdk::runtime::{Changes, Completion, Failure};
 use roost_types::ids::ObjectKey;
 
-use super::Tasks;
 use super::queue::Task;
+use super::{MailRoom, Tasks};
 use crate::object::Object;
 
 /// In unsent messages and pieces of failed work together.
@@ -20,14 +20,16 @@ const BACKLOG_FOR_TASKS: u64 = 2 * BACKLOG_FOR_REQUESTS;
 
 impl Tasks<'_, '_> {
     pub fn has_room_for_request(&self, object: &Object, changes: &Changes) -> bool {
-        let is_channel_full = !changes.messages.is_empty() && self.channels.is_full();
-        let receivers = changes.messages.iter().filter_map(|message| {
-            ObjectKey::new(object.key.tenant(), &message.to.class, &message.to.id).ok()
-        });
-        let is_mail_full = is_channel_full || !self.state.addressing.has_room_for(receivers);
+        let is_mail_full = !changes.messages.is_empty() && self.channels.is_full();
         // A message counts too, since the effect of a request often comes a few messages later.
         let is_node_full = adds_work(changes) && self.places.is_backlog_full();
         !is_mail_full && !is_node_full && self.has_room(object, changes, BACKLOG_FOR_REQUESTS)
+    }
+
+    pub fn room_for_messages(&mut self, object: &Object, changes: &Changes) -> MailRoom {
+        self.room_for_mail(changes.messages.iter().filter_map(|message| {
+            ObjectKey::new(object.key.tenant(), &message.to.class, &message.to.id).ok()
+        }))
     }
 
     /// Fails the turn of a task that has to be put off.

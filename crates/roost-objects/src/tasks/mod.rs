@@ -26,6 +26,7 @@ use roost_types::ids::LogIndex;
 use roost_types::time::Instant;
 
 use self::addressing::Addressing;
+pub use self::addressing::MailRoom;
 use self::effect_queue::EffectQueue;
 pub use self::effect_queue::{
     EFFECT_BACKLOG, EFFECT_TIMEOUT, EFFECTS_AT_ONCE, EffectLoad, EffectPlaces,

@@ -7,7 +7,6 @@ mod heavy_load;
 mod hidden_pauses;
 mod joins;
 mod loads;
-mod lost_regions;
 mod repairs;
 pub mod setup;
 mod slow_disks;
