@@ -34,6 +34,7 @@ pub struct OwnerTicket {
     object: ObjectKey,
     instance: u64,
     time: Timestamp,
+    began: Instant,
     cause: TurnCause,
     /// If it is background work: of which job, and when it began.
     charged_to: Option<(Job, Instant)>,
@@ -126,7 +127,7 @@ impl Owner<'_> {
     fn step(&mut self, object: &mut Object) -> Option<PreparedTurn<OwnerTicket>> {
         let wall = self.txn.cx.now.wall;
         self.shed_late_requests(object, None);
-        // Due tasks come before any call, but a runaway timer must not lock operators out. A delete
+        // Due timers come before any call, but a runaway timer must not lock operators out. A delete
         // waits as a call does, since it would drop the timers that it passed.
         let is_order = object.next_operation().is_some_and(|operation| match operation {
             Operation::Delete => self.tasks().is_only_spinning(object, wall),
@@ -137,6 +138,9 @@ impl Owner<'_> {
             return None;
         }
         if !is_order && object.has_due_task(wall) {
+            if self.tasks().lets_call_pass(object) {
+                return self.start_request(object);
+            }
             let (call, caller, due) = self.tasks().start_task(object)?;
             return Some(self.start_turn(object, call, caller, TurnCause::Task(Box::new(due))));
         }
@@ -173,6 +177,7 @@ impl Owner<'_> {
             object: object.key.clone(),
             instance: object.instance,
             time,
+            began: self.txn.cx.now.instant,
             cause,
             charged_to: None,
         };
@@ -224,9 +229,16 @@ impl Owner<'_> {
         result: TurnResult,
     ) -> Option<Delivery> {
         object.running &= ticket.cause.passable_read().is_some();
-        if let TurnCause::Request(serving) = &ticket.cause {
-            let took = self.txn.cx.now.instant - serving.began;
-            object.waiting.on_turn_ended(&serving.delivery, took);
+        let took = self.txn.cx.now.instant - ticket.began;
+        match &ticket.cause {
+            TurnCause::Request(serving) => {
+                object.waiting.on_turn_ended(&serving.delivery, took);
+                object.call_share.on_call_ended(took);
+            }
+            TurnCause::Task(due) if due.task.is_message_or_callback() => {
+                object.call_share.on_message_ended(took, object.waiting.len() > 0);
+            }
+            TurnCause::Task(_) => {}
         }
         if self.txn.is_entry_full() {
             return ticket.into_delivery();

@@ -4,6 +4,7 @@
 //! whatever the object's size, and an idle object costs no memory.
 
 mod alarms;
+mod call_share;
 mod clock_survey;
 mod leap;
 mod lifespans;
@@ -24,6 +25,7 @@ use roost_types::request::{Location, Operation};
 use roost_types::time::{Instant, Timestamp};
 
 pub use self::alarms::{Alarms, disarm, object_of_alarm};
+use self::call_share::CallShare;
 pub use self::leap::LastLeap;
 use self::lifespans::Rollout;
 pub use self::lifespans::{Agreement, LifespanSweep, Lifespans};
@@ -93,6 +95,7 @@ pub struct Object {
     pub timers_since: Option<Instant>,
     pub chains: Vec<Chain>,
     pub precedence: Precedence,
+    pub call_share: CallShare,
     /// The end of the last long run of timers. A wait for those is no sign of overload.
     pub held_until: Instant,
     pub demand: Demand,
@@ -138,8 +141,13 @@ impl Object {
     }
 
     pub fn has_chores(&self, wall: Timestamp) -> bool {
+        self.alarm_has_rung(wall) || self.has_urgent_chores(wall)
+    }
+
+    /// Those that change what a call would see.
+    pub fn has_urgent_chores(&self, wall: Timestamp) -> bool {
         let has_stopped = self.can_run() && self.header.restarted_time(wall).is_some();
-        self.alarm_has_rung(wall) || has_stopped || self.has_expired(wall)
+        has_stopped || self.has_expired(wall)
     }
 
     fn has_expired(&self, wall: Timestamp) -> bool {

@@ -39,6 +39,16 @@ impl Precedence {
         self.ahead.iter().copied()
     }
 
+    /// Every timer that the search has passed, whether it goes first or not.
+    pub fn found(&self) -> impl Iterator<Item = TaskId> {
+        self.ahead.iter().chain(&self.ahead_of_next).copied()
+    }
+
+    /// A call passes the task that waits, so no chain is under way and steps count from none again.
+    pub fn end_wait(&mut self) {
+        self.wait = None;
+    }
+
     pub fn searched(&self) -> Option<TaskId> {
         self.searched
     }

@@ -10,6 +10,7 @@ use roost_types::ids::ObjectKey;
 use roost_types::request::Delivery;
 use roost_types::time::{Instant, Timestamp};
 
+use super::call_share::CallShare;
 use super::lifespans::Rollout;
 use super::rate::TurnRate;
 use super::reservation::Reservation;
@@ -105,6 +106,7 @@ impl Objects {
             timers_since: None,
             chains: Vec::new(),
             precedence: Precedence::default(),
+            call_share: CallShare::default(),
             held_until: Instant::default(),
             demand: Demand::default(),
             rate: TurnRate::default(),

@@ -3,6 +3,10 @@
 //!
 //! No timers hold it up for good: it passes a runaway (`spinning`), and see
 //! [`Precedence`](crate::object::Precedence).
+//!
+//! Calls pass a long queue of messages and callbacks by the same rule.
+
+use std::time::Duration;
 
 use roost_types::time::Timestamp;
 
@@ -14,7 +18,29 @@ use crate::rows::{Lineage, RowsExt, TASK, TIMER, TaskId};
 /// In one step, so that a long queue holds up no other object.
 const TASKS_SEARCHED_AT_ONCE: usize = 32;
 
+/// A call waits behind the messages that came before it for this long at least.
+const CALLS_PASS_AFTER: Duration = Duration::from_millis(20);
+
 impl Tasks<'_, '_> {
+    /// Whether the object's next request goes ahead of its due tasks. It passes no due timer.
+    pub fn lets_call_pass(&self, object: &mut Object) -> bool {
+        let now = self.txn.cx.now;
+        let call =
+            object.waiting.front().filter(|it| it.delivery.request.operation.call().is_some());
+        let has_waited = call.is_some_and(|it| now.instant - it.since >= CALLS_PASS_AFTER);
+        if !has_waited || !object.call_share.is_owed() || object.has_urgent_chores(now.wall) {
+            return false;
+        }
+        let time = object.time(now.wall);
+        let passes =
+            self.next_task(object).is_some_and(|(_, task, _)| task.is_message_or_callback())
+                && object.precedence.found().all(|id| id.due > time);
+        if passes {
+            object.precedence.end_wait();
+        }
+        passes
+    }
+
     /// `None` if the search for timers takes another step.
     pub(super) fn next_task(&self, object: &mut Object) -> Option<(TaskId, Task, Lineage)> {
         let read = |object: &Object, id| {
@@ -22,7 +48,7 @@ impl Tasks<'_, '_> {
             (id, task, lineage)
         };
         let first = read(object, object.header.next_task?);
-        if !matches!(first.1, Task::Message { .. } | Task::Own { timer: None, .. }) {
+        if !first.1.is_message_or_callback() {
             return Some(first);
         }
         let wall = self.txn.cx.now.wall;

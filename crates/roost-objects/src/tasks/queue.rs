@@ -64,6 +64,10 @@ impl Task {
         matches!(self, Self::Own { timer: Some(_), .. })
     }
 
+    pub fn is_message_or_callback(&self) -> bool {
+        matches!(self, Self::Message { .. } | Self::Own { timer: None, .. })
+    }
+
     fn first_try(timer: Option<String>, call: Call) -> Self {
         Self::Own { timer, call, failures: 0, last_failure: None }
     }

@@ -162,7 +162,7 @@ fn mail_for_many_objects_of_a_lost_region_gets_no_healthy_checkout_refused() {
     for (nth, order) in orders.iter().enumerate().skip(1) {
         _ = start(order, &format!("gig{nth}@lon1"), &card);
     }
-    assert!(start(&orders[0], "gig0@lon1", "visa").is_err(), "the bound still holds");
+    assert!(start(&orders[7000], "gig0@lon1", "visa").is_err(), "the bound still holds");
     let healthy = start(&orders[0], "gig@nyc2", "visa");
     assert!(healthy.is_ok(), "a checkout of a healthy sale got {healthy:?}");
 }

@@ -34,6 +34,7 @@ mod long_errors;
 mod mail_backlogs;
 mod mail_routes;
 mod membership;
+mod message_floods;
 mod move_orders;
 mod moves;
 mod old_maps;

@@ -4,37 +4,33 @@ use std::collections::BTreeMap;
 
 use roost_core::cluster::Noise;
 use roost_core::request::Operation;
-use roost_sdk::{Class as _, runtime};
-use roost_sim::diarist::Diarist;
+use roost_sdk::runtime;
 use roost_sim::{
-    CpuCosts, NetworkFaults, Seed, Sim, Strangers, Task, diarist_key, first_sites, metros, ms,
-    plain_request, secs, us,
+    CpuCosts, NetworkFaults, Seed, Sim, Strangers, Task, first_sites, metros, ms, plain_request,
+    secs, us,
 };
 use serde_json::json;
 
 use super::setup::{cluster, put_off_checkpoints, register_in};
-use crate::raw::{write, write_request};
+use crate::raw::write_request;
 
-// One caller's objects send it a third more messages than it can handle.
+// For 15 s, one caller's objects send it twice as many messages as it can handle.
 #[test]
 #[should_panic(expected = "KNOWN BUG")]
-fn known_bug_one_callers_messages_get_no_other_callers_reads_refused() {
+fn known_bug_an_object_with_more_messages_than_it_can_handle_slows_their_senders() {
     let (mut sim, hall) = (cluster(&[5], 1), "hall@nyc1");
-    let (greedy, reader) = (sim.node("nyc2"), sim.node("nyc3"));
-    write(&mut sim, reader, &diarist_key(hall), "chime", json!({"times": 1}));
-    ["receive", "charge"].into_iter().for_each(|method| sim.slow_down(method, ms(20)));
-    let read = plain_request(&diarist_key(hall), Operation::Read(Diarist::CALL.diary().into()));
-    let mut reads = Vec::new();
-    for number in 0..1000 {
+    let greedy = sim.node("nyc2");
+    sim.slow_down("receive", ms(20));
+    let mut sends = Vec::new();
+    for number in 0..1500 {
         let order = format!("{number}@nyc2");
-        sim.begin_task(greedy, &order, Task::Send { to: hall.to_owned() });
-        if number % 20 == 0 {
-            reads.push(sim.begin_request(reader, read.clone()));
-        }
-        sim.run_for(ms(15));
+        sends.push(sim.begin_task(greedy, &order, Task::Send { to: hall.to_owned() }));
+        sim.run_for(ms(10));
     }
-    let refused = reads.into_iter().filter(|&it| sim.wait_for(it).unwrap().answer.is_err()).count();
-    assert!(refused == 0, "KNOWN BUG: {refused} of 50 reads were refused");
+    let accepted = sends.into_iter().filter(|&it| sim.wait_for(it).unwrap().answer.is_ok()).count();
+    sim.run_for(secs(5));
+    let handled = sim.diary(greedy, hall).expect("it answers calls").len();
+    assert!(handled >= accepted, "KNOWN BUG: {handled} of {accepted} were handled 5 s later");
 }
 
 // Each node can send 200 packets a second, enough while idle, and gets 90 requests a second.
