@@ -107,7 +107,8 @@ impl Migrations<'_, '_> {
         if object.life != Life::Here || !self.budget.may_rebalance(now.instant) {
             return;
         }
-        let home = shard_in(map, self.txn.site(), &object.key, &object.header.confined_to);
+        let site = if object.header.pinned { self.founding_site() } else { self.txn.site() };
+        let home = shard_in(map, site, &object.key, &object.header.confined_to);
         let anchor = map.shard(self.txn.shard).anchor;
         let Some(home) = home.filter(|&home| map.shard(home).anchor != anchor) else { return };
         self.budget.count_rebalance(now.instant);
@@ -117,6 +118,13 @@ impl Migrations<'_, '_> {
                 Destination::new(home, MoveReason::Rebalance, &object.header),
             );
         }
+    }
+
+    /// The site that the shard was made for, which is that of its objects' pins. A site that loses
+    /// its last node leaves its shards to a neighbour for good.
+    fn founding_site(&self) -> SiteId {
+        let map = &self.txn.cx.map;
+        map.node(map.shard(self.txn.shard).founders[0]).site
     }
 
     /// Tells the sites that have used an object where it has just gone, and its new owner of them.
@@ -203,15 +211,18 @@ impl Migrations<'_, '_> {
         confined_to.dedup();
         let (map, here) = (&self.txn.cx.map, self.txn.site());
         let shard_for = |site| shard_in(map, site, &object.key, &confined_to);
+        let pinned = placement.pin.unwrap_or(object.header.pinned);
+        let is_new_pin = pinned && (placement.site.is_some() || !object.header.pinned);
+        // In a shard that was made for another site, a pin would mean that one.
+        let must_leave = is_new_pin && self.founding_site() != here;
         let shard = match placement.site {
             site if site.is_none_or(|site| site == here) && lies_within(self.txn, &confined_to) => {
-                Some(self.txn.shard)
+                shard_for(here).filter(|_| must_leave).or(Some(self.txn.shard))
             }
             Some(site) => shard_for(site).filter(|&shard| shard != self.txn.shard),
             None => map.site(here).nearest.iter().find_map(|&site| shard_for(site)),
         };
         let shard = shard.ok_or_else(|| Failure::refused("no_place", NO_PLACE))?;
-        let pinned = placement.pin.unwrap_or(object.header.pinned);
         Ok(Destination { shard, reason: MoveReason::Order, pinned, confined_to })
     }
 

@@ -43,6 +43,7 @@ mod overload;
 mod pacing;
 mod paths;
 mod paused_machines;
+mod pins;
 mod placement;
 mod queues;
 mod raw;

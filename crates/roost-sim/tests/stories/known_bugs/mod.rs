@@ -5,7 +5,6 @@ pub mod confinements;
 mod cut_links;
 mod heavy_load;
 mod hidden_pauses;
-mod joins;
 mod loads;
 mod repairs;
 pub mod setup;
