@@ -39,6 +39,7 @@ mod move_orders;
 mod moves;
 mod old_maps;
 mod one_time;
+mod outages;
 mod overload;
 mod pacing;
 mod paths;
