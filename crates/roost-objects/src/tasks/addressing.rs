@@ -20,7 +20,7 @@ use roost_types::time::Instant;
 use roost_types::wire::objects::MailMark;
 
 use super::Tasks;
-use super::search::Search;
+use super::search::ReceiverSearch;
 use crate::directory::Standing;
 use crate::messages::{ChannelRecord, Epoch, Mail, OwnerMessage, OwnerPayload};
 use crate::rows::{HELD_MAIL, RowsExt, UNADDRESSED, decode, row};
@@ -48,7 +48,7 @@ const FIRST_SEARCH: usize = 2;
 const SITES_PER_ROUND: usize = 16;
 const LONGEST_ROUND: Duration = Duration::from_millis(500);
 
-/// After so many a receiver is *missing*, and is left to the [`Search`].
+/// After so many a receiver is *missing*, and is left to the [`ReceiverSearch`].
 const ROUNDS: usize = 5;
 
 /// The search asks each shard only once, so a missing receiver's suspects are reminded of the answers
@@ -64,7 +64,7 @@ pub struct Addressing {
     bytes: usize,
     /// When the round ends of each receiver that is not missing.
     rounds: BTreeSet<(Instant, ObjectKey)>,
-    search: Search,
+    search: ReceiverSearch,
     remind_at: Option<Instant>,
     /// The shards that have answered nothing since the last reminder.
     silent: BTreeSet<ShardId>,
@@ -116,7 +116,7 @@ impl Addressing {
             receivers: Map::default(),
             bytes: 0,
             rounds: BTreeSet::new(),
-            search: Search::default(),
+            search: ReceiverSearch::default(),
             remind_at: None,
             silent: BTreeSet::new(),
             hints: Map::default(),

@@ -27,7 +27,7 @@ const REST: Duration = Duration::from_secs(10);
 const REST_PER_RECEIVER: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub struct Search {
+pub struct ReceiverSearch {
     /// By number, in the order in which they went missing.
     missing: BTreeMap<u64, ObjectKey>,
     last_number: u64,
@@ -54,7 +54,7 @@ struct SearchPlace {
     began_at: Instant,
 }
 
-impl Search {
+impl ReceiverSearch {
     /// Returns the receiver's number.
     pub fn add(&mut self, receiver: ObjectKey, now: Instant) -> u64 {
         self.last_number += 1;
