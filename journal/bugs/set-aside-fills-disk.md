@@ -1,11 +1,16 @@
-**Open.** Damage on a disk that is over half full leaves its node unable to start.
+# Damage on a disk that was over half full left its node unable to start
 
 Covers `storage/set-aside-fills-disk`. Found by the model tester of storage.
 
-**How it shows.** After one flipped bit on a disk that was 55% full, the node exited with 74 at each of 45 starts. `roost status` never said that `set-aside/` could go. At 27% it caught up at once.
+**How it showed.** After one flipped bit on a disk that was 55% full, the node exited with 74 at each of 45 starts. `roost status` never said that `set-aside/` could go.
 
-**Cause.** The old data stays on the same disk, and is released only once every shard has five copies, for which there is no room.
+**Cause.** The old data stays on the same disk, and was released only once every shard had five copies, for which there was no room.
 
-**A fix.** Release it once its shards commit without it, and let a copy wait for room. A node must never delete it by itself.
+**Fix.** A member takes no piece of a copy into the last three quarters of [its reserve](k27-full-disks.md), so it stays up and reports its disk. Its leaders do not slow their writers for it.
+`roost status` releases the data once every shard serves with four current copies: a shard that serves has every acknowledged write. No node deletes it by itself.
 
-**Test.** `known_bug_data_that_was_set_aside_is_released_on_a_disk_that_is_over_half_full`.
+**Set aside.** Letting such a node fall silent, as one with a hung disk does. A healthy node with a fairly full disk that was picked for one repair would then leave all its other shards.
+
+**Cost.** A disk with under 1.5 GiB free, or under 19% of a small one, takes no new shard until it has room.
+
+**Test.** `data_that_was_set_aside_is_released_on_a_disk_that_is_over_half_full`, which was expected to fail.

@@ -66,6 +66,11 @@ impl Node {
         })
     }
 
+    /// Runs no more than this many effects at once, where each takes one of few sockets.
+    pub fn limit_effects(&mut self, at_once: usize) {
+        self.owners.limit_effects(at_once);
+    }
+
     pub fn handle(&mut self, now: Now, input: Input) {
         let Self { cx, out, shards, owners, snapshots, router, .. } = self;
         cx.advance(now);

@@ -13,6 +13,7 @@ mod clock;
 pub mod config;
 mod connection;
 mod counters;
+mod descriptors;
 pub mod disk;
 mod driver;
 mod effects;

@@ -14,6 +14,7 @@ use tracing::field::display;
 
 use crate::build::Build;
 use crate::config::NodeFolder;
+use crate::descriptors::Descriptors;
 use crate::disk::{self, Claim, Disks};
 use crate::driver::Driver;
 use crate::inbox::{Event, Inbox};
@@ -128,7 +129,8 @@ fn open_core(
         })
     };
     let claim = Claim::of(&config, folder.me);
-    let (disks, core) = disk::open(&folder.settings.data_dir, &claim, on_event, start)?;
+    let (disks, mut core) = disk::open(&folder.settings.data_dir, &claim, on_event, start)?;
+    core.limit_effects(Descriptors::of_process().effects);
     Ok((core, disks))
 }
 

@@ -30,6 +30,7 @@ pub mod confined;
 mod dedup;
 mod directory;
 mod gates;
+mod growth;
 mod inbox;
 mod inspect;
 mod leader;
@@ -174,6 +175,10 @@ impl Owners {
         if let Some(mut owner) = self.owner(cx, shards, shard) {
             owner.state.cuts.on_order(&mut owner.txn, order);
         }
+    }
+
+    pub fn limit_effects(&mut self, at_once: usize) {
+        self.shared.effects.limit = Some(at_once);
     }
 
     /// Every node runs a build with these spans, which are this build's.

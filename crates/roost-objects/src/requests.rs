@@ -14,6 +14,7 @@ use super::backup::is_bare_claim;
 use super::dedup::{KeyRow, recall_key, record_key};
 use super::directory::predates_restore;
 use super::gates::{Excess, HeldOutput, HeldReply};
+use super::growth::adds_data;
 use super::leader::Owner;
 use super::migration::BirthHints;
 use super::object::{Applied, Life, Object};
@@ -47,6 +48,9 @@ impl Owner<'_> {
         let request = &serving.delivery.request;
         match &request.operation {
             Operation::Inspect => self.conclude(object, serving, Ok(self.inspect(object)), None),
+            Operation::Import(..) if !self.may_grow(object) => {
+                self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::DiskFull));
+            }
             Operation::Import(..) => self.serve_import(object, serving),
             Operation::Place(order) if is_bare_claim(&self.txn, object) => {
                 let order = order.clone();
@@ -152,6 +156,9 @@ impl Owner<'_> {
                     self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild))
                 }
             };
+        }
+        if adds_data(&changes) && !self.may_grow(object) {
+            return self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::DiskFull));
         }
         if !self.tasks().has_room_for_request(object, &changes) {
             return self.shed(serving.delivery.reply_to, Excess::OfAll);

@@ -35,6 +35,8 @@ pub enum Unhealthy {
 pub enum Fault {
     #[error("its disk is hung: a write to the log has not finished in {DISK_TIMEOUT:?}")]
     Log,
+    #[error("its disk is hung: a read has not finished in {DISK_TIMEOUT:?}")]
+    Read,
     #[error("its disk is hung: a checkpoint has held up writes for {CHECKPOINT_TIMEOUT:?}")]
     Backlog,
     #[error("its disk is hung: a checkpoint has not finished in {LONGEST_CHECKPOINT:?}")]
@@ -82,6 +84,8 @@ impl Health {
             Some(Fault::Fenced)
         } else if has_lasted(storage.syncing_since(), DISK_TIMEOUT) {
             Some(Fault::Log)
+        } else if has_lasted(storage.reading_since(), DISK_TIMEOUT) {
+            Some(Fault::Read)
         } else if has_lasted(storage.checkpointing_since(), LONGEST_CHECKPOINT) {
             Some(Fault::Checkpoint)
         } else {

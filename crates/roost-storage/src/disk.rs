@@ -1,12 +1,16 @@
 //! What storage asks of the driver's disk, and what it hears back.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 
-use super::{Checkpoint, RecordSeq, StoreView};
+use super::{Checkpoint, OpenReads, RecordSeq, StoreView};
 
 /// What a node finds on its disk at start. All of it must be durable.
 pub struct Disk {
     pub store: StoreView,
+    /// Of this view of the store and all later ones.
+    pub reads: Arc<OpenReads>,
     /// The bytes of each log segment, by its number.
     pub segments: Vec<Bytes>,
     /// About how much log, or memory for changed rows, makes a checkpoint due.
@@ -44,4 +48,16 @@ pub enum DiskEvent {
     Checkpointed(StoreView),
     /// The same rows as in the last view, in a form that is smaller or faster to read. No task asks for this.
     Merged(StoreView),
+    /// No task asks for this either.
+    Room(Room),
+}
+
+/// How much of the disk is free. A full one could not even take the checkpoint that frees a deletion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Room {
+    Ample,
+    /// What is left is for deletions, and for work that has begun.
+    Short,
+    /// Nor is there any for a copy of a shard.
+    Last,
 }

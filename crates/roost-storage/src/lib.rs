@@ -19,6 +19,7 @@ mod layer;
 mod memory;
 mod packed;
 mod pins;
+mod reads;
 mod schedule;
 mod staging;
 mod store;
@@ -45,15 +46,16 @@ use serde::{Deserialize, Serialize};
 use self::arena::Arena;
 use self::checkpoint::Summary;
 pub use self::checkpoint::{Change, Checkpoint};
-pub use self::disk::{Append, Damage, Disk, DiskEvent, DiskTask};
+pub use self::disk::{Append, Damage, Disk, DiskEvent, DiskTask, Room};
 use self::generation::Generation;
 use self::layer::Layer;
 pub use self::memory::{MemoryDisk, MemoryStore};
 pub use self::pins::PINS;
 use self::pins::Pins;
+pub use self::reads::OpenReads;
 use self::schedule::Schedule;
 use self::staging::Staging;
-pub use self::store::{StoreView, space_prefix};
+pub use self::store::{StoreView, first_stride, space_prefix};
 pub use self::tracker::Tracker;
 pub use self::view::{ShardView, SpaceView};
 use self::wal::Wal;
@@ -75,6 +77,10 @@ pub struct Storage {
     /// Holds the bytes of every shard's committed changes.
     arena: Arena,
     store: StoreView,
+    reads: Arc<OpenReads>,
+    /// Since when a read of the store has been seen to be open.
+    reading_since: Option<Instant>,
+    room: Room,
     wal: Wal,
     tracker: Tracker,
     checkpoint_bytes: usize,
@@ -105,17 +111,20 @@ impl ShardRows {
 
 impl Storage {
     pub fn open(random: &mut Rng, disk: Disk) -> Result<(Self, Replay), Damage> {
-        let Disk { store, segments, checkpoint_bytes } = disk;
+        let Disk { store, reads, segments, checkpoint_bytes } = disk;
         let summary = Summary::read(&store)?;
         let log_start = summary.as_ref().map(|summary| summary.log);
         let (wal, records) = Wal::open(&segments, log_start, random.u64(..))?;
         let mut schedule = Schedule::new(checkpoint_bytes, random);
-        schedule.log_bytes = records.iter().map(Bytes::len).sum();
+        schedule.on_replayed(records.iter().map(Bytes::len).sum());
         let (shards, arena, tracker) = Default::default();
         let storage = Self {
             shards,
             arena,
             store,
+            reads,
+            reading_since: None,
+            room: Room::Ample,
             wal,
             tracker,
             checkpoint_bytes,
@@ -157,6 +166,7 @@ impl Storage {
     /// Starts a group commit, if one is due.
     pub fn flush(&mut self, now: Instant) {
         self.schedule.observe(now);
+        self.reading_since = (!self.reads.try_swap()).then(|| self.reading_since.unwrap_or(now));
         if !self.garbage.is_empty() {
             let garbage = std::mem::take(&mut self.garbage);
             self.discard(garbage);
@@ -182,6 +192,7 @@ impl Storage {
                 let old = self.replace_store(store);
                 self.discard((written, old));
             }
+            DiskEvent::Room(room) => self.room = room,
             DiskEvent::Merged(store) => {
                 let old = self.replace_store(store);
                 self.discard(old);
@@ -192,6 +203,20 @@ impl Storage {
     /// When the sync in flight began, so that a hung disk can be noticed.
     pub fn syncing_since(&self) -> Option<Instant> {
         self.wal.syncing_since()
+    }
+
+    /// A read of the store has been open since then at least, as of the last flush.
+    pub fn reading_since(&self) -> Option<Instant> {
+        self.reading_since
+    }
+
+    pub fn room(&self) -> Room {
+        self.room
+    }
+
+    /// Pieces of a copy can come faster than checkpoints take them, and can be more than the disk holds.
+    pub fn takes_copies(&self) -> bool {
+        !self.is_behind() && self.room != Room::Last
     }
 
     pub fn checkpointing_since(&self) -> Option<Instant> {

@@ -39,6 +39,7 @@ impl MemoryDisk {
     pub fn open(&self) -> Disk {
         Disk {
             store: self.store.clone(),
+            reads: Default::default(),
             segments: self.segments.iter().cloned().map(Bytes::from).collect(),
             checkpoint_bytes: Self::CHECKPOINT_BYTES,
         }

@@ -9,6 +9,9 @@ use roost_types::time::Instant;
 /// only after a checkpoint, and is promised within a minute.
 const CHECKPOINT_AGE: Duration = Duration::from_secs(30);
 
+/// Replayed changes have waited already, for nobody knows how long, so they get this part of that.
+const REPLAYED_SHARE: u32 = 8;
+
 /// Leaders pause once this many checkpoints' worth of changes wait behind the one in flight.
 const MAX_BACKLOG: usize = 4;
 
@@ -32,6 +35,13 @@ impl Schedule {
             log_bytes: 0,
             memory_bytes: 0,
             due_at: None,
+        }
+    }
+
+    pub fn on_replayed(&mut self, log_bytes: usize) {
+        self.log_bytes = log_bytes;
+        if log_bytes > 0 {
+            self.limit_age /= REPLAYED_SHARE;
         }
     }
 

@@ -12,7 +12,7 @@ use super::Space;
 use super::cursor::Cursor;
 use super::generation::Generation;
 use super::layer::Layer;
-use super::store::{self, StoreView};
+use super::store::{self, Paging, StoreView, first_stride};
 
 /// One space as it was at some moment. Cheap to take, and later writes do not show in it.
 /// Drop it before writing to the space, or the write has to copy a layer.
@@ -37,14 +37,14 @@ impl SpaceView {
         matches!(self.layers, [None, None | Some(Layer::Packed(_)), _])
     }
 
-    fn cursor(&self, depth: usize, span: Span, direction: Direction, limit: usize) -> Cursor<'_> {
-        let beneath = move |span| self.cursor(depth + 1, span, direction, limit);
+    fn cursor(&self, depth: usize, span: Span, direction: Direction, paging: Paging) -> Cursor<'_> {
+        let beneath = move |span| self.cursor(depth + 1, span, direction, paging);
         match (self.layers.get(depth), &self.store) {
             (Some(Some(layer)), _) => layer.scan(span, direction, beneath),
             (Some(None), _) => beneath(span),
             (None, Some(store)) => {
                 let prefix = store::row_key(self.shard, &self.space.0, &[]);
-                let rows = store::scan(&**store, span.under(&prefix), direction, limit);
+                let rows = store::scan(&**store, span.under(&prefix), direction, paging);
                 let skipped = prefix.len();
                 Box::new(rows.map(move |(mut key, value)| {
                     key.advance(skipped);
@@ -64,14 +64,15 @@ impl Rows for SpaceView {
     }
 
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
-        self.cursor(0, Span::of(range), direction, limit).take(limit).collect()
+        self.cursor(0, Span::of(range), direction, Paging::Scans(limit)).take(limit).collect()
     }
 
     fn stride(&self, range: KeyRange<'_>, limit: usize) -> Stride {
         let layers = self.layers.iter().flatten();
         let end = layers.filter_map(|layer| layer.stride_end(Span::of(range), limit)).min();
         let range = (range.0, end.as_deref().map_or(range.1, Bound::Included));
-        let stride = Stride::of(self.scan(range, Direction::Ascending, limit), limit);
+        let rows = self.cursor(0, Span::of(range), Direction::Ascending, Paging::Strides(limit));
+        let stride = first_stride(rows, limit);
         Stride { more_after: stride.more_after.or(end), ..stride }
     }
 }

@@ -10,6 +10,7 @@ use std::fmt;
 
 use anyhow::Result;
 use roost_client::Target;
+use roost_core::cluster::MEMBERS;
 use roost_core::cluster::NodeState;
 use roost_core::ids::{NodeId, ShardId};
 use roost_node::config::Mode;
@@ -83,6 +84,8 @@ impl Status {
         let shards_serving = survey.shards.values().filter(|shard| shard.serving).count();
         let shards_short = survey.shards.values().filter(|it| it.serving && it.is_short()).count();
         let is_whole = shards_serving == survey.shards.len() && shards_short == 0;
+        let serves_well = |it: &survey::ShardView| it.serving && it.copies.len() >= MEMBERS - 1;
+        let is_safe = survey.shards.values().all(serves_well);
         Self {
             cluster: remote.config.id.clone(),
             mode: remote.config.mode,
@@ -94,7 +97,7 @@ impl Status {
             findings: findings(remote, survey),
             advice: advice_on_fence(remote, survey)
                 .into_iter()
-                .chain(advice_on_disks(&nodes, is_whole))
+                .chain(advice_on_disks(&nodes, is_safe))
                 .chain(general_advice(remote, survey, &nodes))
                 .collect(),
             nodes,
@@ -136,22 +139,22 @@ fn advice_on_fence(remote: &Remote, survey: &Survey) -> Option<String> {
     })
 }
 
-/// `is_whole` says that every shard serves with five current copies.
-fn advice_on_disks(nodes: &[NodeLine], is_whole: bool) -> Vec<String> {
+/// Four copies make it safe, since the fifth may have no room beside what was set aside.
+fn advice_on_disks(nodes: &[NodeLine], is_safe: bool) -> Vec<String> {
     let names_where = |test: fn(&Usage) -> bool| {
         let nodes = nodes.iter().filter(|node| node.disk.as_ref().is_some_and(test));
         let names: Vec<_> = nodes.map(|node| node.name.as_str()).collect();
         (!names.is_empty()).then(|| names.join(" "))
     };
-    let verdict = match is_whole {
-        true => "Every shard has five current copies, so it is no longer needed.",
+    let verdict = match is_safe {
+        true => "Every shard serves with four or five current copies, so it is no longer needed.",
         false => "Keep it: it may hold the only copy of an acknowledged write.",
     };
     let aside = names_where(|disk| disk.set_aside_bytes > 0);
     let aside = aside.map(|names| format!("Data was set aside on {names}. {verdict}"));
     let full = names_where(|disk| disk.free_bytes < disk.size_bytes / 10).map(|names| {
         format!(
-            "Less than a tenth of the disk is free on {names}. A node stops when its disk is full."
+            "Less than a tenth of the disk is free on {names}. Shards refuse new data before most of their disks are full, and a node stops if its own is."
         )
     });
     aside.into_iter().chain(full).collect()

@@ -142,8 +142,11 @@ impl PendingRequest {
             Verdict::Declined(Problem::Overloaded) | Verdict::OverShare if self.open == 0 => {
                 Next::Fail(Problem::Overloaded)
             }
+            Verdict::Declined(Problem::DiskFull) if self.open == 0 => Next::Fail(Problem::DiskFull),
             // An earlier try may yet be answered, and a new one would be declined too.
-            Verdict::Declined(Problem::Overloaded) | Verdict::OverShare => Next::Wait,
+            Verdict::Declined(Problem::Overloaded | Problem::DiskFull) | Verdict::OverShare => {
+                Next::Wait
+            }
             Verdict::BadStamp { .. } if !is_settled => Next::Wait,
             Verdict::BadStamp { shard_time }
                 if matches!(self.request.sent, Some(SendTime::At(_))) =>

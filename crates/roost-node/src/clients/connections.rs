@@ -15,17 +15,15 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use roost_core::time::{Instant, Now, Timestamp};
-use rustix::process::{Resource, getrlimit};
 use tokio::sync::Notify;
 
 use super::budget::{Budget, Share};
 use crate::clock;
+use crate::descriptors::Descriptors;
 
 const FIRST_REQUEST_WITHIN: Duration = Duration::from_secs(10);
 const NEXT_REQUEST_WITHIN: Duration = Duration::from_secs(120);
 pub const TAKES_SOMETHING_WITHIN: Duration = Duration::from_secs(30);
-/// Of the process's file descriptors, this share is kept for links and the disk.
-const RESERVED_SHARE: usize = 4;
 /// A full node closes up to this share of its connections at once, so it seldom has to search.
 const EVICTED_SHARE: usize = 32;
 const MAX_STREAMS: usize = 250_000;
@@ -135,8 +133,7 @@ pub struct Stream {
 
 impl Connections {
     pub fn new(limit: usize) -> Self {
-        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
-        let limit = limit.min(files - (files / RESERVED_SHARE).min(4096));
+        let limit = limit.min(Descriptors::of_process().connections);
         Self {
             open: Arc::default(),
             limit,

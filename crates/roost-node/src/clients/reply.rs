@@ -197,10 +197,14 @@ impl From<edge::Problem> for Problem {
 impl From<request::Problem> for Problem {
     fn from(problem: request::Problem) -> Self {
         use request::Problem::{
-            KeyAmbiguous, KeyReused, KeySuperseded, OldBuild, Overloaded, StaleStamp, Unavailable,
+            DiskFull, KeyAmbiguous, KeyReused, KeySuperseded, OldBuild, Overloaded, StaleStamp,
+            Unavailable,
         };
         match problem {
             Overloaded => Self::new(429, "overloaded", "too much is waiting; try again shortly"),
+            DiskFull => {
+                Self::new(429, "disk_full", "the disks are nearly full; delete data or add room")
+            }
             Unavailable => Self::new(503, "unavailable", "the owner did not answer in time"),
             OldBuild => {
                 let detail =

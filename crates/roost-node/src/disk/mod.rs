@@ -10,6 +10,7 @@ mod admission;
 mod folder;
 mod label;
 mod segments;
+mod space;
 mod store;
 mod store_job;
 #[cfg(test)]
@@ -21,10 +22,11 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use roost_core::cluster::ClusterMap;
-use roost_core::storage::{Append, Checkpoint, Damage, Disk, DiskEvent, DiskTask};
+use roost_core::storage::{Append, Checkpoint, Damage, Disk, DiskEvent, DiskTask, Room};
 
 pub use self::admission::Claim;
 pub use self::folder::DiskError;
@@ -32,6 +34,7 @@ use self::folder::Folder;
 use self::label::Label;
 pub use self::label::Owner;
 use self::segments::Segments;
+use self::space::DiskSpace;
 pub use self::store::{Effort, Store, Tidied};
 use self::store_job::{StoreJob, StoreTask};
 pub use self::usage::Usage;
@@ -40,14 +43,8 @@ use self::worker::{Job, Worker};
 
 pub(crate) const LOG_THREAD: &str = "roost-log";
 
-/// Bounds both the memory that changed rows take and the log that a restart replays. At a quarter
-/// of this, a site's peak adds runs to the store faster than a slow machine merges them.
-const CHECKPOINT_BYTES: u64 = 128 << 20;
-
-/// The log and a checkpoint together can take ten times that. On a small disk they must leave most
-/// of it to the rows.
-const MIN_CHECKPOINTS_PER_DISK: u64 = 64;
-const MIN_CHECKPOINT_BYTES: u64 = 1 << 20;
+/// While the disk is short of room, it is measured this often even if nothing is logged.
+const MEASURE_EVERY: Duration = Duration::from_secs(1);
 
 /// Writes a founding disk into a folder that holds no data yet.
 pub fn found(path: &Path, claim: &Claim, preamble: Bytes) -> Result<(), DiskError> {
@@ -99,8 +96,9 @@ fn load<T>(
         let on_failure = folder.clone();
         let mut store =
             Store::read(&folder.store(), move |cause| on_failure.fail("read the store", cause))?;
-        let checkpoint_bytes = checkpoint_bytes(folder)?;
-        let replayed = replay(Disk { store: store.view(), segments: contents, checkpoint_bytes })
+        let checkpoint_bytes = DiskSpace::of(&folder.store())?.checkpoint_bytes() as usize;
+        let (view, reads) = (store.view(), store.reads());
+        let replayed = replay(Disk { store: view, reads, segments: contents, checkpoint_bytes })
             .map_err(|damage| io::Error::new(io::ErrorKind::InvalidData, damage))?;
 
         // Unlisted tables go first, since they may be all that fills the disk.
@@ -112,13 +110,6 @@ fn load<T>(
         Ok((segments, store, replayed))
     };
     load().map_err(|cause| folder.error(cause))
-}
-
-fn checkpoint_bytes(folder: &Folder) -> io::Result<usize> {
-    let space = rustix::fs::statvfs(folder.store())?;
-    // A file system with no limit gives its size as zero.
-    let size = Some(space.f_blocks * space.f_frsize).filter(|&size| size > 0).unwrap_or(u64::MAX);
-    Ok((size / MIN_CHECKPOINTS_PER_DISK).clamp(MIN_CHECKPOINT_BYTES, CHECKPOINT_BYTES) as usize)
 }
 
 /// The running disk. Dropping it waits for the tasks that were submitted.
@@ -139,7 +130,7 @@ impl Disks {
     ) -> io::Result<Self> {
         let fsyncs = Arc::new(AtomicU64::new(0));
         let job = StoreJob::new(folder.clone(), store, segments.trimmer(), on_event.clone());
-        let syncs = Syncs { folder, segments, count: fsyncs.clone(), on_event };
+        let syncs = Syncs { folder, segments, count: fsyncs.clone(), on_event, room: Room::Ample };
         let log = Worker::spawn(LOG_THREAD, syncs)?;
         let background = Worker::spawn("roost-store", job)?;
         Ok(Self { log, background, fsyncs, is_upgraded: claim.is_upgraded })
@@ -182,6 +173,8 @@ struct Syncs {
     segments: Segments,
     count: Arc<AtomicU64>,
     on_event: Arc<dyn Fn(DiskEvent) + Send + Sync>,
+    /// As last reported.
+    room: Room,
 }
 
 impl Job for Syncs {
@@ -197,5 +190,22 @@ impl Job for Syncs {
             .unwrap_or_else(|cause| self.folder.fail("sync the log", cause));
         self.count.fetch_add(1, Ordering::Relaxed);
         (self.on_event)(DiskEvent::Synced);
+    }
+
+    fn first_step_at(&self) -> Option<Instant> {
+        Some(Instant::now())
+    }
+
+    fn step(&mut self) -> Option<Instant> {
+        // If the disk cannot say, its next write will.
+        let room = DiskSpace::of(self.folder.path()).map_or(self.room, DiskSpace::room);
+        let was = std::mem::replace(&mut self.room, room);
+        if was == Room::Ample && room != was {
+            tracing::warn!("the disk is nearly full, so shards may refuse writes that add data");
+        }
+        if room != was {
+            (self.on_event)(DiskEvent::Room(room));
+        }
+        (room != Room::Ample).then(|| Instant::now() + MEASURE_EVERY)
     }
 }

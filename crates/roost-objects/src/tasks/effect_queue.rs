@@ -52,6 +52,8 @@ pub struct EffectLoad {
 /// The effects that one node runs, for all the shards that it leads.
 #[derive(Default)]
 pub struct EffectPlaces {
+    /// If the node can afford fewer than [`EFFECTS_AT_ONCE`]. The backlog shrinks with it.
+    pub limit: Option<usize>,
     taken: Map<EffectId, Place>,
     /// No place lapses before this.
     first_lapse: Option<Instant>,
@@ -67,7 +69,11 @@ struct Place {
 
 impl EffectPlaces {
     pub fn has_free_place(&self) -> bool {
-        self.taken.len() < EFFECTS_AT_ONCE
+        self.taken.len() < self.at_once()
+    }
+
+    fn at_once(&self) -> usize {
+        self.limit.unwrap_or(EFFECTS_AT_ONCE)
     }
 
     /// Whether an effect that has just come due may run without passing another.
@@ -76,7 +82,7 @@ impl EffectPlaces {
     }
 
     pub fn is_backlog_full(&self) -> bool {
-        self.waiting >= EFFECT_BACKLOG
+        self.waiting >= EFFECT_BACKLOG / EFFECTS_AT_ONCE * self.at_once()
     }
 
     pub fn take(&mut self, now: Instant, effect: EffectId, run: u32) {

@@ -26,8 +26,7 @@ pub fn take_piece(
     match state.cursor() {
         None if state.is_whole() && state.log().contains(last) => {}
         Some(cursor) if cursor.has(&piece) => return PieceOutcome::Repeated,
-        // Pieces can come faster than checkpoints take them.
-        Some(cursor) if cursor.may_take(&piece) && !storage.is_behind() => {
+        Some(cursor) if cursor.may_take(&piece) && storage.takes_copies() => {
             take(state, storage, piece)
         }
         _ => return PieceOutcome::Dropped,

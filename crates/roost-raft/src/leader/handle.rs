@@ -2,18 +2,18 @@
 
 use std::ops::Bound;
 
-use roost_storage::{Patch, Space, SpaceView, Storage};
+use roost_storage::{Patch, Room, Space, SpaceView, Storage};
 use roost_types::Context;
 use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, NodeId, SiteId, Term};
 use roost_types::time::Instant;
-use roost_types::wire::raft::{Condition, Payload};
+use roost_types::wire::raft::{Condition, Payload, QUORUM};
 
 use super::Leadership;
 use crate::host::{Host, Peers};
 use crate::member::Member;
 use crate::membership::Confinement;
-use crate::replication::{Forecast, RollCall};
+use crate::replication::{FollowerProgress, Forecast, RollCall};
 use crate::roster;
 
 /// The most that may be written and not yet committed, give or take a turn.
@@ -159,6 +159,20 @@ impl<'a> Leader<'a> {
     /// The lead passes only once all is committed, so whatever can wait should write nothing.
     pub fn is_handing_over(&self) -> bool {
         self.leadership.handover.is_some()
+    }
+
+    /// False once the shard cannot commit without a member whose disk is nearly full. Until then it
+    /// goes on, so that one small disk stops no sale.
+    pub fn may_grow(&self, cx: &Context) -> bool {
+        let is_short = self.storage.room() != Room::Ample;
+        let followers =
+            || self.leadership.followers.iter().filter(|it| !it.is_silent(cx.now.instant));
+        let has_room = |it: &&FollowerProgress| {
+            !it.is_short_of_room && self.member.state.log().membership().learner != Some(it.node)
+        };
+        !cx.map.wire_5_in_force()
+            || !is_short && !followers().any(|it| it.is_short_of_room)
+            || usize::from(!is_short) + followers().filter(has_room).count() >= QUORUM
     }
 
     /// Has all members keep the log after this entry, up to a backlog of it. It is not stored.

@@ -138,6 +138,10 @@ impl Leadership {
         Ok(())
     }
 
+    pub fn on_short_of_room(&mut self, node: NodeId) {
+        self.followers.on_short_of_room(node);
+    }
+
     pub fn on_reject(
         &mut self,
         cx: &mut Context,

@@ -86,6 +86,9 @@ impl Replica {
             (Rpc::AppendReject(reject), Role::Leading(leadership)) if is_current => {
                 leadership.on_reject(cx, host, member, from, reject);
             }
+            (Rpc::ShortOfRoom, Role::Leading(leadership)) if is_current => {
+                leadership.on_short_of_room(from.node);
+            }
             (Rpc::Report { index, gateway }, Role::Following(follower)) if is_current => {
                 follower.owe_report(index, gateway);
             }
@@ -116,7 +119,7 @@ impl Replica {
             }
             // These are late, or for a role that it no longer has.
             (Rpc::AppendReply(_) | Rpc::AppendReject(_) | Rpc::Report { .. }, _) => {}
-            (Rpc::Members(_) | Rpc::Outdated | Rpc::CurrentCopies(_), _) => {}
+            (Rpc::Members(_) | Rpc::Outdated | Rpc::CurrentCopies(_) | Rpc::ShortOfRoom, _) => {}
         }
     }
 

@@ -1,7 +1,7 @@
 //! Following one leader for one term: taking its entries, and saying what is synced.
 
-use roost_storage::Storage;
 use roost_storage::copier::Pass;
+use roost_storage::{Room, Storage};
 use roost_types::Context;
 use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, NodeId};
@@ -183,12 +183,15 @@ impl Follower {
             None if state.is_whole() => FollowerHas::Log(synced),
             None => FollowerHas::Nothing,
         };
-        let news = (has, self.missed.filter(|_| !host.storage.is_behind()), confirmed);
+        let news = (has, self.missed.filter(|_| host.storage.takes_copies()), confirmed);
         if self.acked.as_ref() != Some(&news) {
             let (has, missed, _) = self.acked.insert(news).clone();
             let (grant, draining, limping) = (self.grant, host.draining, host.peers.is_limping());
             let reply = AppendReply { grant, confirmed, draining, limping, has, missed };
             member.send(host, self.leader, Rpc::AppendReply(reply));
+            if host.storage.room() != Room::Ample && cx.map.wire_5_in_force() {
+                member.send(host, self.leader, Rpc::ShortOfRoom);
+            }
         }
     }
 

@@ -65,6 +65,7 @@ impl Followers {
         if follower.incarnation().is_some_and(|known| known != from.incarnation) {
             *follower = FollowerProgress::new(from.node, state.log().last_index(), cx.now.instant);
         }
+        follower.is_short_of_room = false;
         let is_news = !follower.has_answered() || follower.confirmed != reply.confirmed;
         if let Some(cursor) = reply.has.cursor()
             && state.log().contains(cursor.applied)
@@ -76,6 +77,11 @@ impl Followers {
             host.peers.observe_latency(cx, from.node, latency);
         }
         Some(is_news)
+    }
+
+    /// It holds until the follower's next reply.
+    pub fn on_short_of_room(&mut self, node: NodeId) {
+        self.iter_mut().filter(|it| it.node == node).for_each(|it| it.is_short_of_room = true);
     }
 
     pub fn on_reject(

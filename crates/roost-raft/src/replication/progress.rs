@@ -38,6 +38,7 @@ pub struct FollowerProgress {
     pub confirmed: bool,
     pub draining: bool,
     pub limping: bool,
+    pub is_short_of_room: bool,
     /// Synced by the follower. Never falls.
     pub matched: LogIndex,
     /// The part of that which it has acknowledged while whole and confirmed.
@@ -85,6 +86,7 @@ impl FollowerProgress {
             confirmed: false,
             draining: false,
             limping: false,
+            is_short_of_room: false,
             matched: LogIndex::default(),
             matched_whole: LogIndex::default(),
             holding: Holding::Blank,
@@ -207,7 +209,7 @@ impl FollowerProgress {
     pub fn on_written(&mut self, now: Instant, limits: Limits, log: &Log, bytes: usize) {
         if self.keeps_up(now, log) && self.copy.is_none() {
             self.backpressure = Backpressure::default();
-        } else if self.is_silent(now) {
+        } else if self.is_silent(now) || self.is_short_of_room {
             self.backpressure.waive(limits);
         } else {
             self.backpressure.on_written(now, limits, bytes);
@@ -222,7 +224,8 @@ impl FollowerProgress {
         limits: Limits,
         log: &Log,
     ) -> Option<(usize, Option<Instant>)> {
-        let headroom = self.backpressure.headroom_bytes(now, limits)?;
+        let headroom =
+            self.backpressure.headroom_bytes(now, limits).filter(|_| !self.is_short_of_room)?;
         let until =
             self.backpressure.closed_until(now, limits).min(Some(self.heard.last()? + SILENCE));
         (!self.is_silent(now) && !self.is_up_to_date(now, log)).then_some((headroom, until))

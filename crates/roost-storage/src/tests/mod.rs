@@ -1,8 +1,9 @@
 mod checkpoints;
-mod known_bugs;
 mod layers;
 mod log;
+mod pages;
 mod queues;
+mod restarts;
 mod write_sets;
 
 use std::ops::Bound;

@@ -172,6 +172,8 @@ pub enum Problem {
     /// This try did nothing, since its client's stamp is too far from this time. Only a gateway says
     /// so, and only to its client.
     StaleStamp(Timestamp),
+    /// The write would add data, and its shard's disks are nearly full.
+    DiskFull,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

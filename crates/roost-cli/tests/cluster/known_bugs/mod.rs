@@ -1,8 +1,6 @@
 //! Bugs that are still open, on real processes. Each test fails once its bug is gone.
 
-mod disks;
 mod http;
-mod payments;
 mod repair;
 
 use std::process::Command;

@@ -24,8 +24,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use super::folder::sync_folder;
+use super::space::DiskSpace;
 use fastrand::Rng;
-use roost_core::storage::{Change, Span, StoreView};
+use roost_core::storage::{Change, OpenReads, Span, StoreView};
 
 use self::manifest::Manifest;
 use self::policy::{MAX_RUNS, Room};
@@ -61,6 +62,7 @@ pub struct Store {
     /// As the manifest lists them: newest first, none empty, and the last not draining.
     runs: Arc<[Run]>,
     answers: Arc<Answers>,
+    reads: Arc<OpenReads>,
     random: Rng,
     on_failure: OnFailure,
     /// Stands in for a small disk.
@@ -100,6 +102,7 @@ impl Store {
             runs: manifest.into_runs(&tables)?.into(),
             tables,
             answers: Arc::default(),
+            reads: Arc::default(),
             random: Rng::with_seed(0),
             on_failure: Arc::new(on_failure),
             #[cfg(test)]
@@ -132,7 +135,16 @@ impl Store {
     }
 
     pub fn view(&self) -> StoreView {
-        Arc::new(View::new(self.runs.clone(), self.answers.clone(), self.on_failure.clone()))
+        Arc::new(View {
+            runs: self.runs.clone(),
+            answers: self.answers.clone(),
+            reads: self.reads(),
+            on_failure: self.on_failure.clone(),
+        })
+    }
+
+    pub(super) fn reads(&self) -> Arc<OpenReads> {
+        self.reads.clone()
     }
 
     /// Drops the rows in the `cleared` ranges and then makes the changes, all durably and in one
@@ -194,9 +206,7 @@ impl Store {
         if let Some(capacity) = self.capacity {
             return Ok(capacity.saturating_sub(self.tables.file_bytes()));
         }
-        let space = rustix::fs::statvfs(&self.folder)?;
-        // A file system with no limit gives its size as zero.
-        Ok(if space.f_blocks == 0 { u64::MAX } else { space.f_bavail * space.f_frsize })
+        Ok(DiskSpace::of(&self.folder)?.free_bytes)
     }
 }
 

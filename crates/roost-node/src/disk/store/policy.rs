@@ -17,9 +17,8 @@ const SMALL_TABLE_BYTES: u64 = TABLE_BYTES / 4;
 /// and cleaning then writes at most four bytes for each that it frees.
 const WASTEFUL_SHARE: f64 = 0.2;
 
-/// Less than this in the whole store is not worth a sweep. A busy node overwrites about so much
-/// between checkpoints, which the next merge drops anyway.
-const NEGLIGIBLE_BYTES: u64 = TABLE_BYTES;
+/// Less than this in the whole store is not worth a sweep.
+const NEGLIGIBLE_BYTES: u64 = TABLE_BYTES / 4;
 
 /// Less than this is left for the next merge or sweep, which may find more in the same tables.
 const TOLERATED_BYTES: u64 = 8 * TABLE_BYTES;
@@ -68,7 +67,7 @@ pub(super) fn is_small(table: &Table) -> bool {
 pub(super) fn next_step(runs: &mut [Run], room: Room, is_sweep: bool) -> Option<Step> {
     // A view that is kept for long, as a backup's is, would double all that is rewritten meanwhile.
     if room.retired > room.free {
-        return None;
+        return merge_newest(runs, room);
     }
     let tolerated = match (room.is_tight(), is_sweep) {
         (true, _) => 0,
@@ -111,6 +110,18 @@ fn merge(runs: &mut [Run], room: Room) -> Option<Step> {
     }
     draining.iter_mut().for_each(|run| run.is_draining = true);
     Some(Step { inputs, start, max_output_bytes: TABLE_BYTES })
+}
+
+/// Keeps the runs few with little room: it takes only the newest, which are small and seldom viewed.
+fn merge_newest(runs: &mut [Run], room: Room) -> Option<Step> {
+    let mut bytes = 0;
+    let fits = |run: &&Run| {
+        bytes += run.live_bytes();
+        bytes <= room.free / 4
+    };
+    let newest = runs.iter().take_while(fits).count();
+    let is_needed = runs.len() > MAX_RUNS / 2;
+    is_needed.then(|| merge(&mut runs[..newest], room)).flatten()
 }
 
 /// A merge of newer runs goes ahead of one that has begun, so a long one lets none pile up.

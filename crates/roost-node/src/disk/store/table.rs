@@ -18,11 +18,11 @@ use serde::{Deserialize, Serialize};
 
 use super::space_filter::{SpaceFilter, SpaceFilterBuilder, SpaceHash};
 use super::trailer;
+use crate::descriptors::Descriptors;
 use crate::disk::folder::{SHRINK_BYTES, sync_folder};
 
 /// For reads that follow each other through a block. The kernel's page cache does the rest.
 const CACHE_BYTES: u64 = 1 << 20;
-const OPEN_FILES: usize = 256;
 
 /// A seek within a block decodes up to this many rows.
 const ROWS_PER_RESTART: u8 = 4;
@@ -157,7 +157,7 @@ impl Tables {
         let mut tables = Self {
             folder: store.join(Self::FOLDER),
             cache: Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)),
-            descriptors: Arc::new(DescriptorTable::new(OPEN_FILES)),
+            descriptors: Arc::new(DescriptorTable::new(Descriptors::of_process().tables)),
             open: BTreeMap::new(),
             next_id: 0,
         };

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roost_core::codec;
+use roost_core::storage::{OpenReads, first_stride};
 use roost_sdk::runtime::{Direction, KeyRange, Rows, Stride};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -11,9 +12,6 @@ use super::recent::Recent;
 use super::run::Run;
 use super::table::{Entry, Probe, key_of};
 use super::{OnFailure, into_io, runs};
-
-/// A stride ends with the row that reaches this size, or a thousand large ones would take gigabytes.
-const STRIDE_BYTES: usize = 1 << 20;
 
 /// Of repeated reads. Merges change no row, so the views of one checkpoint share them.
 #[derive(Default)]
@@ -24,24 +22,21 @@ pub(super) struct Answers {
 
 /// Rows are copied out of their blocks, so that a kept row does not keep its block in memory.
 pub(super) struct View {
-    runs: Arc<[Run]>,
-    answers: Arc<Answers>,
-    on_failure: OnFailure,
+    pub runs: Arc<[Run]>,
+    pub answers: Arc<Answers>,
+    pub reads: Arc<OpenReads>,
+    pub on_failure: OnFailure,
 }
 
 impl View {
-    pub fn new(runs: Arc<[Run]>, answers: Arc<Answers>, on_failure: OnFailure) -> Self {
-        Self { runs, answers, on_failure }
-    }
-
     fn rows<'a>(
         &'a self,
         range: KeyRange<'a>,
         direction: Direction,
     ) -> impl Iterator<Item = lsm_tree::Result<(Bytes, Bytes)>> {
         let copy = |row: Entry| (key_of(&row), Bytes::copy_from_slice(&row.value));
-        let entries = runs::entries(&self.runs, range, direction);
-        entries
+        let mut entries = self.reads.during(|| runs::entries(&self.runs, range, direction));
+        std::iter::from_fn(move || self.reads.during(|| entries.next()))
             .filter(|entry| !entry.as_ref().is_ok_and(Entry::is_tombstone))
             .map(move |row| row.map(copy))
     }
@@ -58,7 +53,7 @@ impl Rows for View {
         // Most rows that are asked for do not exist, and would crowd out those that do.
         suspects.peek()?;
         let read = || {
-            let (row, _) = self.checked(runs::newest(suspects, probe))?;
+            let (row, _) = self.checked(self.reads.during(|| runs::newest(suspects, probe)))?;
             (!row.is_tombstone()).then(|| Bytes::copy_from_slice(&row.value))
         };
         self.answers
@@ -77,17 +72,7 @@ impl Rows for View {
     }
 
     fn stride(&self, range: KeyRange<'_>, limit: usize) -> Stride {
-        let read = || {
-            let (mut rows, mut bytes) = (Vec::new(), 0);
-            for row in self.rows(range, Direction::Ascending).take(limit) {
-                let (key, value) = rows.push_mut(row?);
-                bytes += value.len();
-                if bytes >= STRIDE_BYTES {
-                    return Ok(Stride { more_after: Some(key.clone()), rows });
-                }
-            }
-            Ok(Stride::of(rows, limit))
-        };
-        self.checked(read())
+        let rows = self.rows(range, Direction::Ascending);
+        first_stride(rows.map_while(|row| self.checked(row.map(Some))), limit)
     }
 }

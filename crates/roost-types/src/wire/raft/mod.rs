@@ -128,6 +128,8 @@ pub enum Rpc {
     Stop(StopMessage),
     /// From wire version 5 on: tells a drained follower which members hold a current copy.
     CurrentCopies(Vec<NodeId>),
+    /// From wire version 5 on: follows each [`AppendReply`] of a member whose disk is nearly full.
+    ShortOfRoom,
 }
 
 impl Rpc {

@@ -1,6 +1,6 @@
 //! In these tests a table holds 64 KiB, so that a few megabytes make a large store.
 
-mod known_bugs;
+mod leftovers;
 mod model;
 mod space;
 mod space_filter;

@@ -54,7 +54,7 @@ impl Disk {
         let rows = rows(&self.store).into_iter().map(|(key, value)| (key, Some(value)));
         fresh.store.write([], rows).unwrap();
         let (used, needed) = (self.used(), fresh.used());
-        assert!(used <= needed * 4 / 3 + 3 * TABLE_BYTES / 2, "{used} bytes for {needed}");
+        assert!(used <= needed * 4 / 3 + TABLE_BYTES / 2, "{used} bytes for {needed}");
     }
 }
 

@@ -5,8 +5,8 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 
-use super::{holds_within, preload};
 use crate::harness::{Cluster, NYC, call, put};
+use crate::known_bugs::{holds_within, preload};
 
 const MIB: u64 = 1 << 20;
 
@@ -19,8 +19,7 @@ fn start_on_disk_of(cluster: &mut Cluster, name: &str, bytes: u64) {
 
 /// One client appends to a log, and offers more than the five disks can each hold.
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_growth_is_refused_while_there_is_still_room_to_delete() {
+async fn growth_is_refused_while_there_is_still_room_to_delete() {
     const DISK_BYTES: u64 = 64 * MIB;
 
     let mut cluster = Cluster::empty();
@@ -35,15 +34,18 @@ async fn known_bug_growth_is_refused_while_there_is_still_room_to_delete() {
     for _ in 0..3 * DISK_BYTES / 500_000 {
         _ = client.object("log", "large@nyc1").call::<u64>("append", &entry).await;
         let full = NYC.iter().find(|name| cluster.log(name).contains("No space left on device"));
-        assert!(full.is_none(), "KNOWN BUG: {full:?} has stopped, with no room for a checkpoint");
+        assert!(full.is_none(), "{full:?} has stopped, with no room for a checkpoint");
     }
+    let refusal = client.object("log", "large@nyc1").call::<u64>("append", &entry).await;
+    assert!(format!("{refusal:?}").contains("disk_full"), "{refusal:?}");
     cluster.client("nyc1-0").object("log", "large@nyc1").delete().await.unwrap();
+    let again = client.object("log", "again@nyc1");
+    assert!(holds_within(90, async || again.call::<u64>("append", &entry).await.is_ok()).await);
 }
 
 /// A node finds damage on a disk that is over half full, and keeps that data on the same disk.
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_data_that_was_set_aside_is_released_on_a_disk_that_is_over_half_full() {
+async fn data_that_was_set_aside_is_released_on_a_disk_that_is_over_half_full() {
     let mut cluster = Cluster::production().await;
     let (client, value) = (cluster.client("nyc1-0"), "x".repeat(500_000));
     for id in 0..100 {
@@ -63,13 +65,12 @@ async fn known_bug_data_that_was_set_aside_is_released_on_a_disk_that_is_over_ha
     });
     let is_released = is_released.await;
     assert!(data.join("set-aside").exists());
-    assert!(is_released, "KNOWN BUG: it cannot catch up, and nothing may be deleted");
+    assert!(is_released, "it cannot catch up, and nothing may be deleted");
 }
 
 /// The owner's disk hangs on the sector of one stored entry, which a client reads.
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_an_object_fails_over_when_its_disk_hangs_under_a_read() {
+async fn an_object_fails_over_when_its_disk_hangs_under_a_read() {
     const MARK: &str = "Qz7-bad-sector-Kx9";
     // An election that load causes also frees the object, so there are three tries.
     const LOGS: [&str; 3] = ["a@nyc1", "b@nyc1", "c@nyc1"];
@@ -110,7 +111,7 @@ async fn known_bug_an_object_fails_over_when_its_disk_hangs_under_a_read() {
         let switch = switch_of(&format!("{site}-0"));
         fs::write(&switch, "").unwrap();
         let is_read = holds_within(12, async || log.read::<Value>("read", &marked).await.is_ok());
-        assert!(is_read.await, "KNOWN BUG: its owner keeps it, though four copies are good");
+        assert!(is_read.await, "its owner keeps it, though four copies are good");
         _ = fs::remove_file(switch);
     }
 }

@@ -1,12 +1,11 @@
-//! Bugs of the store that are still open. Each test fails once its bug is gone.
+//! Runs and dead rows do not pile up, however little room or waste there is.
 
 use super::*;
 use crate::disk::store::policy::{MAX_RUNS, TABLE_BYTES};
 
 /// A view, such as an export's, keeps more in old tables than the disk has free.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_runs_stay_few_while_a_view_is_kept_on_a_tight_disk() {
+fn runs_stay_few_while_a_view_is_kept_on_a_tight_disk() {
     let folder = tempdir().unwrap();
     let mut store = Store::open_intact(folder.path());
     (0..4).for_each(|first| checkpoint(&mut store, (first..40_000).step_by(4).map(put)));
@@ -18,13 +17,12 @@ fn known_bug_runs_stay_few_while_a_view_is_kept_on_a_tight_disk() {
         settle(&mut store, Effort::Usual);
     }
     assert!(store.free_bytes().unwrap() > 8 * TABLE_BYTES);
-    assert!(store.run_count() <= MAX_RUNS, "KNOWN BUG: {} runs", store.run_count());
+    assert!(store.run_count() <= MAX_RUNS, "{} runs", store.run_count());
 }
 
 /// Nearly all of a store is overwritten, but that is less than a full table.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_the_space_of_a_few_overwritten_rows_comes_back() {
+fn the_space_of_a_few_overwritten_rows_comes_back() {
     let [folder, fresh] = [(); 2].map(|()| tempdir().unwrap());
     let short = || (0..50).map(|number| (key(number), Some("short".into())));
     checkpoint(&mut Store::open_intact(fresh.path()), short());
@@ -34,5 +32,5 @@ fn known_bug_the_space_of_a_few_overwritten_rows_comes_back() {
     checkpoint(&mut store, short());
     settle(&mut store, Effort::Sweep);
     let (used, needed) = (disk_bytes(folder.path()), disk_bytes(fresh.path()));
-    assert!(used <= needed * 4 / 3 + TABLE_BYTES / 2, "KNOWN BUG: {used} bytes for {needed}");
+    assert!(used <= needed * 4 / 3 + TABLE_BYTES / 2, "{used} bytes for {needed}");
 }

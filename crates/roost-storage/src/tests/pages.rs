@@ -50,8 +50,7 @@ impl Rows for WeighingStore {
 
 // In the store, 64 short rows are followed by 64 of 2 MB.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_page_reads_little_more_than_its_budget() {
+fn a_page_reads_little_more_than_its_budget() {
     let (mut rig, large) = (Rig::new(), Bytes::from(vec![0; LARGE_ROW]));
     for number in 0..128 {
         let value = if number < 64 { Bytes::from("short") } else { large.clone() };
@@ -65,5 +64,5 @@ fn known_bug_a_page_reads_little_more_than_its_budget() {
     let page = Page::read(&storage.latest(SHARD, &SPACE), &[], BUDGET);
     assert!(page.bytes >= BUDGET);
     let read = store.1.load(Ordering::Relaxed);
-    assert!(read <= BUDGET + 2 * LARGE_ROW, "KNOWN BUG: a page of 1 MiB read {read} bytes");
+    assert!(read <= BUDGET + 2 * LARGE_ROW, "a page of 1 MiB read {read} bytes");
 }

@@ -1,4 +1,4 @@
-//! Space that comes back later than is promised.
+//! Restarts do not put off the return of space.
 
 use std::time::Duration;
 
@@ -8,8 +8,7 @@ use crate::tests::Rig;
 
 /// A delete is logged, and the node then restarts every 15 s.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_restart_does_not_put_off_the_checkpoint_that_frees_space() {
+fn a_restart_does_not_put_off_the_checkpoint_that_frees_space() {
     let mut rig = Rig::new();
     rig.sync("a delete");
     let is_due_within_a_minute = (1..=60).any(|second| {
@@ -20,5 +19,5 @@ fn known_bug_a_restart_does_not_put_off_the_checkpoint_that_frees_space() {
         rig.settle();
         rig.storage.wants_checkpoint(rig.now)
     });
-    assert!(is_due_within_a_minute, "KNOWN BUG: each start begins the wait anew");
+    assert!(is_due_within_a_minute, "each start begins the wait anew");
 }

@@ -1,18 +1,17 @@
-//! A payment server that harms the node.
+//! A node that may open few files.
 
 use std::process::Command;
 
 use futures_util::{StreamExt, stream};
 use serde_json::json;
 
-use super::holds_within;
 use crate::harness::{DEADLINE, NYC, ROOST};
+use crate::known_bugs::holds_within;
 use crate::payment_links::{AT_ONCE, check_out, hold_seats, shop};
 
 /// The payment server answers none of 1,000 orders, and a node may open 256 files.
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_a_stalled_payment_server_ends_no_node() {
+async fn a_stalled_payment_server_ends_no_node() {
     let (mut cluster, _stalled) = shop("http://127.0.0.1").await;
     cluster.init().await;
     for name in NYC {
@@ -44,5 +43,5 @@ async fn known_bug_a_stalled_payment_server_ends_no_node() {
     }
     let failure = failure();
     assert!(failure.as_ref().is_none_or(|it| it.contains("Too many open files")), "{failure:?}");
-    assert!(failure.is_none(), "KNOWN BUG: {failure:?}");
+    assert!(failure.is_none(), "{failure:?}");
 }
