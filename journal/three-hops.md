@@ -77,7 +77,7 @@ model of the rules and shares no code with the core, which the simulator's five 
 | Two terms, a crash before or after a sync | 265,468 |
 | Two terms, three restarts, two old disks, a recovery | 208,659 |
 | Two terms, one member replaced | 1,042,222 |
-| Only with `--ignored`: two crashes; three terms and a restart; a replacement and a restart | 1,602,279; 2,478,135; 19,993,854 |
+| Only with `--ignored`: three crashes; three terms and two restarts; a replacement and a restart. The first two were cut by one for a while, to save time. All three pass, in 18 minutes on a busy machine | 5,411,985; 17,314,623; 19,993,854 |
 
 Each of the twelve rules is then removed in turn, and a promise breaks within ten steps. The first model followed every member's
 reports in every term, and none of its three checks finished in 40 s. It now follows one answer.

@@ -13,3 +13,4 @@ Covers `storage/out-of-descriptors`. Found by the model tester of storage.
 **Cost.** At a limit of 1,024 a node takes 512 connections, not 768, and runs 128 effects at once. From 16,384 nothing changes. A handler that opens many sockets itself can still use them up.
 
 **Test.** `a_stalled_payment_server_ends_no_node`, which was expected to fail.
+The tester's script says that it proved nothing whenever no node ends. A copy that counts the checkpoints instead holds.

@@ -14,3 +14,4 @@ Covers `storage/set-aside-fills-disk`. Found by the model tester of storage.
 **Cost.** A disk with under 1.5 GiB free, or under 19% of a small one, takes no new shard until it has room.
 
 **Test.** `data_that_was_set_aside_is_released_on_a_disk_that_is_over_half_full`, which was expected to fail.
+The tester's script wants the node healthy before the data is released, for which no room exists. A copy that deletes the data when told to, and then wants health, holds.
