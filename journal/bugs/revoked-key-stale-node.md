@@ -30,4 +30,5 @@ command again and only then pauses the node, holds.
 
 **Cost.** A removal takes 6 s, and needs every node up or fenced to succeed. A node that starts with fewer than two peers in reach answers tokens with 503 after a second.
 A model tester of the fix showed that this also stops `declare-lost --force` when only two of five nodes return (`declare-lost-uninformed`). That stays: no shard could recover there, and an exception for
-admins would let a removed admin key fence nodes.
+admins would let a removed admin key fence nodes. Take two nodes that restart alone, once with current disks and once with disks from before the key was removed. They see the same in both runs, so they
+must refuse in both.

@@ -8,6 +8,6 @@ Covers K20, `time-leads/stand-in-death-swaps-learner`, and seeds 830096977, 1270
 
 **Fix.** It came with [the rule that keeps that member's place](K1-returned-member-drops-rows.md), at no further cost.
 
-**Test.** `a_shard_keeps_one_learner_while_it_replaces_a_dead_stand_in` has 37 learners in 5 s without that rule. A first version passed either way, because its member returned with its disk and needed no copy.
+**Test.** `a_shard_keeps_one_learner_while_it_replaces_a_dead_stand_in` has 37 learners in 5 s without that rule. The script holds on real processes. A first version of the story passed either way, because its member returned with its disk and needed no copy.
 
 **What is left.** A dropped copy still does not give its booking back. That costs one page's time, about 1 ms, and no loop is known that repeats it.

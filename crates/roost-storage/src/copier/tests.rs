@@ -124,3 +124,15 @@ fn pages_do_not_chase_the_end_of_a_growing_list() {
     let page = Page::read(&grown, b"", 1000).skipping_newer_than(&outline);
     assert_eq!(page.next, Some(key(u16::MAX)));
 }
+
+// The node is starved of CPU, so that each of its batches takes 50 ms.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_copy_keeps_half_of_its_pace_however_long_a_batch_takes() {
+    let (mut stream, mut scheduler) = (Stream::of(10_000), Scheduler::default());
+    for millis in (50..=1000).step_by(50) {
+        stream.sent_during(millis..millis + 1, &mut scheduler);
+        stream.copier.acknowledge(at(millis), |_| true);
+    }
+    assert!(stream.read >= 512, "KNOWN BUG: it sent {} pages of 1,024 in a second", stream.read);
+}
