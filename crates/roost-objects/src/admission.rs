@@ -36,6 +36,12 @@ impl Owner<'_> {
 
     pub fn admit(&mut self, delivery: Delivery) {
         let now = self.txn.cx.now.instant;
+        if self.migrations().holds_requests(&delivery.request.object) {
+            if let Err((reply_to, excess)) = self.state.input.hold_early(delivery, now) {
+                self.shed(reply_to, excess);
+            }
+            return;
+        }
         let admitted = match self.find(&delivery.request.object) {
             Lookup::Here(object) => self.with(object, |owner, object| {
                 // Behind a handler that hangs, nothing else would empty the queue.

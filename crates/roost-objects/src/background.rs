@@ -5,6 +5,7 @@ use bytes::Bytes;
 use roost_storage::Patch;
 use roost_types::time::Timestamp;
 
+use super::channel::has_received;
 use super::leader::Owner;
 use super::migration::NewbornStep;
 use super::object::object_of_alarm;
@@ -64,7 +65,8 @@ impl Owner<'_> {
 
     fn send_newborns(&mut self) {
         let mut steps = 0;
-        for shard in self.migrations().begin_newborn_review() {
+        let Some(shards) = self.migrations().begin_newborn_review() else { return };
+        for shard in shards {
             while steps < NEWBORNS_AT_ONCE && !self.txn.is_entry_full() {
                 let key = match self.migrations().next_newborn_step(shard) {
                     Some(NewbornStep::Stay(key)) => key,
@@ -82,6 +84,10 @@ impl Owner<'_> {
                 self.migrations().unqueue_newborn(&key);
                 steps += 1;
             }
+        }
+        if self.migrations().end_newborn_review() || steps > 0 {
+            let waiting = self.state.input.take_early(|via| has_received(&self.txn, via));
+            self.readmit(waiting);
         }
     }
 

@@ -62,7 +62,7 @@ impl InputGate {
         Some((self.leave(late).reply_to, excess))
     }
 
-    /// Keeps a request whose object is still in the channel to this shard.
+    /// Keeps a request whose object is still in the channel to this shard, or is about to leave it.
     pub fn hold_early(&mut self, delivery: Delivery, now: Instant) -> Result<(), Refused> {
         let excess =
             self.excess(&delivery, self.early.len(), self.early.len()).and(Some(Excess::OfAll));

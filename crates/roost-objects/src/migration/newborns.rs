@@ -1,7 +1,8 @@
-//! New objects that wait to leave for their birth site. They serve meanwhile.
+//! New objects that wait to leave for their birth site.
 //!
 //! A handoff cannot be taken back, so one waits until its shard has answered. One that is too large
-//! for a single record also waits until its node has room for another transfer.
+//! for a single record also waits until its node has room for another transfer. Requests wait
+//! for it briefly, so that they are answered in its birth site, and after that it serves where it is.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -17,13 +18,16 @@ use crate::rows::{NEWBORNS, RowsExt, decode};
 /// Enough for a failover or two. Objects then stay where they are, until demand moves them.
 const LONGEST_SILENCE: Duration = Duration::from_secs(15);
 
+/// More than the longest round trip and two commits, and less than a request may wait.
+const REQUESTS_WAIT: Duration = Duration::from_millis(700);
+
 /// Room for a transfer may come from another shard of the node, which does not wake this one.
 const REVIEW_GAP: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Newborns {
-    /// Where each is to go.
-    targets: Map<ObjectKey, ShardId>,
+    /// Where each is to go, and since when.
+    targets: Map<ObjectKey, (ShardId, Instant)>,
     lines: BTreeMap<ShardId, BirthLine>,
     review_at: Option<Instant>,
 }
@@ -48,7 +52,7 @@ impl Newborns {
     }
 
     fn add(&mut self, key: ObjectKey, shard: ShardId, now: Instant) {
-        self.targets.insert(key.clone(), shard);
+        self.targets.insert(key.clone(), (shard, now));
         self.lines.entry(shard).or_default().objects.push_back(key);
         self.review_at = Some(now);
     }
@@ -70,6 +74,16 @@ impl Migrations<'_, '_> {
         }
     }
 
+    /// Whether the object is about to leave, so that its requests should wait.
+    pub fn holds_requests(&self, key: &ObjectKey) -> bool {
+        let Newborns { targets, lines, .. } = &self.state.newborns;
+        let Some(&(shard, since)) = targets.get(key) else { return false };
+        let probe = lines.get(&shard).and_then(|line| line.probe);
+        let open_probe = probe.filter(|&(seq, _)| !self.channels.is_acknowledged(shard, seq));
+        let since = open_probe.map_or(since, |(_, at)| at.min(since));
+        self.txn.cx.now.instant - since < REQUESTS_WAIT
+    }
+
     /// Goes on with those that an earlier leader left.
     pub fn inherit_newborns(&mut self) {
         for (row, shard) in self.txn.space(&NEWBORNS).under(b"", None, usize::MAX) {
@@ -79,18 +93,31 @@ impl Migrations<'_, '_> {
     }
 
     /// The shards that objects wait for. The caller takes the [steps](Self::next_newborn_step) of each.
-    pub fn begin_newborn_review(&mut self) -> Vec<ShardId> {
-        let newborns = &mut self.state.newborns;
-        let next = self.txn.cx.now.instant + REVIEW_GAP;
-        newborns.review_at = (!newborns.targets.is_empty()).then_some(next);
-        newborns.lines.keys().copied().collect()
+    pub fn begin_newborn_review(&mut self) -> Option<Vec<ShardId>> {
+        let newborns = &self.state.newborns;
+        let has_work = newborns.review_at.is_some() || !newborns.lines.is_empty();
+        has_work.then(|| newborns.lines.keys().copied().collect())
+    }
+
+    /// Says whether it is time to look at the requests that wait, even if no object has left.
+    pub fn end_newborn_review(&mut self) -> bool {
+        let (newborns, now) = (&mut self.state.newborns, self.txn.cx.now.instant);
+        let is_due = newborns.review_at.take_if(|at| *at <= now).is_some();
+        if !newborns.targets.is_empty() {
+            newborns.review_at.get_or_insert(now + REVIEW_GAP);
+        }
+        is_due
     }
 
     /// The object stays first in its line until it is [unqueued](Self::unqueue_newborn).
     pub fn next_newborn_step(&mut self, shard: ShardId) -> Option<NewbornStep> {
         let Newborns { targets, lines, .. } = &mut self.state.newborns;
         let (line, now) = (lines.get_mut(&shard)?, self.txn.cx.now.instant);
-        while line.objects.pop_front_if(|key| targets.get(key) != Some(&shard)).is_some() {}
+        while line
+            .objects
+            .pop_front_if(|key| targets.get(key).is_none_or(|it| it.0 != shard))
+            .is_some()
+        {}
         let open_probe = line.probe.filter(|&(seq, _)| !self.channels.is_acknowledged(shard, seq));
         let Some(key) = line.objects.front().cloned() else {
             // The line of a silent shard is kept for its probe, so that it gets no more.

@@ -119,3 +119,15 @@ fn an_object_that_waits_for_its_birth_site_still_goes_there_under_a_new_leader()
     assert_eq!(inspect(&mut sim, &register.key).site, "lon1");
     sim.finish();
 }
+
+#[test]
+fn the_request_after_a_first_write_is_answered_in_the_birth_site() {
+    let mut sim = cluster(&[5, 5], 1);
+    let (register, office) = (Object::new(Class::Register, "price@nyc1"), sim.node("nyc1"));
+    let birth_site = Some(sim.site("lon1"));
+    let first = Ask { birth_site, ..Ask::new(&register, Call::Put { value: 1 }) };
+    assert!(sim.ask(office, first).is_some());
+    let next = sim.begin(office, Ask::new(&register, Call::Get));
+    assert_eq!(sim.wait_for(next).unwrap().owner, birth_site);
+    sim.finish();
+}
