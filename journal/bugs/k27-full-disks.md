@@ -20,6 +20,7 @@ with room, its owner answers `disk_full` to imports and to calls that would add 
 **Cost.** 2 GiB of each disk, or a quarter of one under 8 GiB, cannot hold new data. A `statvfs` follows each sync; that was not measured. It waits for `finish-upgrade`, since the report is a new message.
 
 **What is left.** Up to two members of a shard can still fill and stop, as can any that timers, messages or moves fill. Each needs an operator to add room.
+`known_bug_a_node_whose_disk_is_smaller_than_the_others_does_not_fill_it` shows the first.
 
 **Test.** `growth_is_refused_while_there_is_still_room_to_delete`, which was expected to fail. It now also checks the refusal's code, and that writes pass again after the delete.
 Mounting a small disk needs rights, so `small_disk.c` stands in for one.

@@ -6,4 +6,6 @@ Found by a model tester of [the order of timers and messages](message-passes-due
 
 **Cause.** A callback no longer runs between the steps of a chained job, and a poll that writes looks just like such a job.
 
-**Why the fix stays.** The old bug showed messages a job that was half done. It has no test yet.
+**Why the fix stays.** The old bug showed messages a job that was half done.
+
+**Test.** `known_bug_a_message_soon_stops_a_timer_that_polls_for_it_and_writes`.

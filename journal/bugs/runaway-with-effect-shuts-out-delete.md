@@ -9,3 +9,5 @@ Found by a model tester of [the fix for runaway timers](runaway-timer-cannot-be-
 **Fix.** A delete keeps effects, so it now passes those that are only due to start, as well as the runaway. It looks at 64 tasks at most, and waits if more are due. It costs nothing otherwise.
 
 **Test.** `a_delete_passes_a_runaway_timer_that_runs_effects`, which was expected to fail before.
+
+**What is left.** Only 16 runaways of an object are followed: `known_bug_a_delete_passes_any_number_of_runaway_timers`.

@@ -43,6 +43,26 @@ async fn growth_is_refused_while_there_is_still_room_to_delete() {
     assert!(holds_within(90, async || again.call::<u64>("append", &entry).await.is_ok()).await);
 }
 
+/// The shard goes on, since four members have room, and the fifth must take what it commits.
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_node_whose_disk_is_smaller_than_the_others_does_not_fill_it() {
+    let mut cluster = Cluster::empty();
+    cluster.init().await;
+    cluster.start(&NYC[..4]);
+    preload(&mut cluster, "small_disk.c");
+    start_on_disk_of(&mut cluster, NYC[4], 32 * MIB);
+    cluster.renew_token().await;
+    cluster.until_healthy(&NYC).await;
+
+    let (client, entry) = (cluster.client("nyc1-0"), json!({"value": "x".repeat(500_000)}));
+    for _ in 0..200 {
+        call(&client, "log", "large@nyc1", "append", entry.clone()).await;
+        let has_stopped = cluster.log(NYC[4]).contains("No space left on device");
+        assert!(!has_stopped, "KNOWN BUG: it has stopped");
+    }
+}
+
 /// A node finds damage on a disk that is over half full, and keeps that data on the same disk.
 #[tokio::test]
 async fn data_that_was_set_aside_is_released_on_a_disk_that_is_over_half_full() {

@@ -65,6 +65,26 @@ impl Auction {
         turn.set_timer("run", turn.now(), Self::CALL.run_away(nth + 1));
     }
 
+    /// As many timers as `count`, each of which only sets itself again.
+    pub fn spin_many(&mut self, turn: &mut Turn<Self>, count: u32) {
+        (0..count).for_each(|nth| self.spin_as(turn, nth.to_string()));
+    }
+
+    pub fn spin_as(&mut self, turn: &mut Turn<Self>, name: String) {
+        turn.set_timer(&name, turn.now(), Self::CALL.spin_as(&name));
+    }
+
+    /// Counts its turns until its own message has come.
+    pub fn poll(&mut self, turn: &mut Turn<Self>, is_first: bool) {
+        if is_first {
+            turn.send("vase@nyc1", Self::CALL.enter(7));
+        }
+        if !self.results.iter_from(0).any(|result| result == 7) {
+            self.results.push(&0);
+            turn.set_timer("poll", turn.now(), Self::CALL.poll(false));
+        }
+    }
+
     pub fn enter(&mut self, result: u64) {
         self.results.push(&result);
     }
@@ -159,4 +179,24 @@ fn a_delete_passes_two_runaways_but_not_before_their_time() {
 fn a_delete_passes_a_runaway_timer_that_runs_effects() {
     let deleted = delete_after("spin_with_effect", json!({}));
     assert!(deleted.is_some(), "one of its effects is always due");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_delete_passes_any_number_of_runaway_timers() {
+    assert!(delete_after("spin_many", json!({"count": 16})).is_some());
+    let deleted = delete_after("spin_many", json!({"count": 17}));
+    assert!(deleted.is_some(), "KNOWN BUG: only 16 are followed");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_message_soon_stops_a_timer_that_polls_for_it_and_writes() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+    deploy(&mut sim, App::new().with_class::<Auction>());
+    sim.limit_chains(LONGEST_CHAIN);
+    let (node, auction) = (sim.node("nyc1"), object_key("auction", "vase@nyc1"));
+    write(&mut sim, node, &auction, "poll", json!({"is_first": true}));
+    let turns = read(&mut sim, node, &auction, "results", json!({})).as_u64().unwrap();
+    assert!(turns < LONGEST_CHAIN.into(), "KNOWN BUG: it ran until it counted as a runaway");
 }
