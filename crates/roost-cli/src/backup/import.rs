@@ -49,6 +49,9 @@ const UNFINISHED: &str = "nothing was imported: the file is from a cluster that 
 const HELD_BACK: &str = "that have timers, messages or effects, which could do harm without the \
     rest of the cut. To restore any of those as it is, add `--start TENANT[/CLASS[/ID]]`";
 
+const STAYS_CLAIMED: &str = "which stays unavailable until it is restored or deleted: an earlier \
+    run may have started work that has messages for it";
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -186,6 +189,7 @@ async fn import(
     if args.abandon_unfinished {
         unfinished::abandon_those_beside(&mut shards.remote, &file).await?;
     }
+    let follows_an_ended_run = shards.remote.config.has_ended_last_import_of(file.id);
     unfinished::begin(&mut shards.remote, &file).await.context("nothing was imported")?;
     let remote = &shards.remote;
     let import = Import {
@@ -202,6 +206,9 @@ async fn import(
         refused: Cell::new(0),
         lacks_an_object: Cell::new(file.only_class.is_some()),
         held_back: Cell::new(0),
+        follows_an_ended_run,
+        has_met_started_work: Cell::new(false),
+        leaves_claims: Cell::new(false),
     };
     let stopped = "the import stopped part of the way; run it again with the very same export, \
                    since another one needs a fresh cluster";
@@ -210,8 +217,10 @@ async fn import(
     let summary = format!("Imported {imported} objects, beside {existing} from an earlier run,");
     import.progress.into_inner().finish(&summary);
     let (refused, held_back) = (import.refused.get(), import.held_back.get());
-    let ending = unfinished::end(&mut shards.remote, &file, refused + held_back == 0);
-    ending.await.context("cannot record that the import has ended; run it again")?;
+    if !import.leaves_claims.get() {
+        let ending = unfinished::end(&mut shards.remote, &file, refused + held_back == 0);
+        ending.await.context("cannot record that the import has ended; run it again")?;
+    }
     let left_out =
         format!("{refused} objects were left out; remove the causes above and run again");
     if let Some(class) = file.only_class.filter(|_| refused == 0) {
@@ -241,6 +250,11 @@ struct Import<'a> {
     /// the cut there.
     lacks_an_object: Cell<bool>,
     held_back: Cell<u64>,
+    /// The last run of this file is known to have left no id claimed.
+    follows_an_ended_run: bool,
+    /// An earlier run has, or may have, restored an object that has work.
+    has_met_started_work: Cell<bool>,
+    leaves_claims: Cell<bool>,
 }
 
 type Numbered = (Record, PageNumber);
@@ -275,6 +289,13 @@ impl Import<'_> {
 
     /// Frees the id, by having an empty object of a file that does not exist take it over.
     async fn withdraw(&self, Ending { mut record, number, .. }: Ending) -> Result<()> {
+        self.held_back.update(|count| count + 1);
+        // Messages that wait for it would run on an empty id, which could then never be restored.
+        if self.has_met_started_work.get() && !self.follows_an_ended_run {
+            eprintln!("held back {}, {STAYS_CLAIMED}", record.name);
+            self.leaves_claims.set(true);
+            return Ok(());
+        }
         (record.site, record.pinned, record.confined_to) = (None, false, Vec::new());
         (record.page.first, record.page.schema) = (true, None);
         let (node, name) = (self.registrar(&record)?, record.name.clone());
@@ -282,10 +303,10 @@ impl Import<'_> {
         match self.send(node, FileId(number.run), vec![(record, number)]).await?.pop() {
             Some((_, Imported::Failed { detail, .. })) => {
                 eprintln!("held back {name}, and cannot free its id: {detail}");
+                self.leaves_claims.set(true);
             }
             _ => eprintln!("held back {name}"),
         }
-        self.held_back.update(|count| count + 1);
         Ok(())
     }
 
@@ -412,6 +433,9 @@ impl Import<'_> {
         has_work: bool,
         outcome: Imported,
     ) -> Result<()> {
+        if has_work && (outcome == Imported::Exists || outcome.is_refused_as("unproven")) {
+            self.has_met_started_work.set(true);
+        }
         match outcome {
             Imported::Done if !record.page.last => {
                 return self.endings.borrow_mut().add(record, number, has_work);
@@ -433,6 +457,7 @@ impl Import<'_> {
             // Stopping here would leave every object that waits for its last page unavailable.
             Imported::Failed { detail, is_claimed, .. } => {
                 self.lacks_an_object.update(|lacks| lacks || !is_claimed);
+                self.leaves_claims.update(|leaves| leaves || is_claimed);
                 eprintln!("cannot import {}: {detail}", record.name);
                 self.refused.update(|count| count + 1);
             }

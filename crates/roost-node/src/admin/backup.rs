@@ -54,6 +54,13 @@ pub enum Imported {
     },
 }
 
+impl Imported {
+    /// The last release gives the code nowhere but at the start of the detail.
+    pub fn is_refused_as(&self, code: &str) -> bool {
+        matches!(self, Self::Failed { detail, .. } if detail.split(':').next() == Some(code))
+    }
+}
+
 impl Record {
     /// `None` if there is nothing to restore.
     pub fn of(exported: Exported, map: &ClusterMap) -> Option<Self> {

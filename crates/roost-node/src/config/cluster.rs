@@ -139,7 +139,7 @@ pub enum ConfigChange {
     RecordRunning(Description),
     /// Before an import's first object, from wire version 5 on.
     BeginImport(ImportedFile),
-    /// An import has reached the end of its file, or the operator has given it up.
+    /// An import has left no id partly imported, or the operator has given it up.
     EndImport {
         file: FileId,
         is_all_in: bool,

@@ -47,6 +47,16 @@ impl ClusterConfig {
             .collect()
     }
 
+    /// False too if its runs came before `roost finish-upgrade`, or there was none.
+    pub fn has_ended_last_import_of(&self, id: FileId) -> bool {
+        let has_ended = self.changes_after(0).iter().rev().find_map(|change| match change {
+            ConfigChange::BeginImport(begun) if begun.id == id => Some(false),
+            ConfigChange::EndImport { file, .. } if *file == id => Some(true),
+            _ => None,
+        });
+        has_ended == Some(true)
+    }
+
     /// If so, another run of the file brings nothing in.
     pub fn has_imported_all_of(&self, file: FileId) -> bool {
         self.has_made(&ConfigChange::EndImport { file, is_all_in: true })
