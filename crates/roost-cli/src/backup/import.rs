@@ -259,6 +259,19 @@ struct Import<'a> {
 
 type Numbered = (Record, PageNumber);
 
+/// The shard in one site may hold objects whose confinements share too few sites with this one's.
+/// Says whether another site is left to try.
+fn aim_at_next_site((record, number): &mut Numbered, tried: &mut BTreeMap<Name, usize>) -> bool {
+    let tried = tried.entry(record.name.clone()).or_default();
+    let Some(site) = record.confined_to.get(*tried).filter(|_| !record.pinned) else {
+        return false;
+    };
+    *tried += 1;
+    // The refusal has ended this run for the id.
+    (record.site, number.run) = (Some(site.clone()), number.run.wrapping_add(1));
+    true
+}
+
 #[derive(Default)]
 struct Batch {
     records: Vec<Numbered>,
@@ -367,7 +380,7 @@ impl Import<'_> {
             let is_last = std::mem::take(&mut record.page.last);
             if outcome == Imported::Done {
                 let mut outcomes = self.send(node, self.file, vec![(record, number)]).await?;
-                ((record, _), outcome) = outcomes.pop().context("the node sent no outcome")?;
+                ((record, number), outcome) = outcomes.pop().context("the node sent no outcome")?;
             }
             if is_last {
                 return self.conclude((record, number), has_work, outcome);
@@ -386,16 +399,21 @@ impl Import<'_> {
     ) -> Result<Vec<(Numbered, Imported)>> {
         let existing = self.take_out_existing(node, &mut records).await?;
         let mut ended: Vec<_> = existing.into_iter().map(|it| (it, Imported::Exists)).collect();
-        let began = Instant::now();
+        let (began, mut sites_tried) = (Instant::now(), BTreeMap::new());
         while !records.is_empty() {
             let outcomes: Vec<Imported> = self
                 .gateways
                 .near(node)?
                 .request(Method::PUT, "/v1/admin/import", &(file, &records))
                 .await?;
-            for (sent, outcome) in std::mem::take(&mut records).into_iter().zip(outcomes) {
+            for (mut sent, outcome) in std::mem::take(&mut records).into_iter().zip(outcomes) {
                 match outcome {
                     Imported::Failed { retryable: true, .. } if began.elapsed() < PATIENCE => {
+                        records.push(sent)
+                    }
+                    _ if outcome.is_refused_as("no_place")
+                        && aim_at_next_site(&mut sent, &mut sites_tried) =>
+                    {
                         records.push(sent)
                     }
                     outcome => ended.push((sent, outcome)),

@@ -30,7 +30,8 @@ async fn start_only_the_first_hall(cluster: &Cluster, file: &str) {
     let name = format!("{id} {began} {}", header["cut"]);
     let digest = ring::digest::digest(&ring::digest::SHA256, name.as_bytes());
     let file_id = u64::from_be_bytes(*digest.as_ref().first_chunk().unwrap());
-    let admin = cluster.builder("nyc1-0").token(cluster.token(&["admin", "test"]).await).build().unwrap();
+    let admin =
+        cluster.builder("nyc1-0").token(cluster.token(&["admin", "test"]).await).build().unwrap();
     for mut hall in lines.filter(|it| it["class"] == "seatmap") {
         hall["last"] = json!(hall["id"] == "first");
         let body = json!([file_id, [[hall, {"run": 1, "index": 0}]]]);

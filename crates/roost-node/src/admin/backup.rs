@@ -136,11 +136,7 @@ async fn import_one(
     if object.tenant() == SYSTEM_TENANT {
         return Err(Problem::new(422, "bad_record", "that tenant is Roost's own"));
     }
-    let named = record.site.as_deref().and_then(|name| map.site_named(name));
-    // A neighbour stands in for a site with no node, but a pin would keep the object there for good.
-    let site = named
-        .map(|site| map.site_in_service(site))
-        .filter(|&it| !record.pinned || named == Some(it));
+    let site = site_for(&map, record);
     let ask = async |operation| {
         let request = Request { birth_site: site, ..own_request(object.clone(), operation) };
         Problem::check(node.request(request).await).map(drop)
@@ -158,6 +154,20 @@ async fn import_one(
         ask(Operation::Place(placement)).await?;
     }
     ask(Operation::Import(ObjectPage { first: false, ..page }.into(), number.next(), file)).await
+}
+
+fn site_for(map: &ClusterMap, record: &Record) -> Option<SiteId> {
+    let named = record.site.as_deref().and_then(|name| map.site_named(name));
+    let allows = |name: &String| record.confined_to.is_empty() || record.confined_to.contains(name);
+    let is_in_service = |site| map.site_in_service(site) == site;
+    // A site that is removed leaves its pins to a neighbour, whatever their confinements say.
+    if record.pinned && record.site.as_ref().is_some_and(|name| !allows(name)) {
+        let nearest = named.into_iter().flat_map(|site| map.site(site).nearest.iter().copied());
+        let allowed = record.confined_to.iter().filter_map(|name| map.site_named(name));
+        return nearest.chain(allowed).find(|&it| allows(&map.site(it).name) && is_in_service(it));
+    }
+    // A neighbour stands in for a site with no node, but a pin would keep the object there for good.
+    named.filter(|&it| !record.pinned || is_in_service(it)).map(|it| map.site_in_service(it))
 }
 
 fn placement(

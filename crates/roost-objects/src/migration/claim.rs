@@ -39,6 +39,10 @@ impl Migrations<'_, '_> {
         let pinned = order.pin.unwrap_or(was_pinned);
         let wanted = if was_pinned && pinned { Some(self.txn.site()) } else { order.site };
         let place = narrowed(&earlier, order.confine.as_deref()).and_then(|sites| {
+            // An earlier run may have brought it here because the wanted shard had no room.
+            if !pinned && !sites.is_empty() && sites == earlier {
+                return Some((here, sites));
+            }
             let shard = self.shard_for_claim(&object.key, wanted, pinned, &sites)?;
             (shard == here || would_lie_within(&self.txn.cx.map, shard, &earlier))
                 .then_some((shard, sites))
@@ -52,8 +56,12 @@ impl Migrations<'_, '_> {
         self.abort_transfer(&object.key);
         set_confinement(self.txn, object, sites);
         let is_within = lies_within(self.txn, &object.header.confined_to);
-        let common = common_confinement(self.txn);
-        if !is_within && common.is_some_and(|sites| !has_room(&self.txn.cx.map, &sites)) {
+        // Even one that fits the present members must leave room for a claim that waits for others.
+        let is_out_of_reach = |common: Vec<SiteId>| {
+            common.is_empty()
+                || !lies_within(self.txn, &common) && !has_room(&self.txn.cx.map, &common)
+        };
+        if common_confinement(self.txn).is_some_and(is_out_of_reach) {
             set_confinement(self.txn, object, earlier);
             return refuse(object);
         }
