@@ -13,7 +13,7 @@ Covers K25. Found by the `rejoin` drill.
 
 No copy began twice or was resumed, and no writer was slowed. A pause of 12 s did not show it: at that rate the log still reached back, and the follower needed no copy.
 
-**Cause.** A copy sends only at the end of a batch, and keeps at most 4 ms of unused budget. So it gets about five pages a batch, and its pace falls once batches take longer than that. At 21 batches a second that is 3 MiB/s, of 32.
+**Cause.** A copy sends only at the end of a batch, and keeps at most 4 ms of unused budget. So it gets about six pages a batch, and its pace falls once batches take longer than that. At 21 batches a second that works out at 4 MiB/s, of 32.
 [Lost bookings](stand-in-death-swaps-learner.md) were a wrong guess. That this also caused the 184 s is inferred, since nobody counted that run's batches.
 
 **Not fixed.** Nothing is lost or stuck: the copy ends, and the other members serve. Letting the budget grow with the batch would restore the pace, but would take the time from requests on a node that is already overloaded, and also for moves and snapshots.
