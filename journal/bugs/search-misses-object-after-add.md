@@ -18,4 +18,6 @@ Making each silent shard a suspect of each receiver: 100,000 receivers and 40 lo
 **Cost,** by reasoning. Each missing receiver is named once to every live shard, so a new leader with 100,000 of them and 40 live shards spends its background budget for 45 s. Mail that only the search can deliver may wait for that.
 An object that moves between two shards during a pass, while its registrar is down, is found by the next pass.
 
+The tester's script, run once on a debug build: the slowest of the 40 checkouts took 3.3 s.
+
 **Tests.** `a_search_for_a_healthy_object_does_not_wait_behind_those_for_a_lost_region` and `a_search_finds_objects_that_are_out_of_their_lane_beside_much_mail_for_a_lost_region`, in `stories/mail_backlogs.rs`.

@@ -10,4 +10,6 @@ Turns that are 2 ms apart keep questions from being batched, and each question m
 
 **Fix.** [Each shard is asked for each receiver once](search-misses-object-after-add.md), in batches. It starts over after 10 s and 0.1 s for each receiver, so a long outage costs each pair of shards ten names a second at most.
 
+The tester's script, run once on a debug build: the idle nodes used 0.17 cores without the mail, and 0.19 with it.
+
 **Test.** `mail_that_waits_for_a_lost_region_soon_costs_the_healthy_one_little`, in `stories/mail_backlogs.rs`.

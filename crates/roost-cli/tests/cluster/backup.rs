@@ -16,10 +16,26 @@ const LONDON: [&str; 5] = ["lon1", "lon2", "lon3", "lon4", "lon5"];
 /// Each record's name and rows, sorted.
 fn contents(export: &str) -> Vec<String> {
     let records = export.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
-    let content = |it: Value| json!([it["class"], it["id"], it["rows"]]).to_string();
+    let content = |it: Value| {
+        let rows: Vec<_> = it["rows"].as_array().unwrap().iter().map(without_version).collect();
+        json!([it["class"], it["id"], rows]).to_string()
+    };
     let mut contents: Vec<_> = records.filter(|it| it["rows"].is_array()).map(content).collect();
     contents.sort();
     contents
+}
+
+/// A write in a cluster's first moments leaves a row that begins with its version, which an import raises.
+fn without_version(row: &Value) -> Value {
+    use base64::prelude::{BASE64_STANDARD, Engine};
+
+    let bytes = |text: &Value| BASE64_STANDARD.decode(text.as_str().unwrap()).unwrap();
+    if bytes(&row[0]) != b"u" {
+        return row.clone();
+    }
+    let value = bytes(&row[1]);
+    let last_of_varint = value.iter().position(|byte| byte & 0x80 == 0).unwrap();
+    json!([row[0], value[last_of_varint + 1..]])
 }
 
 /// Returns whether it succeeded. `path` is a name of standard input.
