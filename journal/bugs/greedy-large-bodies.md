@@ -13,6 +13,8 @@ own shares of memory did not prevent it, since a server's is 128 MiB.
 **Options not taken.** To count a queue as long once it holds 1 MiB mends only the reported case: the same caller fills the shard through many objects. To share
 one budget by bytes leaves a greedy caller's half standing, and at half the gate refuses every flow with 16 small requests waiting, as a busy hall has.
 
+In the tester's script all 247 reads of the same shard were then answered.
+
 **Tests.** `one_callers_large_bodies_get_no_other_objects_calls_refused`, `one_callers_large_bodies_for_many_objects_fill_no_shard_and_no_gateway` and the budget's own.
 The input gate's tests used bodies of 64 KiB, which are now large, so they use 4 KiB and expect sixteen times the counts.
 

@@ -25,6 +25,8 @@ blocks for 11 s and succeeds works in the last release.
 | `spawn_blocking` for each poll | A flood on one route would keep 16 threads busy beside the driver |
 | Restart the node past a cap | A request that blocks would then restart node after node |
 
+In the tester's script the effect then took 0.1 s.
+
 **Tests.** `a_handler_that_blocks_holds_up_no_effect`, `an_effect_that_blocks_holds_up_no_other_of_its_kind_and_is_reported` and
 `a_route_whose_threads_are_all_blocked_refuses_and_other_routes_answer`, on real processes, and the pool's own.
 

@@ -16,6 +16,8 @@ callers take turns, and within a caller its objects (`snapshot/ready.rs`).
 object. A bound on the count, as 0.1.0 had, is a different time for each method. To pass late reads to the owner would move the overload to the node that takes
 the object's writes.
 
+In the tester's script, 2,770 reads were then answered and 13,230 refused, the slowest in 1.1 s, and the other object's reads took 0.03 s at most.
+
 **Tests.** `each_snapshot_read_is_answered_or_refused_within_five_seconds` and `a_flood_of_snapshot_reads_holds_up_no_other_object_or_caller`.
 
 **Cost.** A burst that takes a node over 1 s is partly refused, where it was answered late. While the node is behind, each read costs two more lookups, which was
