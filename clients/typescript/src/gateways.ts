@@ -11,6 +11,7 @@ import { optional } from "./inputs.js";
 import { LivenessProbe } from "./liveness-probe.js";
 import { probeAll } from "./probe-all.js";
 import type { Failure, Request, Success } from "./request.js";
+import { isSameCaller } from "./same-caller.js";
 
 /** A gateway answers within five seconds, so one that takes longer is frozen or cut off. */
 const ATTEMPT_TIMEOUT_MS = 6_000;
@@ -105,10 +106,11 @@ export class Gateways {
     let firstStamp: bigint | undefined;
     let restamps = 0;
     let mayAskTime = request.isLargeWrite;
+    let token: string | undefined;
     for (;;) {
-      let token: string | undefined;
       try {
-        token = await this.token(signal, deadline - performance.now());
+        const latest = await this.token(signal, deadline - performance.now());
+        if (verdict?.outcome !== "unknown" || isSameCaller(token, latest)) token = latest;
       } catch (error) {
         // Even a sign-in that is itself a call of Roost says nothing of this request.
         throw error instanceof RoostError ? (verdict ?? error) : error;
