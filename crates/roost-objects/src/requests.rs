@@ -174,15 +174,41 @@ impl Owner<'_> {
         }
         let start = ChainStart::New(serving.delivery.request.trace.as_deref());
         let applied = self.apply(object, changes, time, start);
-        if is_postponed {
-            // No answer is recorded, so the gateway's next try runs the call anew.
-            if let Some(Applied { patch, .. }) = applied {
-                self.save(object, patch);
-            }
-            return self
-                .decline(serving.delivery.reply_to, Verdict::Declined(Problem::Unavailable));
+        match is_postponed {
+            true => self.postpone(object, &serving.delivery, applied),
+            false => self.conclude(object, serving, result, applied),
         }
-        self.conclude(object, serving, result, applied);
+    }
+
+    /// Records no answer, so the gateway's next try runs the call anew. A try that has changed
+    /// something stays open there, so that the client is never told that nothing was applied.
+    fn postpone(&mut self, object: &mut Object, delivery: &Delivery, applied: Option<Applied>) {
+        let Some(Applied { patch, filled }) = applied else {
+            return self.decline(delivery.reply_to, Verdict::Declined(Problem::Unavailable));
+        };
+        let hints = self.birth_hints(object, delivery);
+        self.save(object, patch);
+        if filled {
+            self.migrations().go_to_birth_site(object, hints);
+        }
+        self.decline(delivery.reply_to, Verdict::Unknown { shard: self.txn.shard });
+    }
+
+    /// For a request whose changes have yet to be saved.
+    fn birth_hints(&self, object: &Object, delivery: &Delivery) -> BirthHints {
+        let request = &delivery.request;
+        // An import's hint restores a site, so its gateway does not count as the site that set the
+        // object up.
+        let origin = self.txn.origin(delivery).filter(|_| {
+            request.birth_site.is_none() || !matches!(request.operation, Operation::Import(..))
+        });
+        BirthHints {
+            origin,
+            hint: request.birth_site,
+            origin_commits: delivery.site_commits,
+            is_delayed: delivery.is_delayed,
+            is_first: object.life == Life::Unborn,
+        }
     }
 
     /// Records the answer if it must hold for other tries, saves what was applied, and replies.
@@ -200,9 +226,9 @@ impl Owner<'_> {
         let may_repeat = request.key.is_some() || delivery.has_open_try;
         let recorded = request.operation.writes() && (applied.is_some() || may_repeat);
         let logged = recorded || applied.is_some();
-        let was_unborn = object.life == Life::Unborn;
+        let hints = self.birth_hints(object, delivery);
         // What a write has just emptied is left to retire.
-        let reserves = (applied.is_none() || was_unborn) && is_use(&request.operation, &answer);
+        let reserves = (applied.is_none() || hints.is_first) && is_use(&request.operation, &answer);
         let Applied { mut patch, filled } = applied.unwrap_or_default();
         if recorded {
             object.header.time = object.time(self.txn.cx.now.wall);
@@ -216,18 +242,6 @@ impl Owner<'_> {
             self.save(object, patch);
         }
         let origin = self.txn.origin(delivery);
-        // An import's hint restores a site, so its gateway does not count as the site that set the
-        // object up.
-        let caller = origin.filter(|_| {
-            request.birth_site.is_none() || !matches!(request.operation, Operation::Import(..))
-        });
-        let hints = BirthHints {
-            origin: caller,
-            hint: request.birth_site,
-            origin_commits: delivery.site_commits,
-            is_delayed: delivery.is_delayed,
-            is_first: was_unborn,
-        };
         if filled {
             self.migrations().go_to_birth_site(object, hints);
         } else if reserves && object.header.schema.is_none() {
@@ -240,7 +254,7 @@ impl Owner<'_> {
             self.migrations().return_to_lane(object);
         }
         if delivery.forwards > 0 && object.life == Life::Here {
-            self.node.bulletins.relist_resident(&mut self.txn, object, caller);
+            self.node.bulletins.relist_resident(&mut self.txn, object, hints.origin);
         }
         let verdict =
             Verdict::Answered { answer, recorded, location: object.location(self.txn.shard) };

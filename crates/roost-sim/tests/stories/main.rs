@@ -46,6 +46,7 @@ mod paths;
 mod paused_machines;
 mod pins;
 mod placement;
+mod postponed_calls;
 mod queues;
 mod raw;
 mod regions;

@@ -292,7 +292,8 @@ pub enum Verdict {
     Declined(Problem),
     /// This try was not applied, since its flow wants more than its share of the object's time.
     OverShare,
-    /// The leader lost its place before this try's turn was committed. It may yet be.
+    /// The leader lost its place before this try's turn was committed, and it may yet be. Or the
+    /// turn changed something and postponed the call.
     Unknown { shard: ShardId },
 }
 
