@@ -18,14 +18,14 @@ Halls from earlier releases have no such note, so they ask too.
 | A timer that sets itself for now holds the calls back | 32,000 logged turns a second until the answer comes |
 | **The hold waits** | The SDK had no way to say so |
 
-So the SDK gained `turn.postpone()`. The owner keeps the turn's changes, records no answer and declines the try, which gateways of both releases already repeat. A `World` moves its clock while it does the same.
+So the SDK gained `turn.postpone()`. The owner keeps the turn's changes, records no answer and turns the try away, which gateways of both releases already repeat. A try that changed something [stays in doubt](bugs/postponed-call-says-not-applied.md). A `World` moves its clock while it does the same.
 
 **Tests.** Larkspur's `admission.rs` has the rule, with `a_queue_that_admits_by_hand_guards_a_hall_that_was_open` for a queue with no pace. `guarded_halls` in the simulator has the waiting.
 
 **Cost.** A hall's first hold by a user takes a round trip to the queue's id, and up to 160 ms more. While that id cannot be reached, such a hall serves no user. The hall gets two more versions.
 A program that admits by hand and lets users hold seats before their turn is now refused. None of it was measured. The queue's files moved into the hall's folder, since the two now call each other.
 
-**What is left.** A hall that has served users with no queue stays open for the one hop that the queue's message takes after `pace` or `admit` has answered. `create_guarded` and the sale's `POST` never open it.
+**What is left.** A hall that has served users with no queue stays open for the one hop that the queue's message takes after `pace` has answered. `admit` [waits for that hop](bugs/admitted-buyer-refused-by-guarded-hall.md). `create_guarded` and the sale's `POST` never open it.
 
 **The checker.** Since `admit` now guards a hall of the same id, `position` can say `admitting` in the simulator's traffic, and the history checker took that for a buyer whose admission was lost. One story failed at some commits and passed at others.
 On 40 seeds it failed 6 times, and never once the checker counted `admitting` as the queue's admission. That `admitted` follows only when the hall has heard is for Larkspur's own tests.

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use roost_sdk::{Class, Timestamp, Turn};
+use roost_sdk::{Class, Turn};
 
 use super::queue::Queue;
 use super::{Result, SeatMap, SeatRefusal};
@@ -20,7 +20,8 @@ impl SeatMap {
         }
         if self.queue_asked_at.get().is_none_or(|at| at + ASK_AGAIN_AFTER <= turn.now()) {
             self.queue_asked_at.set(&Some(turn.now()));
-            turn.ask(turn.id(), Queue::CALL.serve_hall(), Self::CALL.on_queue_asked());
+            let then = Self::CALL.on_queue_asked(self.serial.get());
+            turn.ask(turn.id(), Queue::CALL.serve_hall(), then);
         }
         turn.postpone();
         true
@@ -32,7 +33,7 @@ impl SeatMap {
     }
 
     /// Only rows of the present roll count, so this empties the list.
-    pub(super) fn begin_list(&mut self, roll: Timestamp) {
+    pub(super) fn begin_list(&mut self, roll: u64) {
         self.roll.set(&roll);
         self.admissions.set(&0);
         self.knows_queue.set(&false);

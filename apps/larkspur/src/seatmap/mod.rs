@@ -21,6 +21,7 @@ use self::claim::{Claim, held_by, locked_by};
 use self::lapses::Lapse;
 pub use self::references::Payment;
 use self::references::{Life, name_of};
+use self::roll::{Heard, Page, new_serial};
 use crate::page::DEFAULT_PAGE;
 
 /// Servers choose freely, but a user must not keep a hall to themselves.
@@ -36,15 +37,18 @@ pub struct SeatMap {
     /// The seats that each user had after their last hold. Some may have been given up since.
     user_seats: Table<String, Seats>,
     chart: chart::Pages,
+    /// Tells it from a deleted hall with the same id, whose mail may still arrive. Zero in a hall
+    /// of an earlier release.
+    serial: Cell<u64>,
     /// It has heard that no queue guards it, or has all who have been shown an admission.
     knows_queue: Cell<bool>,
     queue_asked_at: Cell<Option<Timestamp>>,
     /// Whether a user must be in `admitted` to hold seats.
     is_guarded: Cell<bool>,
-    /// When the queue began to send its buyers. A queue that is deleted and made again begins anew.
-    roll: Cell<Timestamp>,
+    /// The serial of the queue that sends its buyers, or zero. One that is made again has another.
+    roll: Cell<u64>,
     /// The first `admissions` buyers of the sale's queue. Only those with the present `roll` count.
-    admitted: Table<String, Timestamp>,
+    admitted: Table<String, u64>,
     admissions: Cell<u64>,
     life: Cell<Life>,
     /// How many payments there have been, by the name of an order's id and seats. An id may be used
@@ -123,11 +127,7 @@ impl SeatMap {
         }
         self.hall.set(&Some(Hall { seats, ..Hall::default() }));
         self.life.set(&Life::new(turn));
-        // What an earlier hall's queue has sent here may be out of date.
-        if self.is_guarded.get() {
-            self.is_guarded.take();
-            self.knows_queue.take();
-        }
+        self.serial.set(&new_serial(turn));
         Ok(())
     }
 
@@ -292,32 +292,36 @@ impl SeatMap {
     }
 
     #[roost(internal)]
-    fn on_queue_asked(&mut self, outcome: Outcome<bool>) {
-        if outcome == Ok(false) && self.hall.get().is_some() {
-            self.begin_list(Timestamp::default());
+    fn on_queue_asked(&mut self, hall: u64, outcome: Outcome<bool>) {
+        if outcome == Ok(false) && self.hall.get().is_some() && hall == self.serial.get() {
+            self.begin_list(0);
             self.knows_queue.set(&true);
         }
     }
 
-    /// Takes the queue's buyers from position `from` on, unless some before them are missing, and
-    /// returns how many it has. `is_all` says that nobody behind them has seen an admission.
+    /// Takes the page's buyers, if it was written for this very hall and none before them are
+    /// missing. `is_all` says that nobody behind them has seen an admission.
     #[roost(internal)]
-    pub fn let_in(&mut self, roll: Timestamp, from: u64, buyers: Vec<String>, is_all: bool) -> u64 {
-        if roll != self.roll.get() {
-            self.begin_list(roll);
+    pub fn let_in(&mut self, page: Page, buyers: Vec<String>, is_all: bool) -> Heard {
+        if self.hall.get().is_none() {
+            return Heard::NoHall;
+        } else if page.hall != Some(self.serial.get()) {
+            return Heard::OtherHall(self.serial.get());
+        }
+        if page.queue != self.roll.get() {
+            self.begin_list(page.queue);
         }
         let known = self.admissions.get();
-        if from > known {
-            return known;
+        if page.from > known {
+            return Heard::Buyers(known);
         }
-        buyers.iter().for_each(|buyer| self.admitted.insert(buyer, &roll));
+        buyers.iter().for_each(|buyer| self.admitted.insert(buyer, &page.queue));
         if is_all {
             self.is_guarded.set(&true);
             self.knows_queue.set(&true);
         }
-        let known = known.max(from + buyers.len() as u64);
-        self.admissions.set(&known);
-        known
+        self.admissions.set(&known.max(page.to));
+        Heard::Buyers(known.max(page.to))
     }
 
     #[roost(internal)]

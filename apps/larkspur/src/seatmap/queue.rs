@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
 
-use roost_sdk::{Cell, Class, Outcome, State, Table, Turn, class, data};
+use roost_sdk::{Caller, Cell, Class, Outcome, State, Table, Turn, class, data};
 
-use super::roll::Roll;
+use super::roll::{Heard, Page, Roll, Search};
 use crate::page::DEFAULT_PAGE;
 
 #[derive(State)]
@@ -15,8 +15,7 @@ pub struct Queue {
     pub(super) positions: Table<String, u64>,
     /// While this is above zero and anyone waits, the door timer is set. `None` until it is first set.
     pub(super) admitted_per_second: Cell<Option<u64>>,
-    /// Once is enough, since a hall that is created later asks.
-    pub(super) has_sought_hall: Cell<bool>,
+    pub(super) search: Cell<Option<Search>>,
     /// `None` unless the queue guards a hall.
     pub(super) roll: Cell<Option<Roll>>,
     /// The reverse of `positions`, which only a roll needs.
@@ -89,11 +88,14 @@ impl Queue {
 
     /// Lets in up to `count` more of those who wait, and returns how many are admitted in all.
     pub fn admit(&mut self, turn: &mut Turn<Self>, count: u64) -> u64 {
+        if self.seek_hall(turn) && matches!(turn.caller(), Caller::Server(_)) {
+            turn.postpone();
+            return 0;
+        }
         let admitted = self.progress.update(|progress| {
             progress.admitted += count.min(progress.joined - progress.admitted);
             progress.admitted
         });
-        self.seek_hall(turn);
         self.send_news(turn);
         admitted
     }
@@ -124,7 +126,7 @@ impl Queue {
     #[roost(internal)]
     fn open_door(&mut self, turn: &mut Turn<Self>) {
         let pace = self.admitted_per_second.get().unwrap_or(0);
-        if self.admit(turn, pace) < self.progress.get().joined {
+        if self.seek_hall(turn) || self.admit(turn, pace) < self.progress.get().joined {
             self.schedule_door(turn);
         }
     }
@@ -140,11 +142,14 @@ impl Queue {
     }
 
     #[roost(internal)]
-    pub(super) fn on_hall_sought(&mut self, turn: &mut Turn<Self>, outcome: Outcome<bool>) {
-        match outcome {
-            Ok(true) => self.begin_roll(turn),
-            Ok(false) => {}
-            Err(_) => self.has_sought_hall.set(&false),
+    pub(super) fn on_hall_sought(
+        &mut self,
+        turn: &mut Turn<Self>,
+        search: u64,
+        outcome: Outcome<bool>,
+    ) {
+        if let Ok(has_hall) = outcome {
+            self.end_search(turn, search, has_hall);
         }
     }
 
@@ -154,14 +159,8 @@ impl Queue {
     }
 
     #[roost(internal)]
-    pub(super) fn on_let_in(
-        &mut self,
-        turn: &mut Turn<Self>,
-        from: u64,
-        to: u64,
-        outcome: Outcome<u64>,
-    ) {
-        self.on_page_answered(turn, (from, to), outcome);
+    pub(super) fn on_let_in(&mut self, turn: &mut Turn<Self>, page: Page, outcome: Outcome<Heard>) {
+        self.on_page_answered(turn, page, outcome);
     }
 
     fn schedule_door(&self, turn: &mut Turn<Self>) {

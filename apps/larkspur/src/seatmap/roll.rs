@@ -1,6 +1,9 @@
 //! Tells the sale's hall who has been admitted, so that it can refuse the users who have not.
 //!
 //! A buyer sees an admission only once the hall has it, and so is never refused there afterwards.
+//! So the queue admits nobody until it has heard whether there is a hall. Either may be deleted and
+//! made again with mail under way, so each page and its answer count only for the two that it names.
+//!
 //! Nothing begins while Roost's last release may still run the queue. That release's shop would
 //! admit buyers without telling the hall.
 
@@ -18,12 +21,48 @@ const PAGE_BYTES: usize = 256 << 10;
 /// Lets calls pass between the pages of a long queue.
 const BETWEEN_PAGES: Duration = Duration::from_millis(2);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// In case the answer is lost, as to a queue that is restored without its hall.
+const SEEK_AGAIN_AFTER: Duration = Duration::from_secs(5);
+
+/// A number that the turn's id never gets again, even after a delete. It is not zero.
+pub(super) fn new_serial<C: Class>(turn: &Turn<C>) -> u64 {
+    turn.version() + 1
+}
+
+/// The question whether the queue has a hall. Once is enough, since a hall that is created later asks.
+#[data]
+pub struct Search {
+    serial: u64,
+    asked_at: Timestamp,
+    is_answered: bool,
+}
+
+/// The buyers at `from..to`, as one roll of a queue tells them to one hall.
+#[data]
+#[derive(Copy)]
+pub struct Page {
+    pub queue: u64,
+    pub hall: Option<u64>,
+    pub from: u64,
+    pub to: u64,
+}
+
+#[data]
+pub enum Heard {
+    /// How many the hall has, counted from the front.
+    Buyers(u64),
+    /// The page was not written for the hall that is there, which has this serial.
+    OtherHall(u64),
+    NoHall,
+}
 
 /// How far the hall has been told. Each number counts buyers from the front.
 #[data]
 pub struct Roll {
     /// Tells this roll from that of a deleted queue with the same id.
-    began: Timestamp,
+    serial: u64,
+    /// The serial of the hall, once that has answered.
+    hall: Option<u64>,
     /// Whether `by_position` has those who joined before the roll began.
     is_indexed: bool,
     sent: u64,
@@ -34,16 +73,32 @@ pub struct Roll {
 impl Queue {
     /// Any user can join any queue, so only this shows that the hall is meant to have one.
     pub(super) fn is_run_by_server(&self) -> bool {
-        self.has_sought_hall.get()
+        self.search.get().is_some()
             || self.admitted_per_second.get().is_some()
             || self.progress.get().admitted > 0
     }
 
-    /// Tells a hall that may have asked before a server ran the queue.
-    pub(super) fn seek_hall(&mut self, turn: &mut Turn<Self>) {
-        if turn.is_upgrade_finished() && !self.has_sought_hall.get() && self.roll.get().is_none() {
-            self.has_sought_hall.set(&true);
-            turn.ask(turn.id(), SeatMap::CALL.expect_buyers(), Self::CALL.on_hall_sought());
+    /// Tells a hall that may have asked before a server ran the queue. Says whether admissions
+    /// must wait, since such a hall could still refuse those whom the queue shows as admitted.
+    pub(super) fn seek_hall(&mut self, turn: &mut Turn<Self>) -> bool {
+        let search = self.search.get();
+        let is_answered = search.as_ref().is_some_and(|it| it.is_answered);
+        if is_answered || !turn.is_upgrade_finished() || self.roll.get().is_some() {
+            return false;
+        }
+        if search.as_ref().is_none_or(|it| it.asked_at + SEEK_AGAIN_AFTER <= turn.now()) {
+            let serial = search.map_or(new_serial(turn), |it| it.serial);
+            self.search.set(&Some(Search { serial, asked_at: turn.now(), is_answered }));
+            turn.ask(turn.id(), SeatMap::CALL.expect_buyers(), Self::CALL.on_hall_sought(serial));
+        }
+        true
+    }
+
+    pub(super) fn end_search(&mut self, turn: &mut Turn<Self>, serial: u64, has_hall: bool) {
+        let Some(search) = self.search.get().filter(|it| it.serial == serial) else { return };
+        self.search.set(&Some(Search { is_answered: true, ..search }));
+        if has_hall {
+            self.begin_roll(turn);
         }
     }
 
@@ -52,7 +107,8 @@ impl Queue {
             return self.send_page(turn);
         }
         let shown = self.progress.get().admitted;
-        self.roll.set(&Some(Roll { began: turn.now(), is_indexed: false, sent: 0, shown }));
+        let serial = new_serial(turn);
+        self.roll.set(&Some(Roll { serial, hall: None, is_indexed: false, sent: 0, shown }));
         self.index_page(turn, None);
     }
 
@@ -82,23 +138,29 @@ impl Queue {
         let page = page_of(unsent.map(|(position, buyer)| (buyer, position)));
         let (from, to) = (roll.sent, roll.sent + page.len() as u64);
         let buyers = page.into_iter().map(|(buyer, _)| buyer).collect();
-        let let_in = SeatMap::CALL.let_in(roll.began, from, buyers, to >= roll.shown);
-        turn.ask(turn.id(), let_in, Self::CALL.on_let_in(from, to));
+        let page = Page { queue: roll.serial, hall: roll.hall, from, to };
+        let let_in = SeatMap::CALL.let_in(page, buyers, to >= roll.shown);
+        turn.ask(turn.id(), let_in, Self::CALL.on_let_in(page));
         self.roll.set(&Some(Roll { sent: to, ..roll }));
     }
 
-    /// `heard` is how many the hall has, after the page of those from `from` up to `to`.
     pub(super) fn on_page_answered(
         &mut self,
         turn: &mut Turn<Self>,
-        (from, to): (u64, u64),
-        heard: Outcome<u64>,
+        Page { queue, hall, from, to }: Page,
+        heard: Outcome<Heard>,
     ) {
-        let Some(mut roll) = self.roll.get() else { return };
+        let roll = self.roll.get().filter(|roll| (roll.serial, roll.hall) == (queue, hall));
+        let Some(mut roll) = roll else { return };
         match heard {
-            Ok(heard) if heard >= to => roll.shown = roll.shown.max(to),
-            // The hall has been deleted or restored, or an earlier page was discarded.
-            Ok(heard) => roll.sent = roll.sent.min(heard),
+            // The hall has been restored, or an earlier page was discarded.
+            Ok(Heard::Buyers(heard)) if heard < to => roll.sent = roll.sent.min(heard),
+            // A hall that is created later gets them all anew.
+            Ok(Heard::Buyers(_) | Heard::NoHall) => roll.shown = roll.shown.max(to),
+            Ok(Heard::OtherHall(hall)) => {
+                self.roll.set(&Some(Roll { hall: Some(hall), sent: 0, ..roll }));
+                return self.send_page(turn);
+            }
             Err(_) => {
                 self.roll.set(&Some(Roll { sent: roll.sent.min(from), ..roll }));
                 return turn.set_timer("resend", turn.now() + RETRY_AFTER, Self::CALL.guard_hall());

@@ -60,7 +60,7 @@ fn a_hall_that_is_given_a_queue_lets_in_all_who_were_admitted_before() {
     world.call(HALL, Queue::CALL.admit(1)).unwrap();
     let place = || world.call(HALL, Queue::CALL.position(&buyer(2500))).unwrap().unwrap();
     assert!(!place().admitted && place().admitting, "the hall has yet to hear");
-    assert_eq!(world.call(HALL, Queue::CALL.progress()).unwrap().admitted, 2500);
+    assert_eq!(world.call(HALL, Queue::CALL.progress()).unwrap().admitted, 0);
     hold(&world, &buyer(2499), 0).unwrap();
 
     world.advance(SECOND);

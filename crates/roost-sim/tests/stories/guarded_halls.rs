@@ -3,7 +3,7 @@
 use roost_core::ids::ObjectKey;
 use roost_core::request::{IdempotencyKey, Operation, Request};
 use roost_sdk::runtime::Caller;
-use roost_sim::{Seed, Sim, object_key, plain_request};
+use roost_sim::{Seed, Sim, object_key, plain_request, secs};
 use serde_json::json;
 
 use crate::raw::{answer, read, write, write_request};
@@ -46,4 +46,43 @@ fn a_new_hall_refuses_a_skipper_who_is_quicker_than_its_far_queue() {
         assert!(holds(&mut sim, "ann", None));
         answer(&mut sim, gateway, plain_request(&hall(), Operation::Delete));
     }
+}
+
+/// Its queue is in London, a long way behind calls that are made in New York.
+fn far_queue(sim: &mut Sim, buyers: &[&str]) -> ObjectKey {
+    let (gateway, queue) = (sim.node("lon1"), object_key("queue", "gig@nyc1"));
+    for buyer in buyers {
+        write(sim, gateway, &queue, "join", json!({"buyer": buyer}));
+    }
+    let order = sim.begin_move(gateway, &queue, sim.site("lon1"));
+    sim.wait_for(order);
+    queue
+}
+
+#[test]
+fn a_queue_shows_its_first_admission_only_once_a_guarded_hall_has_it() {
+    let mut sim = Sim::new(Seed(7));
+    let (new_york, london) = (sim.node("nyc2"), sim.node("lon1"));
+    write(&mut sim, new_york, &hall(), "create_guarded", json!({"seats": 9}));
+    let queue = far_queue(&mut sim, &["ann"]);
+    assert!(!holds(&mut sim, "ann", None));
+    write(&mut sim, london, &queue, "admit", json!({"count": 1}));
+    while read(&mut sim, london, &queue, "position", json!({"buyer": "ann"}))["admitted"] != true {}
+    assert!(holds(&mut sim, "ann", None));
+}
+
+#[test]
+fn a_deleted_queues_mail_admits_nobody_to_a_new_hall() {
+    let mut sim = Sim::new(Seed(7));
+    let (new_york, london) = (sim.node("nyc2"), sim.node("lon1"));
+    write(&mut sim, new_york, &hall(), "create_guarded", json!({"seats": 9}));
+    let queue = far_queue(&mut sim, &["ann"]);
+    write(&mut sim, london, &queue, "pace", json!({"per_second": 0}));
+    sim.run_for(secs(2));
+    answer(&mut sim, new_york, plain_request(&hall(), Operation::Delete));
+    write(&mut sim, london, &queue, "admit", json!({"count": 1}));
+    answer(&mut sim, london, plain_request(&queue, Operation::Delete));
+    write(&mut sim, new_york, &hall(), "create_guarded", json!({"seats": 9}));
+    sim.run_for(secs(2));
+    assert!(!holds(&mut sim, "ann", None));
 }
