@@ -11,6 +11,8 @@ export interface Order {
 interface Contents {
   /** Each held seat, and when its hold ends by this browser's clock. */
   holds: [number, number][];
+  /** Likewise for each seat whose hold or release has been sent and not answered. */
+  doubts: [number, number][];
   /** From before it is sent until its end has been shown. */
   order: Order | null;
 }
@@ -23,6 +25,7 @@ export class Memory {
     const carried = readFragment(location.hash);
     if (carried === undefined) return;
     this.holds = carried.holds;
+    this.doubts = carried.doubts;
     this.order = carried.order;
     // A reload must not bring it back once it is out of date.
     history.replaceState(null, "", location.pathname + location.search);
@@ -36,6 +39,14 @@ export class Memory {
     sessionStorage.setItem(this.#keyOf("holds"), JSON.stringify(holds));
   }
 
+  get doubts(): Contents["doubts"] {
+    return this.#read("doubts") ?? [];
+  }
+
+  set doubts(doubts: Contents["doubts"]) {
+    sessionStorage.setItem(this.#keyOf("doubts"), JSON.stringify(doubts));
+  }
+
   get order(): Order | null {
     return this.#read("order");
   }
@@ -45,7 +56,7 @@ export class Memory {
   }
 
   get asFragment(): string {
-    const contents: Contents = { holds: this.holds, order: this.order };
+    const contents: Contents = { holds: this.holds, doubts: this.doubts, order: this.order };
     return `#${encodeURIComponent(JSON.stringify(contents))}`;
   }
 
@@ -56,10 +67,12 @@ export class Memory {
 
 function readFragment(fragment: string): Contents | undefined {
   try {
-    const { holds, order }: Contents = JSON.parse(decodeURIComponent(fragment.slice(1)));
+    const text = decodeURIComponent(fragment.slice(1));
+    const { holds, doubts = [], order }: Contents = JSON.parse(text);
     const areNumbers = (list: number[]) => list.every(Number.isSafeInteger);
     const isOrder = order === null || (typeof order.id === "string" && areNumbers(order.seats));
-    return isOrder && holds.every(areNumbers) ? { holds, order } : undefined;
+    const isSound = isOrder && holds.every(areNumbers) && doubts.every(areNumbers);
+    return isSound ? { holds, doubts, order } : undefined;
   } catch {
     return undefined;
   }

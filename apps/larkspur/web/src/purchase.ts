@@ -2,6 +2,9 @@
 //
 // The tab remembers it from before it is sent until its end has been shown. A second order for the
 // same seats would fail on the first one's lock, and tell the buyer that nothing was charged.
+//
+// A server may delete a checkout, which cancels nothing, and a `start` after that is a second order.
+// So a failure shows that nothing was charged only if `start` was called once.
 
 import { RoostError } from "roost-client";
 import type { Reason, Stage } from "./api.js";
@@ -35,16 +38,27 @@ export async function newOrder({ roost, buyer }: Visit, seats: number[]): Promis
 /** Starts the order unless it has begun, and resolves with the stage that settled its seats. */
 export async function purchase(visit: Visit, order: Order): Promise<Stage | undefined> {
   const { roost, memory } = visit;
+  let isRepeat = memory.order !== null;
   memory.order = order;
   say("notice", "");
   try {
     while (!(await start(visit, order))) {
+      isRepeat = true;
       element("stale-order").hidden = false;
       await new Promise((resolve) => setTimeout(resolve, PAUSE_MS));
     }
     const stages = roost.object("checkout", order.id).watch("status", {}, warnBy("stale-order"));
     for await (const { result: status } of stages) {
-      if (status === null) continue;
+      // A card is declined only while the order has the seats, so no earlier one has bought them.
+      if (
+        status === null ||
+        (isRepeat && status.stage === "failed" && status.reason !== "declined")
+      ) {
+        const isSold = await hasTickets(visit, order);
+        say("notice", isSold ? describe({ stage: "sold" }, order) : describeDoubt(status));
+        memory.order = null;
+        return isSold ? { stage: "sold" } : (status ?? undefined);
+      }
       say("notice", describe(status, order));
       if (status.stage === "reserving" || status.stage === "paying") continue;
       memory.order = null;
@@ -55,7 +69,13 @@ export async function purchase(visit: Visit, order: Order): Promise<Stage | unde
   }
 }
 
-/** Says whether the order is known to have started. It starts only once, so this may be repeated. */
+async function hasTickets(visit: Visit, { seats }: Order): Promise<boolean> {
+  const { result } = await visit.roost.object("cart", cartId(visit)).read("tickets");
+  const bought = result.filter(({ sale }) => sale === visit.sale).flatMap((it) => it.seats);
+  return seats.every((seat) => bought.includes(seat));
+}
+
+/** Says whether the order is known to have started. This may be repeated. */
 async function start(visit: Visit, { id, seats }: Order): Promise<boolean> {
   const { roost, sale, memory, terms } = visit;
   // With no payment server the page acts as the box office, which only `roost dev` lets it do.
@@ -72,6 +92,11 @@ async function start(visit: Visit, { id, seats }: Order): Promise<boolean> {
     if (error.refused) memory.order = null;
     throw error;
   }
+}
+
+function describeDoubt(status: { reason: Reason } | null): string {
+  const what = status ? REASONS[status.reason] : "The shop has cleared this order away.";
+  return `${what} If you were charged, your tickets will show here, or it will be paid back.`;
 }
 
 function describe(status: Stage, order: Order): string {

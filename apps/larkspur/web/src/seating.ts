@@ -7,14 +7,14 @@ import { create, dollars, element, say, warnBy } from "./page.js";
 import { cartId, namesOf, newOrder, purchase } from "./purchase.js";
 import { timed, type Visit } from "./visit.js";
 
+const CHECK_EVERY_MS = 1_000;
+
 export class Seating {
   readonly #visit: Visit;
   readonly #holds: Holds;
   readonly #paint = drawHall((seat) => this.#pick(seat));
   /** Seats with a call in flight. A second hold would be refused as taken, by the first. */
   readonly #pending = new Set<number>();
-  /** When each seat was asked for, if no answer came. The buyer may hold it. */
-  readonly #unanswered = new Map<number, number>();
   #chart = "";
   #bought: number[] = [];
   #admitted = false;
@@ -26,6 +26,7 @@ export class Seating {
     say("price", dollars(visit.terms.seat_price_cents));
     element("buy").onclick = () => this.#buy();
     setInterval(() => this.#render(), 1000);
+    this.#checkDoubts();
   }
 
   admit(): void {
@@ -67,6 +68,7 @@ export class Seating {
     this.#pending.add(seat);
     try {
       if (this.#holds.has(seat)) {
+        this.#holds.doubt(seat);
         await timed(this.#seatMap.call("release", choice));
         this.#holds.remove([seat]);
       } else {
@@ -85,22 +87,37 @@ export class Seating {
 
   async #hold(seat: number): Promise<void> {
     const { buyer } = this.#visit;
-    const earlierAt = this.#unanswered.get(seat);
+    const wasDoubted = this.#holds.doubted.includes(seat);
+    if (wasDoubted) await this.#check(seat);
+    if (this.#holds.has(seat)) return;
     const askedAt = Date.now();
+    this.#holds.doubt(seat);
     try {
-      if (earlierAt !== undefined && askedAt < earlierAt + HOLD_MS) {
-        const { result } = await this.#seatMap.read("seat", { seat });
-        const isMine = result.state === "held" && result.buyer === buyer;
-        if (isMine) return this.#holds.add(seat, earlierAt);
-      }
-      this.#unanswered.set(seat, askedAt);
       await timed(this.#seatMap.call("hold", { buyer, seats: [seat], ttl_ms: HOLD_MS }));
       this.#holds.add(seat, askedAt);
-      this.#unanswered.delete(seat);
     } catch (error) {
-      if (error instanceof RoostError && error.refused) this.#unanswered.delete(seat);
+      // An earlier hold of the buyer's own may be what has taken the seat.
+      if (error instanceof RoostError && error.refused && !wasDoubted) this.#holds.remove([seat]);
       throw error;
     }
+  }
+
+  async #checkDoubts(): Promise<never> {
+    for (;;) {
+      for (const seat of this.#holds.doubted) {
+        // If the hall cannot say, the seat stays in doubt until the next round.
+        if (!this.#pending.has(seat)) await this.#check(seat).catch(() => {});
+      }
+      await new Promise((resolve) => setTimeout(resolve, CHECK_EVERY_MS));
+    }
+  }
+
+  async #check(seat: number): Promise<void> {
+    await this.#holds.check(seat, async () => {
+      const { result } = await this.#seatMap.read("seat", { seat });
+      return result.state === "held" && result.buyer === this.#visit.buyer;
+    });
+    this.#render();
   }
 
   async #buy(): Promise<void> {

@@ -81,8 +81,51 @@ test("a hold whose answer was lost is not called taken", async () => {
   await loseAnswerTo(ann, "hold");
   await button(ann, "A1, free").click();
   await ann.getByText("Something went wrong").waitFor();
-  await button(ann, "A1, held").click();
   await button(ann, "A1, mine").waitFor();
+  await ann.close();
+});
+
+test("a hold whose answer has not come is the buyer's after a reload, and at another site", async () => {
+  const ann = await enter("unanswered");
+  for (const [seat, leave] of [
+    ["A1", () => ann.reload()],
+    ["A2", () => switchSite(ann)],
+  ] as const) {
+    await ann.route("**/hold", (route) => void route.fetch().catch(() => {}));
+    await button(ann, `${seat}, free`).click();
+    await button(ann, `${seat}, held`).waitFor();
+    await leave();
+    await button(ann, `${seat}, mine`).waitFor();
+    await ann.getByText("You’re in").waitFor();
+  }
+  await ann.close();
+});
+
+test("a seat whose release got no answer is not shown as the buyer's", async () => {
+  const ann = await enter("released");
+  ann.off("pageerror", assert.fail);
+  await button(ann, "A1, free").click();
+  await button(ann, "A1, mine").waitFor();
+  await loseAnswerTo(ann, "release");
+  await button(ann, "A1, mine").click();
+  await ann.getByText("Something went wrong").waitFor();
+  await button(ann, "A1, free").waitFor();
+  await ann.close();
+});
+
+test("an order that was sold and cleared away while its buyer was gone is called sold", async () => {
+  const ann = await enter("cleared");
+  await ann.route("**/start", (route) => void route.fetch().catch(() => {}));
+  const sent = ann.waitForRequest("**/start");
+  await buy(ann, "A1");
+  await button(ann, "A1, bought").waitFor();
+  const shop = ann.url();
+  await ann.goto(`${urlOf(0)}/shop/terms`);
+  await ann.unroute("**/start");
+  const order = decodeURIComponent((await sent).url().split("/").at(-2) as string);
+  await through(0).object("checkout", order).delete();
+  await ann.goto(shop);
+  await ann.getByText("They’re yours: A1.").waitFor();
   await ann.close();
 });
 
