@@ -11,7 +11,7 @@ Covers `storage/set-aside-fills-disk`. Found by the model tester of storage.
 
 **Set aside.** Letting such a node fall silent, as one with a hung disk does. A healthy node with a fairly full disk that was picked for one repair would then leave all its other shards.
 
-**Cost.** A disk with under 1.5 GiB free, or under 19% of a small one, takes no new shard until it has room.
+**Cost.** A disk with under 1.5 GiB free, or under 19% of a small one, takes no large shard until it has room. At first it took none, which [blocked repairs](full-spare-blocks-repair.md).
 
 **Test.** `data_that_was_set_aside_is_released_on_a_disk_that_is_over_half_full`, which was expected to fail.
 The tester's script wants the node healthy before the data is released, for which no room exists. A copy that deletes the data when told to, and then wants health, holds.

@@ -3,6 +3,7 @@
 //! Timers, messages and the results of effects go on, so that what was begun ends.
 
 use roost_sdk::runtime::Changes;
+use roost_types::request::Request;
 
 use crate::leader::Owner;
 use crate::object::Object;
@@ -10,11 +11,18 @@ use crate::object::Object;
 /// A turn that removes rows may write this much beside, such as a list's new start.
 const BOOKKEEPING_BYTES: usize = 256;
 
-pub fn adds_data(Changes { delete, rows, timers, messages, effects }: &Changes) -> bool {
+/// Even a refusal adds data if it is kept under a key. A read may migrate its object, once.
+pub fn adds_data(object: &Object, request: &Request, changes: &Changes) -> bool {
+    let Changes { delete, rows, timers, messages, effects } = changes;
     let written = rows.iter().filter_map(|(key, value)| Some(key.len() + value.as_ref()?.len()));
-    let removes = *delete || rows.values().any(Option::is_none);
+    let written: usize = written.sum();
     let adds_work = timers.values().any(Option::is_some) || messages.len() + effects.len() > 0;
-    adds_work || written.sum::<usize>() > if removes { BOOKKEEPING_BYTES } else { 0 }
+    let removes = object.header.schema.is_some() && (*delete || rows.values().any(Option::is_none));
+    let adds_rows = match removes || (*delete && object.is_kept()) {
+        true => written > BOOKKEEPING_BYTES,
+        false => written > 0 || request.key.is_some(),
+    };
+    request.operation.writes() && (adds_work || adds_rows)
 }
 
 impl Owner<'_> {

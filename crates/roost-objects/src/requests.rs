@@ -157,7 +157,7 @@ impl Owner<'_> {
                 }
             };
         }
-        if adds_data(&changes) && !self.may_grow(object) {
+        if adds_data(object, &serving.delivery.request, &changes) && !self.may_grow(object) {
             return self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::DiskFull));
         }
         if !self.tasks().has_room_for_request(object, &changes) {

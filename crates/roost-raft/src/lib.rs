@@ -149,13 +149,14 @@ impl Shards {
             cx.now = cx.clock.now();
         }
         self.check_pause(cx);
-        if cx.clock.shuns(from, message.clock) {
-            return;
-        }
         let host = &mut self.host;
         host.peers.on_message(cx.now.instant, sender);
         if message.ping {
             host.outbox.answer_ping(from);
+        }
+        // It is still echoed, or it would get no reading that could bring it back.
+        if cx.clock.shuns(from, message.clock) {
+            return;
         }
         for part in message.messages {
             let shard = part.shard;

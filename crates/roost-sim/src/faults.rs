@@ -105,6 +105,14 @@ impl Sim {
         self.finish_writing(id);
     }
 
+    /// Tells the node's process how full its disk is.
+    pub fn set_room(&mut self, id: NodeId, room: roost_core::storage::Room) {
+        self.deliver(
+            id,
+            roost_core::io::Input::Disk(roost_core::storage::DiskEvent::Room(room)).into(),
+        );
+    }
+
     pub fn copy_disk(&self, id: NodeId) -> MemoryDisk {
         self.machines[id.0 as usize].disk.clone()
     }

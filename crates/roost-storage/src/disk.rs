@@ -58,6 +58,6 @@ pub enum Room {
     Ample,
     /// What is left is for deletions, and for work that has begun.
     Short,
-    /// Nor is there any for a copy of a shard.
+    /// Nor is there any for a large copy of a shard.
     Last,
 }

@@ -81,6 +81,8 @@ pub struct Storage {
     /// Since when a read of the store has been seen to be open.
     reading_since: Option<Instant>,
     room: Room,
+    /// What has been installed since the disk came to its last room.
+    copied_into_last_bytes: usize,
     wal: Wal,
     tracker: Tracker,
     checkpoint_bytes: usize,
@@ -125,6 +127,7 @@ impl Storage {
             reads,
             reading_since: None,
             room: Room::Ample,
+            copied_into_last_bytes: 0,
             wal,
             tracker,
             checkpoint_bytes,
@@ -192,7 +195,7 @@ impl Storage {
                 let old = self.replace_store(store);
                 self.discard((written, old));
             }
-            DiskEvent::Room(room) => self.room = room,
+            DiskEvent::Room(room) => (self.room, self.copied_into_last_bytes) = (room, 0),
             DiskEvent::Merged(store) => {
                 let old = self.replace_store(store);
                 self.discard(old);
@@ -215,8 +218,9 @@ impl Storage {
     }
 
     /// Pieces of a copy can come faster than checkpoints take them, and can be more than the disk holds.
+    /// Small shards fit even in the last room.
     pub fn takes_copies(&self) -> bool {
-        !self.is_behind() && self.room != Room::Last
+        !self.is_behind() && self.copied_into_last_bytes < self.checkpoint_bytes / 2
     }
 
     pub fn checkpointing_since(&self) -> Option<Instant> {
@@ -294,6 +298,9 @@ impl Storage {
     /// Applies an entry or a chunk of a copy, on a member that lacks some of the shard's rows. It
     /// pins no view, since a reader would take that part for the whole.
     pub fn install(&mut self, shard: ShardId, index: LogIndex, rows: &WriteSet) {
+        if self.room == Room::Last {
+            self.copied_into_last_bytes += rows.len();
+        }
         self.apply(shard, index, rows);
         self.rows(shard).pins = Pins::default();
     }

@@ -14,8 +14,12 @@ const CHECKPOINT_BYTES: u64 = 128 << 20;
 const MIN_CHECKPOINTS_PER_DISK: u64 = 64;
 const MIN_CHECKPOINT_BYTES: u64 = 1 << 20;
 
-/// Growth ends while there is room for those ten and some more: 2 GiB, or a quarter of a small disk.
+/// Copies end while there is room for those ten, and growth sooner: at 2 GiB, or a quarter of a small disk.
+const CHECKPOINTS_KEPT_FROM_COPIES: u64 = 12;
 const CHECKPOINTS_RESERVED: u64 = 16;
+
+/// What the shards have in flight does not shrink with the disk. A tiny one keeps half instead.
+const LEAST_RESERVE_BYTES: u64 = 192 << 20;
 
 #[derive(Clone, Copy)]
 pub(super) struct DiskSpace {
@@ -36,10 +40,11 @@ impl DiskSpace {
     }
 
     pub fn room(self) -> Room {
-        let reserve = CHECKPOINTS_RESERVED * self.checkpoint_bytes();
+        let least = LEAST_RESERVE_BYTES.min(self.size_bytes / 2);
+        let reserve = least.max(CHECKPOINTS_RESERVED * self.checkpoint_bytes());
         match self.free_bytes {
             free if free >= reserve => Room::Ample,
-            free if free >= reserve * 3 / 4 => Room::Short,
+            free if free >= CHECKPOINTS_KEPT_FROM_COPIES * self.checkpoint_bytes() => Room::Short,
             _ => Room::Last,
         }
     }

@@ -13,6 +13,9 @@ use super::outages::Outages;
 use super::outbox::RaftOutbox;
 use crate::roster;
 
+/// A node says nothing more of its disk once it is no member, so this must outlast another's copy.
+const SHORTAGE_REMEMBERED: Duration = Duration::from_secs(300);
+
 const PING_INTERVAL: Duration = Duration::from_millis(600);
 
 /// A node is down after this long without an answer, and up after this long with no such gap.
@@ -60,6 +63,8 @@ struct Peer {
     jitter: Duration,
     lapses: Lapses,
     outages: Outages,
+    /// When it last said that its disk is nearly full.
+    short_of_room_at: Option<Instant>,
     /// When this node, as a leader, last asked it something.
     asked_at: Option<Instant>,
     /// Whether it says that this node limps, and when it last did as a leader.
@@ -195,6 +200,16 @@ impl Peers {
     /// Whether the node has lately gone down again and again, so that another is the better choice.
     pub fn keeps_failing(&self, now: Instant, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.outages.are_frequent(now))
+    }
+
+    pub fn on_short_of_room(&mut self, now: Instant, node: NodeId) {
+        self.peers.entry(node).or_default().short_of_room_at = Some(now);
+    }
+
+    /// Whether a copy to the node may never end.
+    pub fn is_poor_spare(&self, now: Instant, node: NodeId) -> bool {
+        let short_at = self.peers.get(&node).and_then(|peer| peer.short_of_room_at);
+        self.keeps_failing(now, node) || short_at.is_some_and(|at| now - at < SHORTAGE_REMEMBERED)
     }
 
     /// Whether the node has answered a recent ping. Unlike [`Self::reach`], it asks for no probation.

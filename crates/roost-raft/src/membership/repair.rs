@@ -6,7 +6,7 @@
 //! the same way, and goes first, but only once while failed voters are being replaced.
 //!
 //! While a voter has failed, ending a copy matters more than where it goes. So the shard keeps the
-//! learner that it has, and passes over nodes that keep failing. It moves to the nearest afterwards.
+//! learner that it has, and passes over nodes that keep failing or have little room. It moves to the nearest afterwards.
 
 use roost_types::Context;
 use roost_types::bugs::Bug;
@@ -35,7 +35,7 @@ enum RepairPlan {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Choice {
     Any,
-    /// None that keeps failing.
+    /// None that keeps failing, or has little room.
     Reliable,
 }
 
@@ -212,7 +212,7 @@ impl<'a> Repair<'a> {
         let learner = current.learner.filter(|&node| Some(node) != missed);
         let under_way = learner.and_then(|node| Some((node, self.failed_voter_for(node)?)));
         if let Some((incoming, outgoing)) = under_way
-            && !host.peers.keeps_failing(now, incoming)
+            && !host.peers.is_poor_spare(now, incoming)
         {
             match host.peers.reach(now, &mut host.outbox, incoming) {
                 Reachability::Up => return RepairPlan::Swap { incoming, outgoing },
@@ -273,7 +273,7 @@ impl<'a> Repair<'a> {
                 || missed == Some(node)
                 || !is_allowed
                 || !roster::is_active(map, node)
-                || (choice == Choice::Reliable && host.peers.keeps_failing(now, node))
+                || (choice == Choice::Reliable && host.peers.is_poor_spare(now, node))
             {
                 Reachability::Down
             } else {

@@ -87,6 +87,7 @@ impl Replica {
                 leadership.on_reject(cx, host, member, from, reject);
             }
             (Rpc::ShortOfRoom, Role::Leading(leadership)) if is_current => {
+                host.peers.on_short_of_room(cx.now.instant, from.node);
                 leadership.on_short_of_room(from.node);
             }
             (Rpc::Report { index, gateway }, Role::Following(follower)) if is_current => {

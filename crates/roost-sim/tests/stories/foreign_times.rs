@@ -1,6 +1,8 @@
 //! A time that has gone wrong elsewhere does not take healthy members along when their clocks jump.
 
+use roost_core::codec;
 use roost_core::ids::{NodeId, ObjectKey};
+use roost_core::io::PeerMessage;
 use roost_sim::{Seed, Sim, metros, object_key, secs};
 use serde_json::json;
 
@@ -96,4 +98,24 @@ fn an_old_leader_that_follows_a_jump_frees_no_seat() {
     assert_ne!(sim.owner(&hall), Some(old));
     assert_eq!(chart(&mut sim, &hall), "h.");
     hold(&mut sim, &hall, 1);
+}
+
+// The last release comes back only by what it reads of the others' clocks, and a reading needs an echo.
+#[test]
+fn an_old_member_that_is_cut_off_for_its_time_is_still_echoed() {
+    let (mut sim, hall) = hall_with_a_hold(&[5]);
+    let old = sim.others(&[sim.owner(&hall).unwrap()])[0];
+    sim.pass_off_as_old(old);
+    sim.nodes().for_each(|id| sim.step_clock(id, JUMP_MS));
+    sim.run_for(secs(1));
+    sim.follow_clocks(old);
+    sim.run_for(secs(15));
+    let began = sim.core(old).unwrap().context().now.instant;
+    let packets = sim.tap(|sim| sim.run_for(secs(3)));
+    let to_old = packets.iter().filter(|packet| packet.to == old);
+    let mut messages = to_old.flat_map(|it| codec::decode::<Vec<PeerMessage>>(&it.bytes).unwrap());
+    assert!(messages.any(|message| match message {
+        PeerMessage::Shard(message) => message.echo.is_some_and(|echo| echo.at >= began),
+        PeerMessage::Route(_) => false,
+    }));
 }

@@ -17,6 +17,7 @@ mod failed_work;
 mod failover;
 mod far_objects;
 mod foreign_times;
+mod full_disks;
 mod full_networks;
 mod full_nodes;
 mod guarded_halls;

@@ -22,7 +22,7 @@ impl ClusterClock {
         }
     }
 
-    /// Whether the message that bears this report must be dropped.
+    /// Whether the shards must ignore the message that bears this report.
     pub fn shuns(&self, peer: NodeId, report: ClockReport) -> bool {
         if !self.old_peers.contains(&peer) {
             return false;

@@ -1,0 +1,127 @@
+//! What shards do while their disks are nearly full.
+
+use roost_core::request::{IdempotencyKey, Operation, Problem, Request};
+use roost_core::storage::Room;
+use roost_sdk::{App, Cell, State, class};
+use roost_sim::{Seed, Sim, metros, object_key, plain_request, secs};
+use serde_json::json;
+
+use crate::failed_work::deploy;
+use crate::raw::{answer, read, write, write_request};
+
+#[derive(State)]
+struct Note {
+    text: Cell<String>,
+}
+
+#[class]
+impl Note {
+    pub fn set(&mut self, text: String) {
+        self.text.set(&text);
+    }
+
+    pub fn touch(&mut self) {}
+
+    pub fn get(&self) -> String {
+        self.text.get()
+    }
+}
+
+#[derive(State)]
+struct NewerNote {
+    text: Cell<String>,
+}
+
+#[class(name = "note", schema = 2)]
+impl NewerNote {
+    #[roost(migrate)]
+    fn migrate(&mut self, _from: u32) {
+        self.text.set(&self.text.get().to_uppercase());
+    }
+
+    pub fn get(&self) -> String {
+        self.text.get()
+    }
+}
+
+fn with_a_note(sites: usize, text: &str) -> Sim {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[sites]), 1);
+    deploy(&mut sim, App::new().with_class::<Note>());
+    let gateway = sim.node("nyc1");
+    write(&mut sim, gateway, &object_key("note", "a@nyc1"), "set", json!({"text": text}));
+    sim
+}
+
+fn fill(sim: &mut Sim, sites: &[&str]) {
+    sites.iter().for_each(|site| sim.set_room(sim.node(site), Room::Short));
+    sim.run_for(secs(2));
+}
+
+fn is_refused(sim: &mut Sim, request: Request) -> bool {
+    match sim.request(sim.node("nyc1"), request).unwrap().answer {
+        Err((Problem::DiskFull, _)) => true,
+        other => other.map(|_| false).unwrap(),
+    }
+}
+
+#[test]
+fn a_shard_refuses_growth_once_it_lacks_three_members_with_room() {
+    let (mut sim, note) = (with_a_note(5, "a"), object_key("note", "a@nyc1"));
+    let set = || write_request(&note, "set", json!({"text": "b"}));
+    fill(&mut sim, &["nyc2", "nyc3"]);
+    assert!(!is_refused(&mut sim, set()));
+    fill(&mut sim, &["nyc4"]);
+    assert!(is_refused(&mut sim, set()));
+    sim.set_room(sim.node("nyc2"), Room::Ample);
+    sim.run_for(secs(2));
+    assert!(!is_refused(&mut sim, set()));
+}
+
+#[test]
+fn a_full_shard_keeps_no_key_but_that_of_a_removal() {
+    let (mut sim, note) = (with_a_note(5, "a"), object_key("note", "a@nyc1"));
+    let keyed = |text: &str, request| Request {
+        key: Some(IdempotencyKey { text: text.to_owned(), sequence: 0 }),
+        ..request
+    };
+    let touch = || write_request(&note, "touch", json!({}));
+    fill(&mut sim, &["nyc1", "nyc2", "nyc3"]);
+    assert!(!is_refused(&mut sim, touch()));
+    assert!(is_refused(&mut sim, keyed("touch", touch())));
+    let gateway = sim.node("nyc1");
+    answer(&mut sim, gateway, keyed("delete", plain_request(&note, Operation::Delete)));
+    assert_eq!(read(&mut sim, gateway, &note, "get", json!({})), "");
+}
+
+#[test]
+fn a_full_shard_answers_a_read_that_migrates_its_object() {
+    let mut sim = with_a_note(5, "a");
+    deploy(&mut sim, App::new().with_class::<NewerNote>());
+    fill(&mut sim, &["nyc1", "nyc2", "nyc3"]);
+    let gateway = sim.node("nyc1");
+    assert_eq!(read(&mut sim, gateway, &object_key("note", "a@nyc1"), "get", json!({})), "A");
+}
+
+#[test]
+fn a_dead_member_is_replaced_though_the_nearest_spare_has_no_room() {
+    // A small shard fits all the same. A large one goes to the next spare.
+    for (sites, large_notes) in [(6, 0), (7, 20)] {
+        let (mut sim, note) = (with_a_note(sites, "a"), object_key("note", "a@nyc1"));
+        let (gateway, text) = (sim.node("nyc1"), json!({"text": "x".repeat(100_000)}));
+        for id in 0..large_notes {
+            write(
+                &mut sim,
+                gateway,
+                &object_key("note", &format!("{id}@nyc1")),
+                "set",
+                text.clone(),
+            );
+        }
+        let dead = sim.node("nyc5");
+        sim.set_room(sim.node("nyc6"), Room::Last);
+        sim.crash(dead);
+        sim.run_for(secs(30));
+        let members = sim.members(&note);
+        assert!(!members.contains(&dead), "{sites} sites: {members:?}");
+    }
+}
