@@ -60,6 +60,8 @@ def run(name: str) -> Figures:
         figures["sent_late_ms"] = report["send_delay"]["p99_ms"]
     if report["unanswered"]:
         figures["unanswered"] = report["unanswered"]
+    if report.get("unsent"):
+        figures["unsent"] = report["unsent"]
     return {key: rounded(value) for key, value in figures.items()}
 
 

@@ -55,7 +55,7 @@ pub fn demo(dir: &Path) -> Result<bool> {
     let report = engine::run("demo", &Demo, &options)?.context("the demo has no followers")?;
     let sold = report.findings[SOLD] as u32;
     print!("{}", fmt::from_fn(|f| summarize(&report, sold, f)));
-    Ok(report.passed && sold == SEATS && report.figures.unanswered == 0)
+    Ok(report.passed && sold == SEATS && report.figures.unanswered + report.figures.unsent == 0)
 }
 
 fn summarize(report: &Report, sold: u32, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -91,6 +91,8 @@ pub struct Sample {
     pub due: Micros,
     pub owner: Option<Site>,
     pub operation: Operation,
+    /// The generator had too many requests in flight, so the cluster never saw this one.
+    pub is_unsent: bool,
 }
 
 impl Sample {
@@ -145,6 +147,6 @@ impl Sample {
             outcome: Outcome::Answered { reply: Reply::Null, version: due + 1 },
         };
         let object = Object::new(Class::Register, 'r', 0, 0);
-        Self { object, site, due, owner: Some(owner), operation }
+        Self { object, site, due, owner: Some(owner), operation, is_unsent: false }
     }
 }

@@ -159,6 +159,13 @@ impl<'a, C: Simulated> Clients<'a, C> {
         let Job { site, object, call, mode, .. } = job;
         let session = Some(site as u32);
         let operation = Operation { call, mode, session, key: None, sent, ended, outcome };
-        self.recorder.record(&Sample { object, site, due: sent, owner, operation });
+        self.recorder.record(&Sample {
+            object,
+            site,
+            due: sent,
+            owner,
+            operation,
+            is_unsent: false,
+        });
     }
 }

@@ -91,6 +91,7 @@ impl<'a> Causes<'a> {
         let meanwhile = sample.due.saturating_sub(SETTLING)..=sample.operation.ended;
         let known = self.answered.get(&client).filter(|(since, _)| *since <= sample.due);
         match () {
+            () if sample.is_unsent => Cause::GeneratorLate,
             () if sample.version().is_none() => Cause::Unanswered,
             () if sample.latency_ms() - sample.send_delay_ms() < GOAL_MS => Cause::GeneratorLate,
             () if is_detoured(second + ONSET_SECONDS) && !is_detoured(second - ONSET_SECONDS) => {

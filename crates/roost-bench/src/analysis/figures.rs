@@ -45,7 +45,10 @@ impl Kind {
 #[derive(Debug, Serialize)]
 pub struct Figures {
     pub requests: u64,
+    /// Sent, and given no answer.
     pub unanswered: u64,
+    /// Given up by the generator.
+    pub unsent: u64,
     pub acknowledged_writes: u64,
     /// Of writes and owner reads.
     pub near_share: f64,
@@ -103,6 +106,7 @@ pub struct Tally {
     send_delay: Latencies,
     most_owner_changes: u64,
     unanswered: u64,
+    unsent: u64,
     acknowledged_writes: u64,
     writes_under_goal: u64,
     under_goal: u64,
@@ -122,6 +126,7 @@ impl Tally {
             send_delay: Latencies::default(),
             most_owner_changes: 0,
             unanswered: 0,
+            unsent: 0,
             acknowledged_writes: 0,
             writes_under_goal: 0,
             under_goal: 0,
@@ -173,7 +178,8 @@ impl Tally {
         } else if sample.needs_owner() && !sample.is_write() {
             time(Kind::OwnerReads, ms);
         }
-        self.unanswered += u64::from(ms.is_infinite());
+        self.unanswered += u64::from(ms.is_infinite() && !sample.is_unsent);
+        self.unsent += u64::from(sample.is_unsent);
         self.acknowledged_writes += u64::from(writes && ms.is_finite());
         self.writes_under_goal += u64::from(writes && ms < GOAL_MS);
         self.under_goal += u64::from(ms < GOAL_MS);
@@ -191,6 +197,7 @@ impl Tally {
         Figures {
             requests: all.count,
             unanswered: self.unanswered,
+            unsent: self.unsent,
             acknowledged_writes: self.acknowledged_writes,
             near_share: share(self.near, self.needing_owner),
             writes_under_10_ms_share: share(self.writes_under_goal, writes),

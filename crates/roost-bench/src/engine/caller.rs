@@ -90,7 +90,7 @@ impl Caller {
         };
         let (call, mode, session) = (job.call.clone(), job.mode, Some(session));
         let operation = Operation { call, mode, session, key: None, sent, ended, outcome };
-        Sample { object: job.object, site: job.site, due, owner, operation }
+        Sample { object: job.object, site: job.site, due, owner, operation, is_unsent: false }
     }
 
     fn outcome_of(&self, error: &Error) -> Outcome {
@@ -109,13 +109,16 @@ impl Caller {
         }
     }
 
-    /// Records a job that was never sent, as one that got no answer.
+    /// Records a job that was never sent. It is as late as one that got no answer, or a run that
+    /// overloads the generator would look good.
     pub fn give_up(&self, job: &Job, due: Micros) {
-        let (gateway, cause) = (String::new(), "too many requests in flight".to_owned());
-        let error =
-            Error::Unreachable { gateway, cause, outcome: roost_client::Outcome::NotApplied };
+        let (call, mode, session) = (job.call.clone(), job.mode, Some(self.session));
+        let (ended, outcome) = (self.run.clock.now(), Outcome::NotApplied);
+        let operation = Operation { call, mode, session, key: None, sent: due, ended, outcome };
+        let (object, site) = (job.object, job.site);
+        let sample = Sample { object, site, due, owner: None, operation, is_unsent: true };
         self.run.live.note_unsent();
-        self.recorder.borrow_mut().record(&self.sample(job, self.session, [due; 2], Err(error)));
+        self.recorder.borrow_mut().record(&sample);
     }
 }
 

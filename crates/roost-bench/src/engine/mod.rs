@@ -2,11 +2,11 @@
 
 mod caller;
 mod fleet;
-#[cfg(test)]
-mod known_bugs;
 mod padding;
 mod schedule;
 mod senders;
+#[cfg(test)]
+mod tests;
 
 use std::pin::pin;
 use std::sync::Arc;

@@ -22,7 +22,7 @@ use crate::world::Site;
 
 /// A rate at which a thread is mostly idle, and so sends on time.
 const RATE_PER_THREAD: f64 = 5_000.0;
-/// Requests that one thread keeps in flight at most. Beyond it they are recorded as unanswered.
+/// Requests that one thread keeps in flight at most. Beyond it they are recorded as unsent.
 const MAX_IN_FLIGHT: usize = 50_000;
 /// Requests in flight for each client while objects are set up or read back.
 const BULK_IN_FLIGHT: usize = 64;

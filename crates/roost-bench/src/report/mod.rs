@@ -122,7 +122,7 @@ impl Setting {
 impl Report {
     pub fn new(setting: Setting, observed: Observed, account: Account, outcome: Outcome) -> Self {
         let (Outcome { figures, findings, check }, troubles) = (outcome, account.troubles);
-        let answered = (figures.requests - figures.unanswered) as f64;
+        let answered = (figures.requests - figures.unanswered - figures.unsent) as f64;
         let writes = figures.acknowledged_writes.max(1) as f64;
         let costs = observed.usage.map(|usage| Costs {
             requests_per_core_second: answered / usage.cpu_seconds,

@@ -19,10 +19,11 @@ impl Report {
         )?;
         writeln!(
             f,
-            "{:.0} answers/s for {measured_seconds} s ({load}), {} unanswered, {:.1}% of links slow \
-             ({:.1} aimed)",
+            "{:.0} answers/s for {measured_seconds} s ({load}), {} unanswered, {} unsent, \
+             {:.1}% of links slow ({:.1} aimed)",
             self.rate,
             self.figures.unanswered,
+            self.figures.unsent,
             self.setting.slow_links_percent,
             self.setting.slow_links_aimed
         )?;

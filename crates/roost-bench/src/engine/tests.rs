@@ -1,4 +1,4 @@
-//! Bugs of the generator that are still open. Each test fails once its bug is gone.
+//! What the figures say of a generator that cannot keep up.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -17,8 +17,7 @@ use crate::world::World;
 
 /// The generator has too many requests in flight, and gives one up without sending it.
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_a_request_that_was_never_sent_does_not_count_as_unanswered() {
+async fn a_request_that_was_never_sent_does_not_count_as_unanswered() {
     let (clock, sample_log) = (Clock::showing(0, Instant::now()), SampleLog::new().unwrap());
     let run = Arc::new(Run::new(World::without_nodes(), "test".into(), clock, 0, &[0]));
     let caller = Caller {
@@ -42,5 +41,7 @@ async fn known_bug_a_request_that_was_never_sent_does_not_count_as_unanswered() 
         usage: None,
     };
     let figures = analysis.of(sample_log.finish().unwrap(), None, None).unwrap().figures;
-    assert!(figures.unanswered == 0, "KNOWN BUG: the cluster is blamed for it");
+    assert!(figures.unanswered == 0, "the cluster is blamed for it");
+    assert_eq!((figures.requests, figures.unsent), (2, 1));
+    assert_eq!(figures.requests_under_10_ms_share, 0.5, "it still counts as late");
 }
