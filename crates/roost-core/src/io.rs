@@ -58,6 +58,8 @@ pub enum Input {
     Stop,
     /// Several times a second while the node has work. Without it the node counts as calm.
     Load(Load),
+    /// After each long round. Without it the node is never overworked.
+    HeldUp(roost_types::HoldUp),
     /// An operator says that the wall clocks are right, which are about this many milliseconds ahead
     /// of the cluster's time.
     AcceptTime(i64),

@@ -26,7 +26,7 @@ pub use roost_objects::{self as owner, placement};
 pub use roost_raft as shard;
 pub use roost_storage::{self as storage, copier};
 pub use roost_types::{
-    Context, Counters, background, bugs, cluster, codec, collections, ids, request, time,
+    Context, Counters, HoldUp, background, bugs, cluster, codec, collections, ids, request, time,
     token_bucket, trace, wire,
 };
 

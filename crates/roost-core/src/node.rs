@@ -118,6 +118,7 @@ impl Node {
                 router.undrain();
             }
             Input::Load(load) => owners.on_load(cx, load),
+            Input::HeldUp(hold_up) => cx.overwork.note(cx.now.instant, hold_up),
             Input::Deployed(agreement) => owners.on_deployed(agreement),
             Input::AcceptTime(by_ms) => {
                 cx.clock.accept_jump(by_ms);

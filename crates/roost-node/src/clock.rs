@@ -65,6 +65,11 @@ pub fn shift_wall(offset_ms: i64) {
     WALL_OFFSET_MS.store(offset_ms, Relaxed);
 }
 
+/// The processor time that the calling thread has used.
+pub fn thread_time() -> Duration {
+    Duration::from_nanos(nanos(ClockId::ThreadCPUTime))
+}
+
 fn nanos(clock: ClockId) -> u64 {
     let time = clock_gettime(clock);
     time.tv_sec as u64 * NANOS_PER_SECOND + time.tv_nsec as u64

@@ -264,7 +264,7 @@ impl Shards {
         }
         self.host.storage.flush(cx.now.instant);
         if heartbeat {
-            self.host.peers.review(now);
+            self.host.peers.review(cx);
             cx.clock.set_shards(
                 self.members().flat_map(|it| it.member().state.log().membership().sides()),
             );

@@ -318,6 +318,8 @@ impl Sim {
         let calls = work.requests + process.node.context().counters.turns - turns_before;
         let load = took.and_then(|took| process.meter.on_round(self.now, took, calls));
         process.inbox.extend(load.map(|load| Input::Load(load).into()));
+        let hold_up = took.and_then(|took| roost_core::HoldUp::of(took, Duration::ZERO));
+        process.inbox.extend(hold_up.map(|it| Input::HeldUp(it).into()));
         let idle = !worked && outputs.is_empty() && process.node.wake_at() <= now.instant;
         let has_flushed = u32::from(!process.owes_flush);
         process.idle_steps = if idle { process.idle_steps + has_flushed } else { 0 };

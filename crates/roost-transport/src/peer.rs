@@ -221,12 +221,13 @@ impl Link {
         (is_slow && self.is_worth_checking(cx)).then(|| table.rtt(cx, path))
     }
 
-    /// Behind a full network every link looks slow.
+    /// Behind a full network or a full thread every link looks slow.
     fn is_worth_checking(&self, cx: &Context) -> bool {
         self.selector.table.is_short(cx)
             && self.peer_start.is_some()
             && self.was_used_within(cx.now.instant, AWAITED)
             && !(self.is_gone() || self.rtt.is_congested() || cx.must_spare_network())
+            && !cx.is_overworked()
     }
 
     /// When to send a packet just for the trial. `None` if one is about to leave anyway.

@@ -9,6 +9,7 @@ use crate::Counters;
 use crate::background::Scheduler;
 use crate::cluster::{ClusterMap, Distances};
 use crate::ids::{Incarnation, NodeId, SiteId};
+use crate::overwork::Overwork;
 use crate::time::{ClusterClock, Instant, Now};
 
 const SPARE_NETWORK_FOR: Duration = Duration::from_secs(5);
@@ -30,6 +31,7 @@ pub struct Context {
     /// When this node's network was last found full.
     pub congested_at: Option<Instant>,
     pub distances: Distances,
+    pub overwork: Overwork,
     /// After this many turns, timers that set each other for now hold up no delete.
     pub longest_chain: u32,
 }
@@ -54,6 +56,7 @@ impl Context {
             scheduler: Scheduler::default(),
             congested_at: None,
             distances: Distances::default(),
+            overwork: Overwork::default(),
             longest_chain: LONGEST_CHAIN,
         }
     }
@@ -67,6 +70,12 @@ impl Context {
     /// Whether work that only saves time later should wait, since the network has lately been full.
     pub fn must_spare_network(&self) -> bool {
         self.congested_at.is_some_and(|at| self.now.instant - at < SPARE_NETWORK_FOR)
+    }
+
+    /// Whether its own work has lately made this node slow, so that it should not blame its health or
+    /// its links.
+    pub fn is_overworked(&self) -> bool {
+        self.overwork.is_overworked(self.now.instant)
     }
 
     pub fn site(&self) -> SiteId {

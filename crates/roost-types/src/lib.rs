@@ -13,6 +13,7 @@ pub mod collections;
 mod context;
 mod counters;
 pub mod ids;
+mod overwork;
 pub mod request;
 pub mod rows;
 pub mod time;
@@ -23,4 +24,5 @@ pub mod wire;
 
 pub use context::Context;
 pub use counters::Counters;
+pub use overwork::HoldUp;
 pub use turn::{PreparedTurn, TurnResult};

@@ -6,6 +6,7 @@
 
 mod affinity;
 mod cores;
+mod hold_ups;
 mod link_thread;
 mod rest;
 mod scaling;
@@ -29,6 +30,7 @@ use crate::turns::Ran;
 use crate::workers::{Answers, Asker};
 use crate::{Handle, effects};
 use cores::Cores;
+use hold_ups::HoldUps;
 use link_thread::{Command, LinkThread};
 use rest::Rest;
 pub use threads::drive;
@@ -46,6 +48,7 @@ pub struct Driver {
     disks: Disks,
     alarm: Alarm,
     cores: Cores,
+    hold_ups: HoldUps,
     clients: HashMap<ClientId, Asker>,
     answers: Answers,
     next_client: u64,
@@ -77,6 +80,7 @@ impl Driver {
             disks,
             alarm: Alarm::new()?,
             cores: Cores::default(),
+            hold_ups: HoldUps::default(),
             clients: HashMap::default(),
             answers: Answers::default(),
             next_client: 0,
@@ -107,7 +111,9 @@ impl Driver {
                 self.mid_round = Some(began);
                 return Poll::Ready(pause);
             }
+            let due = began.min(self.core_due);
             self.end_round(&mut core, began);
+            self.inputs.extend(self.hold_ups.end_round(due).map(Input::HeldUp));
         }
         self.fit_threads();
         let (links_due, now) = (self.links.transmit(), clock::instant());

@@ -4,7 +4,7 @@
 //! restarted, again and again. It cannot judge that itself, since from inside a cut looks like
 //! everybody else's failure, and a restart forgets. But every node follows several leaders, who ask
 //! it something all the time. So each of them counts the [`Lapses`] in its answers and tells it
-//! their verdict, and it limps if most say so.
+//! their verdict, and it limps if most say so, unless it knows that it is only overworked.
 //!
 //! Safety does not depend on any of this.
 

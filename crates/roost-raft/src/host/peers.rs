@@ -117,7 +117,8 @@ impl Peers {
     }
 
     /// Decides which peers limp, and whether this node does. Called at each heartbeat.
-    pub fn review(&mut self, now: Instant) {
+    pub fn review(&mut self, cx: &Context) {
+        let now = cx.now.instant;
         let is_recent = |at: Instant| now - at < PROBATION;
         let mut losses = Vec::new();
         for peer in self.peers.values_mut() {
@@ -132,7 +133,8 @@ impl Peers {
 
         let verdicts = self.peers.values().filter_map(|peer| peer.verdict);
         let verdicts = verdicts.filter(|&(_, at)| is_recent(at)).map(|(limps, _)| limps);
-        let was_limping = std::mem::replace(&mut self.is_limping, is_majority(verdicts));
+        let limps = is_majority(verdicts) && !cx.is_overworked();
+        let was_limping = std::mem::replace(&mut self.is_limping, limps);
         match (was_limping, self.is_limping) {
             (false, true) => tracing::warn!("this node limps, and hands over the shards it leads"),
             (true, false) => tracing::info!("this node no longer limps"),
@@ -151,7 +153,7 @@ impl Peers {
         self.peers.get(&node).is_some_and(is_watched) && !cx.must_spare_network()
     }
 
-    /// Whether most of this node's leaders say that it limps.
+    /// Whether most of this node's leaders say that it limps, and its own work does not explain that.
     pub fn is_limping(&self) -> bool {
         self.is_limping
     }

@@ -92,6 +92,10 @@ impl Siting {
         if cx.distances.is_calm() || cx.must_spare_network() || members.len() < QUORUM {
             return None;
         }
+        // Its requests are late for their number, and would be as late at any other leader.
+        if cx.is_overworked() {
+            return Some(here);
+        }
         let late = |leader| self.late_share(leader, members, |a, b| cx.measured_rtt(a, b));
         let harm = late(home) - self.late_share(home, members, |a, b| cx.map.rtt(a, b));
         if harm < if home == here { MARGIN } else { MARGIN / 2.0 } {

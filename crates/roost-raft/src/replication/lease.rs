@@ -25,6 +25,8 @@ use crate::timing::{HEARTBEAT, HEARTBEATS_PER_BROADCAST, RENEWAL_GAP, RequestRat
 const ROUND_TRIPS_OF_MARGIN: u32 = 3;
 /// And by this part of the time that the node has lately lost to hiccups, since more may follow.
 const SHARE_OF_HICCUPS: u32 = 4;
+/// And by this many of its longest rounds: one may delay a renewal, and the next its answer.
+const LONG_ROUNDS_OF_MARGIN: u32 = 2;
 
 #[derive(Default)]
 pub struct Lease {
@@ -206,13 +208,15 @@ impl Lease {
         followers: &Followers,
         log: &Log,
     ) -> Option<PromiseLength> {
-        if !self.rate.is_busy(cx.now.instant) || cx.must_spare_network() {
+        if !self.rate.is_busy(cx.now.instant) || cx.must_spare_network() || cx.is_overworked() {
             return None;
         }
         let Some(&(latency, _)) = followers.ranked(cx, peers, log).get(QUORUM - 2) else {
             return self.short.filter(|_| !self.is_serving);
         };
-        let margin = latency * ROUND_TRIPS_OF_MARGIN + peers.commonly_lost() / SHARE_OF_HICCUPS;
+        let margin = latency * ROUND_TRIPS_OF_MARGIN
+            + peers.commonly_lost() / SHARE_OF_HICCUPS
+            + cx.overwork.longest(cx.now.instant) * LONG_ROUNDS_OF_MARGIN;
         Some(PromiseLength::of(PromiseLength::SHORTEST.duration() + margin))
     }
 
