@@ -27,6 +27,14 @@ const WIDEN_WITHIN: Duration = Duration::from_millis(300);
 const RENEWAL_GAP: Duration = Duration::from_millis(10);
 const INVENTORY_GAP: Duration = Duration::from_millis(200);
 
+/// Each renewal and proof passes all of a stream's members at both ends. So a stream that has more
+/// than this waits longer for each one beyond, or its upkeep would make it late, and that call for more.
+const SMALL_STREAM: usize = 512;
+const SLACK_PER_MEMBER: Duration = Duration::from_micros(200);
+const MOST_SLACK: Duration = Duration::from_millis(1500);
+/// Proofs of a large stream that come closer together than this have been waiting in a queue.
+const LARGE_PROOF_GAP: Duration = Duration::from_millis(300);
+
 /// How late a proof may be. It doubles with each inventory that goes unanswered.
 const PROOF_TIMEOUT: Duration = Duration::from_millis(300);
 
@@ -52,6 +60,8 @@ pub struct Inflow {
     told_at: Instant,
     /// When a proof will be overdue.
     proof_by: Option<Instant>,
+    /// Until then, a large stream needs no other proof.
+    next_proof_at: Instant,
     /// Inventories since the last good proof that were sent because none came.
     silences: u32,
 }
@@ -71,10 +81,20 @@ impl Inflow {
         overdue.map_or(self.renew_at, |at| at.min(self.renew_at))
     }
 
+    fn slack(&self) -> Duration {
+        (SLACK_PER_MEMBER * self.members.len().saturating_sub(SMALL_STREAM) as u32).min(MOST_SLACK)
+    }
+
+    /// Whether to pass over a proof, which costs only the freshness that it would have added.
+    pub fn was_just_proved(&self, now: Instant) -> bool {
+        self.members.len() > SMALL_STREAM && self.is_known && now < self.next_proof_at
+    }
+
     /// Renews as soon as it may.
     pub fn hurry(&mut self, now: Instant) {
         self.is_urgent = true;
-        self.renew_at = self.renew_at.min(now.max(self.renewed_at + RENEWAL_GAP));
+        let gap = RENEWAL_GAP + self.slack();
+        self.renew_at = self.renew_at.min(now.max(self.renewed_at + gap));
     }
 
     /// A leader that does not answer is asked less and less often, whoever is waiting.
@@ -86,12 +106,14 @@ impl Inflow {
 
     pub fn send_inventory(&mut self, now: Instant) {
         (self.is_known, self.is_urgent) = (false, true);
-        self.renew_at = self.renew_at.min(now.max(self.inventory_at + INVENTORY_GAP));
+        let gap = INVENTORY_GAP + self.slack();
+        self.renew_at = self.renew_at.min(now.max(self.inventory_at + gap));
     }
 
     pub fn on_proved(&mut self, now: Instant, next_in: Duration) {
+        self.next_proof_at = now + LARGE_PROOF_GAP;
         (self.proof_by, self.silences) =
-            (Some(now + next_in + DISTRIBUTE_EVERY + PROOF_TIMEOUT), 0);
+            (Some(now + next_in + DISTRIBUTE_EVERY + PROOF_TIMEOUT + self.slack()), 0);
     }
 
     pub fn on_mismatch(&mut self, now: Instant, stamp: Stamp) {
@@ -171,7 +193,7 @@ impl Inflows {
                 inflow.told_at = now;
             }
             if due.is_inventory {
-                let timeout = backoff(PROOF_TIMEOUT, inflow.silences, RENEW_EVERY);
+                let timeout = backoff(PROOF_TIMEOUT, inflow.silences, RENEW_EVERY) + inflow.slack();
                 let round_trip = cx.map.rtt(cx.site(), cx.map.shard_site(shard));
                 inflow.silences += u32::from(due.is_overdue);
                 (inflow.inventory_at, inflow.proof_by) = (now, Some(now + round_trip + timeout));

@@ -22,6 +22,7 @@ mod inflow;
 mod members;
 mod outflow;
 mod outline;
+mod pace;
 mod polls;
 mod publisher;
 mod reads;
@@ -272,6 +273,7 @@ impl Snapshots {
         for (shard, object) in self.own_reads.drain(..) {
             self.publisher.on_use(cx, shards, &self.regions, (shard, &object), cx.site());
         }
+        self.publisher.take_renewals(cx, shards, (&self.regions, &mut self.bundles));
         self.publisher.flush(cx, out, shards, &mut self.bundles);
         let mut parts =
             NodeParts { shards, router, regions: &self.regions, bundles: &mut self.bundles };

@@ -29,6 +29,8 @@ use super::source::{PublishedObject, PublishedObjects};
 const BEAT: Duration = Duration::from_millis(700);
 /// For a holder that asks for objects by name, since it may pass its proofs on.
 const QUICK_BEAT: Duration = Duration::from_millis(350);
+/// A beat passes every object at both ends, so a larger stream keeps to the slow one.
+const MOST_ON_QUICK_BEAT: usize = 4096;
 
 pub struct Outflow {
     holder: NodeId,
@@ -254,7 +256,8 @@ impl Outflow {
     }
 
     fn period(&self) -> Duration {
-        if self.streamed_objects.values().any(StreamedObject::is_wanted) {
+        let is_small = self.streamed_objects.len() <= MOST_ON_QUICK_BEAT;
+        if is_small && self.streamed_objects.values().any(StreamedObject::is_wanted) {
             QUICK_BEAT
         } else {
             BEAT
@@ -330,6 +333,9 @@ impl Outflow {
     ) -> Option<(StreamBatch, usize)> {
         let mut draft = self.draft(cx, shards, sources, page_bytes, true);
         for object in objects {
+            if page_bytes > 0 && draft.spare_bytes == 0 {
+                break;
+            }
             if let Some(mut streamed) = self.streamed_objects.remove(object)
                 && self.add_news(cx, shards, sources, &mut draft, object, &mut streamed)
             {

@@ -6,7 +6,7 @@
 //! - An answer to a far gateway puts that session ahead of its region's copy, so the version is
 //!   pushed there at once, and arrives about when the answer does.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use roost_raft::Shards;
@@ -24,6 +24,7 @@ use roost_types::wire::{Address, Message};
 use super::bundles::Bundles;
 use super::demand::PUSH_EVERY;
 use super::outflow::Outflow;
+use super::pace::Pace;
 use super::reads::PROMPT_DELAY;
 use super::sharing::LastSeen;
 use super::source::PublishedObjects;
@@ -49,6 +50,10 @@ pub struct Publisher {
     last_user: LastSeen<SiteId, { 1 << 16 }>,
     /// No later than any stream's beat.
     beat_at: Option<Instant>,
+    beat_pace: Pace,
+    /// Those that wait for their pace, with when each came. One at most for each stream.
+    renewals: VecDeque<(Instant, Renewal)>,
+    renewal_pace: Pace,
     /// Set while an object that is asked for by name has changes to push.
     push_due: bool,
     next_push_at: Instant,
@@ -79,7 +84,48 @@ struct PromptPush {
 }
 
 impl Publisher {
+    /// A renewal says all that the holder wants, so it replaces one that still waits. Only an inventory
+    /// replaces an inventory. The stream recovers from either as from a lost one.
     pub fn on_renewal(
+        &mut self,
+        cx: &Context,
+        shards: &mut Shards,
+        parts: (&Regions, &mut Bundles),
+        renewal: Renewal,
+    ) {
+        let is_same = |it: &Renewal| (it.shard, it.holder) == (renewal.shard, renewal.holder);
+        match self.renewals.iter_mut().find(|(_, waiting)| is_same(waiting)) {
+            Some((_, waiting)) if waiting.is_inventory && !renewal.is_inventory => {}
+            Some((_, waiting)) => *waiting = renewal,
+            None => self.renewals.push_back((cx.now.instant, renewal)),
+        }
+        self.take_renewals(cx, shards, parts);
+    }
+
+    pub fn take_renewals(
+        &mut self,
+        cx: &Context,
+        shards: &mut Shards,
+        (regions, bundles): (&Regions, &mut Bundles),
+    ) {
+        while self.renewal_pace.allows(cx.now.instant)
+            && let Some((came_at, renewal)) = self.renewals.pop_front()
+        {
+            let shard = renewal.shard;
+            if shards.leads(shard) {
+                self.take_cost(shard);
+                self.renew(cx, shards, (regions, bundles), renewal);
+                let cost = self.take_cost(shard);
+                self.renewal_pace.charge(cx.now.instant, came_at, cost);
+            }
+        }
+    }
+
+    fn take_cost(&mut self, shard: ShardId) -> Duration {
+        self.shards.get_mut(&shard).map_or(Duration::ZERO, |it| it.sources.take_cost())
+    }
+
+    fn renew(
         &mut self,
         cx: &Context,
         shards: &mut Shards,
@@ -253,20 +299,25 @@ impl Publisher {
             !outflows.is_empty()
         });
         if self.shards.is_empty() {
-            *self = Self { last_user: std::mem::take(&mut self.last_user), ..Self::default() };
+            let Self { last_user, renewals, .. } = std::mem::take(self);
+            *self = Self { last_user, renewals, ..Self::default() };
         }
     }
 
     fn beat(&mut self, cx: &Context, shards: &mut Shards, bundles: &mut Bundles) {
+        let now = cx.now.instant;
         self.beat_at = None;
         for (&shard, PublishedShard { sources, outflows, .. }) in &mut self.shards {
             for (&holder, outflow) in outflows {
-                if outflow.beat_at <= cx.now.instant {
+                if outflow.beat_at <= now && self.beat_pace.allows(now) {
+                    let due = outflow.beat_at;
+                    sources.take_cost();
                     outflow.begin_beat(cx);
                     if !outflow.is_empty() {
                         let batch = outflow.sealed_batch(cx, shards, sources, false);
                         send(cx, bundles, outflow, batch);
                     }
+                    self.beat_pace.charge(now, due, sources.take_cost());
                     if outflow.wants_pages() {
                         self.pages.enlist(&(shard, holder));
                     }
@@ -346,7 +397,9 @@ impl Publisher {
     pub fn wake_at(&self) -> Option<Instant> {
         let push = self.push_due.then_some(self.next_push_at);
         let prompt = self.prompt_due.then_some(self.next_prompt_at);
-        [self.beat_at, push, prompt, self.pages.wake_at()].into_iter().flatten().min()
+        let beat = self.beat_at.map(|at| self.beat_pace.wake_at(at));
+        let renewal = self.renewals.front().map(|&(at, _)| self.renewal_pace.wake_at(at));
+        [beat, renewal, push, prompt, self.pages.wake_at()].into_iter().flatten().min()
     }
 }
 

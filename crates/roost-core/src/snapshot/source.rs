@@ -8,6 +8,7 @@ use roost_objects::{DATA_PREFIX, Header, Standing, first_due, has_overdue_work, 
 use roost_raft::Shards;
 use roost_storage::Space;
 use roost_types::Context;
+use roost_types::background::{OBJECT_COST, ROW_COST};
 use roost_types::collections::Map;
 use roost_types::ids::{MoveNumber, NodeId, ObjectKey, ShardId, Version};
 use roost_types::request::Location;
@@ -32,6 +33,8 @@ pub struct PublishedObjects {
     pub shard: ShardId,
     by_object: Map<ObjectKey, PublishedObject>,
     last_revision: u64,
+    /// The time of the walks since it was last taken, by estimate.
+    cost: Duration,
 }
 
 pub struct PublishedObject {
@@ -57,7 +60,7 @@ pub struct PublishedObject {
 
 impl PublishedObjects {
     pub fn new(shard: ShardId) -> Self {
-        Self { shard, by_object: Map::default(), last_revision: 0 }
+        Self { shard, by_object: Map::default(), last_revision: 0, cost: Duration::ZERO }
     }
 
     /// As it was last read.
@@ -80,11 +83,18 @@ impl PublishedObjects {
         // What is said of an absent or empty object also depends on rows that are not tracked.
         let is_settled = source.head.as_ref().is_ok_and(|head| head.schema.is_some());
         source.is_stale |= source.stale_at.is_some_and(|at| at <= cx.now.wall);
-        if (source.is_stale || !is_settled) && source.read(cx, shards, shard, object) {
+        let must_read = source.is_stale || !is_settled;
+        self.cost += if must_read { OBJECT_COST } else { ROW_COST * 2 };
+        if must_read && source.read(cx, shards, shard, object) {
             self.last_revision += 1;
             source.revision = self.last_revision;
         }
         source
+    }
+
+    /// What the calls of [`Self::current`] have cost since this was last called.
+    pub fn take_cost(&mut self) -> Duration {
+        std::mem::take(&mut self.cost)
     }
 
     pub fn on_touched(&mut self, object: &ObjectKey) -> Option<&PublishedObject> {

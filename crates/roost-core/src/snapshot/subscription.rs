@@ -47,6 +47,8 @@ pub struct Subscription {
     /// The node *asks for it by name*: it subscribes to this one object, since that is watched or
     /// often read. Otherwise it only takes what its leader sends unasked.
     pub is_named: bool,
+    /// It was named when the node had too many to renew one by one, so it is never fed by a holder.
+    pub is_direct: bool,
     /// Its leader sends it unasked.
     pub is_shared: bool,
     /// With `None`, the registrar is asked.
@@ -79,6 +81,7 @@ impl Subscription {
             feed: Feed::default(),
             stream: None,
             is_named: false,
+            is_direct: false,
             is_shared: false,
             location,
             confined_to: Vec::new(),

@@ -2,9 +2,10 @@
 //!
 //! A node that holds an object for its region is fed by the leader's stream. Any other that reads
 //! or watches it enough subscribes to that holder. A node with subscribers always turns to the
-//! leader, so no two can feed each other.
+//! leader, so no two can feed each other. So does one with very many subscriptions.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use roost_raft::Shards;
 use roost_storage::copier::RoundRobin;
@@ -23,21 +24,37 @@ use roost_types::wire::{Address, Message};
 
 use super::bundles::Bundles;
 use super::demand::Candidates;
-use super::freshness::{next_renewal, proof_ends, stamp_now};
+use super::freshness::{next_beat, next_renewal, proof_ends, stamp_now};
 use super::inflow::{DueRenewal, Inflows};
+use super::pace::Pace;
 use super::sharing::Interest;
 use super::subscription::Subscription;
 use super::watches::Watches;
 use crate::outbox::Outbox;
 use crate::route::Router;
 
+/// Each subscription to a holder costs both nodes a message at every renewal. A stream has one proof for
+/// all its objects.
+const MOST_FROM_HOLDERS: usize = 4096;
+/// Of one beyond those, while its copy is live. Its watches cannot stall for twice as long.
+const REVIEW_DIRECT_EVERY: Duration = Duration::from_millis(1200);
+
+/// Of reviewing and renewing one subscription. At this pace 100,000 fit between two renewals.
+const RENEWAL_COST: Duration = Duration::from_micros(4);
+/// Of passing one member of a stream.
+const MEMBER_COST: Duration = Duration::from_micros(4);
+
 #[derive(Default)]
 pub struct Subscriptions {
     by_object: Map<ObjectKey, Subscription>,
     /// One for each subscription that `is_named`. The others are reviewed with their stream.
     reviews: BTreeSet<(Instant, ObjectKey)>,
-    /// To renew in this batch.
+    /// To renew at once.
     urgent: BTreeSet<ObjectKey>,
+    /// One for each kind of work, so that none starves another.
+    review_pace: Pace,
+    urgent_pace: Pace,
+    stream_pace: Pace,
     candidates: Candidates,
     interest: Interest,
     inflows: Inflows,
@@ -69,6 +86,7 @@ impl Subscriptions {
         let new = || Subscription::new(now, object.clone(), location);
         let subscription = self.by_object.entry(object.clone()).or_insert_with(new);
         if !std::mem::replace(&mut subscription.is_named, true) {
+            subscription.is_direct = self.reviews.len() >= MOST_FROM_HOLDERS;
             self.reviews.insert((now, object.clone()));
         }
         subscription
@@ -126,13 +144,13 @@ impl Subscriptions {
         batch: StreamBatch,
     ) {
         let (StreamBatch { shard, entries, seal, .. }, now) = (batch, cx.now.instant);
-        if self.inflows.get(shard).is_none() {
-            return;
-        }
+        let Some(inflow) = self.inflows.get(shard) else { return };
+        let is_redundant = entries.is_empty() && inflow.was_just_proved(now);
         entries.into_iter().for_each(|entry| self.on_entry(cx, out, watches, shard, entry));
         match seal {
             Seal::Nothing => {}
             Seal::SendInventory => self.inflows.update(shard, |it| it.send_inventory(now)),
+            Seal::Proved { .. } if is_redundant => {}
             Seal::Proved { digest, proof, next_in } => match self.prove(cx, shard, digest, proof) {
                 true => self.inflows.update(shard, |it| it.on_proved(now, next_in)),
                 false => self.inflows.update(shard, |it| it.on_mismatch(now, proof.stamp)),
@@ -275,13 +293,25 @@ impl Subscriptions {
         watches: &mut Watches,
     ) {
         let now = cx.now.instant;
-        while let Some(object) = pop_due(&mut self.reviews, now) {
-            self.review_named(cx, out, watches, object);
+        while self.review_pace.allows(now)
+            && let Some(&(due, _)) = self.reviews.first()
+            && let Some(object) = pop_due(&mut self.reviews, now)
+        {
+            self.review_pace.charge(now, due, RENEWAL_COST);
+            self.review_named(cx, out, parts, watches, object);
         }
-        while let Some(object) = self.urgent.pop_first() {
+        while self.urgent_pace.allows(now)
+            && let Some(object) = self.urgent.pop_first()
+        {
+            self.urgent_pace.charge(now, now, RENEWAL_COST);
             self.renew(cx, out, parts, &object);
         }
-        while let Some(due) = self.inflows.pop_due(now) {
+        while self.stream_pace.allows(now)
+            && let Some(at) = self.inflows.wake_at()
+            && let Some(due) = self.inflows.pop_due(now)
+        {
+            let members = self.inflows.get(due.shard).map_or(0, |it| it.members.len());
+            self.stream_pace.charge(now, at, MEMBER_COST * members as u32);
             self.renew_stream(cx, out, parts, watches, &due);
         }
         while let Some(object) = self.pages.begin_turn(now, &mut cx.scheduler) {
@@ -297,6 +327,7 @@ impl Subscriptions {
         &mut self,
         cx: &Context,
         out: &mut Outbox,
+        parts: &mut NodeParts,
         watches: &mut Watches,
         object: ObjectKey,
     ) {
@@ -309,11 +340,15 @@ impl Subscriptions {
             stream.inspect(|&shard| self.inflows.update(shard, |it| it.hurry(cx.now.instant)));
             return;
         };
-        let must_poll =
-            !named.watchers.is_empty() && !named.awaits_birth && named.live_copy(cx).is_none();
+        let (shard, is_live) = (named.shard(cx), named.live_copy(cx).is_some());
+        let must_poll = !named.watchers.is_empty() && !named.awaits_birth && !is_live;
+        let next = match named.is_direct {
+            true if is_live => next_beat(cx, REVIEW_DIRECT_EVERY, shard.0.into()),
+            is_direct => next_renewal(cx, shard, must_poll && !is_direct),
+        };
         watches.review(cx, out, named);
-        self.reviews.insert((next_renewal(cx, named.shard(cx), must_poll), object.clone()));
-        self.urgent.insert(object);
+        self.reviews.insert((next, object.clone()));
+        self.renew(cx, out, parts, &object);
     }
 
     /// Chooses who feeds the subscription, and lets them know whatever they need to.
@@ -394,9 +429,10 @@ impl Subscriptions {
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        let review = self.reviews.first().map(|&(at, _)| at);
-        let urgent = self.urgent.first().map(|_| Instant::default());
-        [review, urgent, self.inflows.wake_at(), self.pages.wake_at()].into_iter().flatten().min()
+        let review = self.reviews.first().map(|&(at, _)| self.review_pace.wake_at(at));
+        let urgent = self.urgent.first().map(|_| self.urgent_pace.wake_at(Instant::default()));
+        let stream = self.inflows.wake_at().map(|at| self.stream_pace.wake_at(at));
+        [review, urgent, stream, self.pages.wake_at()].into_iter().flatten().min()
     }
 
     pub fn validate(&self) {
@@ -430,7 +466,8 @@ fn choose_holder(
     subscription: &Subscription,
 ) -> Option<NodeId> {
     let shard = subscription.shard(cx);
-    if subscription.is_shared || !subscription.feed.is_empty() || parts.shards.leads(shard) {
+    let is_streamed = subscription.is_shared || subscription.is_direct;
+    if is_streamed || !subscription.feed.is_empty() || parts.shards.leads(shard) {
         return None;
     }
     let will_do = |node| {

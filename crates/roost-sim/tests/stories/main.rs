@@ -22,6 +22,7 @@ mod full_networks;
 mod full_nodes;
 mod guarded_halls;
 mod handovers;
+mod heavy_load;
 mod holds;
 mod joins;
 mod kept_time;

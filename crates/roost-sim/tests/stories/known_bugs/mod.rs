@@ -3,7 +3,6 @@
 
 pub mod confinements;
 mod cut_links;
-mod heavy_load;
 mod hidden_pauses;
 mod loads;
 mod repairs;
