@@ -13,12 +13,12 @@ use roost_types::time::Instant;
 const LONGEST_STEP: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
-pub struct Pace {
+pub struct UpkeepPace {
     /// When all that has been done will have been earned.
     paid_at: Instant,
 }
 
-impl Pace {
+impl UpkeepPace {
     pub fn allows(&self, now: Instant) -> bool {
         self.paid_at <= now
     }
@@ -40,7 +40,7 @@ mod tests {
 
     #[test]
     fn a_step_does_one_slice_or_makes_up_for_the_last_round_within_its_limit() {
-        let (mut pace, due) = (Pace::default(), Instant(1 << 40));
+        let (mut pace, due) = (UpkeepPace::default(), Instant(1 << 40));
         let done = [0, 1, 6, 1000].map(|millis| {
             let (now, mut count) = (due + Duration::from_millis(millis), 0);
             while pace.allows(now) {

@@ -24,7 +24,7 @@ use roost_types::wire::{Address, Message};
 use super::bundles::Bundles;
 use super::demand::PUSH_EVERY;
 use super::outflow::Outflow;
-use super::pace::Pace;
+use super::pace::UpkeepPace;
 use super::reads::PROMPT_DELAY;
 use super::sharing::LastSeen;
 use super::source::PublishedObjects;
@@ -50,10 +50,10 @@ pub struct Publisher {
     last_user: LastSeen<SiteId, { 1 << 16 }>,
     /// No later than any stream's beat.
     beat_at: Option<Instant>,
-    beat_pace: Pace,
+    beat_pace: UpkeepPace,
     /// Those that wait for their pace, with when each came. One at most for each stream.
     renewals: VecDeque<(Instant, Renewal)>,
-    renewal_pace: Pace,
+    renewal_pace: UpkeepPace,
     /// Set while an object that is asked for by name has changes to push.
     push_due: bool,
     next_push_at: Instant,

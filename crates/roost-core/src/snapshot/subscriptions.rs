@@ -26,7 +26,7 @@ use super::bundles::Bundles;
 use super::demand::Candidates;
 use super::freshness::{next_beat, next_renewal, proof_ends, stamp_now};
 use super::inflow::{DueRenewal, Inflows};
-use super::pace::Pace;
+use super::pace::UpkeepPace;
 use super::sharing::Interest;
 use super::subscription::Subscription;
 use super::watches::Watches;
@@ -52,9 +52,9 @@ pub struct Subscriptions {
     /// To renew at once.
     urgent: BTreeSet<ObjectKey>,
     /// One for each kind of work, so that none starves another.
-    review_pace: Pace,
-    urgent_pace: Pace,
-    stream_pace: Pace,
+    review_pace: UpkeepPace,
+    urgent_pace: UpkeepPace,
+    stream_pace: UpkeepPace,
     candidates: Candidates,
     interest: Interest,
     inflows: Inflows,
