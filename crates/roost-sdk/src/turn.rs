@@ -5,6 +5,7 @@ use std::marker::PhantomData;
 
 use crate::call::to_argument;
 use crate::runtime::{self, Address, Callback, Invocation, Message, Timer};
+use crate::shape::check_variants_by_probing;
 use crate::state::Draft;
 use crate::{Call, Caller, Class, Effect, Then, Timestamp};
 
@@ -108,7 +109,8 @@ impl<'a, C> Turn<'a, C> {
     }
 
     fn start<E: Effect>(&mut self, effect: E, then: Option<Callback>) {
-        let (name, args) = (E::NAME.into(), to_argument(E::NAME, &effect));
+        let check = |json: &[u8]| check_variants_by_probing::<E>(E::NAME, json);
+        let (name, args) = (E::NAME.into(), to_argument(E::NAME, &effect, check));
         self.draft.push_effect(runtime::Effect { name, args, max_attempts: E::MAX_ATTEMPTS, then });
     }
 }

@@ -215,6 +215,10 @@ pub fn respond(content_type: &'static str, body: impl Into<Bytes>) -> Response {
 }
 
 /// A 200 response with a JSON body.
+///
+/// # Panics
+/// If it has a NaN or an infinity, which JSON would turn into null.
 pub fn json(body: &impl Serialize) -> Response {
+    crate::lossless::check_result(body).unwrap_or_else(|why| panic!("{why}"));
     respond("application/json", to_json(body))
 }

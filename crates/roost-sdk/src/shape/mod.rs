@@ -25,6 +25,7 @@ mod round_trip;
 mod schema;
 mod suspects;
 pub(crate) mod text;
+mod variants;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -40,6 +41,7 @@ pub(crate) use self::place::without_denied;
 pub use self::record::{Misfit, ShapeRecord};
 pub(crate) use self::round_trip::{RoundTrip, rewrite};
 pub(crate) use self::suspects::Suspect;
+pub(crate) use self::variants::{check_variants, check_variants_by_probing};
 pub use self::views::Views;
 
 /// How far into a type its shape goes. Any deeper, and a cluster's configuration that held it could

@@ -18,4 +18,5 @@ mod shape_details;
 mod shapes;
 mod tables;
 mod turns;
+mod unreadable_values;
 mod waiting_work;
