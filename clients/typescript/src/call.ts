@@ -72,7 +72,7 @@ export class Call {
 
   /** The members of a frame that asks for the versions above `after`. */
   watch(after: number): string {
-    return this.#members("watch", `"after":${after}`);
+    return this.#members("watch", `"after":${after < 0 ? null : after}`);
   }
 
   #get(headers: Record<string, string>): HttpRequest {

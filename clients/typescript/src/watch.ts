@@ -43,6 +43,8 @@ export class Watch {
   readonly #ended = new AbortController();
   /** The highest that has come. */
   #version = -1;
+  /** The result at that version, as text, since the user may change the value. */
+  #text: string | undefined;
   #newest: Answer | undefined;
   /** Nothing replaces it. */
   #failure: { error: unknown } | undefined;
@@ -113,7 +115,7 @@ export class Watch {
       let hadContact = false;
       const onAnswer = (answer: Answer) => {
         failures = 0;
-        this.#offer(answer);
+        this.#offer(answer, true);
       };
       const onContact = (contact: Contact) => {
         hadContact = true;
@@ -123,7 +125,8 @@ export class Watch {
         else if (contact === "prompt" || !this.#status.has("unfed")) this.#status.clear("unfed");
       };
       try {
-        const frame = this.#subject.frame(this.#version);
+        // This version is asked for too, since a deploy may have changed its answer.
+        const frame = this.#subject.frame(this.#version - 1);
         await this.#sockets.follow(frame, { onAnswer, onContact }, signal);
       } catch (error) {
         if (!this.#isPassing(error)) throw error;
@@ -177,7 +180,7 @@ export class Watch {
   /** Says whether it was answered, and throws an error that no retry would mend. */
   async #read(snapshot: boolean, signal = this.#ended.signal): Promise<boolean> {
     try {
-      this.#offer(await this.#subject.read(snapshot, signal));
+      this.#offer(await this.#subject.read(snapshot, signal), snapshot);
       return true;
     } catch (error) {
       if (error instanceof RoostError && error.retryable) return false;
@@ -185,9 +188,12 @@ export class Watch {
     }
   }
 
-  #offer(answer: Answer): void {
-    if (answer.version <= this.#version) return;
-    this.#version = answer.version;
+  /** Only the feed may answer a version anew. A read beside it may come from an older build. */
+  #offer(answer: Answer, isFed: boolean): void {
+    if (answer.version < this.#version) return;
+    const text = JSON.stringify(answer.result, (_, it) => (typeof it === "bigint" ? `${it}` : it));
+    if (answer.version === this.#version && (!isFed || text === this.#text)) return;
+    [this.#version, this.#text] = [answer.version, text];
     this.#newest = answer;
     this.#wake();
   }

@@ -33,13 +33,27 @@ test("a watch resumes at the next gateway with no step back", async (t) => {
   const resumed = nextVersion();
   (await nextWatch(first.sockets)).socket.terminate();
   const { after, push, socket } = await nextWatch(second.sockets);
-  assert.deepEqual([after, second.requests[0]?.["roost-min-version"]], [5, "5"]);
+  assert.deepEqual([after, second.requests[0]?.["roost-min-version"]], [4, "5"]);
   for (const version of [4, 5, 6]) push(version);
   assert.equal(await resumed, 6);
 
   stop.abort();
   await once(socket, "close");
   assert.equal(await nextVersion(), undefined);
+});
+
+test("a watch takes a new build's answer for the version that it has", async (t) => {
+  const gateway = await fakeGateway(t, answer(46, 5));
+  const stop = new AbortController();
+  t.after(() => stop.abort());
+  const watch = logAt(gateway).watch("length", {}, { signal: stop.signal });
+  assert.equal((await watch.next()).value?.result, 46);
+
+  const next = watch.next();
+  const { socket, id, after } = await nextWatch(gateway.sockets);
+  assert.equal(after, 4);
+  for (const result of [46, 52]) socket.send(JSON.stringify({ id, result, version: 5 }));
+  assert.equal((await next).value?.result, 52);
 });
 
 test("a slow reader gets the newest version and skips the rest", async (t) => {

@@ -247,11 +247,12 @@ impl Owner<'_> {
             self.txn.cx.counters.handler_panics += 1;
         }
         match (ticket.cause, result) {
-            // The gateway's build has the method, so a retry may succeed. The answer must not be
-            // kept under a key.
-            (TurnCause::Request(serving), Ok(Err(Failure::NoSuchMethod))) => {
-                self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild))
-            }
+            // The gateway's build has the method and lets the caller use it, so a retry may succeed.
+            // The answer must not be kept under a key.
+            (
+                TurnCause::Request(serving),
+                Ok(Err(Failure::NoSuchMethod | Failure::Forbidden(_))),
+            ) => self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild)),
             (TurnCause::Request(serving), Ok(result)) => {
                 self.finish_request(object, *serving, ticket.time, result)
             }

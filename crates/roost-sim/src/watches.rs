@@ -1,4 +1,5 @@
-//! Clients' watches. Each event goes into the history, and versions must only rise.
+//! Clients' watches. Each event goes into the history, and versions must rise. One may come again
+//! only with another answer, which the history allows only if a story has deployed another build.
 
 use roost_check::{Call, Mode, Outcome, Reply};
 use roost_core::ids::{NodeId, Version};
@@ -61,7 +62,10 @@ impl Sim {
         let Some(watching) = self.watches.get_mut(&client) else { return };
         let (ask, outcome) = (watching.ask.clone(), watching.ask.outcome_of(answer));
         let before = watching.latest.replace((answer.version, outcome.clone()));
-        assert!(before.is_none_or(|(version, _)| version < answer.version), "a watch went back");
+        let is_news = |(version, told): (Version, Outcome)| {
+            version < answer.version || version == answer.version && told != outcome
+        };
+        assert!(before.is_none_or(is_news), "a watch went back");
         self.tally.note("watch events");
         self.clients.record(&ask, self.now, self.now, outcome);
     }

@@ -2,8 +2,11 @@
 
 use std::sync::Mutex;
 
+use serde::Deserialize;
+use serde_json::value::RawValue;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::WatchStatus;
 use crate::Error;
@@ -23,8 +26,10 @@ pub(super) struct Mailbox {
 #[derive(Default)]
 struct Contents {
     newest: Option<(u64, Answer)>,
-    /// Of all that have come, so that versions only rise.
+    /// Of all that have come, so that versions never fall.
     highest: Option<u64>,
+    /// Of the answer at `highest`.
+    digest: Option<u64>,
     /// Of those that feeds have brought. A feed that is behind an earlier one is not current.
     highest_fed: Option<u64>,
     /// Why no gateway could be used for a whole patience. It is moot once one can.
@@ -38,15 +43,32 @@ struct Contents {
 }
 
 impl Contents {
-    fn put(&mut self, version: u64, answer: Answer) {
-        if self.highest < Some(version) {
-            (self.highest, self.newest) = (Some(version), Some((version, answer)));
-        }
+    fn put(&mut self, version: u64, answer: Answer, digest: Option<u64>) {
+        (self.highest, self.digest) = (Some(version), digest);
+        self.newest = Some((version, answer));
     }
 
     fn status(&self) -> WatchStatus {
         if self.is_gateway_late || self.is_long_behind { WatchStatus::Stalled } else { self.feed }
     }
+}
+
+/// The same however the answer has travelled.
+fn digest_of(answer: &Answer) -> Option<u64> {
+    #[derive(Deserialize)]
+    struct Body<'a> {
+        #[serde(borrow)]
+        result: &'a RawValue,
+    }
+
+    Some(match answer {
+        Ok(reply) => {
+            xxh3_64(serde_json::from_slice::<Body>(&reply.body).ok()?.result.get().as_bytes())
+        }
+        Err(error) => {
+            error.problem().map(|it| xxh3_64([&*it.code, &it.detail].join("\n").as_bytes()))?
+        }
+    })
 }
 
 impl Mailbox {
@@ -70,9 +92,15 @@ impl Mailbox {
         self.filled.notified().await;
     }
 
+    /// After a deploy, a feed may bring another answer for the same version.
     pub fn on_fed(&self, version: u64, answer: Answer) {
+        let digest = digest_of(&answer);
         self.fill(|contents| {
-            contents.put(version, answer);
+            if contents.highest < Some(version)
+                || contents.highest == Some(version) && contents.digest != digest
+            {
+                contents.put(version, answer, digest);
+            }
             if contents.highest_fed <= Some(version) {
                 contents.highest_fed = Some(version);
                 (contents.feed, contents.outage) = (WatchStatus::Current, None);
@@ -81,7 +109,12 @@ impl Mailbox {
     }
 
     pub fn on_read(&self, version: u64, answer: Answer) {
-        self.fill(|contents| contents.put(version, answer));
+        let digest = digest_of(&answer);
+        self.fill(|contents| {
+            if contents.highest < Some(version) {
+                contents.put(version, answer, digest);
+            }
+        });
     }
 
     pub fn on_outage(&self, error: Error) {

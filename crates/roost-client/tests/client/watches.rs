@@ -65,6 +65,18 @@ async fn a_watch_resumes_and_never_steps_back() {
 }
 
 #[tokio::test]
+async fn a_watch_takes_a_new_builds_answer_for_the_version_that_it_has() {
+    let event = |(result, version)| json!({"result": result, "version": version});
+    let script = [(46, 5), (46, 5), (52, 5), (52, 5), (53, 6)];
+    let script = script.map(|it| (200, format!("data: {}\n\n", event(it))));
+    let client = Gateway::start(script.into()).await.client();
+    let mut watch = client.object("register", "r").watch::<u64>("get", &()).unwrap();
+    for price in [46, 52, 53] {
+        assert_eq!(watch.next().await.unwrap().result, price);
+    }
+}
+
+#[tokio::test]
 async fn a_watch_leaves_a_connection_that_has_frozen() {
     let (listener, url) = listen().await;
     let mut watch = watch_of(&Client::builder([url]).build().unwrap());

@@ -7,6 +7,9 @@
 //! While there is no copy to use, as when the object has just moved, is confined to other sites or
 //! is too large, the owner is polled. One watch asks for all, and the others ask only once its
 //! answer shows a new version.
+//!
+//! In a deploy the owner may run an older build, whose answer must not outlast it. So a polled answer
+//! is worked out again from the copy, or asked for again now and then, and is sent again if it differs.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, VecDeque};
@@ -30,6 +33,9 @@ use crate::io::{ClientId, Watch};
 use crate::outbox::Outbox;
 use crate::route::Router;
 
+/// How long a polled answer stands while the version does not change and there is no copy.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
+
 /// An object and one of its methods.
 type LineId = (ObjectKey, String);
 
@@ -45,6 +51,8 @@ pub struct Watches {
 struct Watcher {
     watch: Watch,
     sent: Option<Version>,
+    /// Set if the answer that was sent is the owner's, and not this node's own.
+    polled: Option<PolledAnswer>,
     currency: Currency,
     /// What the driver was last told. It may have used the id before, so it is always told once.
     is_stalled: Option<bool>,
@@ -55,6 +63,12 @@ struct Watcher {
     has_failed: bool,
     /// How long its method last ran.
     took: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct PolledAnswer {
+    digest: u64,
+    at: Instant,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -75,9 +89,25 @@ impl Watcher {
         self.sent >= Some(version)
     }
 
-    fn send(&mut self, out: &mut Outbox, client: ClientId, answer: Answer, fresh_until: Instant) {
-        self.currency.prove(fresh_until);
-        if !self.has(answer.version) {
+    /// Whether an answer of this version could differ from the one that was sent, and replace it.
+    fn wants(&self, version: Version) -> bool {
+        !self.has(version) || self.sent == Some(version) && self.polled.is_some()
+    }
+
+    fn send(
+        &mut self,
+        out: &mut Outbox,
+        client: ClientId,
+        answer: Answer,
+        polled_at: Option<Instant>,
+    ) {
+        if !self.wants(answer.version) {
+            return;
+        }
+        let is_news =
+            !self.has(answer.version) || self.polled.is_some_and(|it| it.digest != answer.digest());
+        self.polled = polled_at.map(|at| PolledAnswer { digest: answer.digest(), at });
+        if is_news {
             self.sent = Some(answer.version);
             out.update(client, answer);
         }
@@ -125,6 +155,7 @@ impl Watches {
         let watcher = Watcher {
             watch,
             sent: None,
+            polled: None,
             currency: Currency::new(cx.now.instant),
             is_stalled: None,
             turn: TurnState::Idle,
@@ -150,12 +181,12 @@ impl Watches {
     fn check(&mut self, cx: &Context, out: &mut Outbox, of: &Subscription, client: ClientId) {
         let (Some(watcher), now) = (self.watchers.get_mut(&client), cx.now.instant) else { return };
         match watcher.copy(cx, of) {
-            Some(copy) if watcher.has(copy.head.version) => {
-                watcher.currency.prove(copy.fresh_until)
-            }
-            Some(_) => {
-                watcher.fall_behind(now);
-                if watcher.turn == TurnState::Idle {
+            Some(copy) => {
+                match watcher.has(copy.head.version) {
+                    true => watcher.currency.prove(copy.fresh_until),
+                    false => watcher.fall_behind(now),
+                }
+                if watcher.wants(copy.head.version) && watcher.turn == TurnState::Idle {
                     watcher.turn = TurnState::InLine;
                     let line = self.lines.entry(line_of(&watcher.watch));
                     if let Entry::Vacant(new) = &line {
@@ -164,7 +195,11 @@ impl Watches {
                     line.or_default().push_back(client);
                 }
             }
-            None if watcher.has(of.polled_version) => {}
+            None if watcher.has(of.polled_version) => {
+                if watcher.polled.is_some_and(|it| it.at + ASK_AGAIN_AFTER <= now) {
+                    watcher.poll(cx, &mut self.polls, of, (client, Purpose::Answer));
+                }
+            }
             None => {
                 watcher.fall_behind(now);
                 watcher.poll(cx, &mut self.polls, of, (client, Purpose::Answer));
@@ -205,7 +240,7 @@ impl Watches {
                 watcher.turn = TurnState::Idle;
                 let (question, asker) = (watcher.watch.clone(), Asker::Watcher(client));
                 let of = subscriptions.get(&question.object).expect("it keeps its subscription");
-                let copy = watcher.copy(cx, of).filter(|copy| !watcher.has(copy.head.version));
+                let copy = watcher.copy(cx, of).filter(|copy| watcher.wants(copy.head.version));
                 if let Some(copy) = copy.filter(|_| line_of(&question) == id) {
                     watcher.turn = TurnState::Running(copy.fresh_until);
                     return Some(turns.start(cx, asker, question, ServableState::from(copy)));
@@ -232,7 +267,8 @@ impl Watches {
             watcher.turn = TurnState::Idle;
             if let Some((answer, took)) = answer {
                 watcher.took = took;
-                watcher.send(out, client, answer, fresh_until);
+                watcher.currency.prove(fresh_until);
+                watcher.send(out, client, answer, None);
                 let of = subscriptions.get(&question.object).expect("it keeps its subscription");
                 self.check(cx, out, of, client);
             }
@@ -282,7 +318,8 @@ impl Watches {
             match answer {
                 Some(answer) => {
                     watcher.took = response.timing.turn;
-                    watcher.send(out, client, answer, fresh_until);
+                    watcher.currency.prove(fresh_until);
+                    watcher.send(out, client, answer, Some(cx.now.instant));
                 }
                 None => watcher.currency.doubt(cx.now.instant),
             }

@@ -46,6 +46,7 @@ impl Watching {
             Ok(_) => {}
             Err(_) => watcher.assume_stalled(),
         }
+        watcher.forget_update();
         Ok(Self { watcher, seen, _permit: permit })
     }
 

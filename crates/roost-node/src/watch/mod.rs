@@ -97,6 +97,8 @@ struct Status {
 pub struct Watcher {
     feed: Arc<Feed>,
     seat: Seat,
+    /// The version and digest of the last update that it was given.
+    shown: Option<(Version, u64)>,
     stalls_told: u64,
     /// The last news was of a stall.
     is_stalled: bool,
@@ -211,17 +213,28 @@ impl Watcher {
         state.watchers += 1;
         let feed = Arc::clone(feed);
         state.keep_workers(&watches.workers);
-        Self { feed, seat: Seat::new(connection, state.started), stalls_told: 0, is_stalled: false }
+        Self {
+            feed,
+            seat: Seat::new(connection, state.started),
+            shown: None,
+            stalls_told: 0,
+            is_stalled: false,
+        }
     }
 
-    /// The latest update, once there is one with a version above `after`, or word that a stall has begun
-    /// or ended.
+    /// The latest update, once there is one with a version above `after` or another build's answer
+    /// for the last one given. Or word that a stall has begun or ended.
     pub fn next(&mut self, after: Option<Version>) -> impl Future<Output = News> {
         poll_fn(move |cx| {
             let news = ready!(self.poll_next(cx, after));
             self.is_stalled = matches!(news, News::Stalled);
             Poll::Ready(news)
         })
+    }
+
+    /// For an update that was not passed on.
+    pub fn forget_update(&mut self) {
+        self.shown = None;
     }
 
     /// For a watcher that has given up waiting for its first answer.
@@ -239,12 +252,17 @@ impl Watcher {
 
     fn poll_next(&mut self, cx: &Context<'_>, after: Option<Version>) -> Poll<News> {
         let status = &mut *self.feed.status.lock();
+        let is_news = |update: &Update| {
+            let differs = |(version, digest)| update.version == version && update.digest != digest;
+            Some(update.version) > after || self.shown.is_some_and(differs)
+        };
         match &status.latest {
             _ if status.is_stalled() && status.stalls > self.stalls_told => {
                 self.stalls_told = status.stalls;
                 Poll::Ready(News::Stalled)
             }
-            Some(Latest { update, .. }) if !status.is_stalled() && Some(update.version) > after => {
+            Some(Latest { update, .. }) if !status.is_stalled() && is_news(update) => {
+                self.shown = Some((update.version, update.digest));
                 Poll::Ready(News::Update(Arc::clone(update)))
             }
             Some(_) if self.is_stalled && !status.is_stalled() => Poll::Ready(News::Current),

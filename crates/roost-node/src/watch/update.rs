@@ -14,6 +14,7 @@ const END_OF_EVENT: &[u8] = b"\n\n";
 
 pub struct Update {
     pub version: Version,
+    pub(super) digest: u64,
     /// As a server-sent event.
     event: Bytes,
     /// Where the members of its success body begin. They end with the body's closing brace.
@@ -33,7 +34,7 @@ struct Loan(Arc<Update>, u64);
 
 impl Update {
     pub fn new(answer: Answer) -> Self {
-        let version = answer.version;
+        let (version, digest) = (answer.version, answer.digest());
         let mut event = format!("id: {version}\n").into_bytes();
         let members_from = Problem::check_answer(answer).map(|(result, version)| {
             event.reserve_exact(result.len() + 64);
@@ -51,7 +52,7 @@ impl Update {
             event.extend(format!("event: problem\ndata: {}", problem.to_json()).bytes());
         }
         event.extend(END_OF_EVENT);
-        Self { version, event: event.into(), members_from, readers: Mutex::default() }
+        Self { version, digest, event: event.into(), members_from, readers: Mutex::default() }
     }
 
     /// Its error, unless that is the method's own refusal.

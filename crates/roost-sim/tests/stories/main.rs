@@ -11,6 +11,7 @@ mod cold_objects;
 mod decoders;
 mod demand;
 mod departures;
+mod deployed_answers;
 mod directory;
 mod effect_backlogs;
 mod failed_work;

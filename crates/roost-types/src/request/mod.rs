@@ -155,6 +155,16 @@ pub struct Answer {
     pub version: Version,
 }
 
+impl Answer {
+    /// Tells apart what two builds answer at one version.
+    pub fn digest(&self) -> u64 {
+        match &self.result {
+            Ok(json) => xxh3_64(json),
+            Err(failure) => xxh3_64_with_seed(&crate::codec::encode(failure), 1),
+        }
+    }
+}
+
 /// Why a request got no answer from its object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Problem {

@@ -1,0 +1,66 @@
+//! A deploy may change what a method answers, or whom, though nothing stored changes.
+
+use roost_core::request::{IdempotencyKey, Problem, Request};
+use roost_sdk::runtime::Caller;
+use roost_sdk::{App, Cell, Json, State, class};
+use roost_sim::{Call, Sim, secs};
+use serde_json::json;
+
+use crate::raw::{answer, confine_to_nyc, write_request};
+use crate::{cluster_with_register, holds};
+
+#[derive(State)]
+struct Register {
+    value: Cell<Json>,
+}
+
+/// Larkspur's register, in a build that lets users write and answers otherwise.
+#[class]
+impl Register {
+    #[roost(users)]
+    pub fn put(&mut self, value: Json) {
+        self.value.set(&value);
+    }
+
+    pub fn get(&self) -> u64 {
+        700
+    }
+}
+
+fn deploy_to(sim: &mut Sim, metro: &str) {
+    sim.install(App::new().with_class::<Register>());
+    for site in 1..=5 {
+        sim.restart(sim.node(&format!("{metro}{site}")));
+        sim.run_for(secs(1));
+        sim.wait_until_healthy();
+    }
+}
+
+#[test]
+fn a_watch_that_an_old_owner_first_answered_gets_the_new_builds_answer() {
+    for is_confined in [false, true] {
+        let (mut sim, register, _) = cluster_with_register();
+        if is_confined {
+            confine_to_nyc(&mut sim, &register.key);
+        }
+        deploy_to(&mut sim, "lon");
+        let watch = sim.watch(sim.node("lon3"), &register, Call::Get);
+        sim.run_for(secs(2));
+        deploy_to(&mut sim, "nyc");
+        assert!(sim.run_until(secs(12), |sim| sim.watched(watch) == holds(700)), "{is_confined}");
+    }
+}
+
+#[test]
+fn an_old_owner_keeps_no_refusal_of_a_method_that_the_new_build_opens_to_users() {
+    let (mut sim, register, _) = cluster_with_register();
+    deploy_to(&mut sim, "lon");
+    let key = Some(IdempotencyKey { text: "first".to_owned(), sequence: 0 });
+    let put = write_request(&register.key, "put", json!({"value": 2}));
+    let (gateway, put) =
+        (sim.node("lon3"), Request { key, caller: Caller::User("ann".into()), ..put });
+    let early = sim.request(gateway, put.clone()).unwrap().answer;
+    assert!(matches!(early, Err((Problem::OldBuild, _))), "{early:?}");
+    deploy_to(&mut sim, "nyc");
+    assert!(answer(&mut sim, gateway, put).result.is_ok());
+}
