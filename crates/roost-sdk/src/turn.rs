@@ -5,7 +5,6 @@ use std::marker::PhantomData;
 
 use crate::call::to_argument;
 use crate::runtime::{self, Address, Callback, Invocation, Message, Timer};
-use crate::shape::check_variants_by_probing;
 use crate::state::Draft;
 use crate::{Call, Caller, Class, Effect, Then, Timestamp};
 
@@ -109,8 +108,8 @@ impl<'a, C> Turn<'a, C> {
     }
 
     fn start<E: Effect>(&mut self, effect: E, then: Option<Callback>) {
-        let check = |json: &[u8]| check_variants_by_probing::<E>(E::NAME, json);
-        let (name, args) = (E::NAME.into(), to_argument(E::NAME, &effect, check));
+        // With no schema, a member that is lost looks like one that is only for output.
+        let (name, args) = (E::NAME.into(), to_argument(E::NAME, &effect, |_| Ok(())));
         self.draft.push_effect(runtime::Effect { name, args, max_attempts: E::MAX_ATTEMPTS, then });
     }
 }

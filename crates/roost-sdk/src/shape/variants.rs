@@ -4,7 +4,6 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::round_trip::Rewritten;
 use super::{RoundTrip, Views, rewrite};
 
 /// Fails if `T` would lose a member of `json`, which it has just written as `name`.
@@ -18,16 +17,4 @@ pub fn check_variants<T: Serialize + DeserializeOwned>(
     let Some(lost) = trip.find(|it| !it.is_null && !views.only_writes(it)) else { return Ok(()) };
     let paths = views.paths_of(lost, name);
     Err(format!("`{}` would be lost", paths.first().map_or(&*lost.name, String::as_str)))
-}
-
-/// For generic code, which has nowhere to keep a type's views. They are worked out only for a value
-/// that does not come back as it was.
-pub fn check_variants_by_probing<T: Serialize + DeserializeOwned>(
-    name: &str,
-    json: &[u8],
-) -> Result<(), String> {
-    match str::from_utf8(json).ok().and_then(rewrite::<T>) {
-        Some(Rewritten::As(_)) => check_variants::<T>(name, json, &Views::by_probing::<T>()),
-        Some(Rewritten::Same) | None => Ok(()),
-    }
 }
