@@ -257,7 +257,9 @@ impl Method {
                 }
                 kind => {
                     let views = kept_views(kind);
-                    (quote!(#argument: #kind), quote!(.with_checked(#name, &#argument, #views)))
+                    let check = quote!(::roost_sdk::shape::check_variants::<#kind>);
+                    let check = quote!(|json| #check(#name, json, #views));
+                    (quote!(#argument: #kind), quote!(.with_checked(#name, &#argument, #check)))
                 }
             }
         });

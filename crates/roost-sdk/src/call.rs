@@ -11,7 +11,6 @@ use serde::de::DeserializeOwned;
 
 use crate::ordered::Ordered;
 use crate::runtime::{self, Callback};
-use crate::shape::{Views, check_variants};
 use crate::{Failure, lossless};
 
 /// A call of a method of `C` that returns `R`. [`Class::CALL`](crate::Class::CALL) builds it.
@@ -73,10 +72,9 @@ impl Members {
         self,
         name: &str,
         value: &T,
-        views: &Views,
+        check_variants: impl Fn(&[u8]) -> Result<(), String>,
     ) -> Self {
-        let check = |json: &[u8]| check_variants::<T>(name, json, views);
-        self.with_json(name, &to_argument(name, value, check))
+        self.with_json(name, &to_argument(name, value, check_variants))
     }
 
     pub(crate) fn with_json(mut self, name: &str, json: &[u8]) -> Self {

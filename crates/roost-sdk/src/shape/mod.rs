@@ -41,7 +41,7 @@ pub(crate) use self::place::without_denied;
 pub use self::record::{Misfit, ShapeRecord};
 pub(crate) use self::round_trip::{RoundTrip, rewrite};
 pub(crate) use self::suspects::Suspect;
-pub(crate) use self::variants::check_variants;
+pub use self::variants::check_variants;
 pub use self::views::Views;
 
 /// How far into a type its shape goes. Any deeper, and a cluster's configuration that held it could
