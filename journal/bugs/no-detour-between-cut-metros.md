@@ -1,11 +1,18 @@
-**Open.** The search for a way round a cut skips paths, and runs out of probes.
+# The search for a way round a cut skipped paths, and ran out of probes
 
 Covers `record/no-detour-between-cut-metros` and seed 1270099477 of d031bd6. Found by the model tester of the record, and by the simulator.
 
-**How it shows.** With two metros cut from each other and a third that reached both, 25 of 25 writes failed for 45 s. In the seed, nine of ten nodes drained, and all 20 probes of the tenth were refused, though it answered through a relay.
+**How it showed.** With two metros cut from each other and a third that reached both, 25 of 25 writes failed for 45 s. In the seed, nine of ten nodes drained, and all 20 probes of the tenth were refused, though it answered through a relay.
 
-**Cause.** `search` in `selector.rs` tries only the ranks 2^k - 1, modulo the number of paths, and so never the ninth of nine. Each silent or draining peer wants two probes a second of a budget of ten. The dead path is paid for first, and a refused probe counts as sent, so the same peer always loses. The dispatcher then rules out a leader whose direct link is silent.
+**Cause.** The search tried only the ranks 2^k - 1, modulo the number of paths, and so never the ninth of nine. Each silent or draining peer wanted two probes a second of a budget of ten. The dead path was paid for first, and a refused probe counted as sent, so the same peer always lost. The dispatcher then ruled out a leader whose link stayed silent.
 
-**A fix.** Visit every relay, move on only when a probe has left, and pay for the detour first. The second story cuts the link, which the seed did not: without the cut, two attempts at its timing showed nothing.
+**The fix.** Links whose search is due wait in one queue, with a pace of its own. The probe and its rival leave together, and the search moves on only when they have. It visits every relay, by distance and from region to region in turn.
+Relays that are draining or seem dead come last, but they come: in the seed there was no other. The dispatcher is unchanged, since a link that any path serves now ends its silence.
+A link also allows for its detour's round trip before it gives the peer up.
 
-**Tests.** `known_bug_calls_go_round_a_cut_between_two_metros`, `known_bug_a_gateway_with_many_draining_peers_reaches_a_leader_that_has_restarted`, in the simulator's stories.
+**Not taken.** Letting each link book a time for its probe needs no queue. But a link that is heard meanwhile never gives its booking back, which is how copies once ran up a minute of debt.
+
+**Cost.** Up to 20 probes a second beside the budget for hedges, which they used to share, and 4 behind a full network. With more than five silent peers, each is probed less than twice a second.
+
+**Tests.** `calls_go_round_a_cut_between_two_metros` and `a_gateway_with_many_draining_peers_reaches_a_leader_that_has_restarted` in the simulator's stories. The second cuts the link, which the seed did not: two attempts at its timing without the cut showed nothing.
+In `roost-transport`, `a_peer_that_returns_is_found_however_many_others_are_sought` has the seed's starvation by itself, and `a_search_finds_the_only_relay_whichever_that_is` the skipped paths.

@@ -48,7 +48,7 @@ pub fn rtt(map: &ClusterMap, from: NodeId, to: NodeId) -> Duration {
     site(map, from).zip(site(map, to)).map_or(UNKNOWN_RTT, |(from, to)| map.rtt(from, to))
 }
 
-/// What a vote takes, since it goes by no relay.
+/// The most that a vote takes while links work, since a relay that is planned may be down.
 pub fn direct_rtt(map: &ClusterMap, from: NodeId, to: NodeId) -> Duration {
     site(map, from).zip(site(map, to)).map_or(UNKNOWN_RTT, |(from, to)| map.direct_rtt(from, to))
 }

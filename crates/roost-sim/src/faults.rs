@@ -161,6 +161,11 @@ impl Sim {
         tracing::debug!("fault: {these:?} are cut from {those:?}");
     }
 
+    /// Loses all that would go by a relay, so that the two ends of a cut link stay apart.
+    pub fn bar_relays(&mut self) {
+        self.network.bars_relays = true;
+    }
+
     /// Cuts the nodes from all others.
     pub fn isolate(&mut self, ids: &[NodeId]) {
         self.partition(ids, &self.others(ids));
@@ -195,6 +200,7 @@ impl Sim {
     pub fn mend_links(&mut self) {
         tracing::debug!("links are mended");
         self.network.cuts.clear();
+        self.network.bars_relays = false;
         self.network.slow.clear();
         self.network.bottlenecks.clear();
     }

@@ -2,8 +2,10 @@
 
 use bytes::Bytes;
 use roost_core::cluster::{ClusterMap, NodeState};
+use roost_core::codec;
 use roost_core::ids::NodeId;
 use roost_core::io::Input;
+use roost_core::wire::PeerMessage;
 
 use crate::machine::Arrival;
 use crate::{Event, Sim};
@@ -53,6 +55,7 @@ impl Sim {
 
     pub(crate) fn send(&mut self, from: NodeId, to: NodeId, packet: Bytes) {
         assert_ne!(from, to, "a node has no link to itself");
+        let packet = if self.network.bars_relays { without_relayed(&packet) } else { packet };
         self.packets += 1;
         [from, to].iter().for_each(|end| self.machines[end.0 as usize].packets += 1);
         self.bytes_sent += packet.len() as u64;
@@ -82,4 +85,10 @@ impl Sim {
 
 fn is_fenced(map: &ClusterMap, peer: NodeId) -> bool {
     map.find_node(peer).is_some_and(|node| node.state == NodeState::Gone)
+}
+
+fn without_relayed(packet: &Bytes) -> Bytes {
+    let mut messages: Vec<PeerMessage> = codec::decode(packet).expect("as encoded");
+    messages.retain(|it| !matches!(it, PeerMessage::Route(it) if it.path.relay().is_some()));
+    codec::encode(&messages)
 }

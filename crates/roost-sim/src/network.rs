@@ -56,6 +56,8 @@ pub struct Network {
     pub faults: NetworkFaults,
     /// Each in one direction.
     pub cuts: Set<Link>,
+    /// No message goes round a cut.
+    pub bars_relays: bool,
     /// The one-way delay of each link that is slow.
     pub slow: Map<Link, Duration>,
     pub bottlenecks: Map<NodeId, Bottleneck>,

@@ -14,6 +14,7 @@ mod peer;
 mod queue_delay;
 mod reporter;
 mod rtt;
+mod search;
 mod selector;
 mod table;
 #[cfg(test)]
@@ -118,6 +119,8 @@ struct LinkEntry {
     /// As `shared` has them.
     is_gone: bool,
     is_detoured: bool,
+    /// As the context has it.
+    is_far_round: bool,
     /// Its place in `timers`.
     timer: Option<Instant>,
 }
@@ -147,7 +150,7 @@ impl Links {
         link.send(cx, out, envelope, max_delay);
     }
 
-    /// It leaves in the next flush, round a slow link if it may.
+    /// It leaves in the next flush, by the link's path.
     pub fn replicate(&mut self, peer: NodeId, message: ShardMessage) {
         self.outgoing.push((peer, PeerMessage::Shard(message)));
     }
@@ -211,7 +214,9 @@ impl Links {
     }
 
     pub fn on_round_trip(&mut self, cx: &Context, peer: NodeId, sent: Instant) {
-        if cx.map.has_node(peer) {
+        // A question that went round says nothing of the direct link.
+        let went_direct = self.links.get(&peer).is_none_or(|entry| !entry.is_detoured);
+        if cx.map.has_node(peer) && went_direct {
             let (table, now) = (PathTable::new(cx, peer), cx.now.instant);
             let late =
                 (now - sent).saturating_sub(table.rtt(cx, Path::Direct) + table.tolerance(cx));
@@ -253,6 +258,11 @@ impl Links {
             let in_doubt = link.tick(cx, &mut self.outgoing, &mut self.shared);
             self.note_break(peer, in_doubt);
         }
+        while let Some(peer) = self.shared.searches.pop(cx.now.instant) {
+            self.touch(cx, peer);
+            let link = &mut self.links.get_mut(&peer).expect("just touched").link;
+            link.search(cx, &mut self.outgoing, &mut self.shared);
+        }
         cx.distances.tick(cx.now.instant);
         self.reporter.tick(cx, &mut self.shared.budget);
     }
@@ -281,7 +291,8 @@ impl Links {
 
     pub fn wake_at(&self) -> Option<Instant> {
         let timer = self.timers.first().map(|&(at, _)| at);
-        [timer, self.pacer.wake_at(), self.reporter.wake_at()].into_iter().flatten().min()
+        let search = self.shared.searches.wake_at();
+        [timer, search, self.pacer.wake_at(), self.reporter.wake_at()].into_iter().flatten().min()
     }
 
     pub fn validate(&self) {
@@ -291,6 +302,7 @@ impl Links {
             assert_eq!(entry.is_touched, self.touched.contains(peer));
             assert_eq!(entry.is_gone, self.shared.gone.contains(peer));
             assert_eq!(entry.is_detoured, self.shared.detoured.contains(peer));
+            assert_eq!(entry.link.awaits_search, self.shared.searches.contains(*peer));
             entry.link.validate();
         }
     }
@@ -358,7 +370,7 @@ impl Links {
         let mut unsorted = std::mem::replace(&mut self.outgoing, std::mem::take(&mut self.spare));
         for (peer, message) in unsorted.drain(..) {
             match message {
-                PeerMessage::Shard(message) if message.may_detour() => {
+                PeerMessage::Shard(message) => {
                     let (LinkEntry { link, .. }, out) = self.touch_to_send(cx, peer);
                     link.replicate(cx, out, message);
                 }
@@ -368,13 +380,18 @@ impl Links {
         self.spare = unsorted;
     }
 
-    /// Tells the other links whether the peer is fit to relay for them.
-    fn review_relay(&mut self, cx: &Context, peer: NodeId) {
+    /// Tells the other links whether the peer is fit to relay for them, and the shards whether it
+    /// is far round.
+    fn review_relay(&mut self, cx: &mut Context, peer: NodeId) {
         let entry = self.links.get_mut(&peer).expect("only links are touched");
         let (is_gone, is_detoured) =
             (entry.link.is_gone(), entry.link.selector.path != Path::Direct);
         let note =
             |set: &mut Set<NodeId>, is_in| if is_in { set.insert(peer) } else { set.remove(&peer) };
+        let is_far_round = entry.link.review_detour(cx);
+        if std::mem::replace(&mut entry.is_far_round, is_far_round) != is_far_round {
+            note(&mut cx.far_round, is_far_round);
+        }
         if std::mem::replace(&mut entry.is_detoured, is_detoured) != is_detoured {
             note(&mut self.shared.detoured, is_detoured);
         }
@@ -448,6 +465,7 @@ impl Links {
             has_ride: false,
             is_gone: false,
             is_detoured: false,
+            is_far_round: false,
             timer: None,
         });
         entry.link.rtt.own_backlog = self.backlog.delay;

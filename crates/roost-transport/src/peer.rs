@@ -37,6 +37,13 @@ const SILENCE: Duration = Duration::from_millis(300);
 /// For this long after its last use, a link that is silent or slow is still probed. Traffic avoids
 /// it, so nothing else would show that it has healed.
 const AWAITED: Duration = Duration::from_secs(30);
+/// For this long it is probed through relays too. Whoever waits for the peer asks more often.
+const WANTED: Duration = Duration::from_secs(2);
+/// A member hears from its leader, and answers, more often than this.
+const LONGEST_QUIET: Duration = Duration::from_millis(700);
+/// Shards take a long detour only once the link has needed it for this long. By then a leader that
+/// needs it has lost its lease, and any member that could do better has been elected.
+const LONG_DETOUR_AFTER: Duration = Duration::from_millis(1500);
 
 pub(super) struct Link {
     my_start: StartId,
@@ -48,9 +55,13 @@ pub(super) struct Link {
     pub selector: PathSelector,
     /// By which acknowledgements come.
     return_path: Path,
+    /// Since when its own path has been a long detour.
+    long_since: Option<Instant>,
     pub rtt: RttEstimator,
     /// No path has answered for a long time.
     pub is_silent: bool,
+    /// It is in the node's queue of searches.
+    pub awaits_search: bool,
     /// When a message or a shard last needed it.
     pub used_at: Option<Instant>,
     outbox: Option<OpenPacket>,
@@ -84,9 +95,11 @@ impl Link {
             intent,
             peer_intent: Intent::default(),
             return_path: selector.path,
+            long_since: None,
             selector,
             rtt: RttEstimator::default(),
             is_silent: false,
+            awaits_search: false,
             used_at: None,
             outbox: None,
             last_sent: Default::default(),
@@ -132,15 +145,17 @@ impl Link {
     /// Sends a shard's message by the link's path, with a packet beside it that watches the link.
     pub fn replicate(&mut self, cx: &Context, out: &mut Outgoing, message: ShardMessage) {
         let (now, bytes) = (cx.now.instant, message.load_bytes());
-        if !self.is_silent {
+        // Behind a full network every link is quiet, and a search would only add to the queue.
+        let may_be_cut = self.heard.quiet_for(now) >= LONGEST_QUIET && !cx.must_spare_network();
+        if !self.is_silent || !cx.must_spare_network() {
             self.used_at = Some(now);
         }
         // Heartbeats leave in bursts, which a narrow network makes late. Hedging those would fill
-        // it, so they are watched only where they depend on a relay.
+        // it, so they are watched only where they depend on a relay, or the link may be cut.
         let matters = message.priority() == Priority::Request || self.selector.path != Path::Direct;
         let packet = self.open_packet(now);
-        packet.is_watched |= matters && message.is_question();
-        if packet.bytes + bytes < PACKET_BYTES {
+        packet.is_watched |= may_be_cut || matters && message.is_question();
+        if packet.bytes + bytes < PACKET_BYTES && message.priority() != Priority::Bulk {
             packet.bytes += bytes;
             packet.replication.push(message.clone());
             self.selector
@@ -149,11 +164,24 @@ impl Link {
                 .for_each(|rival| self.repeat(cx, out, rival, &message));
         }
         let PathSelector { table, path, .. } = self.selector;
-        if path != Path::Direct && table.suits_replication(cx, path) {
+        if path != Path::Direct && self.suits_shards(cx, path) {
             self.emit(cx, out, path, None, DatagramBody::Shard(Box::new(message)));
         } else {
             out.push((table.peer, PeerMessage::Shard(message)));
         }
+    }
+
+    fn suits_shards(&self, cx: &Context, path: Path) -> bool {
+        !self.selector.table.is_long_detour(cx, path)
+            || self.long_since.is_some_and(|since| cx.now.instant - since >= LONG_DETOUR_AFTER)
+    }
+
+    /// Returns whether the link takes a long detour, in either direction.
+    pub fn review_detour(&mut self, cx: &Context) -> bool {
+        let is_long = |path| self.selector.table.is_long_detour(cx, path);
+        self.long_since =
+            is_long(self.selector.path).then(|| self.long_since.unwrap_or(cx.now.instant));
+        self.long_since.is_some() || !self.is_silent && is_long(self.return_path)
     }
 
     /// Sends a watched packet in the next flush, if only an empty one.
@@ -353,7 +381,8 @@ impl Link {
             }
         }
         if is_due(self.search_at(cx)) {
-            self.search(cx, out, shared);
+            self.awaits_search = true;
+            shared.searches.push(self.selector.table.peer);
         }
         None
     }
@@ -400,7 +429,8 @@ impl Link {
     fn silent_at(&self, cx: &Context) -> Option<Instant> {
         let first = self.unacked.first_watched()?;
         let round_trips = if first.is_cold { 3 } else { 2 };
-        let network = self.selector.table.distance(cx) * round_trips + self.rtt.queueing();
+        let round_trip = self.selector.table.distance(cx).max(self.expected(cx));
+        let network = round_trip * round_trips + self.rtt.queueing();
         Some(first.due.max(self.last_acked.1) + SILENCE + network + self.rtt.pause())
     }
 
@@ -417,20 +447,24 @@ impl Link {
     /// When to look for a peer that is gone, to which no message goes that could be a probe.
     fn search_at(&self, cx: &Context) -> Option<Instant> {
         let at = self.is_gone().then(|| self.selector.probe_at().max(cx.now.instant))?;
-        self.was_used_within(at, AWAITED).then_some(at)
+        (self.was_used_within(at, AWAITED) && !self.awaits_search).then_some(at)
     }
 
-    fn search(&mut self, cx: &mut Context, out: &mut Outgoing, shared: &mut SelectorContext) {
-        let rival = self.selector.search(cx, shared);
-        let now = cx.now.instant;
-        if shared.budget.allows_probe(now) {
-            let is_wanted = self.is_silent && self.was_used_within(now, 2 * SILENCE);
-            let rival = rival.filter(|_| is_wanted && shared.budget.allows_probe(now));
-            cx.counters.probes += 1 + u64::from(rival.is_some());
-            let urgency = rival.map_or(Urgency::Prompt, |rival| Urgency::Hedge { rival });
-            let packet = self.number(now, urgency, rival, Arc::default());
-            self.race(cx, out, rival, DatagramBody::Packet(packet));
+    /// Its turn in the queue of searches has come.
+    pub fn search(&mut self, cx: &mut Context, out: &mut Outgoing, shared: &mut SelectorContext) {
+        self.awaits_search = false;
+        if !self.is_gone() {
+            return;
         }
+        let now = cx.now.instant;
+        let go_round = self.is_silent && self.was_used_within(now, WANTED);
+        let rival = self.selector.search(cx, shared, go_round);
+        let probes = 1 + u32::from(rival.is_some());
+        shared.searches.on_sent(cx, probes);
+        cx.counters.probes += u64::from(probes);
+        let urgency = rival.map_or(Urgency::Prompt, |rival| Urgency::Hedge { rival });
+        let packet = self.number(now, urgency, rival, Arc::default());
+        self.race(cx, out, rival, DatagramBody::Packet(packet));
     }
 
     fn probe(&mut self, cx: &mut Context, shared: &mut SelectorContext) -> Option<Path> {
@@ -604,7 +638,7 @@ impl Link {
     }
 
     fn repeat(&self, cx: &Context, out: &mut Outgoing, path: Path, message: &ShardMessage) {
-        if self.selector.table.suits_replication(cx, path) {
+        if self.suits_shards(cx, path) {
             self.emit(cx, out, path, None, DatagramBody::Shard(Box::new(message.clone())));
         }
     }

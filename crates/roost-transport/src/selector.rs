@@ -16,6 +16,7 @@ use roost_types::time::{Instant, backoff};
 use roost_types::wire::packet::{Path, Winner};
 
 use super::budget::HedgeBudget;
+use super::search::{self, SearchQueue};
 use super::table::PathTable;
 use super::trial::Trial;
 
@@ -32,6 +33,7 @@ const PACKETS_PER_PROBE: u32 = 16;
 #[derive(Default)]
 pub(super) struct SelectorContext {
     pub budget: HedgeBudget,
+    pub searches: SearchQueue,
     /// Peers that cannot relay.
     pub gone: Set<NodeId>,
     /// Peers whose own link is being gone round, so that they would relay slowly.
@@ -71,6 +73,8 @@ struct Probes {
     count: u32,
     last_at: Instant,
     packets_since: u32,
+    /// The rivals that a search has tried.
+    searched: usize,
 }
 
 impl PathSelector {
@@ -199,19 +203,26 @@ impl PathSelector {
         rival.filter(|_| shared.budget.allows_probe(now)).or(home)
     }
 
-    /// The rival for a probe of a peer that no path has reached. A cut may take in a whole region,
-    /// so the ranks that are tried are 0, 1, 3, 7, 15 and so on.
-    pub fn search(&mut self, cx: &Context, shared: &SelectorContext) -> Option<Path> {
-        let rank = (1_usize << (self.count_probe(cx.now.instant) % 10)) - 1;
+    /// Counts a probe of a peer that is gone. Returns its rival, if it is to `go_round`.
+    pub fn search(
+        &mut self,
+        cx: &Context,
+        shared: &SelectorContext,
+        go_round: bool,
+    ) -> Option<Path> {
+        self.count_probe(cx.now.instant);
+        let turn = go_round.then_some(self.probes.searched)?;
+        self.probes.searched += 1;
         let mut paths = self.table.all(cx);
-        paths.retain(|&path| path != self.path && shared.allows(path));
-        rank.checked_rem(paths.len()).map(|rank| paths[rank])
+        paths.retain(|&path| path != self.path);
+        search::rival(cx, paths, turn, |path| shared.allows(path))
     }
 
     /// Returns how many came before it.
     fn count_probe(&mut self, now: Instant) -> u32 {
         let count = self.probes.count;
-        self.probes = Probes { count: count.wrapping_add(1), last_at: now, packets_since: 0 };
+        self.probes =
+            Probes { count: count.wrapping_add(1), last_at: now, packets_since: 0, ..self.probes };
         count
     }
 }

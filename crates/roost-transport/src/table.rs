@@ -70,9 +70,8 @@ impl PathTable {
         self.joins_sites(cx) && self.distance(cx) <= LONGEST_SHORT
     }
 
-    /// Replication takes no long detour: a leader that needed one would keep its lease and be slow,
-    /// where another member could do better.
-    pub fn suits_replication(self, cx: &Context, path: Path) -> bool {
-        path == Path::Direct || self.rtt(cx, path) <= self.distance(cx) + 2 * LONGEST_SHORT
+    /// Whether the path is so much longer than the map's that a leader which needed it would be slow.
+    pub fn is_long_detour(self, cx: &Context, path: Path) -> bool {
+        path != Path::Direct && self.rtt(cx, path) > self.distance(cx) + 2 * LONGEST_SHORT
     }
 }

@@ -385,3 +385,34 @@ fn a_relay_goes_round_its_own_slow_link() {
     let times = world.times();
     assert!(times[1000..].iter().all(|&time| time < 5 * MS), "{times:?}");
 }
+
+#[test]
+fn a_peer_that_returns_is_found_however_many_others_are_sought() {
+    for returning in (1..10).map(NodeId) {
+        let mut world = World::new();
+        world.delays.extend((1..10).map(|node| ((A, NodeId(node)), None)));
+        (1..10).for_each(|node| world.send(A, NodeId(node)));
+        world.run_for(5000 * MS);
+        assert!(world.nodes[0].1.is_silent(returning));
+        world.delays.remove(&(A, returning));
+        world.run_for(1500 * MS);
+        assert!(!world.nodes[0].1.is_silent(returning), "{returning} is never probed");
+    }
+}
+
+#[test]
+fn a_search_finds_the_only_relay_whichever_that_is() {
+    for relay in (2..10).map(NodeId) {
+        let mut world = World::new();
+        (0..10).for_each(|node| world.set_delay(NodeId(node), B, None));
+        world.stream(400);
+        assert!(world.nodes[0].1.is_silent(B));
+        world.delays.retain(|&(from, to), _| from != relay && to != relay);
+        let is_found = (0..90).any(|_| {
+            world.send(A, B);
+            world.run_for(100 * MS);
+            !world.nodes[0].1.is_silent(B)
+        });
+        assert!(is_found, "the way through {relay} is never tried");
+    }
+}

@@ -8,6 +8,7 @@ use roost_sdk::runtime::Classes;
 use crate::Counters;
 use crate::background::Scheduler;
 use crate::cluster::{ClusterMap, Distances};
+use crate::collections::Set;
 use crate::ids::{Incarnation, NodeId, SiteId};
 use crate::overwork::Overwork;
 use crate::time::{ClusterClock, Instant, Now};
@@ -32,6 +33,8 @@ pub struct Context {
     pub congested_at: Option<Instant>,
     pub distances: Distances,
     pub overwork: Overwork,
+    /// The peers that only a long detour reaches, in either direction.
+    pub far_round: Set<NodeId>,
     /// After this many turns, timers that set each other for now hold up no delete.
     pub longest_chain: u32,
 }
@@ -57,6 +60,7 @@ impl Context {
             congested_at: None,
             distances: Distances::default(),
             overwork: Overwork::default(),
+            far_round: Set::default(),
             longest_chain: LONGEST_CHAIN,
         }
     }

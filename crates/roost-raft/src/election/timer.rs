@@ -17,7 +17,8 @@ const VOTE_SLACK: Duration = Duration::from_millis(250);
 /// More than a failover takes. Later attempts go together with those of the node's other shards.
 const LONE_ATTEMPTS: u32 = 8;
 
-/// A node that avoids leading first lets so many timeouts pass, in case another can win.
+/// A node that avoids leading, or would need long detours, first lets so many timeouts pass, in case
+/// another can win.
 const RELUCTANT_ATTEMPTS: u32 = 4;
 
 /// So the wait can outlast two syncs that each take just under [`DISK_TIMEOUT`](crate::timing::DISK_TIMEOUT).
@@ -93,6 +94,8 @@ impl ElectionTimer {
             let pause = (member.exchange_time(cx) * (1 + self.attempts)).min(LONGEST_PAUSE);
             cx.now.instant + pause.mul_f32(1.0 + cx.random.f32())
         };
-        !host.avoids_leading() || self.attempts >= RELUCTANT_ATTEMPTS
+        let is_near = |voter| !cx.far_round.contains(&voter);
+        let has_near_quorum = member.state.log().membership().has_quorum(is_near);
+        (has_near_quorum && !host.avoids_leading()) || self.attempts >= RELUCTANT_ATTEMPTS
     }
 }

@@ -273,7 +273,7 @@ impl Leadership {
         }
         if needs_review {
             self.review_members(cx, host, member);
-            self.followers.review_eligibility(cx.now.instant, member.state.log());
+            self.followers.review_eligibility(cx, member.state.log());
             if self.may_reconfigure(&member.state) {
                 self.handover =
                     Handover::begin(cx, host, member, &self.followers, &self.siting, backoff);

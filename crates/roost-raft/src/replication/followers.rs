@@ -111,11 +111,13 @@ impl Followers {
     }
 
     /// Notes which of them could take over the lead, and since when.
-    pub fn review_eligibility(&mut self, now: Instant, log: &Log) {
+    pub fn review_eligibility(&mut self, cx: &Context, log: &Log) {
+        let now = cx.now.instant;
         for follower in self.iter_mut() {
             let is_able = !follower.draining && follower.is_up_to_date(now, log);
             follower.able_since = is_able.then(|| follower.able_since.unwrap_or(now));
-            follower.eligible_since = follower.able_since.filter(|_| !follower.limping);
+            let would_be_slow = follower.limping || cx.far_round.contains(&follower.node);
+            follower.eligible_since = follower.able_since.filter(|_| !would_be_slow);
         }
     }
 

@@ -120,6 +120,7 @@ fn a_one_round_recovery() {
         let others = sim.others(&[candidate]);
         sim.crash(candidate);
         sim.partition(&others, &others);
+        sim.bar_relays();
         sim.start(candidate);
         assert!(sim.run_until(secs(5), |sim| Cue::Candidacy.level(sim, candidate) > 0));
         sim.run_for(ms(1)); // Its request for votes waits for a sync.
@@ -249,6 +250,7 @@ fn a_report_by_an_unconfirmed_member() {
         sim.roll_back_disk(forgetful, old_disk);
         sim.mend_links();
         sim.isolate(&[owner, gateway, forgetful]);
+        sim.run_for(ms(3)); // What is on its way would tell it of the new term.
         sim.start(forgetful);
         sim.begin(gateway, Ask::new(register, Call::Put { value: 2 }));
         sim.run_for(ms(100));

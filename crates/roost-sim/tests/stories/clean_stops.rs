@@ -64,6 +64,7 @@ fn return_with_old_disk(sim: &mut Sim, register: &Object, stopped_disk: MemoryDi
     sim.run_for(secs(2));
     sim.mend_links();
     sim.partition(&[third], &[behind, far_behind]);
+    sim.bar_relays();
     sim.start(forgetful);
     let counts = |sim: &Sim| sim.core(forgetful).unwrap().shards().applied(shard).is_some();
     sim.run_until(secs(3), counts);

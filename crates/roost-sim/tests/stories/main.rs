@@ -8,6 +8,7 @@ mod bugs;
 mod busy_shards;
 mod clean_stops;
 mod cold_objects;
+mod cut_links;
 mod decoders;
 mod demand;
 mod departures;

@@ -2,7 +2,6 @@
 //! fail. When one is fixed, move its test among the others, and drop its line from the README.
 
 pub mod confinements;
-mod cut_links;
 mod hidden_pauses;
 mod loads;
 mod repairs;

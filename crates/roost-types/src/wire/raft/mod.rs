@@ -40,14 +40,6 @@ pub struct ShardMessage {
 }
 
 impl ShardMessage {
-    /// Whether it may take a detour round a slow link. Votes may not, so that whoever wins one can reach
-    /// its quorum directly, and copies are too large to pass through a third site.
-    pub fn may_detour(&self) -> bool {
-        let elects =
-            |message: &RaftMessage| matches!(message.body, Rpc::RequestVote(_) | Rpc::VoteReply(_));
-        self.priority() != Priority::Bulk && !self.messages.iter().any(elects)
-    }
-
     /// Whether it will be answered, so that the link's acknowledgement needs no packet of its own.
     pub fn is_question(&self) -> bool {
         self.messages
