@@ -171,10 +171,13 @@ impl Dispatcher {
     }
 
     pub fn learn_leader(&mut self, cx: &Context, shard: ShardId, leader: NodeId) {
-        if cx.map.has_shard(shard)
-            && cx.map.has_node(leader)
-            && let Some(is_new) = self.leaders.learn(cx, shard, leader)
-        {
+        if !cx.map.has_shard(shard) || !cx.map.has_node(leader) {
+            return;
+        }
+        for asker in self.leaders.askers_for(cx, shard, leader) {
+            self.send_lookup(cx, leader, LeaderLookup::WhoLeads { shard, asker });
+        }
+        if let Some(is_new) = self.leaders.learn(cx, shard, leader) {
             let released = self.held.extract_if(.., |held| held.shard == shard);
             self.unrouted.extend(released.map(|held| Envelope { target: leader, ..held.envelope }));
             self.arrivals.push_back(Inbound::LeaderFound { shard, is_new });

@@ -5,6 +5,9 @@
 //!
 //! A leader that dies with its connections open is replaced before a link can tell it from a slow
 //! one. So a late answer starts an *inquiry*: the same question, for which no request waits.
+//!
+//! A confinement can put a shard's members anywhere. So a leader that no search would think of
+//! *announces* itself to those who would be asked, and they pass the questions on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,6 +30,11 @@ const QUESTION_LASTS: Duration = Duration::from_secs(3);
 const INQUIRY_GAP: Duration = Duration::from_secs(2);
 /// Repair picks members beyond the nearest, so each round of a search asks more, up to this many.
 const MAX_ASKED: usize = 16;
+/// Later rounds spend this many of those on all the other sites in turn.
+const ASKED_FURTHER: usize = MAX_ASKED / 2;
+/// How often a node looks for shards to announce, and how often it announces each.
+const REVIEW_GAP: Duration = Duration::from_millis(100);
+const ANNOUNCEMENT_GAP: Duration = Duration::from_secs(2);
 /// Full rounds are limited to five a second, after a burst that covers a few lost sites.
 const ROUND_COST: Duration = Duration::from_millis(200);
 const BURST_ROUNDS: u32 = 48;
@@ -44,6 +52,9 @@ pub(super) struct Leaders {
     inquiry_rounds: TokenBucket,
     /// Others' searches, for shards that this node may come to lead.
     questions: BTreeMap<ShardId, Question>,
+    /// The shards that this node has lately announced, and when.
+    announced: Map<ShardId, Instant>,
+    review_at: Instant,
 }
 
 struct Search {
@@ -138,14 +149,41 @@ impl Leaders {
         let question = self.questions.entry(shard).or_default();
         question.askers.insert(asker);
         question.until = cx.now.instant + QUESTION_LASTS;
-        let leader = shards.leader_hint(shard).filter(|&leader| leader != cx.me)?;
-        asked(&cx.map, shard, 0).all(|node| node != leader).then_some(leader)
+        let leader = shards.leader_hint(shard).or(self.heard.get(&shard).copied())?;
+        (leader != cx.me && is_stranger(&cx.map, shard, leader)).then_some(leader)
+    }
+
+    /// Those whose questions to pass on to `leader`, if it is news and they would not think of it.
+    pub fn askers_for(&self, cx: &Context, shard: ShardId, leader: NodeId) -> Vec<NodeId> {
+        let is_news = || leader != cx.me && self.heard.get(&shard) != Some(&leader);
+        let question = self.questions.get(&shard);
+        let question = question.filter(|_| is_news() && is_stranger(&cx.map, shard, leader));
+        question.into_iter().flat_map(|it| it.askers.iter().copied()).collect()
+    }
+
+    /// The announcements that are due. Heartbeats wake the node often enough for them.
+    fn announcements(&mut self, cx: &Context, shards: &Shards) -> Vec<(NodeId, LeaderLookup)> {
+        let (leader, now, mut lookups) = (cx.me, cx.now.instant, Vec::new());
+        if now < self.review_at {
+            return lookups;
+        }
+        self.review_at = now + REVIEW_GAP;
+        self.announced.retain(|&shard, at| shards.leads(shard) && now - *at < ANNOUNCEMENT_GAP);
+        for shard in shards.readable().filter(|&shard| shards.leads(shard)) {
+            if is_stranger(&cx.map, shard, leader) && !self.announced.contains_key(&shard) {
+                self.announced.insert(shard, now);
+                let nodes: BTreeSet<_> = asked(&cx.map, shard, 0).collect();
+                let announce = |node| (node, LeaderLookup::Leads { shard, leader });
+                lookups.extend(nodes.into_iter().map(announce));
+            }
+        }
+        lookups
     }
 
     /// Returns the questions and answers that are due, with whom they are for.
     pub fn tick(&mut self, cx: &Context, shards: &Shards) -> Vec<(NodeId, LeaderLookup)> {
         let (me, now) = (cx.me, cx.now.instant);
-        let mut lookups = Vec::new();
+        let mut lookups = self.announcements(cx, shards);
         self.questions.retain(|&shard, question| {
             let leads = shards.leads(shard);
             if leads {
@@ -187,10 +225,21 @@ impl Leaders {
     }
 }
 
-/// The founders count too, since the nearest sites may have changed.
+fn is_stranger(map: &ClusterMap, shard: ShardId, leader: NodeId) -> bool {
+    asked(map, shard, 0).all(|node| node != leader)
+}
+
+/// The founders count too, since the nearest sites may have changed. All who have heard an
+/// announcement may be down, so a long search comes to every site.
 fn asked(map: &ClusterMap, shard: ShardId, round: usize) -> impl Iterator<Item = NodeId> {
     let ShardInfo { anchor, founders, .. } = map.shard(shard);
-    map.candidates(*anchor)
-        .take((MEMBERS + 2 * round).min(MAX_ASKED))
-        .chain(founders.iter().copied())
+    let (mut nearest, mut further) = (MEMBERS + 2 * round, Vec::new());
+    if nearest > MAX_ASKED {
+        let turn = (nearest - MAX_ASKED) / 2;
+        nearest = MAX_ASKED - ASKED_FURTHER;
+        let others: Vec<_> = map.candidates(*anchor).skip(nearest).collect();
+        let group = turn.checked_rem(others.len().div_ceil(ASKED_FURTHER));
+        further.extend(group.and_then(|it| others.chunks(ASKED_FURTHER).nth(it)).unwrap_or(&[]));
+    }
+    map.candidates(*anchor).take(nearest).chain(further).chain(founders.iter().copied())
 }

@@ -14,6 +14,7 @@ mod demand;
 mod departures;
 mod deployed_answers;
 mod directory;
+mod distant_members;
 mod effect_backlogs;
 mod failed_work;
 mod failover;
