@@ -1,11 +1,14 @@
-**Open.** `/healthz` shows an outbound cut late.
+# `/healthz` showed an outbound cut late
 
 Covers `record/healthz-late-after-outbound-cut`. Found by the model tester of the record.
 
-**How it shows.** A far site's nodes stayed at 200 for 2.35 to 2.53 s, and for up to 2.6 s in the simulator. An inbound cut shows in about 1 s.
+**How it showed.** A far site's nodes stayed at 200 for 2.35 to 2.53 s, and for up to 2.6 s in the simulator. An inbound cut showed in about 1 s.
 
-**Cause.** A mute node learns of it from its leaders, after 1 s of silence. A slow follower is asked only every 600 ms, which delays both the silence and the news. The 600 ms of grace for handovers come on top.
+**Cause.** The far node led all its shards, so the cut made them fail over. Each new leader began by saying that it heard every follower, and took that back only after its own second of silence. So the node looked well again, and had its 600 ms of grace anew.
+The report blamed the 600 ms between a slow follower's heartbeats, and advised asking all at each one. But a follower that has missed an answer is asked at each already.
 
-**A fix.** Give a mute node no grace, and ask every follower at each heartbeat, which costs idle packets.
+**The fix.** A leader says that it hears a follower only once that has answered, and then says so at once. The grace for handovers covers the round trip between. A node that its leader has stopped hearing gets no grace.
 
-**Test.** `known_bug_an_outbound_cut_shows_in_a_nodes_health_within_two_seconds`, in the simulator's stories.
+**Cost.** One more heartbeat to each follower in each term. Idle packets are unchanged.
+
+**Test.** `an_outbound_cut_shows_in_a_nodes_health_within_two_seconds`, in the simulator's stories.

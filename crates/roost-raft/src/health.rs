@@ -115,6 +115,9 @@ impl Health {
             Err(Unhealthy::Failed(fault))
         } else if !self.is_confirmed(cx, replicas) {
             Err(Unhealthy::CatchingUp)
+        } else if counted(cx, replicas).filter_map(Replica::follower).any(Follower::has_turned_mute)
+        {
+            Err(Unhealthy::Mute)
         } else if self.shards_well_at.is_some_and(|at| cx.now.instant - at < HANDOVER_GRACE) {
             Ok(())
         } else {

@@ -34,6 +34,8 @@ pub struct Follower {
     is_served: bool,
     /// Whether the leader heard this member when it last spoke.
     is_heard: bool,
+    /// Whether it ever has.
+    was_heard: bool,
     /// When it last had all that the leader had announced as committed.
     caught_up_at: Option<Instant>,
     /// The pass of the last piece of a copy, if that had to be dropped.
@@ -56,6 +58,7 @@ impl Follower {
             commit: LogIndex::default(),
             is_served: false,
             is_heard: true,
+            was_heard: false,
             caught_up_at: None,
             missed: None,
             owed: OwedReports::default(),
@@ -93,6 +96,7 @@ impl Follower {
         if from.sent >= self.grant.asked_at {
             self.grant = LeaseGrant { asked_at: from.sent, length: append.promise };
             (self.is_served, self.is_heard) = (append.serves, append.hears);
+            self.was_heard |= append.hears;
         }
         self.commit = self.commit.max(append.commit);
         if member.state.is_whole() || (member.state.takes_entries() && !append.copies) {
@@ -216,6 +220,11 @@ impl Follower {
     /// Whether the leader does not hear this member, which can then pass on no call.
     pub fn is_mute(&self) -> bool {
         !self.is_heard
+    }
+
+    /// The same, unless the leader may only be waiting for its first answer.
+    pub fn has_turned_mute(&self) -> bool {
+        self.was_heard && !self.is_heard
     }
 
     pub fn is_caught_up(&self, now: Instant) -> bool {

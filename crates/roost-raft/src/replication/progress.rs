@@ -63,6 +63,8 @@ pub struct FollowerProgress {
     /// The commit index that it was last told, and when.
     pub(super) told_commit: LogIndex,
     pub(super) told_at: Instant,
+    /// It was last told that it is not heard.
+    pub(super) told_unheard: bool,
     /// When it was last sent something that it must acknowledge.
     pub(super) asked_at: Instant,
     pub(super) copy: Option<CopySender>,
@@ -100,6 +102,7 @@ impl FollowerProgress {
             retry: RetryTimer::new(now, FIRST_RETRY, SILENCE),
             told_commit: LogIndex::default(),
             told_at: now,
+            told_unheard: false,
             asked_at: Instant::default(),
             copy: None,
             backpressure: Backpressure::default(),
@@ -271,6 +274,11 @@ impl FollowerProgress {
     /// How long a lease may rest on its promises.
     pub fn lease_until(&self, cx: &Context) -> Instant {
         self.grant.map_or(Instant::default(), |grant| grant.lease_until(cx.clock.paused_at()))
+    }
+
+    /// A new leader gives it no credit, or a mute node would look well again after each election.
+    pub(super) fn is_heard(&self, now: Instant) -> bool {
+        self.has_answered() && !self.is_silent(now)
     }
 
     pub fn is_silent(&self, now: Instant) -> bool {

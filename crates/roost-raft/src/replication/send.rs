@@ -71,7 +71,8 @@ impl AppendSender<'_> {
             // While entries flow, the next one brings the commit index.
             let is_idle = now - follower.told_at >= LAZY_DELAY / 2;
             let is_called = self.roll_call.is_some_and(|asking| asking.includes(now, follower));
-            if is_called || self.heartbeats.include(cx, &host.peers, follower) {
+            let is_heard_again = follower.told_unheard && follower.is_heard(now);
+            if is_called || is_heard_again || self.heartbeats.include(cx, &host.peers, follower) {
                 self.send(host, follower, AppendKind::Heartbeat);
             } else if self.due.lazy && is_listening && is_idle && lacks_commit(follower) {
                 self.send(host, follower, AppendKind::Commit);
@@ -110,6 +111,7 @@ impl AppendSender<'_> {
     fn send(&self, host: &mut Host, follower: &mut FollowerProgress, kind: AppendKind) {
         let state = &self.member.state;
         (follower.told_commit, follower.told_at) = (state.commit(), self.now);
+        follower.told_unheard = !follower.is_heard(self.now);
         if kind.is_question() {
             follower.asked_at = self.now;
             host.peers.on_question(self.now, follower.node);
@@ -121,7 +123,7 @@ impl AppendSender<'_> {
             floor: self.floor,
             needed: self.needed,
             serves: self.serves,
-            hears: !follower.is_silent(self.now),
+            hears: !follower.told_unheard,
             limps: host.peers.limps(follower.node),
             copies: follower.is_being_copied(),
             kind,

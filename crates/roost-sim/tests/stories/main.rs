@@ -42,6 +42,7 @@ mod membership;
 mod message_floods;
 mod move_orders;
 mod moves;
+mod mute_nodes;
 mod old_maps;
 mod one_time;
 mod outages;
