@@ -10,10 +10,11 @@ use roost_types::wire::raft::{Incarnations, SenderInfo, Trust, VoteRound};
 
 use crate::member::Member;
 use crate::roster;
-use crate::timing::SILENCE;
+use crate::timing::{DISK_TIMEOUT, SILENCE};
 
 /// How long a candidate waits for a voter that has just backed it, and is probably syncing its vote.
-const BACKER_PATIENCE: Duration = Duration::from_millis(1500);
+/// That may have to wait for another sync to end.
+const BACKER_PATIENCE: Duration = DISK_TIMEOUT.saturating_mul(2);
 
 pub struct Campaign {
     round: VoteRound,
@@ -48,6 +49,11 @@ impl Campaign {
     pub fn await_backers(&mut self, cx: &Context, backers: Vec<NodeId>) {
         let others = backers.into_iter().filter(|&node| node != cx.me);
         self.backers = others.map(|node| (node, cx.now.instant + BACKER_PATIENCE)).collect();
+    }
+
+    /// Those that have yet to vote.
+    pub fn backers(&self) -> impl Iterator<Item = NodeId> {
+        self.backers.keys().copied()
     }
 
     pub fn on_answered(&mut self, voter: NodeId) {

@@ -102,6 +102,10 @@ impl Member {
         host.outbox.send_once_synced(self.term_record, to, self.message(body));
     }
 
+    pub fn is_term_synced(&self, host: &Host) -> bool {
+        self.term_record <= host.storage.synced()
+    }
+
     fn message(&self, body: Rpc) -> RaftMessage {
         RaftMessage { shard: self.state.shard, term: self.state.term(), body }
     }

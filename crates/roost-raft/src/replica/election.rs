@@ -1,5 +1,7 @@
 //! The changes of role that an [election](crate::election) brings.
 
+use std::time::Duration;
+
 use roost_types::Context;
 use roost_types::bugs::Bug;
 use roost_types::ids::{NodeId, Term};
@@ -12,8 +14,9 @@ use super::{Replica, Role};
 use crate::election::{Campaign, vote_time};
 use crate::host::Host;
 use crate::leader::{Leadership, StepDown};
+use crate::member::Member;
 use crate::roster;
-use crate::timing::{PRE_VOTE_AHEAD, SLACK};
+use crate::timing::{DISK_TIMEOUT, PRE_VOTE_AHEAD, SLACK};
 
 impl Replica {
     pub(super) fn on_timeout(&mut self, cx: &mut Context, host: &mut Host) {
@@ -22,8 +25,9 @@ impl Replica {
             self.role = Role::LEADERLESS;
             return self.timer.set(Instant(u64::MAX));
         }
-        if self.awaits_backers(cx.now.instant) {
-            return self.timer.set(cx.now.instant + self.member.exchange_time(cx));
+        if self.awaits_disks(cx) {
+            self.remind_backers(host);
+            return self.timer.set(cx.now.instant + vote_time(cx, &self.member));
         }
         let is_willing = self.timer.on_timeout(cx, host, &self.member);
         let is_soon_free = !self.is_bound_at(cx.now.instant + PRE_VOTE_AHEAD);
@@ -44,8 +48,28 @@ impl Replica {
         is_bound && !Bug::VoteDuringLease.is_planted()
     }
 
-    fn awaits_backers(&self, now: Instant) -> bool {
-        matches!(&self.role, Role::Campaigning(campaign) if campaign.awaits_backers(now))
+    /// Whether this term's election waits for a sync, which a new term would only start again.
+    fn awaits_disks(&self, cx: &Context) -> bool {
+        let awaits_own = self.syncs_term_since.is_some() && self.takes_part_in_vote();
+        let awaits_backers = |campaign: &Campaign| campaign.awaits_backers(cx.now.instant);
+        awaits_own || matches!(&self.role, Role::Campaigning(it) if awaits_backers(it))
+    }
+
+    /// Whether it stands in this term, or waits for another that does.
+    fn takes_part_in_vote(&self) -> bool {
+        match &self.role {
+            Role::Waiting { successor } => successor.is_some(),
+            Role::Campaigning(campaign) => campaign.round() == VoteRound::Vote,
+            Role::Following(_) | Role::Leading(_) => false,
+        }
+    }
+
+    /// Its own vote counts from now on. The others' disks may be as slow as its own, and busy too.
+    pub(super) fn on_term_synced(&mut self, cx: &mut Context, host: &mut Host, took: Duration) {
+        if self.takes_part_in_vote() {
+            self.timer.set(self.timer.at() + 2 * took.min(DISK_TIMEOUT));
+            self.count_votes(cx, host);
+        }
     }
 
     fn stand(&mut self, cx: &mut Context, host: &mut Host, backers: Vec<NodeId>) {
@@ -69,16 +93,30 @@ impl Replica {
         if round == VoteRound::Vote || !self.is_pre_voting() {
             self.role = Role::Campaigning(Campaign::new(round));
         }
-        let state = &self.member.state;
-        let request = RequestVote {
-            round,
-            last: state.log().last(),
-            confirmed: self.member.is_confirmed(),
-            is_settled: state.is_settled(),
-            released: self.voter.released(),
-        };
+        let (state, request) = (&self.member.state, self.request_vote(round));
+        // The voters sync the term while the candidate does. If it restarts before it has, their
+        // votes are void, since they name its incarnation.
+        let send = if round == VoteRound::Vote { Member::send } else { Member::send_once_synced };
         for voter in state.electorate().into_iter().filter(|&voter| voter != cx.me) {
-            self.member.send_once_synced(host, voter, Rpc::RequestVote(request.clone()));
+            send(&self.member, host, voter, Rpc::RequestVote(request.clone()));
+        }
+    }
+
+    fn request_vote(&self, round: VoteRound) -> RequestVote {
+        RequestVote {
+            round,
+            last: self.member.state.log().last(),
+            confirmed: self.member.is_confirmed(),
+            is_settled: self.member.state.is_settled(),
+            released: self.voter.released(),
+        }
+    }
+
+    /// The request or the vote may have been lost. One that has voted refuses, which ends the wait.
+    fn remind_backers(&self, host: &mut Host) {
+        let Role::Campaigning(campaign) = &self.role else { return };
+        for backer in campaign.backers() {
+            self.member.send(host, backer, Rpc::RequestVote(self.request_vote(VoteRound::Vote)));
         }
     }
 
@@ -101,7 +139,7 @@ impl Replica {
         let (round, is_bound) = (request.round, self.is_bound_at(cx.now.instant));
         let granted = !is_bound
             && match round {
-                VoteRound::PreVote if self.awaits_backers(cx.now.instant) => false,
+                VoteRound::PreVote if self.awaits_disks(cx) => false,
                 VoteRound::PreVote => self.grant_pre_vote(cx, host, from.node, &request),
                 VoteRound::Vote => is_current && self.grant_vote(cx, from.node, &request),
             };
@@ -222,6 +260,8 @@ impl Replica {
                 let backers = campaign.granted_by().collect();
                 self.stand(cx, host, backers);
             }
+            // After a restart it could vote again in a term that its disk does not have.
+            VoteRound::Vote if !self.member.is_term_synced(host) => {}
             VoteRound::Vote => {
                 self.timer.on_elected();
                 let promise = self.voter.last_promise();

@@ -26,6 +26,8 @@ pub struct Replica {
     voter: Voter,
     timer: ElectionTimer,
     early: EarlyPreVotes,
+    /// When it entered this term, until it has seen that synced.
+    syncs_term_since: Option<Instant>,
     handover_backoff: HandoverBackoff,
     /// The members whose last vote said that their disk was lost. Only the status uses it.
     blank_members: BTreeSet<NodeId>,
@@ -55,6 +57,7 @@ impl Replica {
             voter: Voter::new(host.started),
             timer,
             early: EarlyPreVotes::default(),
+            syncs_term_since: None,
             handover_backoff: HandoverBackoff::default(),
             blank_members: BTreeSet::new(),
         }
@@ -158,6 +161,7 @@ impl Replica {
             _ => self.role = Role::LEADERLESS,
         }
         self.member.enter_term(host, term);
+        self.syncs_term_since.get_or_insert(cx.now.instant);
         self.voter.on_new_term();
         self.early.forget();
     }
@@ -173,6 +177,9 @@ impl Replica {
 
     pub fn tick(&mut self, cx: &mut Context, host: &mut Host) {
         let now = cx.now.instant;
+        if let Some(since) = self.syncs_term_since.take_if(|_| self.member.is_term_synced(host)) {
+            self.on_term_synced(cx, host, now - since);
+        }
         match &mut self.role {
             Role::Leading(leadership) => {
                 if let Err(step) = leadership.tick(cx, &self.member) {

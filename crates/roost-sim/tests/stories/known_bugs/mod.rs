@@ -6,4 +6,3 @@ mod hidden_pauses;
 mod loads;
 mod repairs;
 pub mod setup;
-mod slow_disks;
