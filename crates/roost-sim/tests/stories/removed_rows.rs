@@ -12,6 +12,7 @@ fn emptied_cart() -> (Sim, Object) {
     let (mut sim, cart) = (Sim::new(Seed(7)), Object::new(Class::Cart, "ann@nyc1"));
     sim.set_checkpoint_bytes(32 << 20);
     sim.nodes().for_each(|id| sim.restart(id));
+    sim.run_for(secs(5)); // What was replayed is checkpointed early.
     let items = 1000..=2000;
     let adds = items.clone().map(|item| Call::Add { item, qty: 1 });
     let removals = items.filter(|item| item % 500 != 0).map(|item| Call::Remove { item });

@@ -83,12 +83,15 @@ fn a_halls_callers_wait_for_its_lapsed_holds_to_be_counted_and_not_for_their_rem
     let (mut sim, hall) = (one_metro(), object_key("seatmap", "arena@nyc1"));
     call(&mut sim, &hall, "create", json!({"seats": SEATS}));
     let end = sim.now() + secs(1);
+    let mut slowest = Duration::ZERO;
     for first in (0..SEATS).step_by(1_000) {
+        let sent = sim.now();
         hold_until(&mut sim, &hall, (first..first + 1_000).collect(), end);
+        slowest = slowest.max(sim.now() - sent);
     }
     let before = turns(&sim);
     // A hold's time runs from when it reached the hall.
-    sim.run_for(end + ms(50) - sim.now());
+    sim.run_for(end + slowest.max(ms(50)) - sim.now());
     assert_eq!(held(&mut sim, &hall), 0);
     assert!(turns(&sim) - before < SEATS / 500);
     hold_until(&mut sim, &hall, vec![SEATS - 1], end + secs(60));
