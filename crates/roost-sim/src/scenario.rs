@@ -45,7 +45,7 @@ pub fn run_seed(seed: Seed) -> Tally {
     let mut dice = Dice::new(Seed(!seed.0));
     let world = if dice.chance(0.05) { dice.pick(&WIDE_WORLDS) } else { dice.pick(&WORLDS) };
     let (story, (sites, nodes_per_site)): (fn(&mut Sim, Traffic), _) = if dice.chance(0.15) {
-        (|sim, mut traffic| outage(sim, &mut traffic), world)
+        (|sim, mut traffic| outage(sim, &mut traffic, |_| {}), world)
     } else if dice.chance(0.04) {
         (flood, world)
     } else if dice.chance(0.06) {
@@ -58,6 +58,8 @@ pub fn run_seed(seed: Seed) -> Tally {
         (far_readers, dice.pick(&READING_WORLDS))
     } else if dice.chance(0.03) {
         (|sim, traffic| storm_after(departures, sim, traffic), dice.pick(&ROOMY_WORLDS))
+    } else if dice.chance(0.05) {
+        return run_hindered_outage(seed);
     } else {
         (|sim, mut traffic| storm(sim, &mut traffic), world)
     };
@@ -65,6 +67,28 @@ pub fn run_seed(seed: Seed) -> Tally {
     let traffic = Traffic::random(&mut sim);
     story(&mut sim, traffic);
     sim.finish()
+}
+
+/// An [outage] beside a link that is cut or disks that are slow, which must fail no request either.
+pub fn run_hindered_outage(seed: Seed) -> Tally {
+    let (sites, nodes_per_site) = Dice::new(Seed(!seed.0)).pick(&WORLDS);
+    let mut sim = Sim::cold(seed, &metros(sites), nodes_per_site);
+    let mut traffic = Traffic::random(&mut sim);
+    outage(&mut sim, &mut traffic, hinder);
+    sim.finish()
+}
+
+fn hinder(sim: &mut Sim) {
+    let one = sim.any_node();
+    let site = sim.map.site_of(one).nodes.clone();
+    let other = sim.dice.pick(&sim.others(&site));
+    let sync = sim.dice.span(ms(20)..ms(120));
+    match sim.dice.u8(..6) {
+        0 | 1 => sim.partition(&[one], &[other]),
+        2 | 3 => sim.cut_one_way(&[one], &[other]),
+        4 => sim.slow_disk(one, sync),
+        _ => sim.nodes().for_each(|id| sim.slow_disk(id, sync)),
+    }
 }
 
 /// Any faults at all. Requests may fail while they last, but not once they are over.
@@ -184,7 +208,7 @@ fn flood(sim: &mut Sim, mut traffic: Traffic) {
 }
 
 /// A site and one more machine fail, and later return. No request that enters elsewhere may fail.
-fn outage(sim: &mut Sim, traffic: &mut Traffic) {
+fn outage(sim: &mut Sim, traffic: &mut Traffic, hinder: fn(&mut Sim)) {
     const FAILURES: [fn(&mut Sim, NodeId); 6] =
         [Sim::crash, Sim::kill, Sim::destroy, Sim::pause, Sim::hang_disk, |sim, id| {
             sim.isolate(&[id])
@@ -193,6 +217,7 @@ fn outage(sim: &mut Sim, traffic: &mut Traffic) {
     sim.set_checkpoint_bytes(32 << 20);
     sim.nodes().for_each(|id| sim.restart(id));
     sim.wait_until_healthy();
+    hinder(sim);
     traffic.run_for(sim, ms(500));
     let (object, anyone) = (sim.dice.pick(traffic.objects()), sim.any_node());
     let site = sim.site_of(sim.owner(&object.key).unwrap_or(anyone));
