@@ -10,9 +10,13 @@ Covers `record/no-detour-between-cut-metros` and seed 1270099477 of d031bd6. Fou
 Relays that are draining or seem dead come last, but they come: in the seed there was no other. The dispatcher is unchanged, since a link that any path serves now ends its silence.
 A link also allows for its detour's round trip before it gives the peer up.
 
+**A second cause.** On real processes, on a busy machine, one write of 25 still failed after 42 s, in one run of four. Eight simulated runs showed nothing. By reading: a link does not hedge while its peer reports a backlog, and only a new
+acknowledgement lowered that figure. If both ends had one when the cut came, each heard the other's probes by the relay and never answered that way. A unit test showed the deadlock, and any new packet now lowers the figure. That the real run met just this is inferred.
+
 **Not taken.** Letting each link book a time for its probe needs no queue. But a link that is heard meanwhile never gives its booking back, which is how copies once ran up a minute of debt.
 
 **Cost.** Up to 20 probes a second beside the budget for hedges, which they used to share, and 4 behind a full network. With more than five silent peers, each is probed less than twice a second.
 
 **Tests.** `calls_go_round_a_cut_between_two_metros` and `a_gateway_with_many_draining_peers_reaches_a_leader_that_has_restarted` in the simulator's stories. The second cuts the link, which the seed did not: two attempts at its timing without the cut showed nothing.
 In `roost-transport`, `a_peer_that_returns_is_found_however_many_others_are_sought` has the seed's starvation by itself, and `a_search_finds_the_only_relay_whichever_that_is` the skipped paths.
+`a_link_that_is_cut_just_after_both_ends_were_congested_is_gone_round` has the second cause.

@@ -46,6 +46,11 @@ impl AckTracker {
         true
     }
 
+    /// Whether the packet is later than all that have come.
+    pub fn is_latest(&mut self, start: StartId, seq: u64) -> bool {
+        seq > self.arrived.highest(start)
+    }
+
     pub fn on_planned_path(&mut self, seq: u64) {
         self.planned_seq = self.planned_seq.max(seq);
     }

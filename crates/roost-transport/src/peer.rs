@@ -306,9 +306,11 @@ impl Link {
         let is_for_me = to_start.is_none_or(|start| start == self.my_start);
         let unheard = self.last_acked.0 + 1..=self.last_sent.0;
         let ack = ack.filter(|ack| is_for_me && unheard.contains(&ack.seq));
-        // A duplicate that lost its race may be old, so only a new acknowledgement lowers the
-        // figure.
-        let least = if ack.is_some() { Duration::ZERO } else { self.rtt.peer_backlog };
+        // A duplicate that lost its race may be old, so only news lowers the figure. A new packet is
+        // enough: across a cut no acknowledgement comes until the link has hedged.
+        let is_news = ack.is_some()
+            || matches!(&body, DatagramBody::Packet(it) if self.acks.is_latest(from_start, it.seq));
+        let least = if is_news { Duration::ZERO } else { self.rtt.peer_backlog };
         self.rtt.peer_backlog = Duration::from_millis(datagram.backlog_millis.into()).max(least);
         if let Some(ack) = ack {
             self.on_ack(cx, out, ack, path, backlog);

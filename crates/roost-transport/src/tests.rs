@@ -416,3 +416,16 @@ fn a_search_finds_the_only_relay_whichever_that_is() {
         assert!(is_found, "the way through {relay} is never tried");
     }
 }
+
+// No acknowledgement can come to say that the queues have gone.
+#[test]
+fn a_link_that_is_cut_just_after_both_ends_were_congested_is_gone_round() {
+    let mut world = World::new();
+    for (node, peer) in [(A, B), (B, A)] {
+        let link = &mut world.nodes[node.0 as usize].1.links.get_mut(&peer).unwrap().link;
+        link.rtt.peer_backlog = 50 * MS;
+    }
+    world.set_delay(A, B, None);
+    world.stream_on(&[(A, B), (B, A)], 2000);
+    assert!(matches!(world.state(), LinkState::Detoured(_)), "{:?}", world.state());
+}

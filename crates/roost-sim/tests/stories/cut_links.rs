@@ -1,7 +1,7 @@
 //! Calls, votes and copies go round cut links.
 
 use roost_core::ids::NodeId;
-use roost_sim::{Ask, Call, Class, Object, Sim, ms, secs};
+use roost_sim::{Ask, Call, Class, Object, Seed, Sim, metros, ms, secs};
 
 use crate::known_bugs::setup::{cluster, nodes_in, register_in, status_at, takes_a_write_within};
 use crate::put;
@@ -157,5 +157,29 @@ fn a_node_that_is_cut_from_its_metro_stays_a_member_but_does_not_lead() {
         sim.mend_links();
         assert!(sim.run_until(secs(5), leads));
         sim.finish();
+    }
+}
+
+// Many links then look for the one relay at once, and spend their nodes' budgets for hedges.
+#[test]
+fn every_gateway_finds_every_site_of_a_metro_that_it_is_cut_from() {
+    for seed in 0..8 {
+        let mut sim = Sim::in_world(Seed(seed), &metros(&[5, 5, 1]), 1);
+        let (nyc, lon) = (nodes_in(&sim, "nyc"), nodes_in(&sim, "lon"));
+        let registers = [1, 2, 3, 4, 5].map(|site| register_in(&mut sim, &format!("lon{site}")));
+        let mut value = 1;
+        let mut failures = |sim: &mut Sim| {
+            let pairs = nyc.iter().flat_map(|&id| registers.iter().map(move |it| (id, it)));
+            let begin = |(gateway, register)| {
+                value += 1;
+                sim.begin(gateway, Ask::new(register, Call::Put { value }))
+            };
+            let calls: Vec<_> = pairs.map(begin).collect();
+            calls.into_iter().filter(|&it| sim.wait_for(it).unwrap().answer.is_err()).count()
+        };
+        assert_eq!(failures(&mut sim), 0);
+        sim.partition(&nyc, &lon);
+        failures(&mut sim);
+        assert_eq!(failures(&mut sim), 0, "seed {seed}");
     }
 }
