@@ -79,11 +79,12 @@ def seconds_until_normal(seconds: list[dict[str, Any]]) -> int:
     return max((n for n, it in after if it["max_ms"] is None or it["p99_ms"] > limit_ms), default=0)
 
 
-def surge(capacity: int | None) -> dict[str, Any]:
+def surge(capacity: int | None, holds_back: bool) -> dict[str, Any]:
     capacity = capacity or measure_capacity()
     with cluster_on_one_core() as cluster:
         start = int(time.time()) + SETUP_S
-        options = [*surge_options(OVERLOAD * capacity, PHASE_S), "--plain-clients"]
+        options = surge_options(OVERLOAD * capacity, PHASE_S)
+        options += [] if holds_back else ["--plain-clients"]
         bench = cluster.spawn(
             cluster.command("bench surge", *options, "--start-at", start, "--json")
         )

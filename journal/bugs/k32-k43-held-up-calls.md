@@ -8,6 +8,10 @@
 **Cause.** Neither is established. Each cancelled timer probably looks for the next. Watchers are already woken in slices, and the load generator itself ran 4
 to 16 ms late.
 
+**Since.** A leader now [lengthens its promises](busy-leader-limps.md) after a long round, so only a first such turn should cost a lease. That was not tried with timers.
+By reading, a cancelled timer looks for the next only if it was the first, and starts after its own row, so a turn's cost is linear in its timers.
+K43 was run once more, with five nodes on two cores and a busy disk. Neighbours took 152 ms at p99 beside 10,000 watchers, and 120 ms beside ten, which settles nothing.
+
 **A fix.** Profile both on a quiet machine first.
 
 **Test.** None. Both show only as processor time, which the simulator does not charge for this work, and no count is known that stands for it. A test of wall
