@@ -8,7 +8,7 @@ code showed it.
 **Cause.** All of a node's effects and edge handlers shared one thread.
 
 **Fix.** Each effect and each route polls its futures on a pool of its own (`tenant/pool.rs`). A pool has one thread, and doubles, up to 16, whenever runs wait and
-every thread has been in one poll for 20 ms. Tokio only watches sockets and timers, with one runtime for effects and one for routes. A request whose handler has
+every thread has been in one poll for 20 ms. One Tokio runtime watches the sockets and timers of effects, and another those of routes. Each run is [a task of its own](awaiting-effect-never-times-out.md). A request whose handler has
 not begun in 4 s is withdrawn under its task's lock, so its 503 `not_applied` is true.
 
 The core starts an effect again after 10 s of silence, so one blocked payment would have taken all 16 threads within an hour. A node now drops such a run while

@@ -1,6 +1,7 @@
 //! Runs a tenant's async code, effects and edge handlers, away from the node's own threads. Each
 //! effect and each route has a `pool` of threads, so code that blocks holds up no other handler.
 
+mod own_task;
 mod pool;
 
 use std::sync::{Arc, OnceLock};

@@ -4,7 +4,6 @@
 //! leave every socket and timer unwatched.
 
 use std::collections::VecDeque;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::task::{Context, Wake, Waker};
 use std::time::Duration;
@@ -15,6 +14,7 @@ use tokio::runtime;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::own_task::OwnTask;
 use crate::side_thread;
 
 const MAX_THREADS: usize = 16;
@@ -84,6 +84,10 @@ impl Pool {
         let future: BoxFuture<'static, ()> = Box::pin(async move {
             let _ = sender.send(future.await);
         });
+        let runtime = self.runtime.clone();
+        // Made at its first poll, so a run that waits for a thread costs little.
+        let future: BoxFuture<'static, ()> =
+            Box::pin(async { OwnTask::new(runtime, future).await });
         let state = Mutex::new(TaskState { future: Some(future), ..TaskState::default() });
         let task = Arc::new(Task { pool: Arc::clone(self), state });
         task.wake_by_ref();
@@ -186,13 +190,9 @@ impl Task {
         (state.has_begun, state.is_woken) = (true, false);
         drop(state);
         let waker = Waker::from(Arc::clone(&self));
-        let poll_or_end = AssertUnwindSafe(|| {
-            if future.as_mut().poll(&mut Context::from_waker(&waker)).is_pending() {
-                self.put_back(future);
-            }
-        });
-        // The panic has been logged, and its run hears of it.
-        let _ = catch_unwind(poll_or_end);
+        if future.as_mut().poll(&mut Context::from_waker(&waker)).is_pending() {
+            self.put_back(future);
+        }
     }
 
     fn put_back(self: &Arc<Self>, future: BoxFuture<'static, ()>) {
@@ -337,5 +337,53 @@ mod tests {
         let panicked = pool.spawn(async { panic!("on purpose") }).output(LONG).await;
         assert_eq!(panicked, Err::<(), _>(Unfinished::Panicked));
         assert_eq!(pool.spawn(async { 1 }).output(LONG).await, Ok(1));
+    }
+
+    #[tokio::test]
+    async fn a_timeout_ends_a_run_whose_awaits_are_always_ready() {
+        let spins = async {
+            let (_, mut closed) = tokio::sync::mpsc::channel::<()>(1);
+            while closed.recv().await.is_none() {}
+        };
+        let run = pool().spawn(async { timeout(BLOCKED_AFTER, spins).await.is_err() });
+        assert_eq!(timeout(LONG, run.output(LONG)).await, Ok(Ok(true)));
+    }
+
+    #[tokio::test]
+    async fn a_run_is_one_task_throughout_and_what_it_spawns_outlives_it() {
+        let (pool, (go, may_go)) = (pool(), oneshot::channel());
+        let run = pool.spawn(async {
+            let id = tokio::task::id();
+            yield_now().await;
+            sleep(Duration::from_millis(1)).await;
+            assert_eq!(tokio::task::id(), id);
+            (id, tokio::spawn(may_go))
+        });
+        let (id, spawned) = run.output(LONG).await.unwrap();
+        assert_ne!(pool.spawn(async { tokio::task::id() }).output(LONG).await.unwrap(), id);
+        go.send(7).unwrap();
+        assert_eq!(spawned.await.unwrap(), Ok(7));
+    }
+
+    #[tokio::test]
+    async fn a_run_that_is_cancelled_can_spawn_as_it_is_dropped() {
+        struct TidiesUp(Option<oneshot::Sender<()>>);
+        impl Drop for TidiesUp {
+            fn drop(&mut self) {
+                let tidied = self.0.take().unwrap();
+                tokio::spawn(async { tidied.send(()) });
+            }
+        }
+        let (pool, (tidied, is_tidied)) = (pool(), oneshot::channel());
+        let (began, has_begun) = oneshot::channel();
+        let run = pool.spawn(async {
+            let _tidies_up = TidiesUp(Some(tidied));
+            began.send(()).unwrap();
+            std::future::pending::<()>().await;
+        });
+        has_begun.await.unwrap();
+        until(&pool, |state| state.polls.is_empty()).await;
+        drop(run);
+        assert_eq!(timeout(LONG, is_tidied).await, Ok(Ok(())));
     }
 }
