@@ -40,6 +40,8 @@ const TENANT_OVERDRAFT_BYTES: usize = 320 << 20;
 const USERS_OVERDRAFT_BYTES: usize = 192 << 20;
 /// Beyond the node's limit, for the tenants and visitors who hold little.
 const NODE_RESERVE_BYTES: usize = 64 << 20;
+/// Beyond the share of all answers to the anonymous: for a light connection, and again for a light address.
+const VISITOR_RESERVE_BYTES: usize = 16 << 20;
 /// What is little, with the bytes that are asked for. A visitor's first answer always is.
 const LITTLE_FOR_TENANT: usize = 16 << 20;
 const LITTLE_FOR_ADDRESS: usize = 4 << 20;
@@ -231,8 +233,11 @@ impl Charge {
         let light = shares.iter().filter(|(member, _)| is_light(member)).count();
         let reserve = |group: &Holder| match group {
             Holder::Node if light > 0 => NODE_RESERVE_BYTES,
-            // Once for a light connection, and again for a light address.
-            Holder::AnonymousAnswers => light * USER_BYTES,
+            // No read may fill the room for overdrafts, so that lies beyond both reserves.
+            Holder::AnonymousAnswers if matches!(self.purpose, Purpose::Overdraft) => {
+                2 * VISITOR_RESERVE_BYTES
+            }
+            Holder::AnonymousAnswers => light * VISITOR_RESERVE_BYTES,
             _ => 0,
         };
         if shares.iter().any(|(holder, limit)| held(holder) + bytes > limit + reserve(holder)) {
@@ -393,5 +398,22 @@ mod tests {
         let _unread = Vec::from_iter(answers);
         let held = memory.0.total.load(Relaxed);
         assert!(held <= MAX_OVERDRAFT * NODE_BYTES, "only each caller's are bounded");
+    }
+
+    #[test]
+    fn unread_pages_leave_a_whole_share_for_the_answers_to_visitors_writes() {
+        let (memory, page) = (Memory::default(), Bytes::from(vec![0; MIB]));
+        let visitor = |host: u8, connection| {
+            let origin = Origin { address: [192, 0, 2, host].into(), connection };
+            memory.account(None).coming_from(origin)
+        };
+        let read = |nth: u8| visitor(nth, nth.into()).hold_answer(page.clone(), false).ok();
+        let _unread = Vec::from_iter((0..).map_while(read));
+        let buyer = visitor(0, 1000);
+        assert!(buyer.admit_write().is_ok());
+        let answers =
+            Vec::from_iter((0..).map_while(|_| buyer.hold_answer(page.clone(), true).ok()));
+        assert_eq!(answers.len() * MIB, USER_BYTES);
+        assert_eq!(buyer.admit_write().unwrap_err().outcome, "not_applied");
     }
 }
