@@ -22,8 +22,8 @@ const SEARCH_EVERY: Duration = Duration::from_millis(50);
 pub struct ReadyReads {
     /// Those that a copy has held, which have had their turn once.
     released: VecDeque<Read>,
-    /// Older than all in `recent`.
-    shared: FairLines<Caller, FairLines<ObjectKey, VecDeque<Read>>>,
+    /// Older than all in `recent`. By tenant and caller, and then by object.
+    shared: FairLines<(String, Caller), FairLines<ObjectKey, VecDeque<Read>>>,
     recent: VecDeque<Read>,
     searched: Instant,
 }
@@ -61,7 +61,8 @@ impl ReadyReads {
         let is_late = self.recent.front().is_some_and(|read| now - read.arrived >= SHARED_AFTER);
         if is_late || !self.shared.is_empty() {
             for read in self.recent.drain(..) {
-                let of_caller = self.shared.join(read.question.caller.clone());
+                let tenant = read.question.object.tenant().to_owned();
+                let of_caller = self.shared.join((tenant, read.question.caller.clone()));
                 of_caller.join(read.question.object.clone()).push_back(read);
             }
         }

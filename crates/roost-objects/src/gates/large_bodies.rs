@@ -18,7 +18,7 @@ const SMALL_BYTES: usize = 4 << 10;
 pub struct LargeBodies<const ROOM: usize> {
     bytes: usize,
     /// No entry of these is zero.
-    by_flow: Map<Flow, usize>,
+    by_flow: Map<(String, Flow), usize>,
     by_object: Map<ObjectKey, usize>,
 }
 
@@ -35,7 +35,7 @@ impl<const ROOM: usize> LargeBodies<ROOM> {
     pub fn excess(&self, request: &Request) -> Option<Excess> {
         let has =
             |bytes: Option<&usize>, quarters| bytes.is_some_and(|&it| it >= ROOM / 4 * quarters);
-        if has(self.by_flow.get(&request.flow()), 2) {
+        if has(self.by_flow.get(&flow_of(request)), 2) {
             return Some(Excess::OfFlow);
         }
         (has(self.by_object.get(&request.object), 3) || self.bytes >= ROOM).then_some(Excess::OfAll)
@@ -44,16 +44,21 @@ impl<const ROOM: usize> LargeBodies<ROOM> {
     pub fn add(&mut self, request: &Request) {
         let bytes = request.operation.payload_bytes();
         self.bytes += bytes;
-        *self.by_flow.entry(request.flow()).or_default() += bytes;
+        *self.by_flow.entry(flow_of(request)).or_default() += bytes;
         *self.by_object.entry(request.object.clone()).or_default() += bytes;
     }
 
     pub fn remove(&mut self, request: &Request) {
         let bytes = request.operation.payload_bytes();
         self.bytes -= bytes;
-        subtract(&mut self.by_flow, &request.flow(), bytes);
+        subtract(&mut self.by_flow, &flow_of(request), bytes);
         subtract(&mut self.by_object, &request.object, bytes);
     }
+}
+
+/// With its tenant, since two tenants' callers may have one name.
+fn flow_of(request: &Request) -> (String, Flow) {
+    (request.object.tenant().to_owned(), request.flow())
 }
 
 fn subtract<K: Eq + Hash>(held: &mut Map<K, usize>, key: &K, bytes: usize) {
@@ -101,5 +106,14 @@ mod tests {
         (0..8).for_each(|nth| bodies.add(&request("greedy", &nth.to_string())));
         assert_eq!(bodies.excess(&request("greedy", "new")), Some(Excess::OfFlow));
         assert_eq!(bodies.excess(&request("polite", "0")), None);
+    }
+
+    #[test]
+    fn callers_of_one_name_in_two_tenants_have_a_half_each() {
+        let mut bodies = LargeBodies::<{ 16 * MIB }>::default();
+        (0..8).for_each(|_| bodies.add(&request("ann", "h")));
+        let object = ObjectKey::new("other", "hall", "h").unwrap();
+        assert_eq!(bodies.excess(&request("ann", "h")), Some(Excess::OfFlow));
+        assert_eq!(bodies.excess(&Request { object, ..request("ann", "h") }), None);
     }
 }
