@@ -30,6 +30,8 @@ pub struct Exchange {
     grant: Option<Grant>,
     /// For an answer that cannot be refused, since the request may have changed something.
     pub may_overdraw: bool,
+    /// Apart from `head`, which a handler may take.
+    is_keyed_write: bool,
 }
 
 impl Exchange {
@@ -109,8 +111,7 @@ impl Exchange {
         if problem.retryable && is_watch && events::are_wanted_by_a_browser(headers) {
             return events::come_back_later(&problem);
         }
-        let is_keyed_write = !method.is_safe() && headers.contains_key(&objects::KEY);
-        if is_keyed_write { problem.for_keyed_write() } else { problem }.into()
+        if self.is_keyed_write { problem.for_keyed_write() } else { problem }.into()
     }
 }
 
@@ -125,7 +126,9 @@ pub fn respond(
     let is_api = head.uri.path().starts_with("/v1/");
     let is_head = head.method == Method::HEAD;
     let (upload, may_overdraw) = (Upload::new(body), !head.method.is_safe());
-    let mut exchange = Exchange { node, place, head, upload, grant: None, may_overdraw };
+    let is_keyed_write = !head.method.is_safe() && head.headers.contains_key(&objects::KEY);
+    let mut exchange =
+        Exchange { node, place, head, upload, grant: None, may_overdraw, is_keyed_write };
     async move {
         let mut response = match cors::check(&exchange.node, &exchange.head) {
             Ok(origin) => {
