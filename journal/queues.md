@@ -30,7 +30,7 @@ feed it. A queue between nodes may drop, since its sender tries again.
 | Turns for the helper thread | 256, and then the driver runs them | A helper that sticks is replaced in 40 ms | None |
 | Turns that wait for the build to be admitted | 4,096, and one task for each object | Only their gateways' | None |
 | A slow method's turns (`aside.rs`) | A few for each object | 2 s, or 0.4 s in overload. None for tasks | By method, then caller. Tasks get every other turn |
-| A running turn | 4 threads for a method, and 16 with the lost | 8 s | By method |
+| A running turn | 4 threads for a method, and 16 with the lost | 8 s. None for tasks | By method |
 | Replies that wait for their commit (`output.rs`) | No turn starts while 2 MiB of the log are uncommitted | The leader's lease | In the log's order |
 | Edge handlers (`pool.rs`) | 10,000 | 4 s to begin, 30 s to end | 16 threads for each route |
 

@@ -5,7 +5,7 @@
 
 use roost_objects::OwnerTicket;
 use roost_sdk::runtime::{Call, Caller, Classes, Completion, Failure, Invocation};
-use roost_types::ids::ObjectKey;
+use roost_types::ids::{ObjectKey, Version};
 use roost_types::request::Problem;
 use roost_types::trace::TraceId;
 use roost_types::{PreparedTurn, TurnResult};
@@ -42,6 +42,11 @@ impl Turn {
 
     pub fn caller(&self) -> &Caller {
         &self.0.caller
+    }
+
+    /// Of the state that it runs on.
+    pub fn version(&self) -> Version {
+        self.0.version
     }
 
     /// Whether a busy driver does well to [run it elsewhere](PreparedTurn::is_cold).
@@ -115,13 +120,15 @@ impl OpenTurn {
         FinishedTurn { ticket: self.0, result }
     }
 
-    /// Frees the object of a handler that does not return. A request spends no key, and a timer, a
-    /// message or a callback is kept as failed work, as after a panic.
+    /// The turn of a timer, a message or a callback may not: it may only be slow, and later calls
+    /// would overtake it.
+    pub fn may_be_abandoned(&self) -> bool {
+        !self.0.is_for_task()
+    }
+
+    /// Frees the object of a handler that does not return. The request spends no key.
     pub fn abandon(self) -> FinishedTurn {
-        let result = match self.0.is_for_task() {
-            true => Ok(Err(Failure::TooLarge("its handler did not return in time".to_owned()))),
-            false => Err(Problem::Unavailable),
-        };
-        FinishedTurn { ticket: self.0, result }
+        assert!(self.may_be_abandoned());
+        FinishedTurn { ticket: self.0, result: Err(Problem::Unavailable) }
     }
 }

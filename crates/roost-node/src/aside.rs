@@ -1,15 +1,15 @@
 //! The turns of one method that has been slow: those that wait for its threads, and those that run.
 //!
-//! No request waits long, and no turn holds its object for ever. A turn that runs too long is
-//! *abandoned*: it ends as a failure, and whatever its handler returns later is dropped. Its thread
-//! is lost until then.
+//! No request waits long, or holds its object for ever. A turn that runs too long is *overdue*, and its
+//! thread is lost until it returns. If it is a request's, it is also *abandoned*: it ends as a failure,
+//! and its late result is dropped. A timer, a message or a callback keeps its object however long it takes.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use roost_core::collections::{FairLines, Line};
-use roost_core::ids::ObjectKey;
+use roost_core::ids::{ObjectKey, Version};
 use roost_core::request::Problem;
 use roost_core::time::Instant;
 use roost_core::trace::TraceId;
@@ -19,6 +19,8 @@ use roost_sdk::Caller;
 const THREADS: usize = 4;
 /// With the lost ones.
 const THREADS_IN_ALL: usize = 16;
+/// So that a call that always hangs, on an object that keeps changing, leaves threads for other calls.
+const THREADS_LOST_TO_ONE_CALL: usize = THREADS_IN_ALL / 2;
 /// How long a request waits for a thread. That lets a burst through.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 /// The same, while others are being refused. After longer, its gateway would send it again, and the
@@ -26,7 +28,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(2);
 const LONGEST_WAIT_IN_OVERLOAD: Duration = Duration::from_millis(400);
 const OVERLOAD_LASTS: Duration = Duration::from_secs(1);
 /// Twice as long as any caller waits for an answer.
-const ABANDONED_AFTER: Duration = Duration::from_secs(8);
+const OVERDUE_AFTER: Duration = Duration::from_secs(8);
 
 /// A turn whose handler has begun.
 pub struct Running {
@@ -35,8 +37,11 @@ pub struct Running {
     pub object: ObjectKey,
     pub trace: Option<TraceId>,
     args: Bytes,
+    caller: Caller,
+    version: Version,
     /// `None` once it has been abandoned.
     pub turn: Option<OpenTurn>,
+    pub is_overdue: bool,
     /// As the watchdog has counted it, so without the time for which the whole process stood still.
     ran: Duration,
 }
@@ -47,8 +52,8 @@ pub struct Aside {
     pub is_in_force: bool,
     /// Not counting the lost.
     threads: usize,
-    /// Callers take turns. Each has the time at which it came.
-    requests: FairLines<Caller, VecDeque<(Instant, Turn)>>,
+    /// Each tenant's callers take turns. A request has the time at which it came.
+    requests: FairLines<(String, Caller), VecDeque<(Instant, Turn)>>,
     /// These are never skipped. There is one for each object at most.
     tasks: VecDeque<Turn>,
     /// Flips at each turn, so that neither starves the other.
@@ -56,16 +61,18 @@ pub struct Aside {
     running: Vec<Running>,
     last_ended: Option<Instant>,
     last_shed: Option<Instant>,
-    /// Of the abandoned turns that did return. Later turns get twice as long, so slow work gets done.
+    /// Of the overdue turns that did return. Later turns get twice as long, so slow work gets done.
     longest_turn: Duration,
 }
 
 impl Running {
     pub fn begin(id: u64, turn: Turn) -> (Self, Handler) {
         let (object, trace) = (turn.object().clone(), turn.trace().copied());
-        let args = turn.call().args.clone();
+        let (args, caller) = (turn.call().args.clone(), turn.caller().clone());
+        let version = turn.version();
         let (turn, handler) = turn.split();
-        (Self { id, object, trace, args, turn: Some(turn), ran: Duration::ZERO }, handler)
+        let (turn, ran) = (Some(turn), Duration::ZERO);
+        (Self { id, object, trace, args, caller, version, turn, is_overdue: false, ran }, handler)
     }
 }
 
@@ -75,7 +82,7 @@ impl Aside {
     }
 
     pub fn lost_threads(&self) -> usize {
-        self.running.iter().filter(|running| running.turn.is_none()).count()
+        self.running.iter().filter(|running| running.is_overdue).count()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -86,17 +93,22 @@ impl Aside {
         !self.requests.is_empty() || !self.tasks.is_empty()
     }
 
-    /// Whether this very call has been abandoned and has yet to return. It would only hang again.
+    /// Whether this request has been abandoned and has yet to return, so that it would only hang again.
+    /// On other data, or for another caller, it gets a few more tries.
     pub fn still_hangs(&self, turn: &Turn) -> bool {
-        self.running.iter().any(|it| {
+        let mut hung = self.running.iter().filter(|it| {
             it.turn.is_none() && it.object == *turn.object() && it.args == turn.call().args
-        })
+        });
+        turn.may_be_skipped()
+            && (hung.clone().count() >= THREADS_LOST_TO_ONE_CALL
+                || hung.any(|it| it.version == turn.version() && it.caller == *turn.caller()))
     }
 
     pub fn push(&mut self, turn: Turn, now: Instant) {
         self.is_in_force = true;
         if turn.may_be_skipped() {
-            self.requests.join(turn.caller().clone()).push_back((now, turn));
+            let caller = (turn.object().tenant().to_owned(), turn.caller().clone());
+            self.requests.join(caller).push_back((now, turn));
         } else {
             self.tasks.push_back(turn);
         }
@@ -130,13 +142,13 @@ impl Aside {
         Some(handler)
     }
 
-    /// Its handler has returned. If it had been abandoned, its thread ends.
+    /// Its handler has returned. If it was overdue, its thread ends.
     pub fn end_turn(&mut self, id: u64, now: Instant) -> Running {
         let position = self.running.iter().position(|running| running.id == id);
         let ended = self.running.swap_remove(position.expect("it was added as it began"));
-        match ended.turn {
-            Some(_) => self.last_ended = Some(now),
-            None => self.longest_turn = self.longest_turn.max(ended.ran),
+        match ended.is_overdue {
+            false => self.last_ended = Some(now),
+            true => self.longest_turn = self.longest_turn.max(ended.ran),
         }
         ended
     }
@@ -156,15 +168,18 @@ impl Aside {
         late.into_iter().map(move |(_, turn)| turn.skip(problem))
     }
 
-    /// Adds `elapsed` to every running turn's time, and abandons those that have had enough.
-    pub fn abandon_overdue(&mut self, elapsed: Duration) -> Vec<(ObjectKey, FinishedTurn)> {
-        let (limit, mut abandoned) = (ABANDONED_AFTER.max(2 * self.longest_turn), Vec::new());
-        for Running { object, turn, ran, .. } in &mut self.running {
+    /// Adds `elapsed` to every running turn's time. Returns the objects of those that become overdue,
+    /// each with its turn's end if that is abandoned.
+    pub fn find_overdue(&mut self, elapsed: Duration) -> Vec<(ObjectKey, Option<FinishedTurn>)> {
+        let (limit, mut overdue) = (OVERDUE_AFTER.max(2 * self.longest_turn), Vec::new());
+        for Running { object, turn, ran, is_overdue, .. } in &mut self.running {
             *ran += elapsed;
-            abandoned
-                .extend(turn.take_if(|_| *ran >= limit).map(|it| (object.clone(), it.abandon())));
+            if *ran >= limit && !std::mem::replace(is_overdue, true) {
+                let abandoned = turn.take_if(|it| it.may_be_abandoned()).map(OpenTurn::abandon);
+                overdue.push((object.clone(), abandoned));
+            }
         }
-        self.threads -= abandoned.len();
-        abandoned
+        self.threads -= overdue.len();
+        overdue
     }
 }

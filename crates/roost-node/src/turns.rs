@@ -91,7 +91,7 @@ pub struct SlowMethod {
     pub method: Method,
     pub slow_turns: u64,
     pub threads: usize,
-    /// Those that are still in an abandoned turn.
+    /// Those that are still in an overdue turn.
     pub lost_threads: usize,
 }
 
@@ -231,7 +231,7 @@ impl Turns {
         Some((id, handler?))
     }
 
-    /// Returns false if the turn had been abandoned. `slow_for` is its time, if that is to be noted.
+    /// Returns false if the turn was overdue. `slow_for` is its time, if that is to be noted.
     fn end_aside(
         &self,
         node: &Handle,
@@ -247,9 +247,10 @@ impl Turns {
             state.note_slow(method, &ended, took);
         }
         drop(state);
-        let Some(turn) = ended.turn else { return false };
-        node.shared().inbox.push(Event::Turn(turn.finish(result)));
-        true
+        if let Some(turn) = ended.turn {
+            node.shared().inbox.push(Event::Turn(turn.finish(result)));
+        }
+        !ended.is_overdue
     }
 
     /// Called by the watchdog. Returns true once the driver is stuck in a turn and must be
@@ -325,14 +326,11 @@ impl State {
         let finish = |turn| node.shared().inbox.push(Event::Turn(turn));
         for (&(class, method), aside) in &mut self.aside {
             aside.skip_late(clock::instant()).for_each(finish);
-            for (object, turn) in aside.abandon_overdue(elapsed) {
-                tracing::error!(
-                    class,
-                    method,
-                    ?object,
-                    "a handler hangs, so its turn is abandoned"
-                );
-                finish(turn);
+            for (object, abandoned) in aside.find_overdue(elapsed) {
+                let so =
+                    if abandoned.is_some() { "its turn is abandoned" } else { "its object waits" };
+                tracing::error!(class, method, ?object, "a handler hangs, so {so}");
+                abandoned.into_iter().for_each(finish);
             }
             add_thread(node, (class, method), aside);
         }

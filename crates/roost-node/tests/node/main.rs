@@ -13,6 +13,7 @@ mod http;
 mod late_copies;
 mod links;
 mod memory_shares;
+mod overdue_turns;
 mod padded_keys;
 mod pings;
 mod restarts;
@@ -26,6 +27,7 @@ mod threads;
 mod tokens;
 mod traces;
 mod trusted_keys;
+mod unbegun_runs;
 mod watch_starts;
 mod watches;
 
@@ -44,7 +46,7 @@ fn node_process() {
     tracing_subscriber::fmt().with_writer(std::io::stderr).init();
     roost_node::run(
         roost_node::config::NodeFolder::open(folder).unwrap(),
-        expiry::add_to(app::app()),
+        unbegun_runs::add_to(overdue_turns::add_to(expiry::add_to(app::app()))),
     )
     .unwrap();
 }
