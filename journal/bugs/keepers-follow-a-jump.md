@@ -17,8 +17,27 @@ they had jumped. At 46.7 s it was a stranger's *log*, which sent a keeper back t
 
 **Cost.** A few pings when a shard's voters change. A metro that is late no longer catches up with a spare from one that is right, and stays disputed until `accept-time`. Not measured.
 
-**What is left.** Both need a metro that has already followed a jump, and a shard that spans the two.
+## The spare itself
 
-- A member that restarts while the clocks are still ahead does not know that the spare is new. It goes by the first two keepers that it hears, and to it the one that is behind was paused. It then takes the others along
-  (`known_bug_a_member_that_restarts_beside_a_spare_that_is_ahead_does_not_take_its_time`). Not tried: waiting for all members when keepers are far apart, and going by three that agree.
-- The spare goes by its own time if it comes to lead the shard, as its metro does for any object that moves there. That follows from reading.
+That fix left two losses. A member that restarted did not know that the spare was new. It went by the first two keepers that it heard, to it the one that was behind had been paused, and it took the others along.
+And the spare went by its own time if it came to lead.
+
+**Fix.** A leader takes no learner, voter or stand-in whose time is over 10 s from its own (`has_foreign_time`). The node counts as down, but is still pinged, so it joins once the times agree.
+
+- The rule holds both ways. A spare that is *behind* would take the shard's time at its next restart, and carry it home.
+- It does not ask who is right, since wall clocks that have jumped would side with the wrong one.
+- It covers siblings, which share a site but no shard, and so not always a time.
+- A node that keeps no time is refused only if its log is far ahead, and neither a setback nor the wall clocks refute that. To refuse every such log could bar a node for good: one in no shard is put right only by joining one.
+
+**Not chosen.** Waiting at a start for all members when keepers are far apart, and going by three that agree. Three paused members would then outvote a right one, and the spare could still lead. It was not built.
+
+**Tests.** `a_member_that_restarts_beside_a_spare_that_is_ahead_does_not_take_its_time` was the known bug's. Others in `foreign_times.rs` cover the other direction, a sibling, a farther spare and a time that is put right. The rule for logs has no test of its own.
+Two stories that had a foreign spare join now assert that it does not. The guard for newcomers that they covered has a unit test, `a_voter_that_joins_with_a_time_far_ahead_takes_nobody_along`.
+
+**Cost.** A shard whose only spares have another time stays a member short until `accept-time`, and `roost remove` has no spare to turn to meanwhile. `roost status` does not name that cause. Each message also costs one insert in a map. Not measured.
+
+## What is left
+
+- A new node's shards are founded by the map, with no leader to refuse anybody. If the founders' times are far apart and the clocks are still ahead, the later time spreads, with no restart
+  (`known_bug_a_founder_that_is_ahead_does_not_pass_on_its_time`). By our reading the new node first shows the earlier time, so that it is no longer a newcomer, and then follows the founder that is ahead. No fix was tried. One to try: a founder takes up no shard until the other founders have shown its time.
+- The rule is about joining. A shard that spanned two metros *before* one of them restarted into a jump still links their times. That follows from reading.

@@ -7,6 +7,8 @@
 //!
 //! While a voter has failed, ending a copy matters more than where it goes. So the shard keeps the
 //! learner that it has, and passes over nodes that keep failing or have little room. It moves to the nearest afterwards.
+//!
+//! A node whose time is far from the leader's counts as down, even if that leaves no spare.
 
 use roost_types::Context;
 use roost_types::bugs::Bug;
@@ -165,6 +167,7 @@ impl<'a> Repair<'a> {
                 Some(current.with_learner(Some(incoming)))
             }
             RepairPlan::Swap { incoming, .. } if !is_up_to_date(incoming) => None,
+            RepairPlan::Swap { incoming, .. } if cx.clock.has_foreign_time(incoming) => None,
             RepairPlan::Swap { incoming, outgoing } => {
                 let (new, old) = (roster::name(&cx.map, incoming), roster::name(&cx.map, outgoing));
                 tracing::info!(shard = %self.state.shard, new, old, "replacing a member");
@@ -209,7 +212,9 @@ impl<'a> Repair<'a> {
             return nearest;
         }
 
-        let learner = current.learner.filter(|&node| Some(node) != missed);
+        let is_spare =
+            |&node: &NodeId| Some(node) != missed && !self.cx.clock.has_foreign_time(node);
+        let learner = current.learner.filter(is_spare);
         let under_way = learner.and_then(|node| Some((node, self.failed_voter_for(node)?)));
         if let Some((incoming, outgoing)) = under_way
             && !host.peers.is_poor_spare(now, incoming)
@@ -277,7 +282,9 @@ impl<'a> Repair<'a> {
             {
                 Reachability::Down
             } else {
-                host.peers.reach(now, &mut host.outbox, node)
+                // It is pinged in any case, or nobody would learn that its time was put right.
+                let reach = host.peers.reach(now, &mut host.outbox, node);
+                if self.cx.clock.has_foreign_time(node) { Reachability::Down } else { reach }
             }
         };
 

@@ -176,7 +176,7 @@ impl StandIns<'_> {
             if is_allowed(site) && commit_rtt(Some(missed)) + LEAST_GAIN <= commit_rtt(None) {
                 let siblings = map.site(site).nodes.iter().copied();
                 let able = siblings.filter(|&it| it != missed && roster::is_active(map, it));
-                let able = able.filter(|&node| answers(node));
+                let able = able.filter(|&node| answers(node) && !cx.clock.has_foreign_time(node));
                 choices.extend(able.map(|stand_in| Substitution { stand_in, missed }));
             }
         }

@@ -67,6 +67,7 @@ impl TimeNote {
     }
 }
 
+#[derive(Clone, Copy)]
 pub(super) struct Reading {
     pub report: ClockReport,
     pub received: Instant,

@@ -67,6 +67,8 @@ pub struct ClusterClock {
     /// `None` once the node keeps the time.
     start: Option<Starting>,
     readings: BTreeMap<NodeId, Reading>,
+    /// The last of every peer, whether or not it counts. Only for choosing members.
+    last_heard: BTreeMap<NodeId, Reading>,
     review_at: Instant,
     /// The steering that the time up to here allows has been used.
     steered_until: Instant,
@@ -95,6 +97,7 @@ impl ClusterClock {
             counts_setbacks: false,
             start: Some(Starting::default()),
             readings: BTreeMap::new(),
+            last_heard: BTreeMap::new(),
             review_at: machine.instant,
             steered_until: machine.instant,
             lag_ms: 0,
@@ -298,6 +301,7 @@ impl ClusterClock {
             return;
         }
         let reading = Reading { report, received: now, round_trip };
+        self.last_heard.insert(peer, reading);
         let Some(reading) = self.admit(peer, reading) else { return };
         let (time, setbacks) = (reading.time_at(now), reading.setbacks());
         let before = self.readings.insert(peer, reading).and_then(|it| it.time_at(now));

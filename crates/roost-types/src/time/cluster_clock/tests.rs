@@ -91,6 +91,29 @@ fn members_that_start_together_outvote_two_wrong_clocks() {
     }
 }
 
+#[test]
+fn a_voter_that_joins_with_a_time_far_ahead_takes_nobody_along() {
+    let mut members = Members::start([0; 5]);
+    let without_last = [0, 1, 2, 3].map(NodeId);
+    for clock in &mut members.clocks[..4] {
+        clock.set_shards([&without_last[..]].into_iter());
+    }
+    members.errors_ms = [HOUR; 5];
+    members.run_for(3000);
+    members.clocks[4].accept_jump(HOUR);
+    members.run_for(3000);
+    assert!(members.clocks[0].has_foreign_time(NodeId(4)));
+    assert!(members.clocks[4].has_foreign_time(NodeId(0)));
+    assert!(!members.clocks[0].has_foreign_time(NodeId(1)));
+
+    for clock in &mut members.clocks {
+        clock.set_shards([&[0, 1, 2, 3, 4].map(NodeId)[..]].into_iter());
+    }
+    members.run_for(3000);
+    members.running = 4;
+    assert_eq!(members.worst_error_ms(), 0);
+}
+
 /// Four members restart with no logs, and two of their clocks are out.
 fn evenly_split(error_ms: i64) -> Members {
     let mut members = Members::start([error_ms, 0, error_ms, 0, 0]);
