@@ -16,9 +16,12 @@ The test failed on that after the first fix. `restored_from` now reads it there.
 **Rejected.** Going by the receipt alone, as this file once proposed, sells on a replayed approval in two ways. A deleted checkout that waits for its hall's reply is not
 in the export, so it has no receipt when the restored hall replies. And a hall that is restored into a live cluster replies again to an order that has ended.
 
-**What stays open.** For the first of those reasons, an order whose checkout was deleted while it ran still goes by the version, and a live import may have it refunded. It has no
-state to ask. To mend that, the runtime would have to mark the work that came in by an import, and all that follows from it.
+**A deleted checkout** has no state to ask, so at first it still went by the version, and was refunded. Now an order that begins to pay notes the receipt in itself, as `pays_since`. Every later step
+follows one of its own effects. Those are rows of its id, so they can come from a file only by an import of that id, which changes the receipt. The field is set only after `finish-upgrade`.
+
+**What stays open.** A deleted order whose import comes before the hall's answer still goes by the version, for the reasons above. It ends unsold, with no charge made.
+To mend that, the runtime would have to mark the work that came in by an import, and all that follows from it.
 
 **Cost.** Three reads of rows, in a step that sees a jump. One read more in the first turn of an id, in a cluster that has had an import. Neither was measured.
 
-**Tests.** `stories/live_imports.rs`, with `known_bug_so_is_one_whose_checkout_is_deleted_as_it_pays` for what stays.
+**Tests.** `stories/live_imports.rs`, with `known_bug_so_is_one_that_is_deleted_before_its_hall_answers` for what stays.

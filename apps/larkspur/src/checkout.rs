@@ -57,6 +57,9 @@ struct Order {
     /// What it has yet to refund, since a cluster from before a restore may have charged it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     lost: Vec<String>,
+    /// The file that its id had been restored from when it began to pay, or zero for none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pays_since: Option<u64>,
 }
 
 /// How far an order has got. `sold`, `failed` and `refunded` are final.
@@ -155,6 +158,7 @@ impl Checkout {
             pay_within,
             payment: None,
             lost: Vec::new(),
+            pays_since: None,
         };
         self.order.set(&order.clone().without_card());
         self.stage.set(&Some(Stage::Reserving));
@@ -305,6 +309,7 @@ impl Checkout {
             order.unlock(turn);
             return self.refund(turn, &order.without_card(), Reason::NotHeld);
         }
+        order.pays_since = turn.is_upgrade_finished().then(|| turn.restored_from().unwrap_or(0));
         if let Some(reference) = order.lost.last().cloned() {
             turn.run_then(Refund { reference }, Self::CALL.on_cleared(order.clone()));
         } else {
@@ -347,6 +352,10 @@ impl Checkout {
     /// version so far, so the state must show that the order has been here all along. The receipt
     /// alone cannot: a restored hall may answer an order that has ended, or that the file lacks.
     fn is_restored(&self, turn: &Turn<Self>, order: &Order, stage: Stage) -> bool {
+        // From then on its steps follow its own effects, which only an import of this id brings back.
+        if order.pays_since.is_some_and(|file| file == turn.restored_from().unwrap_or(0)) {
+            return false;
+        }
         let has_stayed = || {
             self.order.get().reference == order.reference
                 && self.stage.get() == Some(stage)

@@ -1,14 +1,15 @@
 //! An import into a live cluster raises every version, and must not pass for a restore of an order.
 
 use roost_core::request::Operation;
-use roost_sim::{Backup, Hazards, Sim, plain_request, secs};
+use roost_sim::{Backup, Flaw, Hazards, Sim, object_key, plain_request, secs};
 use serde_json::json;
 
-use crate::raw::answer;
+use crate::raw::{answer, read};
 use crate::repeated_effects::{
     await_stage, check_out, check_out_too_slowly, hold, open_sale, order, restore,
     seats_and_charges,
 };
+use crate::restart_in_turn;
 
 fn delete_order(sim: &mut Sim) {
     answer(sim, sim.node("nyc4"), plain_request(&order(), Operation::Delete)).result.unwrap();
@@ -58,13 +59,53 @@ fn an_order_is_sold_though_other_objects_are_imported_as_it_pays() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_so_is_one_whose_checkout_is_deleted_as_it_pays() {
+fn so_is_one_whose_checkout_is_deleted_as_it_pays() {
     let mut sim = open_sale();
     let nothing = file_of_nothing(&mut sim);
     begin_slow_payment(&mut sim);
     sim.import(&nothing);
     delete_order(&mut sim);
     sim.run_for(secs(20));
-    assert!(sim.payments().standing_charges(order().id()) == 1, "KNOWN BUG: it was refunded");
+    assert!(sim.payments().standing_charges(order().id()) == 1, "it was refunded");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_so_is_one_that_is_deleted_before_its_hall_answers() {
+    let mut sim = open_sale();
+    let nothing = file_of_nothing(&mut sim);
+    let nodes: Vec<_> = sim.nodes().collect();
+    for &node in &nodes {
+        sim.flaw_build(node, Flaw { class: Some("seatmap"), name: "lock_to_pay", panics: true });
+    }
+    check_out(&mut sim);
+    sim.import(&nothing);
+    delete_order(&mut sim);
+    restart_in_turn(&mut sim);
+    sim.run_for(secs(60));
+    assert!(sim.payments().standing_charges(order().id()) == 1, "KNOWN BUG: it was not sold");
+}
+
+// The file has the deleted order as it pays, and the old cluster then refunds it.
+#[test]
+fn a_deleted_order_that_is_restored_as_it_pays_is_not_sold() {
+    let mut sim = open_sale();
+    sim.set_hazards(Hazards {
+        failed_effect: 1.0,
+        effect_time: Some(secs(4)),
+        ..Hazards::default()
+    });
+    check_out(&mut sim);
+    await_stage(&mut sim, &["paying"]);
+    delete_order(&mut sim);
+    let backup = sim.export();
+    sim.run_for(secs(90));
+    sim.heal();
+    sim.run_for(secs(20));
+    assert_eq!(sim.payments().standing_charges(order().id()), 0);
+
+    let mut sim = restore(sim, &backup);
+    sim.run_for(secs(30));
+    let (gateway, hall) = (sim.node("nyc4"), object_key("seatmap", "gig"));
+    assert_eq!(read(&mut sim, gateway, &hall, "counts", json!({}))["sold"], 0);
 }
