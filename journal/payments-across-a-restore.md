@@ -29,6 +29,8 @@ through deletes, and it would still give the second row above. A hall can keep s
 | A count of restores, with the reference as the charge's key | It was built first, in 1f4eec2. Tenants and sibling clusters shared names, and sold seats on each other's approvals. Imports of other objects moved the count. |
 | **A unique name for each life of the hall, with the effect's own key** | Chosen. A second restore of one file cannot name the first's charges, and [charges twice](bugs/restored-twice-charged-twice.md). But no sale rests on a replay. |
 
+The hall drew that name itself at first. [Each import now does](bugs/restored-twice-charged-twice.md), so that no export lacks it.
+
 The hash is SHA-256, since a buyer chooses part of its input.
 
 ## Two checks that had grown weaker

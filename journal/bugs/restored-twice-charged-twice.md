@@ -1,12 +1,11 @@
-# A repeated checkout is charged twice if the file lacks its hall's name
+# A repeated checkout is charged twice if the file lacks its hall's life
 
 **Open.** It is what remains of [K12](k12-charged-twice.md), and d031bd6 does the same.
 
-**Trigger.** An order is charged, its cluster is lost, and it is sent again to one that is restored from a file without the name that the hall paid under. That is so if:
+**Trigger.** An order is charged, its cluster is lost, and it is sent again to one that is restored from a file that does not know the life that the hall paid in. That is so if:
 
 - the hall was made after the export;
-- the hall is from an earlier release, and had changed no seat between `finish-upgrade` and the export;
-- the lost cluster was itself restored, and the file is that same one, or was taken before the hall changed a seat there.
+- the lost cluster was itself restored, and the file is that same one or an older one.
 
 **Effect.** One seat is sold and two charges stand. If the repeat gets no seat, the first charge stands, though the order says `failed` or `refunded`.
 
@@ -21,15 +20,19 @@
 The clock does tell them apart, but C would have to refund a reference for each moment at which a B might have been restored. Only the operator, or a payment server that can be read, knows of B.
 A double charge is the least bad.
 
-**The other triggers have a fix left to try,** which was designed and not built. The hall cannot make it alone, since it runs no turn between a restore and the next export.
+**Two other triggers are fixed.** A hall drew the name of a life at its first change of a seat, so a file that was taken before that lacked it. That happened after a restore,
+and to every hall of an earlier release. The hall could not mend it alone, since it runs no turn between a restore and the next export.
 
-| Trigger | What it would take |
-|---|---|
-| The file was taken before the restored hall changed a seat | Each import draws a name for the object, in a row that exports carry, and a turn can read the list. |
-| The hall is from an earlier release | The same, with a first name that both the owner and the export derive from the cluster's id and the object's. |
-| The hall was made after the export | A name that is derived from the cluster's id, and a count of the id's halls that no delete removes. Without that count, the refund could undo a sale of an earlier hall of that id. |
+Now the runtime names lives, and `Turn::lives` gives them. The first is named by the cluster's id, which every file's header has, even d031bd6's. `roost import` puts that in a row ahead of the
+object's own, and the owner adds a drawn name with the last page. Exports carry the row. A reference is made from a life and from the name that the hall drew when it was made.
+The charge still goes out under its effect's key, so no sale rests on a replay. The hall's own list of lives is gone.
 
-Each adds to the SDK and to the format of exports. A checkout from before `finish-upgrade` stays out of reach, since d031bd6 puts the time in its reference.
+**Cost.** Each imported object has one more row, of up to 41 bytes, and each delete removes that row. Not measured. The row is written only after `finish-upgrade`.
+A checkout from before then stays out of reach, since d031bd6 puts the time in its reference.
 
-**Tests.** In `stories/repeated_effects.rs`: `known_bug_a_checkout_is_paid_for_once_if_the_file_knows_nothing_of_an_earlier_restore` and
+**A hall that was made after the export** draws a name that no file has. Without that name, two halls of one id share their references, and a refund in the second undoes a sale of the first.
+A count of the id's halls could replace it, but must outlive every delete and be exported, and the cluster would have to know its predecessors for ids that no file has.
+
+**Tests.** In `stories/repeated_effects.rs`: `a_checkout_is_paid_for_once_if_the_file_was_taken_before_a_restored_halls_first_write` and
+`a_repeated_checkout_is_paid_for_once_in_a_hall_of_an_earlier_release`. For what stays, `known_bug_a_checkout_is_paid_for_once_if_one_file_is_restored_twice` and
 `known_bug_a_repeated_checkout_is_paid_for_once_if_its_hall_was_made_after_the_export`.

@@ -9,7 +9,7 @@ use roost_storage::{Damage, Disk};
 use roost_types::Context;
 use roost_types::background::Scheduler;
 use roost_types::cluster::{ClusterMap, MapChange};
-use roost_types::ids::{Incarnation, NodeId, ShardId};
+use roost_types::ids::{ClusterId, Incarnation, NodeId, ShardId};
 use roost_types::time::{Instant, Now};
 use roost_types::wire::{Address, Message, PeerMessage};
 
@@ -21,6 +21,7 @@ use crate::snapshot::Snapshots;
 use crate::turn::{FinishedTurn, Ticket, Turn};
 
 pub struct Start {
+    pub cluster: ClusterId,
     pub me: NodeId,
     /// Fresh random bits on every start. They also seed the node's own randomness.
     pub incarnation: Incarnation,
@@ -53,8 +54,9 @@ pub struct Node {
 impl Node {
     /// After [`Damage`], the driver sets the disk aside and starts again with an empty one.
     pub fn start(start: Start) -> Result<Self, Damage> {
-        let Start { me, incarnation, map, classes, disk, now } = start;
+        let Start { cluster, me, incarnation, map, classes, disk, now } = start;
         let mut cx = Context::new(me, incarnation, now, map, classes);
+        cx.cluster = cluster;
         Ok(Self {
             shards: Shards::open(&mut cx, disk)?,
             owners: Owners::default(),

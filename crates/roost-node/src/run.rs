@@ -5,7 +5,7 @@ use std::panic::PanicHookInfo;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_core::ids::Incarnation;
+use roost_core::ids::{ClusterId, Incarnation};
 use roost_core::io::Input;
 use roost_core::{Node, Start};
 use roost_sdk::App;
@@ -120,6 +120,7 @@ fn open_core(
     let on_event = move |event| inbox.push(Event::Input(Input::Disk(event)));
     let start = |disk| {
         Node::start(Start {
+            cluster: ClusterId::of(&config.id),
             me: folder.me,
             incarnation: Incarnation(random()),
             map: Arc::clone(&config.map),

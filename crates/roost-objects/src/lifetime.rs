@@ -12,7 +12,7 @@ use super::dedup::expire_keys;
 use super::leader::Owner;
 use super::migration::set_confinement;
 use super::object::Object;
-use super::rows::{DATA_PREFIX, FAILED_EFFECTS_ROW, PatchExt};
+use super::rows::{DATA_PREFIX, FAILED_EFFECTS_ROW, LIVES_ROW, PatchExt};
 use super::turns::ChainStart;
 
 impl Owner<'_> {
@@ -44,7 +44,8 @@ impl Owner<'_> {
         discard_import(&mut self.txn, object);
         self.migrations().abort_transfer(&object.key);
         self.tasks().cancel_all_timers(object);
-        self.txn.write(&object.space, Patch::clearing(DATA_PREFIX).remove(FAILED_EFFECTS_ROW));
+        let erased = Patch::clearing(DATA_PREFIX).remove(FAILED_EFFECTS_ROW).remove(LIVES_ROW);
+        self.txn.write(&object.space, erased);
         set_confinement(&mut self.txn, object, Vec::new());
         let header = &mut object.header;
         (header.schema, header.pinned, header.placed, header.set_up_from) =

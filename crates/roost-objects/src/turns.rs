@@ -191,6 +191,7 @@ impl Owner<'_> {
             is_cold: is_alone && rows.is_cold(),
             rows: Arc::new(TurnRows {
                 rows: TenantRows(rows),
+                cluster: self.txn.cx.cluster,
                 node: self.txn.cx.incarnation,
                 object: object.key.clone(),
                 retired_receipt: match object.life {

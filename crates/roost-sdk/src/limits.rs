@@ -23,6 +23,9 @@ pub const KEY_LIFETIME: Duration = Duration::from_hours(1000 * 365 * 24);
 pub const ID_BYTES: usize = 256;
 pub const IDEMPOTENCY_KEY_BYTES: usize = 256;
 
+/// How many restores [`Turn::lives`](crate::Turn::lives) looks back over.
+pub const EARLIER_LIVES: usize = 3;
+
 /// A restore from a backup raises an object's version by at least this much.
 pub const RESTORE_GAP: u64 = 1 << 20;
 

@@ -121,6 +121,11 @@ pub trait Rows: Send + Sync {
         0
     }
 
+    /// See [`Turn::lives`](crate::Turn::lives).
+    fn lives(&self) -> Vec<u64> {
+        vec![0]
+    }
+
     /// See [`Turn::restored_from`](crate::Turn::restored_from).
     fn restored_from(&self) -> Option<u64> {
         None

@@ -46,6 +46,14 @@ impl<'a, C> Turn<'a, C> {
         format!("{:016x}", self.invocation.rows.nonce().wrapping_add(self.version()))
     }
 
+    /// Names the object's last few lives, oldest first, and last the present one. Each restore begins
+    /// a life, whose name no other has in any tenant or cluster, and every export knows its own. An id
+    /// that is deleted and used again may get its old name. Restores before `roost finish-upgrade`
+    /// leave no earlier life.
+    pub fn lives(&self) -> Vec<u64> {
+        self.invocation.rows.lives()
+    }
+
     /// Names the export that this id was last imported from. A restore always changes it, and an
     /// import of other objects, which raises this one's version too, never does.
     pub fn restored_from(&self) -> Option<u64> {

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use roost_core::codec;
-use roost_core::ids::{ObjectKey, ShardId, Version};
+use roost_core::ids::{ClusterId, ObjectKey, ShardId, Version};
 use roost_core::io::Input;
 use roost_core::owner::backup::{
     CutAnswer, CutStatus, Epoch, Export, Exported, FileId, Filter, ObjectPage, Order, PageNumber,
-    Query, floor_for_restore,
+    Query, first_life_row, floor_for_restore,
 };
 use roost_core::request::Operation;
 use roost_core::time::Timestamp;
@@ -21,6 +21,7 @@ pub type Meanwhile<'a> = &'a mut dyn FnMut(&mut Sim);
 
 pub struct Backup {
     pub id: FileId,
+    pub cluster: ClusterId,
     pub time: Timestamp,
     pub version_floor: Version,
     pub objects: BTreeMap<ObjectKey, Vec<ObjectPage>>,
@@ -107,7 +108,8 @@ impl Sim {
             }
             if !export.next_round() {
                 let version_floor = export.version_floor();
-                return Some(Backup { id: FileId(epoch.0), time, version_floor, objects });
+                let (id, cluster) = (FileId(epoch.0), ClusterId(self.seed.0));
+                return Some(Backup { id, cluster, time, version_floor, objects });
             }
             meanwhile(self);
         }
@@ -171,7 +173,10 @@ impl Sim {
         for (object, pages) in &backup.objects {
             let mut number = first;
             let is_taken = pages.iter().all(|page| {
-                let (page, this) = (ObjectPage { last: false, ..page.clone() }, number);
+                let (mut page, this) = (ObjectPage { last: false, ..page.clone() }, number);
+                if page.first && page.schema.is_some() && self.map.wire_5_in_force() {
+                    page.rows.insert(0, first_life_row(backup.cluster));
+                }
                 number = number.next();
                 self.import_page(backup.id, object, page, this).is_ok()
             });

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use roost_core::ids::{Incarnation, LogIndex, NodeId, ShardId, SiteId};
+use roost_core::ids::{ClusterId, Incarnation, LogIndex, NodeId, ShardId, SiteId};
 use roost_core::shard::{Holding, ShardStatus};
 use roost_core::{Node, Start};
 
@@ -75,6 +75,7 @@ impl Sim {
         let read = |id: NodeId| {
             let machine = &self.machines[id.0 as usize];
             let node = Node::start(Start {
+                cluster: ClusterId(self.seed.0),
                 me: id,
                 incarnation: Incarnation(0),
                 map: machine.map.clone(),

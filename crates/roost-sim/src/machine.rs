@@ -8,7 +8,7 @@ use bytes::Bytes;
 use roost_core::cadence::Cadence;
 use roost_core::cluster::{ClusterMap, NodeState};
 use roost_core::codec::MAX_FRAME_BYTES;
-use roost_core::ids::{Incarnation, NodeId};
+use roost_core::ids::{ClusterId, Incarnation, NodeId};
 use roost_core::io::{Agreement, Input, Lifespans, Output, PeerMessage};
 use roost_core::storage::{Disk, DiskTask, MemoryDisk};
 use roost_core::time::{Instant, Now};
@@ -173,6 +173,7 @@ impl Sim {
         let incarnation = Incarnation(self.dice.u128(..));
         let start = |machine: &Machine| {
             Node::start(Start {
+                cluster: ClusterId(self.seed.0),
                 me: id,
                 incarnation,
                 map: machine.map.clone(),

@@ -9,7 +9,7 @@ use crate::Counters;
 use crate::background::Scheduler;
 use crate::cluster::{ClusterMap, Distances};
 use crate::collections::Set;
-use crate::ids::{Incarnation, NodeId, SiteId};
+use crate::ids::{ClusterId, Incarnation, NodeId, SiteId};
 use crate::overwork::Overwork;
 use crate::time::{ClusterClock, Instant, Now};
 
@@ -19,6 +19,7 @@ const SPARE_NETWORK_FOR: Duration = Duration::from_secs(5);
 const LONGEST_CHAIN: u32 = 1_000_000;
 
 pub struct Context {
+    pub cluster: ClusterId,
     pub me: NodeId,
     pub incarnation: Incarnation,
     /// As [`clock`](Self::clock) last gave it.
@@ -48,6 +49,7 @@ impl Context {
         classes: Arc<dyn Classes>,
     ) -> Self {
         Self {
+            cluster: ClusterId::default(),
             me,
             incarnation,
             now,

@@ -54,6 +54,16 @@ numbers! {
 )]
 pub struct Incarnation(pub u128);
 
+/// Stands for the random id that a cluster is founded with.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ClusterId(pub u64);
+
+impl ClusterId {
+    pub fn of(id: &str) -> Self {
+        Self(xxh3_64(id.as_bytes()))
+    }
+}
+
 /// An object's full name, `tenant/class/id`.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "Bytes")]

@@ -20,7 +20,7 @@ pub(crate) use self::claim::fits_one_lock;
 use self::claim::{Claim, held_by, locked_by};
 use self::lapses::Lapse;
 pub use self::references::Payment;
-use self::references::{Life, name_of};
+use self::references::name_of;
 use self::roll::{Heard, Page, new_serial};
 use crate::page::DEFAULT_PAGE;
 
@@ -50,7 +50,9 @@ pub struct SeatMap {
     /// The first `admissions` buyers of the sale's queue. Only those with the present `roll` count.
     admitted: Table<String, u64>,
     admissions: Cell<u64>,
-    life: Cell<Life>,
+    /// Tells its payments from those of any other hall with this id. Empty in a hall of an earlier
+    /// release.
+    name: Cell<String>,
     /// How many payments there have been, by the name of an order's id and seats. An id may be used
     /// again after a delete.
     payments: Table<String, u64>,
@@ -126,7 +128,7 @@ impl SeatMap {
             return Err(SeatRefusal::Exists);
         }
         self.hall.set(&Some(Hall { seats, ..Hall::default() }));
-        self.life.set(&Life::new(turn));
+        self.name.set(&turn.unique_name());
         self.serial.set(&new_serial(turn));
         Ok(())
     }
@@ -338,18 +340,9 @@ impl SeatMap {
         self.hall.set(&Some(hall));
     }
 
-    fn next_payment(&mut self, turn: &Turn<Self>, id: &String, seats: &Seats) -> Payment {
+    fn next_payment(&self, turn: &Turn<Self>, id: &String, seats: &Seats) -> Payment {
         let uses = self.payments.get(&name_of(&(id, seats))).unwrap_or(0);
-        self.current_life(turn).payment(turn.id(), id, seats, uses)
-    }
-
-    fn current_life(&mut self, turn: &Turn<Self>) -> Life {
-        let mut life = self.life.get();
-        if !life.is_current(turn) {
-            life = life.next(turn);
-            self.life.set(&life);
-        }
-        life
+        Payment::new(turn, &self.name.get(), id, seats, uses)
     }
 
     /// Counts `seats` towards the user's limit, beside those that they still hold or are paying
@@ -380,10 +373,6 @@ impl SeatMap {
     ) -> Result<()> {
         let Some(&highest) = seats.last() else { return Ok(()) };
         let mut hall = self.hall_with(highest)?;
-        if turn.is_upgrade_finished() {
-            // As early as can be, since only an export that has its name can undo its payments.
-            self.current_life(turn);
-        }
         for &seat in seats {
             let old = self.seats.get(&seat);
             allow(seat, hall.in_force(seat, old.as_ref()))?;

@@ -10,21 +10,9 @@ use roost_sdk::{Turn, data, serde_json};
 
 use super::{SeatMap, Seats};
 
-/// An order refunds each reference in turn, so only this many of the last restores count.
-const RESTORES_UNDONE: usize = 3;
-/// And only this many payments for the same seats under one order's id, after each export.
+/// An order refunds each reference in turn, so only this many payments for the same seats under one
+/// order's id count, after each export.
 const USES_UNDONE: u64 = 3;
-
-/// The time from a hall's creation, or its restore, to its next restore.
-#[data]
-#[derive(Default)]
-pub struct Life {
-    /// No other life of any hall has it. A hall of an earlier release has none at first.
-    name: Option<String>,
-    restored_from: Option<u64>,
-    /// The names of those before it, oldest first.
-    earlier: Vec<String>,
-}
 
 #[data]
 pub struct Payment {
@@ -33,33 +21,25 @@ pub struct Payment {
     pub lost: Vec<String>,
 }
 
-impl Life {
-    pub fn new(turn: &Turn<SeatMap>) -> Self {
-        let (name, restored_from) = (Some(turn.unique_name()), turn.restored_from());
-        Self { name, restored_from, earlier: Vec::new() }
-    }
-
-    pub fn is_current(&self, turn: &Turn<SeatMap>) -> bool {
-        self.name.is_some() && self.restored_from == turn.restored_from()
-    }
-
-    pub fn next(self, turn: &Turn<SeatMap>) -> Self {
-        let mut earlier = self.earlier;
-        earlier.extend(self.name);
-        earlier.drain(..earlier.len().saturating_sub(RESTORES_UNDONE));
-        Self { earlier, ..Self::new(turn) }
-    }
-
+impl Payment {
     /// For an order whose id has paid for these seats `uses` times. Those are accounted for, and
-    /// any that an earlier life made beyond them is lost.
-    pub fn payment(&self, hall: &str, order: &str, seats: &Seats, uses: u64) -> Payment {
-        let reference = |life: &String, uses: u64| {
+    /// any that an earlier life of the hall made beyond them is lost.
+    pub(super) fn new(
+        turn: &Turn<SeatMap>,
+        hall: &str,
+        order: &str,
+        seats: &Seats,
+        uses: u64,
+    ) -> Self {
+        let reference = |life: u64, uses: u64| {
             format!("{order}/pay-{}", name_of(&(hall, life, order, seats, uses)))
         };
+        let mut lives = turn.lives();
+        let present = lives.pop().expect("there is a present life");
         let lost = |life| (uses..uses + USES_UNDONE).map(move |uses| reference(life, uses));
-        Payment {
-            reference: reference(self.name.as_ref().expect("a current life has a name"), uses),
-            lost: self.earlier.iter().flat_map(lost).collect(),
+        Self {
+            reference: reference(present, uses),
+            lost: lives.into_iter().flat_map(lost).collect(),
         }
     }
 }

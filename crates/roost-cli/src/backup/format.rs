@@ -24,7 +24,7 @@ const MAX_LINE_BYTES: u64 = MAX_RECORD_BYTES as u64;
 #[derive(Serialize, Deserialize)]
 pub struct Header {
     roost_export: u32,
-    cluster: String,
+    pub cluster: String,
     /// The time of the cut, in RFC 3339.
     pub began: String,
     /// With the cluster, it names a place in every shard's log. Format 1 has no cut.

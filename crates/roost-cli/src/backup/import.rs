@@ -15,7 +15,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_client::{Method, Target};
 use roost_core::cluster::Slot;
-use roost_core::ids::{NodeId, ObjectKey, Version};
+use roost_core::ids::{ClusterId, NodeId, ObjectKey, Version};
 use roost_core::owner::backup::{
     FileId, Filter, Order, PageNumber, floor_for_restore, wait_for_restore,
 };
@@ -197,6 +197,7 @@ async fn import(
         may_meet_last_release: shards.may_run_last_release(),
         runs_only_this_release: shards.runs_only_this_release(),
         file: file.id,
+        source: remote.config.map.wire_5_in_force().then(|| ClusterId::of(&header.cluster)),
         started_anyway: &args.start,
         gateways: Gateways::new(remote),
         endings: Endings::new()?.into(),
@@ -239,6 +240,8 @@ struct Import<'a> {
     may_meet_last_release: bool,
     runs_only_this_release: bool,
     file: FileId,
+    /// The exported cluster, if this one may store that.
+    source: Option<ClusterId>,
     started_anyway: &'a [String],
     gateways: Gateways<'a>,
     endings: RefCell<Endings>,
@@ -282,7 +285,11 @@ impl Import<'_> {
     async fn file(&self, mut reader: Reader<impl BufRead>) -> Result<()> {
         let first_page = PageNumber { run: u64::from_le_bytes(random_bytes()?), index: 0 };
         let records = std::iter::from_fn(|| reader.next().transpose());
-        self.all(records.map(|record| Ok((record?, first_page)))).await?;
+        let marked = |record: Record| match self.source {
+            Some(cluster) => record.coming_from(cluster),
+            None => record,
+        };
+        self.all(records.map(|record| Ok((marked(record?), first_page)))).await?;
         let is_partial = self.lacks_an_object.get();
         let is_held_back =
             |it: &Ending| is_partial && it.has_work && !self.is_started_anyway(&it.record.name);

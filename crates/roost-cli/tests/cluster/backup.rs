@@ -17,7 +17,9 @@ const LONDON: [&str; 5] = ["lon1", "lon2", "lon3", "lon4", "lon5"];
 fn contents(export: &str) -> Vec<String> {
     let records = export.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
     let content = |it: Value| {
-        let rows: Vec<_> = it["rows"].as_array().unwrap().iter().map(without_version).collect();
+        // Each import adds to the row of lives, `n`.
+        let rows = it["rows"].as_array().unwrap().iter().filter(|row| row[0] != "bg==");
+        let rows: Vec<_> = rows.map(without_version).collect();
         json!([it["class"], it["id"], rows]).to_string()
     };
     let mut contents: Vec<_> = records.filter(|it| it["rows"].is_array()).map(content).collect();

@@ -29,7 +29,15 @@ fn a_folder_of_format_1_opens_and_its_objects_read_back() {
         roost_node::disk::open(&data, &claim_before_upgrade(me), drop, Ok).unwrap();
     let (incarnation, classes, now) =
         (Incarnation(1), Arc::new(larkspur::app()), Default::default());
-    let start = Start { me, incarnation, map: map.clone(), classes: classes.clone(), disk, now };
+    let start = Start {
+        cluster: Default::default(),
+        me,
+        incarnation,
+        map: map.clone(),
+        classes: classes.clone(),
+        disk,
+        now,
+    };
     let node = Node::start(start).unwrap();
 
     let read = |class: &str, id: &str, method: &str, args: Value| -> Value {

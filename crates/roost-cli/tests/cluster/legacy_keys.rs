@@ -41,7 +41,15 @@ impl Cores {
             let (disks, disk) = roost_node::disk::open(&path, &claim, on_event, Ok).unwrap();
             let (incarnation, classes) = (Incarnation(me.0.into()), Arc::new(larkspur::app()));
             let now = Now { instant: Instant::default(), wall: WRITTEN_AT };
-            let start = Start { me, incarnation, map: map.clone(), classes, disk, now };
+            let start = Start {
+                cluster: Default::default(),
+                me,
+                incarnation,
+                map: map.clone(),
+                classes,
+                disk,
+                now,
+            };
             (Node::start(start).unwrap(), disks, events)
         };
         let members = map.node_ids().map(open).collect();

@@ -7,8 +7,10 @@ use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use roost_core::cluster::ClusterMap;
-use roost_core::ids::SiteId;
-use roost_core::owner::backup::{Exported, FileId, ObjectPage, PageNumber, is_key, is_work};
+use roost_core::ids::{ClusterId, SiteId};
+use roost_core::owner::backup::{
+    Exported, FileId, ObjectPage, PageNumber, first_life_row, is_key, is_work,
+};
 use roost_core::request::{Operation, Placement, Request};
 use roost_sdk::limits::{RESULT_BYTES, WRITE_BYTES};
 use serde::{Deserialize, Serialize};
@@ -75,6 +77,16 @@ impl Record {
             page,
         };
         Some(record).filter(|record| record.name.tenant != SYSTEM_TENANT && !record.is_void())
+    }
+
+    /// Tells the object which cluster it comes from. The last release would refuse that.
+    #[must_use]
+    pub fn coming_from(mut self, cluster: ClusterId) -> Self {
+        if self.page.first && self.page.schema.is_some() {
+            let (row, value) = first_life_row(cluster);
+            self.page.rows.insert(0, (STANDARD.encode(row), STANDARD.encode(value)));
+        }
+        self
     }
 
     pub fn bytes(&self) -> usize {

@@ -18,10 +18,11 @@ use super::floor::MAX_RESTORED_VERSION;
 use crate::dedup::{KeyRecord, import_key};
 use crate::messages::{MailItem, ObjectPage, PageNumber};
 use crate::object::{Applied, Life, Object, raise_version, receipts, rise_to_floor};
+use crate::rows::lives::{self, Lives};
 use crate::rows::{
     AWAITED, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, FileId, Header, IMPORT_ROW, KEY,
-    LAST_WRITE_ROW, LastWrite, LastWriteRow, Lineage, PatchExt, RECEIPTS, RowsExt, TASK, TIMER,
-    TaskId, UNSENT, decode,
+    LAST_WRITE_ROW, LIVES_ROW, LastWrite, LastWriteRow, Lineage, PatchExt, RECEIPTS, RowsExt, TASK,
+    TIMER, TaskId, UNSENT, decode,
 };
 use crate::tasks::{EffectRecord, Task, Tasks, is_failed_work_row};
 use crate::txn::Txn;
@@ -93,6 +94,7 @@ fn is_well_formed(row: &[u8], value: &[u8]) -> bool {
         UNSENT => holds::<MailItem>(value),
         AWAITED => value.is_empty(),
         LAST_WRITE_ROW => row == LAST_WRITE_ROW && holds::<LastWriteRow>(value),
+        LIVES_ROW => row == LIVES_ROW && holds::<Lives>(value),
         _ => false,
     }
 }
@@ -213,6 +215,16 @@ fn take_page(tasks: &mut Tasks<'_, '_>, object: &mut Object, page: &ObjectPage, 
         let exported = Header { version: page.version, time: page.time, ..Header::default() };
         object.last_write = LastWrite::of(&exported, &tasks.txn.space(&object.space));
         tasks.adopt_failed_work(object);
+        begin_life(tasks.txn, object);
+    }
+}
+
+/// The row comes only once the upgrade is finished, and never for an empty object.
+fn begin_life(txn: &mut Txn<'_>, object: &Object) {
+    if let Some(earlier) = txn.read(&object.space, LIVES_ROW) {
+        let name = xxh3_64(&codec::encode(&(txn.cx.incarnation, object.header.version)));
+        let lives = lives::followed_by(earlier, name);
+        txn.write(&object.space, Patch::default().with(LIVES_ROW.into(), &lives));
     }
 }
 

@@ -26,14 +26,25 @@ pub use self::reading::{CutAnswer, Filter, Query};
 pub use crate::directory::SlotTraffic;
 pub use crate::messages::{Epoch, ObjectPage, PageNumber};
 pub use crate::rows::FileId;
+pub use crate::rows::lives::first_life_row;
 use crate::rows::{
     AWAITED, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, KEY, KEY_GENERATION, LAST_WRITE_ROW,
-    TASK, TIMER, UNSENT,
+    LIVES_ROW, TASK, TIMER, UNSENT,
 };
 
 /// The rows that mean the same in another cluster, apart from idempotency keys.
-pub const PORTABLE: [&[u8]; 9] =
-    [DATA_PREFIX, TASK, TIMER, EFFECT, FAILED_EFFECTS_ROW, UNSENT, AWAITED, FAILED, LAST_WRITE_ROW];
+pub const PORTABLE: [&[u8]; 10] = [
+    DATA_PREFIX,
+    TASK,
+    TIMER,
+    EFFECT,
+    FAILED_EFFECTS_ROW,
+    UNSENT,
+    AWAITED,
+    FAILED,
+    LAST_WRITE_ROW,
+    LIVES_ROW,
+];
 
 /// A page stops with the row that reaches this.
 const PAGE_BYTES: usize = 256 << 10;
@@ -44,7 +55,7 @@ fn is_portable(row: &[u8]) -> bool {
 
 /// Whether the last release would refuse to import the row.
 fn needs_format_3(row: &[u8]) -> bool {
-    row == LAST_WRITE_ROW
+    row == LAST_WRITE_ROW || row == LIVES_ROW
 }
 
 /// Whether the row of an exported page is an idempotency record.

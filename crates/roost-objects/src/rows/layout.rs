@@ -71,6 +71,9 @@ pub const RESERVATION_ROW: &[u8] = b"v";
 /// releases carry it along unread.
 pub const LAST_WRITE_ROW: &[u8] = b"u";
 
+/// The names of an imported object's last few lives: see `lives`.
+pub const LIVES_ROW: &[u8] = b"n";
+
 /// The other rows are a copy that is still arriving.
 pub const STAGING_ROW: &[u8] = b"s";
 

@@ -7,6 +7,7 @@ mod header;
 mod last_write;
 mod layout;
 mod lineage;
+pub mod lives;
 mod turn_rows;
 
 use bytes::Bytes;
@@ -22,10 +23,10 @@ pub use self::last_write::{LastWrite, LastWriteRow};
 pub use self::layout::{
     ALARMS, ATTEMPTS, AWAITED, BEFORE_SLOTS, BOOKMARKS, CHANNELS, CONFINEMENTS, CUTS, DATA_PREFIX,
     EFFECT, FAILED, FAILED_EFFECTS_ROW, FAILING_OBJECTS, HEADER_ROW, HELD_MAIL, IMPORT_ROW, KEY,
-    KEY_GENERATION, LAST_ALARM_SET, LAST_WRITE_ROW, LIFESPANS, NEWBORNS, OLD_THROUGH, OUTBOX, OWED,
-    PASSING, PAST_MOVES_ROW, PatchExt, RECEIPTS, RESERVATION_ROW, RESIDENTS, RowsExt, SLOT_TRAFFIC,
-    STAGING_ROW, TASK, TIMER, TRANSFERS, UNADDRESSED, UNSENT, VERSION_FLOOR, decode, number, row,
-    slot_space,
+    KEY_GENERATION, LAST_ALARM_SET, LAST_WRITE_ROW, LIFESPANS, LIVES_ROW, NEWBORNS, OLD_THROUGH,
+    OUTBOX, OWED, PASSING, PAST_MOVES_ROW, PatchExt, RECEIPTS, RESERVATION_ROW, RESIDENTS, RowsExt,
+    SLOT_TRAFFIC, STAGING_ROW, TASK, TIMER, TRANSFERS, UNADDRESSED, UNSENT, VERSION_FLOOR, decode,
+    number, row, slot_space,
 };
 pub use self::lineage::{Descendants, Lineage, LineageStep};
 pub use self::turn_rows::TurnRows;

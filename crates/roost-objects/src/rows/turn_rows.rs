@@ -3,14 +3,15 @@
 use bytes::Bytes;
 use roost_sdk::runtime::{Direction, KeyRange, Rows, Stride};
 use roost_types::codec;
-use roost_types::ids::{Incarnation, ObjectKey};
+use roost_types::ids::{ClusterId, Incarnation, ObjectKey};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{FileId, RECEIPTS, RowsExt, TenantRows};
+use super::{FileId, RECEIPTS, RowsExt, TenantRows, lives};
 
 /// The tenant's rows, and where they come from. Few turns ask that, so it is found only then.
 pub struct TurnRows {
     pub rows: TenantRows,
+    pub cluster: ClusterId,
     /// No other cluster has it.
     pub node: Incarnation,
     pub object: ObjectKey,
@@ -33,6 +34,11 @@ impl Rows for TurnRows {
 
     fn nonce(&self) -> u64 {
         xxh3_64(&codec::encode(&(self.node, &self.object)))
+    }
+
+    fn lives(&self) -> Vec<u64> {
+        let name = |life: u64| xxh3_64(&codec::encode(&(life, &self.object)));
+        lives::of(&self.rows.0, self.cluster).into_iter().map(name).collect()
     }
 
     fn restored_from(&self) -> Option<u64> {

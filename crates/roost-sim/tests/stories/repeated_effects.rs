@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use roost_core::ids::ObjectKey;
+use roost_core::owner::backup::PageNumber;
 use roost_core::request::{IdempotencyKey, Operation, Request};
 use roost_sdk::{App, Class, Effect, State, Table, Turn, class, data};
 use roost_sim::{Backup, Hazards, Seed, Sim, metros, object_key, plain_request, secs};
@@ -164,23 +165,72 @@ fn a_checkout_that_is_repeated_after_each_of_two_restores_is_paid_for_once() {
     assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
 }
 
-// The second file is the same, or one that was taken before the restored hall's first write.
+/// Sells the order in a restored cluster, and again in one that is restored after it.
+fn charges_after_two_restores(is_exported_again: bool) -> usize {
+    let mut sim = open_sale();
+    let first = sim.export();
+    let mut sim = restore(sim, &first);
+    let second = if is_exported_again { sim.export() } else { first };
+    check_out(&mut sim);
+    await_stage(&mut sim, &["sold"]);
+    let mut sim = restore(sim, &second);
+    check_out(&mut sim);
+    seats_and_charges(&mut sim).1
+}
+
+#[test]
+fn a_checkout_is_paid_for_once_if_the_file_was_taken_before_a_restored_halls_first_write() {
+    assert_eq!(charges_after_two_restores(true), 1);
+}
+
 #[test]
 #[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_checkout_is_paid_for_once_if_the_file_knows_nothing_of_an_earlier_restore() {
-    let mut standing = Vec::new();
-    for is_exported_again in [false, true] {
-        let mut sim = open_sale();
-        let first = sim.export();
-        let mut sim = restore(sim, &first);
-        let second = if is_exported_again { sim.export() } else { first };
-        check_out(&mut sim);
-        await_stage(&mut sim, &["sold"]);
-        let mut sim = restore(sim, &second);
-        check_out(&mut sim);
-        standing.push(seats_and_charges(&mut sim).1);
+fn known_bug_a_checkout_is_paid_for_once_if_one_file_is_restored_twice() {
+    let standing = charges_after_two_restores(false);
+    assert!(standing == 1, "KNOWN BUG: {standing} charges stand");
+}
+
+/// Makes the file's halls like those of an earlier release.
+fn remove_names_of_halls(backup: &mut Backup) {
+    for page in backup.objects.values_mut().flatten() {
+        page.rows.retain(|(row, _)| !row.starts_with(b"dname\0"));
     }
-    assert!(standing == [1, 1], "KNOWN BUG: {standing:?} charges stand");
+}
+
+#[test]
+fn a_repeated_checkout_is_paid_for_once_in_a_hall_of_an_earlier_release() {
+    let mut sim = open_sale();
+    let mut backup = sim.export();
+    remove_names_of_halls(&mut backup);
+    // Page by page, so that it gets no row of lives.
+    let mut sim = sim.into_successor(&metros(&[5]), secs(5));
+    for (object, pages) in &backup.objects {
+        let number = PageNumber { run: 1, index: 0 };
+        sim.import_page(backup.id, object, pages[0].clone(), number).unwrap();
+    }
+    let backup = sim.export();
+    check_out(&mut sim);
+    await_stage(&mut sim, &["sold"]);
+
+    let mut sim = restore(sim, &backup);
+    check_out(&mut sim);
+    assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
+}
+
+// The second hall's order has the id and the seats of the first's, and is refunded.
+#[test]
+fn a_refund_in_a_hall_undoes_no_sale_of_a_deleted_hall_with_its_id() {
+    let mut sim = open_sale();
+    check_out(&mut sim);
+    await_stage(&mut sim, &["sold"]);
+    let gateway = sim.node("nyc4");
+    for object in [order(), hall()] {
+        answer(&mut sim, gateway, plain_request(&object, Operation::Delete)).result.unwrap();
+    }
+    write(&mut sim, gateway, &hall(), "create", json!({"seats": 1}));
+    hold(&mut sim);
+    start_too_slowly(&mut sim);
+    assert_eq!(seats_and_charges(&mut sim), (json!(0), 1));
 }
 
 #[test]
@@ -300,15 +350,12 @@ fn orders_in_two_copies_of_a_hall_pay_under_references_of_their_own() {
     }
 }
 
-// The halls have no life yet, like those of an earlier release.
 #[test]
 fn orders_of_two_tenants_pay_under_references_of_their_own() {
     let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
     admit_and_hold(&mut sim);
     let mut backup = sim.export();
-    for page in backup.objects.values_mut().flatten() {
-        page.rows.retain(|(row, _)| !row.starts_with(b"dlife\0"));
-    }
+    remove_names_of_halls(&mut backup);
     let of = |tenant, it: &ObjectKey| ObjectKey::new(tenant, it.class(), it.id()).unwrap();
     for (object, pages) in backup.objects.clone() {
         backup.objects.insert(of("south", &object), pages);
@@ -326,12 +373,16 @@ fn orders_of_two_tenants_pay_under_references_of_their_own() {
 }
 
 /// The lock lapses before the bank answers, so the order is charged and refunded.
-pub fn check_out_too_slowly(sim: &mut Sim) {
+fn start_too_slowly(sim: &mut Sim) {
     sim.expect_another_order(order().id());
     sim.set_hazards(Hazards { effect_time: Some(secs(2)), ..Hazards::default() });
     let start = json!({"sale": "gig", "seats": [0], "card": "visa", "pay_within_ms": 1});
     let gateway = sim.node("nyc4");
     write(sim, gateway, &order(), "start", start);
+}
+
+pub fn check_out_too_slowly(sim: &mut Sim) {
+    start_too_slowly(sim);
     assert_eq!(seats_and_charges(sim), (json!(0), 0));
 }
 

@@ -1,0 +1,31 @@
+//! Names the spans between an object's restores, so that it can undo what it did in an earlier one.
+//!
+//! The first life is named by its cluster, and needs no row. Each import draws a name for the next.
+//! So every export knows the name of the life that it was taken in, though the object has run no turn
+//! in it. No two imports draw the same name, even of one file.
+
+use bytes::Bytes;
+use roost_sdk::limits::EARLIER_LIVES;
+use roost_sdk::runtime::Rows;
+use roost_types::codec;
+use roost_types::ids::ClusterId;
+
+use super::layout::{LIVES_ROW, RowsExt};
+
+/// Oldest first.
+pub type Lives = Vec<u64>;
+
+/// An import puts this row before those of the file, which replace it if the object has had others.
+pub fn first_life_row(cluster: ClusterId) -> (Bytes, Bytes) {
+    (LIVES_ROW.into(), codec::encode(&vec![cluster.0]))
+}
+
+pub fn of(space: &impl Rows, cluster: ClusterId) -> Lives {
+    space.read(LIVES_ROW).unwrap_or_else(|| vec![cluster.0])
+}
+
+pub fn followed_by(mut lives: Lives, next: u64) -> Lives {
+    lives.drain(..lives.len().saturating_sub(EARLIER_LIVES));
+    lives.push(next);
+    lives
+}
