@@ -128,7 +128,9 @@ impl Client {
             let head = key.into_iter().fold(head, |head, key| http.keyed(head, key, None));
             http.exchange(endpoint, request(head, body)?).await
         };
-        Ok(self.retrying(0, repeat, self.0.patience, attempt).await?.body)
+        let retries =
+            Retries::new(&self.0, 0, repeat).uploading(body.map_or(0, |it| it.get().len()));
+        Ok(self.retrying_by(retries, self.0.patience, attempt).await?.body)
     }
 
     pub(crate) async fn call(&self, call: &Call<'_>) -> Result<RawReply, Error> {
@@ -165,15 +167,22 @@ impl Client {
     }
 
     /// Makes attempts until one succeeds, an error is final, or the client's patience runs out.
-    pub(crate) async fn retrying<'a, T, F: Future<Output = Result<T, Error>>>(
+    pub(crate) fn retrying<'a, T, F: Future<Output = Result<T, Error>>>(
         &'a self,
         lane: usize,
         repeat: Repeat,
         attempt_timeout: Duration,
         attempt: impl Fn(&'a Gateway) -> F,
+    ) -> impl Future<Output = Result<T, Error>> {
+        self.retrying_by(Retries::new(&self.0, lane, repeat), attempt_timeout, attempt)
+    }
+
+    async fn retrying_by<'a, T, F: Future<Output = Result<T, Error>>>(
+        &'a self,
+        mut retries: Retries<'a>,
+        attempt_timeout: Duration,
+        attempt: impl Fn(&'a Gateway) -> F,
     ) -> Result<T, Error> {
-        let repeat = if self.0.retry { repeat } else { Repeat::Never };
-        let mut retries = Retries::new(&self.0, lane, repeat);
         loop {
             let gateway = retries.gateway();
             let (deadline, limit) = (retries.deadline, Instant::now() + attempt_timeout);

@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Shared;
 use crate::gateways::Gateway;
+use crate::transport::ATTEMPT_TIMEOUT;
 use crate::{Error, Outcome, Problem};
 
 /// A retry is only safe while the object remembers its key, which it does for 15 minutes.
@@ -18,6 +19,9 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// After leaving one silent gateway, a call gives the next at least this long.
 const FIRST_STAY: Duration = Duration::from_millis(50);
+/// Reading a larger body can keep a healthy gateway from answering probes, and each copy would do
+/// that to another. So it gets a whole attempt's time at each.
+const HUGE_BYTES: usize = 2 << 20;
 
 /// Whether a request may be sent again when an earlier copy may have been applied.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,6 +49,7 @@ pub(crate) struct Retries<'a> {
     failures: usize,
     backoff: Duration,
     min_stay: Duration,
+    is_huge: bool,
     in_doubt: bool,
 }
 
@@ -53,7 +58,7 @@ impl<'a> Retries<'a> {
         Self {
             client,
             lane,
-            repeat,
+            repeat: if client.retry { repeat } else { Repeat::Never },
             deadline: Instant::now() + client.patience,
             began: SystemTime::now(),
             first_stamp: client.http.time.now(),
@@ -62,8 +67,13 @@ impl<'a> Retries<'a> {
             failures: 0,
             backoff: FIRST_BACKOFF,
             min_stay: Duration::ZERO,
+            is_huge: false,
             in_doubt: false,
         }
+    }
+
+    pub fn uploading(self, bytes: usize) -> Self {
+        Self { is_huge: bytes > HUGE_BYTES, ..self }
     }
 
     /// The gateway for the next attempt: the next that is not shunned, or just the next if all are.
@@ -89,8 +99,9 @@ impl<'a> Retries<'a> {
         {
             return pending().await;
         }
-        if !self.min_stay.is_zero() {
-            Box::pin(sleep(self.min_stay)).await;
+        let stay = if self.is_huge { ATTEMPT_TIMEOUT } else { self.min_stay };
+        if !stay.is_zero() {
+            Box::pin(sleep(stay)).await;
         }
         let trickle = &gateway.endpoint.trickle;
         gateways.until_absent(gateway, http).await;

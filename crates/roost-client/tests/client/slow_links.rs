@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::{SinkExt, StreamExt};
-use roost_client::{Client, Error, Protocol};
+use roost_client::{Client, Error, Method, Protocol};
 use serde_json::{Value, json};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep};
 
 use crate::live::at_last;
-use crate::scripted::{ENDLESS, Gateway, drive_the_clock, listen};
+use crate::scripted::{ENDLESS, Gateway, drive_the_clock, listen, success};
 
 /// It takes 16 s, which is longer than any limit on silence but a watch's.
 const LARGE_BYTES: usize = 320_000;
@@ -122,4 +122,29 @@ async fn an_upload_gets_time_for_its_size() {
     let args = json!({"value": "x".repeat(LARGE_BYTES)});
     client.object("log", "l").call::<()>("append", &args).await.unwrap();
     assert!(began.elapsed() > Duration::from_secs(15), "the link was not slow");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_huge_upload_outwaits_a_busy_gateway_and_leaves_one_that_stays_silent() {
+    drive_the_clock();
+    let leaves = async |bytes, silence| {
+        let script = || Gateway::start(vec![success(1)]);
+        let gateways = [script().await, script().await];
+        let client = Client::builder(gateways.iter().map(|it| &it.url)).build().unwrap();
+        let put = async |body: String| client.request::<Value>(Method::PUT, "/p", &body).await;
+        let puts = |gateway: &Gateway| {
+            gateway.requests.lock().unwrap().iter().filter(|it| it.method == Method::PUT).count()
+        };
+        put(String::new()).await.unwrap();
+        let first = gateways.iter().find(|it| puts(it) > 0).unwrap();
+        first.frozen.send_replace(true);
+        let thaw = async {
+            sleep(Duration::from_secs(silence)).await;
+            first.frozen.send_replace(false);
+        };
+        tokio::join!(put("x".repeat(bytes)), thaw).0.unwrap();
+        gateways.iter().all(|it| puts(it) > 0)
+    };
+    let left = tokio::join!(leaves(1 << 20, 4), leaves(3 << 20, 4), leaves(3 << 20, 9));
+    assert_eq!(left, (true, false, true));
 }
