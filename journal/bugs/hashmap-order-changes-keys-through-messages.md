@@ -22,7 +22,7 @@ Sorting only what looks shuffled does not help. A list of 5 and 3 is one order o
 each message must be named as if it were alone. That leaves only its arguments. Nor can the order be pinned: the standard library seeds each new table differently.
 
 **What the receiver could do.** Siblings need different names only so that *equal* effects get different keys. So they could share a name, and the object that runs an effect could count the equal ones.
-This was designed and not built:
+There are three spans for which it could keep the counts:
 
 | Keep the counts | Trouble |
 |---|---|
@@ -30,6 +30,23 @@ This was designed and not built:
 | For a while | A sibling can come any time later, by a timer or as failed work. It then gets a key that has been used, and a real charge is swallowed, with no restore at all. |
 | Until the turn's last message is handled | It is bounded, but mends only the first hop: a receiver that passes each message on to one object has the same bug. Messages must say which is last, and discarding that one must still drop the counts. |
 
-The last is the one left to try. It needs new kinds of message, task and row.
+**The attempt.** The first and the last were built as prototypes, in `Owner::apply`, with a row for each count. Neither dropped its rows, which makes no difference to keys.
+In the simulator a timer walked a set of 20, straight to the object that bills or by way of one that passes each message on. Of 20 effects, so many ran again under a new key:
+
+| Names | Straight | Passed on |
+|---|---|---|
+| By position, as now | 19 | 19 |
+| Shared, with counts until the turn's last message | 0 | 20 |
+| Shared, with counts for good | 0 | 0 |
+
+Neither was kept.
+
+- **Until the last message** fails at the second hop. The object between must number what it passes on, in the order in which it came, since the next cannot know which is last.
+  By reasoning, a callback of `ask` is a second hop too.
+- **For good** gives the right keys, and left 20 rows for 20 effects. No moment is safe to drop one, since no object knows that no sibling is left anywhere. The prototype kept them among the
+  object's data, where a delete removes them, and an equal effect after that would get a used key. To be right they must outlive deletes and expiry, so an object that has run such an effect
+  could never retire, and a repeating timer would grow its object without end. That would harm plain use, to mend what takes a restore and an unsorted loop.
+
+Dropping them safely needs a count of the living descendants of a turn, across shards, moves and exports. That was not tried.
 
 **Test.** `known_bug_effects_keep_their_keys_whatever_the_order_of_the_messages_that_led_to_them`, in `stories/repeated_effects.rs`.

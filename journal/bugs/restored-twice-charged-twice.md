@@ -30,8 +30,10 @@ The charge still goes out under its effect's key, so no sale rests on a replay. 
 **Cost.** Each imported object has one more row, of up to 41 bytes, and each delete removes that row. Not measured. The row is written only after `finish-upgrade`.
 A checkout from before then stays out of reach, since d031bd6 puts the time in its reference.
 
-**A hall that was made after the export** draws a name that no file has. Without that name, two halls of one id share their references, and a refund in the second undoes a sale of the first.
-A count of the id's halls could replace it, but must outlive every delete and be exported, and the cluster would have to know its predecessors for ids that no file has.
+**A hall that was made after the export** draws a name that no file has. The attempt was to leave that name out, so that a successor can derive the reference from the cluster's id.
+It failed in plain use, with no restore: a hall was deleted and made again, and two orders paid under one reference, so a refund of either would undo both.
+`a_refund_in_a_hall_undoes_no_sale_of_a_deleted_hall_with_its_id` shows it.
+A count of the id's halls could replace it, but must outlive every delete and be exported, and the cluster would have to know its predecessors for ids that no file has. That was not built.
 
 **Tests.** In `stories/repeated_effects.rs`: `a_checkout_is_paid_for_once_if_the_file_was_taken_before_a_restored_halls_first_write` and
 `a_repeated_checkout_is_paid_for_once_in_a_hall_of_an_earlier_release`. For what stays, `known_bug_a_checkout_is_paid_for_once_if_one_file_is_restored_twice` and
