@@ -180,7 +180,9 @@ impl<'a> Repair<'a> {
     /// voters that had none would only make the attesters forget them.
     fn could_commit(&self, host: &Host, membership: &Membership) -> bool {
         let runs = |it: &FollowerProgress| {
-            !it.is_silent(self.cx.now.instant)
+            // To a new leader, one that has never answered is not yet silent.
+            it.has_answered()
+                && !it.is_silent(self.cx.now.instant)
                 && !self.state.attested.has_stopped(it.node, it.incarnation())
                 && !host.peers.has_given_notice(it.node, it.incarnation())
         };
