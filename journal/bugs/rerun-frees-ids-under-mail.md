@@ -13,6 +13,6 @@ no id was left claimed. Without that exception, a second `--start` in a live clu
 **Rejected.** Refusing to free only an id that has mail misses the mail that is still to come. Starting everything once any work has started would be wrong after a killed run with `--start`.
 
 **Cost.** Before `finish-upgrade` the ledger shows nothing. There, a rerun after `--start`, or an import beside a live object with work while a node may run d031bd6, leaves the held-back ids unavailable, and exports failing,
-until they are restored or deleted.
+until they are restored or deleted. [A later fix](first-import-leaves-ids-claimed.md) removed most of that.
 
 **Tests.** `cluster/import_reruns.rs`. They check that the id stays claimed. The tester's script checks the messages.

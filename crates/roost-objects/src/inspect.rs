@@ -57,6 +57,9 @@ pub fn hottest<'a>(
 pub struct Inspection {
     /// False for an id that was never written, or was deleted.
     pub exists: bool,
+    /// An import has begun to fill it and not ended. An owner on the last release does not say.
+    #[serde(default)]
+    pub importing: Option<bool>,
     pub version: Version,
     pub schema: Option<u32>,
     pub shard: ShardId,
@@ -172,6 +175,7 @@ impl Owner<'_> {
             |nodes: Vec<_>| nodes.into_iter().map(|it| self.node_site_name(it)).collect();
         Inspection {
             exists: header.schema.is_some(),
+            importing: Some(header.importing),
             version: header.version,
             schema: header.schema,
             shard: self.txn.shard,

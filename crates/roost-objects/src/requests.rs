@@ -2,7 +2,7 @@
 //! runs it, records its answer and hands the reply to the output gate.
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Changes, Completion, Failure};
+use roost_sdk::runtime::{Caller, Changes, Completion, Failure};
 use roost_storage::Patch;
 use roost_types::PreparedTurn;
 use roost_types::bugs::Bug;
@@ -52,7 +52,10 @@ impl Owner<'_> {
                 self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::DiskFull));
             }
             Operation::Import(..) => self.serve_import(object, serving),
-            Operation::Place(order) if is_bare_claim(&self.txn, object) => {
+            // Only an import places an object in Roost's own name.
+            Operation::Place(order)
+                if request.caller == Caller::Itself || is_bare_claim(&self.txn, object) =>
+            {
                 let order = order.clone();
                 self.serve_claim_order(object, serving, &order);
             }

@@ -3,7 +3,7 @@
 use roost_storage::Patch;
 use roost_types::request::{Operation, Placement, Problem, Verdict};
 
-use super::backup::{discard_import, import};
+use super::backup::{discard_import, import, is_at_first_page};
 use super::leader::Owner;
 use super::migration::ClaimPlaced;
 use super::object::{Applied, Object};
@@ -25,6 +25,10 @@ impl Owner<'_> {
     }
 
     pub fn serve_claim_order(&mut self, object: &mut Object, serving: Serving, order: &Placement) {
+        // It is a repeat or a late copy, since the next page is sent only once it has been served.
+        if !is_at_first_page(&self.txn, object) {
+            return self.conclude(object, serving, Ok(NULL), None);
+        }
         let result = match self.migrations().place_claim(object, order) {
             ClaimPlaced::Done => Ok(NULL),
             ClaimPlaced::Moving => {

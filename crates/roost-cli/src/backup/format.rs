@@ -7,6 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use ring::digest::{self, SHA256};
+use roost_core::codec::MAX_FRAME_BYTES;
 use roost_core::ids::Version;
 use roost_core::owner::backup::{Epoch, FileId};
 use roost_core::time::Timestamp;
@@ -19,7 +20,8 @@ use serde::{Deserialize, Serialize};
 use crate::operator::hex;
 
 const FORMAT: u32 = 3;
-const MAX_LINE_BYTES: u64 = MAX_RECORD_BYTES as u64;
+/// The last release wrote a record as large as a link carries, in base64.
+const MAX_LINE_BYTES: u64 = 2 * MAX_FRAME_BYTES as u64;
 
 #[derive(Serialize, Deserialize)]
 pub struct Header {
@@ -125,6 +127,12 @@ impl Tally {
     }
 }
 
+fn importable_line(record: &Record) -> Result<String> {
+    let line = serde_json::to_string(record)?;
+    ensure!(line.len() < MAX_RECORD_BYTES, "{} has a row that is too large to import", record.name);
+    Ok(line)
+}
+
 pub struct Writer<W> {
     output: W,
     tally: Tally,
@@ -140,7 +148,7 @@ impl<W: Write> Writer<W> {
 
     /// An object's records must follow each other.
     pub fn write(&mut self, record: &Record) -> Result<()> {
-        let line = serde_json::to_string(record)?;
+        let line = importable_line(record)?;
         self.tally.add(&line, record);
         Ok(writeln!(self.output, "{line}")?)
     }
@@ -214,8 +222,12 @@ impl<R: BufRead> Reader<R> {
             ensure!(self.next_line()?.is_none(), "more follows the export's last line");
             return Ok(None);
         }
-        let record: Record =
+        let mut record: Record =
             serde_json::from_str(&line).context("the file is damaged or cut short")?;
+        if line.len() >= MAX_RECORD_BYTES {
+            record.shorten_errors().context("the file is damaged")?;
+            importable_line(&record)?;
+        }
         match self.open.take() {
             Some(open) if open != record.name || record.page.first => bail!("{open} is unfinished"),
             None if !record.page.first => bail!("{} lacks its first record", record.name),
@@ -283,6 +295,16 @@ mod tests {
     fn a_file_that_is_cut_anywhere_is_refused() {
         let file = export();
         assert!((0..file.trim_end().len()).all(|length| verify(&file[..length]).is_err()));
+    }
+
+    #[test]
+    fn a_record_that_no_import_would_take_is_not_written() {
+        let file = export();
+        let (header, mut reader) = Reader::begin(file.as_bytes()).unwrap();
+        let mut record = reader.next().unwrap().unwrap();
+        record.page.rows[0].1 = "A".repeat(MAX_RECORD_BYTES);
+        let error = Writer::begin(Vec::new(), &header).unwrap().write(&record).unwrap_err();
+        assert!(error.to_string().contains("default/log/small"), "{error}");
     }
 
     #[test]

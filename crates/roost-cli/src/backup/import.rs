@@ -21,9 +21,10 @@ use roost_core::owner::backup::{
 };
 use roost_node::admin::backup::{Imported, Record};
 use roost_node::admin::catalog::{Name, Summary};
-use roost_node::config::{ConfigChange, ImportedFile};
+use roost_node::config::{ConfigChange, ImportOutcome, ImportedFile};
 use roost_sdk::shape::ShapeRecord;
 
+use super::claims::EarlierClaims;
 use super::endings::{Ending, Endings};
 use super::format::{Contents, Header, Reader};
 use super::progress::Progress;
@@ -67,7 +68,7 @@ pub struct Args {
     /// TENANT, TENANT/CLASS or TENANT/CLASS/ID. May be repeated
     #[arg(long, value_name = "NAME")]
     start: Vec<String>,
-    /// Go on though an import of another export was stopped. Its objects stay
+    /// Go on though an import of another export was stopped, or left objects out. Its objects stay
     #[arg(long)]
     abandon_unfinished: bool,
 }
@@ -189,7 +190,7 @@ async fn import(
     if args.abandon_unfinished {
         unfinished::abandon_those_beside(&mut shards.remote, &file).await?;
     }
-    let follows_an_ended_run = shards.remote.config.has_ended_last_import_of(file.id);
+    let earlier_claims = EarlierClaims::of(&header, &shards);
     unfinished::begin(&mut shards.remote, &file).await.context("nothing was imported")?;
     let remote = &shards.remote;
     let import = Import {
@@ -207,7 +208,7 @@ async fn import(
         refused: Cell::new(0),
         lacks_an_object: Cell::new(file.only_class.is_some()),
         held_back: Cell::new(0),
-        follows_an_ended_run,
+        earlier_claims,
         has_met_started_work: Cell::new(false),
         leaves_claims: Cell::new(false),
     };
@@ -219,7 +220,12 @@ async fn import(
     import.progress.into_inner().finish(&summary);
     let (refused, held_back) = (import.refused.get(), import.held_back.get());
     if !import.leaves_claims.get() {
-        let ending = unfinished::end(&mut shards.remote, &file, refused + held_back == 0);
+        let outcome = match (imported + existing, refused + held_back) {
+            (_, 0) => ImportOutcome::AllIn,
+            (0, _) => ImportOutcome::NothingIn,
+            _ => ImportOutcome::PartlyIn,
+        };
+        let ending = unfinished::end(&mut shards.remote, &file, outcome);
         ending.await.context("cannot record that the import has ended; run it again")?;
     }
     let left_out =
@@ -253,8 +259,7 @@ struct Import<'a> {
     /// the cut there.
     lacks_an_object: Cell<bool>,
     held_back: Cell<u64>,
-    /// The last run of this file is known to have left no id claimed.
-    follows_an_ended_run: bool,
+    earlier_claims: EarlierClaims,
     /// An earlier run has, or may have, restored an object that has work.
     has_met_started_work: Cell<bool>,
     leaves_claims: Cell<bool>,
@@ -311,7 +316,7 @@ impl Import<'_> {
     async fn withdraw(&self, Ending { mut record, number, .. }: Ending) -> Result<()> {
         self.held_back.update(|count| count + 1);
         // Messages that wait for it would run on an empty id, which could then never be restored.
-        if self.has_met_started_work.get() && !self.follows_an_ended_run {
+        if self.has_met_started_work.get() && self.earlier_claims.may_exist() {
             eprintln!("held back {}, {STAYS_CLAIMED}", record.name);
             self.leaves_claims.set(true);
             return Ok(());
@@ -405,6 +410,7 @@ impl Import<'_> {
         mut records: Vec<Numbered>,
     ) -> Result<Vec<(Numbered, Imported)>> {
         let existing = self.take_out_existing(node, &mut records).await?;
+        self.earlier_claims.look_among(records.iter().map(|it| &it.0), &self.gateways).await;
         let mut ended: Vec<_> = existing.into_iter().map(|it| (it, Imported::Exists)).collect();
         let (began, mut sites_tried) = (Instant::now(), BTreeMap::new());
         while !records.is_empty() {

@@ -42,6 +42,7 @@ pub struct Shards {
     has_old_node: Cell<bool>,
     /// Every node has answered one survey.
     has_heard_all: Cell<bool>,
+    node_of_this_release: Cell<Option<NodeId>>,
 }
 
 impl Shards {
@@ -56,6 +57,7 @@ impl Shards {
             surveyed: Instant::now().into(),
             has_old_node: false.into(),
             has_heard_all: false.into(),
+            node_of_this_release: Cell::default(),
         };
         shards.survey().await;
         Ok(shards)
@@ -74,6 +76,11 @@ impl Shards {
     pub fn runs_only_this_release(&self) -> bool {
         self.remote.config.map.wire_5_in_force()
             || self.has_heard_all.get() && !self.has_old_node.get()
+    }
+
+    /// One that answered the last survey.
+    pub fn node_of_this_release(&self) -> Option<NodeId> {
+        self.node_of_this_release.get()
     }
 
     /// Returns once every shard has committed the order.
@@ -151,6 +158,8 @@ impl Shards {
         let answering: BTreeSet<_> = survey.answers().map(|(node, _)| node).collect();
         let is_old = |wire: Option<WireVersions>| wire.is_none_or(|it| it.newest < WIRE_VERSION);
         let has_old_node = survey.answers().any(|(_, report)| is_old(report.wire));
+        let upgraded = survey.answers().find(|(_, report)| !is_old(report.wire));
+        self.node_of_this_release.set(upgraded.map(|(node, _)| node));
         self.has_old_node.update(|had| had || has_old_node);
         self.has_heard_all.update(|had| had || answering.len() == survey.reports.len());
         for (shard, view) in

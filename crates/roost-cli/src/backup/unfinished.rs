@@ -1,8 +1,8 @@
 //! Keeps an import in the cluster's ledger while it runs, so that no other export takes its place
-//! unnoticed if it is stopped.
+//! unnoticed if it is stopped or leaves objects out.
 
 use anyhow::{Result, ensure};
-use roost_node::config::{ConfigChange, ImportedFile};
+use roost_node::config::{ConfigChange, ImportOutcome, ImportedFile};
 
 use crate::remote::Remote;
 
@@ -12,9 +12,10 @@ pub fn require_none_beside(remote: &Remote, file: &ImportedFile) -> Result<()> {
     let times = Vec::from_iter(others.into_iter().map(|other| other.began));
     ensure!(
         times.is_empty(),
-        "an import of the export of {} has begun here and not ended, and its objects would stay \
-         beside this file's. Let it end or run it again, or use a fresh cluster. To go on all the \
-         same, delete what it brought and add `--abandon-unfinished`",
+        "an import of the export of {} has not ended, or has left objects out. Those that it \
+         brought would stay beside this file's. Run it until all are in, or use a fresh cluster. To \
+         go on all the same, delete what it brought, unless you mean to keep that, and add \
+         `--abandon-unfinished`",
         times.join(" and of ")
     );
     Ok(())
@@ -22,7 +23,7 @@ pub fn require_none_beside(remote: &Remote, file: &ImportedFile) -> Result<()> {
 
 pub async fn abandon_those_beside(remote: &mut Remote, file: &ImportedFile) -> Result<()> {
     for other in remote.config.unfinished_imports_beside(file) {
-        remote.propose(ConfigChange::EndImport { file: other.id, is_all_in: false }).await?;
+        end(remote, &other, ImportOutcome::Abandoned).await?;
     }
     Ok(())
 }
@@ -31,8 +32,8 @@ pub async fn begin(remote: &mut Remote, file: &ImportedFile) -> Result<()> {
     record(remote, file, ConfigChange::BeginImport(file.clone())).await
 }
 
-pub async fn end(remote: &mut Remote, file: &ImportedFile, is_all_in: bool) -> Result<()> {
-    record(remote, file, ConfigChange::EndImport { file: file.id, is_all_in }).await
+pub async fn end(remote: &mut Remote, file: &ImportedFile, outcome: ImportOutcome) -> Result<()> {
+    record(remote, file, ConfigChange::EndImport { file: file.id, outcome }).await
 }
 
 /// The last release could not read the change.

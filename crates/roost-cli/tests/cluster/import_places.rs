@@ -1,5 +1,6 @@
 //! An import finds a place for what the old cluster held in a way that this one cannot.
 
+use roost_client::Method;
 use serde_json::{Value, json};
 
 use crate::backup::sealed;
@@ -56,4 +57,36 @@ async fn objects_whose_confinements_fit_no_one_shard_go_to_different_sites() {
     for index in 0..8 {
         assert_confined(&cluster, &index.to_string(), sites(index)).await;
     }
+}
+
+#[tokio::test]
+async fn a_page_that_is_sent_again_widens_no_confinement_and_moves_no_pin() {
+    let cluster = Cluster::dev().await;
+    put(&cluster.client("nyc1-0"), "r", 7).await;
+    let export = cluster.roost(&["export", "-"]).await.ok();
+    let mut record: Value = serde_json::from_str(export.lines().nth(1).unwrap()).unwrap();
+    cluster
+        .roost(&["move", "register", "confined", "nyc1", "--confine", &NEW_YORK.join(",")])
+        .await
+        .ok();
+    cluster.roost(&["move", "register", "pinned", "nyc1", "--pin"]).await.ok();
+    let everywhere = [NEW_YORK, ["lon1", "lon2", "lon3", "lon4", "lon5"]].concat();
+    (record["site"], record["confined_to"]) = (json!("lon1"), json!(everywhere));
+    let admin = cluster.client("nyc1-0");
+    let send = async |record: &Value, index: u32| {
+        let body = json!([1, [[record, {"run": 1, "index": index}]]]);
+        let outcome: Value = admin.request(Method::PUT, "/v1/admin/import", &body).await.unwrap();
+        assert_eq!(outcome, json!(["done"]));
+    };
+    for id in ["confined", "pinned"] {
+        let mut page = record.clone();
+        (page["id"], page["last"]) = (json!(id), json!(false));
+        send(&page, 0).await;
+        send(&page, 0).await;
+        (page["first"], page["last"], page["rows"]) = (json!(false), json!(true), json!([]));
+        send(&page, 1).await;
+    }
+    assert_confined(&cluster, "confined", NEW_YORK).await;
+    let report = cluster.roost(&["inspect", "register", "pinned", "--json"]).await.json();
+    assert!(report["pinned"] == true && report["site"] == "nyc1", "{report}");
 }

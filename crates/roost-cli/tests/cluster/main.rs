@@ -21,6 +21,7 @@ mod import_reruns;
 mod joining;
 mod known_bugs;
 mod legacy_keys;
+mod long_errors;
 mod membership;
 mod named_nodes;
 mod old_folders;

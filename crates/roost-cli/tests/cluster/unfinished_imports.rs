@@ -1,4 +1,4 @@
-//! No export is imported in the place of one whose import was stopped, unless the operator says so.
+//! No export is imported in the place of one whose import was stopped or left objects out, unless the operator says so.
 
 use std::process::Stdio;
 
@@ -49,4 +49,30 @@ async fn an_older_export_is_refused_beside_the_objects_of_a_killed_import() {
     .await;
     assert_eq!(get(&client, "r@lon1").await, "older");
     new.roost(&["import", &older]).await.ok();
+}
+
+#[tokio::test]
+async fn so_is_it_beside_those_of_an_import_that_left_others_out() {
+    let (old, new) = tokio::join!(Cluster::production(), Cluster::production());
+    let [older, newer] = ["older", "newer"].map(|it| new.dir().join(it).display().to_string());
+    let client = old.client("nyc1-0");
+    put(&client, "early", 1).await;
+    old.roost(&["export", &older]).await.ok();
+    client.object("register", "early").delete().await.unwrap();
+    for id in ["late", "in use"] {
+        put(&client, id, 1).await;
+    }
+    old.roost(&["export", &newer]).await.ok();
+
+    let client = new.client("nyc1-0");
+    put(&client, "in use", 2).await;
+    new.roost(&["import", &newer]).await.error();
+    assert_eq!(get(&client, "late").await, 1);
+    let error = new.roost(&["import", &older]).await.error();
+    assert!(
+        error.contains("nothing was imported") && error.contains("left objects out"),
+        "{error}"
+    );
+    assert!(get(&client, "early").await.is_null());
+    new.roost(&["import", &older, "--abandon-unfinished"]).await.ok();
 }

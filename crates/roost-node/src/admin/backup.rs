@@ -5,17 +5,19 @@ use std::convert::Infallible;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_core::cluster::ClusterMap;
 use roost_core::ids::{ClusterId, SiteId};
+use roost_core::owner::Inspection;
 use roost_core::owner::backup::{
-    Exported, FileId, ObjectPage, PageNumber, first_life_row, is_key, is_work,
+    Exported, FileId, ObjectPage, PageNumber, first_life_row, is_data, is_key, is_work,
+    with_short_errors,
 };
 use roost_core::request::{Operation, Placement, Request};
 use roost_sdk::limits::{RESULT_BYTES, WRITE_BYTES};
 use serde::{Deserialize, Serialize};
 
-use super::catalog::Name;
+use super::catalog::{Name, inspect};
 use super::ledger::SYSTEM_TENANT;
 use super::own_request;
 use crate::Handle;
@@ -97,6 +99,20 @@ impl Record {
         self.has_row(is_work)
     }
 
+    /// Whether this first page stores data in the very step in which it claims its id.
+    pub fn is_claimed_with_data(&self) -> bool {
+        !self.is_constrained() && self.has_row(is_data)
+    }
+
+    /// For a record that the last release exported.
+    pub fn shorten_errors(&mut self) -> Result<(), base64::DecodeError> {
+        for (row, value) in &mut self.page.rows {
+            *value = STANDARD
+                .encode(with_short_errors(&STANDARD.decode(row)?, STANDARD.decode(&value)?.into()));
+        }
+        Ok(())
+    }
+
     fn has_row(&self, is_sought: fn(&[u8]) -> bool) -> bool {
         self.page.rows.iter().any(|(row, _)| STANDARD.decode(row).is_ok_and(|row| is_sought(&row)))
     }
@@ -112,6 +128,16 @@ impl Record {
     fn is_constrained(&self) -> bool {
         self.pinned || !self.confined_to.is_empty()
     }
+}
+
+/// Whether an import has claimed each id. An owner on the last release shows that only by the data
+/// that has come, so it is `None` for such an id that has none.
+pub(super) async fn claims(node: &Handle, names: Vec<Name>) -> Result<Vec<Option<bool>>, Problem> {
+    let claims = stream::iter(names).map(|name| async move {
+        let Inspection { importing, exists, rows, .. } = inspect(node, name.key()?).await?;
+        Ok(importing.or((exists || rows > 0).then_some(!exists)))
+    });
+    claims.buffered(OBJECTS_AT_ONCE).try_collect().await
 }
 
 /// The records are of different objects, since they are put back all at once.

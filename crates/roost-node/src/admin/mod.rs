@@ -102,6 +102,9 @@ pub(crate) async fn serve(
         "/v1/admin/confinements" if methods.take(Method::POST) => {
             json(&confinements::read(node, parse(body)?).await?)
         }
+        "/v1/admin/claims" if methods.take(Method::PUT) => {
+            json(&backup::claims(node, parse(body)?).await?)
+        }
         "/v1/admin/summaries" if methods.take(Method::PUT) => {
             json(&catalog::summarize(node, parse(body)?).await?)
         }

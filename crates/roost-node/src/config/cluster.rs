@@ -17,7 +17,7 @@ use roost_core::owner::backup::FileId;
 use roost_sdk::shape::{Description, Manifest, ShapeRecord};
 use serde::{Deserialize, Serialize};
 
-use super::{ImportedFile, files};
+use super::{ImportOutcome, ImportedFile, files};
 
 /// Format 1 had no shapes.
 const FORMAT: u16 = 3;
@@ -142,7 +142,7 @@ pub enum ConfigChange {
     /// An import has left no id partly imported, or the operator has given it up.
     EndImport {
         file: FileId,
-        is_all_in: bool,
+        outcome: ImportOutcome,
     },
 }
 
@@ -370,7 +370,7 @@ impl ClusterConfig {
             ConfigChange::RecordImport(shapes) => self.shapes.import(shapes)?,
             ConfigChange::BeginImport(file) => ensure!(
                 self.unfinished_imports_beside(file).is_empty(),
-                "an import of another export has begun and not ended"
+                "an import of another export has not ended, or has left objects out"
             ),
             ConfigChange::EndImport { .. } => {}
             ConfigChange::Retire(name) => ensure!(

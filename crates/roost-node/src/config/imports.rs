@@ -1,4 +1,4 @@
-//! The imports that have begun and not ended, as the list of changes tells.
+//! The imports that have begun and are unfinished, as the list of changes tells.
 //!
 //! An import replaces what an unfinished one left only at the ids that its own file names. So it must
 //! not begin beside one that it overlaps, or the cluster would hold parts of two cuts.
@@ -20,6 +20,17 @@ pub struct ImportedFile {
     pub only_class: Option<String>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ImportOutcome {
+    AllIn,
+    /// Some objects are in and others were left out, so the import is still unfinished.
+    PartlyIn,
+    NothingIn,
+    /// The operator lets another export join whatever it has left.
+    Abandoned,
+}
+
 impl ImportedFile {
     fn overlaps(&self, other: &Self) -> bool {
         let classes = self.only_class.as_ref().zip(other.only_class.as_ref());
@@ -28,12 +39,14 @@ impl ImportedFile {
 }
 
 impl ClusterConfig {
-    /// The other files that overlap this one, and whose import is running or was stopped.
+    /// The other files that overlap this one, and whose import is running, was stopped, or brought
+    /// only some of their objects.
     pub fn unfinished_imports_beside(&self, file: &ImportedFile) -> Vec<ImportedFile> {
         let mut unfinished = BTreeMap::new();
         for change in self.changes_after(0) {
             match change {
                 ConfigChange::BeginImport(begun) => unfinished.insert(begun.id.0, begun),
+                ConfigChange::EndImport { outcome: ImportOutcome::PartlyIn, .. } => None,
                 ConfigChange::EndImport { file, .. } => unfinished.remove(&file.0),
                 _ => None,
             };
@@ -51,6 +64,8 @@ impl ClusterConfig {
     pub fn has_ended_last_import_of(&self, id: FileId) -> bool {
         let has_ended = self.changes_after(0).iter().rev().find_map(|change| match change {
             ConfigChange::BeginImport(begun) if begun.id == id => Some(false),
+            // A run that was stopped has still left its ids claimed.
+            ConfigChange::EndImport { outcome: ImportOutcome::Abandoned, .. } => None,
             ConfigChange::EndImport { file, .. } if *file == id => Some(true),
             _ => None,
         });
@@ -59,7 +74,7 @@ impl ClusterConfig {
 
     /// If so, another run of the file brings nothing in.
     pub fn has_imported_all_of(&self, file: FileId) -> bool {
-        self.has_made(&ConfigChange::EndImport { file, is_all_in: true })
+        self.has_made(&ConfigChange::EndImport { file, outcome: ImportOutcome::AllIn })
     }
 }
 

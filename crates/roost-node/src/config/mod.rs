@@ -19,7 +19,7 @@ pub use cluster::{
     Quota, TokenKey,
 };
 pub use folder::{CONFIG_FILE, FAULTS_FILE, NodeFolder};
-pub use imports::ImportedFile;
+pub use imports::{ImportOutcome, ImportedFile};
 pub use settings::{Https, Settings};
 pub use tls::Tls;
 pub(crate) use token_key::{check_new_key, public_key};

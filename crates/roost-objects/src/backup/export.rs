@@ -18,7 +18,7 @@ use roost_types::codec;
 use roost_types::ids::{ChannelSeq, ObjectKey, ShardId, SiteId, Version};
 
 use super::reading::{CutAnswer, CutItem, Filter, Part, Query};
-use super::{PAGE_BYTES, is_portable};
+use super::{PAGE_BYTES, is_portable, with_short_errors};
 use crate::dedup::export_key;
 use crate::messages::{Handoff, Mail, MailContents, MailItem, ObjectPage};
 use crate::rows::{Header, row};
@@ -217,7 +217,9 @@ impl Export {
         }
         let begins = !std::mem::replace(&mut self.progress(shard).is_in_object, !are_last);
         let &Header { version, schema, time, serial, pinned, .. } = header;
-        let pages = paginate(rows.into_iter().map(|row| export_key(&header.keys, row)));
+        let rows =
+            rows.into_iter().map(|(row, value)| (row.clone(), with_short_errors(&row, value)));
+        let pages = paginate(rows.map(|row| export_key(&header.keys, row)));
         let count = pages.len();
         let export = |(position, rows)| {
             let (first, last) = (begins && position == 0, are_last && position + 1 == count);

@@ -181,8 +181,13 @@ fn lapsed_receipt(run: u64) -> FileId {
 /// Whether the object is the empty page that an import sends ahead of a pin or a confinement.
 pub(crate) fn is_bare_claim(txn: &Txn<'_>, object: &Object) -> bool {
     let rows = txn.space(&object.space);
-    rows.read::<PageNumber>(IMPORT_ROW).is_some_and(|taken| taken.index == 0)
+    is_at_first_page(txn, object)
         && PORTABLE.iter().all(|prefix| rows.under(prefix, None, 1).is_empty())
+}
+
+/// Whether an import has claimed the object, and sent no page since.
+pub(crate) fn is_at_first_page(txn: &Txn<'_>, object: &Object) -> bool {
+    txn.space(&object.space).read::<PageNumber>(IMPORT_ROW).is_some_and(|taken| taken.index == 0)
 }
 
 fn take_page(tasks: &mut Tasks<'_, '_>, object: &mut Object, page: &ObjectPage, file: FileId) {

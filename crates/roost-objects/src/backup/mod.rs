@@ -6,6 +6,7 @@
 
 mod barrier;
 mod cut;
+mod errors;
 mod export;
 mod floor;
 mod import;
@@ -17,9 +18,10 @@ pub(crate) use self::barrier::Barred;
 pub use self::barrier::{BarrierId, LONGEST_BARRIER};
 pub use self::cut::CUT_LIFETIME;
 pub(crate) use self::cut::Cuts;
+pub use self::errors::with_short_errors;
 pub use self::export::{Export, Exported, PartlyImported};
 pub use self::floor::{floor_for_restore, wait_for_restore};
-pub(crate) use self::import::{discard_import, import, is_bare_claim};
+pub(crate) use self::import::{discard_import, import, is_at_first_page, is_bare_claim};
 pub use self::listing::registered;
 pub use self::orders::{CutStatus, Order};
 pub use self::reading::{CutAnswer, Filter, Query};
@@ -56,6 +58,11 @@ fn is_portable(row: &[u8]) -> bool {
 /// Whether the last release would refuse to import the row.
 fn needs_format_3(row: &[u8]) -> bool {
     row == LAST_WRITE_ROW || row == LIVES_ROW
+}
+
+/// Whether the row is one of its class's own.
+pub fn is_data(row: &[u8]) -> bool {
+    row.starts_with(DATA_PREFIX)
 }
 
 /// Whether the row of an exported page is an idempotency record.

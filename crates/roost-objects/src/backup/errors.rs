@@ -1,0 +1,25 @@
+//! The last release kept the errors of effects whole, so their rows may be too large for a record.
+
+use bytes::Bytes;
+use roost_sdk::failed::kept_error;
+use roost_types::{codec, trace};
+
+use crate::rows::{EFFECT, FAILED_EFFECTS_ROW};
+use crate::tasks::EffectRecord;
+
+/// The row's value, with no more of each error than this release keeps.
+pub fn with_short_errors(row: &[u8], value: Bytes) -> Bytes {
+    let shorten = |mut record: EffectRecord| {
+        record.last_error = record.last_error.take().map(kept_error);
+        record
+    };
+    let shortened = match row.get(..1).unwrap_or_default() {
+        EFFECT => trace::decode_row(&value)
+            .map(|(record, trace)| trace::encode_row(&shorten(record), trace.as_ref())),
+        FAILED_EFFECTS_ROW => codec::decode::<Vec<EffectRecord>>(&value)
+            .map(|failed| codec::encode(&Vec::from_iter(failed.into_iter().map(shorten)))),
+        _ => return value,
+    };
+    // An import refuses a row that does not decode.
+    shortened.unwrap_or(value)
+}
