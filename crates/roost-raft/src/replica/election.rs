@@ -137,6 +137,13 @@ impl Replica {
             self.await_successor(cx, None, self.leader(cx.me));
         }
         let (round, is_bound) = (request.round, self.is_bound_at(cx.now.instant));
+        if let Role::Campaigning(campaign) = &mut self.role
+            && is_current
+            && round == VoteRound::Vote
+        {
+            // A rival has voted for itself, and its refusal may wait for a disk that has hung.
+            campaign.on_answered(from.node);
+        }
         let granted = !is_bound
             && match round {
                 VoteRound::PreVote if self.awaits_disks(cx) => false,
