@@ -17,8 +17,8 @@ pub fn adds_data(object: &Object, request: &Request, changes: &Changes) -> bool 
     let written = rows.iter().filter_map(|(key, value)| Some(key.len() + value.as_ref()?.len()));
     let written: usize = written.sum();
     let adds_work = timers.values().any(Option::is_some) || messages.len() + effects.len() > 0;
-    let removes = object.header.schema.is_some() && (*delete || rows.values().any(Option::is_none));
-    let adds_rows = match removes || (*delete && object.is_kept()) {
+    let removes_rows = object.header.schema.is_some() && rows.values().any(Option::is_none);
+    let adds_rows = match *delete || removes_rows {
         true => written > BOOKKEEPING_BYTES,
         false => written > 0 || request.key.is_some(),
     };

@@ -1,12 +1,12 @@
 //! A candidate's count of the votes, or the pre-votes, that it has been granted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use roost_types::Context;
 use roost_types::ids::{Incarnation, LogIndex, NodeId};
 use roost_types::time::Instant;
-use roost_types::wire::raft::{Incarnations, SenderInfo, Trust, VoteRound};
+use roost_types::wire::raft::{Incarnations, QUORUM, SenderInfo, Trust, VoteRound};
 
 use crate::member::Member;
 use crate::roster;
@@ -16,12 +16,18 @@ use crate::timing::{DISK_TIMEOUT, SILENCE};
 /// That may have to wait for another sync to end.
 const BACKER_PATIENCE: Duration = DISK_TIMEOUT.saturating_mul(2);
 
+/// How long it waits if a quorum has answered. Those can elect one of them in a new term, and the
+/// backer's disk may have hung.
+const NEEDLESS_BACKER_PATIENCE: Duration = Duration::from_secs(1);
+
 pub struct Campaign {
     round: VoteRound,
     /// Includes the candidate's own, unless it is empty.
     votes: BTreeMap<NodeId, GrantedVote>,
-    /// Those that led it to stand, and have yet to vote either way. Each is awaited until then.
+    /// Those that led it to stand, and have yet to vote either way. Each has been awaited since then.
     backers: BTreeMap<NodeId, Instant>,
+    /// The others that have voted, either way.
+    answered: BTreeSet<NodeId>,
 }
 
 struct GrantedVote {
@@ -39,7 +45,7 @@ pub enum Mandate {
 
 impl Campaign {
     pub fn new(round: VoteRound) -> Self {
-        Self { round, votes: BTreeMap::new(), backers: BTreeMap::new() }
+        Self { round, votes: BTreeMap::new(), backers: BTreeMap::new(), answered: BTreeSet::new() }
     }
 
     pub fn granted_by(&self) -> impl Iterator<Item = NodeId> {
@@ -48,7 +54,7 @@ impl Campaign {
 
     pub fn await_backers(&mut self, cx: &Context, backers: Vec<NodeId>) {
         let others = backers.into_iter().filter(|&node| node != cx.me);
-        self.backers = others.map(|node| (node, cx.now.instant + BACKER_PATIENCE)).collect();
+        self.backers = others.map(|node| (node, cx.now.instant)).collect();
     }
 
     /// Those that have yet to vote.
@@ -58,11 +64,14 @@ impl Campaign {
 
     pub fn on_answered(&mut self, voter: NodeId) {
         self.backers.remove(&voter);
+        self.answered.insert(voter);
     }
 
     /// Whether a new term would only make a slow disk start again.
     pub fn awaits_backers(&self, now: Instant) -> bool {
-        self.backers.values().any(|&until| now < until)
+        let is_needed = self.answered.len() + 1 < QUORUM;
+        let patience = if is_needed { BACKER_PATIENCE } else { NEEDLESS_BACKER_PATIENCE };
+        self.backers.values().any(|&since| now - since < patience)
     }
 
     pub fn round(&self) -> VoteRound {
@@ -108,5 +117,21 @@ impl Campaign {
 
     pub fn validate(&self, me: NodeId) {
         assert!(self.votes.is_empty() || self.votes.contains_key(&me), "it votes for itself");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_silent_backer_is_awaited_long_only_while_no_quorum_has_answered() {
+        let mut campaign = Campaign::new(VoteRound::Vote);
+        campaign.backers = (1..=3).map(|id| (NodeId(id), Instant::default())).collect();
+        let later = Instant::default() + DISK_TIMEOUT;
+        campaign.on_answered(NodeId(1));
+        assert!(campaign.awaits_backers(later));
+        campaign.on_answered(NodeId(2));
+        assert!(campaign.awaits_backers(Instant::default()) && !campaign.awaits_backers(later));
     }
 }

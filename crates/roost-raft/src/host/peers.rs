@@ -208,10 +208,14 @@ impl Peers {
         self.peers.entry(node).or_default().short_of_room_at = Some(now);
     }
 
+    pub fn is_short_of_room(&self, now: Instant, node: NodeId) -> bool {
+        let short_at = self.peers.get(&node).and_then(|peer| peer.short_of_room_at);
+        short_at.is_some_and(|at| now - at < SHORTAGE_REMEMBERED)
+    }
+
     /// Whether a copy to the node may never end.
     pub fn is_poor_spare(&self, now: Instant, node: NodeId) -> bool {
-        let short_at = self.peers.get(&node).and_then(|peer| peer.short_of_room_at);
-        self.keeps_failing(now, node) || short_at.is_some_and(|at| now - at < SHORTAGE_REMEMBERED)
+        self.keeps_failing(now, node) || self.is_short_of_room(now, node)
     }
 
     /// Whether the node has answered a recent ping. Unlike [`Self::reach`], it asks for no probation.

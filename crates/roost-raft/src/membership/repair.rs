@@ -37,6 +37,8 @@ enum RepairPlan {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Choice {
     Any,
+    /// None that has little room.
+    Roomy,
     /// None that keeps failing, or has little room.
     Reliable,
 }
@@ -209,10 +211,10 @@ impl<'a> Repair<'a> {
         if current.voters.iter().any(|&voter| roster::site(&self.cx.map, voter).is_none()) {
             return RepairPlan::Wait; // Our map is older than the log.
         }
-        let nearest = self.towards_nearest(host, missed, Choice::Any);
         if !current.voters.iter().any(|&voter| self.has_failed(voter)) {
-            return nearest;
+            return self.towards_nearest(host, missed, Choice::Roomy);
         }
+        let nearest = self.towards_nearest(host, missed, Choice::Any);
 
         let is_spare =
             |&node: &NodeId| Some(node) != missed && !self.cx.clock.has_foreign_time(node);
@@ -280,6 +282,7 @@ impl<'a> Repair<'a> {
                 || missed == Some(node)
                 || !is_allowed
                 || !roster::is_active(map, node)
+                || (choice == Choice::Roomy && host.peers.is_short_of_room(now, node))
                 || (choice == Choice::Reliable && host.peers.is_poor_spare(now, node))
             {
                 Reachability::Down

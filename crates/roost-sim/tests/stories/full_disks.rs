@@ -90,6 +90,7 @@ fn a_full_shard_keeps_no_key_but_that_of_a_removal() {
     assert!(is_refused(&mut sim, keyed("touch", touch())));
     let gateway = sim.node("nyc1");
     answer(&mut sim, gateway, keyed("delete", plain_request(&note, Operation::Delete)));
+    answer(&mut sim, gateway, keyed("again", plain_request(&note, Operation::Delete)));
     assert_eq!(read(&mut sim, gateway, &note, "get", json!({})), "");
 }
 
@@ -123,5 +124,6 @@ fn a_dead_member_is_replaced_though_the_nearest_spare_has_no_room() {
         sim.run_for(secs(30));
         let members = sim.members(&note);
         assert!(!members.contains(&dead), "{sites} sites: {members:?}");
+        assert_eq!(members.len(), 5, "the full spare is still a learner");
     }
 }
