@@ -88,12 +88,14 @@ impl Queue {
 
     /// Lets in up to `count` more of those who wait, and returns how many are admitted in all.
     pub fn admit(&mut self, turn: &mut Turn<Self>, count: u64) -> u64 {
-        if self.seek_hall(turn) && matches!(turn.caller(), Caller::Server(_)) {
+        let Progress { joined, admitted } = self.progress.get();
+        let count = count.min(joined - admitted);
+        if self.seek_hall(turn) && count > 0 && matches!(turn.caller(), Caller::Server(_)) {
             turn.postpone();
             return 0;
         }
         let admitted = self.progress.update(|progress| {
-            progress.admitted += count.min(progress.joined - progress.admitted);
+            progress.admitted += count;
             progress.admitted
         });
         self.send_news(turn);
@@ -142,14 +144,9 @@ impl Queue {
     }
 
     #[roost(internal)]
-    pub(super) fn on_hall_sought(
-        &mut self,
-        turn: &mut Turn<Self>,
-        search: u64,
-        outcome: Outcome<bool>,
-    ) {
+    pub(super) fn on_hall_sought(&mut self, turn: &mut Turn<Self>, outcome: Outcome<bool>) {
         if let Ok(has_hall) = outcome {
-            self.end_search(turn, search, has_hall);
+            self.end_search(turn, has_hall);
         }
     }
 

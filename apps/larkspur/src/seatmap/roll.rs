@@ -32,7 +32,6 @@ pub(super) fn new_serial<C: Class>(turn: &Turn<C>) -> u64 {
 /// The question whether the queue has a hall. Once is enough, since a hall that is created later asks.
 #[data]
 pub struct Search {
-    serial: u64,
     asked_at: Timestamp,
     is_answered: bool,
 }
@@ -87,15 +86,16 @@ impl Queue {
             return false;
         }
         if search.as_ref().is_none_or(|it| it.asked_at + SEEK_AGAIN_AFTER <= turn.now()) {
-            let serial = search.map_or(new_serial(turn), |it| it.serial);
-            self.search.set(&Some(Search { serial, asked_at: turn.now(), is_answered }));
-            turn.ask(turn.id(), SeatMap::CALL.expect_buyers(), Self::CALL.on_hall_sought(serial));
+            self.search.set(&Some(Search { asked_at: turn.now(), is_answered }));
+            turn.ask(turn.id(), SeatMap::CALL.expect_buyers(), Self::CALL.on_hall_sought());
         }
         true
     }
 
-    pub(super) fn end_search(&mut self, turn: &mut Turn<Self>, serial: u64, has_hall: bool) {
-        let Some(search) = self.search.get().filter(|it| it.serial == serial) else { return };
+    /// The answer to a deleted queue's question is as good as any. Mail keeps its order, so whatever
+    /// a hall has asked since it was given is still to come.
+    pub(super) fn end_search(&mut self, turn: &mut Turn<Self>, has_hall: bool) {
+        let Some(search) = self.search.get() else { return };
         self.search.set(&Some(Search { is_answered: true, ..search }));
         if has_hall {
             self.begin_roll(turn);

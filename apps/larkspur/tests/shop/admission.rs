@@ -70,6 +70,22 @@ fn a_hall_that_is_given_a_queue_lets_in_all_who_were_admitted_before() {
 }
 
 #[test]
+fn a_roll_that_begins_with_several_pages_shown_refuses_none_of_them() {
+    let world = World::new(larkspur::app());
+    let buyer = |number: u64| format!("{:\u{1}>200}", 2600 - number);
+    let shown = || world.call(HALL, Queue::CALL.progress()).unwrap().admitted;
+    (0..2600).for_each(|number| join(&world, &buyer(number)));
+    world.call(HALL, Queue::CALL.admit(2500)).unwrap();
+    assert_eq!(shown(), 2500);
+
+    world.call(HALL, SeatMap::CALL.create(9)).unwrap();
+    hold(&world, &buyer(2499), 0).unwrap();
+    assert_eq!(shown(), 2500);
+    assert_refused(hold(&world, &buyer(2500), 1), "not_admitted");
+    (0..2499).for_each(|number| assert_refused(hold(&world, &buyer(number), 0), "taken"));
+}
+
+#[test]
 fn a_hall_that_is_deleted_and_opened_again_hears_of_every_admission_again() {
     let world = World::new(larkspur::app());
     open_sale(&world);

@@ -3,7 +3,7 @@
 use roost_core::ids::ObjectKey;
 use roost_core::request::{IdempotencyKey, Operation, Request};
 use roost_sdk::runtime::Caller;
-use roost_sim::{Seed, Sim, object_key, plain_request, secs};
+use roost_sim::{Seed, Sim, ms, object_key, plain_request, secs};
 use serde_json::json;
 
 use crate::raw::{answer, read, write, write_request};
@@ -85,4 +85,27 @@ fn a_deleted_queues_mail_admits_nobody_to_a_new_hall() {
     write(&mut sim, new_york, &hall(), "create_guarded", json!({"seats": 9}));
     sim.run_for(secs(2));
     assert!(!holds(&mut sim, "ann", None));
+}
+
+#[test]
+fn a_queue_admits_though_each_of_its_lives_is_shorter_than_a_round_trip_to_its_hall() {
+    let mut sim = Sim::new(Seed(7));
+    let (new_york, london) = (sim.node("nyc2"), sim.node("lon1"));
+    // A deleted object goes back to where its id was born, so it is the hall that is moved.
+    write(&mut sim, new_york, &hall(), "create", json!({"seats": 9}));
+    let order = sim.begin_move(london, &hall(), sim.site("lon1"));
+    sim.wait_for(order);
+    let (queue, mut admits) = (object_key("queue", "gig@nyc1"), Vec::new());
+    for _ in 0..40 {
+        write(&mut sim, new_york, &queue, "join", json!({"buyer": "ann"}));
+        for _ in 0..2 {
+            let admit = write_request(&queue, "admit", json!({"count": 1}));
+            admits.push(sim.begin_request(new_york, admit));
+            sim.run_for(ms(20));
+        }
+        answer(&mut sim, new_york, plain_request(&queue, Operation::Delete));
+    }
+    let answers = admits.into_iter().filter_map(|it| sim.poll(it)??.answer.ok()?.result.ok());
+    let served = answers.filter(|admitted| admitted == "1").count();
+    assert!(served > 3, "only {served} admits let anyone in");
 }
