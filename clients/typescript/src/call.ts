@@ -43,6 +43,7 @@ export class Call {
   write(write: Write): Request {
     const { key, sequence, birthSite } = write;
     return {
+      hasKey: true,
       isLargeWrite: this.#args.length > SMALL_WRITE_LENGTH,
       overHttp: (stamp) => {
         const headers = headersOf(write, stamp);
@@ -100,7 +101,10 @@ export function targetOf(givenClass: string, givenId: string): Target {
 }
 
 export function deletion({ path }: Target, write: Write): Request {
-  return { overHttp: (stamp) => ({ method: "DELETE", path, headers: headersOf(write, stamp) }) };
+  return {
+    hasKey: true,
+    overHttp: (stamp) => ({ method: "DELETE", path, headers: headersOf(write, stamp) }),
+  };
 }
 
 function headersOf({ key, sequence, birthSite }: Write, stamp: bigint): Record<string, string> {

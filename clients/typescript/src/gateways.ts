@@ -110,7 +110,8 @@ export class Gateways {
     for (;;) {
       try {
         const latest = await this.token(signal, deadline - performance.now());
-        if (verdict?.outcome !== "unknown" || isSameCaller(token, latest)) token = latest;
+        const mayHaveApplied = request.hasKey && verdict?.outcome === "unknown";
+        if (!mayHaveApplied || isSameCaller(token, latest)) token = latest;
       } catch (error) {
         // Even a sign-in that is itself a call of Roost says nothing of this request.
         throw error instanceof RoostError ? (verdict ?? error) : error;

@@ -13,6 +13,8 @@ export interface HttpRequest {
 
 /** Each form is made only if it is sent. Only a write uses the stamp. */
 export interface Request {
+  /** It has an idempotency key, which belongs to the caller who first sent it. */
+  hasKey?: boolean;
   /** A write that is too large to be sent just to be refused with the time. */
   isLargeWrite?: boolean;
   overHttp(stamp: bigint): HttpRequest;

@@ -35,3 +35,15 @@ test("a write that was not applied may be retried as anyone", async (t) => {
   const given = [jwt({}), jwt({ sub: "bob" })];
   assert.deepEqual(await tokensSent(t, given, problem(429, "not_applied")), given);
 });
+
+test("an unanswered read takes any newer token, and a deletion does not", async (t) => {
+  const [first, next] = [jwt({}), jwt({}, "the next key")];
+  for (const isRead of [true, false]) {
+    const gateway = await fakeGateway(t, hangUp, answer(null, 1));
+    const left = [first, next];
+    const roost = new Roost({ gateways: [gateway.url], token: () => left.shift() as string });
+    const log = roost.object("log", "a");
+    await (isRead ? log.read("length") : log.delete());
+    assert.equal(gateway.requests[1]?.authorization, `Bearer ${isRead ? next : first}`);
+  }
+});
