@@ -142,7 +142,7 @@ impl Method {
             }
         };
         let (signature, alias_check) = (self.signature(), self.alias_check());
-        let (carried, read_back) = (self.carried_arguments(), self.read_back());
+        let carried = self.carried_arguments();
         let readers = names.iter().map(|name| {
             let is_outcome = name == "outcome" && self.awaited().is_some();
             is_outcome.then(|| quote!(#[serde(deserialize_with = "glue::read_outcome")]))
@@ -166,24 +166,9 @@ impl Method {
                 arguments: || #carried,
                 run: |invocation, draft| {
                     let arguments: Arguments = glue::parse(&invocation.call.args)?;
-                    glue::encode_result(invocation.caller, &state(draft).#ident(#turn #(arguments.#names),*) #refuse, #read_back)
+                    glue::encode_result(invocation.caller, &state(draft).#ident(#turn #(arguments.#names),*) #refuse)
                 },
             }
-        }}
-    }
-
-    /// Checks that a callback could read the result.
-    fn read_back(&self) -> TokenStream {
-        let output = &self.output;
-        // No callback takes a borrowed type. Asked whether one could, the compiler would fail.
-        if borrows(output) {
-            return quote!(|_| ::std::result::Result::Ok(()));
-        }
-        let views = kept_views(output);
-        quote! {|json| {
-            #[allow(unused_imports)]
-            use glue::{Readable as _, Unreadable as _};
-            (&&glue::Reply::<#output>::TYPE).check(json, || #views)
         }}
     }
 
@@ -255,12 +240,7 @@ impl Method {
                 Type::Path(kind) if kind.path.is_ident("String") => {
                     (quote!(#argument: &str), quote!(.with(#name, #argument)))
                 }
-                kind => {
-                    let views = kept_views(kind);
-                    let check = quote!(::roost_sdk::shape::check_variants::<#kind>);
-                    let check = quote!(|json| #check(#name, json, #views));
-                    (quote!(#argument: #kind), quote!(.with_checked(#name, &#argument, #check)))
-                }
+                kind => (quote!(#argument: #kind), quote!(.with_checked(#name, &#argument))),
             }
         });
         let (parameters, members): (Vec<_>, Vec<_>) = passed.unzip();
@@ -271,21 +251,6 @@ impl Method {
             }
         }
     }
-}
-
-/// A `&'static Views` of the type, which is worked out once.
-fn kept_views(kind: &Type) -> TokenStream {
-    let views = crate::views_of(quote!(::roost_sdk::glue::Argument<#kind>));
-    quote! {{
-        #[allow(unused_imports)]
-        use ::roost_sdk::glue::{ByProbing as _, BySchema as _, Unusable as _};
-        static VIEWS: ::std::sync::OnceLock<::roost_sdk::shape::Views> = ::std::sync::OnceLock::new();
-        VIEWS.get_or_init(|| #views)
-    }}
-}
-
-fn borrows(kind: &Type) -> bool {
-    quote!(#kind).to_string().contains('&')
 }
 
 fn named_argument(argument: &FnArg) -> Result<(Ident, Type)> {

@@ -68,13 +68,8 @@ impl Members {
     }
 
     /// For a value that JSON might change.
-    pub fn with_checked<T: Serialize + DeserializeOwned>(
-        self,
-        name: &str,
-        value: &T,
-        check_variants: impl Fn(&[u8]) -> Result<(), String>,
-    ) -> Self {
-        self.with_json(name, &to_argument(name, value, check_variants))
+    pub fn with_checked<T: Serialize + DeserializeOwned>(self, name: &str, value: &T) -> Self {
+        self.with_json(name, &to_argument(name, value))
     }
 
     pub(crate) fn with_json(mut self, name: &str, json: &[u8]) -> Self {
@@ -93,16 +88,11 @@ impl Members {
 }
 
 /// An argument of a timer, a message or an effect is stored too, and must be read as it was meant.
-pub(crate) fn to_argument<T: Serialize + DeserializeOwned>(
-    name: &str,
-    value: &T,
-    check_variants: impl Fn(&[u8]) -> Result<(), String>,
-) -> Bytes {
+pub(crate) fn to_argument<T: Serialize + DeserializeOwned>(name: &str, value: &T) -> Bytes {
     let encode = || -> Result<Bytes, Box<dyn Error>> {
         let options_of_null = lossless::check(value, 1)?;
         let json = to_json(&Ordered(value));
         lossless::check_read_back(&serde_json::from_slice::<T>(&json)?, options_of_null)?;
-        check_variants(&json)?;
         Ok(json)
     };
     let lost = |loss| panic!("`{name}` was given a value that could not be read back: {loss}");

@@ -195,26 +195,18 @@ pub struct EncodedResult {
     pub(crate) unfit_as_reply: Option<Failure>,
 }
 
-pub fn encode_result(
-    caller: &Caller,
-    result: &impl Serialize,
-    read_back: fn(&[u8]) -> Result<(), String>,
-) -> Result<EncodedResult, Failure> {
+pub fn encode_result(caller: &Caller, result: &impl Serialize) -> Result<EncodedResult, Failure> {
     let mut json = to_json_within(result, limits::RESULT_BYTES);
     limits::enforce(json.len(), limits::RESULT_BYTES, "a turn may return");
     let mut unfit_as_reply = None;
     match caller {
         Caller::Server(_) | Caller::User(_) => lossless::check_result(result)?,
-        Caller::Object(_) => {
-            let checked = lossless::check_outcome(result).and_then(|has_some_of_null| {
-                if has_some_of_null {
-                    json = to_json_within(&outcome::exact(result), limits::RESULT_BYTES);
-                }
-                read_back(&json)
-            });
+        Caller::Object(_) => match lossless::check_outcome(result) {
+            Ok(false) => {}
+            Ok(true) => json = to_json_within(&outcome::exact(result), limits::RESULT_BYTES),
             // The data may be the cause, so no deploy need mend it. Kept, it would hold up its sender.
-            unfit_as_reply = checked.err().map(|why| Failure::refused("unfit_reply", why));
-        }
+            Err(why) => unfit_as_reply = Some(Failure::refused("unfit_reply", why)),
+        },
         Caller::Itself => {}
     }
     limits::enforce(json.len(), limits::RESULT_BYTES, "a turn may return");

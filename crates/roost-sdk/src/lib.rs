@@ -19,7 +19,6 @@ pub mod lossless;
 mod marked;
 mod ordered;
 mod outcome;
-mod reply;
 pub mod runtime;
 pub mod shape;
 mod state;
@@ -46,7 +45,6 @@ pub mod glue {
         Returned, Signature, any, codes, encode_result, parse, refused,
     };
     pub use crate::outcome::read_outcome;
-    pub use crate::reply::{Readable, Reply, Unreadable};
     pub use crate::shape::describe::{
         Argument, ByProbing, BySchema, Describe, Unusable, list_words_together, with_alias,
         with_keys,

@@ -116,8 +116,7 @@ impl<'a, C> Turn<'a, C> {
     }
 
     fn start<E: Effect>(&mut self, effect: E, then: Option<Callback>) {
-        // With no schema, a member that is lost looks like one that is only for output.
-        let (name, args) = (E::NAME.into(), to_argument(E::NAME, &effect, |_| Ok(())));
+        let (name, args) = (E::NAME.into(), to_argument(E::NAME, &effect));
         self.draft.push_effect(runtime::Effect { name, args, max_attempts: E::MAX_ATTEMPTS, then });
     }
 }

@@ -25,7 +25,6 @@ mod round_trip;
 mod schema;
 mod suspects;
 pub(crate) mod text;
-mod variants;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,7 +40,6 @@ pub(crate) use self::place::without_denied;
 pub use self::record::{Misfit, ShapeRecord};
 pub(crate) use self::round_trip::{RoundTrip, rewrite};
 pub(crate) use self::suspects::Suspect;
-pub use self::variants::check_variants;
 pub use self::views::Views;
 
 /// How far into a type its shape goes. Any deeper, and a cluster's configuration that held it could

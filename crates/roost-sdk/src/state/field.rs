@@ -12,7 +12,7 @@ use super::scan::Scan;
 use super::{Draft, Key, KeyRef, value};
 use crate::call::{lasting, with_scratch};
 use crate::limits;
-use crate::shape::{FieldShape, Views, check_variants};
+use crate::shape::{FieldShape, RoundTrip, Views, rewrite};
 
 /// What `#[derive(State)]` finds out about a field.
 pub struct FieldType {
@@ -128,12 +128,25 @@ impl Field {
 
     fn encode<V: Serialize + DeserializeOwned>(&self, value: &V) -> Bytes {
         lasting(|json| {
-            if let Err(why) = value::encode(value, json)
-                .and_then(|()| check_variants::<V>(self.name, json, self.views))
+            if let Err(why) =
+                value::encode(value, json).and_then(|()| self.check_variants::<V>(json))
             {
                 panic!("`{}` was given a value that could not be read back: {why}", self.name);
             }
         })
+    }
+
+    fn check_variants<V: Serialize + DeserializeOwned>(&self, json: &[u8]) -> Result<(), String> {
+        let views = self.views;
+        let trip = views.may_confuse_variants.then(|| RoundTrip::of(json, views, rewrite::<V>));
+        match trip
+            .iter()
+            .flatten()
+            .find_map(|it| it.find(|it| !it.is_null && !views.only_writes(it)))
+        {
+            Some(lost) => Err(format!("`{}` would be lost", views.paths_of(lost, self.name)[0])),
+            None => Ok(()),
+        }
     }
 
     fn decode<V: Serialize + DeserializeOwned>(&self, key_bytes: usize, json: &[u8]) -> V {
