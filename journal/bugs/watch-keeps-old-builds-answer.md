@@ -17,4 +17,4 @@ Found by a model tester of the clients. d031bd6 has it too.
 - **What stays.** `Last-Event-ID: N` and `after` still skip version N, since a node cannot know which answer the client has. So a bare `EventSource` that reconnects by itself, and the clients of d031bd6, keep the old answer until the next write.
   A watch with no copy may say `current` for 10 s after its owner's upgrade.
 - **Tests.** The story `a_watch_that_an_old_owner_first_answered_gets_the_new_builds_answer`, and "a watch takes a new build's answer for the version that it has" in each client. The node's passing on of such an update has no test of its own.
-- **Cost.** One more run of the method as a watch starts, a poll every 10 s for each watch with no copy, and a hash of each answer. TypeScript receives one more answer at each connection. A method whose answer varies by itself, as in the order of a `HashMap`, can repeat a version at those moments. Not measured.
+- **Cost.** One more run of the method as a watch starts, a poll every 10 s for each watch with no copy, and a hash of each answer. TypeScript receives one more answer at each connection. It first [repeated versions](watch-repeats-version-with-hash-map.md) of answers that had a `HashMap`. Not measured.

@@ -6,6 +6,7 @@
 import { type Answer, foreign, RoostError, UNAUTHORIZED } from "./answer.js";
 import { backoffMs, sleep } from "./backoff.js";
 import type { Contact } from "./socket.js";
+import { unorderedText } from "./unordered.js";
 import type { WatchSockets } from "./watch-sockets.js";
 import { GRACE_MS, StatusReporter, type WatchStatus } from "./watch-status.js";
 
@@ -191,7 +192,7 @@ export class Watch {
   /** Only the feed may answer a version anew. A read beside it may come from an older build. */
   #offer(answer: Answer, isFed: boolean): void {
     if (answer.version < this.#version) return;
-    const text = JSON.stringify(answer.result, (_, it) => (typeof it === "bigint" ? `${it}` : it));
+    const text = unorderedText(answer.result);
     if (answer.version === this.#version && (!isFed || text === this.#text)) return;
     [this.#version, this.#text] = [answer.version, text];
     this.#newest = answer;

@@ -56,6 +56,23 @@ test("a watch takes a new build's answer for the version that it has", async (t)
   assert.equal((await next).value?.result, 52);
 });
 
+test("a watch does not repeat a version whose answer has only changed its order", async (t) => {
+  const gateway = await fakeGateway(t, answer({ a: [1, 2], b: 3 }, 5));
+  const stop = new AbortController();
+  t.after(() => stop.abort());
+  const watch = logAt(gateway).watch("length", {}, { signal: stop.signal });
+  await watch.next();
+
+  const next = watch.next();
+  const { socket, id, push } = await nextWatch(gateway.sockets);
+  socket.send(JSON.stringify({ id, result: { b: 3, a: [2, 1] }, version: 5 }));
+  // Otherwise the next version could replace it before it is taken.
+  socket.ping();
+  await new Promise((resolve) => socket.once("pong", resolve));
+  push(6);
+  assert.equal((await next).value?.version, 6);
+});
+
 test("a slow reader gets the newest version and skips the rest", async (t) => {
   const gateway = await fakeGateway(t, answer(null, 1));
   const stop = new AbortController();

@@ -24,6 +24,8 @@ pub mod shape;
 mod state;
 pub mod testing;
 mod turn;
+#[doc(hidden)]
+pub mod unordered;
 
 pub use app::App;
 pub use call::{Call, Outcome, Then};

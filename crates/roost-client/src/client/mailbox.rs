@@ -2,6 +2,7 @@
 
 use std::sync::Mutex;
 
+use roost_sdk::unordered;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::sync::{Notify, watch};
@@ -62,9 +63,9 @@ fn digest_of(answer: &Answer) -> Option<u64> {
     }
 
     Some(match answer {
-        Ok(reply) => {
-            xxh3_64(serde_json::from_slice::<Body>(&reply.body).ok()?.result.get().as_bytes())
-        }
+        Ok(reply) => unordered::digest(
+            serde_json::from_slice::<Body>(&reply.body).ok()?.result.get().as_bytes(),
+        ),
         Err(error) => {
             error.problem().map(|it| xxh3_64([&*it.code, &it.detail].join("\n").as_bytes()))?
         }

@@ -77,6 +77,18 @@ async fn a_watch_takes_a_new_builds_answer_for_the_version_that_it_has() {
 }
 
 #[tokio::test]
+async fn a_watch_does_not_repeat_a_version_whose_answer_has_only_changed_its_order() {
+    let event = |(result, version)| json!({"result": result, "version": version});
+    let script = [([1, 2], 5), ([2, 1], 5), ([1, 3], 6)];
+    let script = script.map(|it| (200, format!("data: {}\n\n", event(it))));
+    let client = Gateway::start(script.into()).await.client();
+    let mut watch = client.object("register", "r").watch::<[u64; 2]>("get", &()).unwrap();
+    for seats in [[1, 2], [1, 3]] {
+        assert_eq!(watch.next().await.unwrap().result, seats);
+    }
+}
+
+#[tokio::test]
 async fn a_watch_leaves_a_connection_that_has_frozen() {
     let (listener, url) = listen().await;
     let mut watch = watch_of(&Client::builder([url]).build().unwrap());

@@ -71,6 +71,12 @@ struct PolledAnswer {
     at: Instant,
 }
 
+impl PolledAnswer {
+    fn stands_at(self, now: Instant) -> bool {
+        now < self.at + ASK_AGAIN_AFTER
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum TurnState {
     Idle,
@@ -101,7 +107,9 @@ impl Watcher {
         answer: Answer,
         polled_at: Option<Instant>,
     ) {
-        if !self.wants(answer.version) {
+        // The watch that asks for all hears the same version several times a second.
+        let stands = self.polled.zip(polled_at).is_some_and(|(it, now)| it.stands_at(now));
+        if !self.wants(answer.version) || stands && self.has(answer.version) {
             return;
         }
         let is_news =
@@ -196,7 +204,7 @@ impl Watches {
                 }
             }
             None if watcher.has(of.polled_version) => {
-                if watcher.polled.is_some_and(|it| it.at + ASK_AGAIN_AFTER <= now) {
+                if watcher.polled.is_some_and(|it| !it.stands_at(now)) {
                     watcher.poll(cx, &mut self.polls, of, (client, Purpose::Answer));
                 }
             }

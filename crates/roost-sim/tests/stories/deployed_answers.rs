@@ -1,5 +1,7 @@
 //! A deploy may change what a method answers, or whom, though nothing stored changes.
 
+use std::collections::HashMap;
+
 use roost_core::request::{IdempotencyKey, Problem, Request};
 use roost_sdk::runtime::Caller;
 use roost_sdk::{App, Cell, Json, State, class};
@@ -28,7 +30,11 @@ impl Register {
 }
 
 fn deploy_to(sim: &mut Sim, metro: &str) {
-    sim.install(App::new().with_class::<Register>());
+    install(sim, App::new().with_class::<Register>(), metro);
+}
+
+fn install(sim: &mut Sim, app: App, metro: &str) {
+    sim.install(app);
     for site in 1..=5 {
         sim.restart(sim.node(&format!("{metro}{site}")));
         sim.run_for(secs(1));
@@ -48,6 +54,43 @@ fn a_watch_that_an_old_owner_first_answered_gets_the_new_builds_answer() {
         sim.run_for(secs(2));
         deploy_to(&mut sim, "nyc");
         assert!(sim.run_until(secs(12), |sim| sim.watched(watch) == holds(700)), "{is_confined}");
+    }
+}
+
+mod unordered {
+    use super::*;
+
+    #[derive(State)]
+    pub struct Register {
+        value: Cell<Json>,
+    }
+
+    #[class]
+    impl Register {
+        pub fn put(&mut self, value: Json) {
+            self.value.set(&value);
+        }
+
+        pub fn counts(&self) -> HashMap<&'static str, u64> {
+            ["free", "held", "sold", "a", "b", "c", "d", "e"].map(|name| (name, 0)).into()
+        }
+    }
+}
+
+/// The simulator fails a watch that is given one answer twice.
+#[test]
+fn a_watch_of_a_hash_map_gets_each_version_once() {
+    for is_confined in [false, true] {
+        let (mut sim, register, _) = cluster_with_register();
+        if is_confined {
+            confine_to_nyc(&mut sim, &register.key);
+        }
+        for metro in ["lon", "nyc"] {
+            install(&mut sim, App::new().with_class::<unordered::Register>(), metro);
+        }
+        let watch = sim.watch(sim.node("lon3"), &register, Call::Counts);
+        sim.run_for(secs(12));
+        assert!(sim.watched(watch).is_some(), "{is_confined}");
     }
 }
 

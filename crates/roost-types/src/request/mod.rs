@@ -159,7 +159,7 @@ impl Answer {
     /// Tells apart what two builds answer at one version.
     pub fn digest(&self) -> u64 {
         match &self.result {
-            Ok(json) => xxh3_64(json),
+            Ok(json) => roost_sdk::unordered::digest(json),
             Err(failure) => xxh3_64_with_seed(&crate::codec::encode(failure), 1),
         }
     }
