@@ -85,12 +85,16 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [addressing-mail](addressing-mail.md) | Mail waits in its sender until a shard answers for the receiver |
 | [name-lookups](name-lookups.md) | One lookup at a time for each name, and its last answer is kept |
 | [memory-shares](memory-shares.md) | Large bodies count against their caller |
+| [queues](queues.md) | Every queue in a node, with its bound, its deadline and its shares |
+| [surge-drill](surge-drill.md) | Three times the capacity with a site lost: every run, and the clients for which it still fails |
 | [cost-of-fixes](cost-of-fixes.md) | The on-sale before and after these fixes |
 | **Checking** | |
 | [history-checker](history-checker.md) | Histories are sorted by version, not searched |
 | [simulator](simulator.md) | How we know that the simulator looks in the right places, and the bugs that it found |
 | [audit](audit.md) | A second checker that shares no code with the first |
 | [close-reading](close-reading.md) | What reading every line found after both checkers had passed, and why they had missed it |
+| [loosened-checks](loosened-checks.md) | Checks that had been loosened after a failing run, and which were put back |
+| [leads](leads.md) | What came of each thing that the first testers suspected |
 | **Speed** | |
 | [load-generator](load-generator.md) | A load generator whose figures can be trusted |
 | [rough-benchmark](rough-benchmark.md) | A benchmark as rough as a customer, and what it found in the first release |
