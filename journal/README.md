@@ -94,6 +94,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [audit](audit.md) | A second checker that shares no code with the first |
 | [close-reading](close-reading.md) | What reading every line found after both checkers had passed, and why they had missed it |
 | [loosened-checks](loosened-checks.md) | Checks that had been loosened after a failing run, and which were put back |
+| [narrower-excuses](narrower-excuses.md) | A stricter check of the time, what it found, and why it is not in the simulator |
 | [leads](leads.md) | What came of each thing that the first testers suspected |
 | **Speed** | |
 | [load-generator](load-generator.md) | A load generator whose figures can be trusted |
