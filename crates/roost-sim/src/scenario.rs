@@ -69,7 +69,7 @@ pub fn run_seed(seed: Seed) -> Tally {
     sim.finish()
 }
 
-/// An [outage] beside a link that is cut or disks that are slow, which must fail no request either.
+/// An outage beside a link that is cut or disks that are slow, which must fail no request either.
 pub fn run_hindered_outage(seed: Seed) -> Tally {
     let (sites, nodes_per_site) = Dice::new(Seed(!seed.0)).pick(&WORLDS);
     let mut sim = Sim::cold(seed, &metros(sites), nodes_per_site);
