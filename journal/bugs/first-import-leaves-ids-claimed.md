@@ -19,3 +19,5 @@ but d031bd6's owners and gateways would not. The command cannot use `/v1/admin/o
 **Cost.** For a file of format 1 or 2, one inspection of each object that has work or is large. Not measured.
 
 **Tests.** `and_ids_that_it_left_free_stay_free`, and for the opposite `a_run_that_the_ledger_lacks_is_known_by_its_claims`. Only the tester's script has an owner on d031bd6.
+
+The next model tester showed what is left, as `first-import-still-claims-ids`: one pinned record with an owner on d031bd6, or no upgraded node, leaves *every* held-back id claimed, since the doubt is one flag for the whole file.
