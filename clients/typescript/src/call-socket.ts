@@ -35,7 +35,6 @@ export class CallSocket {
   #arrivingSince: number | undefined;
   #hasAnswered = false;
   #isRetired = false;
-  #takesStamps = false;
 
   constructor(gateway: string, token: string | undefined, trickle: Trickle) {
     this.#socket = new WebSocket(`${gateway.replace(/^http/, "ws")}/v1/socket`, {
@@ -48,9 +47,6 @@ export class CallSocket {
         });
         request.end();
       },
-    });
-    this.#socket.on("upgrade", ({ headers }) => {
-      this.#takesStamps = "roost-time" in headers;
     });
     this.#socket.on("open", () => {
       this.#connection?.setTimeout(IDLE_MS, () => this.retire());
@@ -70,11 +66,6 @@ export class CallSocket {
 
   get hasAnswered(): boolean {
     return this.#hasAnswered;
-  }
-
-  /** A node of an earlier release would refuse a frame that has one. */
-  get takesStamps(): boolean {
-    return this.#takesStamps;
   }
 
   get isReady(): boolean {

@@ -46,7 +46,7 @@ class CallSockets {
       this.#socket = new CallSocket(gateway, token, trickle);
     }
     if (!this.#socket?.isReady) return undefined;
-    const frame = request.asFrame?.(this.#socket.takesStamps ? stamp : undefined);
+    const frame = request.asFrame?.(stamp);
     return frame === undefined ? undefined : this.#socket.send(frame);
   }
 

@@ -45,14 +45,14 @@ export class Call {
     return {
       hasKey: true,
       isLargeWrite: this.#args.length > SMALL_WRITE_LENGTH,
-      overHttp: (stamp) => {
-        const headers = headersOf(write, stamp);
-        return { method: "POST", path: this.#path, headers, body: this.#args };
-      },
+      overHttp: (stamp) => ({
+        method: "POST",
+        ...headOf(this.#path, write, stamp),
+        body: this.#args,
+      }),
       asFrame: (stamp) => {
         if (birthSite !== undefined || !PLAIN_KEY.test(key)) return undefined;
-        const stamped = stamp === undefined ? "" : `,"stamp":${stamp}`;
-        return this.#frame(`"key":${quote(key)},"sequence":${sequence ?? null}${stamped}`);
+        return this.#frame(`"key":${quote(key)},"sequence":${sequence ?? null},"stamp":${stamp}`);
       },
     };
   }
@@ -103,18 +103,24 @@ export function targetOf(givenClass: string, givenId: string): Target {
 export function deletion({ path }: Target, write: Write): Request {
   return {
     hasKey: true,
-    overHttp: (stamp) => ({ method: "DELETE", path, headers: headersOf(write, stamp) }),
+    overHttp: (stamp) => ({ method: "DELETE", ...headOf(path, write, stamp) }),
   };
 }
 
-function headersOf({ key, sequence, birthSite }: Write, stamp: bigint): Record<string, string> {
-  const headers: Record<string, string> = {
-    "idempotency-key": asUtf8(key),
-    "roost-stamp": String(stamp),
+/** The query repeats each header, since a proxy may drop those that it does not know. */
+function headOf(path: string, write: Write, stamp: bigint): Pick<HttpRequest, "path" | "headers"> {
+  const { key, sequence, birthSite } = write;
+  const headers: Record<string, string> = {};
+  const query = new URLSearchParams();
+  const add = (header: string, parameter: string, value: string) => {
+    headers[header] = asUtf8(value);
+    query.set(parameter, value);
   };
-  if (sequence !== undefined) headers["idempotency-sequence"] = String(sequence);
-  if (birthSite !== undefined) headers["roost-birth-site"] = birthSite;
-  return headers;
+  add("idempotency-key", "roost-key", key);
+  if (sequence !== undefined) add("idempotency-sequence", "roost-sequence", String(sequence));
+  add("roost-stamp", "roost-stamp", String(stamp));
+  if (birthSite !== undefined) add("roost-birth-site", "roost-birth-site", birthSite);
+  return { path: `${path}?${query}`, headers };
 }
 
 /** `fetch` sends each character of a header as one byte, and a node reads UTF-8. */

@@ -130,11 +130,11 @@ export class Gateways {
       });
       const gateway = this.#inUse;
       const next = mayAskTime && stamp === undefined ? ASK_TIME : request;
-      // Zero asks for the time. A node that knows no stamps runs the write all the same.
+      // Zero asks for the time.
       const reply = await this.#attempt(gateway, token, next, stamp ?? 0n, progress);
       this.#time.hear(reply.time);
       if (next === ASK_TIME && ("body" in reply || !reply.error.retryable)) {
-        // A node of the last release has no such path, and needs no stamp.
+        // A proxy may not pass this path. The write itself is then refused with the time.
         mayAskTime = false;
         continue;
       }

@@ -140,9 +140,17 @@ export class ObjectHandle<Class extends Methods<Class>> {
     });
   }
 
-  #read(call: Call, snapshot: boolean, signal: AbortSignal | undefined): Promise<Answer> {
+  async #read(call: Call, snapshot: boolean, signal: AbortSignal | undefined): Promise<Answer> {
     const floor = snapshot ? this.#connection.session.floor(this.#target.path) : undefined;
-    return this.#send(call.read(floor), signal);
+    const isBehind = ({ version }: Answer | RoostError) => (version ?? Infinity) < (floor ?? 0);
+    try {
+      const answer = await this.#send(call.read(floor), signal);
+      if (!isBehind(answer)) return answer;
+    } catch (error) {
+      if (!(error instanceof RoostError && error.refused && isBehind(error))) throw error;
+    }
+    // A proxy has dropped the header that names the least version.
+    return this.#send(call.read(undefined), signal);
   }
 
   async #send(request: Request, signal: AbortSignal | undefined): Promise<Answer> {

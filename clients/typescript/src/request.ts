@@ -19,7 +19,7 @@ export interface Request {
   isLargeWrite?: boolean;
   overHttp(stamp: bigint): HttpRequest;
   /** The members of a WebSocket frame, less its `id`, if a frame can say exactly the same. */
-  asFrame?(stamp: bigint | undefined): string | undefined;
+  asFrame?(stamp: bigint): string | undefined;
 }
 
 export interface Success<Body = unknown> {

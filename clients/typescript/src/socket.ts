@@ -7,6 +7,7 @@
 import { WebSocket } from "#websocket";
 import { type Answer, type Problem, RoostError, unanswered } from "./answer.js";
 import { readJson } from "./json.js";
+import { Moment } from "./moment.js";
 
 /** A socket is `open` until a ping has been answered, and then `prompt` or `late` as its pings are. */
 export type Contact = "open" | "prompt" | "late";
@@ -14,7 +15,8 @@ export type Contact = "open" | "prompt" | "late";
 export interface Listener {
   onAnswer(answer: Answer): void;
   onError(error: RoostError): void;
-  onContact(contact: Contact): void;
+  /** `at` is when the ping was sent, if the contact is `prompt`, and otherwise now. */
+  onContact(contact: Contact, at: Moment): void;
 }
 
 type Frame = { id: number } & (Answer | { error: Problem });
@@ -40,6 +42,7 @@ export class Socket {
   /** Ticks are counted, so that a page whose timers were held up keeps its socket. */
   #silentSeconds = 0;
   #secondsSincePing = 0;
+  #pingedAt = new Moment();
   #awaitsPong = false;
   /** By the wall clock, since the other stands still while a machine sleeps. */
   #tickedAt = Date.now();
@@ -79,7 +82,8 @@ export class Socket {
     this.#watches.set(id, { frame, listener });
     this.#send(id, frame);
     // Only the next ping can vouch for this watch.
-    if (this.#contact !== undefined && this.#contact !== "late") listener.onContact("open");
+    if (this.#contact !== undefined && this.#contact !== "late")
+      listener.onContact("open", new Moment());
     return () => {
       if (!this.#watches.delete(id)) return;
       if (this.#watches.size === 0) this.break(false);
@@ -122,10 +126,10 @@ export class Socket {
     }
   }
 
-  #report(contact: Contact): void {
+  #report(contact: Contact, at = new Moment()): void {
     if (contact === "late" && this.#contact === "late") return;
     this.#contact = contact;
-    for (const { listener } of this.#watches.values()) listener.onContact(contact);
+    for (const { listener } of this.#watches.values()) listener.onContact(contact, at);
   }
 
   /**
@@ -135,12 +139,14 @@ export class Socket {
   #ping(): void {
     this.#awaitsPong = true;
     this.#secondsSincePing = 0;
+    this.#pingedAt = new Moment();
     this.#send(PING_ID, `"op":"ping"`);
   }
 
   #onPong(): void {
     this.#awaitsPong = false;
-    if (this.#secondsSincePing < LATE_SECONDS) this.#report("prompt");
+    const tookSeconds = Math.max(this.#secondsSincePing, this.#pingedAt.ageMs / 1000);
+    if (tookSeconds < LATE_SECONDS) this.#report("prompt", this.#pingedAt);
     else this.#ping();
   }
 

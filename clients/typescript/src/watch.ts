@@ -5,6 +5,7 @@
 
 import { type Answer, foreign, RoostError, UNAUTHORIZED } from "./answer.js";
 import { backoffMs, sleep } from "./backoff.js";
+import { Moment } from "./moment.js";
 import type { Contact } from "./socket.js";
 import { unorderedText } from "./unordered.js";
 import type { WatchSockets } from "./watch-sockets.js";
@@ -12,8 +13,6 @@ import { GRACE_MS, StatusReporter, type WatchStatus } from "./watch-status.js";
 
 /** A feed lags writes by less than this, so an answer that is behind is usually soon replaced. */
 const CATCH_UP_AFTER_MS = 250;
-/** A read vouches for a watch for this long after it was sent, as a socket's ping does. */
-const VOUCHES_FOR_MS = 5_000;
 /**
  * Each wait between reads is in this range, so that many watches do not read at once. A user's 100
  * watches then take under 60 of that user's 100 requests a second.
@@ -118,12 +117,12 @@ export class Watch {
         failures = 0;
         this.#offer(answer, true);
       };
-      const onContact = (contact: Contact) => {
+      const onContact = (contact: Contact, at: Moment) => {
         hadContact = true;
         this.#stopPolling();
         if (contact === "late") this.#status.raise("unfed");
         // An open socket does not show that it has brought what was missed.
-        else if (contact === "prompt" || !this.#status.has("unfed")) this.#status.clear("unfed");
+        else if (contact === "prompt" || !this.#status.has("unfed")) this.#status.prove(at);
       };
       try {
         // This version is asked for too, since a deploy may have changed its answer.
@@ -138,14 +137,10 @@ export class Watch {
 
   /** Where no socket can open, these reads keep the watch current. */
   async #refresh(signal: AbortSignal): Promise<boolean> {
-    const sentAt = performance.now();
+    const sentAt = new Moment();
     if (!(await this.#read(true, signal)) || signal.aborted) return false;
-    const tookMs = performance.now() - sentAt;
-    if (tookMs >= GRACE_MS) this.#status.raise("unfed");
-    else {
-      this.#status.clear("unfed");
-      this.#status.raiseSoon("unfed", VOUCHES_FOR_MS - tookMs);
-    }
+    if (sentAt.ageMs >= GRACE_MS) this.#status.raise("unfed");
+    else this.#status.prove(sentAt);
     return true;
   }
 

@@ -25,7 +25,7 @@ async function socketGateway(t: TestContext, overHttp: Step = answer("http", 1))
     else if (frame.method === "refuse") fail(409, { retryable: false, version: 9 });
     else if (frame.method === "crowd") fail(429, { retryable: true });
     else if (frame.method === "freeze") gateway.freeze();
-    else reply({ result: "socket", version: 1, owner: "nyc1" });
+    else reply({ result: "socket", version: frame.min_version ?? 1, owner: "nyc1" });
   };
   gateway.sockets.on("connection", (socket, request) => {
     tokens.push(request.headers.authorization);

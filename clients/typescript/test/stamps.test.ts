@@ -34,23 +34,20 @@ test("a write in doubt is given up once the cluster says its key may have expire
   assert.equal(gateway.requests.length, 3);
 });
 
-test("a frame has a stamp only if its node told the time as the socket opened", async (t) => {
-  for (const tellsTime of [false, true]) {
-    const gateway = await fakeGateway(t, stale(TIME), answer(null, 1));
-    const frames: { stamp?: number }[] = [];
-    if (tellsTime) gateway.sockets.on("headers", (lines) => lines.push(`roost-time: ${TIME}`));
-    gateway.sockets.on("connection", (socket) => {
-      socket.on("message", (data) => {
-        const frame = JSON.parse(data.toString());
-        frames.push(frame);
-        socket.send(JSON.stringify({ id: frame.id, result: null, version: 1 }));
-      });
+test("a frame has a stamp though its socket's handshake told no time", async (t) => {
+  const gateway = await fakeGateway(t, stale(TIME), answer(null, 1));
+  const frames: { stamp?: number }[] = [];
+  gateway.sockets.on("connection", (socket) => {
+    socket.on("message", (data) => {
+      const frame = JSON.parse(data.toString());
+      frames.push(frame);
+      socket.send(JSON.stringify({ id: frame.id, result: null, version: 1 }));
     });
-    const log = logAt(gateway);
-    while (frames.length === 0) await log.call("append", {});
-    assert.equal((frames[0]?.stamp ?? 0) >= TIME, tellsTime);
-    for (const socket of gateway.sockets.clients) socket.terminate();
-  }
+  });
+  const log = logAt(gateway);
+  while (frames.length === 0) await log.call("append", {});
+  assert.equal((frames[0]?.stamp ?? 0) >= TIME, true);
+  for (const socket of gateway.sockets.clients) socket.terminate();
 });
 
 test("a large first write is sent once, whether or not its node tells the time", async (t) => {

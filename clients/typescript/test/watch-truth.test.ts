@@ -246,3 +246,29 @@ test("a socket that cannot open moves no call off its gateway", LIMIT, async (t)
   await until(t, () => near.requests.length + far.requests.length > 2);
   assert.equal(far.requests.length, 0);
 });
+
+test("a watch that lives on reads is stalled as its machine wakes", LIMIT, async (t) => {
+  const gateway = await fakeGateway(t, answer(null, 1));
+  gateway.sockets.shouldHandle = () => false;
+  const { statuses } = follow(t, logAt(gateway));
+  await until(t, () => statuses.length > 0);
+  const inAnHour = Date.now() + 3_600_000;
+  t.mock.method(Date, "now", () => inAnHour);
+  await until(t, () => statuses.length > 2);
+  assert.deepEqual(statuses, ["current", "stalled", "current"]);
+});
+
+test("what waited in a socket through a sleep is not called current", LIMIT, async (t) => {
+  t.mock.timers.enable({ apis: ["setInterval"] });
+  const gateway = await watchedGateway(t, answer(null, 1));
+  const { versions, statuses } = follow(t, logAt(gateway));
+  const watch = await gateway.watch(0);
+  t.mock.timers.tick(3_000);
+  const ping = await gateway.ping(0);
+  const inAnHour = Date.now() + 3_600_000;
+  t.mock.method(Date, "now", () => inAnHour);
+  ping.send({});
+  watch.send({ version: 2 });
+  await until(t, () => versions.includes(2));
+  assert.deepEqual(statuses, ["current", "stalled"]);
+});

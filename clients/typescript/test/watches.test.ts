@@ -136,7 +136,9 @@ test("a watch stays through a stall that moves a call", { timeout: 30_000 }, asy
 });
 
 test("a refusal that ends a watch counts as seen", async (t) => {
-  const gateway = await fakeGateway(t, answer(null, 1));
+  const gateway = await fakeGateway(t, (response) => {
+    answer(null, Number(response.req.headers["roost-min-version"]) || 1)(response);
+  });
   const log = logAt(gateway);
   const nextVersion = versionsOf(log);
   await nextVersion();

@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use crate::{Error, json};
 
-const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'@');
+pub(crate) const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'@');
 /// Escaping may triple them, and proxies often refuse a URL of over 8 KiB.
 const MAX_URL_ARGUMENTS_BYTES: usize = 2 << 10;
 /// A frame delays those behind it, and one of over 2 MiB, escapes included, closes the socket.

@@ -24,13 +24,17 @@ mod cluster;
 mod error;
 mod gateways;
 mod json;
+mod moment;
 mod transport;
 
 pub use ::http::Method;
 pub use call::Reply;
-pub use client::{Builder, Client, Object, Placement, Watch, WatchStatus};
+pub use client::{
+    Builder, Client, Object, Placement, StatusReceiver, StatusRef, Watch, WatchStatus,
+};
 pub use cluster::{Cluster, Node, Process, Target};
 pub use error::{Error, Outcome, Problem};
+pub use moment::stop_wall_clock_at;
 pub use transport::Protocol;
 
 /// Compiles the manual's example as a test.

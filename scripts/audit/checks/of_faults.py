@@ -202,7 +202,8 @@ CHECKS: Checks[Record] = {
     timing.drains_fail_nothing: [failure_in_a_drain(503), failure_in_a_drain(NO_ANSWER)],
     timing.nodes_stop: [lambda r: replace(r, stops=TOO_LONG)],
     order.watches_last: [
-        stream([4], None),
+        stream([3], None),
+        stream([4, 4], None),
         stream([5], LATER),
         lambda r: replace(r, watched_after_the_lull=[("nyc1-0", LOG, 1)]),
     ],

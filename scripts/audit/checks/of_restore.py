@@ -89,7 +89,7 @@ def sessions_resume(record: RestoreRecord) -> Iterator[str]:
         if call.min_version and not call.answer:
             yield str(call)
     for stream in record.streams:
-        if not stream.ids:
+        if stream.last == stream.after:
             yield f"the watch of {stream.target} after version {stream.after} was silent"
 
 

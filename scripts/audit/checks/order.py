@@ -109,7 +109,8 @@ def the_removed_are_fenced(record: Record) -> Iterator[str]:
 def watches_last(record: Record) -> Iterator[str]:
     """A watch's versions only rise and reach the last, and it ends only with its node."""
     for stream in record.streams:
-        ids = [-1 if stream.after is None else stream.after, *stream.ids]
+        # A resumed watch may begin with the version that its client has.
+        ids = [-1 if stream.after is None else stream.after - 1, *stream.ids]
         if any(later <= earlier for earlier, later in pairwise(ids)):
             yield f"versions fell or repeated on {stream.target} at {stream.node}"
         if stream.cut and not record.was_down(stream.node, stream.cut - 1, stream.cut):

@@ -13,7 +13,6 @@ use super::mailbox::{Answer, Mailbox};
 use super::retry::Repeat;
 use crate::call::{Call, Mode, version_of};
 use crate::gateways::Gateway;
-use crate::gateways::pulse::{self, Beat};
 use crate::transport::attempt_timeout_of;
 use crate::transport::events::Events;
 use crate::transport::http::Endpoint;
@@ -33,7 +32,7 @@ pub(super) struct Follower {
     /// Class, id and method.
     pub names: [String; 3],
     pub args: Option<Box<RawValue>>,
-    pub mailbox: Mailbox,
+    pub mailbox: Arc<Mailbox>,
     /// The session may have forgotten a version of the object that a stale feed lacks.
     pub lacks_floor: AtomicBool,
 }
@@ -51,10 +50,10 @@ impl Feed {
         }
     }
 
-    fn proofs(&self) -> Option<Proofs> {
+    fn proofs(&self) -> Proofs {
         match self {
             Self::Events(events) => events.proofs(),
-            Self::Socket(answers) => answers.proofs.clone(),
+            Self::Socket(answers) => answers.proofs.clone().expect("it is a watch"),
         }
     }
 }
@@ -103,7 +102,6 @@ impl Follower {
     /// Takes all that the feed brings, and returns why it has ended.
     async fn drain(&self, gateway: &Arc<Gateway>, mut feed: Feed) -> Error {
         let (shared, url) = (&self.client.0, &gateway.endpoint.url);
-        let silent = || Error::lost(url, "it has fallen silent");
         let proofs = feed.proofs();
         let answers = async {
             loop {
@@ -118,32 +116,23 @@ impl Follower {
                 }
             }
         };
-        let set_late = |is_late| self.mailbox.set_gateway_late(is_late);
-        let pulse_stopped = async {
-            if let Some(proofs) = proofs {
-                proof::judge(proofs, set_late).await;
-                // The feed has ended too, and says why.
-                return std::future::pending().await;
-            }
-            let mut beats = pulse::follow(gateway, &shared.http);
-            set_late(*beats.borrow() == Beat::Late);
-            while beats.changed().await.is_ok() && *beats.borrow() != Beat::Missing {
-                set_late(*beats.borrow() == Beat::Late);
-            }
-            gateway.note(Some(&silent()));
+        let judging = async {
+            proof::judge(proofs, |proof| self.mailbox.set_proof(proof)).await;
+            // The feed has ended too, and says why.
+            std::future::pending::<Infallible>().await
         };
         tokio::select! {
             biased;
             // First, so that no answer is called current before its lateness is known.
-            () = pulse_stopped => silent(),
+            never = judging => match never {},
             error = answers => {
                 // The next connection would wait for a frozen gateway all over again.
-                if self.mailbox.is_gateway_late() {
+                if !self.mailbox.is_proved() {
                     gateway.note(Some(&error));
                 }
                 error
             }
-            () = shared.gateways.until_long_absent(gateway) => silent(),
+            () = shared.gateways.until_long_absent(gateway) => Error::lost(url, "it has fallen silent"),
         }
     }
 

@@ -1,6 +1,6 @@
 //! What a watch's task leaves for its user: the newest answer, and whether the watch is current.
 
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use roost_sdk::unordered;
 use serde::Deserialize;
@@ -9,9 +9,11 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::WatchStatus;
+use super::{StatusReceiver, WatchStatus};
 use crate::Error;
 use crate::call::RawReply;
+use crate::moment::Moment;
+use crate::transport::proof::PROOF_LASTS;
 
 /// A result, or the method's refusal or failure at some version.
 pub(super) type Answer = Result<RawReply, Error>;
@@ -36,7 +38,8 @@ struct Contents {
     /// Why no gateway could be used for a whole patience. It is moot once one can.
     outage: Option<Error>,
     feed: WatchStatus,
-    is_gateway_late: bool,
+    /// The latest proof from the feed's connection, unless that came late.
+    proof: Option<Moment>,
     /// Since when the session has overtaken every answer.
     behind_since: Option<Instant>,
     is_long_behind: bool,
@@ -49,8 +52,13 @@ impl Contents {
         self.newest = Some((version, answer));
     }
 
+    fn is_proved(&self) -> bool {
+        self.proof.is_some_and(|proof| proof.age() < PROOF_LASTS)
+    }
+
     fn status(&self) -> WatchStatus {
-        if self.is_gateway_late || self.is_long_behind { WatchStatus::Stalled } else { self.feed }
+        let is_unproved = self.feed == WatchStatus::Current && !self.is_proved();
+        if is_unproved || self.is_long_behind { WatchStatus::Stalled } else { self.feed }
     }
 }
 
@@ -124,7 +132,7 @@ impl Mailbox {
 
     pub fn on_feed_lost(&self) {
         self.change(|contents| {
-            (contents.feed, contents.is_gateway_late) = (WatchStatus::Stalled, false);
+            (contents.feed, contents.proof) = (WatchStatus::Stalled, None);
             contents.losses += 1;
         });
     }
@@ -133,12 +141,12 @@ impl Mailbox {
         self.change(|it| (it.feed, it.outage) = (WatchStatus::Stalled, None));
     }
 
-    pub fn is_gateway_late(&self) -> bool {
-        self.change(|contents| contents.is_gateway_late)
+    pub fn is_proved(&self) -> bool {
+        self.change(|contents| contents.is_proved())
     }
 
-    pub fn set_gateway_late(&self, is_late: bool) {
-        self.change(|contents| contents.is_gateway_late = is_late);
+    pub fn set_proof(&self, proof: Option<Moment>) {
+        self.change(|contents| contents.proof = proof);
     }
 
     /// Ends once an answer has been dropped for being behind the session.
@@ -155,8 +163,14 @@ impl Mailbox {
         self.change(|contents| contents.is_long_behind |= contents.behind_since == Some(since));
     }
 
-    pub fn status(&self) -> watch::Receiver<WatchStatus> {
-        self.status.subscribe()
+    pub fn status(self: &Arc<Self>) -> StatusReceiver {
+        self.publish_status();
+        StatusReceiver { mailbox: Arc::downgrade(self), published: self.status.subscribe() }
+    }
+
+    /// The status also changes as a proof ages, which nothing else would publish.
+    pub fn publish_status(&self) {
+        self.change(|_| ());
     }
 
     pub fn losses(&self) -> u64 {
@@ -171,10 +185,8 @@ impl Mailbox {
     /// Keeps the status in step.
     fn change<T>(&self, change: impl FnOnce(&mut Contents) -> T) -> T {
         let contents = &mut *self.contents.lock().expect("nothing panics under this lock");
-        let (before, changed) = (contents.status(), change(contents));
-        if contents.status() != before {
-            self.status.send_replace(contents.status());
-        }
+        let (changed, status) = (change(contents), contents.status());
+        self.status.send_if_modified(|published| std::mem::replace(published, status) != status);
         changed
     }
 }

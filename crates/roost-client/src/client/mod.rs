@@ -7,6 +7,7 @@ mod mailbox;
 mod object;
 mod retry;
 mod session;
+mod status;
 mod watch;
 
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -23,7 +24,8 @@ use self::keys::Keys;
 pub use self::object::{Object, Placement};
 use self::retry::{Repeat, Retries};
 use self::session::Session;
-pub use self::watch::{Watch, WatchStatus};
+pub use self::status::{StatusReceiver, StatusRef, WatchStatus};
+pub use self::watch::Watch;
 use crate::call::{Call, Mode, ObjectKey, RawReply, encode};
 use crate::gateways::lanes::Lanes;
 use crate::gateways::{Gateway, Gateways, upgrade};
@@ -124,8 +126,10 @@ impl Client {
         let attempt = |gateway| async move {
             let Gateway { endpoint, .. }: &Gateway = gateway;
             http.ask_time_before(endpoint, key.and(body)).await?;
-            let head = http.head(method.clone(), endpoint, path);
-            let head = key.into_iter().fold(head, |head, key| http.keyed(head, key, None));
+            let head = match key {
+                Some(key) => http.write_head(method.clone(), endpoint, path, key, None, None),
+                None => http.head(method.clone(), endpoint, path),
+            };
             http.exchange(endpoint, request(head, body)?).await
         };
         let retries =

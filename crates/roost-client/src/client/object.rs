@@ -130,8 +130,8 @@ impl<'a> Object<'a> {
         let (method, path) = (&method, &path_of(prefix, &[self.class, self.id]));
         let attempt = |gateway| async move {
             let Gateway { endpoint, .. }: &Gateway = gateway;
-            let head = http.head(method.clone(), endpoint, path);
-            let head = http.keyed(head, &loan.key(), Some(loan.sequence));
+            let (key, sequence) = (&loan.key(), Some(loan.sequence));
+            let head = http.write_head(method.clone(), endpoint, path, key, sequence, None);
             http.exchange(endpoint, request(head, body)?).await
         };
         let lane = self.client.0.lanes.of(self.class, self.id);
@@ -147,7 +147,14 @@ impl<'a> Object<'a> {
     ) -> Result<Reply<R>, Error> {
         let args = encode(args)?;
         let call = Call { class: self.class, id: self.id, method, args: args.as_deref(), mode };
-        self.finish(self.client.call(&call).await)
+        let mut answer = self.client.call(&call).await;
+        // A proxy may have dropped the header that names the least version.
+        if let Mode::Snapshot { min_version: Some(least) } = mode
+            && version_of(&answer).is_some_and(|version| version < least)
+        {
+            answer = Box::pin(self.client.call(&Call { mode: Mode::Read, ..call })).await;
+        }
+        self.finish(answer)
     }
 
     /// Parses an answer and notes its version.

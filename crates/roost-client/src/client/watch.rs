@@ -8,24 +8,12 @@ use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
-use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
 use super::follower::Follower;
-use super::mailbox::Mailbox;
+use super::status::StatusReceiver;
 use crate::call::ObjectKey;
 use crate::{Client, Error, Reply};
-
-/// Whether a watch's latest result can be taken for the present one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum WatchStatus {
-    /// No result has come yet.
-    #[default]
-    Starting,
-    Current,
-    /// The object may have changed without the watch hearing of it.
-    Stalled,
-}
 
 /// The results of a read-only method: the present one, then one after each change. Changes that
 /// come faster than they are read are merged.
@@ -41,7 +29,7 @@ impl<R: DeserializeOwned> Watch<R> {
     pub(crate) fn new(client: Client, names: [&str; 3], args: Option<Box<RawValue>>) -> Self {
         let object = ObjectKey::new(names[0], names[1]);
         let lacks_floor = !client.session().begin_watch(object);
-        let (names, mailbox) = (names.map(str::to_owned), Mailbox::default());
+        let (names, mailbox) = (names.map(str::to_owned), Arc::default());
         let follower = Follower { client, names, args, mailbox, lacks_floor: lacks_floor.into() };
         Self { object, follower: Arc::new(follower), task: None, result: PhantomData }
     }
@@ -76,7 +64,7 @@ impl<R: DeserializeOwned> Watch<R> {
     }
 
     /// Follows whether the watch is current, from the first call of `next` on.
-    pub fn status(&self) -> watch::Receiver<WatchStatus> {
+    pub fn status(&self) -> StatusReceiver {
         self.follower.mailbox.status()
     }
 

@@ -7,7 +7,6 @@
 mod allowance;
 pub mod lanes;
 mod probe;
-pub mod pulse;
 mod silence;
 pub mod upgrade;
 
@@ -22,7 +21,6 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use self::allowance::{Allowance, is_busy};
 use self::probe::probe_while_silent;
-use self::pulse::Pulse;
 use self::silence::Silence;
 use self::upgrade::Upgrade;
 use crate::Error;
@@ -42,7 +40,6 @@ pub(crate) struct Gateway {
     pub socket: SocketSlot,
     pub upgrade: Upgrade,
     pub allowance: Allowance,
-    pulse: Pulse,
     failed: AtomicBool,
     /// Changes only under the lock of `liveness`.
     absent: AtomicBool,
@@ -61,7 +58,7 @@ struct Liveness {
 
 impl Gateway {
     fn new(index: usize, url: &str) -> Result<Self, Error> {
-        let (pulse, socket, upgrade, allowance, failed, absent, found_absent) = Default::default();
+        let (socket, upgrade, allowance, failed, absent, found_absent) = Default::default();
         let (url, now) = (base_url(url)?, Instant::now());
         let liveness = Mutex::new(Liveness {
             silence: Silence::new(now),
@@ -75,7 +72,6 @@ impl Gateway {
             socket,
             upgrade,
             allowance,
-            pulse,
             failed,
             absent,
             found_absent,
@@ -180,7 +176,7 @@ impl Gateways {
         self.until_replaceable(gateway).await;
     }
 
-    /// The same beside an open watch, which leaves sooner by what calls find out than by its pulse.
+    /// The same beside an open watch, which leaves sooner by what calls find out than by its own silence.
     pub async fn until_long_absent(&self, gateway: &Gateway) {
         loop {
             self.until_replaceable(gateway).await;

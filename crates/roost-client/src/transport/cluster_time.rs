@@ -5,10 +5,11 @@
 //! with the right time.
 
 use std::sync::{Mutex, MutexGuard};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use serde::Deserialize;
-use tokio::time::Instant;
+
+use crate::moment::Moment;
 
 /// A wall clock that has gained this much suggests that the machine was suspended.
 const SUSPENSION: Duration = Duration::from_secs(30);
@@ -24,19 +25,19 @@ pub(crate) struct Correction {
 
 struct Heard {
     millis: u64,
-    at: Instant,
-    /// Only ever a reason to ask again.
-    at_wall: SystemTime,
+    at: Moment,
 }
 
 impl ClusterTime {
     pub fn now(&self) -> Option<u64> {
         let mut heard = self.heard();
-        heard.take_if(|it| it.at_wall.elapsed().unwrap_or_default() > it.at.elapsed() + SUSPENSION);
-        heard.as_ref().map(|it| it.millis.saturating_add(it.at.elapsed().as_millis() as u64))
+        heard.take_if(|it| it.at.slept_since() > SUSPENSION);
+        heard
+            .as_ref()
+            .map(|it| it.millis.saturating_add(it.at.instant.elapsed().as_millis() as u64))
     }
 
-    /// Zero asks for the time. A node that knows no stamps runs the write all the same.
+    /// Zero asks for the time.
     pub fn stamp(&self) -> u64 {
         self.now().unwrap_or(0)
     }
@@ -59,6 +60,6 @@ impl ClusterTime {
 
 impl Heard {
     fn just_now(millis: u64) -> Self {
-        Self { millis, at: Instant::now(), at_wall: SystemTime::now() }
+        Self { millis, at: Moment::now() }
     }
 }

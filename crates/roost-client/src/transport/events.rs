@@ -12,8 +12,6 @@ use super::response::Response;
 use crate::call::RawReply;
 use crate::{Error, Problem};
 
-/// A gateway that has no heartbeats sends a comment every 15 s.
-const MAX_SILENCE_WITHOUT_HEARTBEATS: Duration = Duration::from_secs(20);
 const MAX_SILENCE: Duration = PROVE_EVERY.saturating_mul(3);
 
 pub(crate) struct Events {
@@ -39,9 +37,8 @@ impl Events {
         Ok(Self { response, parser: Parser::default(), heard: Instant::now(), heartbeats })
     }
 
-    /// `None` from an older node, which sends no heartbeats.
-    pub fn proofs(&self) -> Option<Proofs> {
-        self.response.has_heartbeats.then(|| self.heartbeats.proofs())
+    pub fn proofs(&self) -> Proofs {
+        self.heartbeats.proofs()
     }
 
     pub async fn next(&mut self, endpoint: &Endpoint) -> Result<RawReply, Error> {
@@ -59,7 +56,7 @@ impl Events {
                     let Heartbeat { elapsed_ms } =
                         serde_json::from_slice(&data).map_err(Error::bad_reply)?;
                     let is_kept = self.heartbeats.on_heartbeat(Duration::from_millis(elapsed_ms));
-                    if !is_kept && self.response.has_heartbeats {
+                    if !is_kept {
                         return Err(Error::lost(gateway, "the stream stays late"));
                     }
                     continue;
@@ -72,12 +69,8 @@ impl Events {
                 None if self.parser.is_stalled => return Err(Error::stalled()),
                 None => {}
             }
-            let limit = match self.response.has_heartbeats {
-                true => MAX_SILENCE,
-                false => MAX_SILENCE_WITHOUT_HEARTBEATS,
-            };
             let silence = async {
-                sleep_until(self.heard + limit).await;
+                sleep_until(self.heard + MAX_SILENCE).await;
                 // Its bytes may be queued behind a long answer.
                 endpoint.trickle.until_dry_for(MAX_SILENCE).await;
             };

@@ -12,10 +12,10 @@ use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder, MaybeHttpsStream};
 use hyper_util::client::legacy::Client as Pool;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use percent_encoding::utf8_percent_encode;
 use serde_json::value::RawValue;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
 use tower_service::Service;
 
 use super::cluster_time::ClusterTime;
@@ -26,7 +26,8 @@ use super::names::Names;
 use super::response::{Body, Response};
 use super::trickle::Trickle;
 use super::watch_lines::WatchLines;
-use crate::call::{Call, Mode, RawReply};
+use crate::call::{Call, ESCAPED, Mode, RawReply};
+use crate::moment::Moment;
 use crate::{Error, Outcome, Protocol};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -113,19 +114,36 @@ impl Http {
         with(head, &AUTHORIZATION, self.authorization.as_ref())
     }
 
-    /// Makes a request one try of a write that applies once.
-    pub fn keyed(
+    /// The head of one try of a write that applies once.
+    ///
+    /// The query repeats each header, since a proxy may drop those that it does not know.
+    pub fn write_head(
         &self,
-        head: request::Builder,
+        method: Method,
+        gateway: &Endpoint,
+        path: &str,
         key: &str,
         sequence: Option<u64>,
+        birth_site: Option<&str>,
     ) -> request::Builder {
+        let (stamp, sequence) = (self.time.stamp().to_string(), sequence.map(|it| it.to_string()));
+        let fields = [
+            (&KEY, "roost-key=", Some(key)),
+            (&SEQUENCE, "roost-sequence=", sequence.as_deref()),
+            (&STAMP, "roost-stamp=", Some(&stamp)),
+            (&BIRTH_SITE, "roost-birth-site=", birth_site),
+        ];
+        let mut target = path.to_owned();
+        // A node of 0.2.0 would show a handler these as the end of its own query.
+        for (_, parameter, value) in fields.into_iter().filter(|_| !path.contains('?')) {
+            let Some(value) = value else { continue };
+            target.extend([if target.contains('?') { "&" } else { "?" }, parameter]);
+            target.extend(utf8_percent_encode(value, ESCAPED));
+        }
         // As text, a header's value would have to be ASCII.
-        with(
-            head.header(&KEY, key.as_bytes()).header(&STAMP, self.time.stamp()),
-            &SEQUENCE,
-            sequence,
-        )
+        fields.into_iter().fold(self.head(method, gateway, &target), |head, (name, _, value)| {
+            with(head, name, value.map(str::as_bytes))
+        })
     }
 
     /// Has an empty request refused for want of the time, in place of a large write.
@@ -140,24 +158,25 @@ impl Http {
         let head = self.head(Method::GET, gateway, "/v1/time").header(&STAMP, 0);
         match Box::pin(self.exchange(gateway, request(head, None)?)).await {
             Err(error) if error.is_passing() => Err(error),
-            // A node of the last release has no such path, and needs no stamp.
+            // A proxy may not pass this path. The write itself is then refused with the time.
             _ => Ok(()),
         }
     }
 
     pub fn request_for(&self, gateway: &Endpoint, call: &Call<'_>) -> Result<Request, Error> {
         let (method, path, body) = call.over_http();
-        let head = self.head(method, gateway, &path);
         let head = match call.mode {
             Mode::Write { key, sequence, birth_site } => {
-                with(self.keyed(head, key, sequence), &BIRTH_SITE, birth_site)
+                self.write_head(method, gateway, &path, key, sequence, birth_site)
             }
-            Mode::Read => head,
+            Mode::Read => self.head(method, gateway, &path),
             Mode::Snapshot { min_version } => {
-                let head = head.header(&READ, HeaderValue::from_static("snapshot"));
-                with(head, &MIN_VERSION, min_version)
+                let head = with(self.head(method, gateway, &path), &MIN_VERSION, min_version);
+                head.header(&READ, HeaderValue::from_static("snapshot"))
             }
-            Mode::Watch => head.header(ACCEPT, "text/event-stream; heartbeats=on"),
+            Mode::Watch => {
+                self.head(method, gateway, &path).header(ACCEPT, "text/event-stream; heartbeats=on")
+            }
         };
         request(head, body)
     }
@@ -179,12 +198,13 @@ impl Http {
     pub async fn send(&self, gateway: &Endpoint, request: Request) -> Result<Response, Error> {
         let url = &gateway.url;
         if let Some(Http1 { pool, .. }) = &self.http1 {
+            let asked_at = Moment::now();
             let response = pool.request(request.map(Full::new)).await.map_err(|error| {
                 let outcome =
                     if error.is_connect() { Outcome::NotApplied } else { Outcome::Unknown };
                 Error::unreachable(url, &error, outcome)
             })?;
-            return Ok(response.map(Body::Http1).into());
+            return Ok(Response::new(response.map(Body::Http1), asked_at));
         }
         let connection = gateway.calls.get(|| self.open_http2(gateway)).await?;
         send_on(connection, url, request).await
@@ -200,10 +220,7 @@ impl Http {
             return self.send(gateway, request).await;
         }
         let connection = gateway.watches.get(self.open_http2(gateway)).await?;
-        let asked_at = Instant::now();
-        let mut response = send_on(connection, &gateway.url, request).await?;
-        response.asked_at = asked_at;
-        Ok(response)
+        send_on(connection, &gateway.url, request).await
     }
 
     async fn open_http2(&self, gateway: &Endpoint) -> Result<Http2, Error> {
@@ -215,9 +232,10 @@ impl Http {
 }
 
 async fn send_on(connection: Http2, url: &str, request: Request) -> Result<Response, Error> {
+    let asked_at = Moment::now();
     let response = connection.send(request).await;
     let response = response.map_err(|error| Error::unreachable(url, &error, Outcome::Unknown))?;
-    Ok(response.map(Body::Http2).into())
+    Ok(Response::new(response.map(Body::Http2), asked_at))
 }
 
 async fn connect(mut connector: Connector, gateway: &str) -> Result<Transport, Error> {

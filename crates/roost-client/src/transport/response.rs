@@ -13,12 +13,12 @@ use super::cluster_time::Correction;
 use super::http::Endpoint;
 use super::http2;
 use crate::call::RawReply;
+use crate::moment::Moment;
 use crate::{Error, Outcome, Problem};
 
 static OWNER: HeaderName = HeaderName::from_static("roost-owner");
 static TIME: HeaderName = HeaderName::from_static("roost-time");
 static WATCH: HeaderName = HeaderName::from_static("roost-watch");
-static HEARTBEATS: HeaderName = HeaderName::from_static("roost-heartbeats");
 
 /// Keeps only the headers that a client acts on.
 pub(crate) struct Response {
@@ -28,9 +28,8 @@ pub(crate) struct Response {
     pub time: Option<u64>,
     /// Once it is finished, if it refuses a stamp.
     pub correction: Option<Correction>,
-    pub has_heartbeats: bool,
-    /// When its request left, if it may have queued behind other responses. Else when it began.
-    pub asked_at: Instant,
+    /// When its request left.
+    pub asked_at: Moment,
     owner: Option<String>,
     retry_after_seconds: Option<u32>,
     body: Body,
@@ -41,23 +40,20 @@ pub(crate) enum Body {
     Http2(http2::Stream),
 }
 
-impl From<http::Response<Body>> for Response {
-    fn from(response: http::Response<Body>) -> Self {
+impl Response {
+    pub fn new(response: http::Response<Body>, asked_at: Moment) -> Self {
         Self {
             status: response.status(),
             is_stalled: response.headers().get(&WATCH).is_some_and(|state| state == "stalled"),
             time: time_in(response.headers()),
             correction: None,
-            has_heartbeats: response.headers().contains_key(&HEARTBEATS),
-            asked_at: Instant::now(),
+            asked_at,
             owner: header(response.headers(), &OWNER),
             retry_after_seconds: header(response.headers(), &RETRY_AFTER),
             body: response.into_body(),
         }
     }
-}
 
-impl Response {
     /// The next part of the body, or `None` at its end.
     pub async fn chunk(&mut self, gateway: &str) -> Result<Option<Bytes>, Error> {
         let broken = |error: &(dyn std::error::Error + 'static)| {
@@ -99,7 +95,7 @@ impl Response {
     }
 }
 
-/// The cluster's time, from a node that knows of stamps.
+/// The cluster's time, unless a proxy has dropped it.
 pub(super) fn time_in(headers: &HeaderMap) -> Option<u64> {
     header(headers, &TIME)
 }

@@ -27,6 +27,7 @@ use super::proof::{LATE_AFTER, PROVE_EVERY, Proofs};
 use super::response::time_in;
 use super::trickle::Trickle;
 use crate::call::{Call, Mode, RawReply};
+use crate::moment::Moment;
 use crate::{Error, Outcome, Problem};
 
 const READ_BUFFER_BYTES: usize = 16 << 10;
@@ -50,8 +51,7 @@ pub(crate) struct SocketSlot {
 #[derive(Clone)]
 pub(crate) struct Commands {
     sender: mpsc::UnboundedSender<Command>,
-    /// `None` if the node is of a release that would refuse a frame with a stamp.
-    time: Option<Arc<ClusterTime>>,
+    time: Arc<ClusterTime>,
 }
 
 impl Connection for Commands {
@@ -75,7 +75,7 @@ pub(crate) enum Command {
 pub(crate) struct Waiter {
     answers: watch::Sender<Latest>,
     /// Only a watch has them.
-    proofs: Option<watch::Sender<Instant>>,
+    proofs: Option<watch::Sender<Moment>>,
 }
 
 impl Waiter {
@@ -140,7 +140,7 @@ impl SocketSlot {
                 inbox,
                 when_idle,
             ));
-            Ok(Commands { sender, time: time.map(|_| http.time.clone()) })
+            Ok(Commands { sender, time: http.time.clone() })
         };
         self.line.get(open).await
     }
@@ -148,11 +148,11 @@ impl SocketSlot {
     fn send_on(&self, commands: Commands, call: &Call<'_>) -> Option<Answers> {
         let id = self.last_id.fetch_add(1, Relaxed) + 1;
         let Commands { sender: commands, time } = commands;
-        let frame = serde_json::to_string(&RequestFrame::new(id, call, time.as_deref()))
-            .expect("frames are JSON");
+        let frame =
+            serde_json::to_string(&RequestFrame::new(id, call, &time)).expect("frames are JSON");
         let (answers, latest) = watch::channel(None);
         let is_watch = matches!(call.mode, Mode::Watch);
-        let (prover, proofs) = is_watch.then(|| watch::channel(Instant::now())).unzip();
+        let (prover, proofs) = is_watch.then(|| watch::channel(Moment::now())).unzip();
         let waiter = Waiter { answers, proofs: prover };
         commands.send(Command::Send { id, frame, waiter }).ok()?;
         Some(Answers { id, latest, commands, proofs })
@@ -237,11 +237,11 @@ async fn serve(
     let mut waiters = HashMap::<u64, Waiter>::default();
     let (mut check, mut pings) = (every(KEEP_ALIVE), every(PROVE_EVERY));
     // Of the one ping that is unanswered.
-    let mut pinged_at = None;
-    // A proxy may answer a WebSocket's own ping. Even an older node's error will do for this one.
+    let mut pinged_at = None::<Moment>;
+    // A proxy may answer a WebSocket's own ping.
     let ping = || {
         let frame = format!(r#"{{"id":{PING_ID},"op":"ping"}}"#);
-        outbox.send(Message::text(frame).into()).ok().map(|()| Instant::now())
+        outbox.send(Message::text(frame).into()).ok().map(|()| Moment::now())
     };
     let (mut heard, mut used, mut takes_commands) = (true, true, true);
     while takes_commands || !waiters.is_empty() {
@@ -272,12 +272,12 @@ async fn serve(
                 {
                     for proofs in waiters.values().filter_map(|waiter| waiter.proofs.as_ref()) {
                         // A watch that was asked for after the ping knows of a later moment.
-                        if *proofs.borrow() <= at {
+                        if proofs.borrow().instant <= at.instant {
                             proofs.send_replace(at);
                         }
                     }
                     // Only a prompt answer ends a stall.
-                    if at.elapsed() >= LATE_AFTER {
+                    if at.age() >= LATE_AFTER {
                         pings.reset_immediately();
                     }
                 }
@@ -366,12 +366,12 @@ struct RequestFrame<'a> {
 }
 
 impl<'a> RequestFrame<'a> {
-    fn new(id: u64, call: &Call<'a>, time: Option<&ClusterTime>) -> Self {
+    fn new(id: u64, call: &Call<'a>, time: &ClusterTime) -> Self {
         let Call { class, id: object, method, args, mode } = *call;
         let frame = Self { id, op: "call", class, object, method, args, ..Self::default() };
         match mode {
             Mode::Write { key, sequence, .. } => {
-                Self { key: Some(key), sequence, stamp: time.map(ClusterTime::stamp), ..frame }
+                Self { key: Some(key), sequence, stamp: Some(time.stamp()), ..frame }
             }
             Mode::Read => Self { read: Some("linearizable"), ..frame },
             Mode::Snapshot { min_version } => Self { read: Some("snapshot"), min_version, ..frame },

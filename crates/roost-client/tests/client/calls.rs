@@ -242,3 +242,12 @@ async fn ids_and_arguments_stay_text_in_a_url() {
         "/v1/objects/queue/%2E%2E%2Fx%3F@nyc1/position?roost-args=%7B%22buyer%22%3A%22a%26b%3Dc%20d%22%7D"
     );
 }
+
+#[tokio::test]
+async fn a_snapshot_that_is_behind_the_session_is_replaced_by_the_owners_answer() {
+    let gateway = Gateway::start(vec![success(7), success(6), success(8)]).await;
+    let client = gateway.client();
+    assert_eq!(write(&client).await, 7);
+    assert_eq!(client.object("cart", "c").snapshot::<()>("items", &()).await.unwrap().version, 8);
+    assert_eq!(gateway.headers("roost-read"), ["", "snapshot", ""]);
+}

@@ -1,7 +1,8 @@
 //! A gateway that keeps the rules of a node, for one object whose feed a test moves by hand.
+//! It sends none of Roost's headers, as if a proxy dropped them.
 
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -49,8 +50,6 @@ pub struct Live {
     pub version: AtomicU64,
     fed: AtomicU64,
     updates: broadcast::Sender<u64>,
-    /// As an older node does, it sends no heartbeats and knows no ping.
-    pub is_old: AtomicBool,
     /// Answers and heartbeats wait while this is true.
     pub frozen: watch::Sender<bool>,
     pub proxy: OnceLock<Proxy>,
@@ -66,7 +65,6 @@ impl Live {
             version: 1.into(),
             fed: 1.into(),
             updates: broadcast::Sender::new(1024),
-            is_old: false.into(),
             frozen: Default::default(),
             proxy: OnceLock::new(),
             watches_begun: 0.into(),
@@ -157,23 +155,15 @@ impl Live {
             STALL => ": stalled\n\n".to_owned(),
             _ => format!("data: {}\n\n", success(version).1),
         };
-        let has_heartbeats = is_watch
-            && request.headers()["accept"] == "text/event-stream; heartbeats=on"
-            && !self.is_old.load(SeqCst);
         let parts = match request.method() {
-            _ if has_heartbeats => {
+            _ if is_watch => {
+                assert_eq!(request.headers()["accept"], "text/event-stream; heartbeats=on");
                 stream::select(self.watch().map(event), self.heartbeats(Instant::now())).boxed()
             }
-            _ if is_watch => self.watch().map(event).boxed(),
-            &Method::HEAD => stream::empty().boxed(),
             method => stream::iter([success(self.call(method == Method::POST)).1]).boxed(),
         };
         let body = StreamBody::new(parts.map(|it| Ok(Frame::data(it.into()))).boxed());
-        let mut response = Response::new(body);
-        if has_heartbeats {
-            response.headers_mut().insert("roost-heartbeats", "on".parse().unwrap());
-        }
-        Ok(response)
+        Ok(Response::new(body))
     }
 
     async fn serve_socket(&self, stream: TcpStream) -> Option<()> {
@@ -195,11 +185,7 @@ impl Live {
                     self.thawed().await;
                     let versions = match frame["op"].as_str()? {
                         "ping" => {
-                            let mut pong = json!({"id": frame["id"]});
-                            if self.is_old.load(SeqCst) {
-                                pong["error"] = problem(400, "not_applied").1.parse().unwrap();
-                                pong["error"]["status"] = 400.into();
-                            }
+                            let pong = json!({"id": frame["id"]});
                             socket.send(pong.to_string().into()).await.ok()?;
                             continue;
                         }

@@ -3,12 +3,12 @@
 use std::convert::Infallible;
 use std::future::pending;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use http::request::Parts;
-use http::{Method, Request, Response};
+use http::{Request, Response};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -24,8 +24,7 @@ pub const NEVER: (u16, String) = (0, String::new());
 /// In a script, the status of a success whose body stays open.
 pub const ENDLESS: u16 = 206;
 
-/// Gives the scripted answers in order, the last one for ever, and keeps the requests. The `HEAD`
-/// by which watches take its pulse may come at any time, so it is no part of either.
+/// Gives the scripted answers in order, the last one for ever, and keeps the requests.
 pub struct Gateway {
     pub url: String,
     pub requests: Arc<Mutex<Vec<Parts>>>,
@@ -40,12 +39,8 @@ impl Gateway {
         let (seen, (frozen, state)) = (requests.clone(), watch::channel(false));
         let service = hyper::service::service_fn(move |request: Request<_>| {
             let mut seen = seen.lock().unwrap();
-            let (mut status, mut body) = script[seen.len().min(script.len() - 1)].clone();
-            if request.method() == Method::HEAD {
-                (status, body) = (200, String::new());
-            } else {
-                seen.push(request.into_parts().0);
-            }
+            let (status, body) = script[seen.len().min(script.len() - 1)].clone();
+            seen.push(request.into_parts().0);
             let rest = stream::pending().take(usize::from(status == ENDLESS));
             let body = stream::iter([Ok::<_, Infallible>(Frame::data(Bytes::from(body)))]);
             let response = Response::builder()
@@ -112,6 +107,7 @@ pub fn busy(outcome: &str) -> (u16, String) {
 
 /// Moves a paused clock by a millisecond for each round of I/O, however long the machine takes.
 pub fn drive_the_clock() {
+    roost_client::stop_wall_clock_at(SystemTime::now());
     tokio::spawn(async {
         loop {
             std::thread::sleep(Duration::from_micros(300));

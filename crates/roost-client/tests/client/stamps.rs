@@ -1,10 +1,11 @@
 //! Each try of a write says when it was sent, by the cluster's time.
 
 use http::Method;
-use roost_client::{Client, Outcome};
+use roost_client::{Client, Outcome, Protocol};
 use serde_json::json;
 
 use crate::scripted::{Gateway, problem, success, write};
+use crate::watches::socket_gateway;
 
 /// Far from the machine's own time.
 const TIME: u64 = 5_000_000;
@@ -65,4 +66,11 @@ async fn a_large_first_write_is_sent_once_whether_or_not_its_node_tells_the_time
             assert_eq!(stamps(&gateway)[1] >= TIME, tells_time);
         }
     }
+}
+
+#[tokio::test]
+async fn a_frame_has_a_stamp_though_its_sockets_handshake_told_no_time() {
+    let (url, mut frames) = socket_gateway(json!({"result": null, "version": 1})).await;
+    write(&Client::builder([url]).protocol(Protocol::WebSocket).build().unwrap()).await;
+    assert_eq!(frames.recv().await.unwrap()["stamp"], 0);
 }

@@ -65,19 +65,11 @@ async fn stays_current_with_no_news(watch: &mut Watch<()>) -> bool {
     timeout(NOTICED_WITHIN, watch.next()).await.is_err() && *watch.status().borrow() == Current
 }
 
-async fn node(is_old: bool) -> Arc<Live> {
-    let live = Live::start().await;
-    live.is_old.store(is_old, SeqCst);
-    live
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_late_proof_ends_no_stall() {
     drive_the_clock();
-    let old = [Protocol::Auto, Protocol::WebSocket].map(|protocol| (protocol, true));
-    let cases = PROTOCOLS.map(|protocol| (protocol, false)).into_iter().chain(old);
-    join_all(cases.map(async |(protocol, is_old)| {
-        let (client, lag) = lagging_client(&*node(is_old).await, protocol).await;
+    join_all(PROTOCOLS.map(async |protocol| {
+        let (client, lag) = lagging_client(&*Live::start().await, protocol).await;
         let watch = begun(&client).await;
         lag.send_replace(Duration::from_secs(3));
         until_it_is(&watch, Stalled).await;
@@ -93,24 +85,10 @@ async fn a_late_proof_ends_no_stall() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_watch_that_begins_while_an_old_nodes_pulse_is_late_is_stalled() {
-    drive_the_clock();
-    let (client, lag) = lagging_client(&*node(true).await, Protocol::Auto).await;
-    let first = begun(&client).await;
-    lag.send_replace(Duration::from_secs(3));
-    until_it_is(&first, Stalled).await;
-    let second = begun(&client).await;
-    assert_eq!(*second.status().borrow(), Stalled);
-
-    lag.send_replace(Duration::ZERO);
-    until_it_is(&second, Current).await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_watch_that_begins_on_a_connection_with_a_steady_queue_is_stalled() {
     drive_the_clock();
     join_all([Protocol::Auto, Protocol::WebSocket].map(async |protocol| {
-        let (client, lag) = lagging_client(&*node(false).await, protocol).await;
+        let (client, lag) = lagging_client(&*Live::start().await, protocol).await;
         let _first = begun(&client).await;
         lag.send_replace(Duration::from_secs(3));
         let mut second = begun(&client).await;
@@ -123,11 +101,10 @@ async fn a_watch_that_begins_on_a_connection_with_a_steady_queue_is_stalled() {
 #[tokio::test(start_paused = true)]
 async fn a_quiet_watch_stays_current() {
     drive_the_clock();
-    let cases = [false, true].into_iter().flat_map(|is_old| PROTOCOLS.map(|it| (it, is_old)));
-    join_all(cases.map(async |(protocol, is_old)| {
-        let watch = begun(&node(is_old).await.client(protocol)).await;
+    join_all(PROTOCOLS.map(async |protocol| {
+        let watch = begun(&Live::start().await.client(protocol)).await;
         let change = timeout(Duration::from_secs(12), watch.status().changed()).await;
-        assert!(change.is_err(), "{protocol:?}, {is_old}");
+        assert!(change.is_err(), "{protocol:?}");
     }))
     .await;
 }
@@ -136,7 +113,7 @@ async fn a_quiet_watch_stays_current() {
 async fn a_watch_whose_connection_alone_dies_is_soon_stalled_and_then_takes_another() {
     drive_the_clock();
     join_all(PROTOCOLS.map(async |protocol| {
-        let live = node(false).await;
+        let live = Live::start().await;
         let (client, lag) = lagging_client(&live, protocol).await;
         let mut watch = begun(&client).await;
         lag.send_replace(Duration::from_hours(1));
@@ -158,9 +135,8 @@ async fn behind(proxy: Proxy, protocol: Protocol) -> (Arc<Live>, Watch<()>) {
 #[tokio::test(start_paused = true)]
 async fn a_proxy_that_passes_only_the_api_does_not_vouch_for_a_frozen_node() {
     drive_the_clock();
-    let cases = [false, true].into_iter().flat_map(|is_old| PROTOCOLS.map(|it| (it, is_old)));
-    join_all(cases.map(async |(protocol, is_old)| {
-        let live = node(is_old).await;
+    join_all(PROTOCOLS.map(async |protocol| {
+        let live = Live::start().await;
         assert!(live.proxy.set(Proxy::OfTheApi).is_ok());
         let mut watch = begun(&live.client(protocol)).await;
         live.frozen.send_replace(true);
@@ -211,12 +187,9 @@ async fn a_backed_up_watch_is_stalled_without_http2_too() {
 #[tokio::test(start_paused = true)]
 async fn a_proxys_502_does_not_vouch_for_a_node_that_is_gone() {
     drive_the_clock();
-    join_all([false, true].map(async |is_old| {
-        let live = node(is_old).await;
-        let mut watch = begun(&live.client(Protocol::Auto)).await;
-        assert!(live.proxy.set(Proxy::CutOff).is_ok());
-        live.frozen.send_replace(true);
-        assert!(!stays_current_with_no_news(&mut watch).await, "old: {is_old}");
-    }))
-    .await;
+    let live = Live::start().await;
+    let mut watch = begun(&live.client(Protocol::Auto)).await;
+    assert!(live.proxy.set(Proxy::CutOff).is_ok());
+    live.frozen.send_replace(true);
+    assert!(!stays_current_with_no_news(&mut watch).await);
 }

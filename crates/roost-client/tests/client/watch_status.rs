@@ -1,9 +1,9 @@
 //! A watch is current, or its status says that it is not.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use roost_client::WatchStatus::{self, Current, Stalled, Starting};
-use roost_client::{Protocol, Watch};
+use roost_client::{Protocol, Watch, stop_wall_clock_at};
 use tokio::time::{Instant, timeout};
 
 use crate::live::{Live, PROTOCOLS, at_last};
@@ -66,4 +66,35 @@ async fn a_watch_is_stalled_while_it_cannot_catch_up_with_its_session() {
     live.frozen.send_replace(false);
     assert_eq!(next_version(&mut watch).await, 3);
     assert_eq!(*watch.status().borrow(), Current);
+}
+
+fn sleep_for_an_hour() {
+    stop_wall_clock_at(SystemTime::now() + Duration::from_hours(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_is_stalled_as_its_machine_wakes_before_any_task_has_run() {
+    drive_the_clock();
+    for protocol in PROTOCOLS {
+        stop_wall_clock_at(SystemTime::now());
+        let live = Live::start().await;
+        let mut watch = watch_of(&live.client(protocol));
+        assert_eq!(next_version(&mut watch).await, 1);
+        let status = watch.status();
+        assert_eq!(*status.borrow(), Current);
+
+        sleep_for_an_hour();
+        assert_eq!(*status.borrow(), Stalled, "{protocol:?}");
+        until_it_is(&watch, Current).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_task_that_awaits_the_status_hears_of_a_sleep() {
+    drive_the_clock();
+    let live = Live::start().await;
+    let mut watch = watch_of(&live.client(Protocol::Auto));
+    assert_eq!(next_version(&mut watch).await, 1);
+    let stalled = timeout(Duration::from_millis(200), until_it_is(&watch, Stalled));
+    tokio::join!(biased; stalled, async { sleep_for_an_hour() }).0.unwrap();
 }

@@ -34,8 +34,8 @@ fn refusal(version: u64) -> Value {
     })
 }
 
-/// A gateway that gives each watch on its one WebSocket this answer, and passes on what it is sent.
-async fn socket_gateway(mut answer: Value) -> (String, mpsc::UnboundedReceiver<Value>) {
+/// A gateway that gives each request on its one WebSocket this answer, and passes on what it is sent.
+pub async fn socket_gateway(mut answer: Value) -> (String, mpsc::UnboundedReceiver<Value>) {
     let ((listener, url), (heard, frames)) = (listen().await, mpsc::unbounded_channel());
     tokio::spawn(async move {
         let stream = listener.accept().await.unwrap().0;
@@ -45,7 +45,7 @@ async fn socket_gateway(mut answer: Value) -> (String, mpsc::UnboundedReceiver<V
                 let _ = heard.send(json!({"op": "close", "code": u16::from(close.code)}));
             }
             let Ok(frame) = serde_json::from_slice::<Value>(&message.into_data()) else { continue };
-            if frame["op"] == "watch" {
+            if frame["op"] == "watch" || frame["op"] == "call" {
                 answer["id"] = frame["id"].clone();
                 socket.send(answer.to_string().into()).await.unwrap();
             }

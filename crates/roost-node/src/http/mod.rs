@@ -13,6 +13,7 @@ mod events;
 mod health;
 mod intake;
 mod objects;
+mod query_headers;
 mod routes;
 mod server;
 mod socket;

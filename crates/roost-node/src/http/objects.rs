@@ -26,10 +26,10 @@ pub const PLACEMENTS: &str = "/v1/placement/";
 pub const INSPECTIONS: &str = "/v1/admin/objects/";
 
 pub static KEY: HeaderName = HeaderName::from_static("idempotency-key");
-static SEQUENCE: HeaderName = HeaderName::from_static("idempotency-sequence");
+pub static SEQUENCE: HeaderName = HeaderName::from_static("idempotency-sequence");
 static READ: HeaderName = HeaderName::from_static("roost-read");
 pub static MIN_VERSION: HeaderName = HeaderName::from_static("roost-min-version");
-static BIRTH_SITE: HeaderName = HeaderName::from_static("roost-birth-site");
+pub static BIRTH_SITE: HeaderName = HeaderName::from_static("roost-birth-site");
 static LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 static OWNER: HeaderName = HeaderName::from_static("roost-owner");
 static SERVER_TIMING: HeaderName = HeaderName::from_static("server-timing");

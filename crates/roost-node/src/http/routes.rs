@@ -9,7 +9,7 @@ use serde_json::json as object;
 
 use super::server::MAX_HEAD_BYTES;
 use super::upload::{MAX_BODY_BYTES, Upload};
-use super::{access, call, cors, edge, events, health, objects, socket, stamps};
+use super::{access, call, cors, edge, events, health, objects, query_headers, socket, stamps};
 use crate::clients::budget::attach;
 use crate::clients::token::Grant;
 use crate::clients::{Account, Methods, Place, Problem, Response, json, parse, reply, response};
@@ -121,7 +121,8 @@ pub fn respond(
     place: Place,
     request: Request<Incoming>,
 ) -> impl Future<Output = Response> {
-    let (head, body) = request.into_parts();
+    let (mut head, body) = request.into_parts();
+    let restored = query_headers::restore(&mut head).map_err(Box::new);
     let is_probe = health::is_probe(head.uri.path());
     let is_api = head.uri.path().starts_with("/v1/");
     let is_head = head.method == Method::HEAD;
@@ -132,7 +133,10 @@ pub fn respond(
     async move {
         let mut response = match cors::check(&exchange.node, &exchange.head) {
             Ok(origin) => {
-                let routed = route(&mut exchange).await;
+                let routed = match restored {
+                    Ok(()) => route(&mut exchange).await,
+                    Err(problem) => Err(*problem),
+                };
                 let response = routed.unwrap_or_else(|problem| exchange.refuse(problem));
                 let mut response = exchange.hold(response).unwrap_or_else(|it| exchange.refuse(it));
                 if let Some(origin) = origin {

@@ -412,8 +412,8 @@ fn fragment(part: Bytes, kind: Data, is_last: bool) -> Message {
     Message::Frame(Frame::message(part, OpCode::Data(kind), is_last))
 }
 
-/// A watch that resumes may have sent nothing yet when it stalls or fails. Its client cannot tell
-/// that from a watch that did not start, so it ends too.
+/// A watch that waits for a later version may have sent nothing yet when it stalls or fails. Its
+/// client cannot tell that from a watch that did not start, so it ends too.
 fn watch_frames(id: u64, watching: Watching, busy: Busy) -> BoxStream<'static, WatchFrame> {
     let unavailable = || Problem::from(request::Problem::Unavailable);
     if watching.is_stalled() {

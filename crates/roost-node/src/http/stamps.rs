@@ -13,7 +13,7 @@ use crate::clients::token::Identity;
 use crate::clients::{Place, Problem, Response, response};
 
 static TIME: HeaderName = HeaderName::from_static("roost-time");
-static STAMP: HeaderName = HeaderName::from_static("roost-stamp");
+pub static STAMP: HeaderName = HeaderName::from_static("roost-stamp");
 
 /// From a client or a node that has yet to learn the time.
 const UNKNOWN: Timestamp = Timestamp(0);
@@ -22,7 +22,7 @@ pub fn stamp_in(headers: &HeaderMap) -> Result<Option<Timestamp>, Problem> {
     Ok(number(headers, &STAMP)?.map(Timestamp))
 }
 
-/// Even a node that has no time sends the header, which tells a WebSocket's client that it takes stamps.
+/// Even a node that has no time sends the header, without which the clients of 0.2.0 stamp no frame.
 pub fn tell_time(node: &Handle, response: &mut Response) {
     let time = node.shared().clients.time.stamp().unwrap_or(UNKNOWN);
     response.headers_mut().insert(&TIME, time.0.into());

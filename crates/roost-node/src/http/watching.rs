@@ -16,7 +16,7 @@ const STARTS_WITHIN: Duration = Duration::from_secs(4);
 
 pub struct Watching {
     watcher: Watcher,
-    /// The highest version that the client has.
+    /// Only versions above this are news.
     seen: Option<Version>,
     _permit: WatchPermit,
 }
@@ -66,6 +66,8 @@ impl Watching {
 }
 
 /// The version that a watch must pass, for a client that has seen `after` and wants `min_version`.
+///
+/// `after` itself is sent again, since a deploy may have changed its answer while the client was away.
 pub fn floor(after: Option<Version>, min_version: Version) -> Option<Version> {
-    after.max(min_version.0.checked_sub(1).map(Version))
+    after.unwrap_or_default().max(min_version).0.checked_sub(1).map(Version)
 }

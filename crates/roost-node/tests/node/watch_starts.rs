@@ -38,7 +38,7 @@ async fn a_resumed_socket_watch_whose_first_answer_is_a_stall_has_ended() {
     let ((_first, version), gateway) = (watched_version(&cluster).await, cluster.client(4));
     let watchers = async || gateway.metric("roost_watchers").await;
     let mut resumed = Socket::open(&gateway, "").await;
-    watch(&mut resumed, "after", version).await;
+    watch(&mut resumed, "after", version + 1).await;
     eventually("it has begun", async || watchers().await == 2.0).await;
 
     set_faults(&cluster, 0..5, json!({ "partition": { "from": ["e"], "to": &SITES[..4] } })).await;
@@ -55,4 +55,15 @@ async fn a_socket_watch_shows_nothing_below_its_min_version() {
     eventually("it has begun", async || gateway.metric("roost_watchers").await == 2.0).await;
     cluster.client(0).add("c@a", 1).await;
     assert_eq!(socket.next().await["result"], 2);
+}
+
+#[tokio::test]
+async fn a_resumed_socket_watch_gets_the_present_answer_once() {
+    let cluster = Cluster::start().await;
+    let (_first, version) = watched_version(&cluster).await;
+    let mut resumed = Socket::open(&cluster.client(4), "").await;
+    watch(&mut resumed, "after", version).await;
+    assert_eq!(timeout(AT_LAST, resumed.next()).await.unwrap()["version"], version);
+    cluster.client(0).add("c@a", 1).await;
+    assert_eq!(resumed.next().await["result"], 2);
 }

@@ -43,6 +43,8 @@ async fn watchers_share_one_watch_and_resume_on_another_node() {
 
     let elsewhere = cluster.client(2).with("last-event-id", &last["version"]);
     let mut resumed = Events::open(&elsewhere, "c@a/total").await;
+    let again = timeout(AT_LAST, resumed.next()).await;
+    assert_eq!(again, Ok(Some(last)), "a deploy may have changed the answer");
     writer.add("c@a", 1).await;
     assert_eq!(resumed.next().await.unwrap()["result"], 2);
     drop(resumed);

@@ -1,0 +1,34 @@
+// Calls stay safe behind a proxy that drops the headers that it does not know.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { answer, fakeGateway, logAt, problem } from "./fake-gateway.js";
+
+test("a write's query repeats its headers", async (t) => {
+  const gateway = await fakeGateway(t, (response) => {
+    const { searchParams } = new URL(response.req.url ?? "", "http://node");
+    answer(Object.fromEntries(searchParams), 1)(response);
+  });
+  const log = logAt(gateway);
+  assert.deepEqual((await log.call("append")).result, {
+    "roost-key": gateway.requests[0]?.["idempotency-key"],
+    "roost-sequence": "1",
+    "roost-stamp": "0",
+  });
+  const key = "é&b=c +%2F?#";
+  assert.deepEqual((await log.call("append", {}, { key, birthSite: "nyc1" })).result, {
+    "roost-key": key,
+    "roost-stamp": "0",
+    "roost-birth-site": "nyc1",
+  });
+});
+
+test("a snapshot that is behind the session is replaced by the owner's answer", async (t) => {
+  for (const behind of [answer(null, 6), problem(409, "not_applied", { version: 6 })]) {
+    const gateway = await fakeGateway(t, answer(null, 7), behind, answer(null, 8));
+    const log = logAt(gateway);
+    await log.call("append");
+    assert.equal((await log.read("length", {}, { snapshot: true })).version, 8);
+    assert.equal(gateway.requests[2]?.["roost-read"], undefined);
+  }
+});
