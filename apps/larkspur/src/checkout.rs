@@ -198,7 +198,7 @@ impl Checkout {
             return self.give_up(turn, order, Reason::NotHeld);
         }
         let Order { reference, buyer, sale, seats, pay_within, .. } = &order;
-        if order.card.is_some() && turn.is_upgrade_finished() {
+        if order.card.is_some() {
             let lock =
                 SeatMap::CALL.lock_to_pay(turn.id(), reference, buyer, seats.clone(), *pay_within);
             turn.ask(sale, lock, Self::CALL.on_locked_to_pay(order.clone()));
@@ -309,7 +309,7 @@ impl Checkout {
             order.unlock(turn);
             return self.refund(turn, &order.without_card(), Reason::NotHeld);
         }
-        order.pays_since = turn.is_upgrade_finished().then(|| turn.restored_from().unwrap_or(0));
+        order.pays_since = Some(turn.restored_from().unwrap_or(0));
         if let Some(reference) = order.lost.last().cloned() {
             turn.run_then(Refund { reference }, Self::CALL.on_cleared(order.clone()));
         } else {
@@ -324,7 +324,7 @@ impl Checkout {
     /// old one may have charged it all the same.
     fn give_up(&mut self, turn: &mut Turn<Self>, order: Order, reason: Reason) {
         let order = order.without_card();
-        if order.had_card && turn.version() >= RESTORE_GAP && turn.is_upgrade_finished() {
+        if order.had_card && turn.version() >= RESTORE_GAP {
             let lost = SeatMap::CALL.lost_payments(turn.id(), order.seats.clone());
             turn.ask(&order.sale, lost, Self::CALL.on_lost_payments(order.clone(), reason));
         } else {

@@ -37,11 +37,7 @@ struct Opening {
 /// and keeps any pace that has been set since.
 async fn open_sale(edge: Edge) -> Result<Response, Problem> {
     let (sale, opening) = (edge.parameter("sale"), edge.body::<Opening>()?);
-    // The last release lacks the method.
-    let create = match edge.is_upgrade_finished() {
-        true => SeatMap::CALL.create_guarded(opening.seats),
-        false => SeatMap::CALL.create(opening.seats),
-    };
+    let create = SeatMap::CALL.create_guarded(opening.seats);
     let pace = match edge.call(sale, create).await {
         Ok(()) => Queue::CALL.pace(opening.admitted_per_second),
         Err(problem) if problem.code == "exists" => {

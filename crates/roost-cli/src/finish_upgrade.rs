@@ -3,23 +3,15 @@
 use anyhow::{Context, Result};
 use roost_client::Target;
 use roost_core::cluster::MapChange;
-use roost_node::admin::Proposal;
 use roost_node::config::ConfigChange;
 
 use crate::output;
 use crate::remote::Remote;
-use crate::status::Survey;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     target: Target,
-    // Off by default, since the upgrade would otherwise shut out, unasked, users whose tokens have
-    // no `aud`. It gains no speed. Give it once they all have one. See
-    // journal/bugs/token-without-audience.md.
-    /// The tokens of tenants' keys that were added with no audience now all have "roost" in "aud"
-    #[arg(long)]
-    tokens_have_audience: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -33,13 +25,8 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let common = newest.iter().map(|&(_, version)| version).min().context("there is no node")?;
     if common > remote.config.map.wire_version {
-        let change = ConfigChange::Map(MapChange::RaiseWireVersion(common));
-        let tokens_have_audience = args.tokens_have_audience;
-        remote.submit(Proposal { after: 0, change, tokens_have_audience }).await?;
+        remote.propose(ConfigChange::Map(MapChange::RaiseWireVersion(common))).await?;
     }
-    // Fences that the last release made came without landmarks.
-    let landmarks = Survey::take(&remote).await.landmarks();
-    remote.config.raise_landmarks(&landmarks);
     remote.spread_news().await?;
     let in_force = remote.config.map.wire_version;
     let (ahead, behind): (Vec<_>, Vec<_>) = newest.iter().partition(|it| it.1 > in_force);

@@ -14,7 +14,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::Result;
 use parking_lot::Mutex;
 use roost_sdk::App;
-use roost_sdk::shape::{Description, Gaps, Manifest, Misfit, ShapeRecord};
+use roost_sdk::shape::{Description, Gaps, Misfit, ShapeRecord};
 use tokio::sync::Notify;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -23,7 +23,7 @@ use crate::known_gaps::KnownGaps;
 
 /// In a node's folder: the digest of the manifest that it last served with.
 const LAST_MANIFEST_FILE: &str = "last-build";
-/// The same of its description. The last release reads the other file, and does not write this.
+/// The same of its description. Releases before 0.2.0 wrote only the other file.
 const LAST_DESCRIPTION_FILE: &str = "last-build-details";
 
 /// The crates that define the app's classes, and a hash of this executable, which tells two builds
@@ -51,8 +51,6 @@ pub struct Build {
     /// Without Roost's own classes.
     pub description: Description,
     start: Start,
-    /// The digest of the manifest that the node last served with, if that was under the last release.
-    inherited: Option<String>,
     /// Unset until the cluster has decided.
     verdict: OnceLock<Result<(), Misfit>>,
     gaps: Mutex<KnownGaps>,
@@ -82,11 +80,8 @@ impl Build {
             _ => Start::OtherBuild,
         };
         let (name, verdict, gaps) = (describe_build(app), OnceLock::new(), Mutex::default());
-        let read = |file| files::read_text(&folder.path_of(file)).ok();
-        let inherited = read(LAST_MANIFEST_FILE).filter(|_| read(LAST_DESCRIPTION_FILE).is_none());
         let (returns, has_returns) = Default::default();
-        let build =
-            Self { name, description, start, inherited, verdict, gaps, returns, has_returns };
+        let build = Self { name, description, start, verdict, gaps, returns, has_returns };
         build.review(folder, false);
         build.refusal().map_or(Ok(build), |misfit| Err(crate::Barred(misfit.into()).into()))
     }
@@ -109,32 +104,13 @@ impl Build {
         let (record, manifest) = (&config.shapes, &self.description.manifest);
         // A node that a rolling deploy has not reached must be able to restart. It is behind, as it
         // was before, but it has not gone back.
-        let is_owing = self.unrecorded_return(config).is_some();
-        if self.start == Start::SameBuild && record.has(manifest) && !is_owing {
+        if self.start == Start::SameBuild && record.has(manifest) {
             return Some(Ok(()));
         }
         let mut with_it = record.clone();
-        let fits = match config.map.wire_5_in_force() {
-            true => with_it.deploy(&self.description),
-            false => with_it.admit(manifest),
-        };
-        let is_recorded =
-            with_it == *record && !is_owing && (is_current || self.start != Start::OtherBuild);
+        let fits = with_it.deploy(&self.description);
+        let is_recorded = with_it == *record && (is_current || self.start != Start::OtherBuild);
         Some(fits).filter(|fits| is_recorded || fits.is_err())
-    }
-
-    /// A build that has a retired member, and whose use no change has recorded. The last release says
-    /// nothing when it goes back to a known build, so the one that it ran here counts too.
-    fn unrecorded_return<'a>(&'a self, config: &'a ClusterConfig) -> Option<&'a Manifest> {
-        if config.map.wire_5_in_force() {
-            return None;
-        }
-        let inherited = self.inherited.as_ref().and_then(|digest| config.manifest_of(digest));
-        let own = (self.start != Start::SameBuild).then_some(&self.description.manifest);
-        inherited.into_iter().chain(own).find(|build| {
-            config.shapes_in_use().would_bring_back(build)
-                && config.shapes.clone().admit(build).is_ok()
-        })
     }
 
     fn note_in(&self, folder: &NodeFolder) {
@@ -148,14 +124,8 @@ impl Build {
     }
 
     /// What asks the cluster to admit the build.
-    pub fn application(&self, config: &ClusterConfig) -> ConfigChange {
-        match config.map.wire_5_in_force() {
-            true => ConfigChange::RecordDeploy(self.description.clone()),
-            false => {
-                let build = self.unrecorded_return(config).unwrap_or(&self.description.manifest);
-                ConfigChange::RecordBuild(build.clone())
-            }
-        }
+    pub fn application(&self) -> ConfigChange {
+        ConfigChange::RecordDeploy(self.description.clone())
     }
 
     /// What this build lacks of the others.

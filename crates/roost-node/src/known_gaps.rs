@@ -39,7 +39,7 @@ impl KnownGaps {
             if newest.is_some_and(|it| it.shapes != saved.shapes) {
                 gaps.note_unsaved();
             }
-            gaps.is_upgrading = !saved.map.wire_5_in_force();
+            gaps.is_upgrading = !saved.map.wire_6_in_force();
             (changes, Arc::new(gaps))
         };
         Arc::clone(&self.gaps.get_or_insert_with(find).1)

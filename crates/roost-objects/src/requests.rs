@@ -38,7 +38,7 @@ impl Owner<'_> {
     /// Takes the object's next request. Returns a turn if that needs a handler.
     pub fn start_request(&mut self, object: &mut Object) -> Option<PreparedTurn<OwnerTicket>> {
         let (arrived, delivery) = self.state.input.dequeue(&mut object.waiting)?;
-        let (key, began) = (KeyRow::of(&self.txn, &delivery.request), self.txn.cx.now.instant);
+        let (key, began) = (KeyRow::of(&delivery.request), self.txn.cx.now.instant);
         let mut serving = Serving { delivery, key, arrived, began, reads_version: None };
         self.lift_if_empty(object);
         if let Some(verdict) = self.verdict_on_repeat(object, &mut serving) {

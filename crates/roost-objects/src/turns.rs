@@ -324,8 +324,7 @@ impl Owner<'_> {
         }
         if sends || !timers.is_empty() {
             let (node, version) = (self.txn.cx.incarnation, object.header.version);
-            let is_marked = self.txn.cx.map.wire_5_in_force();
-            let new_chain = || Lineage::of_request(node, &object.key, version).marked_if(is_marked);
+            let new_chain = || Lineage::of_request(node, &object.key, version).marked_if(true);
             let cause = match origin {
                 ChainStart::New(trace) => new_chain().traced(trace.copied()),
                 ChainStart::Task(_) if Bug::ForgottenLineage.is_planted() => new_chain(),

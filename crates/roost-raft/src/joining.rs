@@ -35,7 +35,7 @@ impl Joining {
     /// every founder that it would name answers.
     pub fn refounding(&mut self, cx: &Context, shards: &mut Shards) -> Option<MapChange> {
         let now = cx.now.instant;
-        if shards.anchored_serve(cx) || !cx.map.wire_5_in_force() {
+        if shards.anchored_serve(cx) {
             self.since = None;
             return None;
         }

@@ -271,9 +271,7 @@ impl Shards {
             cx.clock.set_lost(|node| {
                 roster::is_lost(&cx.map, node) || !roster::is_present(&cx.map, node)
             });
-            if cx.map.wire_5_in_force() {
-                cx.clock.allow_setbacks();
-            }
+            cx.clock.allow_setbacks();
             cx.clock.witnesses().into_iter().for_each(|node| self.host.outbox.ping(node));
             self.health.sample(cx, &self.replicas);
         }
@@ -400,8 +398,7 @@ impl Shards {
             }
             let others = membership.nodes().filter(|&node| node != cx.me && cx.map.has_node(node));
             let is_current = |&node: &NodeId| {
-                !cx.map.wire_5_in_force()
-                    || replica.follower().is_some_and(|it| it.has_current_copy(now, node))
+                replica.follower().is_some_and(|it| it.has_current_copy(now, node))
             };
             let rest: Vec<_> = others
                 .filter(|&node| host.peers.answers(now, &mut host.outbox, node) && stays(node))

@@ -73,12 +73,9 @@ impl Stop {
             if now >= *notice_at {
                 *notice_at = now + NOTICE_INTERVAL;
                 let members = replicas.values().filter(|it| it.is_member());
-                members
-                    .filter(|_| is_well && cx.map.wire_5_in_force())
-                    .for_each(|it| it.member().give_notice(host));
+                members.filter(|_| is_well).for_each(|it| it.member().give_notice(host));
             }
-            if is_well && now < *until && replicas.values().any(|it| may_be_changing(cx, it, noted))
-            {
+            if is_well && now < *until && replicas.values().any(|it| may_be_changing(it, noted)) {
                 return;
             }
             let was_well = health.on_stop();
@@ -131,17 +128,12 @@ impl Stop {
 }
 
 /// Whether a change of voters is open, or may be on its way from the leader.
-fn may_be_changing(
-    cx: &Context,
-    replica: &Replica,
-    noted: &BTreeMap<(ShardId, NodeId), LogIndex>,
-) -> bool {
+fn may_be_changing(replica: &Replica, noted: &BTreeMap<(ShardId, NodeId), LogIndex>) -> bool {
     let (member, state) = (replica.member(), &replica.member().state);
     let lacks_answer = replica.follower().is_some_and(|follower| {
         noted.get(&(state.shard, follower.leader())).is_none_or(|&index| state.commit() < index)
     });
-    member.is_confirmed()
-        && (state.sides().count() > 1 || (lacks_answer && cx.map.wire_5_in_force()))
+    member.is_confirmed() && (state.sides().count() > 1 || lacks_answer)
 }
 
 /// A checkpoint does not hold receipts, so those that may yet be shown are logged again after it.

@@ -21,7 +21,7 @@ pub struct TimeNotes {
 
 impl TimeNotes {
     pub fn note(&mut self, cx: &Context, storage: &mut Storage) {
-        let Some(note) = cx.clock.note().filter(|_| cx.map.wire_5_in_force()) else { return };
+        let Some(note) = cx.clock.note() else { return };
         let is_urgent = self.last.is_some_and(|last| note.corrects(&last));
         if !is_urgent && self.last.is_some_and(|last| note.time.since(last.time) < NOTE_EVERY) {
             return;

@@ -60,8 +60,15 @@ impl<'a, C> Turn<'a, C> {
         self.invocation.rows.restored_from()
     }
 
-    /// False while a node may run Roost's last release, or go back to it: until `roost finish-upgrade`.
+    /// Always true: it asks about the upgrade to Roost 0.2, which every cluster has finished.
+    #[deprecated(note = "always true; for a change that ships with 0.3, use `is_upgraded_to_0_3`")]
     pub fn is_upgrade_finished(&self) -> bool {
+        true
+    }
+
+    /// False while a node may run Roost 0.2, or go back to it: until `roost finish-upgrade`. It names
+    /// its release so that no later upgrade makes it false again.
+    pub fn is_upgraded_to_0_3(&self) -> bool {
         !self.draft.guard.gaps().is_upgrading
     }
 

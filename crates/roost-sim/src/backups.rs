@@ -174,7 +174,7 @@ impl Sim {
             let mut number = first;
             let is_taken = pages.iter().all(|page| {
                 let (mut page, this) = (ObjectPage { last: false, ..page.clone() }, number);
-                if page.first && page.schema.is_some() && self.map.wire_5_in_force() {
+                if page.first && page.schema.is_some() {
                     page.rows.insert(0, first_life_row(backup.cluster));
                 }
                 number = number.next();

@@ -162,9 +162,9 @@ impl Sim {
     }
 
     /// A cluster none of whose nodes has heard of `finish-upgrade`.
-    pub fn under_wire_4(seed: Seed, topology: &Topology) -> Self {
+    pub fn before_finish_upgrade(seed: Seed, topology: &Topology) -> Self {
         let mut map = ClusterMap::found(topology, 1);
-        map.wire_version = 4;
+        map.wire_version = roost_core::codec::OLDEST_WIRE_VERSION;
         let mut sim = Self::founded_at(Duration::ZERO, seed, map);
         sim.wait_until_healthy();
         sim

@@ -214,7 +214,7 @@ impl Sim {
 
     /// Tells the nodes if all have the same spans, which real ones learn from the ledger.
     fn announce_deploy(&mut self) {
-        let Some(spans) = self.lifespans.clone().filter(|_| self.map.wire_5_in_force()) else {
+        let Some(spans) = self.lifespans.clone() else {
             return;
         };
         let nodes =

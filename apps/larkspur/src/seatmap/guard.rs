@@ -12,10 +12,9 @@ use super::{Result, SeatMap, SeatRefusal};
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 impl SeatMap {
-    /// Postpones the call, and says so, if the hall has yet to hear from its queue. Roost's last
-    /// release would not answer, so until an upgrade is finished nobody waits.
+    /// Postpones the call, and says so, if the hall has yet to hear from its queue.
     pub(super) fn waits_for_queue(&mut self, turn: &mut Turn<Self>) -> bool {
-        if self.knows_queue.get() || self.hall.get().is_none() || !turn.is_upgrade_finished() {
+        if self.knows_queue.get() || self.hall.get().is_none() {
             return false;
         }
         if self.queue_asked_at.get().is_none_or(|at| at + ASK_AGAIN_AFTER <= turn.now()) {

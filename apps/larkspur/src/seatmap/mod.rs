@@ -136,7 +136,7 @@ impl SeatMap {
     /// Like `create`, but no user can hold seats until a queue has admitted them.
     pub fn create_guarded(&mut self, turn: &mut Turn<Self>, seats: u64) -> Result<()> {
         self.create(turn, seats)?;
-        self.is_guarded.set(&turn.is_upgrade_finished());
+        self.is_guarded.set(&true);
         Ok(())
     }
 

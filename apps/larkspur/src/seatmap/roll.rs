@@ -82,7 +82,7 @@ impl Queue {
     pub(super) fn seek_hall(&mut self, turn: &mut Turn<Self>) -> bool {
         let search = self.search.get();
         let is_answered = search.as_ref().is_some_and(|it| it.is_answered);
-        if is_answered || !turn.is_upgrade_finished() || self.roll.get().is_some() {
+        if is_answered || self.roll.get().is_some() {
             return false;
         }
         if search.as_ref().is_none_or(|it| it.asked_at + SEEK_AGAIN_AFTER <= turn.now()) {

@@ -25,8 +25,7 @@ impl EarlierClaims {
         if shards.remote.config.has_ended_last_import_of(header.file_id()) {
             return Self { may_exist: false.into(), witness: None };
         }
-        // The ledger has every run of a file that needs the finished upgrade.
-        let witness = shards.node_of_this_release().filter(|_| !header.needs_finished_upgrade());
+        let witness = shards.node_of_this_release().filter(|_| !header.has_only_recorded_runs());
         Self { may_exist: witness.is_none().into(), witness }
     }
 

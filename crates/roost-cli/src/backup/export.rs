@@ -122,12 +122,7 @@ impl Reading<'_> {
         let (next_query, mut spool) = (|| self.export.borrow().query(shard), Spool::default());
         while let Some(query) = next_query() {
             let answer = shards.read(shard, *epoch, query).await;
-            let mut answer =
-                answer.context("no member that keeps the cut is left; export again")?;
-            // The header's format holds even if the upgrade is finished meanwhile.
-            if !shards.remote.config.map.wire_5_in_force() {
-                answer.keep_to_format_2();
-            }
+            let answer = answer.context("no member that keeps the cut is left; export again")?;
             let pages = self.export.borrow_mut().on_answer(shard, answer)?;
             let records =
                 pages.into_iter().filter_map(|it| Record::of(it, &shards.remote.config.map));

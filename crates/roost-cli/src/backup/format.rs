@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::operator::hex;
 
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 /// The last release wrote a record as large as a link carries, in base64.
 const MAX_LINE_BYTES: u64 = 2 * MAX_FRAME_BYTES as u64;
 
@@ -54,7 +54,7 @@ impl Header {
         let time = UNIX_EPOCH + Duration::from_millis(time.0);
         Self {
             // The last release must be able to import it for as long as it can return.
-            roost_export: if config.map.wire_5_in_force() { FORMAT } else { 2 },
+            roost_export: if config.map.wire_6_in_force() { FORMAT } else { 3 },
             cluster: config.id.clone(),
             began: humantime::format_rfc3339_millis(time).to_string(),
             cut: Some(cut),
@@ -78,6 +78,11 @@ impl Header {
     /// Whether its cluster had finished its upgrade, so that its objects may count on that.
     pub fn needs_finished_upgrade(&self) -> bool {
         self.roost_export == FORMAT
+    }
+
+    /// Whether every release that can import it notes each run in the ledger.
+    pub fn has_only_recorded_runs(&self) -> bool {
+        self.roost_export >= 3
     }
 
     pub fn time(&self) -> Result<Timestamp> {
@@ -313,6 +318,6 @@ mod tests {
         assert_eq!(refusal("MQ==", "Mg=="), "line 5: the file is damaged: its checksum is wrong");
         assert_eq!(refusal("large", "other"), "line 4: default/log/other is unfinished");
         assert!(refusal("2027", "2026").contains("checksum"));
-        assert!(refusal("\"roost_export\":2", "\"roost_export\":4").contains("format 4"));
+        assert!(refusal("\"roost_export\":2", "\"roost_export\":5").contains("format 5"));
     }
 }

@@ -169,7 +169,7 @@ async fn import(
     contents: Contents,
     args: &Args,
 ) -> Result<()> {
-    ensure!(remote.config.map.wire_5_in_force() || !header.needs_finished_upgrade(), UNFINISHED);
+    ensure!(remote.config.map.wire_6_in_force() || !header.needs_finished_upgrade(), UNFINISHED);
     let file = ImportedFile {
         id: header.file_id(),
         began: header.began.clone(),
@@ -196,9 +196,8 @@ async fn import(
     let import = Import {
         remote,
         may_meet_last_release: shards.may_run_last_release(),
-        runs_only_this_release: shards.runs_only_this_release(),
         file: file.id,
-        source: remote.config.map.wire_5_in_force().then(|| ClusterId::of(&header.cluster)),
+        source: ClusterId::of(&header.cluster),
         started_anyway: &args.start,
         gateways: Gateways::new(remote),
         endings: Endings::new()?.into(),
@@ -244,10 +243,9 @@ async fn import(
 struct Import<'a> {
     remote: &'a Remote,
     may_meet_last_release: bool,
-    runs_only_this_release: bool,
     file: FileId,
-    /// The exported cluster, if this one may store that.
-    source: Option<ClusterId>,
+    /// The exported cluster.
+    source: ClusterId,
     started_anyway: &'a [String],
     gateways: Gateways<'a>,
     endings: RefCell<Endings>,
@@ -290,11 +288,7 @@ impl Import<'_> {
     async fn file(&self, mut reader: Reader<impl BufRead>) -> Result<()> {
         let first_page = PageNumber { run: u64::from_le_bytes(random_bytes()?), index: 0 };
         let records = std::iter::from_fn(|| reader.next().transpose());
-        let marked = |record: Record| match self.source {
-            Some(cluster) => record.coming_from(cluster),
-            None => record,
-        };
-        self.all(records.map(|record| Ok((marked(record?), first_page)))).await?;
+        self.all(records.map(|record| Ok((record?.coming_from(self.source), first_page)))).await?;
         let is_partial = self.lacks_an_object.get();
         let is_held_back =
             |it: &Ending| is_partial && it.has_work && !self.is_started_anyway(&it.record.name);
@@ -472,14 +466,6 @@ impl Import<'_> {
                 return self.endings.borrow_mut().add(record, number, has_work);
             }
             Imported::Done => self.imported.update(|count| count + 1),
-            // An owner on the last release says this of any id that is in use.
-            Imported::Exists if !self.runs_only_this_release => {
-                let doubt =
-                    "it exists, and until every node is upgraded nothing shows from which file";
-                self.lacks_an_object.set(true);
-                eprintln!("cannot vouch for {}: {doubt}", record.name);
-                self.refused.update(|count| count + 1);
-            }
             Imported::Exists => self.existing.update(|count| count + 1),
             // Going on would start work that could create it, and so keep its backup out.
             Imported::Failed { detail, retryable: true, is_claimed: false } => {

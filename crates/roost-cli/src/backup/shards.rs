@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_client::{Client, Method};
-use roost_core::codec::WIRE_VERSION;
+use roost_core::codec::OLDEST_WIRE_VERSION;
 use roost_core::ids::{NodeId, ShardId};
 use roost_core::owner::backup::{CutAnswer, CutStatus, Epoch, Order, Query};
 use roost_core::time::Timestamp;
@@ -40,8 +40,6 @@ pub struct Shards {
     surveyed: Cell<Instant>,
     /// A node has said that it runs an earlier release.
     has_old_node: Cell<bool>,
-    /// Every node has answered one survey.
-    has_heard_all: Cell<bool>,
     node_of_this_release: Cell<Option<NodeId>>,
 }
 
@@ -56,7 +54,6 @@ impl Shards {
             surveying: Mutex::default(),
             surveyed: Instant::now().into(),
             has_old_node: false.into(),
-            has_heard_all: false.into(),
             node_of_this_release: Cell::default(),
         };
         shards.survey().await;
@@ -71,11 +68,6 @@ impl Shards {
     /// If this is false, a node of that release that was silent still refuses what it does not know.
     pub fn may_run_last_release(&self) -> bool {
         self.has_old_node.get()
-    }
-
-    pub fn runs_only_this_release(&self) -> bool {
-        self.remote.config.map.wire_5_in_force()
-            || self.has_heard_all.get() && !self.has_old_node.get()
     }
 
     /// One that answered the last survey.
@@ -106,18 +98,9 @@ impl Shards {
 
     pub async fn read(&self, shard: ShardId, epoch: Epoch, query: Query) -> Result<CutAnswer> {
         let reading = Reading { shard, epoch, query: Packed(query) };
-        // On the last release, a stand-in gives what rows it has as if they were all. So while such
-        // a node may run, only one that leads before and after the read is known to be whole.
-        let require_whole = async |client: &Client| {
-            if !self.remote.config.map.wire_5_in_force() {
-                give_once(client, shard, Order::Report).await?;
-            }
-            anyhow::Ok(())
-        };
         self.ask_members(shard, async |client| {
-            require_whole(client).await?;
             let Packed(answer) = client.request(Method::POST, READ_PATH, &reading).await?;
-            require_whole(client).await.map(|()| answer)
+            Ok(answer)
         })
         .await
     }
@@ -156,12 +139,12 @@ impl Shards {
     async fn survey(&self) {
         let survey = Survey::take(&self.remote).await;
         let answering: BTreeSet<_> = survey.answers().map(|(node, _)| node).collect();
-        let is_old = |wire: Option<WireVersions>| wire.is_none_or(|it| it.newest < WIRE_VERSION);
+        let is_old =
+            |wire: Option<WireVersions>| wire.is_none_or(|it| it.newest < OLDEST_WIRE_VERSION);
         let has_old_node = survey.answers().any(|(_, report)| is_old(report.wire));
         let upgraded = survey.answers().find(|(_, report)| !is_old(report.wire));
         self.node_of_this_release.set(upgraded.map(|(node, _)| node));
         self.has_old_node.update(|had| had || has_old_node);
-        self.has_heard_all.update(|had| had || answering.len() == survey.reports.len());
         for (shard, view) in
             survey.shards.into_iter().filter(|it| self.remote.config.is_in_use(it.0))
         {

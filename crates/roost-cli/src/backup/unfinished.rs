@@ -36,9 +36,8 @@ pub async fn end(remote: &mut Remote, file: &ImportedFile, outcome: ImportOutcom
     record(remote, file, ConfigChange::EndImport { file: file.id, outcome }).await
 }
 
-/// The last release could not read the change.
 async fn record(remote: &mut Remote, file: &ImportedFile, change: ConfigChange) -> Result<()> {
-    if !remote.config.map.wire_5_in_force() || remote.config.has_imported_all_of(file.id) {
+    if remote.config.has_imported_all_of(file.id) {
         return Ok(());
     }
     remote.propose(change).await

@@ -54,9 +54,6 @@ pub async fn remove(args: RemoveArgs) -> Result<()> {
     require_five_sites_without(&remote.config, &nodes)?;
     // Before anything is retired, since that cannot be undone.
     require_room(&remote, &Survey::take(&remote).await, &nodes).await?;
-    if !map.wire_5_in_force() {
-        fence_no_shows(&mut remote, &nodes).await?;
-    }
     if map.shards.iter().any(|shard| nodes.contains(&shard.anchor)) {
         remote.propose(ConfigChange::Map(MapChange::Retire(nodes.clone()))).await?;
     }
@@ -76,15 +73,6 @@ pub async fn remove(args: RemoveArgs) -> Result<()> {
         remote.names(&nodes)
     );
     Ok(())
-}
-
-/// The shards of a node that never ran wait for it. Until they can be voided, only a fence ends that.
-async fn fence_no_shows(remote: &mut Remote, nodes: &[NodeId]) -> Result<()> {
-    let map = remote.config.map.clone();
-    let joiners =
-        remote.reports_of(nodes.iter().copied().filter(|&node| map.is_joining(node))).await;
-    let no_shows: Vec<_> = joiners.into_iter().filter(|it| it.1.is_err()).map(|it| it.0).collect();
-    if no_shows.is_empty() { Ok(()) } else { fence(remote, &no_shows, Caution::Checked).await }
 }
 
 /// The map counts sites too, but must not ask which are lost, since fences come in no order.

@@ -172,14 +172,9 @@ fn general_advice(remote: &Remote, survey: &Survey, nodes: &[NodeLine]) -> Vec<S
     }
     let is_awaited = |node: &&NodeLine| node.state == State::Joining && !node.is_running();
     for NodeLine { name, .. } in nodes.iter().filter(is_awaited) {
-        // Until shards can be voided, its removal begins with a fence.
-        let node = Vec::from_iter(config.map.node_named(name));
-        let objection = FenceCheck::of(&config.map, survey).objection(&node);
-        let or_remove = match objection.filter(|_| !config.map.wire_5_in_force()) {
-            None => format!(", or `roost remove {name}`"),
-            Some(_) => String::new(),
-        };
-        advice.push(format!("{name} was added but is not running. Start it{or_remove}."));
+        advice.push(format!(
+            "{name} was added but is not running. Start it, or `roost remove {name}`."
+        ));
     }
     let has_left = |&node: &NodeId| !config.admits(node) && config.voiding(node).is_some();
     for node in config.map.node_ids().filter(has_left) {

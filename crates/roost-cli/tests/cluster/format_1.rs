@@ -10,7 +10,7 @@ use roost_core::{Node, Start};
 use roost_sdk::runtime::{Call, Caller, Classes, Invocation};
 use serde_json::{Value, json};
 
-use crate::harness::{claim_before_upgrade, copy_folder};
+use crate::harness::{adopt_old_data, copy_folder};
 
 /// The data folder of `nyc1-0` in the default cluster, as Roost 0.1.0 left it. The last
 /// change of each object is only in its log.
@@ -26,7 +26,7 @@ fn a_folder_of_format_1_opens_and_its_objects_read_back() {
     let map = Arc::new(ClusterMap::found(&topology, 1));
     let (me, site) = (map.node_named("nyc1-0").unwrap(), map.site_named("nyc1").unwrap());
     let (_disks, disk) =
-        roost_node::disk::open(&data, &claim_before_upgrade(me), drop, Ok).unwrap();
+        roost_node::disk::open(&data, &adopt_old_data(&data, me), drop, Ok).unwrap();
     let (incarnation, classes, now) =
         (Incarnation(1), Arc::new(larkspur::app()), Default::default());
     let start = Start {

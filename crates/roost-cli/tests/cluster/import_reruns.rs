@@ -74,7 +74,7 @@ async fn but_it_does_after_a_run_that_ended() {
 fn turn_into_format_2(file: &str) {
     let text = std::fs::read_to_string(file).unwrap();
     let lines = Vec::from_iter(text.lines());
-    let header = lines[0].replace(r#""roost_export":3"#, r#""roost_export":2"#);
+    let header = lines[0].replace(r#""roost_export":4"#, r#""roost_export":2"#);
     assert_ne!(header, lines[0]);
     std::fs::write(file, sealed(&header, &lines[1..lines.len() - 1])).unwrap();
 }

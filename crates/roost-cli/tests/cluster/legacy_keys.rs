@@ -16,7 +16,7 @@ use roost_core::{Node, Start};
 use roost_node::disk::Disks;
 use roost_sdk::runtime::{Call, Caller};
 
-use crate::harness::{claim_before_upgrade, copy_folder};
+use crate::harness::{adopt_old_data, copy_folder};
 
 /// The data folders of a cluster on `one-room.json`. Its log `sales` took 40 appends under each
 /// build in turn, with the keys `059df00-0` and up in disk format 1 and `e6eafbd-0` and up in 2.
@@ -37,7 +37,7 @@ impl Cores {
         let open = |me: NodeId| {
             let (sender, events) = mpsc::channel();
             let path = folder.join(&map.node(me).name);
-            let (claim, on_event) = (claim_before_upgrade(me), move |it| drop(sender.send(it)));
+            let (claim, on_event) = (adopt_old_data(&path, me), move |it| drop(sender.send(it)));
             let (disks, disk) = roost_node::disk::open(&path, &claim, on_event, Ok).unwrap();
             let (incarnation, classes) = (Incarnation(me.0.into()), Arc::new(larkspur::app()));
             let now = Now { instant: Instant::default(), wall: WRITTEN_AT };

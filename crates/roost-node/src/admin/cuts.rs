@@ -91,10 +91,7 @@ pub(super) async fn read(
     let node = node.clone();
     let answer = tokio::task::spawn_blocking(move || {
         let began = clock::instant();
-        let mut answer = query.0.answer(&cut);
-        if !node.map().wire_5_in_force() {
-            answer.keep_to_format_2();
-        }
+        let answer = query.0.answer(&cut);
         let answer = crate::clients::json(&Packed(answer));
         let took = (clock::instant() - began).min(LONGEST_CHARGE);
         node.with_node(|core| core.scheduler().charge(Job::Backups, began, took));

@@ -21,11 +21,6 @@ const PAUSE_ONCE_AGREED: Duration = Duration::from_secs(20);
 
 /// For a build that has been admitted.
 pub async fn announce_agreements(node: Handle) {
-    // The last release has no such record.
-    let mut configs = node.folder().configs();
-    if configs.wait_for(|config| config.map.wire_5_in_force()).await.is_err() {
-        return;
-    }
     let spans = Lifespans::of(node.app().classes());
     let text = serde_json::to_string(&spans).expect("its keys are strings");
     let (mut pause, mut announced) = (FIRST_PAUSE, None);

@@ -22,7 +22,7 @@ use std::fmt::Display;
 
 use bytes::Bytes;
 use http::Method;
-use roost_core::cluster::{MapChange, NodeState};
+use roost_core::cluster::NodeState;
 use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::io::Input;
 use roost_core::request::{Operation, Request};
@@ -36,7 +36,7 @@ pub use self::ledger::INVITATION_LIFE;
 pub use self::report::NodeReport;
 use crate::Handle;
 use crate::clients::{Methods, Problem, Response, json, parse};
-use crate::config::{ClusterConfig, ConfigChange, DEFAULT_AUDIENCE, check_new_key};
+use crate::config::{ClusterConfig, ConfigChange, check_new_key};
 
 const ADDRESSEE: &str = "node=";
 
@@ -46,9 +46,6 @@ pub struct Proposal {
     pub after: usize,
     #[serde(rename = "amendment")]
     pub change: ConfigChange,
-    /// The operator's word that finishing the upgrade shuts out no token for lack of an `aud`.
-    #[serde(default)]
-    pub tokens_have_audience: bool,
 }
 
 /// A joining node's identity, which only its join token unseals.
@@ -186,31 +183,13 @@ fn require_addressee(node: &Handle, query: Option<&str>) -> Result<(), Problem> 
 }
 
 async fn propose(node: &Handle, proposal: Proposal) -> Result<(), Problem> {
-    let Proposal { after, change, tokens_have_audience } = proposal;
-    // Here and not in the command, since the last release's command can ask for this too.
-    if matches!(change, ConfigChange::Map(MapChange::RaiseWireVersion(_))) && !tokens_have_audience
-    {
-        ledger::refresh(node).await?;
-        require_audiences(&node.folder().config())?;
-    }
+    let Proposal { after, change } = proposal;
     if let ConfigChange::AddTokenKey(key) = &change {
         let detail = "that is not the JWK of a public key for EdDSA, ES256 or RS256, \
                       or its `use`, `alg` or `key_ops` says that it is for something else";
         check_new_key(key).map_err(|_| Problem::new(422, "bad_key", detail))?;
     }
     ledger::propose(node, after, change).await
-}
-
-fn require_audiences(config: &ClusterConfig) -> Result<(), Problem> {
-    let of_tenants = config.token_keys.iter().filter(|key| key.tenant.is_some());
-    let loose = of_tenants.filter(|key| config.required_audience(key).is_none());
-    let ids: Vec<_> = loose.map(|key| &key.id).collect();
-    let detail = format!(
-        "the keys {ids:?} accept tokens with no `aud`, which will be refused after the upgrade; \
-         once all their tokens have {DEFAULT_AUDIENCE:?} there, give the new release's command \
-         --tokens-have-audience"
-    );
-    ids.is_empty().then_some(()).ok_or_else(|| Problem::new(422, "no_audience", detail))
 }
 
 /// Stops a node that has been replaced, as SIGTERM does, so its clients go elsewhere undelayed.

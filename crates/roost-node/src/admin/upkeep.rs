@@ -69,7 +69,7 @@ async fn submit_build(node: &Handle) -> Result<(), Misfit> {
         }
         let attempt = async {
             let has_succeeded = if is_current {
-                propose_after(node, &config, build.application(&config)).await
+                propose_after(node, &config, build.application()).await
             } else {
                 is_current = ledger::refresh(node).await.is_ok();
                 is_current
@@ -83,10 +83,10 @@ async fn submit_build(node: &Handle) -> Result<(), Misfit> {
     }
 }
 
-/// A build that was admitted by its manifest alone adds its details once the upgrade is finished.
+/// A build that a release before 0.2.0 admitted, by its manifest alone, adds its details.
 async fn submit_details(node: Handle) {
-    let (build, mut configs) = (&node.shared().build.description, node.folder().configs());
-    while configs.wait_for(|config| config.map.wire_5_in_force()).await.is_ok() {
+    let build = &node.shared().build.description;
+    loop {
         let config = node.folder().config();
         if config.shapes.has_details_of(build) {
             return;

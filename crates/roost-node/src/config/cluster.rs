@@ -20,11 +20,11 @@ use serde::{Deserialize, Serialize};
 use super::{ImportOutcome, ImportedFile, files};
 
 /// Format 1 had no shapes.
-const FORMAT: u16 = 3;
+const FORMAT: u16 = 4;
 
-/// The last release reads only format 2, and can return until the upgrade is finished.
+/// The last release reads only format 3, and can return until the upgrade is finished.
 fn format_for(map: &ClusterMap) -> u16 {
-    if map.wire_5_in_force() { FORMAT } else { 2 }
+    if map.wire_6_in_force() { FORMAT } else { 3 }
 }
 
 /// Always exists. It is the only tenant where tokens are off.
@@ -236,7 +236,7 @@ impl ClusterConfig {
     /// What the key's tokens must have in `aud`. A tenant's key often signs for other services too,
     /// so it needs one. If the last release added it with none, `roost finish-upgrade` asks first.
     pub fn required_audience<'a>(&self, key: &'a TokenKey) -> Option<&'a str> {
-        let needs_one = key.tenant.is_some() && self.map.wire_5_in_force();
+        let needs_one = key.tenant.is_some();
         key.audience.as_deref().or(needs_one.then_some(DEFAULT_AUDIENCE))
     }
 
@@ -251,14 +251,6 @@ impl ClusterConfig {
             }
         }
         record
-    }
-
-    /// The recorded build whose manifest has that digest.
-    pub fn manifest_of(&self, digest: &str) -> Option<&Manifest> {
-        self.changes.iter().find_map(|change| match change {
-            ConfigChange::RecordBuild(build) if build.digest() == digest => Some(build),
-            _ => None,
-        })
     }
 
     pub fn has_made(&self, change: &ConfigChange) -> bool {

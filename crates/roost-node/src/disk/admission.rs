@@ -7,7 +7,7 @@ use std::path::Path;
 use roost_core::codec::DISK_FORMAT;
 use roost_core::ids::NodeId;
 
-use super::folder::{DiskError, Folder};
+use super::folder::{DiskError, Folder, format_for};
 use super::label::{Label, Owner};
 use crate::config::ClusterConfig;
 
@@ -15,16 +15,15 @@ use crate::config::ClusterConfig;
 #[derive(Clone, Debug)]
 pub struct Claim {
     pub owner: Owner,
-    /// Every node has labelled its data by then, and no earlier release can write any more. So data
-    /// with no label is no longer taken on trust.
-    pub is_upgraded: bool,
+    /// The disk format that the node may write.
+    pub format: u16,
 }
 
 impl Claim {
     pub fn of(config: &ClusterConfig, node: NodeId) -> Self {
         let name = config.map.node(node).name.clone();
         let owner = Owner { cluster: config.id.clone(), node, name };
-        Self { owner, is_upgraded: config.map.wire_5_in_force() }
+        Self { owner, format: format_for(&config.map) }
     }
 }
 
@@ -43,7 +42,7 @@ pub(super) fn admit(folder: &Folder, claim: &Claim) -> Result<Label, DiskError> 
             return Err(DiskError::Foreign { path, found, wanted });
         }
     }
-    let is_trusted = !claim.is_upgraded || folder.is_vouched_for();
+    let is_trusted = folder.is_vouched_for();
     let check = || {
         let [log, store] = labels;
         let (log, store) = (log?, store?);

@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use roost_core::cluster::ClusterMap;
 use roost_core::codec::{DISK_FORMAT, OLDEST_DISK_FORMAT};
 use rustix::io::Errno;
 
@@ -12,8 +13,6 @@ use super::label::Label;
 
 const FORMAT: &str = "format";
 const FORMAT_PREFIX: &str = "roost disk format ";
-/// What the last release reads. Format 4 adds only kinds of records and rows to it.
-const FORMAT_BEFORE_UPGRADE: u16 = 3;
 const LOG: &str = "log";
 const STORE: &str = "store";
 /// If this file exists, the data cannot be trusted, and the file says why.
@@ -32,6 +31,11 @@ pub(super) const SHRINK_BYTES: u64 = 2 << 20;
 
 /// `EX_IOERR` of sysexits.h.
 const FAILED_DISK_EXIT_CODE: i32 = 74;
+
+/// The last release reads only format 4, and can return until the upgrade is finished.
+pub(super) fn format_for(map: &ClusterMap) -> u16 {
+    if map.wire_6_in_force() { DISK_FORMAT } else { 4 }
+}
 
 /// Why a data folder cannot be used. It has not been changed.
 #[derive(Debug, thiserror::Error)]
@@ -139,8 +143,7 @@ impl Folder {
     }
 
     /// Comes before anything is written that an older build would misread. Never lowers the format.
-    pub(super) fn mark_format(&self, is_upgraded: bool) -> io::Result<()> {
-        let wanted = if is_upgraded { DISK_FORMAT } else { FORMAT_BEFORE_UPGRADE };
+    pub(super) fn mark_format(&self, wanted: u16) -> io::Result<()> {
         let found = self.format()?;
         if found < Some(wanted.into()) {
             self.write(FORMAT, &format!("{FORMAT_PREFIX}{wanted}"))?;

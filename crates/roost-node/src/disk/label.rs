@@ -7,7 +7,6 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::{fmt, fs};
 
-use roost_core::codec::DISK_FORMAT;
 use roost_core::ids::NodeId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -16,6 +15,8 @@ use super::folder::replace_file;
 
 /// Earlier releases pass over this name, so they can still open the folder.
 pub(super) const LABEL: &str = "label";
+/// A release refuses a label of a later format than its own, so this rises only if labels change.
+const LABELLED_SINCE_FORMAT: u16 = 4;
 
 /// The one node that may use a data folder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,7 +47,12 @@ pub(super) struct Label {
 
 impl Label {
     pub fn new(owner: Owner) -> Self {
-        Self { format: DISK_FORMAT, owner, data: crate::random::random() as u64, segments: 0 }
+        Self {
+            format: LABELLED_SINCE_FORMAT,
+            owner,
+            data: crate::random::random() as u64,
+            segments: 0,
+        }
     }
 
     pub fn read(part: &Path) -> io::Result<Option<Self>> {

@@ -26,6 +26,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use roost_core::cluster::ClusterMap;
+use roost_core::codec::DISK_FORMAT;
 use roost_core::storage::{Append, Checkpoint, Damage, Disk, DiskEvent, DiskTask, Room};
 
 pub use self::admission::Claim;
@@ -54,7 +55,7 @@ pub fn found(path: &Path, claim: &Claim, preamble: Bytes) -> Result<(), DiskErro
     }
     let checkpoint = Checkpoint::founding(preamble, fastrand::u64(..));
     let write = || {
-        folder.mark_format(claim.is_upgraded)?;
+        folder.mark_format(claim.format)?;
         folder.lay_out()?;
         folder.take_over(&Label::new(claim.owner.clone()))?;
         let mut store = Store::open(&folder.store(), |_| {})?;
@@ -103,7 +104,7 @@ fn load<T>(
 
         // Unlisted tables go first, since they may be all that fills the disk.
         store.delete_unlisted()?;
-        folder.mark_format(claim.is_upgraded)?;
+        folder.mark_format(claim.format)?;
         folder.take_over(&label)?;
         segments.count_found()?;
         store.settle()?;
@@ -117,7 +118,7 @@ pub struct Disks {
     log: Worker<LogTask>,
     background: Worker<StoreTask>,
     fsyncs: Arc<AtomicU64>,
-    is_upgraded: bool,
+    format: u16,
 }
 
 impl Disks {
@@ -133,14 +134,14 @@ impl Disks {
         let syncs = Syncs { folder, segments, count: fsyncs.clone(), on_event, room: Room::Ample };
         let log = Worker::spawn(LOG_THREAD, syncs)?;
         let background = Worker::spawn("roost-store", job)?;
-        Ok(Self { log, background, fsyncs, is_upgraded: claim.is_upgraded })
+        Ok(Self { log, background, fsyncs, format: claim.format })
     }
 
     /// Call it with the core's map before submitting the core's tasks. Once the upgrade is finished,
     /// the folder gets its new format ahead of any record that needs it.
     pub fn follow(&mut self, map: &ClusterMap) {
-        if !self.is_upgraded && map.wire_5_in_force() {
-            self.is_upgraded = true;
+        if self.format < folder::format_for(map) {
+            self.format = DISK_FORMAT;
             self.log.send(LogTask::MarkUpgraded);
         }
     }
@@ -182,7 +183,8 @@ impl Job for Syncs {
 
     fn take(&mut self, task: LogTask) {
         let LogTask::Append(append) = task else {
-            let marked = self.folder.check_in_place().and_then(|()| self.folder.mark_format(true));
+            let marked =
+                self.folder.check_in_place().and_then(|()| self.folder.mark_format(DISK_FORMAT));
             return marked.unwrap_or_else(|cause| self.folder.fail("mark the new format", cause));
         };
         self.segments

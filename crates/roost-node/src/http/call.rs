@@ -107,13 +107,6 @@ pub fn idempotency_key(
     }
 }
 
-/// Keeps the key of a trusted call apart from other askers' keys, once every owner can.
-pub fn scope_key(node: &Handle, request: &mut Request, asker: Option<&Caller>) {
-    if node.map().wire_5_in_force() {
-        request.scope_key_to(asker);
-    }
-}
-
 /// `snapshot` is the least version, if a copy may answer. A write ignores it.
 pub fn operation(call: Call, read_only: bool, snapshot: Option<Version>) -> Operation {
     match (read_only, snapshot) {
@@ -160,7 +153,7 @@ pub fn send(
     if from.is_some() && request.has_shared_key() {
         // Its token bears the name of trusted calls.
         let asker = request.caller.clone();
-        scope_key(node, &mut request, Some(&asker));
+        request.scope_key_to(Some(&asker));
     }
     let started = clock::instant();
     let Clients { calls, admission, .. } = &shared.clients;

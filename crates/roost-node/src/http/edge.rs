@@ -137,7 +137,7 @@ impl TenantObjects {
         let trace = self.trace.map(Box::new);
         let sent = Some(SendTime::After(self.place.awake_at()));
         let mut request = Request { key, trace, sent, ..Request::new(object, operation, caller) };
-        call::scope_key(&self.node, &mut request, self.asker.as_ref());
+        request.scope_key_to(self.asker.as_ref());
         Ok(request)
     }
 }

@@ -71,8 +71,8 @@ pub fn sent(
 ) -> Result<SendTime, Problem> {
     // A node that only guesses leaves it to the owner to tell the time.
     let can_tell_time = stamp == Some(UNKNOWN) && node.shared().clients.time.stamp().is_some();
-    // Owners judge only the stamps of keyed writes, and those of the last release judge none.
-    if !is_keyed || can_tell_time || !node.map().wire_5_in_force() {
+    // Owners judge only the stamps of keyed writes.
+    if !is_keyed || can_tell_time {
         require_fresh(node, Some(caller), stamp)?;
         return Ok(SendTime::After(place.awake_at()));
     }

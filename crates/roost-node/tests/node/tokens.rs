@@ -1,13 +1,10 @@
 //! A token decides what its bearer reaches, and how often.
 
-use std::sync::Arc;
-
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use futures_util::future::join_all;
 use jsonwebtoken::get_current_timestamp;
 use rcgen::{KeyPair, PKCS_ED25519, SigningKey};
-use roost_core::cluster::MapChange;
 use roost_node::config::{CONFIG_FILE, ConfigChange, Mode, Quota, TokenKey};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -67,15 +64,6 @@ async fn production() -> (Cluster, Signer, Signer) {
     (plan.launch().await, ours, rivals)
 }
 
-async fn before_upgrade() -> (Cluster, Signer, Signer) {
-    let (ours, rivals) = (Signer::new("ours"), Signer::new("rivals"));
-    let mut plan = Cluster::plan(Mode::Production, 0.0);
-    plan.config.token_keys = vec![ours.public_key(None), rivals.public_key(Some("default"))];
-    Arc::make_mut(&mut plan.config.map).wire_version = 4;
-    plan.config.tenants.insert("rival".into(), Quota::default());
-    (plan.launch().await, ours, rivals)
-}
-
 pub fn bearing(client: &Client, token: &str) -> Client {
     client.with("authorization", format!("Bearer {token}"))
 }
@@ -85,7 +73,7 @@ pub async fn apply(admin: &Client, change: ConfigChange) {
     eventually("the change is made", async || {
         let config = admin.get("/v1/admin/charter").await.json;
         let after = config["amendments"].as_array().unwrap().len();
-        let proposal = json!({ "after": after, "amendment": change, "tokens_have_audience": true });
+        let proposal = json!({ "after": after, "amendment": change });
         admin.send("PUT", "/v1/admin/amendments", proposal.to_string()).await.status == 200
     })
     .await;
@@ -360,8 +348,7 @@ async fn a_socket_whose_token_has_lapsed_is_closed_with_a_code() {
 /// The samples were signed by Node.js, with keys that were then thrown away.
 #[tokio::test]
 async fn es256_and_rs256_tokens_are_checked_against_their_keys() {
-    // Before the upgrade is finished, since the samples have no audience.
-    let (cluster, ours, _) = before_upgrade().await;
+    let (cluster, ours, _) = production().await;
     let client = cluster.client(0);
     let admin = bearing(&client, &ours.sign("admin", "ada", "default", 600));
     let samples: [Value; 2] = serde_json::from_str(include_str!("signed_by_node_js.json")).unwrap();
@@ -371,7 +358,7 @@ async fn es256_and_rs256_tokens_are_checked_against_their_keys() {
         let token = sample["token"].as_str().unwrap();
         assert_eq!(bearing(&client, token).read("c@a/total").await.result(), 0);
 
-        let bobs = BASE64_URL_SAFE_NO_PAD.encode(r#"{"sub":"bob","exp":4102444800}"#);
+        let bobs = BASE64_URL_SAFE_NO_PAD.encode(r#"{"sub":"bob","aud":"roost","exp":4102444800}"#);
         let altered = token.replace(token.split('.').nth(1).unwrap(), &bobs);
         assert_eq!(
             bearing(&client, &altered).read("c@a/total").await.refusal(),
@@ -432,16 +419,6 @@ async fn a_node_that_starts_with_an_old_configuration_admits_no_token_of_a_remov
         status == 401
     })
     .await;
-}
-
-#[tokio::test]
-async fn a_tenants_key_from_the_last_release_needs_no_audience_until_the_upgrade_is_finished() {
-    let (cluster, ours, rivals) = before_upgrade().await;
-    let client = cluster.client(0);
-    assert!(rivals.is_accepted(&client, json!({}), json!({})).await);
-    let admin = bearing(&client, &ours.sign("admin", "ada", "default", 600));
-    apply(&admin, ConfigChange::Map(MapChange::RaiseWireVersion(5))).await;
-    assert!(!rivals.is_accepted(&client, json!({}), json!({})).await);
 }
 
 #[tokio::test]

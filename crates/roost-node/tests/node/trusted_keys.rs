@@ -1,14 +1,13 @@
 //! An idempotency key that an edge handler passes on in a trusted call is still its sender's own.
 
-use roost_core::cluster::MapChange;
-use roost_node::config::{ConfigChange, Mode};
+use roost_node::config::Mode;
 use roost_sdk::edge::{self, Edge, Route};
-use roost_sdk::serde_json::{Value, json};
+use roost_sdk::serde_json::Value;
 use roost_sdk::{App, Caller, Cell, Class, State, Turn, class};
 
 use crate::client::Client;
-use crate::cluster::{Cluster, eventually};
-use crate::tokens::{Signer, apply, bearing};
+use crate::cluster::Cluster;
+use crate::tokens::{Signer, bearing};
 
 pub fn add_to(app: App) -> App {
     app.with_class::<Vouchers>().with_route(
@@ -40,11 +39,9 @@ struct Shop {
 }
 
 impl Shop {
-    async fn open(wire_version: u16) -> Self {
+    async fn open() -> Self {
         let (mut plan, signer) = (Cluster::plan(Mode::Production, 0.0), Signer::new("ours"));
-        let mut map = (*plan.config.map).clone();
-        map.wire_version = wire_version;
-        (plan.config.map, plan.config.token_keys) = (map.into(), vec![signer.public_key(None)]);
+        plan.config.token_keys = vec![signer.public_key(None)];
         Self { cluster: plan.launch().await, signer }
     }
 
@@ -59,7 +56,7 @@ async fn claim(client: &Client, key: &str) -> Value {
 
 #[tokio::test]
 async fn each_sender_of_one_key_gets_a_write_of_its_own_and_its_repeats_get_that() {
-    let shop = Shop::open(5).await;
+    let shop = Shop::open().await;
     for (node, key) in [(0, "k"), (1, "\"k\"")] {
         let senders = [
             shop.client(node, "user", "ann"),
@@ -73,24 +70,4 @@ async fn each_sender_of_one_key_gets_a_write_of_its_own_and_its_repeats_get_that
         let namesake = shop.client(node, "server", "edge").with("idempotency-key", key);
         assert_eq!(namesake.send("POST", "/v1/objects/vouchers/v@a/claim", "").await.result(), 5);
     }
-}
-
-#[tokio::test]
-async fn a_key_from_before_the_upgrade_is_neither_applied_again_nor_shown_to_anyone() {
-    let shop = Shop::open(4).await;
-    let [ann, bob] = ["ann", "bob"].map(|name| shop.client(0, "user", name));
-    assert_eq!([claim(&ann, "old").await, claim(&ann, "old").await], [1, 1]);
-
-    let admin = shop.client(0, "admin", "root");
-    apply(&admin, ConfigChange::Map(MapChange::RaiseWireVersion(5))).await;
-    eventually("the gateway has it", async || claim(&ann, "old").await != 1).await;
-
-    for sender in [&ann, &bob] {
-        let problem = claim(sender, "old").await;
-        assert_eq!(
-            json!([problem["code"], problem["outcome"]]),
-            json!(["key_ambiguous", "unknown"])
-        );
-    }
-    assert_eq!([claim(&ann, "new").await, claim(&bob, "new").await], [2, 3]);
 }

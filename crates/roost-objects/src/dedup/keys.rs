@@ -76,18 +76,17 @@ impl Replaced {
 
 impl KeyRow {
     /// A key belongs to its caller, so nobody can guess their way to another's answer.
-    pub fn of(txn: &Txn<'_>, request: &Request) -> Option<Self> {
-        Self::of_caller(txn, request, &request.caller)
+    pub fn of(request: &Request) -> Option<Self> {
+        Self::of_caller(request, &request.caller)
     }
 
-    fn of_caller(txn: &Txn<'_>, request: &Request, caller: &Caller) -> Option<Self> {
+    fn of_caller(request: &Request, caller: &Caller) -> Option<Self> {
         let key = request.key.as_ref()?;
         let trimmed = key.trimmed_name();
-        // An owner of the last release would look only for the padded name.
-        let text = if txn.cx.map.wire_5_in_force() { trimmed.clone() } else { key.name() };
-        let others = [key.text.as_str(), &trimmed].into_iter().filter(|other| *other != text);
-        let other_names = others.map(|other| name_of(caller, other)).collect();
-        let name = name_of(caller, &text);
+        // Releases before 0.2.0 stored a key with its padding.
+        let padded = Some(key.text.as_str()).filter(|text| *text != trimmed);
+        let other_names = padded.into_iter().map(|text| name_of(caller, text)).collect();
+        let name = name_of(caller, &trimmed);
         Some(Self { name, other_names, sequence: key.sequence, earlier: None })
     }
 }
@@ -149,9 +148,7 @@ pub fn recall_key(
     request: &Request,
     key: &mut KeyRow,
 ) -> Result<Option<Answer>, Problem> {
-    if request.has_shared_key()
-        && (txn.cx.map.wire_5_in_force() || find_key(txn, object, &scope_mark()).is_some())
-    {
+    if request.has_shared_key() {
         // Its gateway has yet to hear of the upgrade, and another may have sent the key with a scope.
         return Err(Problem::Unavailable);
     }
@@ -159,8 +156,7 @@ pub fn recall_key(
         return Ok(Some(answer));
     }
     // A record in the shared scope may be of this write, or hold another user's answer.
-    let shared =
-        request.unscoped_caller().and_then(|caller| KeyRow::of_caller(txn, request, &caller));
+    let shared = request.unscoped_caller().and_then(|caller| KeyRow::of_caller(request, &caller));
     let Some(mut shared) = shared else { return Ok(None) };
     recall_row(txn, object, request, &mut shared)?.map_or(Ok(None), |_| Err(Problem::KeyAmbiguous))
 }

@@ -61,15 +61,12 @@ impl Newborns {
 impl Migrations<'_, '_> {
     pub(super) fn queue_newborn(&mut self, key: &ObjectKey, shard: ShardId) {
         self.state.newborns.add(key.clone(), shard, self.txn.cx.now.instant);
-        // The last release would leave these rows behind for ever.
-        if self.txn.cx.map.wire_5_in_force() {
-            self.txn.put(&NEWBORNS, key.as_bytes().clone(), &shard);
-        }
+        self.txn.put(&NEWBORNS, key.as_bytes().clone(), &shard);
     }
 
     /// The object no longer waits, if it did.
     pub fn unqueue_newborn(&mut self, key: &ObjectKey) {
-        if self.state.newborns.targets.remove(key).is_some() && self.txn.cx.map.wire_5_in_force() {
+        if self.state.newborns.targets.remove(key).is_some() {
             self.txn.remove(&NEWBORNS, key.as_bytes().clone());
         }
     }

@@ -172,9 +172,7 @@ impl LifespanSweep {
                 Some(Note { spans: Lifespans(longest.collect()), stage })
             }
             // A new shard: what comes to it may have been written before the last agreement.
-            (None, None) if txn.cx.map.wire_5_in_force() => {
-                Some(Note { spans: Lifespans(BTreeMap::new()), stage })
-            }
+            (None, None) => Some(Note { spans: Lifespans(BTreeMap::new()), stage }),
             _ => None,
         };
         if let Some(note) = note.filter(|note| self.note.as_ref() != Some(note)) {

@@ -247,7 +247,8 @@ impl Tasks<'_, '_> {
     pub fn post(&mut self, mail: Mail) {
         let to = mail.to.clone();
         let is_first = !self.state.addressing.receivers.contains_key(&to);
-        if let Some(shard) = is_first.then(|| self.shard_without_asking(&to)).flatten() {
+        if is_first && next_shard(self.txn, &to).is_none() {
+            let shard = self.txn.shard;
             self.channels.send_record(self.txn, shard, &ChannelRecord::Mail(mail));
             return;
         }
@@ -293,14 +294,6 @@ impl Tasks<'_, '_> {
             self.begin_round(to);
         }
         if is_doubtful { MailRoom::None } else { MailRoom::Unknown }
-    }
-
-    fn shard_without_asking(&self, to: &ObjectKey) -> Option<ShardId> {
-        match next_shard(self.txn, to) {
-            None => Some(self.txn.shard),
-            // The last release cannot be asked, so until it is gone mail goes from shard to shard.
-            next => next.filter(|_| !self.txn.cx.map.wire_5_in_force()),
-        }
     }
 
     /// Returns how long the answers may take.

@@ -7,12 +7,11 @@
 use bytes::Bytes;
 use roost_sdk::runtime::{Call, Failure, Message};
 use roost_storage::Patch;
-use roost_types::cluster::Slot;
 use roost_types::ids::ObjectKey;
 
 use super::Tasks;
 use super::queue::Task;
-use crate::messages::{ChannelRecord, Mail, MailContents, MailItem, MailSender};
+use crate::messages::{Mail, MailContents, MailItem, MailSender};
 use crate::object::Object;
 use crate::rows::{AWAITED, Lineage, LineageStep, PatchExt, RowsExt, UNSENT, decode, row};
 
@@ -111,13 +110,7 @@ impl Tasks<'_, '_> {
     }
 
     pub(super) fn dispatch(&mut self, to: &ObjectKey, contents: MailContents) {
-        let (mail, map) = (Mail { to: to.clone(), contents }, &self.txn.cx.map);
-        if map.wire_5_in_force() {
-            return self.post(mail);
-        }
-        // The last release cannot be asked where an object is, so this has to be a guess.
-        let shard = self.state.addressing.hint(to).unwrap_or_else(|| map.registrar(Slot::of(to)));
-        self.channels.send_record(self.txn, shard, &ChannelRecord::Mail(mail));
+        self.post(Mail { to: to.clone(), contents });
     }
 
     pub fn open_mail(&mut self, object: &mut Object, contents: MailContents) {

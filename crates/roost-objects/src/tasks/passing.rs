@@ -32,9 +32,7 @@ fn passing_row(receiver: &ObjectKey) -> Bytes {
 impl Tasks<'_, '_> {
     /// Tells `sender` that its batch waits behind a failed message. It may be told many times.
     pub(super) fn report_held_up(&mut self, object: &Object, sender: &ObjectKey) {
-        if self.txn.cx.map.wire_5_in_force() {
-            self.dispatch(sender, MailContents::HeldUp(self.sender(object)));
-        }
+        self.dispatch(sender, MailContents::HeldUp(self.sender(object)));
     }
 
     pub(super) fn on_held_up(&mut self, object: &mut Object, to: &ObjectKey) {

@@ -170,8 +170,7 @@ impl<'a> Leader<'a> {
         let has_room = |it: &&FollowerProgress| {
             !it.is_short_of_room && self.member.state.log().membership().learner != Some(it.node)
         };
-        !cx.map.wire_5_in_force()
-            || !is_short && !followers().any(|it| it.is_short_of_room)
+        !is_short && !followers().any(|it| it.is_short_of_room)
             || usize::from(!is_short) + followers().filter(has_room).count() >= QUORUM
     }
 

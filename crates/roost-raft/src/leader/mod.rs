@@ -280,7 +280,7 @@ impl Leadership {
             }
         }
         self.replicate(cx, host, member, due);
-        if due.heartbeat && cx.map.wire_5_in_force() {
+        if due.heartbeat {
             self.inform_drained(cx.now.instant, host, member);
         }
         if let Some(successor) =

@@ -46,26 +46,26 @@ impl Confirmation {
         named_by.is_some_and(|index| index <= state.durable())
     }
 
-    pub fn on_vouched(&mut self, cx: &Context, state: &PersistentState, attester: NodeId) {
+    pub fn on_vouched(&mut self, state: &PersistentState, attester: NodeId) {
         if let Self::Pending { vouchers, .. } = self
             && state.receipts().contains_key(&attester)
         {
             vouchers.insert(attester);
-            self.count_vouchers(cx, state);
+            self.count_vouchers(state);
         }
     }
 
-    pub fn on_seconded(&mut self, cx: &Context, state: &PersistentState, voter: NodeId) {
+    pub fn on_seconded(&mut self, state: &PersistentState, voter: NodeId) {
         if let Self::Pending { seconders, .. } = self {
             seconders.insert(voter);
-            self.count_vouchers(cx, state);
+            self.count_vouchers(state);
         }
     }
 
     /// Two vouchers may both have been declared lost without knowing it. A third peer would know.
-    fn count_vouchers(&mut self, cx: &Context, state: &PersistentState) {
+    fn count_vouchers(&mut self, state: &PersistentState) {
         let Self::Pending { vouchers, seconders, .. } = self else { return };
-        let is_seconded = vouchers.union(seconders).count() >= QUORUM || !cx.map.wire_5_in_force();
+        let is_seconded = vouchers.union(seconders).count() >= QUORUM;
         let is_vouched = vouchers.len() >= vouchers_needed(state.receipts().len());
         if is_vouched && is_seconded && !state.receipts().is_empty() {
             assert!(state.is_whole(), "receipts are dropped with the rows");

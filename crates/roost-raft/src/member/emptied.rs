@@ -32,7 +32,7 @@ impl EmptiedMark {
         state: &mut PersistentState,
     ) {
         self.is_in_memory |= has_no_log(cx, state);
-        if self.is_in_memory && !state.was_emptied() && cx.map.wire_5_in_force() {
+        if self.is_in_memory && !state.was_emptied() {
             state.record(storage, StateChange::Emptied(true));
         }
     }

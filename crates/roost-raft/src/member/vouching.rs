@@ -35,7 +35,7 @@ impl Member {
             for (&attester, &receipt) in self.state.receipts() {
                 self.send(host, attester, Rpc::Stop(StopMessage::Resuming(receipt)));
             }
-            if !self.state.receipts().is_empty() && cx.map.wire_5_in_force() {
+            if !self.state.receipts().is_empty() {
                 let voters = &self.state.log().membership().voters;
                 for &voter in voters.iter().filter(|&&voter| voter != cx.me) {
                     let question = StopMessage::Seconding { voters: voters.clone() };
@@ -65,7 +65,7 @@ impl Member {
                 vouches.then_some(StopMessage::Vouched(from.incarnation))
             }
             StopMessage::Vouched(incarnation) if incarnation == cx.incarnation => {
-                return self.confirmation.on_vouched(cx, &self.state, from.node);
+                return self.confirmation.on_vouched(&self.state, from.node);
             }
             StopMessage::Seconding { voters } => {
                 let fenced = voters.iter().filter(|&&voter| roster::is_lost(&cx.map, voter));
@@ -73,7 +73,7 @@ impl Member {
                 seconds.then_some(StopMessage::Seconded(from.incarnation))
             }
             StopMessage::Seconded(incarnation) if incarnation == cx.incarnation => {
-                return self.confirmation.on_seconded(cx, &self.state, from.node);
+                return self.confirmation.on_seconded(&self.state, from.node);
             }
             StopMessage::Vouched(_) | StopMessage::Seconded(_) => None,
             StopMessage::Attested(..) | StopMessage::Noted(..) => None,

@@ -193,7 +193,7 @@ impl Follower {
             let (grant, draining, limping) = (self.grant, host.draining, host.peers.is_limping());
             let reply = AppendReply { grant, confirmed, draining, limping, has, missed };
             member.send(host, self.leader, Rpc::AppendReply(reply));
-            if host.storage.room() != Room::Ample && cx.map.wire_5_in_force() {
+            if host.storage.room() != Room::Ample {
                 member.send(host, self.leader, Rpc::ShortOfRoom);
             }
         }

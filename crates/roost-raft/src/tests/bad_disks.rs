@@ -227,9 +227,8 @@ fn fenced_attesters_do_not_confirm_a_whole_old_folder() {
 }
 
 /// As above, but nodes 0 and 4 both come back with their whole folders from the time of the stop.
-fn fenced_attesters_confirm_beside_an_old_folder(wire_version: u16, returning: &[u32]) -> bool {
+fn fenced_attesters_confirm_beside_an_old_folder(returning: &[u32]) -> bool {
     let mut rig = Rig::serving(7, 1, 1);
-    Arc::make_mut(&mut rig.map).wire_version = wire_version;
     rig.restart_all();
     rig.run_until(ms(10_000), Rig::is_well);
     rig.run_for(ms(2000));
@@ -257,16 +256,7 @@ fn fenced_attesters_confirm_beside_an_old_folder(wire_version: u16, returning: &
 #[test]
 #[should_panic(expected = "KNOWN BUG")]
 fn known_bug_fenced_attesters_do_not_confirm_two_whole_old_folders() {
-    assert!(!fenced_attesters_confirm_beside_an_old_folder(5, &[0]));
-    let counts = fenced_attesters_confirm_beside_an_old_folder(5, &[0, 4]);
-    assert!(!counts, "KNOWN BUG: an old disk counts");
-}
-
-// The stop was before `finish-upgrade`, so the folder asks for no seconder.
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_fenced_attesters_do_not_confirm_a_whole_folder_from_before_the_upgrade() {
-    assert!(!fenced_attesters_confirm_beside_an_old_folder(5, &[0]));
-    let counts = fenced_attesters_confirm_beside_an_old_folder(4, &[0]);
+    assert!(!fenced_attesters_confirm_beside_an_old_folder(&[0]));
+    let counts = fenced_attesters_confirm_beside_an_old_folder(&[0, 4]);
     assert!(!counts, "KNOWN BUG: an old disk counts");
 }

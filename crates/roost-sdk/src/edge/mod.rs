@@ -112,7 +112,13 @@ impl Edge {
     }
 
     /// As [`Turn::is_upgrade_finished`](crate::Turn::is_upgrade_finished).
+    #[deprecated(note = "always true; for a change that ships with 0.3, use `is_upgraded_to_0_3`")]
     pub fn is_upgrade_finished(&self) -> bool {
+        true
+    }
+
+    /// As [`Turn::is_upgraded_to_0_3`](crate::Turn::is_upgraded_to_0_3).
+    pub fn is_upgraded_to_0_3(&self) -> bool {
         !self.objects.gaps().is_upgrading
     }
 

@@ -142,7 +142,7 @@ impl Gaps {
     /// ran it. That release asked for no retiring, and would have run the work without the member.
     pub(super) fn was_dropped_earlier(&self, work: &str, views: &Views, member: &Suspect) -> bool {
         self.inherited_work.contains(work)
-            && (self.is_upgrading || member.is_null || !views.hides(member))
+            && (member.is_null || !views.hides(member))
             && !self.anywhere.has(&member.name)
     }
 

@@ -36,13 +36,6 @@ impl ShapeRecord {
         }
     }
 
-    /// Whether the build has a member that is retired.
-    pub fn would_bring_back(&self, build: &Manifest) -> bool {
-        let mut with_it = self.clone();
-        with_it.recall(build, &BTreeSet::new());
-        with_it.retired != self.retired
-    }
-
     /// What to import in order to retire a member that [`Self::retire`] does not know, if rows or
     /// work that no details describe could hold it.
     pub fn retirement_of_unseen(&self, path: &str) -> Option<Self> {

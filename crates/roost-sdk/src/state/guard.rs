@@ -81,9 +81,7 @@ impl Guard {
         let is_back = |it: &Suspect| {
             views.paths_of(it, &within).iter().any(|path| gaps.returns.is_back(path, &it.siblings))
         };
-        // The last release reads past a member that is merely gone, and so does an upgrade from it.
-        let is_readable = |it: &Suspect| gaps.is_upgrading && !trip.may_misread(it, views);
-        if let Some(path) = find(&|it| may_be_renamed(it) && !it.is_null && !is_readable(it)) {
+        if let Some(path) = find(&|it| may_be_renamed(it) && !it.is_null) {
             stop(path);
         }
         if let Some(path) = find(&|it| {

@@ -66,25 +66,22 @@ const OLD_HOLD: &str = r#"{"hold":{"seat":7,"source":"web"}}"#;
 
 struct Cluster {
     record: ShapeRecord,
-    is_upgrading: bool,
 }
 
 impl Cluster {
     fn of_last_release(builds: &[App]) -> Self {
         let mut record = ShapeRecord::default();
         builds.iter().for_each(|build| record.admit(&build.manifest()).unwrap());
-        Self { record, is_upgrading: true }
+        Self { record }
     }
 
     fn finish_upgrade(&mut self, running: &App) {
-        self.is_upgrading = false;
         self.record.add_running(&running.description());
     }
 
     /// Whether the method runs, as a timer. If not, it waits.
     fn runs(&self, build: &App, method: &str, args: &'static str) -> bool {
-        let mut gaps = self.record.gaps_of(&build.description());
-        gaps.is_upgrading = self.is_upgrading;
+        let gaps = self.record.gaps_of(&build.description());
         match invoke(build, &Arc::new(gaps), ROWS, method, args) {
             Ok(_) => true,
             Err(Failure::BadArguments(why)) if why.contains("lacks the member") => false,
@@ -163,7 +160,7 @@ fn work_with_a_member_that_the_app_dropped_under_the_last_release_runs() {
 
     let mut restored = ShapeRecord::default();
     restored.deploy(&plain::app().description()).unwrap();
-    let mut restored = Cluster { record: restored, is_upgrading: false };
+    let mut restored = Cluster { record: restored };
     assert!(!restored.runs(&plain::app(), "lapse", OLD_HOLD), "no build can have dropped it");
     restored.record.import(&cluster.record).unwrap();
     assert!(restored.runs(&plain::app(), "lapse", OLD_HOLD));
@@ -192,9 +189,9 @@ fn old_work_with_one_member_dropped_and_another_added_is_freed_in_the_upgrade_by
 }
 
 #[test]
-fn a_row_with_a_hidden_member_that_was_dropped_is_read_in_the_upgrade_and_freed_by_retiring() {
+fn a_row_with_a_hidden_member_that_was_dropped_waits_and_is_freed_by_retiring() {
     let mut cluster = Cluster::of_last_release(&[plain::app()]);
-    assert!(cluster.runs(&plain::app(), "has_order", "{}"));
+    assert!(!cluster.runs(&plain::app(), "has_order", "{}"));
     assert!(!cluster.runs(&with_channel::app(), "has_order", "{}"));
     cluster.finish_upgrade(&plain::app());
     assert!(!cluster.runs(&plain::app(), "pay_again", "{}"));
@@ -255,8 +252,7 @@ fn read_after(builds: &[App], retired: &[&'static str], row: &'static str) -> Op
     let (mut record, last) = (Cluster::of_last_release(builds).record, builds.last().unwrap());
     retired.iter().for_each(|path| assert!(record.retire(path)));
     builds.iter().for_each(|it| record.recall(&it.manifest(), &retired.iter().copied().collect()));
-    let mut gaps = record.gaps_of(&last.description());
-    gaps.is_upgrading = true;
+    let gaps = record.gaps_of(&last.description());
     let read = invoke(last, &Arc::new(gaps), &[("order\0", row)], "order", "{}");
     read.inspect_err(|why| assert!(why.to_string().contains("lacks the member"), "{why}")).ok()
 }
@@ -306,7 +302,7 @@ fn an_import_retires_no_hidden_member_that_is_in_use() {
         let [mut here, mut there] = [(); 2].map(|()| {
             let mut record = ShapeRecord::default();
             record.deploy(&sourced::app().description()).unwrap();
-            Cluster { record, is_upgrading: false }
+            Cluster { record }
         });
         there.record.deploy(&plain::app().description()).unwrap();
         if is_retired_there {
@@ -324,10 +320,9 @@ fn an_import_retires_no_hidden_member_that_is_in_use() {
     assert!(keeps_member(true), "the rollback erases the member");
 }
 
-// Before `finish-upgrade`, a newer build adds two members to a variant that has no schema.
+// A newer build adds two members to a variant that has no schema.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_two_new_members_of_a_strict_variant_do_not_make_it_another_in_the_upgrade() {
+fn two_new_members_of_a_strict_variant_do_not_make_it_another_in_the_upgrade() {
     let builds = [reader! {
         #[derive(Debug, Serialize, Deserialize)]
         #[serde(deny_unknown_fields)]
@@ -339,5 +334,5 @@ fn known_bug_two_new_members_of_a_strict_variant_do_not_make_it_another_in_the_u
     }];
     assert_eq!(read_after(&builds, &[], r#"{"cents":9,"note":1}"#), None);
     let read = read_after(&builds, &[], r#"{"cents":9,"note":1,"tip":2}"#);
-    assert!(read.as_ref().is_none_or(|it| it.starts_with(b"\"Paid")), "KNOWN BUG: it is {read:?}");
+    assert!(read.as_ref().is_none_or(|it| it.starts_with(b"\"Paid")), "it is {read:?}");
 }

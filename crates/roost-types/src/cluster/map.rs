@@ -99,9 +99,9 @@ pub struct ShardInfo {
 
 impl ClusterMap {
     /// Whether every node has this release, for good. Until then, nodes send and store only what
-    /// the last one reads: wire version 4, disk format 3, configuration format 2 and backup format 2.
-    pub fn wire_5_in_force(&self) -> bool {
-        self.wire_version >= 5
+    /// 0.2.0 reads: wire version 5, disk format 4, configuration format 3 and backup format 3.
+    pub fn wire_6_in_force(&self) -> bool {
+        self.wire_version >= 6
     }
 
     pub fn site(&self, site: SiteId) -> &SiteInfo {

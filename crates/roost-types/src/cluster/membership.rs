@@ -186,8 +186,7 @@ impl ClusterMap {
         let has_served = |it: ShardId| {
             self.shard(it).was_enlisted || self.founding_shards.iter().any(|all| all.contains(&it))
         };
-        self.wire_5_in_force()
-            && !self.is_in_service(node)
+        !self.is_in_service(node)
             && !self.own_shards(node).any(has_served)
             && self.own_shards(node).any(|shard| self.is_live(shard))
     }

@@ -229,10 +229,12 @@ pub async fn released_cluster(mode: &str) -> Cluster {
         config[part] = today[part].clone();
     }
     config["mode"] = mode.into();
+    config["map"]["wire_version"] = 5.into();
     for name in NYC {
         fs::write(cluster.dir().join(name).join(CONFIG_FILE), config.to_string()).unwrap();
         fs::remove_dir_all(cluster.data_dir(name)).unwrap();
         copy_folder(&Path::new(RELEASED).join(name), &cluster.data_dir(name));
+        fs::write(cluster.data_dir(name).join("adopt"), "").unwrap();
     }
     cluster
 }
@@ -287,17 +289,4 @@ async fn a_cluster_of_the_first_release_opens_whole_and_takes_the_shapes_of_its_
     assert!(
         refusal_of(&mut cluster, "nyc1-0", "first").await.contains("lacks the class `seatmap`")
     );
-}
-
-#[tokio::test]
-async fn a_running_build_adds_its_details_once_the_upgrade_is_finished_and_not_before() {
-    let mut cluster = released_cluster("production").await;
-    cluster.start(&NYC);
-    cluster.renew_token().await;
-    cluster.until_healthy(&NYC).await;
-    let config = cluster.dir().join("nyc1-0").join(CONFIG_FILE);
-    let has_details = || fs::read_to_string(&config).unwrap().contains("\"details\"");
-    assert!(!has_details(), "the last release could not read them");
-    cluster.roost(&["finish-upgrade"]).await.ok();
-    until("the details are on record", async || has_details().then_some(())).await;
 }

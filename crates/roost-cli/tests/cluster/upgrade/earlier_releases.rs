@@ -1,4 +1,4 @@
-//! The real binaries of the two earlier releases, under load, on their way to this one.
+//! The real binary of the last release, under load, on its way to this one.
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -6,11 +6,10 @@ use serde_json::{Value, json};
 use super::queued_sale;
 use crate::harness::{Cluster, NYC, ROOST, Writers, call, read, until};
 
-async fn founded_by(variable: &str) -> Cluster {
+async fn founded_by_last_release() -> Cluster {
     let mut cluster = Cluster::empty();
-    cluster.binary = std::env::var(variable).expect("scripts/test names the binary");
+    cluster.binary = std::env::var("ROOST_LAST").expect("scripts/test names the binary");
     cluster.run_production().await;
-    add_tenants_key(&cluster).await;
     cluster
 }
 
@@ -80,22 +79,11 @@ fn everywhere(disk: u8, config: u8) -> Vec<(String, Value)> {
     vec![(format!("roost disk format {disk}\n"), config.into()); NYC.len()]
 }
 
-/// Both releases add it with no audience.
-async fn add_tenants_key(cluster: &Cluster) {
-    let x = "A".repeat(43);
-    let file = cluster.dir().join("login.json");
-    let jwk = json!({"kid": "login", "kty": "OKP", "crv": "Ed25519", "x": x});
-    std::fs::write(&file, jwk.to_string()).unwrap();
-    cluster.roost(&["key", "add", "default", file.to_str().unwrap()]).await.ok();
-}
-
 async fn finish_upgrade(cluster: &Cluster) {
-    let unasked = cluster.roost(&["finish-upgrade"]).await.error();
-    assert!(unasked.contains(r#"["login"] accept tokens with no `aud`"#), "{unasked}");
-    assert_eq!(formats(cluster), everywhere(3, 2));
-    let finished = cluster.roost(&["finish-upgrade", "--tokens-have-audience"]).await.ok();
-    assert!(finished.contains("Wire version 5 is in force"));
-    let is_marked = async || (formats(cluster) == everywhere(4, 3)).then_some(());
+    assert_eq!(formats(cluster), everywhere(4, 3));
+    let finished = cluster.roost(&["finish-upgrade"]).await.ok();
+    assert!(finished.contains("Wire version 6 is in force"));
+    let is_marked = async || (formats(cluster) == everywhere(5, 4)).then_some(());
     until("every node has the new formats", is_marked).await;
 }
 
@@ -116,7 +104,7 @@ fn assert_all_was_understood(cluster: &Cluster) {
 #[tokio::test]
 #[ignore = "needs the last release's binary, which scripts/test builds"]
 async fn the_last_release_works_beside_this_one_and_can_return_until_the_upgrade_is_finished() {
-    let mut cluster = founded_by("ROOST_LAST").await;
+    let mut cluster = founded_by_last_release().await;
     let (last, writers) = (cluster.binary.clone(), open_sale(&cluster).await);
 
     roll_out(&mut cluster, &writers, &NYC[..3], ROOST).await;
@@ -133,9 +121,6 @@ async fn the_last_release_works_beside_this_one_and_can_return_until_the_upgrade
     roll_out(&mut cluster, &writers, &NYC, &last).await;
     sell(&cluster, 3).await;
     roll_out(&mut cluster, &writers, &NYC, ROOST).await;
-    cluster.binary.clone_from(&last);
-    assert!(cluster.roost(&["finish-upgrade"]).await.error().contains("no `aud`"));
-    cluster.binary = ROOST.into();
     finish_upgrade(&cluster).await;
     sell(&cluster, 4).await;
     assert_hall_is_guarded(&cluster).await;
@@ -151,79 +136,17 @@ async fn the_last_release_works_beside_this_one_and_can_return_until_the_upgrade
     writers.verify(&cluster.client("nyc5-0")).await;
     cluster.kill(&NYC).await;
 
-    let (mut by_last, by_this) = tokio::join!(founded_by("ROOST_LAST"), Cluster::production());
+    let (by_last, by_this) = tokio::join!(founded_by_last_release(), Cluster::production());
     for restored in [&by_last, &by_this] {
         restored.roost(&["import", &export]).await.ok();
         assert_sold(restored, 2).await;
-    }
-    // Its owners do not say whether this file filled an id, so this release's command cannot either.
-    by_last.binary = ROOST.into();
-    assert!(by_last.roost(&["import", &export]).await.error().contains("cannot vouch for"));
-}
-
-#[tokio::test]
-#[ignore = "needs the first release's binary, which scripts/test builds"]
-async fn the_first_release_stops_under_load_and_starts_as_this_one() {
-    let mut cluster = founded_by("ROOST_FIRST").await;
-    let writers = open_sale(&cluster).await;
-    writers.make_progress(20).await;
-
-    cluster.end(&NYC, Signal::TERM).await;
-    cluster.binary = ROOST.into();
-    cluster.start(&NYC);
-    cluster.until_healthy(&NYC).await;
-    writers.make_progress(20).await;
-    sell(&cluster, 1).await;
-    finish_upgrade(&cluster).await;
-
-    cluster.kill(&NYC).await;
-    cluster.start(&NYC);
-    writers.make_progress(20).await;
-    sell(&cluster, 2).await;
-    assert_hall_is_guarded(&cluster).await;
-    assert_all_was_understood(&cluster);
-    writers.verify(&cluster.client("nyc1-0")).await;
-}
-
-/// Two ids are in use on the last release. Its own command imports one of them, and this release's
-/// the other. Both imports are run again after the upgrade.
-#[tokio::test]
-#[ignore = "needs the last release's binary, which scripts/test builds"]
-async fn an_import_that_the_last_release_left_short_succeeds_only_once_all_is_in() {
-    let (source, mut cluster) = tokio::join!(founded_by("ROOST_LAST"), founded_by("ROOST_LAST"));
-    let mut exports = Vec::new();
-    for (id, binary) in [("ann", cluster.binary.clone()), ("bob", ROOST.into())] {
-        for (cluster, item) in [(&source, "ticket"), (&cluster, "poster")] {
-            call(&cluster.client("nyc1-0"), "cart", id, "add", json!({"item": item, "qty": 1}))
-                .await;
-        }
-        let export = source.dir().join(id).display().to_string();
-        source.roost(&["export", &export]).await.ok();
-        cluster.binary = binary;
-        assert_eq!(cluster.roost(&["import", &export]).await.has_succeeded(), id == "ann");
-        exports.push(export);
-    }
-
-    cluster.end(&NYC, Signal::TERM).await;
-    cluster.start(&NYC);
-    cluster.until_healthy(&NYC).await;
-    finish_upgrade(&cluster).await;
-    let client = cluster.client("nyc1-0");
-    for id in ["ann", "bob"] {
-        let error = cluster.roost(&["import", &exports[0]]).await.error();
-        assert!(error.contains("cart/ann") && error.contains("unproven"), "{error}");
-        client.object("cart", id).delete().await.unwrap();
-    }
-    cluster.roost(&["import", &exports[1]]).await.ok();
-    for id in ["ann", "bob"] {
-        assert!(read::<Value>(&client, "cart", id, "items").await.get("ticket").is_some());
     }
 }
 
 #[tokio::test]
 #[ignore = "needs the last release's binary, which scripts/test builds"]
 async fn a_finished_clusters_export_waits_for_the_upgrade_to_be_finished() {
-    let (source, mut standby) = tokio::join!(Cluster::production(), founded_by("ROOST_LAST"));
+    let (source, mut standby) = tokio::join!(Cluster::production(), founded_by_last_release());
     call(&source.client("nyc1-0"), "seatmap", "hall", "create", json!({"seats": 3})).await;
     let export = source.dir().join("export").display().to_string();
     source.roost(&["export", &export]).await.ok();

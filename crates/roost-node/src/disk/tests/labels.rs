@@ -20,10 +20,10 @@ fn used_by(claim: &Claim) -> TempDir {
 }
 
 fn before_upgrade() -> Claim {
-    Claim { is_upgraded: false, ..claim() }
+    Claim { format: 4, ..claim() }
 }
 
-/// As the last release leaves it.
+/// As releases before 0.2.0 leave it.
 fn unlabelled() -> TempDir {
     let folder = used_by(&before_upgrade());
     for label in ["log/label", "store/label"] {
@@ -83,16 +83,19 @@ fn a_flipped_bit_in_a_label_is_damage_and_not_another_owner() {
 }
 
 #[test]
-fn an_earlier_releases_data_is_adopted_by_the_upgrade_and_later_only_on_an_operators_word() {
-    let folder = unlabelled();
+fn the_format_rises_only_once_the_upgrade_is_finished() {
+    let folder = used_by(&before_upgrade());
     assert!(is_founded(&disk::open(folder.path(), &before_upgrade(), drop, Ok).unwrap().1));
     let format = || fs::read_to_string(folder.path().join("format")).unwrap();
-    assert_eq!(format(), "roost disk format 3\n", "the last release can still open it");
+    assert_eq!(format(), "roost disk format 4\n", "the last release can still open it");
     assert!(is_founded(&open(folder.path(), drop).unwrap().1));
-    assert_eq!(format(), "roost disk format 4\n");
+    assert_eq!(format(), "roost disk format 5\n");
     drop(disk::open(folder.path(), &before_upgrade(), drop, Ok).unwrap());
-    assert_eq!(format(), "roost disk format 4\n", "an old configuration does not lower it");
+    assert_eq!(format(), "roost disk format 5\n", "an old configuration does not lower it");
+}
 
+#[test]
+fn data_with_no_label_is_adopted_only_on_an_operators_word() {
     let late = unlabelled();
     assert!(matches!(refusal(late.path()), DiskError::Unlabelled { .. }));
     fs::write(late.path().join("adopt"), "").unwrap();

@@ -20,7 +20,7 @@ const EVERYTHING: KeyRange<'static> = (Bound::Unbounded, Bound::Unbounded);
 
 fn claim() -> Claim {
     let owner = Owner { cluster: "ours".into(), node: NodeId(0), name: "nyc-0".into() };
-    Claim { owner, is_upgraded: true }
+    Claim { owner, format: roost_core::codec::DISK_FORMAT }
 }
 
 fn found(path: &Path, preamble: Bytes) -> Result<(), DiskError> {

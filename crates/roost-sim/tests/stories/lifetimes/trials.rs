@@ -1,16 +1,14 @@
 //! A shorter `expire_after` that only some nodes have deletes nothing that they did not write.
 
 use roost_core::ids::NodeId;
-use roost_core::storage::Space;
 use roost_sdk::{App, Class};
-use roost_sim::{Seed, Sim, metros, object_key, secs};
+use roost_sim::{Sim, object_key, secs};
 use serde_json::{Value, json};
 
 use super::expiry::{
     HourCode, LastingCode, ShortCode, code, guess_wrong, issued_under, move_to, secret,
 };
-use crate::failed_work::deploy;
-use crate::raw::{read, rows_in, write};
+use crate::raw::{read, write};
 
 /// Gives the build to every node but one, which has no objects.
 fn deploy_to_most<Build: Class>(sim: &mut Sim) {
@@ -47,13 +45,6 @@ fn assert_kept_through_a_refusal(sim: &mut Sim) {
     assert_eq!(secret(sim), 4711);
 }
 
-fn before_finish_upgrade<Build: Class>() -> Sim {
-    let mut sim = Sim::under_wire_4(Seed(7), &metros(&[5, 5]));
-    deploy(&mut sim, App::new().with_class::<Build>());
-    issue(&mut sim);
-    sim
-}
-
 #[test]
 fn an_added_node_keeps_the_old_objects_that_come_to_it() {
     let mut sim = issued_under::<LastingCode>();
@@ -75,26 +66,6 @@ fn an_added_node_keeps_the_old_objects_that_come_to_it() {
         sim.run_for(secs(1));
     }
     assert!(has_had_some);
-}
-
-#[test]
-fn a_trial_before_finish_upgrade_keeps_old_objects() {
-    for mut sim in [before_finish_upgrade::<LastingCode>(), before_finish_upgrade::<HourCode>()] {
-        try_short_span(&mut sim);
-        assert_kept_through_a_refusal(&mut sim);
-        move_to(&mut sim, "lon1");
-        assert_eq!(secret(&mut sim), 4711);
-    }
-}
-
-#[test]
-fn a_write_before_finish_upgrade_expires_wherever_it_goes() {
-    let mut sim = before_finish_upgrade::<HourCode>();
-    move_to(&mut sim, "lon1");
-    deploy(&mut sim, App::new().with_class::<HourCode>());
-    assert_eq!(secret(&mut sim), 4711);
-    sim.set_time(3_700_000);
-    assert_eq!(secret(&mut sim), Value::Null);
 }
 
 #[test]
@@ -163,26 +134,4 @@ fn what_a_longer_span_wrote_expires_once_its_deploy_is_taken_back() {
     }
     sim.run_for(secs(10));
     assert_eq!(secret(&mut sim), Value::Null);
-}
-
-// The interim release, which may return, expires an object only by its alarm.
-#[test]
-fn an_old_object_keeps_an_alarm_before_finish_upgrade() {
-    let mut sim = before_finish_upgrade::<LastingCode>();
-    deploy(&mut sim, App::new().with_class::<ShortCode>());
-    guess_wrong(&mut sim, 1);
-    sim.run_for(secs(1800));
-    assert_eq!(secret(&mut sim), 4711);
-    assert!(rows_in(&sim, &Space(b"A"[..].into())) > 0, "no shard has an alarm");
-}
-
-// The code's last write recorded no span, as those of the interim release do not.
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_an_old_object_expires_before_finish_upgrade_once_every_node_has_the_span() {
-    let mut sim = before_finish_upgrade::<LastingCode>();
-    deploy(&mut sim, App::new().with_class::<ShortCode>());
-    sim.run_for(secs(120));
-    let secret = secret(&mut sim);
-    assert!(secret.is_null(), "KNOWN BUG: a code that lasts 3 s is {secret} after 2 minutes");
 }
