@@ -9,11 +9,14 @@ use crate::client::Client;
 use crate::cluster::Cluster;
 use crate::tokens::{Signer, bearing};
 
+const UUID: &str = "8e03978e-40d5-43e8-bc93-6894a57f9324";
+
 pub fn add_to(app: App) -> App {
     app.with_class::<Vouchers>().with_route(
         Route::post("/claim").public(),
         |edge: Edge| async move {
             let key = edge.request().headers()["idempotency-key"].to_str().unwrap();
+            let key = [edge.request().uri().query().unwrap_or_default(), key].concat();
             Ok(edge::json(&edge.call("v@a", Vouchers::CALL.claim()).trusted().key(key).await?))
         },
     )
@@ -55,9 +58,22 @@ async fn claim(client: &Client, key: &str) -> Value {
 }
 
 #[tokio::test]
+async fn visitors_get_no_write_under_a_key_that_two_of_them_might_choose() {
+    let cluster = Cluster::plan(Mode::Production, 0.0).launch().await;
+    let visitor = cluster.client(0).with("idempotency-key", "order-1");
+    for path in ["/claim".to_owned(), format!("/claim?{UUID}")] {
+        assert_eq!(visitor.send("POST", &path, "").await.refusal(), (400, "guessable_key"));
+    }
+    for node in [0, 1] {
+        assert_eq!(claim(&cluster.client(node), UUID).await, 1);
+        assert_eq!(claim(&cluster.client(node), "k3Xq_9bT-uW2mZr7LpA0e").await, 2);
+    }
+}
+
+#[tokio::test]
 async fn each_sender_of_one_key_gets_a_write_of_its_own_and_its_repeats_get_that() {
     let shop = Shop::open().await;
-    for (node, key) in [(0, "k"), (1, "\"k\"")] {
+    for (node, key) in [(0, UUID), (1, &format!("\"{UUID}\""))] {
         let senders = [
             shop.client(node, "user", "ann"),
             shop.client(node, "user", "bob"),

@@ -3,6 +3,7 @@
 
 mod problem;
 mod router;
+mod visitor_keys;
 mod writes;
 
 use std::sync::{Arc, OnceLock};
@@ -17,6 +18,7 @@ use serde::de::DeserializeOwned;
 pub use problem::Problem;
 pub use router::Route;
 pub(crate) use router::Router;
+use visitor_keys::AllowedKeys;
 
 use crate::call::to_json;
 use crate::runtime::{self, Address};
@@ -135,6 +137,7 @@ impl Edge {
             call: call.untyped,
             caller: self.caller.clone(),
             idempotency_key: None,
+            allowed_keys: AllowedKeys::of(self.caller(), self.request.headers()),
             snapshot: false,
             result: std::marker::PhantomData,
         }
@@ -149,6 +152,7 @@ pub struct EdgeCall<R> {
     call: runtime::Call,
     caller: Option<Caller>,
     idempotency_key: Option<String>,
+    allowed_keys: AllowedKeys,
     snapshot: bool,
     result: std::marker::PhantomData<fn() -> R>,
 }
@@ -161,6 +165,9 @@ impl<R> EdgeCall<R> {
 
     /// Applies the write once, however often it is sent under `key`. The key belongs to the
     /// request's caller, even in a trusted call.
+    ///
+    /// If the request has no token, only the key tells its sender from others. So the write is refused
+    /// unless `key`, and any `Idempotency-Key` of the request, holds a random id such as a UUID.
     pub fn key(self, key: impl Into<String>) -> Self {
         Self { idempotency_key: Some(key.into()), ..self }
     }
@@ -176,10 +183,15 @@ impl<R: DeserializeOwned> IntoFuture for EdgeCall<R> {
     type IntoFuture = BoxFuture<'static, Self::Output>;
 
     fn into_future(self) -> Self::IntoFuture {
-        let Self { objects, met, to, call, caller, idempotency_key, snapshot, .. } = self;
+        let Self {
+            objects, met, to, call, caller, idempotency_key, allowed_keys, snapshot, ..
+        } = self;
         Box::pin(async move {
             let caller = caller.ok_or_else(Problem::no_token)?;
             let call = ObjectCall { to, call, caller, idempotency_key, snapshot };
+            if let Some(key) = call.idempotency_key.as_deref().filter(|_| objects.writes(&call)) {
+                allowed_keys.check(key)?;
+            }
             if let Some(why) = met.get().filter(|_| objects.writes(&call)) {
                 return Err(Problem::old_build(why));
             }

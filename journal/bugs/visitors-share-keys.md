@@ -1,0 +1,24 @@
+# One visitor could get another's answer
+
+Known at 0.2.0, where the manual only warned of it.
+
+**How it showed.** Two callers with no token sent a public route the key `order-1`. The second got the first's voucher, and its write never ran.
+
+**Cause.** All such callers have one scope of keys. That cannot change: a visitor's retry from another address, and a second visitor's equal request, are the same bytes.
+
+**Fix.** The key is made to serve as the visitor's name. A visitor's keyed write is refused unless the key holds a random id. The SDK checks it, before anything is sent.
+The request's own header is checked too, since a handler that hashes it or adds a hall's id would make `1` look random.
+
+| Option | Against it |
+|---|---|
+| A scope for each address or connection | A phone that changes networks buys twice, and all behind one proxy still share |
+| A scope for each `Cookie` or `User-Agent` | A cookie that changes between two tries applies the write twice, and first visits still share |
+| A cookie that the node gives out | The first answer, which carries it, is the one that may be lost |
+| Never repeat an answer to a visitor | An honest retry never learns what it bought |
+| A least length | `order-2027-01-08-000123` is longer than a Nano ID |
+| UUIDs only | It refuses the Rust client of 0.2.0, and pages that followed the manual with other random ids |
+
+**What stays.** No test tells a random id from a constant that looks like one, or from the hash of a counter that a page has made.
+The test can also refuse a short random id that happens to read as words and numbers. We reckon that at a few Nano IDs in a million, and did not measure it.
+
+**Tests.** `visitors_get_no_write_under_a_key_that_two_of_them_might_choose`, on real nodes, and those of `visitor_keys.rs`.
