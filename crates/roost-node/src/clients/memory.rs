@@ -5,7 +5,8 @@
 //! greedy ones cannot shut them out either.
 //!
 //! The answer to a write is different, since the write has happened. It may overdraw, from room that
-//! serves nothing else, and the caller's next writes are refused on entry instead.
+//! serves nothing else, and the caller's next writes are refused on entry instead. Callers with no
+//! token are strangers to each other, so one's overdraft stops only its own connection's writes.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -42,6 +43,9 @@ const USERS_OVERDRAFT_BYTES: usize = 192 << 20;
 const NODE_RESERVE_BYTES: usize = 64 << 20;
 /// Beyond the share of all answers to the anonymous: for a light connection, and again for a light address.
 const VISITOR_RESERVE_BYTES: usize = 16 << 20;
+/// For the overdrafts of one address with no token, and of all. One answer may go past either.
+const ADDRESS_OVERDRAFT_BYTES: usize = 16 << 20;
+const VISITORS_OVERDRAFT_BYTES: usize = 32 << 20;
 /// What is little, with the bytes that are asked for. A visitor's first answer always is.
 const LITTLE_FOR_TENANT: usize = 16 << 20;
 const LITTLE_FOR_ADDRESS: usize = 4 << 20;
@@ -72,6 +76,8 @@ enum Holder {
     Connection(u64),
     OutsizeOf(Option<Arc<Identity>>),
     OverdraftOf(Option<Arc<Identity>>),
+    OverdraftOfAddress(IpAddr),
+    OverdraftOfConnection(u64),
     Overdrafts,
     OverdraftsOfTenant(String),
     OverdraftsOfUsers(String),
@@ -84,8 +90,8 @@ enum Purpose {
     Answer,
     /// An answer of this size, which the caller's own share could never hold. It may have one.
     Outsize(usize),
-    /// The answer to a write, for which some share had no room.
-    Overdraft,
+    /// The answer to a write, of this size, for which some share had no room.
+    Overdraft(usize),
 }
 
 /// One caller's use of the memory.
@@ -143,19 +149,39 @@ impl Account {
         let purpose = if is_outsize { Purpose::Outsize(bytes) } else { Purpose::Answer };
         let charge = match self.charge(bytes, purpose) {
             Err(_) if wrote => self
-                .charge(bytes, Purpose::Overdraft)
+                .charge(bytes, Purpose::Overdraft(bytes))
                 .map_err(|it| it.with_outcome(Outcome::Unknown)),
             charge => charge,
         };
         Ok(attach(body, charge?))
     }
 
-    /// Refuses a caller who has an overdraft. One who holds nothing can always write.
+    /// Refuses a caller who has an overdraft, or a visitor whose answer might find no room.
     pub fn admit_write(&self) -> Result<(), Problem> {
         let usage = &self.memory.0;
-        let is_overdrawn = usage.total.load(Relaxed) > USER_BYTES
-            && usage.by_holder.lock().contains_key(&Holder::OverdraftOf(self.identity.clone()));
-        if is_overdrawn { Err(no_room()) } else { Ok(()) }
+        if usage.total.load(Relaxed) <= USER_BYTES {
+            return Ok(());
+        }
+        let own = match &self.origin {
+            Some(origin) => Holder::OverdraftOfConnection(origin.connection),
+            None => Holder::OverdraftOf(self.identity.clone()),
+        };
+        let used = usage.by_holder.lock();
+        let is_full = |(group, limit)| used.get(&group).is_some_and(|&held| held >= limit);
+        if used.contains_key(&own) || self.visitors_overdrafts().any(is_full) {
+            return Err(no_room());
+        }
+        Ok(())
+    }
+
+    /// The groups that a visitor's overdraft counts against, with their limits.
+    fn visitors_overdrafts(&self) -> impl Iterator<Item = (Holder, usize)> {
+        self.origin.iter().flat_map(|origin| {
+            [
+                (Holder::OverdraftOfAddress(origin.address), ADDRESS_OVERDRAFT_BYTES),
+                (Holder::OverdraftOf(None), VISITORS_OVERDRAFT_BYTES),
+            ]
+        })
     }
 
     fn charge(&self, bytes: usize, purpose: Purpose) -> Result<Charge, Problem> {
@@ -179,7 +205,14 @@ impl Account {
             Purpose::Outsize(bytes) => {
                 shares[0] = (Holder::OutsizeOf(self.identity.clone()), bytes)
             }
-            Purpose::Overdraft => {
+            Purpose::Overdraft(bytes) if let Some(origin) = &self.origin => {
+                // Whatever its size, it fits in a group that is not yet full.
+                let groups = self.visitors_overdrafts();
+                shares = groups.map(|(group, limit)| (group, limit - 1 + bytes)).collect();
+                shares.push((Holder::OverdraftOfConnection(origin.connection), usize::MAX));
+                shares.push((Holder::Overdrafts, NODE_OVERDRAFT_BYTES));
+            }
+            Purpose::Overdraft(_) => {
                 shares.truncate(1);
                 shares[0].1 *= MAX_OVERDRAFT;
                 shares.push((Holder::OverdraftOf(self.identity.clone()), usize::MAX));
@@ -233,10 +266,6 @@ impl Charge {
         let light = shares.iter().filter(|(member, _)| is_light(member)).count();
         let reserve = |group: &Holder| match group {
             Holder::Node if light > 0 => NODE_RESERVE_BYTES,
-            // No read may fill the room for overdrafts, so that lies beyond both reserves.
-            Holder::AnonymousAnswers if matches!(self.purpose, Purpose::Overdraft) => {
-                2 * VISITOR_RESERVE_BYTES
-            }
             Holder::AnonymousAnswers => light * VISITOR_RESERVE_BYTES,
             _ => 0,
         };
@@ -409,11 +438,18 @@ mod tests {
         };
         let read = |nth: u8| visitor(nth, nth.into()).hold_answer(page.clone(), false).ok();
         let _unread = Vec::from_iter((0..).map_while(read));
-        let buyer = visitor(0, 1000);
-        assert!(buyer.admit_write().is_ok());
-        let answers =
-            Vec::from_iter((0..).map_while(|_| buyer.hold_answer(page.clone(), true).ok()));
+        let buy = |host, connection| {
+            visitor(host, connection).admit_write().ok()?;
+            Some(visitor(host, connection).hold_answer(page.clone(), true).unwrap())
+        };
+        let answers = Vec::from_iter((1000..).map_while(|connection| buy(0, connection)));
         assert_eq!(answers.len() * MIB, USER_BYTES);
-        assert_eq!(buyer.admit_write().unwrap_err().outcome, "not_applied");
+        assert_eq!(visitor(0, 1000).admit_write().unwrap_err().outcome, "not_applied");
+        assert_eq!(
+            visitor(0, 1000).hold_answer(page.clone(), true).unwrap_err().outcome,
+            "unknown"
+        );
+        let of_others = Vec::from_iter((1..).map_while(|host| buy(host, 2000 + u64::from(host))));
+        assert_eq!(of_others.len(), 16, "one address leaves room for others, and all have a limit");
     }
 }

@@ -58,6 +58,7 @@ pub fn add_to(app: App) -> App {
     let atlas = |_| async { Ok(edge::respond("text/plain", "x".repeat(17 << 20))) };
     app.with_class::<Press>()
         .with_route(Route::get("/atlas").public(), atlas)
+        .with_route(Route::post("/ticket").public(), poster)
         .with_route(Route::post("/weigh").public(), weigh)
         .with_route(Route::get("/poster").public(), poster)
         .with_route(Route::get("/file").public(), file)
@@ -197,6 +198,16 @@ async fn a_visitor_who_leaves_pages_unread_stops_no_other_visitors_page() {
     deaf.hoard("GET", "/poster").await;
     let status = shop.cluster.client(0).get("/poster").await.status;
     assert_eq!(status, 200, "callers with no token have one share for answers");
+}
+
+#[tokio::test]
+async fn a_visitor_who_leaves_the_answer_to_a_write_unread_stops_no_other_visitors_write() {
+    let shop = Shop::open().await;
+    let mut deaf = NonReader::connect(&shop).await;
+    assert_eq!(deaf.hoard("POST", "/ticket").await, 17);
+    for path in ["/weigh", "/ticket"] {
+        assert_eq!(shop.cluster.client(0).send("POST", path, "").await.status, 200, "{path}");
+    }
 }
 
 #[tokio::test]
