@@ -13,3 +13,18 @@ That first refused the `DELETE` of an object that had gone, so a clean-up could 
 **Cost.** A full shard refuses a keyed call that would have changed nothing. A disk of some tens of megabytes can still be overrun, so the manual asks for 1 GiB.
 
 **Tests.** `a_full_shard_keeps_no_key_but_that_of_a_removal` and `a_full_shard_answers_a_read_that_migrates_its_object`, which fail without the fix. The larger reserve has none.
+
+## Deletes then filled them
+
+"Every delete now passes" left a way open. A `DELETE` of an id that has nothing still keeps its key. On five real nodes of 0.2.0 with disks of 32 MiB, which were refusing growth at 17 MiB,
+12,708 such deletes with ids and keys of 200 bytes stopped a node. A turn that removes a row which is not there passed in the same way.
+
+Now a removal counts only if it frees something. What the others add, and any kept answer that is larger than what was freed, comes out of an allowance of 256 KiB a shard in 15 minutes.
+
+| Option | Against it |
+|---|---|
+| Answer such a delete, and keep no key | A late copy or a repeat could delete what was written after room returned |
+| Refuse them all | One id that has already gone holds up a clean-up, as it did before |
+
+A clean-up that meets more than about 1,500 gone ids in one shard gets 429 for the rest of them, unless it sends no keys. A new leader starts a new allowance.
+`removals_that_find_nothing_leave_only_so_many_keys_in_a_full_shard` is the test.

@@ -19,6 +19,7 @@ use super::channel::Channels;
 use super::dedup::{Attempts, LogAges};
 use super::directory::{Bulletins, Standing, StraySlots, send_slot};
 use super::gates::{InputGate, OutputGate, disown};
+use super::growth::RemovalAllowance;
 use super::messages::EffectTicket;
 use super::migration::{MigrationBudget, MigrationState, Migrations};
 use super::object::{
@@ -41,6 +42,7 @@ pub(super) struct LeaderState {
     pub input: InputGate,
     pub output: OutputGate,
     pub attempts: Attempts,
+    pub removals: RemovalAllowance,
     pub alarms: Alarms,
     pub lifespans: LifespanSweep,
     pub channels: Channels,
@@ -88,6 +90,7 @@ impl LeaderState {
             input: InputGate::default(),
             output: OutputGate::default(),
             attempts: Attempts::load(log),
+            removals: RemovalAllowance::default(),
             alarms: Alarms::load(log),
             lifespans: LifespanSweep::load(log),
             channels: Channels::load(log),

@@ -14,7 +14,6 @@ use super::backup::is_bare_claim;
 use super::dedup::{KeyRow, recall_key, record_key};
 use super::directory::predates_restore;
 use super::gates::{Excess, HeldOutput, HeldReply};
-use super::growth::adds_data;
 use super::leader::Owner;
 use super::migration::BirthHints;
 use super::object::{Applied, Life, Object};
@@ -160,7 +159,8 @@ impl Owner<'_> {
                 }
             };
         }
-        if adds_data(object, &serving.delivery.request, &changes) && !self.may_grow(object) {
+        let answer_bytes = result.as_ref().map_or(0, Bytes::len);
+        if !self.disks_admit(object, &serving.delivery.request, &changes, answer_bytes) {
             return self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::DiskFull));
         }
         if !self.tasks().has_room_for_request(object, &changes) {

@@ -2,7 +2,7 @@
 
 use roost_core::request::{IdempotencyKey, Operation, Problem, Request};
 use roost_core::storage::Room;
-use roost_sdk::{App, Cell, State, class};
+use roost_sdk::{App, Cell, State, Table, class};
 use roost_sim::{Seed, Sim, metros, object_key, plain_request, secs};
 use serde_json::json;
 
@@ -11,6 +11,7 @@ use crate::raw::{answer, read, write, write_request};
 
 #[derive(State)]
 struct Note {
+    tags: Table<String, bool>,
     text: Cell<String>,
 }
 
@@ -21,6 +22,10 @@ impl Note {
     }
 
     pub fn touch(&mut self) {}
+
+    pub fn untag(&mut self, tag: String) {
+        self.tags.remove(&tag);
+    }
 
     pub fn get(&self) -> String {
         self.text.get()
@@ -92,6 +97,25 @@ fn a_full_shard_keeps_no_key_but_that_of_a_removal() {
     answer(&mut sim, gateway, keyed("delete", plain_request(&note, Operation::Delete)));
     answer(&mut sim, gateway, keyed("again", plain_request(&note, Operation::Delete)));
     assert_eq!(read(&mut sim, gateway, &note, "get", json!({})), "");
+}
+
+#[test]
+fn removals_that_find_nothing_leave_only_so_many_keys_in_a_full_shard() {
+    let (note, absent) = (object_key("note", "a@nyc1"), object_key("note", "absent@nyc1"));
+    let keyed = |number: usize, request: &Request| Request {
+        key: Some(IdempotencyKey { text: format!("{number:0250}"), sequence: 0 }),
+        ..request.clone()
+    };
+    let untag = write_request(&note, "untag", json!({"tag": "absent"}));
+    for removal in [plain_request(&absent, Operation::Delete), untag] {
+        let mut sim = with_a_note(5, "a");
+        fill(&mut sim, &["nyc1", "nyc2", "nyc3"]);
+        let kept = (0..1000).take_while(|&nth| !is_refused(&mut sim, keyed(nth, &removal))).count();
+        assert!((100..1000).contains(&kept), "it kept {kept}");
+        assert!(!is_refused(&mut sim, keyed(0, &removal)), "a repeat adds nothing");
+        assert!(!is_refused(&mut sim, removal));
+        assert!(!is_refused(&mut sim, keyed(1000, &plain_request(&note, Operation::Delete))));
+    }
 }
 
 #[test]
