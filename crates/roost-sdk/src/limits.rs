@@ -33,9 +33,19 @@ pub const RESTORE_GAP: u64 = 1 << 20;
 #[error("an id has 1 to {ID_BYTES} bytes of text and no control characters")]
 pub struct InvalidId;
 
-/// Whether an object can have this id. A message to any other is never delivered.
+/// Whether an object can have this id.
 pub fn is_valid_id(id: &str) -> bool {
     (1..=ID_BYTES).contains(&id.len()) && !id.bytes().any(|byte| byte.is_ascii_control())
+}
+
+/// # Panics
+/// If no object could be of a class with this name, which is one part of `tenant/class/id`.
+pub(crate) fn assert_valid_class_name(name: &str) {
+    assert!(
+        is_valid_id(name) && !name.contains('/'),
+        "{name:?} cannot name a class: a name has 1 to {ID_BYTES} bytes, no `/` and no control \
+         characters"
+    );
 }
 
 /// The start of `text`, with `…` for whatever does not fit in `limit` bytes.
@@ -69,18 +79,19 @@ impl Failure {
 /// Ends the turn if `used` bytes are over `limit`.
 pub(crate) fn enforce(used: usize, limit: usize, what: &str) {
     if used > limit {
-        end_turn(format!("{what} at most {limit} bytes"));
+        end_turn(Failure::TooLarge(format!("{what} at most {limit} bytes")));
     }
 }
 
 pub(crate) fn enforce_tasks(count: usize) {
     if count > TASKS {
-        end_turn(format!("a turn may set, cancel or run at most {TASKS} timers and effects"));
+        let rule = format!("a turn may set, cancel or run at most {TASKS} timers and effects");
+        end_turn(Failure::TooLarge(rule));
     }
 }
 
 /// Unwinding spares every storage call a `Result`, and `resume_unwind` skips the panic hook, since a
-/// large request is no bug.
-fn end_turn(detail: String) -> ! {
-    std::panic::resume_unwind(Box::new(Failure::TooLarge(detail)))
+/// bad request is no bug.
+pub(crate) fn end_turn(failure: Failure) -> ! {
+    std::panic::resume_unwind(Box::new(failure))
 }

@@ -4,9 +4,10 @@
 use std::marker::PhantomData;
 
 use crate::call::to_argument;
+use crate::limits::{self, InvalidId};
 use crate::runtime::{self, Address, Callback, Invocation, Message, Timer};
 use crate::state::Draft;
-use crate::{Call, Caller, Class, Effect, Then, Timestamp};
+use crate::{Call, Caller, Class, Effect, Failure, Then, Timestamp};
 
 /// One call of a writing method of `C`.
 pub struct Turn<'a, C> {
@@ -82,11 +83,21 @@ impl<'a, C> Turn<'a, C> {
     }
 
     /// Makes `call` on another object: once, and in order with this object's other messages to it.
+    ///
+    /// If no object [can have the id](limits::is_valid_id), this turn fails and changes nothing.
     pub fn send<To: Class, R>(&mut self, id: &str, call: Call<To, R>) {
+        if !limits::is_valid_id(id) {
+            let shown = limits::shorten(id.to_owned(), limits::ID_BYTES);
+            let why = format!("no message can reach the {} {shown:?}: {InvalidId}", To::NAME);
+            // A client can mend its request. Other work is kept until a deploy mends the code.
+            let failure = if self.is_call() { Failure::BadArguments } else { Failure::Panicked };
+            limits::end_turn(failure(why));
+        }
         self.post(id, call, None);
     }
 
-    /// Like [`send`](Self::send), and `then` receives the result or the refusal.
+    /// Like [`send`](Self::send), and `then` receives the result or the refusal. It also hears of an
+    /// id that is not valid, so that does not fail this turn.
     pub fn ask<To: Class, R>(&mut self, id: &str, call: Call<To, R>, then: Then<C, R>) {
         self.post(id, call, Some(then.callback));
     }
@@ -107,8 +118,7 @@ impl<'a, C> Turn<'a, C> {
     /// # Panics
     /// In the turn of a message, a timer or a callback.
     pub fn postpone(&mut self) {
-        let is_call = matches!(self.caller(), Caller::Server(_) | Caller::User(_));
-        assert!(is_call, "only a client's call can be postponed");
+        assert!(self.is_call(), "only a client's call can be postponed");
         self.draft.is_postponed.set(true);
     }
 
@@ -117,7 +127,13 @@ impl<'a, C> Turn<'a, C> {
         self.draft.delete_object();
     }
 
+    fn is_call(&self) -> bool {
+        matches!(self.caller(), Caller::Server(_) | Caller::User(_))
+    }
+
     fn post<To: Class, R>(&mut self, id: &str, call: Call<To, R>, reply: Option<Callback>) {
+        // The app need not have the class, so it may not have checked the name.
+        limits::assert_valid_class_name(To::NAME);
         let to = Address { class: To::NAME.into(), id: id.into() };
         self.draft.push_message(Message { to, call: call.untyped, reply });
     }

@@ -34,6 +34,7 @@ impl Tasks<'_, '_> {
     pub fn send_message(&mut self, object: &mut Object, lineage: Lineage, message: Message) {
         match ObjectKey::new(object.key.tenant(), &message.to.class, &message.to.id) {
             Ok(to) => self.send_item(object, &to, MailItem::message(message, lineage)),
+            // The SDK fails the turn of such a message, unless a callback will hear of it.
             Err(invalid) => {
                 let failure = Failure::BadArguments(invalid.to_string());
                 let _span = lineage.trace.map(|it| it.span().entered());

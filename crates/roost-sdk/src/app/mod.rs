@@ -39,8 +39,9 @@ impl App {
     }
 
     /// # Panics
-    /// If the app already has a class of that name.
+    /// If the app already has a class of that name, or if no object could have the name.
     pub fn with_class<C: Class>(mut self) -> Self {
+        limits::assert_valid_class_name(C::NAME);
         assert!(self.class(C::NAME).is_none(), "two classes are named `{}`", C::NAME);
         let definition = C::definition();
         let methods = definition.methods.iter().map(|method| MethodInfo {

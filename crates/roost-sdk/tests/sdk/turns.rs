@@ -1,6 +1,7 @@
 //! A turn is atomic, with its messages and effects, and stays within its limits.
 
 use futures_util::FutureExt;
+use roost_sdk::failed::Cause;
 use roost_sdk::testing::World;
 use roost_sdk::{App, Cell, Class, Effect, Failure, List, Outcome, Refusal, State, Table, Turn};
 use roost_sdk::{class, data, limits};
@@ -52,6 +53,14 @@ impl Account {
         }
         self.balance.set(&(balance - amount));
         Ok(())
+    }
+
+    pub fn pay_by_timer(&mut self, turn: &mut Turn<Self>, to: String, amount: u64) {
+        turn.set_timer("pay", turn.now(), Self::CALL.pay(&to, amount));
+    }
+
+    pub fn fill_vault(&mut self, turn: &mut Turn<Self>) {
+        turn.send("main", Vault::CALL.fill());
     }
 
     pub fn greet_all(&mut self, turn: &mut Turn<Self>, count: u32) {
@@ -135,6 +144,53 @@ fn a_message_to_an_impossible_id_fails_without_running() {
     world.call("ann", Account::CALL.collect("", 0)).unwrap();
     assert!(!world.exists::<Account>(""));
     assert!(notes(&world, "ann")[0].contains("an id has 1 to"), "{:?}", notes(&world, "ann"));
+}
+
+#[test]
+fn a_turn_that_sends_to_an_impossible_id_fails_and_changes_nothing() {
+    let world = world();
+    world.call("ann", Account::CALL.deposit(5)).unwrap();
+    let longest = "b".repeat(limits::ID_BYTES);
+    for id in ["", "bob\n", &format!("{longest}b"), &"b".repeat(1 << 20)] {
+        let failure = world.call("ann", Account::CALL.pay(id, 5)).unwrap_err();
+        assert!(matches!(&failure, Failure::BadArguments(why) if why.contains("an id has 1 to")));
+    }
+    world.call("ann", Account::CALL.pay(&longest, 5)).unwrap();
+    assert_eq!(notes(&world, "ann"), ["+5", "-5"]);
+    assert_eq!(notes(&world, &longest), ["+5"]);
+}
+
+#[test]
+fn a_timer_that_sends_to_an_impossible_id_is_kept() {
+    let world = world();
+    world.call("ann", Account::CALL.deposit(5)).unwrap();
+    world.call("ann", Account::CALL.pay_by_timer("", 5)).unwrap();
+    assert_eq!(Vec::from_iter(world.failed().iter().map(|it| it.cause)), [Cause::Crashed]);
+    assert_eq!(notes(&world, "ann"), ["+5"]);
+}
+
+#[derive(State)]
+struct Vault {
+    gold: Cell<u64>,
+}
+
+#[class(name = "bank/vault")]
+impl Vault {
+    pub fn fill(&mut self) {
+        self.gold.set(&1);
+    }
+}
+
+#[test]
+#[should_panic = "cannot name a class"]
+fn an_app_takes_no_class_whose_objects_could_not_be_reached() {
+    App::new().with_class::<Vault>();
+}
+
+#[test]
+fn a_turn_that_sends_to_such_a_class_fails() {
+    let failure = world().call("ann", Account::CALL.fill_vault()).unwrap_err();
+    assert!(failure.to_string().contains("cannot name a class"), "{failure}");
 }
 
 #[test]
