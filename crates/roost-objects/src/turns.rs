@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use roost_sdk::fingerprint::fingerprint;
 use roost_sdk::runtime::{Call, Caller, Changes, Completion, Effect, Failure};
 use roost_storage::Patch;
 use roost_types::background::{Job, OBJECT_COST, ROW_COST, SLICE};
@@ -13,7 +14,6 @@ use roost_types::time::{Instant, Timestamp};
 use roost_types::trace::TraceId;
 use roost_types::{PreparedTurn, TurnResult};
 
-use super::dedup::fingerprint;
 use super::gates::Excess;
 use super::leader::Owner;
 use super::object::{Applied, Life, Object, RunQueue, raise_version, receipts, rise_to_floor};

@@ -10,6 +10,8 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use crate::decimal::Decimal;
+use crate::lossless;
+use crate::ordered::Ordered;
 
 /// A JSON value that a class stores without looking inside. Unlike a [`Value`] it keeps every
 /// digit of a long number, and the order of members. The default is null.
@@ -20,7 +22,7 @@ pub struct Json(Box<RawValue>);
 
 impl From<Value> for Json {
     fn from(value: Value) -> Self {
-        Self(serde_json::value::to_raw_value(&value).expect("a value has a JSON form"))
+        Self(serde_json::value::to_raw_value(&Ordered(value)).expect("a value has a JSON form"))
     }
 }
 
@@ -65,9 +67,10 @@ impl<'a> Meaning<'a> {
 impl<'de> Deserialize<'de> for Json {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut raw = Box::<RawValue>::deserialize(deserializer)?;
-        // Raw text skips the checks of nesting and escapes, which would fail those who read it
-        // later.
-        serde_json::from_str::<Value>(raw.get()).map_err(D::Error::custom)?;
+        // Raw text skips the checks of nesting, escapes and numbers, which would fail those who
+        // read it later.
+        let value: Value = serde_json::from_str(raw.get()).map_err(D::Error::custom)?;
+        lossless::check(&value, 0).map_err(D::Error::custom)?;
         // A line break would end an event of a watch. In JSON it can only be spacing.
         if raw.get().contains(['\n', '\r']) {
             let line = raw.get().replace(['\n', '\r'], "");

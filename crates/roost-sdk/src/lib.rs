@@ -12,6 +12,8 @@ pub mod decimal;
 pub mod edge;
 mod effect;
 pub mod failed;
+#[doc(hidden)]
+pub mod fingerprint;
 mod json;
 pub mod limits;
 #[doc(hidden)]

@@ -8,12 +8,15 @@ use serde::ser::{self, Serialize, Serializer};
 use crate::Failure;
 
 /// The most arrays and objects, one inside the other, that `serde_json` reads.
-const MAX_DEPTH: usize = 127;
+pub(crate) const MAX_DEPTH: usize = 127;
 
 const SOME_OF_NULL: &str = "`Some` of a null would read as `None`";
 
 /// The name under which `serde_json` passes text that is JSON already, as a struct of one string.
 pub(crate) const RAW_JSON: &str = "$serde_json::private::RawValue";
+
+/// The same for a number's digits, if a crate has turned on its feature `arbitrary_precision`.
+const DIGITS: &str = "$serde_json::private::Number";
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -40,8 +43,12 @@ pub(crate) fn somes_around_null(value: &(impl Serialize + ?Sized)) -> Option<usi
 /// Also returns whether the whole value is written as null.
 fn walk(value: &(impl Serialize + ?Sized), room: usize) -> Result<(usize, bool), Loss> {
     let mut options_of_null = 0;
-    let is_null =
-        value.serialize(Walk { room, options_of_null: &mut options_of_null, raw: None })?;
+    let is_null = value.serialize(Walk {
+        room,
+        options_of_null: &mut options_of_null,
+        raw: None,
+        is_digits: false,
+    })?;
     Ok((options_of_null, is_null))
 }
 
@@ -71,6 +78,8 @@ struct Walk<'a> {
     options_of_null: &'a mut usize,
     /// Within [`RAW_JSON`]: whether its text is null.
     raw: Option<bool>,
+    /// Within [`DIGITS`].
+    is_digits: bool,
 }
 
 impl Walk<'_> {
@@ -83,8 +92,8 @@ impl Walk<'_> {
     }
 
     fn visit(&mut self, part: &(impl Serialize + ?Sized)) -> Result<bool, Loss> {
-        let Self { room, raw, .. } = *self;
-        part.serialize(Walk { room, options_of_null: self.options_of_null, raw })
+        let Self { room, raw, is_digits, .. } = *self;
+        part.serialize(Walk { room, options_of_null: self.options_of_null, raw, is_digits })
     }
 }
 
@@ -134,11 +143,18 @@ impl Serializer for Walk<'_> {
 
     #[inline]
     fn serialize_struct(self, name: Name, _: usize) -> Result<Self, Loss> {
+        if name == DIGITS {
+            return Ok(Self { is_digits: true, ..self });
+        }
         Ok(Self { raw: (name == RAW_JSON).then_some(false), ..self.descend(1)? })
     }
 
     #[inline]
     fn serialize_str(self, text: &str) -> Result<bool, Loss> {
+        if self.is_digits {
+            // A build without the feature must be able to read it.
+            return self.serialize_f64(text.parse().unwrap_or(f64::NAN));
+        }
         Ok(self.raw.is_some() && text == "null")
     }
 

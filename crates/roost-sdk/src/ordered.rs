@@ -3,11 +3,16 @@
 //! An effect's key is made from those bytes, and must come out the same in a restored cluster. All
 //! else is written as it always was, so work in an older export keeps its keys. That includes tables
 //! whose hasher has no random seed.
+//!
+//! A [`Value`] sorts its members itself, unless a crate of the app has turned on `preserve_order`.
+//! They are then sorted here, so that every build writes the same bytes.
 
 use std::any::type_name;
 use std::fmt::Display;
+use std::sync::LazyLock;
 
 use serde::ser::{self, Serialize, Serializer};
+use serde_json::{Value, json};
 
 /// As a value, it sorts its tables at any depth. So it does as a serializer, for all that it is given.
 pub struct Ordered<T>(pub T);
@@ -88,12 +93,17 @@ impl<S: Serializer> Serializer for Ordered<S> {
 
     containers! {
         serialize_seq(length: Option<usize>) -> SerializeSeq;
-        serialize_map(length: Option<usize>) -> SerializeMap;
         serialize_tuple(length: usize) -> SerializeTuple;
         serialize_tuple_struct(name: Name, length: usize) -> SerializeTupleStruct;
         serialize_struct(name: Name, length: usize) -> SerializeStruct;
         serialize_tuple_variant(name: Name, index: u32, variant: Name, length: usize) -> SerializeTupleVariant;
         serialize_struct_variant(name: Name, index: u32, variant: Name, length: usize) -> SerializeStructVariant;
+    }
+
+    type SerializeMap = OrderedMap<S::SerializeMap>;
+
+    fn serialize_map(self, length: Option<usize>) -> Result<Self::SerializeMap, S::Error> {
+        Ok(OrderedMap { map: self.0.serialize_map(length)?, unsorted: Vec::new() })
     }
 
     fn collect_str<T: Display + ?Sized>(self, it: &T) -> Result<S::Ok, S::Error> {
@@ -124,6 +134,59 @@ impl<S: Serializer> Serializer for Ordered<S> {
     }
 }
 
+/// Whether `serde_json` has the feature `preserve_order`, which no `cfg` can see.
+static VALUES_KEEP_ORDER: LazyLock<bool> =
+    LazyLock::new(|| json!({"b": 0, "a": 0}).to_string().starts_with(r#"{"b""#));
+
+pub struct OrderedMap<M> {
+    map: M,
+    /// The members of a [`Value`], which wait here until the last has come.
+    unsorted: Vec<(Value, Value)>,
+}
+
+impl<M: ser::SerializeMap> OrderedMap<M> {
+    fn write_unsorted(&mut self) -> Result<(), M::Error> {
+        self.unsorted.sort_by(|one, other| one.0.as_str().cmp(&other.0.as_str()));
+        self.unsorted.drain(..).try_for_each(|(name, mut value)| {
+            value.sort_all_objects();
+            self.map.serialize_entry(&name, &value)
+        })
+    }
+}
+
+impl<M: ser::SerializeMap> ser::SerializeMap for OrderedMap<M> {
+    type Ok = M::Ok;
+    type Error = M::Error;
+
+    /// A `Value` is known by its members' types, which show even if it is boxed or flattened.
+    fn serialize_entry<K, V>(&mut self, key: &K, value: &V) -> Result<(), M::Error>
+    where
+        K: Serialize + ?Sized,
+        V: Serialize + ?Sized,
+    {
+        if type_name::<(&K, &V)>() == type_name::<(&String, &Value)>() && *VALUES_KEEP_ORDER {
+            self.unsorted.push((json!(key), json!(value)));
+            return Ok(());
+        }
+        self.serialize_key(key)?;
+        self.serialize_value(value)
+    }
+
+    fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), M::Error> {
+        self.write_unsorted()?;
+        self.map.serialize_key(&Ordered(key))
+    }
+
+    fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), M::Error> {
+        self.map.serialize_value(&Ordered(value))
+    }
+
+    fn end(mut self) -> Result<M::Ok, M::Error> {
+        self.write_unsorted()?;
+        self.map.end()
+    }
+}
+
 macro_rules! parts {
     ($($state:ident: $($method:ident($($name:ident)?)),*;)*) => {$(
         impl<S: ser::$state> ser::$state for Ordered<S> {
@@ -147,7 +210,6 @@ parts! {
     SerializeTuple: serialize_element();
     SerializeTupleStruct: serialize_field();
     SerializeTupleVariant: serialize_field();
-    SerializeMap: serialize_key(), serialize_value();
     SerializeStruct: serialize_field(name);
     SerializeStructVariant: serialize_field(name);
 }

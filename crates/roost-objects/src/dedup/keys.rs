@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roost_sdk::edge::TRUSTED_CALLER;
+use roost_sdk::fingerprint::{fingerprint, rounded_fingerprint};
 use roost_sdk::runtime::{Caller, Rows};
 use roost_storage::Patch;
 use roost_types::codec;
@@ -17,7 +18,6 @@ use roost_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::fingerprint::{fingerprint, rounded_fingerprint};
 use super::log_ages::LogAges;
 use crate::object::Object;
 use crate::rows::{

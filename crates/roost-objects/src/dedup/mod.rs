@@ -4,12 +4,10 @@
 //! client's share an idempotency key, which is a row of the object (`keys`).
 
 mod attempts;
-mod fingerprint;
 mod keys;
 mod log_ages;
 
 pub use self::attempts::Attempts;
-pub use self::fingerprint::fingerprint;
 pub use self::keys::{
     KeyRecord, KeyRow, expire_keys, export_key, import_key, recall_key, record_key, record_log_age,
 };

@@ -5,6 +5,7 @@ mod describing;
 mod edge;
 mod failed_work;
 mod inherited_data;
+mod json_features;
 mod known_bugs;
 mod lacking_members;
 mod lifetime;

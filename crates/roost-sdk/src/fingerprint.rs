@@ -1,0 +1,243 @@
+//! Tells a repeat of a call from another call. A client may encode its arguments afresh for each
+//! retry, so spacing, escapes and the order of members make no difference. Every digit does.
+//!
+//! Fingerprints are stored, and effects' keys are made from them, so that of a given call must never
+//! change. The text is therefore walked here. What `serde_json` shows to a visitor depends on its
+//! features, which any crate of an app can turn on.
+
+use std::borrow::Cow;
+
+use serde::Deserialize;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::decimal::Decimal;
+use crate::lossless::MAX_DEPTH;
+use crate::runtime::Call;
+
+pub fn fingerprint(call: &Call) -> u64 {
+    digest(call, Numbers::Exact)
+}
+
+/// As release 0.1.0 took it, with each fraction or long integer rounded to an `f64`. For a call
+/// with such a number it is never [`fingerprint`], so it matches only that release's records.
+pub fn rounded_fingerprint(call: &Call) -> u64 {
+    digest(call, Numbers::Rounded)
+}
+
+fn digest(call: &Call, numbers: Numbers) -> u64 {
+    let by_meaning = str::from_utf8(&call.args).ok().and_then(|rest| {
+        let mut digester = Digester { rest, numbers };
+        let args = digester.value(MAX_DEPTH)?;
+        digester.peek().is_none().then_some(args)
+    });
+    let args = by_meaning.unwrap_or_else(|| JsonHash(xxh3_64(&call.args)));
+    JsonHash::of(JsonKind::Text, call.method.as_bytes()).then(args).0
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Numbers {
+    Exact,
+    Rounded,
+}
+
+/// The hash of a JSON value, taken as it is parsed so that a keyed write allocates no tree.
+#[derive(Clone, Copy)]
+struct JsonHash(u64);
+
+enum JsonKind {
+    Null,
+    Bool,
+    Integer,
+    Float,
+    Text,
+    Array,
+    Object,
+    Decimal,
+}
+
+impl JsonHash {
+    fn of(kind: JsonKind, bytes: &[u8]) -> Self {
+        Self(xxh3_64_with_seed(bytes, kind as u64))
+    }
+
+    fn then(self, next: Self) -> Self {
+        Self(xxh3_64(&(u128::from(self.0) << 64 | u128::from(next.0)).to_le_bytes()))
+    }
+}
+
+/// Its methods give `None` for whatever a default build of `serde_json` cannot read.
+struct Digester<'a> {
+    rest: &'a str,
+    numbers: Numbers,
+}
+
+impl<'a> Digester<'a> {
+    /// `room` is how many more levels the value may nest.
+    fn value(&mut self, room: usize) -> Option<JsonHash> {
+        match self.peek()? {
+            b'{' => self.object(room.checked_sub(1)?),
+            b'[' => self.array(room.checked_sub(1)?),
+            b'"' => self.text(),
+            b'n' => self.skip("null").map(|()| JsonHash::of(JsonKind::Null, &[])),
+            b'f' => self.skip("false").map(|()| JsonHash::of(JsonKind::Bool, &[0])),
+            b't' => self.skip("true").map(|()| JsonHash::of(JsonKind::Bool, &[1])),
+            _ => self.number(),
+        }
+    }
+
+    fn object(&mut self, room: usize) -> Option<JsonHash> {
+        let mut sum = 0_u64;
+        self.each_part("{", "}", |json| {
+            let name = json.text()?;
+            json.skip(":")?;
+            sum = sum.wrapping_add(name.then(json.value(room)?).0);
+            Some(())
+        })?;
+        Some(JsonHash::of(JsonKind::Object, &sum.to_le_bytes()))
+    }
+
+    fn array(&mut self, room: usize) -> Option<JsonHash> {
+        let mut digest = JsonHash::of(JsonKind::Array, &[]);
+        self.each_part("[", "]", |json| json.value(room).map(|item| digest = digest.then(item)))?;
+        Some(digest)
+    }
+
+    fn each_part(
+        &mut self,
+        open: &str,
+        close: &str,
+        mut read: impl FnMut(&mut Self) -> Option<()>,
+    ) -> Option<()> {
+        self.skip(open)?;
+        if self.skip(close).is_some() {
+            return Some(());
+        }
+        loop {
+            read(self)?;
+            if self.skip(",").is_none() {
+                return self.skip(close);
+            }
+        }
+    }
+
+    fn text(&mut self) -> Option<JsonHash> {
+        #[derive(Deserialize)]
+        struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+
+        let mut texts = serde_json::Deserializer::from_str(self.rest).into_iter();
+        let Text(text) = texts.next()?.ok()?;
+        self.take(texts.byte_offset());
+        Some(JsonHash::of(JsonKind::Text, text.as_bytes()))
+    }
+
+    fn number(&mut self) -> Option<JsonHash> {
+        let is_in_number = |it: &u8| matches!(it, b'0'..=b'9' | b'-' | b'+' | b'.' | b'e' | b'E');
+        let written = self.take(self.rest.bytes().take_while(is_in_number).count());
+        if let Some(integer) = as_integer(written) {
+            return Some(JsonHash::of(JsonKind::Integer, &integer.to_le_bytes()));
+        }
+        let rounded: f64 = serde_json::from_str(written).ok()?;
+        if self.numbers == Numbers::Exact
+            && let Some(Decimal { negative, digits, exponent }) = Decimal::of(written)
+        {
+            let scale = JsonHash(exponent as u64).then(JsonHash(negative.into()));
+            Some(JsonHash::of(JsonKind::Decimal, digits.as_bytes()).then(scale))
+        } else {
+            Some(JsonHash::of(JsonKind::Float, &rounded.to_le_bytes()))
+        }
+    }
+
+    /// Passes any spacing, and shows the byte after it.
+    fn peek(&mut self) -> Option<u8> {
+        self.take(
+            self.rest
+                .bytes()
+                .take_while(|byte| matches!(byte, b' ' | b'\n' | b'\r' | b'\t'))
+                .count(),
+        );
+        self.rest.bytes().next()
+    }
+
+    fn skip(&mut self, token: &str) -> Option<()> {
+        self.peek();
+        self.rest = self.rest.strip_prefix(token)?;
+        Some(())
+    }
+
+    fn take(&mut self, bytes: usize) -> &'a str {
+        let (taken, rest) = self.rest.split_at(bytes);
+        self.rest = rest;
+        taken
+    }
+}
+
+/// Only one that JSON allows, and that fits in 64 bits. `-0` counts as a fraction.
+fn as_integer(written: &str) -> Option<i128> {
+    match written.as_bytes() {
+        [b'0'] | [b'1'..=b'9', ..] => written.parse::<u64>().ok().map(i128::from),
+        [b'-', b'1'..=b'9', ..] => written.parse::<i64>().ok().map(i128::from),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn call(method: &str, args: &'static str) -> Call {
+        Call { method: method.into(), args: args.into() }
+    }
+
+    fn of(method: &str, args: &'static str) -> u64 {
+        fingerprint(&call(method, args))
+    }
+
+    #[test]
+    fn the_fingerprints_that_release_0_2_0_stored_can_still_be_taken() {
+        let nested = |depth| &*("[ ".repeat(depth) + "0.5" + &"]".repeat(depth)).leak();
+        let stored = [
+            (r#"{"value":19.5}"#, 0xcd06613e0dc2c48e),
+            (
+                "[-0, 1E2, 1e-99999999999999999999, -9223372036854775809, 18446744073709551616]",
+                0x375639b3e958784c,
+            ),
+            ("[-9223372036854775808, 18446744073709551615]", 0x56a4a6c45b8ee497),
+            ("[1e999]", 0x89375f605ecce508),
+            (r#"{"$serde_json::private::Number":"19.5"}"#, 0xc1a323f4c6f4c0ca),
+            (r#"{"1\"2":[true,"4\\\u00e9",false],"-":null}"#, 0xf39d7c771105dceb),
+            (r#"["\ud800"]"#, 0x31fd33c0e2da7f45),
+            ("[1,]", 0x999b32581a331abf),
+            (nested(127), 0x0c6e3312d3bbb941),
+            (nested(128), 0x5bae94fc48d03629),
+        ];
+        for (args, fingerprint) in stored {
+            assert_eq!(of("put", args), fingerprint, "{args}");
+        }
+    }
+
+    #[test]
+    fn the_fingerprints_that_release_0_1_0_stored_can_still_be_taken() {
+        let (whole, long) = (r#"{"a":[1,-2,"x",null,true]}"#, r#"{"a":100000000000000000001}"#);
+        assert_eq!(of("put", whole), 0x3a8402e823d27342);
+        assert_eq!(rounded_fingerprint(&call("put", long)), 0xed034b6aa6ab49e8);
+        assert_ne!(rounded_fingerprint(&call("put", long)), of("put", r#"{"a":1e20}"#));
+    }
+
+    #[test]
+    fn spelling_makes_no_difference() {
+        let terse = of("put", r#"{"a":[1.5,null],"b":{"c":"é","d":true}}"#);
+        assert_eq!(terse, of("put", r#"{ "b": {"d": true, "c": "\u00e9"}, "a": [1.50, null] }"#));
+    }
+
+    #[test]
+    fn another_method_or_value_does() {
+        let values = r#"null false 0 1 -1 1.5 "1" "" [] {} [[]] [1,2] [2,1] [[1],2] [[1,2]]
+            18446744073709551615 {"a":1,"b":2} {"a":2,"b":1} {"a":"b"} {"b":"a"} {"a":null} { [
+            -1.5 15.0 0.1 0.10000000000000000001 [7,100000000000000000001] [7,100000000000000000002]"#;
+        let calls = values.split_whitespace().flat_map(|args| [of("put", args), of("get", args)]);
+        let calls: Vec<_> = calls.collect();
+        assert_eq!(BTreeSet::from_iter(&calls).len(), calls.len());
+    }
+}
