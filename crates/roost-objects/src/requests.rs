@@ -259,8 +259,13 @@ impl Owner<'_> {
         if delivery.forwards > 0 && object.life == Life::Here {
             self.node.bulletins.relist_resident(&mut self.txn, object, hints.origin);
         }
-        let verdict =
-            Verdict::Answered { answer, recorded, location: object.location(self.txn.shard) };
+        let (cx, location) = (&self.txn.cx, object.location(self.txn.shard));
+        let verdict = match request.operation {
+            Operation::SnapshotRead { .. } if !logged && cx.map.wire_6_in_force() => {
+                Verdict::ReadBy { answer, location, process: cx.incarnation.into() }
+            }
+            _ => Verdict::Answered { answer, recorded, location },
+        };
         self.reply(object, &serving, verdict, logged);
     }
 

@@ -121,6 +121,8 @@ impl Gateway {
         dispatcher: &mut Dispatcher,
         reply: Reply,
     ) {
+        let (verdict, read_by) = reply.verdict.split_process();
+        let reply = Reply { verdict, ..reply };
         let id = reply.try_id >> TRY_BITS << TRY_BITS;
         let Some(mut pending) = self.requests.take(id) else {
             if let Verdict::Answered { location, .. } = reply.verdict {
@@ -141,7 +143,7 @@ impl Gateway {
                 self.respond(
                     out,
                     pending,
-                    Response { answer: Ok(answer), owner, timing: reply.timing },
+                    Response { answer: Ok(answer), owner, read_by, timing: reply.timing },
                 );
             }
             Next::Fail(problem) => self.fail(out, pending, problem),
@@ -249,7 +251,7 @@ impl Gateway {
     ) {
         let (now, object) = (cx.now.instant, &pending.request.object);
         match *verdict {
-            Verdict::Answered { location, .. } => {
+            Verdict::Answered { location, .. } | Verdict::ReadBy { location, .. } => {
                 self.locations.learn(cx, object, location);
                 self.throttles.on_accepted(&pending.request);
             }

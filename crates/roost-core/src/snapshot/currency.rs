@@ -41,6 +41,10 @@ impl Currency {
         now < self.fresh_until
     }
 
+    pub fn needs_proof(&self, now: Instant) -> bool {
+        !self.is_fresh(now) || self.doubted_since.is_some()
+    }
+
     pub fn is_stalled(&self, now: Instant) -> bool {
         now >= self.fresh_until + GRACE
             || self.doubted_since.is_some_and(|since| now - since >= LONGEST_DOUBT)

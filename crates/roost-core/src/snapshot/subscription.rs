@@ -6,7 +6,7 @@ use std::time::Duration;
 use roost_types::Context;
 use roost_types::cluster::Slot;
 use roost_types::ids::{ObjectKey, ShardId, SiteId, Version};
-use roost_types::request::Location;
+use roost_types::request::{Location, ProcessId};
 use roost_types::time::Instant;
 use roost_types::wire::snapshot::{InventoryItem, News, Update, may_hold};
 
@@ -40,6 +40,8 @@ pub struct Subscription {
     pub watchers: BTreeSet<ClientId>,
     /// The highest that a poll of its watches has found.
     pub polled_version: Version,
+    /// Who answered the latest of those polls, if it said.
+    pub polled_process: Option<ProcessId>,
     /// Those for whom this node is the holder.
     pub feed: Feed,
     /// The shard whose stream feeds it. With `None`, a holder does.
@@ -78,6 +80,7 @@ impl Subscription {
             demand: ReadDemand::new(now),
             watchers: BTreeSet::new(),
             polled_version: Version::default(),
+            polled_process: None,
             feed: Feed::default(),
             stream: None,
             is_named: false,

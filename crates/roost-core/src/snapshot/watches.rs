@@ -8,8 +8,9 @@
 //! is too large, the owner is polled. One watch asks for all, and the others ask only once its
 //! answer shows a new version.
 //!
-//! In a deploy the owner may run an older build, whose answer must not outlast it. So a polled answer
-//! is worked out again from the copy, or asked for again now and then, and is sent again if it differs.
+//! A version does not name an answer, since a deploy may change what a method says. So a polled
+//! answer is worked out again once there is a copy. Until then, another watch's poll proves it only
+//! if one process answered both. Otherwise it is asked for again, and sent again if it differs.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, VecDeque};
@@ -18,7 +19,7 @@ use std::time::Duration;
 use roost_raft::Shards;
 use roost_types::collections::Map;
 use roost_types::ids::{ObjectKey, Version};
-use roost_types::request::{Answer, Response};
+use roost_types::request::{Answer, ProcessId, Response};
 use roost_types::time::Instant;
 use roost_types::{Context, PreparedTurn};
 
@@ -32,9 +33,6 @@ use super::turns::{Asker, ServableState, SnapshotTicket, Turns, can_run};
 use crate::io::{ClientId, Watch};
 use crate::outbox::Outbox;
 use crate::route::Router;
-
-/// How long a polled answer stands while the version does not change and there is no copy.
-const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
 /// An object and one of its methods.
 type LineId = (ObjectKey, String);
@@ -68,13 +66,8 @@ struct Watcher {
 #[derive(Clone, Copy)]
 struct PolledAnswer {
     digest: u64,
-    at: Instant,
-}
-
-impl PolledAnswer {
-    fn stands_at(self, now: Instant) -> bool {
-        now < self.at + ASK_AGAIN_AFTER
-    }
+    /// `None` if the owner did not say, as under wire version 5.
+    process: Option<ProcessId>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -100,21 +93,38 @@ impl Watcher {
         !self.has(version) || self.sent == Some(version) && self.polled.is_some()
     }
 
+    /// Whether its answer stands for as long as `process` reports no newer version.
+    fn is_vouched_for_by(&self, process: Option<ProcessId>) -> bool {
+        self.polled.is_none_or(|it| process.is_some() && it.process == process)
+    }
+
+    fn send_polled(
+        &mut self,
+        out: &mut Outbox,
+        client: ClientId,
+        answer: Answer,
+        process: Option<ProcessId>,
+    ) {
+        // The watch that asks for all hears the same version several times a second.
+        if !(self.has(answer.version) && self.is_vouched_for_by(process)) {
+            let polled = PolledAnswer { digest: answer.digest(), process };
+            self.send(out, client, answer, Some(polled));
+        }
+    }
+
     fn send(
         &mut self,
         out: &mut Outbox,
         client: ClientId,
         answer: Answer,
-        polled_at: Option<Instant>,
+        polled: Option<PolledAnswer>,
     ) {
-        // The watch that asks for all hears the same version several times a second.
-        let stands = self.polled.zip(polled_at).is_some_and(|(it, now)| it.stands_at(now));
-        if !self.wants(answer.version) || stands && self.has(answer.version) {
+        if !self.wants(answer.version) {
             return;
         }
         let is_news =
             !self.has(answer.version) || self.polled.is_some_and(|it| it.digest != answer.digest());
-        self.polled = polled_at.map(|at| PolledAnswer { digest: answer.digest(), at });
+        self.polled = polled;
         if is_news {
             self.sent = Some(answer.version);
             out.update(client, answer);
@@ -204,7 +214,9 @@ impl Watches {
                 }
             }
             None if watcher.has(of.polled_version) => {
-                if watcher.polled.is_some_and(|it| !it.stands_at(now)) {
+                // An owner that names no process is asked only as proofs run out.
+                let is_due = of.polled_process.is_some() || watcher.currency.needs_proof(now);
+                if is_due && !watcher.is_vouched_for_by(of.polled_process) {
                     watcher.poll(cx, &mut self.polls, of, (client, Purpose::Answer));
                 }
             }
@@ -315,19 +327,22 @@ impl Watches {
         id: ClientId,
         response: Response,
     ) {
-        let answer = response.answer.ok();
+        let (answer, process) = (response.answer.ok(), response.read_by);
         let Poll { client, question, lane, since } = self.polls.finish(cx, id, answer.is_some());
         // Only an owner answers a poll, so the version was the newest at some moment since.
         let (version, fresh_until) = (answer.as_ref().map(|it| it.version), since + FRESH_FOR);
         let Some(of) = subscriptions.get(&question.object) else { return };
         of.polled_version = of.polled_version.max(version.unwrap_or_default());
+        if answer.is_some() {
+            of.polled_process = process;
+        }
         if let Some(watcher) = self.watchers.get_mut(&client).filter(|it| it.watch == question) {
             (watcher.is_polling, watcher.has_failed) = (false, answer.is_none());
             match answer {
                 Some(answer) => {
                     watcher.took = response.timing.turn;
                     watcher.currency.prove(fresh_until);
-                    watcher.send(out, client, answer, Some(cx.now.instant));
+                    watcher.send_polled(out, client, answer, process);
                 }
                 None => watcher.currency.doubt(cx.now.instant),
             }
@@ -339,7 +354,11 @@ impl Watches {
         for &client in &of.watchers {
             let Some(watcher) = self.watchers.get_mut(&client) else { continue };
             match version {
-                Some(version) if watcher.has(version) => watcher.currency.prove(fresh_until),
+                Some(version) if watcher.has(version) => {
+                    if watcher.is_vouched_for_by(process) {
+                        watcher.currency.prove(fresh_until);
+                    }
+                }
                 _ => watcher.fall_behind(cx.now.instant),
             }
             // After a failure, the next poll waits for the next review.

@@ -14,7 +14,9 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::admin::{FailedOrder, FileId, ObjectPage, PageNumber};
 pub use self::age::{LONG_PAUSE, STAMP_LIFE, SendTime, is_fresh, is_long_pause};
-use crate::ids::{ChannelSeq, MoveNumber, NodeId, ObjectKey, ShardId, SiteId, Version};
+use crate::ids::{
+    ChannelSeq, Incarnation, MoveNumber, NodeId, ObjectKey, ShardId, SiteId, Version,
+};
 use crate::time::Timestamp;
 use crate::trace::TraceId;
 
@@ -198,13 +200,20 @@ pub enum Outcome {
 pub struct Response {
     pub answer: Result<Answer, (Problem, Outcome)>,
     pub owner: Option<SiteId>,
+    /// Only an owner's answer to a snapshot read says this.
+    pub read_by: Option<ProcessId>,
     pub timing: Timing,
 }
 
 impl Response {
     /// For a request that got no answer from its object.
     pub fn failed(problem: Problem, outcome: Outcome) -> Self {
-        Self { answer: Err((problem, outcome)), owner: None, timing: Timing::default() }
+        Self {
+            answer: Err((problem, outcome)),
+            owner: None,
+            read_by: None,
+            timing: Timing::default(),
+        }
     }
 }
 
@@ -305,6 +314,26 @@ pub enum Verdict {
     /// The leader lost its place before this try's turn was committed, and it may yet be. Or the
     /// turn changed something and postponed the call.
     Unknown { shard: ShardId },
+    /// Takes the place of `Answered` for a snapshot read, from wire version 6 on.
+    ReadBy { answer: Answer, location: Option<Location>, process: ProcessId },
+}
+
+impl Verdict {
+    /// The verdict as it would be if it named no process, and the process.
+    pub fn split_process(self) -> (Self, Option<ProcessId>) {
+        let Self::ReadBy { answer, location, process } = self else { return (self, None) };
+        (Self::Answered { answer, recorded: false, location }, Some(process))
+    }
+}
+
+/// Names one run of a node. Two answers from one process are from one build of the app.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessId(u64);
+
+impl From<Incarnation> for ProcessId {
+    fn from(incarnation: Incarnation) -> Self {
+        Self(incarnation.0 as u64)
+    }
 }
 
 /// Where an object is or was: a hint, never authority.

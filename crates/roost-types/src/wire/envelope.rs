@@ -122,7 +122,9 @@ impl Envelope {
 pub fn answering_shard(message: &Message) -> Option<ShardId> {
     let (Message::Reply(reply) | Message::Provisional(_, reply)) = message else { return None };
     match reply.verdict {
-        Verdict::Answered { location, .. } => location.map(|location| location.shard),
+        Verdict::Answered { location, .. } | Verdict::ReadBy { location, .. } => {
+            location.map(|location| location.shard)
+        }
         _ => None,
     }
 }
