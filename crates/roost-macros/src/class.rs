@@ -66,7 +66,10 @@ pub fn expand(options: Options, mut block: ItemImpl) -> Result<TokenStream> {
                     schema: #schema,
                     fields: <#class as ::roost_sdk::State>::fields(),
                     expire_after: #expire_after,
-                    migrate: |draft, from| { #migrate },
+                    migrate: ::std::boxed::Box::new(|draft, from| {
+                        #migrate
+                        ::std::result::Result::Ok(())
+                    }),
                     methods: vec![#(#definitions),*],
                 }
             }

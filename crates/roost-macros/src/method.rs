@@ -138,7 +138,8 @@ impl Method {
             Audience::Users => quote!(Users),
             Audience::Owner => quote!(Owner),
             Audience::UserNamedBy(user) => {
-                quote!(UserNamedBy(|json| Ok(glue::parse::<Arguments>(json)?.#user.into())))
+                let find = quote!(|json| Ok(glue::parse::<Arguments>(json)?.#user.into()));
+                quote!(UserNamedBy(::std::boxed::Box::new(#find)))
             }
         };
         let (signature, alias_check) = (self.signature(), self.alias_check());
@@ -163,11 +164,11 @@ impl Method {
                 key_lifetime: #key_lifetime,
                 audience: glue::Audience::#audience,
                 signature: #signature,
-                arguments: || #carried,
-                run: |invocation, draft| {
+                arguments: ::std::boxed::Box::new(|| #carried),
+                run: ::std::boxed::Box::new(|invocation, draft| {
                     let arguments: Arguments = glue::parse(&invocation.call.args)?;
                     glue::encode_result(invocation.caller, &state(draft).#ident(#turn #(arguments.#names),*) #refuse)
-                },
+                }),
             }
         }}
     }

@@ -99,7 +99,7 @@ pub(crate) fn to_argument<T: Serialize + DeserializeOwned>(name: &str, value: &T
     encode().unwrap_or_else(lost)
 }
 
-pub(crate) fn to_json(value: &(impl Serialize + ?Sized)) -> Bytes {
+pub fn to_json(value: &(impl Serialize + ?Sized)) -> Bytes {
     lasting(|json| serde_json::to_writer(json, value).expect("the value has no JSON form"))
 }
 

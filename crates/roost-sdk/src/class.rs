@@ -9,6 +9,7 @@ use bytes::Bytes;
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_json::Value;
 
 use crate::call::to_json_within;
 use crate::runtime::{Access, Invocation};
@@ -54,9 +55,13 @@ pub struct ClassDefinition {
     pub schema: u32,
     pub fields: &'static [FieldType],
     pub expire_after: Option<Duration>,
-    pub migrate: fn(&Rc<Draft>, u32),
+    pub migrate: Box<Migrate>,
     pub methods: Vec<MethodDefinition>,
 }
+
+type Migrate = dyn Fn(&Rc<Draft>, u32) -> Result<(), Failure> + Send + Sync;
+type Run = dyn Fn(&Invocation<'_>, &Rc<Draft>) -> Result<EncodedResult, Failure> + Send + Sync;
+type FindUser = dyn Fn(&[u8]) -> Result<String, Failure> + Send + Sync;
 
 pub struct MethodDefinition {
     pub name: &'static str,
@@ -66,8 +71,8 @@ pub struct MethodDefinition {
     pub audience: Audience,
     /// `None` for an internal method.
     pub signature: Option<Signature>,
-    pub arguments: fn() -> &'static [Carried],
-    pub run: fn(&Invocation<'_>, &Rc<Draft>) -> Result<EncodedResult, Failure>,
+    pub arguments: Box<dyn Fn() -> &'static [Carried] + Send + Sync>,
+    pub run: Box<Run>,
 }
 
 /// Who may call a method. It never depends on state, so a shared watch can check each watcher.
@@ -77,7 +82,7 @@ pub enum Audience {
     Users,
     Owner,
     /// The user whose name the function finds in the arguments.
-    UserNamedBy(fn(&[u8]) -> Result<String, Failure>),
+    UserNamedBy(Box<FindUser>),
 }
 
 impl Audience {
@@ -119,17 +124,31 @@ pub fn owner_of(id: &str) -> Option<&str> {
     id.rsplit_once('~').map(|(user, _)| user)
 }
 
-type SchemaFn = fn(&mut SchemaGenerator) -> Schema;
+type SchemaFn = Box<dyn Fn(&mut SchemaGenerator) -> Value + Send + Sync>;
+
+fn schema_of<T: JsonSchema>() -> SchemaFn {
+    let generate: fn(&mut SchemaGenerator) -> Schema = SchemaGenerator::subschema_for::<T>;
+    Box::new(move |generator| generate(generator).to_value())
+}
 
 pub struct Signature {
     pub(crate) parameters: Vec<Parameter>,
     pub(crate) result: SchemaFn,
-    pub(crate) refusals: &'static [&'static str],
+    pub(crate) refusals: Vec<&'static str>,
 }
 
 impl Signature {
     pub fn new<R: JsonSchema>(parameters: Vec<Parameter>, codes: &'static [&'static str]) -> Self {
-        Self { parameters, result: SchemaGenerator::subschema_for::<R>, refusals: codes }
+        Self { parameters, result: schema_of::<R>(), refusals: codes.into() }
+    }
+
+    /// `result` is a JSON schema.
+    pub fn declared(
+        parameters: Vec<Parameter>,
+        result: Value,
+        refusals: Vec<&'static str>,
+    ) -> Self {
+        Self { parameters, result: Box::new(move |_| result.clone()), refusals }
     }
 }
 
@@ -145,11 +164,24 @@ impl Parameter {
     pub fn new<T: JsonSchema>(name: &'static str, required: bool) -> Self {
         let inline = schemars::generate::SchemaSettings::default()
             .with(|settings| settings.inline_subschemas = true);
-        let textual = match inline.into_generator().subschema_for::<T>().get("type") {
-            Some(serde_json::Value::Array(kinds)) => kinds.iter().any(|kind| kind == "string"),
-            kind => kind.is_some_and(|kind| kind == "string"),
-        };
-        Self { name, required, textual, schema: SchemaGenerator::subschema_for::<T> }
+        let textual = is_textual(inline.into_generator().subschema_for::<T>().as_value());
+        Self { name, required, textual, schema: schema_of::<T>() }
+    }
+
+    pub fn declared(name: &'static str, required: bool, schema: Value) -> Self {
+        Self {
+            name,
+            required,
+            textual: is_textual(&schema),
+            schema: Box::new(move |_| schema.clone()),
+        }
+    }
+}
+
+fn is_textual(schema: &Value) -> bool {
+    match &schema["type"] {
+        Value::Array(kinds) => kinds.iter().any(|kind| kind == "string"),
+        kind => kind == "string",
     }
 }
 
@@ -195,20 +227,31 @@ pub struct EncodedResult {
     pub(crate) unfit_as_reply: Option<Failure>,
 }
 
+impl EncodedResult {
+    /// For a result that JSON cannot carry. It fails the turn only if someone awaits it.
+    pub fn unfit(caller: &Caller, why: String) -> Result<Self, Failure> {
+        let unfit_as_reply = match caller {
+            Caller::Server(_) | Caller::User(_) => return Err(Failure::Panicked(why)),
+            // The data may be the cause, so no deploy need mend it. Kept, it would hold up its sender.
+            Caller::Object(_) => Some(Failure::refused("unfit_reply", why)),
+            Caller::Itself => None,
+        };
+        Ok(Self { json: Bytes::from_static(b"null"), unfit_as_reply })
+    }
+}
+
 pub fn encode_result(caller: &Caller, result: &impl Serialize) -> Result<EncodedResult, Failure> {
     let mut json = to_json_within(result, limits::RESULT_BYTES);
     limits::enforce(json.len(), limits::RESULT_BYTES, "a turn may return");
-    let mut unfit_as_reply = None;
     match caller {
         Caller::Server(_) | Caller::User(_) => lossless::check_result(result)?,
         Caller::Object(_) => match lossless::check_outcome(result) {
             Ok(false) => {}
             Ok(true) => json = to_json_within(&outcome::exact(result), limits::RESULT_BYTES),
-            // The data may be the cause, so no deploy need mend it. Kept, it would hold up its sender.
-            Err(why) => unfit_as_reply = Some(Failure::refused("unfit_reply", why)),
+            Err(why) => return EncodedResult::unfit(caller, why),
         },
         Caller::Itself => {}
     }
     limits::enforce(json.len(), limits::RESULT_BYTES, "a turn may return");
-    Ok(EncodedResult { json, unfit_as_reply })
+    Ok(EncodedResult { json, unfit_as_reply: None })
 }

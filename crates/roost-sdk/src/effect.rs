@@ -20,14 +20,16 @@ pub trait Effect: Serialize + DeserializeOwned + Send + 'static {
     const NAME: &'static str;
     /// After its handler has returned this many errors, the effect's callback hears that it failed.
     /// With no callback it is kept for an operator. A panic or a crash uses up no attempt.
-    const MAX_ATTEMPTS: u32 = 10;
+    const MAX_ATTEMPTS: u32 = DEFAULT_MAX_ATTEMPTS;
     type Output: Serialize;
 }
+
+pub const DEFAULT_MAX_ATTEMPTS: u32 = 10;
 
 /// Why an attempt failed. It is tried again later, under the same key.
 pub type EffectError = Box<dyn std::error::Error + Send + Sync>;
 
-type Attempt = BoxFuture<'static, Result<Bytes, Failure>>;
+pub type Attempt = BoxFuture<'static, Result<Bytes, Failure>>;
 type Handler = dyn Fn(String, Bytes, bool) -> Attempt + Send + Sync;
 
 #[derive(Default)]
@@ -48,8 +50,12 @@ impl EffectHandlers {
             }
             .boxed()
         };
-        let earlier = self.0.insert(E::NAME, Arc::new(untyped));
-        assert!(earlier.is_none(), "two effects are named `{}`", E::NAME);
+        self.insert_untyped(E::NAME, Arc::new(untyped));
+    }
+
+    pub fn insert_untyped(&mut self, name: &'static str, handler: Arc<Handler>) {
+        let earlier = self.0.insert(name, handler);
+        assert!(earlier.is_none(), "two effects are named `{name}`");
     }
 
     pub fn attempt(&self, name: &str, key: String, args: Bytes, is_awaited: bool) -> Attempt {
@@ -65,7 +71,7 @@ impl EffectHandlers {
 }
 
 /// The output is stored and passed to a method, so it has the limit of any other result.
-pub(crate) fn encode_output(output: &impl Serialize, is_awaited: bool) -> Result<Bytes, Failure> {
+pub fn encode_output(output: &impl Serialize, is_awaited: bool) -> Result<Bytes, Failure> {
     if !is_awaited {
         // Nothing that is wrong with an unread output is a reason to do the work again.
         return Ok(to_json(&()));
@@ -80,7 +86,7 @@ pub(crate) fn encode_output(output: &impl Serialize, is_awaited: bool) -> Result
     }
 }
 
-pub(crate) fn panic_message(panic: &(dyn Any + Send)) -> String {
+pub fn panic_message(panic: &(dyn Any + Send)) -> String {
     let text = panic.downcast_ref::<String>().map(String::as_str);
     text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("the handler panicked").to_owned()
 }

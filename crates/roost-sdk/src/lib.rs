@@ -14,6 +14,8 @@ mod effect;
 pub mod failed;
 #[doc(hidden)]
 pub mod fingerprint;
+#[doc(hidden)]
+pub mod guest;
 mod json;
 pub mod limits;
 #[doc(hidden)]

@@ -14,9 +14,9 @@ use futures_util::future::BoxFuture;
 
 use crate::class::{ClassDefinition, EncodedResult, MethodDefinition};
 use crate::edge::{self, Edge, Objects, Route, Router};
-use crate::effect::{EffectHandlers, panic_message};
+use crate::effect::{Attempt, EffectHandlers, panic_message};
 use crate::runtime::{self, Changes, ClassInfo, Classes, Completion, Invocation, MethodInfo};
-use crate::shape::{Carried, ClassShape, Description, Gaps, Manifest};
+use crate::shape::{Carried, ClassShape, Declared, Description, Gaps, Manifest};
 use crate::state::{Draft, Guard, Unreadable};
 use crate::{Caller, Class, Effect, EffectError, Failure, limits};
 
@@ -40,10 +40,14 @@ impl App {
 
     /// # Panics
     /// If the app already has a class of that name, or if no object could have the name.
-    pub fn with_class<C: Class>(mut self) -> Self {
-        limits::assert_valid_class_name(C::NAME);
-        assert!(self.class(C::NAME).is_none(), "two classes are named `{}`", C::NAME);
-        let definition = C::definition();
+    pub fn with_class<C: Class>(self) -> Self {
+        self.with_definition(C::NAME, C::definition())
+    }
+
+    #[doc(hidden)]
+    pub fn with_definition(mut self, name: &'static str, definition: ClassDefinition) -> Self {
+        limits::assert_valid_class_name(name);
+        assert!(self.class(name).is_none(), "two classes are named `{name}`");
         let methods = definition.methods.iter().map(|method| MethodInfo {
             name: method.name,
             read_only: method.read_only,
@@ -51,7 +55,7 @@ impl App {
             key_lifetime: method.key_lifetime.min(limits::KEY_LIFETIME),
         });
         let ClassDefinition { schema, expire_after, .. } = definition;
-        let info = ClassInfo { name: C::NAME, schema, expire_after, methods: methods.collect() };
+        let info = ClassInfo { name, schema, expire_after, methods: methods.collect() };
         self.classes.push((info, definition));
         self
     }
@@ -70,6 +74,19 @@ impl App {
     {
         self.effects.insert(handler);
         self.effect_types.insert(E::NAME, Carried::effect::<E>());
+        self
+    }
+
+    /// The handler gets the key, the arguments as JSON, and whether a callback awaits its output.
+    #[doc(hidden)]
+    pub fn with_declared_effect(
+        mut self,
+        name: &'static str,
+        args: &'static dyn Declared,
+        handler: impl Fn(String, Bytes, bool) -> Attempt + Send + Sync + 'static,
+    ) -> Self {
+        self.effects.insert_untyped(name, Arc::new(handler));
+        self.effect_types.insert(name, Carried::declared("", false, args));
         self
     }
 
@@ -297,14 +314,15 @@ fn run_turn(
 ) -> Result<Completion, Failure> {
     let Invocation { caller, call, .. } = *invocation;
     method.audience.admit(caller, invocation.id, &call.args)?;
-    if let Some(path) = Carried::find_in_call(method.arguments, name, call, gaps, is_work(caller)) {
+    if let Some(path) = Carried::find_in_call(&method.arguments, name, call, gaps, is_work(caller))
+    {
         return Err(waiting_for(&path, caller));
     }
     let guard = Guard::new(Arc::clone(gaps), name);
     let draft = Rc::new(Draft::new(Arc::clone(&invocation.rows), guard));
     match invocation.schema {
         Some(stored) if stored < class.schema => {
-            draft.guard.migrate(|| (class.migrate)(&draft, stored));
+            draft.guard.migrate(|| (class.migrate)(&draft, stored))?;
         }
         Some(stored) if stored > class.schema => {
             let known = class.schema;

@@ -95,6 +95,11 @@ impl Edge {
         &found.unwrap_or_else(|| panic!("the route has no `{{{name}}}`")).1
     }
 
+    #[doc(hidden)]
+    pub fn parameters(&self) -> &[(String, String)] {
+        &self.path_parameters
+    }
+
     /// The request's body, read as JSON. A compressed one is refused.
     pub fn body<T: DeserializeOwned>(&self) -> Result<T, Problem> {
         require_unencoded(self.request.headers())?;
@@ -103,14 +108,22 @@ impl Edge {
             return Err(Problem::old_build(Gaps::failure_at(path)));
         }
         serde_json::from_slice(self.request.body()).map_err(|error| {
-            if error.is_data() && gaps.is_behind() {
-                Problem::old_build(format_args!("another build may read this body: {error}"))
-            } else if error.is_data() {
-                Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "bad_arguments", error)
+            if error.is_data() {
+                self.unfit_body(error)
             } else {
                 Problem::new(StatusCode::BAD_REQUEST, "bad_json", error)
             }
         })
+    }
+
+    /// For a body that is JSON of the wrong type.
+    #[doc(hidden)]
+    pub fn unfit_body(&self, error: impl std::fmt::Display) -> Problem {
+        if self.objects.gaps().is_behind() {
+            Problem::old_build(format_args!("another build may read this body: {error}"))
+        } else {
+            Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "bad_arguments", error)
+        }
     }
 
     /// As [`Turn::is_upgrade_finished`](crate::Turn::is_upgrade_finished).
@@ -130,11 +143,16 @@ impl Edge {
 
     /// Calls an object with the rights of the request's caller. Await it to send it.
     pub fn call<C: Class, R>(&self, id: &str, call: Call<C, R>) -> EdgeCall<R> {
+        self.call_untyped(Address { class: C::NAME.into(), id: id.into() }, call.untyped)
+    }
+
+    #[doc(hidden)]
+    pub fn call_untyped<R>(&self, to: Address, call: runtime::Call) -> EdgeCall<R> {
         EdgeCall {
             objects: Arc::clone(&self.objects),
             met: Arc::clone(&self.met),
-            to: Address { class: C::NAME.into(), id: id.into() },
-            call: call.untyped,
+            to,
+            call,
             caller: self.caller.clone(),
             idempotency_key: None,
             allowed_keys: AllowedKeys::of(self.caller(), self.request.headers()),

@@ -48,7 +48,8 @@ impl Problem {
     }
 
     /// The handler may have written to objects before it failed.
-    pub(super) fn handler_failed(detail: impl Display) -> Self {
+    #[doc(hidden)]
+    pub fn handler_failed(detail: impl Display) -> Self {
         let problem = Self::new(StatusCode::INTERNAL_SERVER_ERROR, "handler_failed", detail);
         Self { outcome: "unknown", ..problem }
     }

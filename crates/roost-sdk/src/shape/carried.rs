@@ -5,8 +5,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::details::{effect_path, method_path};
-use super::round_trip::Rewrite;
-use super::{Gaps, RoundTrip, Views, rewrite, text};
+use super::{Declared, Gaps, Rewritten, RoundTrip, Views, rewrite, text};
 use crate::runtime::{Call, Failure};
 
 pub struct Carried {
@@ -15,8 +14,10 @@ pub struct Carried {
     /// It is the `Ok` of the argument.
     is_outcome: bool,
     pub(super) views: Views,
-    rewrite: Rewrite,
+    rewrite: Box<SharedRewrite>,
 }
+
+type SharedRewrite = dyn Fn(&str) -> Option<Rewritten> + Send + Sync;
 
 impl Carried {
     pub fn argument<T: Serialize + DeserializeOwned>(
@@ -24,7 +25,12 @@ impl Carried {
         is_outcome: bool,
         views: Views,
     ) -> Self {
-        Self { name, is_outcome, views, rewrite: rewrite::<T> }
+        Self { name, is_outcome, views, rewrite: Box::new(rewrite::<T> as fn(&str) -> _) }
+    }
+
+    pub fn declared(name: &'static str, is_outcome: bool, declared: &'static dyn Declared) -> Self {
+        let rewrite = Box::new(|json: &str| declared.rewrite(json));
+        Self { name, is_outcome, views: declared.views(), rewrite }
     }
 
     pub(crate) fn effect<T: Serialize + DeserializeOwned>() -> Self {
@@ -33,7 +39,7 @@ impl Carried {
 
     /// The path of a member that this build lacks, in the arguments of a call.
     pub(crate) fn find_in_call(
-        arguments: fn() -> &'static [Self],
+        arguments: impl Fn() -> &'static [Self],
         class: &str,
         call: &Call,
         gaps: &Gaps,
@@ -71,7 +77,7 @@ impl Carried {
         if !is_from_a_build {
             return gaps.anywhere().find_read_by(json, &self.views).map(String::from);
         }
-        let (views, trip) = (&self.views, RoundTrip::of(json, &self.views, self.rewrite)?);
+        let (views, trip) = (&self.views, RoundTrip::of(json, &self.views, &self.rewrite)?);
         let work = work();
         let within =
             if self.name.is_empty() { work.clone() } else { format!("{work}.{}", self.name) };

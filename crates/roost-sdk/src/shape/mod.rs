@@ -10,6 +10,7 @@
 
 mod carried;
 mod compare;
+mod declared;
 pub(crate) mod describe;
 mod details;
 mod facts;
@@ -33,12 +34,14 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub use self::carried::Carried;
+pub use self::declared::Declared;
 pub use self::details::Description;
 pub use self::gaps::Gaps;
 pub(crate) use self::gaps::Names;
 pub(crate) use self::place::without_denied;
 pub use self::record::{Misfit, ShapeRecord};
-pub(crate) use self::round_trip::{RoundTrip, rewrite};
+pub use self::round_trip::Rewritten;
+pub(crate) use self::round_trip::{Rewrite, RoundTrip, rewrite};
 pub(crate) use self::suspects::Suspect;
 pub use self::views::Views;
 

@@ -25,28 +25,32 @@ const TEST_BYTES: usize = 16 << 20;
 const OTHER_VALUE: &str = r#"[[["\u0000"]]]"#;
 
 /// Reads JSON as some type and writes it again, with marks. `None` if it cannot be read.
-pub type Rewrite = fn(&str) -> Option<Rewritten>;
+pub type Rewrite<'a> = &'a dyn Fn(&str) -> Option<Rewritten>;
 
 pub enum Rewritten {
     Same,
     As(String),
 }
 
-pub fn rewrite<T: Serialize + DeserializeOwned>(json: &str) -> Option<Rewritten> {
-    let rewrite = || {
-        let value = serde_json::from_str::<T>(json).ok()?;
-        if serde_json::to_string(&value).ok()? == json {
-            return Some(Rewritten::Same);
+impl Rewritten {
+    /// `value` is what a type has read from `json`.
+    pub fn of(value: &impl Serialize, json: &str) -> Option<Self> {
+        if serde_json::to_string(value).ok()? == json {
+            return Some(Self::Same);
         }
-        serde_json::to_string(&Marked(&value, Marks::Members)).ok().map(Rewritten::As)
-    };
+        serde_json::to_string(&Marked(value, Marks::Members)).ok().map(Self::As)
+    }
+}
+
+pub fn rewrite<T: Serialize + DeserializeOwned>(json: &str) -> Option<Rewritten> {
+    let rewrite = || Rewritten::of(&serde_json::from_str::<T>(json).ok()?, json);
     // A conversion of the type's own may panic at a value that has been changed.
     catch_unwind(rewrite).ok().flatten()
 }
 
 pub struct RoundTrip<'a> {
     json: &'a str,
-    rewrite: Rewrite,
+    rewrite: Rewrite<'a>,
     kept: Value,
     meaning: OnceCell<Value>,
     comparison: Comparison,
@@ -66,7 +70,7 @@ enum Reach {
 
 impl<'a> RoundTrip<'a> {
     /// `None` if the value comes back as it was, or cannot be read.
-    pub fn of(json: &'a [u8], views: &Views, rewrite: Rewrite) -> Option<Self> {
+    pub fn of(json: &'a [u8], views: &Views, rewrite: Rewrite<'a>) -> Option<Self> {
         let json = str::from_utf8(json).ok().filter(|json| json.contains('{'))?;
         let Rewritten::As(kept) = rewrite(json)? else { return None };
         let (given, kept) = (parse(json)?, parse(&kept)?);

@@ -32,6 +32,11 @@ pub(super) fn written_shape_of<T: JsonSchema>() -> Shape {
     shape_by::<T>(SchemaSettings::default().for_serialize(), Grain::Detail)
 }
 
+/// For a schema that refers to no other.
+pub(super) fn shape_in(schema: &Value, grain: Grain) -> Shape {
+    Reader { grain, definitions: &Map::new(), within: Vec::new(), depth: 0 }.read(schema)
+}
+
 fn shape_by<T: JsonSchema>(settings: SchemaSettings, grain: Grain) -> Shape {
     let mut generator = settings.into_generator();
     IS_IN_DETAIL.set(grain == Grain::Detail);

@@ -8,6 +8,8 @@ use serde::de::DeserializeOwned;
 use super::Field;
 use crate::shape::describe::Stored;
 
+pub const CELL_LAYOUT: &str = "Cell";
+
 /// One value, which is its type's default until it is set. It is read and written whole, so
 /// whatever grows belongs in a [`Table`](super::Table) or a [`List`](super::List).
 pub struct Cell<T>(Field, PhantomData<T>);
@@ -22,7 +24,7 @@ impl<T> Stored for Cell<T> {
     type Value = T;
 
     fn layout() -> String {
-        "Cell".into()
+        CELL_LAYOUT.into()
     }
 }
 

@@ -1,6 +1,7 @@
 //! The rows of one field of a class, which no other field can reach.
 
 use std::cell::Cell;
+use std::fmt::Display;
 use std::ops::{Bound, RangeBounds};
 use std::rc::Rc;
 
@@ -12,13 +13,19 @@ use super::scan::Scan;
 use super::{Draft, Key, KeyRef, value};
 use crate::call::{lasting, with_scratch};
 use crate::limits;
-use crate::shape::{FieldShape, RoundTrip, Views, rewrite};
+use crate::shape::{Declared, FieldShape, Rewrite, RoundTrip, Views, rewrite};
 
 /// What `#[derive(State)]` finds out about a field.
 pub struct FieldType {
     pub name: &'static str,
     pub shape: FieldShape,
     pub views: Views,
+}
+
+impl FieldType {
+    pub fn declared(name: &'static str, layout: String, value: &'static dyn Declared) -> Self {
+        Self { name, shape: FieldShape { layout, value: value.shape() }, views: value.views() }
+    }
 }
 
 pub struct Field {
@@ -42,9 +49,13 @@ impl Field {
         &self,
         key: &(impl KeyRef + ?Sized),
     ) -> Option<V> {
+        self.get_json(key).map(|(key_bytes, json)| self.decode(key_bytes, &json))
+    }
+
+    /// With the length of the row's key.
+    pub(super) fn get_json(&self, key: &(impl KeyRef + ?Sized)) -> Option<(usize, Bytes)> {
         let row_key = self.lasting_key(key);
-        let key_bytes = row_key.len();
-        self.row(row_key).map(|json| self.decode(key_bytes, &json))
+        Some((row_key.len(), self.row(row_key)?))
     }
 
     pub(super) fn set<V: Serialize + DeserializeOwned>(
@@ -52,24 +63,38 @@ impl Field {
         key: &(impl KeyRef + ?Sized),
         value: &V,
     ) {
-        let ((row_key, read), json) = (self.key_to_write(key), self.encode(value));
+        self.set_json(key, self.encode(value), (!value::is_plain::<V>()).then_some(&rewrite::<V>));
+    }
+
+    /// `rewrite` is that of the value's type, unless the type has no members.
+    pub(super) fn set_json(
+        &mut self,
+        key: &(impl KeyRef + ?Sized),
+        json: Bytes,
+        rewrite: Option<Rewrite>,
+    ) {
+        let (row_key, read) = self.key_to_write(key);
         // The new value may be an edit of the old one, made by a client that read it earlier.
-        if self.is_watched::<V>()
+        if let Some(rewrite) = rewrite.filter(|_| self.is_watched())
             && self.draft.written(&row_key).is_none()
             && let Some(old) = read.unwrap_or_else(|| self.draft.stored(&row_key))
         {
-            self.draft.guard.inspect::<V>(self.name, self.views, &old);
+            self.draft.guard.inspect(self.name, self.views, &old, rewrite);
         }
         self.draft.set_row(row_key, Some(json));
     }
 
-    /// For a row that cannot be there yet, or that has no members.
-    pub(super) fn set_anew<V: Serialize + DeserializeOwned>(
-        &mut self,
-        key: &(impl KeyRef + ?Sized),
-        value: &V,
-    ) {
-        self.draft.set_row(self.lasting_key(key), Some(self.encode(value)));
+    /// Of a list.
+    pub(super) fn length(&self) -> u64 {
+        self.get(&()).unwrap_or(0)
+    }
+
+    /// Appends to a list. The item's row cannot be there yet, so no old value is inspected.
+    pub(super) fn push_json(&mut self, item: Bytes) -> u64 {
+        let position = self.length();
+        self.draft.set_row(self.lasting_key(&position), Some(item));
+        self.set(&(), &(position + 1));
+        position
     }
 
     pub(super) fn remove(&mut self, key: &(impl KeyRef + ?Sized)) {
@@ -80,20 +105,33 @@ impl Field {
         &self,
         keys: impl RangeBounds<K>,
     ) -> impl DoubleEndedIterator<Item = (K, V)> {
-        let start = match keys.start_bound() {
-            Bound::Unbounded => Bound::Included(self.lasting_key(&())),
-            bound => bound.map(|key| self.lasting_key(key)),
-        };
-        let end = match keys.end_bound() {
-            Bound::Unbounded => Bound::Excluded([self.name.as_bytes(), &[1]].concat().into()),
-            bound => bound.map(|key| self.lasting_key(key)),
-        };
-        Scan::new(&self.draft, start, end).map(|(row_key, json)| {
-            let mut rest = &row_key[self.name.len() + 1..];
-            let key = K::decode(&mut rest).filter(|_| rest.is_empty());
-            let key = key.unwrap_or_else(|| panic!("`{}` has a key of another type", self.name));
+        let row_key = |key| self.lasting_key(key);
+        let rows = self.scan(keys.start_bound().map(row_key), keys.end_bound().map(row_key));
+        rows.map(|(row_key, json)| {
+            let key = self.decode_key(&row_key, K::decode).unwrap_or_else(|why| panic!("{why}"));
             (key, self.decode(row_key.len(), &json))
         })
+    }
+
+    /// An open end is that of the field.
+    pub(super) fn scan(&self, mut start: Bound<Bytes>, mut end: Bound<Bytes>) -> Scan {
+        if start == Bound::Unbounded {
+            start = Bound::Included(self.lasting_key(&()));
+        }
+        if end == Bound::Unbounded {
+            end = Bound::Excluded([self.name.as_bytes(), &[1]].concat().into());
+        }
+        Scan::new(Rc::clone(&self.draft), start, end)
+    }
+
+    pub(super) fn decode_key<K>(
+        &self,
+        row_key: &[u8],
+        decode: impl FnOnce(&mut &[u8]) -> Option<K>,
+    ) -> Result<K, String> {
+        let mut rest = &row_key[self.name.len() + 1..];
+        let key = decode(&mut rest).filter(|_| rest.is_empty());
+        key.ok_or_else(|| format!("`{}` has a key of another type", self.name))
     }
 
     fn row(&self, row_key: Bytes) -> Option<Bytes> {
@@ -122,11 +160,11 @@ impl Field {
         limits::enforce(row_key.len(), limits::KEY_BYTES, "a key may take");
     }
 
-    fn lasting_key(&self, key: &(impl KeyRef + ?Sized)) -> Bytes {
+    pub(super) fn lasting_key(&self, key: &(impl KeyRef + ?Sized)) -> Bytes {
         lasting(|row_key| self.write_key(key, row_key))
     }
 
-    fn encode<V: Serialize + DeserializeOwned>(&self, value: &V) -> Bytes {
+    pub(super) fn encode<V: Serialize + DeserializeOwned>(&self, value: &V) -> Bytes {
         lasting(|json| {
             if let Err(why) =
                 value::encode(value, json).and_then(|()| self.check_variants::<V>(json))
@@ -138,7 +176,7 @@ impl Field {
 
     fn check_variants<V: Serialize + DeserializeOwned>(&self, json: &[u8]) -> Result<(), String> {
         let views = self.views;
-        let trip = views.may_confuse_variants.then(|| RoundTrip::of(json, views, rewrite::<V>));
+        let trip = views.may_confuse_variants.then(|| RoundTrip::of(json, views, &rewrite::<V>));
         match trip
             .iter()
             .flatten()
@@ -150,19 +188,32 @@ impl Field {
     }
 
     fn decode<V: Serialize + DeserializeOwned>(&self, key_bytes: usize, json: &[u8]) -> V {
+        let parse = |json: &[u8]| value::decode(json, self.views.shape());
+        self.decode_by(key_bytes, json, (!value::is_plain::<V>()).then_some(&rewrite::<V>), parse)
+            .unwrap_or_else(|why| panic!("{why}"))
+    }
+
+    /// `rewrite` is as for [`Self::set_json`].
+    pub(super) fn decode_by<V, E: Display>(
+        &self,
+        key_bytes: usize,
+        json: &[u8],
+        rewrite: Option<Rewrite>,
+        parse: impl FnOnce(&[u8]) -> Result<V, E>,
+    ) -> Result<V, String> {
         self.draft.count_read(key_bytes + json.len());
         let rest = self.draft.guard.without_retired(self.views, json);
         let json = rest.as_ref().map_or(json, String::as_bytes);
-        if self.is_watched::<V>() {
-            self.draft.guard.inspect::<V>(self.name, self.views, json);
+        if let Some(rewrite) = rewrite.filter(|_| self.is_watched()) {
+            self.draft.guard.inspect(self.name, self.views, json, rewrite);
         }
-        value::decode(json, self.views.shape()).unwrap_or_else(|error| {
+        parse(json).map_err(|error| {
             self.draft.guard.stop_if_named(json);
-            panic!("`{}` holds a value of another type, and needs a migration: {error}", self.name)
+            format!("`{}` holds a value of another type, and needs a migration: {error}", self.name)
         })
     }
 
-    fn is_watched<V>(&self) -> bool {
-        !value::is_plain::<V>() && self.draft.guard.watches(self.name, self.views)
+    fn is_watched(&self) -> bool {
+        self.draft.guard.watches(self.name, self.views)
     }
 }

@@ -6,10 +6,7 @@
 use std::cell::{Cell, OnceCell};
 use std::sync::Arc;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-
-use crate::shape::{Gaps, Names, RoundTrip, Suspect, Views, rewrite};
+use crate::shape::{Gaps, Names, Rewrite, RoundTrip, Suspect, Views};
 
 #[derive(Default)]
 pub struct Guard {
@@ -37,10 +34,11 @@ impl Guard {
     }
 
     /// A migration says what the new schema has, so it may drop members that no record shows.
-    pub fn migrate(&self, migration: impl FnOnce()) {
+    pub fn migrate<T>(&self, migration: impl FnOnce() -> T) -> T {
         self.is_migrating.set(true);
-        migration();
+        let ended = migration();
         self.is_migrating.set(false);
+        ended
     }
 
     /// Whether any row of the type could hold such a member.
@@ -49,12 +47,7 @@ impl Guard {
     }
 
     /// For a row that the turn reads or overwrites.
-    pub(super) fn inspect<V: Serialize + DeserializeOwned>(
-        &self,
-        field: &str,
-        views: &Views,
-        json: &[u8],
-    ) {
+    pub(super) fn inspect(&self, field: &str, views: &Views, json: &[u8], rewrite: Rewrite) {
         if let Some(names) = self.names() {
             if views.is_misled_by_members {
                 self.stop_if_named(json);
@@ -67,7 +60,7 @@ impl Guard {
         if !self.has_no_record_of(field, views) {
             return;
         }
-        let Some(trip) = RoundTrip::of(json, views, rewrite::<V>) else { return };
+        let Some(trip) = RoundTrip::of(json, views, rewrite) else { return };
         let (class, gaps, within) = (self.class, &self.gaps, format!("{}.{field}", self.class));
         let is_unrecorded = |it: &Suspect| !self.names().is_some_and(|names| names.has(&it.name));
         let may_be_renamed =

@@ -8,6 +8,8 @@ use serde::de::DeserializeOwned;
 use super::Field;
 use crate::shape::describe::Stored;
 
+pub const LIST_LAYOUT: &str = "List";
+
 /// An append-only sequence with one row for each item, and one for its length.
 pub struct List<T>(Field, PhantomData<T>);
 
@@ -21,13 +23,13 @@ impl<T> Stored for List<T> {
     type Value = T;
 
     fn layout() -> String {
-        "List".into()
+        LIST_LAYOUT.into()
     }
 }
 
 impl<T: Serialize + DeserializeOwned> List<T> {
     pub fn len(&self) -> u64 {
-        self.0.get(&()).unwrap_or(0)
+        self.0.length()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -40,10 +42,7 @@ impl<T: Serialize + DeserializeOwned> List<T> {
 
     /// Appends `item` and returns its position, counting from 0.
     pub fn push(&mut self, item: &T) -> u64 {
-        let position = self.len();
-        self.0.set_anew(&position, item);
-        self.0.set_anew(&(), &(position + 1));
-        position
+        self.0.push_json(self.0.encode(item))
     }
 
     /// The items at `position` and after, read as they are asked for.

@@ -2,6 +2,7 @@
 //! fetches in growing batches, so stopping early is cheap.
 
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
+use std::rc::Rc;
 use std::vec;
 
 use bytes::Bytes;
@@ -14,8 +15,8 @@ const MAX_BATCH_ROWS: usize = 256;
 /// Rows count against a turn's limit only as they are used, so few large ones are fetched at once.
 const MAX_BATCH_BYTES: usize = 1 << 20;
 
-pub struct Scan<'a> {
-    draft: &'a Draft,
+pub struct Scan {
+    draft: Rc<Draft>,
     /// The part of the range that has not been walked yet.
     start: Bound<Bytes>,
     end: Bound<Bytes>,
@@ -30,15 +31,15 @@ struct Batch {
     next_size: Option<usize>,
 }
 
-impl<'a> Scan<'a> {
-    pub fn new(draft: &'a Draft, start: Bound<Bytes>, end: Bound<Bytes>) -> Self {
+impl Scan {
+    pub(super) fn new(draft: Rc<Draft>, start: Bound<Bytes>, end: Bound<Bytes>) -> Self {
         Self { draft, start, end, batch: None }
     }
 
     fn step(&mut self, direction: Direction) -> Option<(Bytes, Bytes)> {
         loop {
             let range = remaining(&self.start, &self.end)?;
-            let stored = refill(&mut self.batch, self.draft, range, direction);
+            let stored = refill(&mut self.batch, &self.draft, range, direction);
             let written = self.draft.first_written(range, direction);
             let order = stored.as_slice().first().map(|(stored, _)| match (&written, direction) {
                 (None, _) => std::cmp::Ordering::Less,
@@ -91,7 +92,7 @@ fn remaining<'b>(start: &'b Bound<Bytes>, end: &'b Bound<Bytes>) -> Option<KeyRa
     open.then(|| (start.as_ref().map(|key| &key[..]), end.as_ref().map(|key| &key[..])))
 }
 
-impl Iterator for Scan<'_> {
+impl Iterator for Scan {
     type Item = (Bytes, Bytes);
 
     fn next(&mut self) -> Option<Self::Item> {
@@ -99,7 +100,7 @@ impl Iterator for Scan<'_> {
     }
 }
 
-impl DoubleEndedIterator for Scan<'_> {
+impl DoubleEndedIterator for Scan {
     fn next_back(&mut self) -> Option<Self::Item> {
         self.step(Direction::Descending)
     }
@@ -134,9 +135,9 @@ mod tests {
         let value = Bytes::from(vec![0; 1 << 20]);
         let rows = (0..=255).map(|key| (vec![key].into(), value.clone())).collect();
         let rows = Arc::new(Counted(rows, 0.into()));
-        let draft = Draft::new(rows.clone(), Default::default());
-        assert_eq!(Scan::new(&draft, Unbounded, Unbounded).take(32).count(), 32);
+        let draft = Rc::new(Draft::new(rows.clone(), Default::default()));
+        assert_eq!(Scan::new(draft.clone(), Unbounded, Unbounded).take(32).count(), 32);
         assert_eq!(rows.1.load(Relaxed), 32);
-        assert_eq!(Scan::new(&draft, Unbounded, Unbounded).count(), 256);
+        assert_eq!(Scan::new(draft, Unbounded, Unbounded).count(), 256);
     }
 }

@@ -10,6 +10,10 @@ use serde::de::DeserializeOwned;
 use super::{Field, Key, KeyRef};
 use crate::shape::describe::Stored;
 
+pub fn table_layout(key: &str) -> String {
+    format!("Table<{key}, _>")
+}
+
 /// An ordered map with one row for each entry.
 pub struct Table<K, V>(Field, PhantomData<(K, V)>);
 
@@ -23,7 +27,7 @@ impl<K: Key, V> Stored for Table<K, V> {
     type Value = V;
 
     fn layout() -> String {
-        format!("Table<{}, _>", K::layout())
+        table_layout(&K::layout())
     }
 }
 

@@ -11,7 +11,7 @@ use super::kept::{Kept, KeptWork, Work};
 use crate::failed::{Cause, History, NEVER, discarded};
 use crate::limits::{InvalidId, is_valid_id};
 use crate::runtime::{Address, Call, Changes, Classes, Effect, Invocation, Message, Timer};
-use crate::shape::{Carried, Gaps, Misfit, ShapeRecord};
+use crate::shape::{Gaps, Misfit, ShapeRecord};
 use crate::{App, Caller, Failure, Outcome, Timestamp};
 
 /// 2027-01-01, so that dates in tests look like real ones.
@@ -166,13 +166,16 @@ impl Host {
     }
 
     /// Those that this build cannot read are kept as failed work.
-    pub fn take_effect<E: crate::Effect>(&mut self) -> Option<(Address, Effect, E)> {
+    /// The oldest waiting effect of this name whose arguments `read` takes.
+    pub fn take_effect<E>(
+        &mut self,
+        name: &str,
+        read: impl Fn(&Bytes, &Gaps) -> Outcome<E>,
+    ) -> Option<(Address, Effect, E)> {
         loop {
-            let oldest = self.effects.iter().position(|(_, effect)| effect.name == E::NAME)?;
+            let oldest = self.effects.iter().position(|(_, effect)| effect.name == name)?;
             let (origin, effect) = self.effects.remove(oldest);
-            let is_whole = Carried::effect::<E>().check_effect(E::NAME, &effect.args, &self.gaps);
-            let unreadable = |error: serde_json::Error| Failure::BadArguments(error.to_string());
-            match is_whole.and_then(|()| serde_json::from_slice(&effect.args).map_err(unreadable)) {
+            match read(&effect.args, &self.gaps) {
                 Ok(args) => return Some((origin, effect, args)),
                 Err(why) => {
                     self.kept.keep_effect((origin, effect), Cause::Unsupported, &why, self.now)

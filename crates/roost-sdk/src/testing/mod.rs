@@ -16,7 +16,7 @@ use crate::edge::{ObjectCall, Objects, Problem, Response};
 use crate::effect::encode_output;
 use crate::failed::{Cause, Kind};
 use crate::runtime::{self, Address};
-use crate::shape::{Gaps, Misfit};
+use crate::shape::{Carried, Gaps, Misfit};
 use crate::{App, Call, Caller, Class, Effect, Failure, Outcome, Timestamp};
 
 /// An app's objects in memory, called as a server unless [`World::user`] says otherwise.
@@ -70,7 +70,27 @@ impl World {
     /// Removes and returns the oldest waiting effect of type `E`. One that `E` would misread is
     /// passed over, and kept as [failed work](Self::failed).
     pub fn take_effect<E: Effect>(&self) -> Option<StartedEffect<E>> {
-        let (origin, effect, args) = self.host().take_effect()?;
+        self.take_effect_by(E::NAME, |args, gaps| {
+            Carried::effect::<E>().check_effect(E::NAME, args, gaps)?;
+            serde_json::from_slice(args).map_err(|error| Failure::BadArguments(error.to_string()))
+        })
+    }
+
+    /// For an effect of the app's that has no Rust type. Its arguments are JSON.
+    #[doc(hidden)]
+    pub fn take_effect_named(&self, name: &str) -> Option<StartedEffect<Bytes>> {
+        let app = self.host().app();
+        self.take_effect_by(name, |args, gaps| {
+            app.check_effect(gaps, name, args).map(|()| args.clone())
+        })
+    }
+
+    fn take_effect_by<E>(
+        &self,
+        name: &str,
+        read: impl Fn(&Bytes, &Gaps) -> Outcome<E>,
+    ) -> Option<StartedEffect<E>> {
+        let (origin, effect, args) = self.host().take_effect(name, read)?;
         Some(StartedEffect { args, origin, effect, host: Arc::clone(&self.host) })
     }
 
@@ -111,12 +131,22 @@ impl World {
 
     /// Whether the object has been written, and not deleted since.
     pub fn exists<C: Class>(&self, id: &str) -> bool {
-        self.host().exists(&address(C::NAME, id))
+        self.exists_in(C::NAME, id)
+    }
+
+    #[doc(hidden)]
+    pub fn exists_in(&self, class: &str, id: &str) -> bool {
+        self.host().exists(&address(class, id))
     }
 
     /// Deletes the object, as a server can over HTTP. Its effects still report to it.
     pub fn delete<C: Class>(&self, id: &str) {
-        self.host().delete(&address(C::NAME, id));
+        self.delete_in(C::NAME, id);
+    }
+
+    #[doc(hidden)]
+    pub fn delete_in(&self, class: &str, id: &str) {
+        self.host().delete(&address(class, id));
     }
 
     /// Replaces the code and keeps the objects, to test a migration.
@@ -181,13 +211,17 @@ impl<E: Effect> StartedEffect<E> {
             .unwrap_or_else(|why| panic!("{}: {why}", E::NAME));
         self.finish(Ok(output));
     }
+}
 
+impl<E> StartedEffect<E> {
     /// Ends the effect as if all of its attempts had failed. With no callback to tell, it is kept.
     pub fn give_up(self) {
         self.finish(Err(Failure::effect_failed("the test gave up on it")));
     }
 
-    fn finish(self, outcome: Outcome<Bytes>) {
+    /// An output is JSON.
+    #[doc(hidden)]
+    pub fn finish(self, outcome: Outcome<Bytes>) {
         lock(&self.host).finish_effect(self.origin, self.effect, outcome);
     }
 }

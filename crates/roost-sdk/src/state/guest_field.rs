@@ -1,0 +1,95 @@
+//! A cell, table or list whose type is declared at run time. Its rows, limits and guards are those
+//! of any other field, and its caller reads and writes the JSON.
+
+use std::fmt::Display;
+use std::ops::Bound::{self, Excluded, Included};
+use std::rc::Rc;
+
+use bytes::Bytes;
+
+use super::{Draft, Field, FieldType, KeyRef, Scan};
+use crate::shape::Declared;
+
+pub struct GuestField {
+    field: Field,
+    value: &'static dyn Declared,
+}
+
+impl GuestField {
+    pub fn new(draft: &Rc<Draft>, field: &'static FieldType, value: &'static dyn Declared) -> Self {
+        Self { field: Field::new(draft, field), value }
+    }
+
+    pub fn contains(&self, key: &impl KeyRef) -> bool {
+        self.field.contains(key)
+    }
+
+    pub fn get<V, E: Display>(
+        &self,
+        key: &impl KeyRef,
+        parse: impl FnOnce(&[u8]) -> Result<V, E>,
+    ) -> Result<Option<V>, String> {
+        let row = self.field.get_json(key);
+        row.map(|(key_bytes, json)| self.decode(key_bytes, &json, parse)).transpose()
+    }
+
+    pub fn set(&mut self, key: &impl KeyRef, json: Bytes) {
+        self.field.set_json(key, json, Some(&|json| self.value.rewrite(json)));
+    }
+
+    pub fn remove(&mut self, key: &impl KeyRef) {
+        self.field.remove(key);
+    }
+
+    /// Of a list.
+    pub fn length(&self) -> u64 {
+        self.field.length()
+    }
+
+    /// Appends to a list, and returns the item's position.
+    pub fn push(&mut self, json: Bytes) -> u64 {
+        self.field.push_json(json)
+    }
+
+    /// A bound may be the first parts of a tuple, and then stands for every key that starts so.
+    pub fn scan<K: KeyRef>(&self, start: Bound<&K>, end: Bound<&K>) -> Scan {
+        let row_key = |key| self.field.lasting_key(key);
+        let start = match start {
+            Excluded(key) => Included(past_all_starting_with(&row_key(key))),
+            bound => bound.map(row_key),
+        };
+        let end = match end {
+            Included(key) => Excluded(past_all_starting_with(&row_key(key))),
+            bound => bound.map(row_key),
+        };
+        self.field.scan(start, end)
+    }
+
+    /// The key and the value of a row that a scan gave.
+    pub fn entry<K, V, E: Display>(
+        &self,
+        (row_key, json): (Bytes, Bytes),
+        decode_key: impl FnOnce(&mut &[u8]) -> Option<K>,
+        parse: impl FnOnce(&[u8]) -> Result<V, E>,
+    ) -> Result<(K, V), String> {
+        Ok((
+            self.field.decode_key(&row_key, decode_key)?,
+            self.decode(row_key.len(), &json, parse)?,
+        ))
+    }
+
+    fn decode<V, E: Display>(
+        &self,
+        key_bytes: usize,
+        json: &[u8],
+        parse: impl FnOnce(&[u8]) -> Result<V, E>,
+    ) -> Result<V, String> {
+        self.field.decode_by(key_bytes, json, Some(&|json| self.value.rewrite(json)), parse)
+    }
+}
+
+/// The first key after all that have this prefix.
+fn past_all_starting_with(prefix: &[u8]) -> Bytes {
+    let last = prefix.iter().rposition(|&byte| byte < u8::MAX).expect("a row key has a zero byte");
+    [&prefix[..last], &[prefix[last] + 1]].concat().into()
+}
