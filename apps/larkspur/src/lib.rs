@@ -3,7 +3,6 @@
 pub mod cart;
 pub mod chat;
 pub mod checkout;
-mod dial;
 pub mod log;
 mod page;
 pub mod payments;

@@ -11,11 +11,10 @@ use std::time::Duration;
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::TokioExecutor;
+use roost_dns::HttpDialer;
 use roost_sdk::http::header::CONTENT_TYPE;
 use roost_sdk::http::{Request, StatusCode};
 use roost_sdk::{App, Effect, EffectError, data, serde_json};
-
-use crate::dial::Dialer;
 
 /// The environment variable that holds the payment server's base URL.
 pub const URL_SETTING: &str = "LARKSPUR_PAYMENT_URL";
@@ -58,7 +57,7 @@ impl Effect for Refund {
 pub(crate) struct PaymentServer {
     url: Option<String>,
     /// Made on first use, so that a node that takes no payments keeps no root certificates.
-    client: OnceLock<Client<HttpsConnector<Dialer>, String>>,
+    client: OnceLock<Client<HttpsConnector<HttpDialer>, String>>,
 }
 
 impl PaymentServer {
@@ -98,7 +97,7 @@ impl PaymentServer {
         Ok(tokio::time::timeout(TIMEOUT, self.client().request(request)).await??.status())
     }
 
-    fn client(&self) -> &Client<HttpsConnector<Dialer>, String> {
+    fn client(&self) -> &Client<HttpsConnector<HttpDialer>, String> {
         self.client.get_or_init(|| {
             #[allow(
                 deprecated,
@@ -108,10 +107,11 @@ impl PaymentServer {
             let tls = HttpsConnectorBuilder::new()
                 .with_provider_and_webpki_roots(provider)
                 .expect("ring supports the default TLS versions");
+            let dialer = HttpDialer { patience: TIMEOUT, keep_alive: None };
             // On a reused connection, a second answer to one charge would pass for the next one's.
             Client::builder(TokioExecutor::new())
                 .pool_max_idle_per_host(0)
-                .build(tls.https_or_http().enable_http1().wrap_connector(Dialer))
+                .build(tls.https_or_http().enable_http1().wrap_connector(dialer))
         })
     }
 }

@@ -3,7 +3,11 @@
 //! The system's lookup blocks and cannot be cancelled. So a name has at most one under way, on a
 //! thread of its own, and all callers share it. Its answer is kept even if they have all given up,
 //! and stands in while a later lookup is slow or fails. A prompt answer always wins over a kept one.
+//!
+//! Every connection to a name is then opened by [`dial()`], which no silent address can hold up.
 
+mod dial;
+mod http_dialer;
 #[cfg(test)]
 mod tests;
 
@@ -13,8 +17,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::timeout;
+
+pub use self::dial::{Dialled, dial};
+pub use self::http_dialer::{HttpDialer, host_and_port};
 
 /// For any server. An old address may have passed to another, so it is kept no longer than a
 /// name server's cache might keep it.
@@ -66,6 +74,11 @@ impl Resolver {
         let mut found = self.look_up(host).await?;
         found.iter_mut().for_each(|address| address.set_port(port));
         Ok(found)
+    }
+
+    /// Looks a `host:port` up and dials it. The caller sets the time limit.
+    pub async fn connect(&'static self, address: &str) -> io::Result<TcpStream> {
+        Ok(dial(self.resolve(address).await?).await?.socket)
     }
 
     /// Gives a slow name server its time, ahead of a call whose own limit is too short for that.

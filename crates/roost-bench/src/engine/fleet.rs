@@ -12,6 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use roost_check::Micros;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::options::FleetOptions;
 use crate::report::Account;
@@ -21,6 +22,7 @@ use crate::world::{Geography, Site};
 const MAX_MESSAGE_BYTES: u32 = 1 << 20;
 const CLOCK_PROBES: usize = 20;
 const JOIN_PATIENCE: Duration = Duration::from_secs(120);
+const DIAL_PATIENCE: Duration = Duration::from_secs(5);
 const HELLO_PATIENCE: Duration = Duration::from_secs(10);
 
 pub enum Fleet {
@@ -84,8 +86,8 @@ impl Fleet {
     fn follow(address: &str, sites: Vec<Site>, settings: &str) -> Result<(Self, Post)> {
         let began = Instant::now();
         let mut leader = loop {
-            match TcpStream::connect(address) {
-                Ok(stream) => break Peer::new(stream)?,
+            match Peer::dial(address) {
+                Ok(leader) => break leader,
                 Err(error) if began.elapsed() > JOIN_PATIENCE => {
                     bail!("no generator leads at {address}: {error}")
                 }
@@ -158,6 +160,14 @@ impl Peer {
     fn new(stream: TcpStream) -> Result<Self> {
         stream.set_nodelay(true)?;
         Ok(Self(stream))
+    }
+
+    fn dial(address: &str) -> Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let dial = async { timeout(DIAL_PATIENCE, roost_dns::SERVERS.connect(address)).await? };
+        let stream = runtime.block_on(dial)?.into_std()?;
+        stream.set_nonblocking(false)?;
+        Self::new(stream)
     }
 
     fn send(&mut self, message: &impl Serialize) -> Result<()> {

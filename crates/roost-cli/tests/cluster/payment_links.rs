@@ -6,11 +6,12 @@ use futures_util::{StreamExt, stream};
 use roost_client::Client;
 use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::TcpListener;
 use tokio::time::timeout;
 
 use crate::harness::{Cluster, DEADLINE, call};
 use crate::known_bugs::preload;
+use crate::named_nodes::silence_first_address;
 
 const SALE: &str = "gig@nyc1";
 pub const AT_ONCE: usize = 32;
@@ -52,11 +53,7 @@ async fn place_one_order(cluster: &mut Cluster) {
 async fn a_payment_reaches_its_servers_second_address() {
     let (mut cluster, second) = shop("http://two.test").await;
     preload(&mut cluster, "resolver.c");
-    // A listener whose queue is full drops packets.
-    let (first, port) = (TcpSocket::new_v4().unwrap(), second.local_addr().unwrap().port());
-    first.bind(([127, 0, 0, 2], port).into()).unwrap();
-    let first = first.listen(0).unwrap();
-    let _queued = TcpStream::connect(first.local_addr().unwrap()).await.unwrap();
+    let _first = silence_first_address(second.local_addr().unwrap().port()).await;
 
     place_one_order(&mut cluster).await;
     let payment = timeout(Duration::from_secs(12), second.accept()).await;

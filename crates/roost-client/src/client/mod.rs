@@ -30,7 +30,7 @@ use crate::call::{Call, Mode, ObjectKey, RawReply, encode};
 use crate::gateways::lanes::Lanes;
 use crate::gateways::{Gateway, Gateways, upgrade};
 use crate::transport::http::{Http, request};
-use crate::transport::{ATTEMPT_TIMEOUT, attempt_timeout_of, names};
+use crate::transport::{ATTEMPT_TIMEOUT, attempt_timeout_of};
 use crate::{Error, Protocol, json};
 
 /// A session with a cluster. Clones are cheap, and share its connections and its session.
@@ -58,7 +58,9 @@ impl Client {
     #[doc(hidden)]
     pub async fn look_up_gateways(&self) {
         for gateway in &self.0.gateways.all {
-            names::prepare(&gateway.endpoint.url).await;
+            if let Ok(url) = gateway.endpoint.url.parse() {
+                roost_dns::SERVERS.prepare(&roost_dns::host_and_port(&url)).await;
+            }
         }
     }
 

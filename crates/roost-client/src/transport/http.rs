@@ -10,9 +10,9 @@ use http::{HeaderName, HeaderValue, Method, request};
 use http_body_util::Full;
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder, MaybeHttpsStream};
 use hyper_util::client::legacy::Client as Pool;
-use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use percent_encoding::utf8_percent_encode;
+use roost_dns::HttpDialer;
 use serde_json::value::RawValue;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
@@ -22,7 +22,6 @@ use super::cluster_time::ClusterTime;
 use super::http2::Http2;
 use super::line::Line;
 use super::metered::Metered;
-use super::names::Names;
 use super::response::{Body, Response};
 use super::trickle::Trickle;
 use super::watch_lines::WatchLines;
@@ -45,7 +44,7 @@ static BIRTH_SITE: HeaderName = HeaderName::from_static("roost-birth-site");
 static READ: HeaderName = HeaderName::from_static("roost-read");
 static MIN_VERSION: HeaderName = HeaderName::from_static("roost-min-version");
 
-type Connector = HttpsConnector<HttpConnector<Names>>;
+type Connector = HttpsConnector<HttpDialer>;
 pub(crate) type Transport = TokioIo<MaybeHttpsStream<TokioIo<TcpStream>>>;
 /// Boxed, since each future that it passes through would keep room for a copy.
 pub(crate) type Request = Box<http::Request<Bytes>>;
@@ -87,14 +86,10 @@ impl Http {
         protocol: Protocol,
         authorization: Option<HeaderValue>,
     ) -> Self {
-        let mut tcp = HttpConnector::new_with_resolver(Names);
-        tcp.enforce_http(false);
-        tcp.set_nodelay(true);
-        tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
-        tcp.set_keepalive(Some(KEEP_ALIVE));
+        let tcp = HttpDialer { patience: CONNECT_TIMEOUT, keep_alive: Some(KEEP_ALIVE) };
         let http2 = matches!(protocol, Protocol::Http2 | Protocol::Auto);
         let https = |tls| HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http();
-        let http2_connector = https(tls.clone()).enable_http2().wrap_connector(tcp.clone());
+        let http2_connector = https(tls.clone()).enable_http2().wrap_connector(tcp);
         let http1_connector = https(tls).enable_http1().wrap_connector(tcp);
         let http1 = (!http2).then(|| Http1 {
             pool: Pool::builder(TokioExecutor::new())

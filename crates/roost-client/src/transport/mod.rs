@@ -6,7 +6,6 @@ pub mod http;
 mod http2;
 mod line;
 mod metered;
-pub mod names;
 pub mod proof;
 mod response;
 pub mod socket;

@@ -1,7 +1,7 @@
 //! The changes that a node proposes by itself: what its build stores, that it is ready for
 //! service, and what round trips it has measured.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use roost_core::cluster::MapChange;
@@ -9,7 +9,6 @@ use roost_core::ids::SiteId;
 use roost_core::shard::Joining;
 use roost_sdk::shape::Misfit;
 use rustix::process::{Signal, getpid, kill_process};
-use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use super::{NodeReport, ledger};
@@ -186,10 +185,8 @@ async fn corrections(config: &ClusterConfig, from: SiteId) -> Vec<(SiteId, u32)>
 /// the client port, since on the other a connection that says nothing counts as an intruder.
 async fn sample(config: &ClusterConfig, site: SiteId) -> Option<Duration> {
     let addresses = config.addresses_of(*config.map.site(site).nodes.first()?);
-    let address = *roost_dns::SERVERS.resolve(addresses.client()).await.ok()?.first()?;
-    let began = Instant::now();
-    timeout(SAMPLE_TIMEOUT, TcpStream::connect(address)).await.ok()?.ok()?;
-    Some(began.elapsed())
+    let found = roost_dns::SERVERS.resolve(addresses.client()).await.ok()?;
+    Some(timeout(SAMPLE_TIMEOUT, roost_dns::dial(found)).await.ok()?.ok()?.round_trip)
 }
 
 /// Every node keeps every change, so noise must not make one.

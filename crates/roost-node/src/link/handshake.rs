@@ -36,10 +36,7 @@ pub async fn dial(node: Handle, peer: NodeId, is_urgent: bool, healed: Arc<Notif
     let outcome = async {
         let config = node.folder().config();
         let address = &config.addresses.get(peer.0 as usize).context("it has no address")?.peer;
-        let attempt =
-            || async { TcpStream::connect(&*roost_dns::PEERS.resolve(address).await?).await };
-        let socket = connect(attempt, is_urgent, &healed).await?;
-        socket.set_nodelay(true)?;
+        let socket = connect(|| roost_dns::PEERS.connect(address), is_urgent, &healed).await?;
         let connector = TlsConnector::from(node.folder().tls().peer_client.clone());
         let handshake = async {
             let began = clock::instant();

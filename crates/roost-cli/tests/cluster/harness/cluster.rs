@@ -24,6 +24,8 @@ pub struct Cluster {
     pub target: Target,
     /// Variables that its nodes are started with.
     pub environment: Vec<(&'static str, String)>,
+    /// Variables that its commands are run with.
+    pub command_environment: Vec<(&'static str, String)>,
     /// What its commands run, and its nodes unless `roost dev` has started them.
     pub binary: String,
     dev: Option<Child>,
@@ -115,6 +117,7 @@ impl Cluster {
             nodes: Vec::new(),
             target: Target::dev(dir.path()),
             environment: Vec::new(),
+            command_environment: Vec::new(),
             binary: ROOST.into(),
             dev: None,
             inherited,
@@ -203,7 +206,8 @@ impl Cluster {
     /// Runs a command, such as `["drain", "nyc1-0"]`, against this cluster.
     pub async fn roost(&self, args: &[&str]) -> Ran {
         let dir = self.dir().to_str().unwrap();
-        run(&self.binary, &[&[args[0], "--dir", dir], &args[1..]].concat()).await
+        let args = [&[args[0], "--dir", dir], &args[1..]].concat();
+        run(&self.binary, &args, &self.command_environment).await
     }
 
     /// A client of one node, which retries until the deadline.

@@ -22,12 +22,12 @@ pub const DEADLINE: Duration = Duration::from_secs(90);
 
 /// Runs the command to its end, without holding up the test's other tasks.
 pub async fn roost(args: &[&str]) -> Ran {
-    run(ROOST, args).await
+    run(ROOST, args, &[]).await
 }
 
-async fn run(binary: &str, args: &[&str]) -> Ran {
+async fn run(binary: &str, args: &[&str], environment: &[(&str, String)]) -> Ran {
     let mut command = tokio::process::Command::new(binary);
-    command.args(args).stdin(Stdio::null()).kill_on_drop(true);
+    command.args(args).envs(environment.iter().cloned()).stdin(Stdio::null()).kill_on_drop(true);
     Ran(command.output().await.expect("roost starts"))
 }
 

@@ -1,5 +1,5 @@
 // Preloaded into a node, this stands in for DNS. While the file SLOW_WHILE exists, a lookup takes
-// LOOKUP_SECONDS. The name two.test has two addresses, and every other name has one, on loopback.
+// LOOKUP_SECONDS. A name with two.test in it has two addresses, and any other has one, on loopback.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -14,7 +14,7 @@ int getaddrinfo(const char *name, const char *service, const struct addrinfo *hi
     if (getenv("SLOW_WHILE") && access(getenv("SLOW_WHILE"), F_OK) == 0) {
         sleep(atoi(getenv("LOOKUP_SECONDS")));
     }
-    if (strcmp(name, "two.test") == 0 && real("127.0.0.2", service, hints, found) == 0) {
+    if (strstr(name, "two.test") && real("127.0.0.2", service, hints, found) == 0) {
         found = &(*found)->ai_next;
     }
     return real("127.0.0.1", service, hints, found);
