@@ -125,7 +125,7 @@ fn run(command: Command, app: App) -> Result<ExitCode> {
         Command::Demo => return block_on(demo::run()),
         Command::Dev(args) => block_on(dev::run(args)),
         Command::New(args) => new::run(args),
-        Command::Init(args) => founding::init::run(args),
+        Command::Init(args) => block_on(founding::init::run(args)),
         Command::Node(args) => node::run(args, app),
         Command::Status(args) => block_on(status::run(args)),
         Command::Bench(mut args) => {

@@ -1,10 +1,11 @@
 //! `roost init`: founds a cluster across machines, without calling any of them.
 
+use std::iter::repeat_n;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use roost_core::cluster::{ClusterMap, Topology};
-use roost_node::config::{Mode, files};
+use roost_node::config::{Layout, Mode, files};
 
 use super::machines::{self, Host, Machine};
 use crate::{listing, output};
@@ -24,7 +25,7 @@ pub struct Args {
     /// A file with one `SITE HOST[:PORT]` on each line
     #[arg(long, value_name = "FILE", group = "machines")]
     nodes: Option<PathBuf>,
-    /// Machines to deal the sites out to, in turn
+    /// Machines to deal the sites out to, in turn. Only a test bed may have fewer than sites
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', group = "machines")]
     hosts: Vec<Host>,
     /// With --hosts, how many nodes each site has
@@ -45,7 +46,7 @@ pub struct Args {
     plain_http: bool,
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub async fn run(args: Args) -> Result<()> {
     let (mode, parse): (_, fn(&str) -> _) = match args.test_bed {
         true => (Mode::TestBed, Topology::parse),
         false => (Mode::Production, Topology::parse_or_estimate),
@@ -55,6 +56,12 @@ pub fn run(args: Args) -> Result<()> {
     let counts = hosts.iter().map(|hosts| hosts.len().try_into()).collect::<Result<Vec<_>, _>>()?;
     let scheme = if args.test_bed || args.plain_http { "http" } else { "https" };
     let addresses = machines::assign_ports(&hosts.concat(), scheme, [])?;
+
+    let mut layout = Layout::empty(mode);
+    let sites = topology.sites.iter().zip(&hosts).flat_map(|(site, its)| repeat_n(site, its.len()));
+    sites.zip(&addresses).for_each(|(site, addresses)| layout.add_new(&site.name, addresses));
+    layout.look_up_names().await;
+    layout.check_new().map_err(|why| anyhow!("{why}, or found a --test-bed for trials"))?;
 
     let config =
         super::found(&args.dir, mode, ClusterMap::found_with(&topology, &counts), addresses)?;

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::str::FromStr;
 
 use anyhow::{Context, Error, Result, bail, ensure};
-use roost_node::config::Addresses;
+use roost_node::config::{Addresses, HostKey};
 
 const FIRST_PORT: u16 = 7100;
 
@@ -82,15 +82,17 @@ pub fn assign_ports<'a>(
     scheme: &str,
     existing: impl IntoIterator<Item = &'a Addresses>,
 ) -> Result<Vec<Addresses>> {
+    let socket =
+        |address: &str| (HostKey::of(address), address.rsplit(':').next().map(String::from));
     let mut taken: BTreeSet<_> = existing
         .into_iter()
-        .flat_map(|addresses| [addresses.client().to_owned(), addresses.peer.clone()])
+        .flat_map(|addresses| [addresses.client(), &addresses.peer].map(socket))
         .collect();
     let mut claim = |name: &str, port: u16| {
         let pair = [port, port + 1].map(|port| format!("{name}:{port}"));
-        let is_free = !pair.iter().any(|address| taken.contains(address));
+        let is_free = !pair.iter().any(|address| taken.contains(&socket(address)));
         is_free.then(|| {
-            taken.extend(pair.clone());
+            taken.extend(pair.iter().map(|address| socket(address)));
             let [client, peer] = pair;
             Addresses { url: format!("{scheme}://{client}"), peer }
         })
@@ -140,6 +142,7 @@ mod tests {
             ["https://a:7102", "https://a:7100", "https://[fd00::5]:7100", "https://a:7104"]
         );
         assert!(assign(&["a:7100", "a:7101"]).unwrap_err().to_string().contains("a:7101"));
+        assert!(assign(&["[fd00::5]:7100", "[fd00:0::5]:7100"]).is_err());
     }
 
     #[test]

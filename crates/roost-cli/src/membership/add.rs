@@ -6,7 +6,7 @@ use roost_client::{Method, Target};
 use roost_core::cluster::{MapChange, TopologySite};
 use roost_core::ids::{NodeId, SiteId};
 use roost_node::admin::INVITATION_LIFE;
-use roost_node::config::ConfigChange;
+use roost_node::config::{ConfigChange, Layout};
 
 use super::join::{self, JoinToken};
 use crate::founding::{Host, assign_ports};
@@ -38,6 +38,10 @@ pub async fn run(args: Args) -> Result<()> {
     let (scheme, _) = config.addresses[0].url.split_once("://").context("a URL has a scheme")?;
     let in_use = config.nodes().map(|node| config.addresses_of(node));
     let addresses = assign_ports(&[args.host], scheme, in_use)?.remove(0);
+    let mut layout = Layout::of(config);
+    layout.add_new(&args.site, &addresses);
+    layout.look_up_names().await;
+    layout.check_new()?;
 
     let site = match remote.config.map.site_named(&args.site) {
         Some(site) => site,

@@ -13,7 +13,7 @@ use roost_client::Target;
 use roost_core::cluster::MEMBERS;
 use roost_core::cluster::NodeState;
 use roost_core::ids::{NodeId, ShardId};
-use roost_node::config::Mode;
+use roost_node::config::{Layout, Mode};
 use roost_node::disk::Usage;
 use serde::Serialize;
 
@@ -42,14 +42,16 @@ pub struct Args {
 struct Status {
     cluster: String,
     mode: Mode,
-    /// Every node is up, is confirmed and can run all that the others can, and every shard serves
-    /// with five current copies.
+    /// Every node is up, is confirmed and can run all that the others can, every shard serves
+    /// with five current copies, and no two sites share a machine.
     healthy: bool,
     shards: usize,
     shards_serving: usize,
     /// Those that serve with fewer than five current copies.
     shards_short: usize,
     nodes: Vec<NodeLine>,
+    /// The nodes of each machine that holds more than one site.
+    shared_machines: Vec<Vec<String>>,
     /// The worst first.
     findings: Vec<Finding>,
     /// Things to do that concern no one shard.
@@ -86,10 +88,12 @@ impl Status {
         let is_whole = shards_serving == survey.shards.len() && shards_short == 0;
         let serves_well = |it: &survey::ShardView| it.serving && it.copies.len() >= MEMBERS - 1;
         let is_safe = survey.shards.values().all(serves_well);
+        let shared_machines = shared_machines(remote, survey);
         Self {
             cluster: remote.config.id.clone(),
             mode: remote.config.mode,
             healthy: is_whole
+                && shared_machines.is_empty()
                 && nodes.iter().all(|node| node.is_up() && node.build_lacks.is_empty()),
             shards: survey.shards.len(),
             shards_serving,
@@ -97,10 +101,12 @@ impl Status {
             findings: findings(remote, survey),
             advice: advice_on_fence(remote, survey)
                 .into_iter()
+                .chain(shared_machines.iter().map(|names| advice_on_sharing(names)))
                 .chain(advice_on_disks(&nodes, is_safe))
                 .chain(general_advice(remote, survey, &nodes))
                 .collect(),
             nodes,
+            shared_machines,
         }
     }
 }
@@ -137,6 +143,25 @@ fn advice_on_fence(remote: &Remote, survey: &Survey) -> Option<String> {
         None => format!("If {names} will never return, run `roost declare-lost {names}`."),
         Some(why) => format!("Do not fence {names}: {why}."),
     })
+}
+
+fn shared_machines(remote: &Remote, survey: &Survey) -> Vec<Vec<String>> {
+    let mut layout = Layout::of(&remote.config);
+    for (node, report) in survey.answers() {
+        if let Some(boot_id) = &report.boot_id {
+            layout.note_boot_id(remote.name(node), boot_id);
+        }
+    }
+    layout.shared_machines()
+}
+
+fn advice_on_sharing(names: &[String]) -> String {
+    format!(
+        "{} run on one machine, but are not all in one site. Losing it, alone or with one other \
+         site, could lose acknowledged writes. For each of those sites but one, `roost add` a \
+         node on another machine, and then `roost remove` the old one.",
+        names.join(" ")
+    )
 }
 
 /// Four copies make it safe, since the fifth may have no room beside what was set aside.
@@ -246,6 +271,9 @@ impl fmt::Display for Status {
                     && nodes.iter().any(|it| !it.build_lacks.is_empty()) =>
             {
                 "serving, but NOT EVERY NODE CAN RUN EVERYTHING"
+            }
+            false if shards_serving == shards && !self.shared_machines.is_empty() => {
+                "serving, but SITES SHARE A MACHINE"
             }
             false if shards_serving == shards => "serving, but degraded",
             false => "NOT SERVING EVERYTHING",

@@ -32,6 +32,7 @@ mod recovery;
 mod restore_outcomes;
 mod security;
 mod seeing_in;
+mod shared_machines;
 mod slow_names;
 mod stalls;
 mod stored_keys;

@@ -9,12 +9,15 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use crate::harness::{Cluster, NYC, until};
 use crate::known_bugs::preload;
 
-/// Founds the five nodes as `nyc1.DOMAIN` and so on. Only nodes and commands can look those up.
-pub async fn found_under(domain: &str) -> Cluster {
+/// Founds five nodes, the first `named` of them as `nyc1.DOMAIN` and so on. Only nodes and commands
+/// can look those up, so the test itself can call only the others.
+pub async fn found_under(domain: &str, named: usize) -> Cluster {
     let (mut lists, mut cluster) = (Cluster::empty(), Cluster::empty());
     lists.init().await;
-    let line =
-        |n| format!("nyc{n} nyc{n}.{}\n", cluster.free_address().replace("127.0.0.1", domain));
+    let line = |n| {
+        let host = if n <= named { format!("nyc{n}.{domain}") } else { "127.0.0.1".to_owned() };
+        format!("nyc{n} {}\n", cluster.free_address().replace("127.0.0.1", &host))
+    };
     fs::write(lists.dir().join("nodes.txt"), (1..=5).map(line).collect::<String>()).unwrap();
     preload(&mut cluster, "resolver.c");
     cluster.command_environment = cluster.environment.clone();
@@ -58,14 +61,14 @@ pub async fn until_every_shard_is_whole(cluster: &Cluster) {
 /// A name may have only IPv6 addresses.
 #[tokio::test]
 async fn a_node_that_is_known_by_a_name_listens_on_ipv6_too() {
-    let cluster = found_under("roost.test").await;
+    let cluster = found_under("roost.test", 5).await;
     let address = Settings::load(&cluster.dir().join("nyc1-0")).unwrap().peer_listen;
     assert!(address.is_ipv6(), "it listens only on {address}");
 }
 
 #[tokio::test]
 async fn a_cluster_serves_though_the_first_address_of_every_node_is_silent() {
-    let mut cluster = found_under("two.test").await;
+    let mut cluster = found_under("two.test", 5).await;
     let mut silent = Vec::new();
     for port in listen_on_loopback(&cluster) {
         silent.push(silence_first_address(port).await);

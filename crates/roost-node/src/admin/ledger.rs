@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 use crate::Handle;
 use crate::clients::Problem;
-use crate::config::{ClusterConfig, ConfigChange};
+use crate::config::{ClusterConfig, ConfigChange, Layout};
 
 /// No tenant's name starts with an underscore.
 pub const SYSTEM_TENANT: &str = "_roost";
@@ -123,10 +123,12 @@ pub async fn refresh(node: &Handle) -> Result<(), Problem> {
 /// Repeating the call is harmless.
 pub async fn propose(node: &Handle, after: usize, change: ConfigChange) -> Result<(), Problem> {
     refresh(node).await?;
-    let mut trial = ClusterConfig::clone(&node.folder().config());
+    let config = node.folder().config();
     let text = serde_json::to_string(&change).expect("a change has string keys");
-    match trial.change_count() {
-        known if known == after => trial.apply(change).map_err(super::unusable("bad_amendment"))?,
+    match config.change_count() {
+        known if known == after => {
+            check(&config, change).map_err(super::unusable("bad_amendment"))?
+        }
         // This may be a repeat of a change that was recorded. If not, the ledger refuses it.
         known if known > after => {}
         _ => return Err(Problem::new(409, "overtaken", LedgerRefusal::Overtaken)),
@@ -140,6 +142,16 @@ pub async fn propose(node: &Handle, after: usize, change: ConfigChange) -> Resul
         appended => appended?,
     }
     refresh(node).await
+}
+
+/// The layout is checked here and not as a change is applied, since a node must still apply what
+/// an earlier release has recorded.
+fn check(config: &ClusterConfig, change: ConfigChange) -> anyhow::Result<()> {
+    config.clone().apply(change.clone())?;
+    let ConfigChange::AddNode { site, addresses, .. } = change else { return Ok(()) };
+    let mut layout = Layout::of(config);
+    layout.add_new(&config.map.site(site).name, &addresses);
+    layout.check_new()
 }
 
 /// Gives the ledger the changes that it has lost, as when every node's data is put back from a copy

@@ -42,6 +42,8 @@ pub struct NodeReport {
     pub status: Status,
     /// `None` if the disk does not answer.
     pub disk: Option<Usage>,
+    /// The kernel's, so it is the same for all nodes on one machine. `None` from release 0.2.0.
+    pub boot_id: Option<String>,
 }
 
 impl NodeReport {
@@ -72,19 +74,24 @@ impl NodeReport {
                 clock_dispute_ms: cx.clock.dispute_ms(),
                 status,
                 disk: None,
+                boot_id: None,
             }
         })
     }
 
-    /// Also asks the disk, which may take a moment.
+    /// Also asks the kernel and the disk, which may take a moment.
     pub(super) async fn with_disk(node: &Handle) -> Self {
         let disk = crate::metrics::disk_usage(node).await;
-        Self { disk, ..Self::of(node) }
+        Self { disk, boot_id: boot_id(), ..Self::of(node) }
     }
 
     pub fn is_ready(&self) -> bool {
         self.healthy && self.serving
     }
+}
+
+fn boot_id() -> Option<String> {
+    Some(std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().to_owned())
 }
 
 /// The body of `/v1/cluster`: what a client needs to choose its gateways.

@@ -9,6 +9,7 @@ mod cluster;
 pub mod files;
 mod folder;
 mod imports;
+mod layout;
 mod settings;
 mod tls;
 mod token_key;
@@ -20,6 +21,7 @@ pub use cluster::{
 };
 pub use folder::{CONFIG_FILE, FAULTS_FILE, NodeFolder};
 pub use imports::{ImportOutcome, ImportedFile};
+pub use layout::{HostKey, Layout};
 pub use settings::{Https, Settings};
 pub use tls::Tls;
 pub(crate) use token_key::{check_new_key, public_key};
