@@ -12,7 +12,7 @@ use http::header::{
 };
 use http::request::Parts;
 use http::uri::Authority;
-use http::{HeaderValue, Method, StatusCode};
+use http::{HeaderName, HeaderValue, Method, StatusCode};
 
 use crate::Handle;
 use crate::clients::{Problem, Response, response};
@@ -25,10 +25,14 @@ pub fn check(node: &Handle, request: &Parts) -> Result<Option<HeaderValue>, Prob
     let host = host.or_else(|| request.headers.get(HOST)?.to_str().ok());
     // Anyone can point their own name at this node, and only a token would stop their page.
     let host = host.filter(|host| !node.is_open() || cannot_be_rebound(host));
-    let is_ours = origin.split_once("://").is_some_and(|(_, theirs)| Some(theirs) == host);
+    let is_ours = origin
+        .split_once("://")
+        .is_some_and(|(_, theirs)| host.is_some_and(|host| host.eq_ignore_ascii_case(theirs)));
     let listed = &node.folder().settings.cors_origins;
     // A page that one node served may turn to another.
-    let is_a_node = || node.folder().config().addresses.iter().any(|node| node.url == origin);
+    let is_a_node = || {
+        node.folder().config().addresses.iter().any(|node| node.url.eq_ignore_ascii_case(origin))
+    };
     if is_ours || listed.iter().any(|listed| listed == "*" || listed == origin) || is_a_node() {
         return Ok(Some(value.clone()));
     }
@@ -59,12 +63,12 @@ pub fn preflight(request: &Parts) -> Option<Response> {
     Some(answer)
 }
 
+/// Lets the page read the response with all its headers, unless an edge handler has chosen which.
 pub fn allow(origin: HeaderValue, response: &mut Response) {
-    let exposed = HeaderValue::from_static(
-        "roost-owner, roost-time, roost-watch, retry-after, server-timing",
-    );
     let headers = response.headers_mut();
+    let names = Vec::from_iter(headers.keys().map(HeaderName::as_str)).join(", ");
+    let names = HeaderValue::try_from(names).expect("the names of headers are plain words");
+    headers.entry(ACCESS_CONTROL_EXPOSE_HEADERS).or_insert(names);
     headers.insert(ACCESS_CONTROL_ALLOW_ORIGIN, origin);
-    headers.insert(ACCESS_CONTROL_EXPOSE_HEADERS, exposed);
     headers.append(VARY, HeaderValue::from_static("origin"));
 }

@@ -14,13 +14,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::stream::{self, Stream, StreamExt};
-use http::header::{ACCEPT, USER_AGENT};
+use http::header::USER_AGENT;
 use http::{HeaderMap, HeaderValue};
 use roost_core::ids::{ObjectKey, Version};
 use roost_sdk::runtime::Call;
 use tokio::sync::watch;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
+use super::accept::{self, Wanted};
 use super::routes::Exchange;
 use super::watching::Watching;
 use crate::clients::connections::Offered;
@@ -36,11 +37,7 @@ const HEARTBEAT_EVERY: Duration = Duration::from_secs(3);
 const CONTENT_TYPE: &str = "text/event-stream";
 
 pub fn are_wanted(headers: &HeaderMap) -> bool {
-    accepts(headers, CONTENT_TYPE)
-}
-
-fn accepts(headers: &HeaderMap, wish: &str) -> bool {
-    headers.get_all(ACCEPT).iter().any(|value| value.to_str().is_ok_and(|it| it.contains(wish)))
+    accept::wanted(headers) != Wanted::OneAnswer
 }
 
 /// Browsers send `Sec-Fetch-Dest` only over HTTPS and to their own machine.
@@ -70,7 +67,8 @@ pub async fn watch(
     let watching = Watching::start(&node, &grant, &place, object, call, after).await?;
     let stopping = node.shared().clients.stopping.subscribe();
     let (is_stalled, wishes) = (watching.is_stalled(), &exchange.head.headers);
-    let has_heartbeats = are_wanted_by_a_browser(wishes) || accepts(wishes, "heartbeats=on");
+    let has_heartbeats =
+        are_wanted_by_a_browser(wishes) || accept::wanted(wishes) == Wanted::EventsWithHeartbeats;
     let mut ticks = if has_heartbeats { every(HEARTBEAT_EVERY) } else { keepalives() };
     // Only a heartbeat shows that the first answer is fresh, or that a resumed watch missed nothing.
     if has_heartbeats && !is_stalled {

@@ -1,5 +1,7 @@
 //! `/healthz`: 200 while the node's build is admitted, the node is confirmed and caught up in all its
 //! shards, and they can commit.
+//!
+//! `/readyz`: 200 while a load balancer should send the node clients.
 
 use roost_core::shard::Unhealthy;
 
@@ -12,16 +14,39 @@ pub fn check(node: &Handle) -> Result<(), Problem> {
         return Err(call::build_pending());
     }
     let core = node.shared().core.lock();
-    core.shards().check_health(core.context()).map_err(|why| match why {
-        Unhealthy::ShardStopped => Problem::new(503, "shard_stopped", why),
-        Unhealthy::Failed(_) | Unhealthy::CatchingUp | Unhealthy::Mute => {
-            Problem::new(503, "not_confirmed", why)
-        }
-    })
+    core.shards().check_health(core.context()).map_err(as_problem)
+}
+
+/// One shard that commits is enough, since it shows that the node is in touch. If all had to, one
+/// stopped shard would take its five members out of the balancer, and every other object with them.
+pub fn check_ready(node: &Handle) -> Result<(), Problem> {
+    let shared = node.shared();
+    if *shared.clients.stopping.borrow() || !shared.drains.lock().is_empty() {
+        return Err(Problem::new(503, "draining", "this node is drained or stopping"));
+    }
+    if !shared.build.is_admitted() {
+        return Err(call::build_pending());
+    }
+    if !node.is_informed() {
+        return Err(Problem::new(503, "not_confirmed", "this node cannot judge tokens yet"));
+    }
+    let core = shared.core.lock();
+    let (shards, now) = (core.shards(), core.context().now.instant);
+    let is_in_touch = || shards.committed_bases().any(|(shard, _)| shards.is_served(shard, now));
+    match shards.check_health(core.context()) {
+        Err(Unhealthy::ShardStopped | Unhealthy::CatchingUp) if is_in_touch() => Ok(()),
+        health => health.map_err(as_problem),
+    }
+}
+
+fn as_problem(why: Unhealthy) -> Problem {
+    let code =
+        if matches!(why, Unhealthy::ShardStopped) { "shard_stopped" } else { "not_confirmed" };
+    Problem::new(503, code, why)
 }
 
 /// Probes and scrapes are not calls. If they were counted, a load balancer that watches a node catch
 /// up would raise the alert for requests that fail.
 pub fn is_probe(path: &str) -> bool {
-    matches!(path, "/healthz" | "/metrics")
+    matches!(path, "/healthz" | "/readyz" | "/metrics")
 }

@@ -3,6 +3,7 @@
 //! Bad input is refused here, before it costs another node anything. Whatever a client can make the
 //! node hold is bounded: connections, requests, bytes and watches.
 
+mod accept;
 mod access;
 mod call;
 mod closing;

@@ -131,20 +131,16 @@ pub fn respond(
     let mut exchange =
         Exchange { node, place, head, upload, grant: None, may_overdraw, is_keyed_write };
     async move {
-        let mut response = match cors::check(&exchange.node, &exchange.head) {
+        let (origin, mut response) = match cors::check(&exchange.node, &exchange.head) {
             Ok(origin) => {
                 let routed = match restored {
                     Ok(()) => route(&mut exchange).await,
                     Err(problem) => Err(*problem),
                 };
                 let response = routed.unwrap_or_else(|problem| exchange.refuse(problem));
-                let mut response = exchange.hold(response).unwrap_or_else(|it| exchange.refuse(it));
-                if let Some(origin) = origin {
-                    cors::allow(origin, &mut response);
-                }
-                response
+                (origin, exchange.hold(response).unwrap_or_else(|it| exchange.refuse(it)))
             }
-            Err(refusal) => refusal.into(),
+            Err(refusal) => (None, refusal.into()),
         };
         if !is_probe {
             exchange.node.shared().metrics.count_response(response.status().as_u16());
@@ -153,6 +149,9 @@ pub fn respond(
             stamps::tell_time(&exchange.node, &mut response);
         }
         reply::forbid_caching_by_default(&mut response);
+        if let Some(origin) = origin {
+            cors::allow(origin, &mut response);
+        }
         if is_head { reply::without_body(response) } else { response }
     }
 }
@@ -182,6 +181,7 @@ async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {
     let _busy = exchange.upload.is_over().then(|| exchange.place.busy());
     match uri.path() {
         "/healthz" => health::check(node).map(|()| response("text/plain", "ok\n")),
+        "/readyz" => answer_balancer(exchange).await,
         "/metrics" => Ok(scrape(exchange).await),
         "/v1/socket" => socket::open(exchange),
         "/v1/time" => {
@@ -219,6 +219,15 @@ async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {
         }
         path if path.starts_with("/v1/") => Err(Problem::not_found()),
         _ => edge::serve(exchange).await,
+    }
+}
+
+/// An app with a `/readyz` of its own is asked once the node itself is ready.
+async fn answer_balancer(exchange: &mut Exchange) -> Result<Response, Problem> {
+    health::check_ready(&exchange.node)?;
+    match exchange.node.app().route_name(&exchange.head.method, "/readyz") {
+        Some(name) if name.ends_with(" /readyz") => edge::serve(exchange).await,
+        _ => Ok(response("text/plain", "ok\n")),
     }
 }
 

@@ -153,6 +153,20 @@ async fn only_listed_origins_may_call_from_a_browser() {
 }
 
 #[tokio::test]
+async fn a_page_may_read_every_header_of_a_reply() {
+    let cluster = Cluster::start().await;
+    let page = cluster.client(0).with("origin", &cluster.config.addresses[3].url);
+    let page = page.with("accept", "Text/Event-Stream; Heartbeats=on");
+    for (method, names) in
+        [("total", ["roost-heartbeats", "roost-time"]), ("add", ["allow", "roost-time"])]
+    {
+        let reply = page.open("GET", &format!("/v1/objects/counter/c/{method}"), "".into()).await;
+        let exposed = reply.headers()["access-control-expose-headers"].to_str().unwrap();
+        assert!(names.iter().all(|name| exposed.contains(name)), "{exposed}");
+    }
+}
+
+#[tokio::test]
 async fn https_agrees_its_keys_by_x25519_in_one_round_trip() {
     let cluster = Cluster::plan(Mode::Production, 0.0).launch().await;
     let Client { address, tls, .. } = cluster.client(0);

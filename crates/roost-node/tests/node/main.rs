@@ -17,6 +17,7 @@ mod memory_shares;
 mod overdue_turns;
 mod padded_keys;
 mod pings;
+mod readiness;
 mod restarts;
 mod slow_clients;
 mod slow_handlers;

@@ -1,0 +1,64 @@
+//! Reads `Accept`, by which a client asks to watch a method and not to call it once.
+
+use http::HeaderMap;
+use http::header::ACCEPT;
+use mediatype::names::Q;
+use mediatype::{MediaType, MediaTypeList, Name, ReadParams, media_type};
+
+const HEARTBEATS: Name<'_> = Name::new_unchecked("heartbeats");
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Wanted {
+    OneAnswer,
+    Events,
+    EventsWithHeartbeats,
+}
+
+/// A stream never ends, so no wildcard asks for one. It must be named, and not ranked below JSON.
+pub fn wanted(headers: &HeaderMap) -> Wanted {
+    let named = |kind: MediaType<'_>| {
+        let lines = headers.get_all(ACCEPT).iter().filter_map(|line| line.to_str().ok());
+        lines.flat_map(MediaTypeList::new).flatten().find(|it| it.essence() == kind)
+    };
+    let Some(events) = named(media_type!(TEXT / EVENT_STREAM)) else { return Wanted::OneAnswer };
+    let json = named(media_type!(APPLICATION / JSON));
+    if weight(&events) == 0.0 || json.is_some_and(|json| weight(&json) > weight(&events)) {
+        return Wanted::OneAnswer;
+    }
+    match events.get_param(HEARTBEATS) {
+        Some(value) if value.unquoted_str().eq_ignore_ascii_case("on") => {
+            Wanted::EventsWithHeartbeats
+        }
+        _ => Wanted::Events,
+    }
+}
+
+fn weight(kind: &MediaType<'_>) -> f32 {
+    kind.get_param(Q).and_then(|weight| weight.as_str().parse().ok()).unwrap_or(1.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Wanted::{Events, EventsWithHeartbeats, OneAnswer};
+    use super::*;
+
+    #[test]
+    fn it_is_read_as_a_list_of_media_types() {
+        for (accept, expected) in [
+            ("Text/Event-Stream", Events),
+            ("application/json , text/event-stream , */*", Events),
+            ("text/event-stream;HEARTBEATS=\"On\"", EventsWithHeartbeats),
+            ("text/event-stream; heartbeats=only", Events),
+            ("text/event-stream, text/plain; heartbeats=on", Events),
+            ("nonsense,, text/event-stream; q=0.5", Events),
+            ("text/event-stream; q=0", OneAnswer),
+            ("text/event-stream; q=0.1, application/json", OneAnswer),
+            ("text/event-streams", OneAnswer),
+            ("text/plain; note=\"a, text/event-stream, b\"", OneAnswer),
+            ("text/*, */*", OneAnswer),
+        ] {
+            let headers = HeaderMap::from_iter([(ACCEPT, accept.parse().unwrap())]);
+            assert_eq!(wanted(&headers), expected, "{accept}");
+        }
+    }
+}
