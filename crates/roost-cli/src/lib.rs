@@ -86,7 +86,7 @@ enum Command {
     Retire(retire::Args),
     /// Copy objects to a file
     Export(backup::export::Args),
-    /// Put the objects of an export back, without overwriting any
+    /// Restore an export into a fresh cluster, or one object's data into a live one
     Import(backup::import::Args),
     /// Print a token for an admin, a server or a user
     Token(security::token::Args),

@@ -100,7 +100,7 @@ impl Error {
     }
 
     /// Whether the same request may fare better later.
-    pub(crate) fn is_passing(&self) -> bool {
+    pub fn is_passing(&self) -> bool {
         matches!(self, Self::Unreachable { .. }) || self.problem().is_some_and(|it| it.retryable)
     }
 

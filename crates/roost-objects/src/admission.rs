@@ -1,7 +1,7 @@
 //! Routes a request that reaches a shard: it joins its object's queue, follows the object to
 //! another shard, or waits for the object to arrive.
 
-use roost_types::request::{Delivery, Location, Operation, Problem, ReplyTo, Verdict};
+use roost_types::request::{Delivery, Location, Problem, ReplyTo, Verdict};
 
 use super::backup::Barred;
 use super::channel::has_received;
@@ -70,8 +70,8 @@ impl Owner<'_> {
 
     pub fn shed_late_requests(&mut self, object: &mut Object, arrival: Option<&Delivery>) {
         let now = self.txn.cx.now.instant;
-        if let (Some(Operation::Import(..)), 1) = (object.next_operation(), object.waiting.len()) {
-            object.held_until = now; // It waits for the budget of background work.
+        if object.waits_for_import_budget() {
+            object.held_until = now;
         }
         while let Some((reply_to, excess)) =
             self.state.input.pop_late(&mut object.waiting, now, object.held_until, arrival)

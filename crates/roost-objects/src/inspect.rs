@@ -60,6 +60,10 @@ pub struct Inspection {
     /// An import has begun to fill it and not ended. An owner on the last release does not say.
     #[serde(default)]
     pub importing: Option<bool>,
+    /// It has messages, replies or effects to see through, even if it is empty. An owner on
+    /// release 0.2.0 does not say.
+    #[serde(default)]
+    pub has_work: Option<bool>,
     pub version: Version,
     pub schema: Option<u32>,
     pub shard: ShardId,
@@ -128,6 +132,12 @@ pub struct MoveReport {
     pub reason: String,
 }
 
+fn has_calls_or_effects(space: &SpaceView) -> bool {
+    let mut tasks = space.under(TASK, None, MAX_LISTED).into_iter();
+    tasks.any(|(_, task)| decode::<Task>(&task).is_message_or_callback())
+        || !space.under(EFFECT, None, 1).is_empty()
+}
+
 fn timer_reports(space: &SpaceView) -> Vec<TimerReport> {
     let tasks = space.under(TASK, None, MAX_LISTED).into_iter();
     tasks.filter_map(|(row, task)| timer_report(TaskId::of_row(&row), decode(&task))).collect()
@@ -176,6 +186,7 @@ impl Owner<'_> {
         Inspection {
             exists: header.schema.is_some(),
             importing: Some(header.importing),
+            has_work: Some(header.awaited > 0 || has_calls_or_effects(&space)),
             version: header.version,
             schema: header.schema,
             shard: self.txn.shard,

@@ -7,7 +7,7 @@ use roost_sdk::runtime::Changes;
 use roost_storage::Patch;
 use roost_types::time::Timestamp;
 
-use super::backup::discard_import;
+use super::backup::{discard_import, discard_staged_rows};
 use super::dedup::expire_keys;
 use super::leader::Owner;
 use super::migration::set_confinement;
@@ -42,6 +42,7 @@ impl Owner<'_> {
     /// Removes the tenant's rows, the timers and the pin and confinement.
     pub fn erase(&mut self, object: &mut Object) {
         discard_import(&mut self.txn, object);
+        discard_staged_rows(&mut self.tasks(), object);
         self.migrations().abort_transfer(&object.key);
         self.tasks().cancel_all_timers(object);
         let erased = Patch::clearing(DATA_PREFIX).remove(FAILED_EFFECTS_ROW).remove(LIVES_ROW);

@@ -47,10 +47,11 @@ impl Owner<'_> {
         let request = &serving.delivery.request;
         match &request.operation {
             Operation::Inspect => self.conclude(object, serving, Ok(self.inspect(object)), None),
-            Operation::Import(..) if !self.may_grow(object) => {
+            operation if operation.backup_rows().is_some() && !self.may_grow(object) => {
                 self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::DiskFull));
             }
             Operation::Import(..) => self.serve_import(object, serving),
+            Operation::Replace(_) => self.serve_replacement(object, serving),
             // Only an import places an object in Roost's own name.
             Operation::Place(order)
                 if request.caller == Caller::Itself || is_bare_claim(&self.txn, object) =>
@@ -203,7 +204,8 @@ impl Owner<'_> {
         // An import's hint restores a site, so its gateway does not count as the site that set the
         // object up.
         let origin = self.txn.origin(delivery).filter(|_| {
-            request.birth_site.is_none() || !matches!(request.operation, Operation::Import(..))
+            request.birth_site.is_none()
+                || !matches!(request.operation, Operation::Import(..) | Operation::Replace(_))
         });
         BirthHints {
             origin,

@@ -3,7 +3,7 @@
 use roost_storage::Patch;
 use roost_types::request::{Operation, Placement, Problem, Verdict};
 
-use super::backup::{discard_import, import, is_at_first_page};
+use super::backup::{discard_import, import, is_at_first_page, move_staged_rows, replace};
 use super::leader::Owner;
 use super::migration::ClaimPlaced;
 use super::object::{Applied, Object};
@@ -22,6 +22,19 @@ impl Owner<'_> {
         }
         let (result, applied) = import(&mut self.tasks(), object, page, *number, *file);
         self.conclude(object, serving, result.map(|()| NULL), applied);
+    }
+
+    pub fn serve_replacement(&mut self, object: &mut Object, serving: Serving) {
+        let Operation::Replace(step) = &serving.delivery.request.operation else {
+            unreachable!("only a replacement is served here")
+        };
+        let (result, applied) = replace(&mut self.tasks(), object, step);
+        self.conclude(object, serving, result.map(|()| NULL), applied);
+    }
+
+    pub fn continue_replacement(&mut self, object: &mut Object) {
+        move_staged_rows(&mut self.tasks(), object);
+        self.save(object, Patch::default());
     }
 
     pub fn serve_claim_order(&mut self, object: &mut Object, serving: Serving, order: &Placement) {

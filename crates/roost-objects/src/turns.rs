@@ -83,10 +83,8 @@ impl OwnerTicket {
 
 /// The cost of the object's next step, not counting its handler.
 fn cost_of_step(object: &Object) -> Duration {
-    match object.next_operation() {
-        Some(Operation::Import(page, ..)) => OBJECT_COST + ROW_COST * page.rows.len() as u32,
-        _ => OBJECT_COST,
-    }
+    let rows = object.next_operation().and_then(Operation::backup_rows).unwrap_or_default();
+    OBJECT_COST + ROW_COST * rows.len() as u32
 }
 
 fn step_to(effect: &Effect, cause: Lineage) -> LineageStep<'_> {
@@ -127,6 +125,10 @@ impl Owner<'_> {
     fn step(&mut self, object: &mut Object) -> Option<PreparedTurn<OwnerTicket>> {
         let wall = self.txn.cx.now.wall;
         self.shed_late_requests(object, None);
+        if object.header.is_being_replaced() {
+            self.continue_replacement(object);
+            return None;
+        }
         // Due timers come before any call, but a runaway timer must not lock operators out. A delete
         // waits as a call does, since it would drop the timers that it passed.
         let is_order = object.next_operation().is_some_and(|operation| match operation {

@@ -6,10 +6,10 @@ use roost_core::codec;
 use roost_core::ids::{ClusterId, ObjectKey, ShardId, Version};
 use roost_core::io::Input;
 use roost_core::owner::backup::{
-    CutAnswer, CutStatus, Epoch, Export, Exported, FileId, Filter, ObjectPage, Order, PageNumber,
-    Query, first_life_row, floor_for_restore,
+    CutAnswer, CutStatus, Epoch, Export, Exported, FileId, Filter, Inventory, ObjectPage, Order,
+    PageNumber, Query, first_life_row, floor_for_restore,
 };
-use roost_core::request::Operation;
+use roost_core::request::{Operation, ReplacementStep, ReplacementTerms, TimerChoice};
 use roost_core::time::Timestamp;
 use roost_sdk::runtime::Failure;
 
@@ -25,6 +25,36 @@ pub struct Backup {
     pub time: Timestamp,
     pub version_floor: Version,
     pub objects: BTreeMap<ObjectKey, Vec<ObjectPage>>,
+}
+
+impl Backup {
+    /// What one run of `roost import --only --replace` sends: the pages, and last the commit.
+    pub fn replacement(
+        &self,
+        object: &ObjectKey,
+        run: u64,
+        timers: Option<TimerChoice>,
+    ) -> Vec<ReplacementStep> {
+        let (mut inventory, mut steps) = (Inventory::default(), Vec::new());
+        let mut number = PageNumber { run, index: 0 };
+        for page in &self.objects[object] {
+            let life = page.first.then(|| first_life_row(self.cluster));
+            let rows = life.into_iter().chain(page.rows.iter().cloned());
+            let rows = rows.filter(|(row, value)| inventory.add(row, value).expect("it is sound"));
+            steps.push(ReplacementStep::Stage(number, rows.collect()));
+            number = number.next();
+        }
+        let ObjectPage { schema, version, .. } = self.objects[object][0];
+        let terms = ReplacementTerms {
+            schema: schema.expect("it has data"),
+            version,
+            may_overwrite: true,
+            if_version: None,
+            timers: timers.unwrap_or(inventory.same_timers()),
+        };
+        steps.push(ReplacementStep::Commit(number, terms));
+        steps
+    }
 }
 
 fn idle(sim: &mut Sim) {
@@ -198,7 +228,30 @@ impl Sim {
         page: ObjectPage,
         number: PageNumber,
     ) -> Result<(), Failure> {
-        let request = plain_request(object, Operation::Import(page.into(), number, file));
+        self.insist_on(object, Operation::Import(page.into(), number, file))
+    }
+
+    /// As `roost import --only --replace` does.
+    pub fn put_back(
+        &mut self,
+        backup: &Backup,
+        object: &ObjectKey,
+        timers: Option<TimerChoice>,
+    ) -> Result<(), Failure> {
+        let steps = backup.replacement(object, self.dice.u64(..), timers);
+        steps.iter().try_for_each(|step| self.replacement_step(object, step))
+    }
+
+    pub fn replacement_step(
+        &mut self,
+        object: &ObjectKey,
+        step: &ReplacementStep,
+    ) -> Result<(), Failure> {
+        self.insist_on(object, Operation::Replace(step.clone().into()))
+    }
+
+    fn insist_on(&mut self, object: &ObjectKey, operation: Operation) -> Result<(), Failure> {
+        let request = plain_request(object, operation);
         let mut result = Ok(());
         self.eventually(secs(30), |sim| {
             let gateway = sim.any_gateway();

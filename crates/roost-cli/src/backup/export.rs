@@ -12,8 +12,9 @@ use roost_core::owner::backup::{Export, Filter};
 use roost_node::admin::backup::Record;
 
 use super::cut::Cut;
+use super::draft::Draft;
 use super::format::Header;
-use super::output::{Output, Spool};
+use super::output::{OpenObject, Output};
 use super::progress::Progress;
 use crate::objects::check_filter;
 use crate::remote::Remote;
@@ -37,24 +38,22 @@ pub async fn run(args: Args) -> Result<()> {
     let filter = Filter { tenant: args.tenant, class: args.class };
     check_filter(&Remote::connect_agreed(args.target.clone()).await?, &filter).await?;
     if super::is_pipe(&args.file) {
-        return export(&args.target, filter, std::io::stdout()).await;
+        return export(&args.target, filter, std::io::stdout(), None).await;
     }
     // Through any link, which would otherwise be replaced and leave its file as it was.
     let path = args.file.canonicalize().or_else(|_| std::path::absolute(&args.file))?;
-    let (folder, cannot_write) =
-        (path.parent().unwrap_or(Path::new("/")), || format!("cannot write {}", path.display()));
+    let cannot_write = || format!("cannot write {}", path.display());
     anyhow::ensure!(!path.exists() || path.is_file(), "{} is not a plain file", path.display());
-    let draft = tempfile::NamedTempFile::new_in(folder).with_context(cannot_write)?;
-    export(&args.target, filter, draft.as_file().try_clone()?).await?;
-    draft.as_file().sync_all().with_context(cannot_write)?;
-    draft.persist(&path).with_context(cannot_write)?;
-    Ok(std::fs::File::open(folder)?.sync_all()?)
+    let draft = Draft::create(&path).with_context(cannot_write)?;
+    export(&args.target, filter, draft.file().try_clone()?, Some(draft.folder())).await?;
+    draft.publish().with_context(cannot_write)
 }
 
 async fn export(
     target: &Target,
     filter: Filter,
     output: impl Write + Send + 'static,
+    folder: Option<&Path>,
 ) -> Result<()> {
     let (mut stop, progress) = (StopSignals::listen()?, Progress::new("Exported", None));
     let cut = tokio::select! {
@@ -62,7 +61,7 @@ async fn export(
         () = stop.arrive() => bail!(INTERRUPTED),
     };
     let written = tokio::select! {
-        written = write(&cut, filter, progress, output) => written,
+        written = write(&cut, filter, progress, output, folder) => written,
         () = cut.keep() => unreachable!("it is kept until it has been read"),
         () = stop.arrive() => Err(anyhow::anyhow!(INTERRUPTED)),
     };
@@ -77,6 +76,7 @@ async fn write(
     filter: Filter,
     progress: Progress,
     output: impl Write + Send + 'static,
+    folder: Option<&Path>,
 ) -> Result<()> {
     let only_class = filter.class.clone();
     let reading = Reading {
@@ -88,7 +88,7 @@ async fn write(
     let floor = reading.export.borrow().version_floor();
     let header = Header::of_cut(&cut.shards.remote.config, cut.epoch, cut.time, floor, only_class);
     let began = header.began.clone();
-    let (output, written) = Output::begin(output, header, progress);
+    let (output, written) = Output::begin(output, folder, header, progress);
     let read = async {
         while reading.export.borrow_mut().next_round() {
             reading.round(Some(&output)).await?;
@@ -119,7 +119,8 @@ impl Reading<'_> {
     /// Asks for more only once the output has taken the last answer.
     async fn shard(&self, shard: ShardId, output: Option<&Output>) -> Result<()> {
         let Cut { shards, epoch, .. } = self.cut;
-        let (next_query, mut spool) = (|| self.export.borrow().query(shard), Spool::default());
+        let (next_query, mut object) =
+            (|| self.export.borrow().query(shard), OpenObject::default());
         while let Some(query) = next_query() {
             let answer = shards.read(shard, *epoch, query).await;
             let answer = answer.context("no member that keeps the cut is left; export again")?;
@@ -127,7 +128,7 @@ impl Reading<'_> {
             let records =
                 pages.into_iter().filter_map(|it| Record::of(it, &shards.remote.config.map));
             for record in records {
-                spool.pass(record, output.expect("the first round reads no object")).await?;
+                object.pass(record, output.expect("the first round reads no object")).await?;
             }
         }
         Ok(())

@@ -37,7 +37,7 @@ pub struct Header {
     pub shapes: Option<ShapeRecord>,
     /// The only class that was exported.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    only_class: Option<String>,
+    pub only_class: Option<String>,
     /// No class was left out. An earlier release says neither this nor the opposite.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     all_classes: bool,
@@ -65,24 +65,18 @@ impl Header {
         }
     }
 
-    /// The class that the export was limited to, or may have been. An earlier release's file of one
-    /// class looks just like a whole export of a cluster whose other classes had no objects.
-    pub fn only_class(&self, contents: &Contents, ours: &ShapeRecord) -> Option<String> {
+    /// Before release 0.2.0, a file of one class looked just like a whole export of a cluster whose
+    /// other classes had no objects. This is that class, if the file may be either.
+    pub fn suspected_only_class<'a>(
+        &self,
+        contents: &'a Contents,
+        ours: &ShapeRecord,
+    ) -> Option<&'a String> {
         let shapes = self.shapes.as_ref().unwrap_or(ours);
         let is_in_doubt = |class: &&String| {
             !self.all_classes && contents.classes.len() == 1 && shapes.has_class_besides(class)
         };
-        self.only_class.as_ref().or(contents.classes.first().filter(is_in_doubt)).cloned()
-    }
-
-    /// Whether its cluster had finished its upgrade, so that its objects may count on that.
-    pub fn needs_finished_upgrade(&self) -> bool {
-        self.roost_export == FORMAT
-    }
-
-    /// Whether every release that can import it notes each run in the ledger.
-    pub fn has_only_recorded_runs(&self) -> bool {
-        self.roost_export >= 3
+        contents.classes.first().filter(is_in_doubt)
     }
 
     pub fn time(&self) -> Result<Timestamp> {
@@ -172,6 +166,7 @@ pub struct Contents {
     pub objects: u64,
     pub tenants: BTreeSet<String>,
     classes: BTreeSet<String>,
+    pub has_work: bool,
 }
 
 pub struct Reader<R> {
@@ -207,9 +202,10 @@ impl<R: BufRead> Reader<R> {
     /// Reads to the end.
     pub fn verify(mut self) -> Result<Contents> {
         let mut contents = Contents::default();
-        while let Some(Record { name, .. }) = self.next()? {
-            contents.tenants.insert(name.tenant);
-            contents.classes.insert(name.class);
+        while let Some(record) = self.next()? {
+            contents.has_work = contents.has_work || record.has_work();
+            contents.tenants.insert(record.name.tenant);
+            contents.classes.insert(record.name.class);
         }
         Ok(Contents { objects: self.tally.objects, ..contents })
     }

@@ -1,16 +1,19 @@
 //! Copying objects to a file and back, in bounded memory, while the cluster serves.
 
-mod claims;
 mod cut;
-mod endings;
+mod draft;
 pub mod export;
 mod format;
 pub mod import;
 mod output;
 mod progress;
+mod put_back;
+mod shapes;
 mod shards;
-mod unfinished;
+mod spool;
 
+use std::fs::File;
+use std::io::{self, Read};
 use std::path::Path;
 
 /// How many calls a copy keeps in flight, each for a batch of objects.
@@ -19,4 +22,8 @@ const BATCHES_AT_ONCE: usize = 32;
 /// Whether the path stands for standard input or output.
 fn is_pipe(path: &Path) -> bool {
     path == Path::new("-")
+}
+
+fn open_input(path: &Path) -> io::Result<Box<dyn Read>> {
+    Ok(if is_pipe(path) { Box::new(io::stdin()) } else { Box::new(File::open(path)?) })
 }

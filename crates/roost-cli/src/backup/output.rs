@@ -1,8 +1,8 @@
 //! Writes an export on a thread of its own, so that the command goes on hearing its nodes and its
 //! signals however slowly the file is taken.
 
-use std::fs::File;
-use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -13,35 +13,38 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::format::{Header, Writer};
 use super::progress::Progress;
+use super::spool::Spool;
 
 /// Each has a record in memory.
 const QUEUED_OBJECTS: usize = 32;
 
-/// An object's last record, and a temporary file of any that come before it.
-struct WholeObject(Option<File>, Record);
+/// An object's last record, and any that come before it.
+struct WholeObject(Option<Spool<Record>>, Record);
 
 pub struct Output {
     /// `None` ends the file. One that merely closes gets no trailer.
     queue: mpsc::Sender<Option<WholeObject>>,
     records_written: Arc<AtomicU64>,
+    /// The file's, which has room for its objects, as `$TMPDIR` may not.
+    folder: Option<PathBuf>,
 }
 
 impl Output {
     /// The future gives the number of objects once the file is whole, or why it will not be.
     pub fn begin(
         output: impl Write + Send + 'static,
+        folder: Option<&Path>,
         header: Header,
         mut progress: Progress,
     ) -> (Self, impl Future<Output = Result<(u64, Progress)>>) {
         let ((queue, mut queued), (end, ended)) =
             (mpsc::channel(QUEUED_OBJECTS), oneshot::channel());
-        let this = Self { queue, records_written: Arc::default() };
+        let this = Self { queue, records_written: Arc::default(), folder: folder.map(Into::into) };
         let records_written = this.records_written.clone();
         let write = move || {
             let mut writer = Writer::begin(BufWriter::new(output), &header)?;
             while let Some(WholeObject(spool, last)) = queued.blocking_recv().context("given up")? {
-                let lines = spool.into_iter().flat_map(|file| BufReader::new(file).lines());
-                let records = lines.map(|line| anyhow::Ok(serde_json::from_str(&line?)?));
+                let records = spool.map(Spool::read).transpose()?.into_iter().flatten();
                 for record in records.chain([Ok(last)]) {
                     writer.write(&record?)?;
                     records_written.fetch_add(1, Ordering::Relaxed);
@@ -79,20 +82,16 @@ impl Output {
     }
 }
 
-/// Keeps a large object's records in a temporary file until its last, so that they follow each other.
+/// Keeps a large object's records until its last, so that they follow each other in the file.
 #[derive(Default)]
-pub struct Spool(Option<File>);
+pub struct OpenObject(Option<Spool<Record>>);
 
-impl Spool {
+impl OpenObject {
     pub async fn pass(&mut self, record: Record, output: &Output) -> Result<()> {
         if !record.page.last {
-            let file = match &mut self.0 {
-                Some(file) => file,
-                None => self.0.insert(tempfile::tempfile()?),
-            };
-            return Ok(file.write_all((serde_json::to_string(&record)? + "\n").as_bytes())?);
+            let new_spool = || Spool::new(output.folder.as_deref());
+            return self.0.get_or_insert_with(new_spool).push(&record);
         }
-        self.0.as_mut().map(File::rewind).transpose()?;
         output.send(Some(WholeObject(self.0.take(), record))).await;
         Ok(())
     }

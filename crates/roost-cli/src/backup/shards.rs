@@ -40,7 +40,6 @@ pub struct Shards {
     surveyed: Cell<Instant>,
     /// A node has said that it runs an earlier release.
     has_old_node: Cell<bool>,
-    node_of_this_release: Cell<Option<NodeId>>,
 }
 
 impl Shards {
@@ -54,7 +53,6 @@ impl Shards {
             surveying: Mutex::default(),
             surveyed: Instant::now().into(),
             has_old_node: false.into(),
-            node_of_this_release: Cell::default(),
         };
         shards.survey().await;
         Ok(shards)
@@ -68,11 +66,6 @@ impl Shards {
     /// If this is false, a node of that release that was silent still refuses what it does not know.
     pub fn may_run_last_release(&self) -> bool {
         self.has_old_node.get()
-    }
-
-    /// One that answered the last survey.
-    pub fn node_of_this_release(&self) -> Option<NodeId> {
-        self.node_of_this_release.get()
     }
 
     /// Returns once every shard has committed the order.
@@ -142,8 +135,6 @@ impl Shards {
         let is_old =
             |wire: Option<WireVersions>| wire.is_none_or(|it| it.newest < OLDEST_WIRE_VERSION);
         let has_old_node = survey.answers().any(|(_, report)| is_old(report.wire));
-        let upgraded = survey.answers().find(|(_, report)| !is_old(report.wire));
-        self.node_of_this_release.set(upgraded.map(|(node, _)| node));
         self.has_old_node.update(|had| had || has_old_node);
         for (shard, view) in
             survey.shards.into_iter().filter(|it| self.remote.config.is_in_use(it.0))

@@ -296,7 +296,7 @@ async fn a_deleted_order_that_owes_a_refund_still_owes_it_after_a_restore() {
 }
 
 #[tokio::test]
-async fn an_object_that_is_refused_strands_no_other() {
+async fn work_waits_for_an_object_that_has_no_place_until_that_may_go_anywhere() {
     let (old, new) = tokio::join!(Cluster::dev(), Cluster::dev());
     let client = old.client("nyc1-0");
     create_hall_with_hold(&client, "hall").await;
@@ -310,9 +310,10 @@ async fn an_object_that_is_refused_strands_no_other() {
 
     let error = new.roost(&["import", file.to_str().unwrap()]).await.error();
     assert!(error.contains("register/pinned") && error.contains("lacks"), "{error}");
-    assert!(error.contains("held back default/seatmap/hall"), "{error}");
-    new.roost(&["export", "-"]).await.ok();
-    new.roost(&["import", file.to_str().unwrap(), "--start", "default"]).await.error();
+    assert!(error.contains("1 objects that have timers"), "{error}");
+    assert_eq!(new.roost(&["inspect", "seatmap", "hall", "--json"]).await.json()["exists"], false);
+    new.roost(&["import", file.to_str().unwrap(), "--place-anywhere"]).await.ok();
+    assert_eq!(get(&new.client("nyc1-0"), "pinned").await, 1);
     assert_eq!(read::<Value>(&new.client("nyc1-0"), "seatmap", "hall", "counts").await["held"], 1);
 }
 
@@ -322,6 +323,7 @@ async fn the_largest_row_that_an_object_can_hold_is_imported() {
     let cluster = Cluster::dev().await;
     put(&cluster.client("nyc1-0"), "r", 1).await;
     let export = cluster.roost(&["export", "-"]).await.ok();
+    cluster.client("nyc1-0").object("register", "r").delete().await.unwrap();
     let [header, record, _] = export.lines().collect::<Vec<_>>()[..] else { panic!() };
     let mut record: Value = serde_json::from_str(record).unwrap();
     let value = "eHh4".repeat((WRITE_BYTES + RESULT_BYTES) / 3);

@@ -1,16 +1,19 @@
 //! Exports beside silent nodes and slow readers, and restores of confined objects.
 
+use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 use tokio::process::Command;
 use tokio::time::timeout;
 
 use crate::backup::sealed;
-use crate::harness::{Cluster, NYC, ROOST, get, put, roost};
+use crate::harness::{Cluster, NYC, ROOST, call, get, put, roost, until};
 use crate::membership::start_added_node;
 
 const LONDON: &str = "lon1,lon2,lon3,lon4,lon5";
@@ -117,4 +120,40 @@ async fn an_import_lifts_no_confinement_that_the_id_has() {
         assert_eq!(report["confined_to"].as_array().unwrap().len(), 5, "{report}");
         assert!(report["exists"] == exists && report["site"] == site, "{report}");
     }
+}
+
+#[tokio::test]
+async fn an_export_of_a_large_object_to_a_file_needs_no_temporary_folder() {
+    let cluster = Cluster::production().await;
+    let (client, entry) = (cluster.client("nyc1-0"), json!({"value": "x".repeat(60_000)}));
+    join_all((0..50).map(|_| call(&client, "log", "large", "append", entry.clone()))).await;
+    let export = async |path: &Path| {
+        let mut command = Command::new(ROOST);
+        command.arg("export").arg(path).arg("--dir").arg(cluster.dir());
+        command.env("TMPDIR", cluster.dir().join("absent")).output().await.unwrap()
+    };
+    let to_file = export(&cluster.dir().join("export.jsonl")).await;
+    assert!(to_file.status.success(), "{to_file:?}");
+    let error = String::from_utf8(export(Path::new("-")).await.stderr).unwrap();
+    assert!(error.contains("absent; set TMPDIR"), "{error}");
+}
+
+#[tokio::test]
+async fn an_export_that_is_killed_leaves_no_draft() {
+    let mut cluster = Cluster::dev().await;
+    // It then waits for these shards, with its draft open.
+    cluster.kill(&NYC).await;
+    let folder = tempfile::tempdir().unwrap();
+    let mut command = Command::new(ROOST);
+    command.arg("export").arg(folder.path().join("export.jsonl")).arg("--dir").arg(cluster.dir());
+    let mut export = command.kill_on_drop(true).spawn().unwrap();
+    let descriptors = format!("/proc/{}/fd", export.id().unwrap());
+    until("its draft is open", async || {
+        let open = std::fs::read_dir(&descriptors).unwrap();
+        let mut paths = open.filter_map(|entry| entry.ok()?.path().read_link().ok());
+        paths.any(|path| path.starts_with(folder.path())).then_some(())
+    })
+    .await;
+    export.kill().await.unwrap();
+    assert_eq!(folder.path().read_dir().unwrap().count(), 0);
 }

@@ -13,6 +13,7 @@ async fn import_registers(changes: &[Value]) -> Cluster {
     let cluster = Cluster::dev().await;
     put(&cluster.client("nyc1-0"), "r", 7).await;
     let export = cluster.roost(&["export", "-"]).await.ok();
+    cluster.client("nyc1-0").object("register", "r").delete().await.unwrap();
     let [header, record, _] = export.lines().collect::<Vec<_>>()[..] else { panic!() };
     let changed = |(index, change): (usize, &Value)| {
         let mut record: Value = serde_json::from_str(record).unwrap();

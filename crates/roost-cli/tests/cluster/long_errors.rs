@@ -13,6 +13,7 @@ async fn import_errors(length: usize) -> Cluster {
     let cluster = Cluster::dev().await;
     put(&cluster.client("nyc1-0"), "r", 7).await;
     let export = cluster.roost(&["export", "-"]).await.ok();
+    cluster.client("nyc1-0").object("register", "r").delete().await.unwrap();
     let [header, record, _] = export.lines().collect::<Vec<_>>()[..] else { panic!() };
     let (effect, task) = (("fetch", "", 1_u32, None::<()>), (0_u64, 0_u64));
     let failed = vec![(effect, "key", 1_u32, Some("x".repeat(length)), task); 8];

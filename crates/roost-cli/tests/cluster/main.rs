@@ -16,6 +16,7 @@ mod fences;
 mod few_descriptors;
 mod format_1;
 mod full_and_hung_disks;
+mod import_one;
 mod import_places;
 mod import_reruns;
 mod joining;

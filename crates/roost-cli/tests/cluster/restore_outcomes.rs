@@ -6,8 +6,9 @@ use serde_json::{Value, json};
 
 use crate::backup::sealed;
 use crate::harness::{Cluster, call, get, put, read, roost, until};
+use crate::unfinished_imports::begin_import;
 
-async fn export(cluster: &Cluster, name: &str) -> String {
+pub async fn export(cluster: &Cluster, name: &str) -> String {
     let file = cluster.dir().join(name).display().to_string();
     cluster.roost(&["export", &file]).await.ok();
     file
@@ -23,27 +24,44 @@ fn rewrite(file: &str, change: impl FnOnce(&mut Value, &mut Value)) {
 }
 
 #[tokio::test]
-async fn an_id_that_is_in_use_fails_the_import_by_name_and_is_restored_once_it_is_deleted() {
+async fn an_id_that_is_in_use_keeps_the_whole_file_out_by_name_until_it_is_deleted() {
     let (old, new) = tokio::join!(Cluster::production(), Cluster::production());
     for id in ["early", "other"] {
         put(&old.client("nyc1-0"), id, "exported").await;
     }
     let (file, client) = (export(&old, "first").await, new.client("nyc1-0"));
     put(&client, "early", "newer").await;
+    let both = async || json!([get(&client, "early").await, get(&client, "other").await]);
     for _ in 0..2 {
         let error = new.roost(&["import", &file]).await.error();
-        assert!(error.contains("register/early") && !error.contains("register/other"), "{error}");
-        assert_eq!(
-            [get(&client, "early").await, get(&client, "other").await],
-            ["newer", "exported"]
-        );
+        assert!(error.contains("not fresh") && error.contains("register/early"), "{error}");
+        assert_eq!(both().await, json!(["newer", null]));
     }
     client.object("register", "early").delete().await.unwrap();
+    new.roost(&["import", &file, "--dry-run"]).await.ok();
+    assert_eq!(both().await, json!([null, null]));
     new.roost(&["import", &file]).await.ok();
-    assert_eq!(get(&client, "early").await, "exported");
+    assert_eq!(both().await, json!(["exported", "exported"]));
 
     let other_cut = new.roost(&["import", &export(&old, "second").await]).await.error();
-    assert!(other_cut.contains("2 objects were left out"), "{other_cut}");
+    assert!(other_cut.contains("not fresh"), "{other_cut}");
+}
+
+#[tokio::test]
+async fn of_two_exports_that_are_imported_at_once_at_most_one_comes_in() {
+    let (old, new) = tokio::join!(Cluster::production(), Cluster::production());
+    let mut files = Vec::new();
+    for id in ["first", "second"] {
+        put(&old.client("nyc1-0"), id, 1).await;
+        files.push(export(&old, id).await);
+        old.client("nyc1-0").object("register", id).delete().await.unwrap();
+    }
+    let import = async |file: &str| new.roost(&["import", file]).await.has_succeeded();
+    let (first, second) = tokio::join!(import(&files[0]), import(&files[1]));
+    assert!(!(first && second));
+    for (id, is_in) in [("first", first), ("second", second)] {
+        assert_eq!(get(&new.client("nyc1-0"), id).await == 1, is_in, "{id}");
+    }
 }
 
 #[tokio::test]
@@ -111,6 +129,7 @@ async fn no_work_starts_while_an_outage_keeps_an_object_of_the_file_out() {
     old.roost(&["export", &file]).await.ok();
     drop(old);
 
+    begin_import(&new, &file).await;
     // Every shard has a leader, but the id's registrar cannot reach its owner.
     new.roost(&["move", "register", "r@lon1", "nyc2"]).await.ok();
     let [nyc, lon] = ["nyc1,nyc2,nyc3,nyc4,nyc5", "lon1,lon2,lon3,lon4,lon5"];
@@ -144,58 +163,78 @@ async fn a_confined_object_that_cannot_be_placed_for_now_holds_up_no_other() {
     assert!(hall_has_started(&new).await);
 }
 
-/// As a checkout's would, which has ended since the cut, and would refund a seat that stays sold.
+/// Its work could refund a seat that has been sold since, and its data may have been erased by law.
 #[tokio::test]
-async fn no_work_of_the_cut_starts_beside_objects_that_are_not_from_it_unless_it_is_named() {
+async fn a_whole_file_brings_neither_work_nor_deleted_objects_into_a_live_cluster() {
     let cluster = Cluster::production().await;
     let client = cluster.client("nyc1-0");
     create_hall_with_timer(&cluster).await;
-    for id in ["live", "precious"] {
+    for id in ["live", "erased"] {
         put(&client, id, 1).await;
     }
     let file = export(&cluster, "file").await;
-    for (class, id) in [("seatmap", "hall@nyc1"), ("register", "precious")] {
+    for (class, id) in [("seatmap", "hall@nyc1"), ("register", "erased")] {
         client.object(class, id).delete().await.unwrap();
     }
 
-    let error = cluster.roost(&["import", &file, "--start", "default/cart"]).await.error();
-    assert!(error.contains("register/live") && error.contains("seatmap/hall@nyc1"), "{error}");
-    assert!(get(&client, "precious").await == 1 && !hall_has_started(&cluster).await);
+    let error = cluster.roost(&["import", &file]).await.error();
+    assert!(error.contains("register/live") && error.contains("--only"), "{error}");
+    assert!(get(&client, "erased").await.is_null() && !hall_has_started(&cluster).await);
     export(&cluster, "no id is left claimed").await;
-    cluster.roost(&["import", &file, "--start", "default/seatmap/hall@nyc1"]).await.error();
-    assert_eq!(read::<Value>(&client, "seatmap", "hall@nyc1", "counts").await["held"], 1);
 }
 
+/// With no payment server, the order's effects are tried for ever.
+async fn cluster_with_unpaid_order() -> Cluster {
+    let cluster = Cluster::production().await;
+    create_hall_with_timer(&cluster).await;
+    let client = cluster.client("nyc1-0");
+    call(&client, "queue", "hall@nyc1", "join", json!({"buyer": "ada"})).await;
+    call(&client, "queue", "hall@nyc1", "admit", json!({"count": 1})).await;
+    let start = json!({"sale": "hall@nyc1", "seats": [1], "card": "visa"});
+    call(&client, "checkout", "ada~1", "start", start).await;
+    until("the order pays", async || {
+        let order = cluster.roost(&["inspect", "checkout", "ada~1", "--json"]).await.json();
+        (order["effects"] != json!([])).then_some(())
+    })
+    .await;
+    cluster
+}
+
+/// Each file is of another moment, so the order's work would not find the hall that it knew.
 #[tokio::test]
-async fn a_file_of_one_class_starts_no_work_until_it_is_named() {
-    let (old, new) = tokio::join!(Cluster::production(), Cluster::production());
-    let client = old.client("nyc1-0");
-    for hall in ["busy", "idle"] {
-        call(&client, "seatmap", hall, "create", json!({"seats": 3})).await;
+async fn a_file_for_each_class_restores_data_and_chosen_timers_but_no_other_work() {
+    let (old, new) = tokio::join!(cluster_with_unpaid_order(), Cluster::production());
+    for (class, timers) in [("checkout", "now"), ("seatmap", "then")] {
+        let file = old.dir().join(class).display().to_string();
+        old.roost(&["export", "--class", class, &file]).await.ok();
+        for options in [&[][..], &["--all-classes"]] {
+            let error = new.roost(&[&["import", &file], options].concat()).await.error();
+            assert!(
+                error.contains("nothing was imported") && error.contains("--timers"),
+                "{error}"
+            );
+        }
+        assert!(!hall_has_started(&new).await);
+        new.roost(&["import", &file, "--timers", timers]).await.ok();
     }
-    let hold = json!({"buyer": "ada", "seats": [1], "ttl_ms": 600_000});
-    call(&client, "seatmap", "busy", "hold", hold).await;
-    let file = old.dir().join("halls").display().to_string();
-    old.roost(&["export", "--class", "seatmap", &file]).await.ok();
-
-    let error = new.roost(&["import", &file]).await.error();
-    assert!(error.contains("seatmap/busy") && !error.contains("seatmap/idle"), "{error}");
-    new.roost(&["import", &file, "--start", "default/seatmap"]).await.ok();
-    assert_eq!(read::<Value>(&new.client("nyc1-0"), "seatmap", "busy", "counts").await["held"], 1);
+    let order = new.roost(&["inspect", "checkout", "ada~1", "--json"]).await.json();
+    assert_eq!(
+        json!([order["exists"], order["has_work"], order["effects"], order["timers"]]),
+        json!([true, false, [], []])
+    );
+    let hall = new.roost(&["inspect", "seatmap", "hall@nyc1", "--json"]).await.json();
+    assert!(hall["exists"] == true && hall["timers"] != json!([]), "{hall}");
 }
 
 #[tokio::test]
-async fn an_earlier_releases_file_of_one_class_starts_no_work() {
-    let (old, new) = tokio::join!(Cluster::production(), Cluster::production());
-    let client = old.client("nyc1-0");
-    call(&client, "seatmap", "busy", "create", json!({"seats": 3})).await;
-    let hold = json!({"buyer": "ada", "seats": [1], "ttl_ms": 600_000});
-    call(&client, "seatmap", "busy", "hold", hold).await;
-    let file = old.dir().join("halls").display().to_string();
-    old.roost(&["export", "--class", "seatmap", &file]).await.ok();
+async fn an_earlier_releases_file_of_one_class_starts_work_only_if_it_is_said_to_be_whole() {
+    let (old, new) = tokio::join!(cluster_with_unpaid_order(), Cluster::production());
+    let file = old.dir().join("orders").display().to_string();
+    old.roost(&["export", "--class", "checkout", &file]).await.ok();
     rewrite(&file, |header, _| drop(header.as_object_mut().unwrap().remove("only_class")));
-    let has_started = new.roost(&["import", &file]).await.has_succeeded();
-    assert!(!has_started, "work has started without the rest of its cut");
-    new.roost(&["import", &file, "--start", "default"]).await.ok();
-    assert_eq!(read::<Value>(&new.client("nyc1-0"), "seatmap", "busy", "counts").await["held"], 1);
+    let error = new.roost(&["import", &file]).await.error();
+    assert!(error.contains("nothing was imported") && error.contains("--all-classes"), "{error}");
+    new.roost(&["import", &file, "--all-classes"]).await.ok();
+    let order = new.roost(&["inspect", "checkout", "ada~1", "--json"]).await.json();
+    assert_eq!(order["has_work"], true);
 }

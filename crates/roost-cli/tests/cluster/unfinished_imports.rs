@@ -2,7 +2,32 @@
 
 use std::process::Stdio;
 
+use roost_client::Method;
+use roost_node::config::ClusterConfig;
+use serde_json::{Value, json};
+
+use crate::backup::sealed;
 use crate::harness::{Cluster, ROOST, get, put, until};
+
+/// Leaves the ledger as a run does that found the cluster fresh and was killed at once. So a fault
+/// that follows meets the next run as it sends objects, and not as it looks for ones in use.
+pub async fn begin_import(cluster: &Cluster, file: &str) {
+    let text = std::fs::read_to_string(file).unwrap();
+    let header: Value = serde_json::from_str(text.lines().next().unwrap()).unwrap();
+    let [source, began] = ["cluster", "began"].map(|it| header[it].as_str().unwrap());
+    let name = format!("{source} {began} {}", header["cut"]);
+    let digest = ring::digest::digest(&ring::digest::SHA256, name.as_bytes());
+    let id = u64::from_be_bytes(*digest.as_ref().first_chunk().unwrap());
+    let change = json!({"begin_import": {"id": id, "began": began, "tenants": ["default"]}});
+    let admin = cluster.client("lon1-0");
+    until("no node's own change overtakes it", async || {
+        let config: ClusterConfig =
+            admin.request(Method::GET, "/v1/admin/charter/agreed", &()).await.unwrap();
+        let proposal = json!({"after": config.change_count(), "amendment": change});
+        admin.request::<()>(Method::PUT, "/v1/admin/amendments", &proposal).await.ok()
+    })
+    .await;
+}
 
 #[tokio::test]
 async fn an_older_export_is_refused_beside_the_objects_of_a_killed_import() {
@@ -17,6 +42,7 @@ async fn an_older_export_is_refused_beside_the_objects_of_a_killed_import() {
     old.roost(&["export", "--class", "log", &unrelated]).await.ok();
     drop(old);
 
+    begin_import(&new, &newer).await;
     // The import waits for an id whose registrar cannot reach its owner.
     new.roost(&["move", "register", "r@lon1", "nyc2"]).await.ok();
     let [nyc, lon] = ["nyc1,nyc2,nyc3,nyc4,nyc5", "lon1,lon2,lon3,lon4,lon5"];
@@ -59,13 +85,15 @@ async fn so_is_it_beside_those_of_an_import_that_left_others_out() {
     put(&client, "early", 1).await;
     old.roost(&["export", &older]).await.ok();
     client.object("register", "early").delete().await.unwrap();
-    for id in ["late", "in use"] {
+    for id in ["late", "pinned"] {
         put(&client, id, 1).await;
     }
-    old.roost(&["export", &newer]).await.ok();
+    old.roost(&["move", "register", "pinned", "nyc4", "--pin"]).await.ok();
+    let export = old.roost(&["export", "-"]).await.ok().replace("nyc4", "mars");
+    let lines = Vec::from_iter(export.lines());
+    std::fs::write(&newer, sealed(lines[0], &lines[1..lines.len() - 1])).unwrap();
 
     let client = new.client("nyc1-0");
-    put(&client, "in use", 2).await;
     new.roost(&["import", &newer]).await.error();
     assert_eq!(get(&client, "late").await, 1);
     let error = new.roost(&["import", &older]).await.error();
@@ -74,5 +102,8 @@ async fn so_is_it_beside_those_of_an_import_that_left_others_out() {
         "{error}"
     );
     assert!(get(&client, "early").await.is_null());
-    new.roost(&["import", &older, "--abandon-unfinished"]).await.ok();
+    let abandon = ["import", &older, "--abandon-unfinished"];
+    assert!(new.roost(&abandon).await.error().contains("register/late"));
+    client.object("register", "late").delete().await.unwrap();
+    new.roost(&abandon).await.ok();
 }

@@ -7,21 +7,23 @@ use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_core::cluster::ClusterMap;
-use roost_core::ids::{ClusterId, SiteId};
+use roost_core::ids::{ClusterId, ObjectKey, SiteId};
 use roost_core::owner::Inspection;
 use roost_core::owner::backup::{
-    Exported, FileId, ObjectPage, PageNumber, first_life_row, is_data, is_key, is_work,
+    Exported, FileId, ObjectPage, PageNumber, first_life_row, is_key, is_state, is_timer, is_work,
     with_short_errors,
 };
-use roost_core::request::{Operation, Placement, Request};
+use roost_core::request::{Operation, Placement, ReplacementStep, Request};
 use roost_sdk::limits::{RESULT_BYTES, WRITE_BYTES};
+use roost_sdk::runtime::Caller;
 use serde::{Deserialize, Serialize};
 
 use super::catalog::{Name, inspect};
+use super::cuts::Packed;
 use super::ledger::SYSTEM_TENANT;
 use super::own_request;
 use crate::Handle;
-use crate::clients::Problem;
+use crate::clients::{Problem, Response, json};
 
 /// Enough to hide an ocean's round trip, and few enough to leave the node to its clients.
 const OBJECTS_AT_ONCE: usize = 128;
@@ -81,7 +83,7 @@ impl Record {
         Some(record).filter(|record| record.name.tenant != SYSTEM_TENANT && !record.is_void())
     }
 
-    /// Tells the object which cluster it comes from. The last release would refuse that.
+    /// Tells the object which cluster it comes from.
     #[must_use]
     pub fn coming_from(mut self, cluster: ClusterId) -> Self {
         if self.page.first && self.page.schema.is_some() {
@@ -99,9 +101,19 @@ impl Record {
         self.has_row(is_work)
     }
 
-    /// Whether this first page stores data in the very step in which it claims its id.
-    pub fn is_claimed_with_data(&self) -> bool {
-        !self.is_constrained() && self.has_row(is_data)
+    /// Leaves the object's data and idempotency records, and perhaps its timers.
+    pub fn drop_work(&mut self, keeps_timers: bool) {
+        // A row that is damaged stays, so that the import refuses it.
+        self.page.rows.retain(|(row, value)| {
+            let Ok(row) = STANDARD.decode(row) else { return true };
+            is_state(&row)
+                || keeps_timers
+                    && STANDARD.decode(value).map_or(true, |value| is_timer(&row, &value))
+        });
+    }
+
+    pub fn decoded_page(&self) -> Result<ObjectPage, base64::DecodeError> {
+        self.page.recoded(|text| STANDARD.decode(text).map(Bytes::from))
     }
 
     /// For a record that the last release exported.
@@ -111,6 +123,39 @@ impl Record {
                 .encode(with_short_errors(&STANDARD.decode(row)?, STANDARD.decode(&value)?.into()));
         }
         Ok(())
+    }
+
+    /// Where the object belongs in this cluster, if that has such a site.
+    pub fn site_in(&self, map: &ClusterMap) -> Option<SiteId> {
+        let named = self.site.as_deref().and_then(|name| map.site_named(name));
+        let allows = |name: &String| self.confined_to.is_empty() || self.confined_to.contains(name);
+        let is_in_service = |site| map.site_in_service(site) == site;
+        // A site that is removed leaves its pins to a neighbour, whatever their confinements say.
+        if self.pinned && self.site.as_ref().is_some_and(|name| !allows(name)) {
+            let nearest = named.into_iter().flat_map(|site| map.site(site).nearest.iter().copied());
+            let allowed = self.confined_to.iter().filter_map(|name| map.site_named(name));
+            return nearest
+                .chain(allowed)
+                .find(|&it| allows(&map.site(it).name) && is_in_service(it));
+        }
+        // A neighbour stands in for a site with no node, but a pin would keep the object there for good.
+        named.filter(|&it| !self.pinned || is_in_service(it)).map(|it| map.site_in_service(it))
+    }
+
+    /// `None` if it is neither pinned nor confined.
+    pub fn placement(&self, map: &ClusterMap) -> Result<Option<Placement>, Problem> {
+        let site = self.site_in(map);
+        let confine: Vec<_> =
+            self.confined_to.iter().filter_map(|name| map.site_named(name)).collect();
+        let lacks_confinement = confine.is_empty() && !self.confined_to.is_empty();
+        if lacks_confinement || self.pinned && site.is_none() {
+            let detail = "it is pinned or confined to sites that this cluster lacks";
+            return Err(Problem::new(422, "no_such_site", detail));
+        }
+        // What the file lacks is not lifted from the id.
+        let (pin, confine) =
+            (self.pinned.then_some(true), Some(confine).filter(|it| !it.is_empty()));
+        Ok(self.is_constrained().then_some(Placement { site, pin, confine }))
     }
 
     fn has_row(&self, is_sought: fn(&[u8]) -> bool) -> bool {
@@ -125,19 +170,63 @@ impl Record {
         schema.is_none() && first && last && !is_needed
     }
 
-    fn is_constrained(&self) -> bool {
+    pub fn is_constrained(&self) -> bool {
         self.pinned || !self.confined_to.is_empty()
     }
 }
 
-/// Whether an import has claimed each id. An owner on the last release shows that only by the data
-/// that has come, so it is `None` for such an id that has none.
-pub(super) async fn claims(node: &Handle, names: Vec<Name>) -> Result<Vec<Option<bool>>, Problem> {
-    let claims = stream::iter(names).map(|name| async move {
-        let Inspection { importing, exists, rows, .. } = inspect(node, name.key()?).await?;
-        Ok(importing.or((exists || rows > 0).then_some(!exists)))
+/// Those of the ids that have data or work, or that an import has claimed.
+pub(super) async fn in_use(node: &Handle, names: Vec<Name>) -> Result<Vec<Name>, Problem> {
+    let answers = stream::iter(names).map(|name| async move {
+        let Inspection { exists, importing, has_work, .. } = inspect(node, name.key()?).await?;
+        let is_free = !exists && importing == Some(false) && has_work == Some(false);
+        Ok::<_, Problem>((!is_free).then_some(name))
     });
-    claims.buffered(OBJECTS_AT_ONCE).try_collect().await
+    let answers: Vec<_> = answers.buffered(OBJECTS_AT_ONCE).try_collect().await?;
+    Ok(answers.into_iter().flatten().collect())
+}
+
+/// One request of a command that gives a live object its old data.
+#[derive(Serialize, Deserialize)]
+pub struct PutBackRequest {
+    pub name: Name,
+    pub birth_site: Option<SiteId>,
+    pub order: PutBackOrder,
+}
+
+/// `Inspect` is answered with an [`Inspection`], and the others with the object's version.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PutBackOrder {
+    Inspect,
+    Place(Placement),
+    Step(Packed<ReplacementStep>),
+}
+
+pub(super) async fn put_back(node: &Handle, request: PutBackRequest) -> Result<Response, Problem> {
+    let PutBackRequest { name, birth_site, order } = request;
+    if !node.map().wire_6_in_force() {
+        return Err(Problem::new(503, "unavailable", "this needs `roost finish-upgrade`"));
+    }
+    let object = tenants_object(&name)?;
+    let request = match order {
+        PutBackOrder::Inspect => return Ok(json(&inspect(node, object).await?)),
+        // As `roost move` asks it. In Roost's own name it would place an import's claim.
+        PutBackOrder::Place(placement) => {
+            Request::new(object, Operation::Place(placement), Caller::Server("import".into()))
+        }
+        PutBackOrder::Step(Packed(step)) => {
+            Request { birth_site, ..own_request(object, Operation::Replace(step.into())) }
+        }
+    };
+    Problem::check(node.request(request).await).map(|(_, version)| json(&version))
+}
+
+fn tenants_object(name: &Name) -> Result<ObjectKey, Problem> {
+    if name.tenant == SYSTEM_TENANT {
+        return Err(Problem::new(422, "bad_record", "that tenant is Roost's own"));
+    }
+    name.key()
 }
 
 /// The records are of different objects, since they are put back all at once.
@@ -168,13 +257,9 @@ async fn import_one(
     number: PageNumber,
     is_claimed: &mut bool,
 ) -> Result<(), Problem> {
-    let (object, map) = (record.name.key()?, node.map());
-    let page = record.page.recoded(|text| STANDARD.decode(text).map(Bytes::from));
-    let page = page.map_err(|why| Problem::new(422, "bad_record", why))?;
-    if object.tenant() == SYSTEM_TENANT {
-        return Err(Problem::new(422, "bad_record", "that tenant is Roost's own"));
-    }
-    let site = site_for(&map, record);
+    let (object, map) = (tenants_object(&record.name)?, node.map());
+    let page = record.decoded_page().map_err(|why| Problem::new(422, "bad_record", why))?;
+    let site = record.site_in(&map);
     let ask = async |operation| {
         let request = Request { birth_site: site, ..own_request(object.clone(), operation) };
         Problem::check(node.request(request).await).map(drop)
@@ -184,43 +269,13 @@ async fn import_one(
     }
     // An empty page goes ahead to claim the object, which is then placed. So no row is ever stored
     // outside its confinement, and an object that is not imported is not placed either.
-    if page.first {
-        let placement = placement(&map, record, site)?;
+    if page.first
+        && let Some(placement) = record.placement(&map)?
+    {
         let claim = ObjectPage { last: false, rows: Vec::new(), ..page };
         ask(Operation::Import(claim.into(), number, file)).await?;
         *is_claimed = true;
         ask(Operation::Place(placement)).await?;
     }
     ask(Operation::Import(ObjectPage { first: false, ..page }.into(), number.next(), file)).await
-}
-
-fn site_for(map: &ClusterMap, record: &Record) -> Option<SiteId> {
-    let named = record.site.as_deref().and_then(|name| map.site_named(name));
-    let allows = |name: &String| record.confined_to.is_empty() || record.confined_to.contains(name);
-    let is_in_service = |site| map.site_in_service(site) == site;
-    // A site that is removed leaves its pins to a neighbour, whatever their confinements say.
-    if record.pinned && record.site.as_ref().is_some_and(|name| !allows(name)) {
-        let nearest = named.into_iter().flat_map(|site| map.site(site).nearest.iter().copied());
-        let allowed = record.confined_to.iter().filter_map(|name| map.site_named(name));
-        return nearest.chain(allowed).find(|&it| allows(&map.site(it).name) && is_in_service(it));
-    }
-    // A neighbour stands in for a site with no node, but a pin would keep the object there for good.
-    named.filter(|&it| !record.pinned || is_in_service(it)).map(|it| map.site_in_service(it))
-}
-
-fn placement(
-    map: &ClusterMap,
-    record: &Record,
-    site: Option<SiteId>,
-) -> Result<Placement, Problem> {
-    let confine: Vec<_> =
-        record.confined_to.iter().filter_map(|name| map.site_named(name)).collect();
-    let lacks_confinement = confine.is_empty() && !record.confined_to.is_empty();
-    if lacks_confinement || record.pinned && site.is_none() {
-        let detail = "it is pinned or confined to sites that this cluster lacks";
-        return Err(Problem::new(422, "no_such_site", detail));
-    }
-    // What the file lacks is not lifted from the id.
-    let (pin, confine) = (record.pinned.then_some(true), Some(confine).filter(|it| !it.is_empty()));
-    Ok(Placement { site, pin, confine })
 }

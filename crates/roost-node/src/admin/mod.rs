@@ -99,8 +99,8 @@ pub(crate) async fn serve(
         "/v1/admin/confinements" if methods.take(Method::POST) => {
             json(&confinements::read(node, parse(body)?).await?)
         }
-        "/v1/admin/claims" if methods.take(Method::PUT) => {
-            json(&backup::claims(node, parse(body)?).await?)
+        "/v1/admin/in-use" if methods.take(Method::PUT) => {
+            json(&backup::in_use(node, parse(body)?).await?)
         }
         "/v1/admin/summaries" if methods.take(Method::PUT) => {
             json(&catalog::summarize(node, parse(body)?).await?)
@@ -116,6 +116,9 @@ pub(crate) async fn serve(
         }
         "/v1/admin/import" if methods.take(Method::PUT) => {
             json(&backup::import(node, parse(body)?).await)
+        }
+        "/v1/admin/put-back" if methods.take(Method::PUT) => {
+            backup::put_back(node, parse(body)?).await?
         }
         "/v1/admin/charter" if methods.take(Method::GET) => json(&*folder.config()),
         "/v1/admin/charter/agreed" if methods.take(Method::GET) => {

@@ -24,7 +24,8 @@ pub struct ImportedFile {
 #[serde(rename_all = "snake_case")]
 pub enum ImportOutcome {
     AllIn,
-    /// Some objects are in and others were left out, so the import is still unfinished.
+    /// Some objects are in and others were left out, so the import is still unfinished. Only
+    /// release 0.2.0 recorded this, and its cluster may have been live.
     PartlyIn,
     NothingIn,
     /// The operator lets another export join whatever it has left.
@@ -32,6 +33,11 @@ pub enum ImportOutcome {
 }
 
 impl ImportedFile {
+    /// Whether such objects must be absent when its import begins.
+    pub fn covers(&self, tenant: &str, class: &str) -> bool {
+        self.tenants.contains(tenant) && self.only_class.as_ref().is_none_or(|only| only == class)
+    }
+
     fn overlaps(&self, other: &Self) -> bool {
         let classes = self.only_class.as_ref().zip(other.only_class.as_ref());
         !self.tenants.is_disjoint(&other.tenants) && classes.is_none_or(|(a, b)| a == b)
@@ -60,16 +66,21 @@ impl ClusterConfig {
             .collect()
     }
 
-    /// False too if its runs came before `roost finish-upgrade`, or there was none.
-    pub fn has_ended_last_import_of(&self, id: FileId) -> bool {
-        let has_ended = self.changes_after(0).iter().rev().find_map(|change| match change {
-            ConfigChange::BeginImport(begun) if begun.id == id => Some(false),
-            // A run that was stopped has still left its ids claimed.
-            ConfigChange::EndImport { outcome: ImportOutcome::Abandoned, .. } => None,
-            ConfigChange::EndImport { file, .. } if *file == id => Some(true),
+    /// Whether the file found the cluster fresh, and its import has yet to end.
+    pub fn is_importing(&self, id: FileId) -> bool {
+        let is_open = self.changes_after(0).iter().rev().find_map(|change| match change {
+            ConfigChange::BeginImport(begun) if begun.id == id => Some(true),
+            ConfigChange::EndImport { file, .. } if *file == id => Some(false),
             _ => None,
         });
-        has_ended == Some(true)
+        is_open == Some(true)
+    }
+
+    /// Whether another file that overlaps this one has begun, after that many changes.
+    pub fn has_begun_import_beside(&self, file: &ImportedFile, after: usize) -> bool {
+        self.changes_after(after).iter().any(|change| {
+            matches!(change, ConfigChange::BeginImport(it) if it.id != file.id && it.overlaps(file))
+        })
     }
 
     /// If so, another run of the file brings nothing in.

@@ -21,7 +21,7 @@ use super::reading::{CutAnswer, CutItem, Filter, Part, Query};
 use super::{PAGE_BYTES, is_portable, with_short_errors};
 use crate::dedup::export_key;
 use crate::messages::{Handoff, Mail, MailContents, MailItem, ObjectPage};
-use crate::rows::{Header, row};
+use crate::rows::{Header, REPLACEMENT, row};
 use crate::tasks::unsent_prefix;
 
 type RowList = Vec<(Bytes, Bytes)>;
@@ -208,9 +208,17 @@ impl Export {
         mut rows: RowList,
         are_last: bool,
     ) -> Result<Vec<Exported>, PartlyImported> {
-        if header.importing {
+        if header.importing && !header.is_being_replaced() {
             return Err(PartlyImported(object.clone()));
         }
+        // The staged rows of a replacement are the object's own from its commit on, and not before.
+        rows.retain_mut(|(row, _)| {
+            let is_staged = row.starts_with(REPLACEMENT);
+            if is_staged {
+                *row = row.slice(REPLACEMENT.len()..);
+            }
+            !is_staged || header.is_being_replaced()
+        });
         if are_last {
             let batches = self.batches.remove(object).into_iter().flatten();
             rows.extend(batches.flat_map(|(to, items)| unsent_again(&to, items, header.version)));

@@ -51,6 +51,7 @@ fn restored(row: &[u8], value: &Bytes, lineage: impl FnOnce() -> Lineage) -> Opt
     match &row[..1] {
         // The sender's import acknowledges its batch. A second time would let two be under way.
         TASK if matches!(decode(value), Task::Acknowledge { .. } | Task::ResumeMail { .. }) => None,
+        TASK if matches!(decode(value), Task::DropStagedRows) => None,
         // Every restore of a file of format 1 must give the effects that follow the same keys.
         UNSENT => Some(match decode(value) {
             MailItem::PlainMessage(message) => {
@@ -78,7 +79,7 @@ fn check_page(page: &ObjectPage) -> Result<(), Failure> {
 
 /// A file can be edited, and a row that the owner could not decode or store would stop every owner
 /// in turn.
-fn is_well_formed(row: &[u8], value: &[u8]) -> bool {
+pub(super) fn is_well_formed(row: &[u8], value: &[u8]) -> bool {
     fn holds<T: serde::de::DeserializeOwned>(value: &[u8]) -> bool {
         codec::decode::<T>(value).is_ok()
     }
@@ -130,10 +131,8 @@ pub(crate) fn import(
         return (Err(Failure::refused(code, *detail)), None);
     }
     if is_in_use(&object.header) {
-        // Clients of the old cluster may call it too. It gets no receipt, since the file is not in.
-        raise_restored_version(tasks.txn, object, page);
         let detail = if object.header.schema.is_some() { IN_USE } else { STILL_WORKING };
-        return (Err(Failure::refused("in_use", detail)), Some(Applied::default()));
+        return (Err(Failure::refused("in_use", detail)), None);
     }
     let taken: Option<PageNumber> = tasks.txn.read(&object.space, IMPORT_ROW);
     if taken.is_some_and(|taken| taken.run == number.run && taken.index >= number.index) {
@@ -142,7 +141,7 @@ pub(crate) fn import(
     if page.first {
         discard_import(tasks.txn, object);
         object.header.keys.close();
-        raise_restored_version(tasks.txn, object, page);
+        raise_restored_version(tasks.txn, object, page.version);
     } else if taken.map(PageNumber::next) != Some(number) {
         return (Err(Failure::refused("import_lapsed", LAPSED)), None);
     }
@@ -225,7 +224,7 @@ fn take_page(tasks: &mut Tasks<'_, '_>, object: &mut Object, page: &ObjectPage, 
 }
 
 /// The row comes only once the upgrade is finished, and never for an empty object.
-fn begin_life(txn: &mut Txn<'_>, object: &Object) {
+pub(super) fn begin_life(txn: &mut Txn<'_>, object: &Object) {
     if let Some(earlier) = txn.read(&object.space, LIVES_ROW) {
         let name = xxh3_64(&codec::encode(&(txn.cx.incarnation, object.header.version)));
         let lives = lives::followed_by(earlier, name);
@@ -233,9 +232,9 @@ fn begin_life(txn: &mut Txn<'_>, object: &Object) {
     }
 }
 
-fn raise_restored_version(txn: &Txn<'_>, object: &mut Object, page: &ObjectPage) {
+pub(super) fn raise_restored_version(txn: &Txn<'_>, object: &mut Object, exported: Version) {
     raise_version(txn, object);
-    object.header.version = object.header.version.max(Version(page.version.0 + RESTORE_GAP));
+    object.header.version = object.header.version.max(Version(exported.0 + RESTORE_GAP));
 }
 
 /// Drops all that an unfinished import brought. Another run may then import the same file.

@@ -2,7 +2,8 @@
 //!
 //! An export has every shard make a `cut` behind a `barrier`, which its members keep. It reads each shard's part
 //! (`reading`), and puts the parts together into pages of objects (`export`). A restore raises the
-//! version `floor`, and puts the pages back (`import`).
+//! version `floor`, and puts the pages back (`import`), with their work, into a fresh cluster. An object in a
+//! live cluster gets only its old data, as a new write (`replace`).
 
 mod barrier;
 mod cut;
@@ -13,6 +14,7 @@ mod import;
 mod listing;
 mod orders;
 mod reading;
+mod replace;
 
 pub(crate) use self::barrier::Barred;
 pub use self::barrier::{BarrierId, LONGEST_BARRIER};
@@ -25,13 +27,15 @@ pub(crate) use self::import::{discard_import, import, is_at_first_page, is_bare_
 pub use self::listing::registered;
 pub use self::orders::{CutStatus, Order};
 pub use self::reading::{CutAnswer, Filter, Query};
+pub use self::replace::{Inventory, MalformedRow, STAGING_LIFETIME, is_timer};
+pub(crate) use self::replace::{discard_staged_rows, move_staged_rows, replace};
 pub use crate::directory::SlotTraffic;
 pub use crate::messages::{Epoch, ObjectPage, PageNumber};
 pub use crate::rows::FileId;
 pub use crate::rows::lives::first_life_row;
 use crate::rows::{
     AWAITED, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, KEY, KEY_GENERATION, LAST_WRITE_ROW,
-    LIVES_ROW, TASK, TIMER, UNSENT,
+    LIVES_ROW, REPLACEMENT, TASK, TIMER, UNSENT,
 };
 
 /// The rows that mean the same in another cluster, apart from idempotency keys.
@@ -52,7 +56,7 @@ pub const PORTABLE: [&[u8]; 10] = [
 const PAGE_BYTES: usize = 256 << 10;
 
 fn is_portable(row: &[u8]) -> bool {
-    PORTABLE.iter().chain(&[KEY, KEY_GENERATION]).any(|prefix| row.starts_with(prefix))
+    PORTABLE.iter().chain(&[KEY, KEY_GENERATION, REPLACEMENT]).any(|prefix| row.starts_with(prefix))
 }
 
 /// Whether the last release would refuse to import the row.
@@ -60,14 +64,14 @@ fn needs_format_3(row: &[u8]) -> bool {
     row == LAST_WRITE_ROW || row == LIVES_ROW
 }
 
-/// Whether the row is one of its class's own.
-pub fn is_data(row: &[u8]) -> bool {
-    row.starts_with(DATA_PREFIX)
-}
-
 /// Whether the row of an exported page is an idempotency record.
 pub fn is_key(row: &[u8]) -> bool {
     row.starts_with(KEY)
+}
+
+/// Whether the exported row says what its object is, and nothing of what it has yet to do.
+pub fn is_state(row: &[u8]) -> bool {
+    [DATA_PREFIX, KEY, LAST_WRITE_ROW, LIVES_ROW].iter().any(|prefix| row.starts_with(prefix))
 }
 
 /// Whether the row makes its object act without being called.

@@ -187,10 +187,16 @@ impl Object {
         self.waiting.front().map(|waiting| &waiting.delivery.request.operation)
     }
 
+    /// Whether its next step stores rows from a backup, which is paced as background work.
+    pub fn waits_for_import_budget(&self) -> bool {
+        let is_page_next = self.next_operation().is_some_and(|it| it.backup_rows().is_some());
+        self.header.is_being_replaced() || is_page_next && self.waiting.len() == 1
+    }
+
     /// `None` if it has no work.
     fn queue(&self, wall: Timestamp) -> Option<RunQueue> {
         match self.next_operation() {
-            Some(Operation::Import(..)) if self.waiting.len() == 1 => Some(RunQueue::Imports),
+            _ if self.waits_for_import_budget() => Some(RunQueue::Imports),
             Some(_) => Some(RunQueue::Foreground),
             None if self.has_due_task(wall) && self.awaited_task.is_some() => {
                 Some(RunQueue::Foreground)
@@ -233,6 +239,9 @@ impl Object {
 
     /// In the cluster's time.
     pub fn next_chore(&self, wall: Timestamp) -> Option<Timestamp> {
+        if self.header.is_being_replaced() {
+            return Some(wall); // So the next leader goes on with it unasked.
+        }
         let expiry = self.expires_at().or_else(|| self.reminder(wall));
         [self.keys_expire_at(), expiry, self.retires_at()].into_iter().flatten().min()
     }

@@ -81,6 +81,12 @@ pub struct Header {
 }
 
 impl Header {
+    /// Whether its owner is moving rows from a backup into the place of its data. The import of a
+    /// whole file fills only empty objects, and sets their schema last.
+    pub(crate) fn is_being_replaced(&self) -> bool {
+        self.importing && self.schema.is_some()
+    }
+
     pub(crate) fn row(&self) -> HeaderRow<&Self> {
         if self.convergence == Convergence::default() {
             HeaderRow::Here(self)

@@ -60,6 +60,13 @@ pub const PAST_MOVES_ROW: &[u8] = b"j";
 /// The last page that an unfinished import has brought.
 pub const IMPORT_ROW: &[u8] = b"i";
 
+/// Followed by a row's own key: it comes from a backup, to replace the object's data. From disk
+/// format 5 on.
+pub const REPLACEMENT: &[u8] = b"z";
+
+/// How far that replacement has come.
+pub const REPLACEMENT_ROW: &[u8] = b"q";
+
 /// The backup files that have been imported for the object. In a slot's space, followed by an
 /// object's key: those of an object that has retired.
 pub const RECEIPTS: &[u8] = b"r";

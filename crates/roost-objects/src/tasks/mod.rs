@@ -38,7 +38,7 @@ pub use self::failed_index::{FailedCounts, objects_with_failed_work};
 pub use self::failed_orders::{FailedPage, FailedReport};
 use self::held_mail::MailReview;
 pub use self::mail::unsent_prefix;
-pub use self::queue::{DueTask, Task};
+pub use self::queue::{DueTask, Task, decode_task};
 use crate::channel::Channels;
 use crate::gates::OutputGate;
 use crate::object::{Alarms, Object, save};

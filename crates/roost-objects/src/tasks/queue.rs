@@ -16,7 +16,9 @@ use serde::{Deserialize, Serialize};
 use super::Tasks;
 use super::failed::FailedWork;
 use crate::object::{Object, Precedence};
-use crate::rows::{Lineage, PatchExt, RowsExt, TASK, TIMER, TaskId, decode, row};
+use crate::rows::{
+    Lineage, PatchExt, REPLACEMENT, REPLACEMENT_ROW, RowsExt, TASK, TIMER, TaskId, decode, row,
+};
 
 /// Removing this many takes a delete about one slice of background work.
 const TIMERS_REMOVED_AT_ONCE: usize = 128;
@@ -53,6 +55,8 @@ pub enum Task {
     ResumeMail {
         to: ObjectKey,
     },
+    /// Gives up a replacement of the object's data whose pages have stopped. From disk format 5 on.
+    DropStagedRows,
 }
 
 impl Task {
@@ -77,7 +81,7 @@ pub(super) fn timer_row(name: &str) -> Bytes {
     row(&[TIMER, name.as_bytes()])
 }
 
-pub(super) fn decode_task(row: &Bytes) -> ((Task, Option<Lineage>), Option<TraceId>) {
+pub fn decode_task(row: &Bytes) -> ((Task, Option<Lineage>), Option<TraceId>) {
     // In disk format 1 the row ends with the task, so its chain begins there.
     trace::decode_row(row).unwrap_or_else(|_| ((decode(row), None), None))
 }
@@ -134,7 +138,7 @@ impl Tasks<'_, '_> {
     }
 
     /// Stores the object's time, so that the wait runs on even if the clocks are then put back.
-    pub(super) fn schedule_after(
+    pub fn schedule_after(
         &mut self,
         object: &mut Object,
         wait: Duration,
@@ -166,7 +170,7 @@ impl Tasks<'_, '_> {
     }
 
     /// Drops the task for good.
-    pub(super) fn unschedule(&mut self, object: &mut Object, id: TaskId) {
+    pub fn unschedule(&mut self, object: &mut Object, id: TaskId) {
         self.remove_task(object, id);
         self.forget_failed(object, id.serial);
     }
@@ -247,6 +251,12 @@ impl Tasks<'_, '_> {
         first.is_some_and(|(id, (task, _))| self.drop_if_cancelled(object, id, &task))
     }
 
+    /// Does that [`Task::DropStagedRows`], whether it is due or not.
+    pub fn drop_staged_rows(&mut self, object: &mut Object, id: TaskId) {
+        self.unschedule(object, id);
+        self.txn.write(&object.space, Patch::clearing(REPLACEMENT).remove(REPLACEMENT_ROW));
+    }
+
     /// Does the object's next task, or returns it if that takes a handler.
     pub fn start_task(&mut self, object: &mut Object) -> Option<(Call, Caller, DueTask)> {
         let (id, task, lineage) = self.next_task(object)?;
@@ -278,6 +288,11 @@ impl Tasks<'_, '_> {
             Task::ReviewFailed { after } => {
                 self.unschedule(object, id);
                 self.review_failed(object, *after);
+                self.save(object, Patch::default());
+                return None;
+            }
+            Task::DropStagedRows => {
+                self.drop_staged_rows(object, id);
                 self.save(object, Patch::default());
                 return None;
             }

@@ -202,6 +202,12 @@ impl DetailRecord {
         }
     }
 
+    /// Its methods stay too, since its timers call them.
+    pub fn keep_only_class(&mut self, class: &str) {
+        self.all.rows.retain(|name, _| name == class);
+        self.all.work.retain(|path, _| is_inside(path, class));
+    }
+
     /// Returns what is wrong with this cluster's builds following those of the export.
     pub fn import(&mut self, exported: &Self, retired: &BTreeSet<String>) -> Vec<String> {
         // A build that ran there has already been compared with all that the export holds.

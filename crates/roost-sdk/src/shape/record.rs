@@ -16,7 +16,7 @@ use super::details::{DetailRecord, method_path};
 use super::facts::Lack;
 use super::gaps::NewerArguments;
 use super::returns::Returns;
-use super::{ClassShape, Description, Fields, Gaps, Manifest};
+use super::{ClassShape, Description, Fields, Gaps, Manifest, is_inside};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShapeRecord {
@@ -175,6 +175,14 @@ impl ShapeRecord {
             *self = next;
         }
         Ok(())
+    }
+
+    /// For the record of an export from which only objects of this class are taken.
+    pub fn keep_only_class(&mut self, class: &str) {
+        self.classes.retain(|name, _| name == class);
+        self.retired.retain(|path| is_inside(path, class));
+        self.once_hidden.retain(|(path, _)| is_inside(path, class));
+        self.details.iter_mut().for_each(|details| details.keep_only_class(class));
     }
 
     /// Takes in the record of an export, if this record's builds could have followed its builds.

@@ -53,6 +53,7 @@ mod paused_machines;
 mod pins;
 mod placement;
 mod postponed_calls;
+mod put_back;
 mod queues;
 mod raw;
 mod regions;

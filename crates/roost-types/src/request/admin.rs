@@ -4,7 +4,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::Version;
-use crate::rows::row_cost;
 use crate::time::Timestamp;
 
 /// Some of an object's rows. Those that start with `DATA_PREFIX` are the tenant's; the rest are
@@ -32,11 +31,6 @@ impl<T> ObjectPage<T> {
     }
 }
 
-impl ObjectPage {
-    pub fn bytes(&self) -> usize {
-        self.rows.iter().map(|(row, value)| row_cost(row, Some(value))).sum()
-    }
-}
 /// A page's place among those that one run of an import sends to its object.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PageNumber {
@@ -75,3 +69,37 @@ impl FailedOrder {
 /// Names an export, and so is the same in every import of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileId(pub u64);
+
+/// A step in giving a live object the data that it had in a backup. Each may be repeated.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplacementStep {
+    /// Changes nothing, and is refused if a commit on these terms would be.
+    Check(ReplacementTerms),
+    /// Stores rows beside the object's own. A run's pages count from 0.
+    Stage(PageNumber, Vec<(Bytes, Bytes)>),
+    /// Makes the staged rows the object's data. Its number follows that of the last page.
+    Commit(PageNumber, ReplacementTerms),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplacementTerms {
+    /// The object's schema and version in the backup.
+    pub schema: u32,
+    pub version: Version,
+    /// Whether the object may have data now.
+    pub may_overwrite: bool,
+    /// The version that the object must have now.
+    pub if_version: Option<Version>,
+    pub timers: TimerChoice,
+}
+
+/// Which timers an object has once its data is replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TimerChoice {
+    /// Those of the backup, and no others.
+    Then,
+    /// Those that it has now.
+    Now,
+    /// Nobody has chosen, so those that it has now must be the backup's, which have this digest.
+    Same(u64),
+}

@@ -12,11 +12,14 @@ use roost_sdk::runtime::{Call, Caller, Failure};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-pub use self::admin::{FailedOrder, FileId, ObjectPage, PageNumber};
+pub use self::admin::{
+    FailedOrder, FileId, ObjectPage, PageNumber, ReplacementStep, ReplacementTerms, TimerChoice,
+};
 pub use self::age::{LONG_PAUSE, STAMP_LIFE, SendTime, is_fresh, is_long_pause};
 use crate::ids::{
     ChannelSeq, Incarnation, MoveNumber, NodeId, ObjectKey, ShardId, SiteId, Version,
 };
+use crate::rows::row_cost;
 use crate::time::Timestamp;
 use crate::trace::TraceId;
 
@@ -76,6 +79,8 @@ pub enum Operation {
     Inspect,
     Import(Box<ObjectPage>, PageNumber, FileId),
     Failed(FailedOrder),
+    /// From wire version 6 on.
+    Replace(Box<ReplacementStep>),
 }
 
 impl Operation {
@@ -83,12 +88,25 @@ impl Operation {
     pub fn writes(&self) -> bool {
         matches!(self, Self::Write(_) | Self::Delete | Self::Place(_) | Self::Import(..))
             || matches!(self, Self::Failed(order) if order.writes())
+            || matches!(self, Self::Replace(step) if !matches!(**step, ReplacementStep::Check(_)))
+    }
+
+    /// The rows that it brings from a backup, if it is a page of one.
+    pub fn backup_rows(&self) -> Option<&[(Bytes, Bytes)]> {
+        match self {
+            Self::Import(page, ..) => Some(&page.rows),
+            Self::Replace(step) => match &**step {
+                ReplacementStep::Stage(_, rows) => Some(rows),
+                ReplacementStep::Check(_) | ReplacementStep::Commit(..) => None,
+            },
+            _ => None,
+        }
     }
 
     pub fn payload_bytes(&self) -> usize {
-        match self {
-            Self::Import(page, ..) => page.bytes(),
-            _ => self.call().map_or(0, |call| call.args.len()),
+        match self.backup_rows() {
+            Some(rows) => rows.iter().map(|(row, value)| row_cost(row, Some(value))).sum(),
+            None => self.call().map_or(0, |call| call.args.len()),
         }
     }
 

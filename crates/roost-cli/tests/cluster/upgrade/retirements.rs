@@ -109,7 +109,7 @@ async fn an_import_retires_a_hidden_member_only_where_no_object_can_hold_it() {
         source.roost(&["retire", path]).await.ok();
     }
     let [tills, logs] = ["till", "log"].map(|it| source.dir().join(it).display().to_string());
-    source.roost(&["export", &tills]).await.ok();
+    source.roost(&["export", "--class", "till", &tills]).await.ok();
     source.roost(&["export", "--class", "log", &logs]).await.ok();
 
     put(&fresh.client("nyc1-0"), "of another class", 1).await;

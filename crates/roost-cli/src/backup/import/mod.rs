@@ -1,0 +1,63 @@
+//! `roost import` has one rule: work is restored only with all of a cut, into a fresh cluster.
+//!
+//! A message, a reply or an effect in a file is right only beside the other objects as they were at
+//! the cut. Anywhere else it may have been acted on already. So a `whole` file needs a cluster that is
+//! `fresh`, and an object that is named by `only` goes back into a live cluster as data alone.
+
+mod fresh;
+mod only;
+mod sending;
+mod whole;
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use roost_client::Target;
+
+use super::put_back;
+use crate::remote::Remote;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// From `roost export`, or - for standard input. It is checked whole before any of it is used
+    file: PathBuf,
+    /// Give just this object the data that it has in the file, as a new write. The cluster may be live.
+    /// May be repeated
+    #[arg(long, value_name = "CLASS/ID")]
+    only: Vec<String>,
+    /// That object's tenant [default: default]
+    #[arg(long, requires = "only")]
+    tenant: Option<String>,
+    #[command(flatten)]
+    options: put_back::Options,
+    /// Restore an object without its pin and confinement if this cluster cannot honour them
+    #[arg(long, conflicts_with = "only")]
+    place_anywhere: bool,
+    /// The file was exported without --class. Needed only if it is from before release 0.2.0, and all
+    /// its objects are of one class
+    #[arg(long, conflicts_with_all = ["only", "timers"])]
+    all_classes: bool,
+    /// Give up the unfinished import of another export, once all that it brought has been deleted
+    #[arg(long, conflicts_with = "only")]
+    abandon_unfinished: bool,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    match args.only.is_empty() {
+        false => only::import(&args).await,
+        true => whole::import(&args).await,
+    }
+}
+
+/// A node of release 0.2.0 can neither replace an object's data nor say whether an id has work.
+async fn connect(target: &Target) -> Result<Remote> {
+    let remote = Remote::connect_agreed(target.clone()).await?;
+    ensure!(
+        remote.config.map.wire_6_in_force(),
+        "nothing was imported: this cluster has yet to finish its upgrade. Run `roost \
+         finish-upgrade` first, or import into a cluster that this release has founded"
+    );
+    Ok(remote)
+}

@@ -1,0 +1,281 @@
+//! Gives one object of a live cluster the data that it once had, as a new write.
+//!
+//! It knows nothing of where that data was kept, and the object need not have had the same name.
+//! Until the one request that commits, the command can be killed and nothing has changed. After it,
+//! the object's owner finishes alone.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use bytes::Bytes;
+use roost_client::{Client, Error, Method};
+use roost_core::cluster::Slot;
+use roost_core::ids::{ObjectKey, SiteId, Version};
+use roost_core::owner::Inspection;
+use roost_core::owner::backup::{Inventory, PageNumber};
+use roost_core::request::{Placement, ReplacementStep, ReplacementTerms, TimerChoice};
+use roost_node::admin::backup::{PutBackOrder, PutBackRequest, Record};
+use roost_node::admin::catalog::Name;
+use roost_node::admin::cuts::Packed;
+use roost_sdk::shape::ShapeRecord;
+use serde::de::DeserializeOwned;
+
+use super::shapes;
+use super::spool::Spool;
+use crate::operator::random_bytes;
+use crate::remote::{Gateways, Remote};
+
+/// For each request: longer than any failover.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+const NOTHING_CHANGED: &str = "nothing was changed";
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Overwrite the data that the object has now
+    #[arg(long)]
+    pub replace: bool,
+    /// Check everything and say what would change, but change nothing
+    #[arg(long)]
+    pub dry_run: bool,
+    /// Change nothing unless the object is still at this version
+    #[arg(long, value_name = "N")]
+    pub if_version: Option<u64>,
+    /// Which timers to go on with. Needed if the two differ
+    #[arg(long)]
+    pub timers: Option<Timers>,
+    /// A part of the app that the backup has, and that has been retired since, named as for
+    /// `roost retire`. May be repeated
+    #[arg(long, value_name = "NAME")]
+    pub retire: Vec<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Timers {
+    /// The backup's. Those that are due ring at once, even if they have rung since
+    Then,
+    /// Those that are set now, if any
+    Now,
+}
+
+pub struct Source {
+    pub object: PastObject,
+    /// When the object was so, in RFC 3339.
+    pub time: String,
+    pub shapes: Option<ShapeRecord>,
+}
+
+type Pages = Spool<Packed<Vec<(Bytes, Bytes)>>>;
+
+/// The rows of an object's records that can be put back.
+pub struct PastObject {
+    /// Without its rows.
+    record: Option<Record>,
+    inventory: Inventory,
+    pages: Pages,
+}
+
+impl PastObject {
+    pub fn new() -> Self {
+        Self { record: None, inventory: Inventory::default(), pages: Spool::new(None) }
+    }
+
+    pub fn add(&mut self, mut record: Record) -> Result<()> {
+        let mut staged = Vec::new();
+        for (row, value) in record.decoded_page()?.rows {
+            if self.inventory.add(&row, &value)? {
+                staged.push((row, value));
+            }
+        }
+        record.page.rows.clear();
+        self.record = Some(record);
+        self.pages.push(&Packed(staged))
+    }
+}
+
+/// A put-back that has passed every check.
+pub struct PutBack {
+    live: LiveObject,
+    time: String,
+    terms: ReplacementTerms,
+    placement: Option<Placement>,
+    pages: Pages,
+}
+
+impl PutBack {
+    /// Says what will change, and fails if that would be refused now. It changes no object.
+    pub async fn prepare(
+        remote: &mut Remote,
+        name: &Name,
+        source: Source,
+        options: &Options,
+    ) -> Result<Self> {
+        let Source { object: PastObject { record, inventory, pages }, time, mut shapes } = source;
+        let (schema, record) = (record.and_then(|record| Some((record.page.schema?, record))))
+            .with_context(|| {
+                format!("{NOTHING_CHANGED}: the backup of {time} has no data of {name}")
+            })?;
+        remote.config.require_tenant(&name.tenant).context(NOTHING_CHANGED)?;
+        let terms = ReplacementTerms {
+            schema,
+            version: record.page.version,
+            may_overwrite: options.replace,
+            if_version: options.if_version.map(Version),
+            timers: match options.timers {
+                Some(Timers::Then) => TimerChoice::Then,
+                Some(Timers::Now) => TimerChoice::Now,
+                None => inventory.same_timers(),
+            },
+        };
+        let (live, now) = LiveObject::find(remote, name, &record).await.context(NOTHING_CHANGED)?;
+        let place = place_to_restore(record, &now);
+        print!("{}", plan(name, &now, (&time, &inventory, &place), options.timers));
+        live.step(ReplacementStep::Check(terms))
+            .await
+            .map_err(with_advice)
+            .context(NOTHING_CHANGED)?;
+        let placement = place.placement(&remote.config.map).map_err(|problem| {
+            anyhow!(
+                "{NOTHING_CHANGED}: {problem}. First pin or confine the id here, with `roost move`"
+            )
+        })?;
+        shapes.iter_mut().for_each(|shapes| shapes.keep_only_class(&name.class));
+        shapes::admit(remote, shapes, options).await.context(NOTHING_CHANGED)?;
+        Ok(Self { live, time, terms, placement, pages })
+    }
+
+    pub async fn carry_out(self) -> Result<()> {
+        let Self { live, time, terms, placement, pages } = self;
+        let name = &live.name;
+        let number = live.stage(placement, pages).await.context("its data was not changed")?;
+        let version =
+            live.step(ReplacementStep::Commit(number, terms)).await.map_err(|error| match error
+                .refusal()
+            {
+                Some(_) => with_advice(error).context("its data was not changed"),
+                None => anyhow!(error).context(
+                    "cannot tell whether its data was put back. It has either all of that or none",
+                ),
+            })?;
+        // The owner answers this once all of a large object's rows are in place.
+        if let Err(error) = live.ask::<Inspection>(PutBackOrder::Inspect).await {
+            eprintln!("{name} does not answer yet, and its owner will finish by itself: {error}");
+        }
+        println!("{name} has its data of {time}, at version {version}.");
+        Ok(())
+    }
+}
+
+/// The record with only the pin and the confinement that the id is to get. Confined data never goes to
+/// an id that is not confined, and whatever an operator has chosen for the id since then stands.
+fn place_to_restore(mut record: Record, now: &Inspection) -> Record {
+    if now.exists || now.pinned || !now.confined_to.is_empty() {
+        (record.site, record.pinned) = (None, false);
+    }
+    if !now.confined_to.is_empty() {
+        record.confined_to.clear();
+    }
+    record
+}
+
+fn plan(
+    name: &Name,
+    now: &Inspection,
+    (time, then, place): (&str, &Inventory, &Record),
+    choice: Option<Timers>,
+) -> impl std::fmt::Display {
+    let data_now = match (now.exists, now.size_is_exact) {
+        (false, _) => "no data".to_owned(),
+        (true, true) => format!("{} bytes in {} rows, which go", now.bytes, now.rows),
+        (true, false) => format!("more than {} bytes in {} rows, which go", now.bytes, now.rows),
+    };
+    let timers = match (choice, then.timers()) {
+        (Some(Timers::Then), count) => {
+            format!("the {count} that it had replace any that it has now")
+        }
+        (Some(Timers::Now) | None, count) => {
+            format!("it had {count}, and keeps those that it has now")
+        }
+    };
+    let left_out = (then.other_work > 0)
+        .then(|| format!("{} messages, replies and effects that were under way", then.other_work));
+    let facts = [
+        ("Object", name.to_string()),
+        ("Now", format!("version {}: {data_now}", now.version)),
+        ("Gets", format!("{} bytes in {} rows, as of {time}", then.data_bytes, then.data_rows)),
+        ("Timers", timers),
+        ("Left out", left_out.unwrap_or_default()),
+        ("Pinned to", place.site.clone().filter(|_| place.pinned).unwrap_or_default()),
+        ("Confined to", place.confined_to.join(" ")),
+    ];
+    std::fmt::from_fn(move |f| crate::output::write_facts(f, facts.clone()))
+}
+
+fn with_advice(error: Error) -> anyhow::Error {
+    let advice = match error.refusal() {
+        Some("exists") => "To overwrite that, add `--replace`",
+        Some("other_version") => "That is not the one that `--if-version` names",
+        Some("other_timers") => {
+            "Add `--timers then` for the old ones, which ring at once if they are due, or \
+             `--timers now` to keep the present ones"
+        }
+        Some("import_lapsed") => "Run the command again",
+        _ => return error.into(),
+    };
+    anyhow!("{}. {advice}", error.problem().map_or("", |problem| &problem.detail))
+}
+
+struct LiveObject {
+    gateway: Client,
+    name: Name,
+    birth_site: Option<SiteId>,
+}
+
+impl LiveObject {
+    async fn find(remote: &Remote, name: &Name, record: &Record) -> Result<(Self, Inspection)> {
+        let (map, gateways) = (&remote.config.map, Gateways::new(remote));
+        let key = ObjectKey::new(&name.tenant, &name.class, &name.id)?;
+        let gateway = gateways.near(map.shard(map.registrar(Slot::of(&key))).anchor)?;
+        let mut live = Self { gateway, name: name.clone(), birth_site: record.site_in(map) };
+        let now: Inspection = live.ask(PutBackOrder::Inspect).await?;
+        // Each page waits for the last one, so they take the shortest way.
+        let newborn =
+            live.birth_site.filter(|_| !now.exists).and_then(|it| map.lane_node(it, &key));
+        if let Some(owner) = newborn.or(map.node_named(&now.owner)) {
+            live.gateway = gateways.near(owner)?;
+        }
+        Ok((live, now))
+    }
+
+    /// Returns the number that follows the last page's.
+    async fn stage(&self, placement: Option<Placement>, pages: Pages) -> Result<PageNumber> {
+        if let Some(placement) = placement {
+            self.ask::<Version>(PutBackOrder::Place(placement)).await.context("cannot place it")?;
+        }
+        let mut number = PageNumber { run: u64::from_le_bytes(random_bytes()?), index: 0 };
+        for page in pages.read()? {
+            self.step(ReplacementStep::Stage(number, page?.0)).await.map_err(with_advice)?;
+            number = number.next();
+        }
+        Ok(number)
+    }
+
+    async fn step(&self, step: ReplacementStep) -> Result<Version, Error> {
+        self.ask(PutBackOrder::Step(Packed(step))).await
+    }
+
+    /// Repeats the order for as long as that may help, since the object takes it only once.
+    async fn ask<R: DeserializeOwned>(&self, order: PutBackOrder) -> Result<R, Error> {
+        let request =
+            PutBackRequest { name: self.name.clone(), birth_site: self.birth_site, order };
+        let began = Instant::now();
+        loop {
+            match self.gateway.request(Method::PUT, "/v1/admin/put-back", &request).await {
+                Err(error) if error.is_passing() && began.elapsed() < PATIENCE => {
+                    tokio::time::sleep(super::shards::PAUSE).await;
+                }
+                answer => return answer,
+            }
+        }
+    }
+}

@@ -1,0 +1,320 @@
+//! Gives a live object the data that it had in a backup, as one new write.
+//!
+//! The old rows are first *staged* beside the object's own, a page at a time, while it goes on
+//! serving. If the pages stop coming, they are dropped and nothing has changed. One log entry then
+//! *commits*: it drops the present data and raises the version. From there the owner needs nobody
+//! else. It moves the staged rows into place, and calls and mail wait until it has. A small object
+//! is in place within the committing entry.
+//!
+//! Only data, and timers if the operator says so, come from the backup. Its messages, replies and
+//! effects have been acted on since, so they would be acted on twice. Those that the live object
+//! has, and its idempotency keys, stay as they are.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_sdk::runtime::{Call, Failure, Rows, Stride, Timer};
+use roost_storage::Patch;
+use roost_storage::copier::row_cost;
+use roost_types::background::{Job, ROW_COST};
+use roost_types::codec;
+use roost_types::request::{PageNumber, ReplacementStep, ReplacementTerms, TimerChoice};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::floor::MAX_RESTORED_VERSION;
+use super::import::{begin_life, is_well_formed, raise_restored_version};
+use crate::object::{Applied, Life, Object, receipts, rise_to_floor};
+use crate::rows::lives::{self, Lives};
+use crate::rows::{
+    DATA_PREFIX, EFFECT, FileId, LIVES_ROW, Lineage, PatchExt, RECEIPTS, REPLACEMENT,
+    REPLACEMENT_ROW, RowsExt, TASK, TIMER, TaskId, UNSENT, decode, row,
+};
+use crate::tasks::{Task, Tasks, decode_task};
+use crate::txn::Txn;
+
+/// Staged rows are dropped once no page has come for this long.
+pub const STAGING_LIFETIME: Duration = Duration::from_mins(10);
+
+/// Comparing more timers would hold up the node, so the operator must choose.
+const TIMERS_COMPARED: usize = 4096;
+
+/// How much one step moves into place, in about a slice of background work.
+const STEP_BYTES: usize = 64 << 10;
+const KIBIBYTE_COST: Duration = Duration::from_micros(2);
+
+#[derive(Serialize, Deserialize)]
+enum ReplacementState {
+    /// `lapse` is the task that drops the staged rows.
+    Staging { last_page: PageNumber, lapse: TaskId },
+    /// The staged rows up to this one are in place.
+    Committed { moved_through: Bytes },
+}
+
+/// What a backup holds of one object.
+#[derive(Default)]
+pub struct Inventory {
+    pub data_rows: u64,
+    pub data_bytes: u64,
+    /// Messages, replies and effects, none of which is put back.
+    pub other_work: u64,
+    timer_digests: BTreeMap<TaskId, u64>,
+    /// A timer's task is cancelled unless its name leads to it.
+    named_tasks: BTreeSet<TaskId>,
+}
+
+impl Inventory {
+    /// Counts an exported row, and says whether a replacement stages it.
+    pub fn add(&mut self, row: &[u8], value: &Bytes) -> Result<bool, MalformedRow> {
+        if !is_well_formed(row, value) {
+            return Err(MalformedRow);
+        }
+        match &row[..1] {
+            DATA_PREFIX => {
+                self.data_rows += 1;
+                self.data_bytes += (row.len() - DATA_PREFIX.len() + value.len()) as u64;
+            }
+            TIMER => _ = self.named_tasks.insert(decode(value)),
+            TASK => {
+                let id = TaskId::of_row(row);
+                self.timer_digests.extend(timer_digest(id, value).map(|digest| (id, digest)));
+                self.other_work += u64::from(decode::<Task>(value).is_message_or_callback());
+            }
+            EFFECT | UNSENT => self.other_work += 1,
+            _ => {}
+        }
+        Ok(is_staged(row, value))
+    }
+
+    pub fn timers(&self) -> usize {
+        self.named_tasks.len()
+    }
+
+    /// The choice that holds only if the live object has these very timers.
+    pub fn same_timers(&self) -> TimerChoice {
+        let digests = self.named_tasks.iter().filter_map(|id| self.timer_digests.get(id));
+        TimerChoice::Same(digests.copied().fold(0, u64::wrapping_add))
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("it has a row that no export would")]
+pub struct MalformedRow;
+
+/// Whether the exported row is a timer's name or its task.
+pub fn is_timer(row: &[u8], value: &[u8]) -> bool {
+    row.starts_with(TIMER) || row.starts_with(TASK) && timer_in(value).is_some()
+}
+
+fn is_staged(row: &[u8], value: &[u8]) -> bool {
+    row.starts_with(DATA_PREFIX) || row == LIVES_ROW || is_timer(row, value)
+}
+
+/// The name and the call, if the task is a timer.
+fn timer_in(task: &[u8]) -> Option<(String, Call)> {
+    match codec::decode(task).ok()? {
+        Task::Own { timer: Some(name), call, .. } => Some((name, call)),
+        _ => None,
+    }
+}
+
+fn timer_digest(id: TaskId, task: &[u8]) -> Option<u64> {
+    Some(xxh3_64(&codec::encode(&(id.due, timer_in(task)?))))
+}
+
+/// Even a refusal may leave something to save.
+pub(crate) fn replace(
+    tasks: &mut Tasks<'_, '_>,
+    object: &mut Object,
+    step: &ReplacementStep,
+) -> (Result<(), Failure>, Option<Applied>) {
+    rise_to_floor(tasks.txn, object);
+    let number = match step {
+        ReplacementStep::Check(terms) => return (check(tasks.txn, object, terms), None),
+        ReplacementStep::Stage(number, _) | ReplacementStep::Commit(number, _) => *number,
+    };
+    let staged = staging(tasks.txn, object).map(|(last_page, _)| last_page);
+    let is_staged_already =
+        staged.is_some_and(|last| last.run == number.run && last.index >= number.index);
+    let is_next = staged.map(PageNumber::next) == Some(number);
+    match step {
+        // A repeat of a run that has committed must not undo the writes that have followed it.
+        _ if receipts(tasks.txn, object).contains(&receipt(number)) => (Ok(()), None),
+        ReplacementStep::Stage(..) if is_staged_already => (Ok(()), None),
+        ReplacementStep::Stage(_, rows) if is_next || number.index == 0 => {
+            if !rows.iter().all(|(row, value)| is_well_formed(row, value) && is_staged(row, value))
+            {
+                return (Err(Failure::BadArguments(MalformedRow.to_string())), None);
+            }
+            stage(tasks, object, number, rows);
+            // An id that was unborn leaves for its site while one record can still hold it.
+            (Ok(()), Some(Applied { filled: object.life == Life::Unborn, ..Applied::default() }))
+        }
+        ReplacementStep::Commit(_, terms) if is_next => match check(tasks.txn, object, terms) {
+            Ok(()) => (Ok(()), Some(commit(tasks, object, number, terms))),
+            Err(failure) => {
+                discard_staged_rows(tasks, object);
+                (Err(failure), Some(Applied::default()))
+            }
+        },
+        _ => {
+            let detail = "it was deleted meanwhile, another import of it began, or this one \
+                          stalled for ten minutes";
+            (Err(Failure::refused("import_lapsed", detail)), None)
+        }
+    }
+}
+
+/// It is also what `Turn::restored_from` gives, which every restore must change.
+fn receipt(PageNumber { run, .. }: PageNumber) -> FileId {
+    FileId(run)
+}
+
+fn staging(txn: &Txn<'_>, object: &Object) -> Option<(PageNumber, TaskId)> {
+    match txn.read(&object.space, REPLACEMENT_ROW)? {
+        ReplacementState::Staging { last_page, lapse } => Some((last_page, lapse)),
+        ReplacementState::Committed { .. } => None,
+    }
+}
+
+fn check(txn: &Txn<'_>, object: &Object, terms: &ReplacementTerms) -> Result<(), Failure> {
+    let (header, refuse) =
+        (&object.header, |code, detail: &str| Err(Failure::refused(code, detail)));
+    if terms.version > MAX_RESTORED_VERSION {
+        Err(Failure::BadArguments("its version is too high".to_owned()))
+    } else if Some(terms.schema) > object.class_schema {
+        refuse("newer_schema", "this cluster's build lacks its class, or has an earlier schema")
+    } else if header.importing {
+        refuse("partly_imported", "the import of a whole file has yet to finish it")
+    } else if header.schema.is_some() && !terms.may_overwrite {
+        refuse("exists", "it has data now")
+    } else if terms.if_version.is_some_and(|version| version != header.version) {
+        refuse("other_version", &format!("it is at version {}", header.version))
+    } else if matches!(terms.timers, TimerChoice::Same(then) if timers_now(txn, object) != Some(then))
+    {
+        refuse("other_timers", "its timers differ from those it had, or are too many to compare")
+    } else {
+        Ok(())
+    }
+}
+
+/// The sum of their digests, unless there are too many.
+fn timers_now(txn: &Txn<'_>, object: &Object) -> Option<u64> {
+    let space = txn.space(&object.space);
+    let names = space.under(TIMER, None, TIMERS_COMPARED + 1);
+    let ids = names.iter().map(|(_, id)| decode::<TaskId>(id));
+    let digests = ids.filter_map(|id| timer_digest(id, &space.get(&id.row())?));
+    (names.len() <= TIMERS_COMPARED).then(|| digests.fold(0, u64::wrapping_add))
+}
+
+fn stage(
+    tasks: &mut Tasks<'_, '_>,
+    object: &mut Object,
+    page: PageNumber,
+    rows: &[(Bytes, Bytes)],
+) {
+    match staging(tasks.txn, object) {
+        Some((_, lapse)) if page.index > 0 => tasks.unschedule(object, lapse),
+        _ => discard_staged_rows(tasks, object),
+    }
+    let lapse = tasks.schedule_after(object, STAGING_LIFETIME, &Task::DropStagedRows, None);
+    let rows = rows.iter().map(|(key, value)| (row(&[REPLACEMENT, key]), value.clone()));
+    let state = ReplacementState::Staging { last_page: page, lapse };
+    tasks
+        .txn
+        .write(&object.space, Patch::of_rows(rows.collect()).with(REPLACEMENT_ROW.into(), &state));
+}
+
+/// Gives up a replacement that has yet to commit, if there is one.
+pub(crate) fn discard_staged_rows(tasks: &mut Tasks<'_, '_>, object: &mut Object) {
+    if let Some((_, lapse)) = staging(tasks.txn, object) {
+        tasks.drop_staged_rows(object, lapse);
+    }
+}
+
+fn commit(
+    tasks: &mut Tasks<'_, '_>,
+    object: &mut Object,
+    number: PageNumber,
+    terms: &ReplacementTerms,
+) -> Applied {
+    let (_, lapse) = staging(tasks.txn, object).expect("the commit follows a page");
+    tasks.unschedule(object, lapse);
+    let mut receipts = receipts(tasks.txn, object);
+    receipts.push(receipt(number));
+
+    // The data has forgotten what was done after the backup, both where that was taken and here.
+    let (space, staged_lives) = (tasks.txn.space(&object.space), row(&[REPLACEMENT, LIVES_ROW]));
+    let lives_here = lives::of(&space, tasks.txn.cx.cluster);
+    let mut lives: Lives = space.read(&staged_lives).unwrap_or_default();
+    lives.retain(|life| !lives_here.contains(life));
+    lives.extend(lives_here);
+
+    let mut patch = Patch::clearing(DATA_PREFIX);
+    match terms.timers {
+        TimerChoice::Then => tasks.cancel_all_timers(object),
+        TimerChoice::Now | TimerChoice::Same(_) => {
+            patch.cleared.extend([TASK, TIMER].map(|prefix| row(&[REPLACEMENT, prefix])));
+        }
+    }
+    // The tasks sort first, and each is moved with its timer's name.
+    let moved_through = row(&[REPLACEMENT, TASK, &[u8::MAX; TaskId::ROW_BYTES]]);
+    let patch = (patch.remove(staged_lives).with(LIVES_ROW.into(), &lives))
+        .with(RECEIPTS.into(), &receipts)
+        .with(REPLACEMENT_ROW.into(), &ReplacementState::Committed { moved_through });
+    tasks.txn.write(&object.space, patch);
+
+    let was_empty = object.header.schema.replace(terms.schema).is_none();
+    tasks.txn.cx.counters.writes += 1;
+    tasks.txn.cx.counters.births += u64::from(was_empty);
+    raise_restored_version(tasks.txn, object, terms.version);
+    object.on_write(object.time(tasks.txn.cx.now.wall));
+    begin_life(tasks.txn, object);
+    move_staged_rows(tasks, object);
+    Applied { filled: was_empty, ..Applied::default() }
+}
+
+/// Moves the next rows of a committed replacement into place. The caller saves the object.
+pub(crate) fn move_staged_rows(tasks: &mut Tasks<'_, '_>, object: &mut Object) {
+    let (space, now) = (tasks.txn.space(&object.space), tasks.txn.cx.now);
+    let Some(ReplacementState::Committed { moved_through }) = space.read(REPLACEMENT_ROW) else {
+        panic!("{:?} is being replaced, and has no record of that", object.key)
+    };
+    let Stride { rows, more_after } = space.page(REPLACEMENT, Some(&moved_through), STEP_BYTES);
+    let bytes: usize = rows.iter().map(|(row, value)| row_cost(row, Some(value))).sum();
+    let cost = ROW_COST * 3 * rows.len() as u32 + KIBIBYTE_COST * (bytes >> 10) as u32;
+    tasks.txn.cx.scheduler.charge(Job::Backups, now.instant, cost);
+
+    let mut patch = Patch::default();
+    for (staged, value) in rows {
+        let own = staged.slice(REPLACEMENT.len()..);
+        patch = patch.remove(staged);
+        if own.starts_with(DATA_PREFIX) {
+            patch = patch.put(own, value);
+        } else {
+            set_staged_timer(tasks, object, &space, decode(&value));
+        }
+    }
+    object.header.importing = more_after.is_some();
+    tasks.txn.write(&object.space, patch);
+    let progress = match more_after {
+        Some(moved_through) => Patch::default()
+            .with(REPLACEMENT_ROW.into(), &ReplacementState::Committed { moved_through }),
+        None => Patch::clearing(REPLACEMENT).remove(REPLACEMENT_ROW),
+    };
+    tasks.txn.write(&object.space, progress);
+    // Failed work may succeed on this data, and is not in the index if the object has just moved.
+    tasks.adopt_failed_work(object);
+}
+
+/// The timer keeps its lineage. So if it has rung since the backup, its effects run again under the
+/// keys that they had.
+fn set_staged_timer(tasks: &mut Tasks<'_, '_>, object: &mut Object, space: &impl Rows, id: TaskId) {
+    let Some(task) = space.get(&row(&[REPLACEMENT, &id.row()])) else { return };
+    let (name, call) = timer_in(&task).expect("no other task is staged");
+    let ((_, lineage), _) = decode_task(&task);
+    let lineage = lineage.unwrap_or_else(|| Lineage::from_name(&(&object.key, id)));
+    let time = object.time(tasks.txn.cx.now.wall);
+    tasks.set_timer(object, name, Some((Timer { at: id.due, call }, lineage)), time);
+}
