@@ -83,7 +83,7 @@ def main() -> None:
         case "clocks":
             audit(Record(), on_sale.under_wrong_clocks, of_clocks.CHECKS)
         case "upgrade":
-            audit(Record(), on_sale.across_an_upgrade, of_faults.CHECKS_ACROSS_AN_UPGRADE)
+            audit(Record(), on_sale.across_an_upgrade, of_faults.CHECKS)
         case "repair":
             audit(repair.RepairRecord(), repair.perform, of_repair.CHECKS)
         case "health":

@@ -7,6 +7,7 @@ use roost_node::config::ConfigChange;
 
 use crate::output;
 use crate::remote::Remote;
+use crate::status::Survey;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -27,6 +28,9 @@ pub async fn run(args: Args) -> Result<()> {
     if common > remote.config.map.wire_version {
         remote.propose(ConfigChange::Map(MapChange::RaiseWireVersion(common))).await?;
     }
+    // Fences from before 0.2.0 came without landmarks.
+    let landmarks = Survey::take(&remote).await.landmarks();
+    remote.config.raise_landmarks(&landmarks);
     remote.spread_news().await?;
     let in_force = remote.config.map.wire_version;
     let (ahead, behind): (Vec<_>, Vec<_>) = newest.iter().partition(|it| it.1 > in_force);

@@ -28,6 +28,7 @@ mod security;
 mod signals;
 mod status;
 mod top;
+mod upgrade_folder;
 
 use std::process::ExitCode;
 
@@ -72,6 +73,8 @@ enum Command {
     Drain(membership::drain::Args),
     /// Use the new release's wire version once every node runs it. There is no way back
     FinishUpgrade(finish_upgrade::Args),
+    /// Upgrade the folder of a stopped node whose cluster is too old for a rolling upgrade
+    UpgradeFolder(upgrade_folder::Args),
     /// Make the cluster's time jump to what most wall clocks say, if they are right
     AcceptTime(accept_time::Args),
     /// Add a node, in an old or a new site, and print its join token
@@ -136,6 +139,7 @@ fn run(command: Command, app: App) -> Result<ExitCode> {
         Command::Move(args) => block_on(objects::placement::run(args)),
         Command::Drain(args) => block_on(membership::drain::run(args)),
         Command::FinishUpgrade(args) => block_on(finish_upgrade::run(args)),
+        Command::UpgradeFolder(args) => upgrade_folder::run(args, app),
         Command::AcceptTime(args) => block_on(accept_time::run(args)),
         Command::Add(args) => block_on(membership::add::run(args)),
         Command::Join(args) => block_on(membership::join::run(args)),

@@ -1,6 +1,6 @@
 //! `roost retire`: says that a part of the app is dropped on purpose, so builds may leave it out.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use roost_client::Target;
 use roost_node::config::ConfigChange;
 
@@ -19,12 +19,7 @@ pub async fn run(Args { target, name }: Args) -> Result<()> {
     let mut remote = Remote::connect_agreed(target).await?;
     let is_known = remote.config.shapes.clone().retire(&name);
     let change = match remote.config.shapes_in_use().retirement_of_unseen(&name) {
-        Some(retirement) if !is_known => {
-            ensure!(
-                !remote.config.shapes.has_noted_return_of(&name),
-                "{name} has been written since it was retired. To retire it again, run \
-                 `roost finish-upgrade` first"
-            );
+        Some(retirement) if !is_known && !remote.config.shapes.has_noted_return_of(&name) => {
             ConfigChange::RecordImport(retirement)
         }
         _ => ConfigChange::Retire(name.clone()),

@@ -52,7 +52,7 @@ pub struct ShardStatus {
     #[serde(default)]
     pub commit_term: Term,
     pub last: LogIndex,
-    /// The term in which that entry was made. The last release does not say.
+    /// The term in which that entry was made.
     #[serde(default)]
     pub last_term: Option<Term>,
     /// This member votes for no log that ends before this entry.

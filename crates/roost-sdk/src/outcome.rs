@@ -2,7 +2,7 @@
 //!
 //! JSON has one null for `None` and for `Some` of a null, and the work is done by now, so it is too
 //! late to refuse either. Each such `Some` is therefore written as a tab before its null. To any other
-//! reader, Roost's last release included, that is the same JSON as ever.
+//! reader, that is the same JSON as ever.
 
 use std::collections::BTreeMap;
 

@@ -49,7 +49,7 @@ impl<'a, C> Turn<'a, C> {
 
     /// Names the object's last few lives, oldest first, and last the present one. Each restore begins
     /// a life, whose name no other has in any tenant or cluster, and every export knows its own. An id
-    /// that is deleted and used again may get its old name. Restores before `roost finish-upgrade`
+    /// that is deleted and used again may get its old name. Restores from before Roost 0.2
     /// leave no earlier life.
     pub fn lives(&self) -> Vec<u64> {
         self.invocation.rows.lives()

@@ -241,9 +241,6 @@ CHECKS: Checks[Record] = {
         lambda r: ending_with(r, f"{SALE_HALL}/counts", lambda counts: counts | {"held": 1}),
     ],
 }
-CHECKS_ACROSS_AN_UPGRADE = CHECKS.copy()
-# The last release did not promise this.
-del CHECKS_ACROSS_AN_UPGRADE[order.caches_keep_no_owner_read]
 
 
 def borrowed(*checks: Callable[[Record], Iterator[str]]) -> Checks[R]:

@@ -4,7 +4,7 @@ import time
 from signal import SIGTERM
 
 from cluster import sites_of
-from local_cluster import ROOST
+from local_cluster import ROOST, until
 from record import Span, now
 
 from .stage import OUTLASTS_SNAPSHOTS_S, Stage
@@ -44,15 +44,18 @@ def kill_all(stage: Stage) -> None:
 
 
 def upgrade(stage: Stage) -> None:
-    """All nodes stop amid checkouts, and start with the build under audit."""
+    """One node after another changes to the build under audit, amid checkouts."""
     cluster = stage.cluster
     with stage.repeating(lambda user: user.check_out(), cluster.nodes * 3):
         time.sleep(5)
-        cluster.kill(cluster.nodes, SIGTERM)
         cluster.binary = ROOST
         for node in cluster.nodes:
+            cluster.run("drain", node.name)
+            cluster.kill([node], SIGTERM)
             node.command[0] = ROOST
-        cluster.start(cluster.nodes)
+            cluster.start([node])
+            until(f"{node.name} is healthy", node.is_healthy)
+        cluster.run("finish-upgrade")
 
 
 def storm(stage: Stage) -> None:

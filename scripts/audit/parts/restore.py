@@ -63,9 +63,7 @@ def despite_a_failover(
     cluster: Cluster, dice: random.Random, site: str, verb: str, file: Path
 ) -> None:
     """One clock is wrong too. The command may give up, and is then run again, as the manual says."""
-    # The last release cannot shift a clock, and must still be usable as a control.
-    with suppress(Stuck):
-        cluster.shift_clocks([dice.choice(cluster.nodes)], dice.choice(CLOCK_OFFSETS_S))
+    cluster.shift_clocks([dice.choice(cluster.nodes)], dice.choice(CLOCK_OFFSETS_S))
     victims = [node for node in cluster.nodes if node.site == site]
     delay_s, length_s, luck = dice.uniform(0, 0.25), dice.uniform(0.5, 2), dice.random()
     with ThreadPoolExecutor(1) as pool:

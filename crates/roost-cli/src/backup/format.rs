@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::operator::hex;
 
 const FORMAT: u32 = 4;
-/// The last release wrote a record as large as a link carries, in base64.
+/// Releases before 0.2.0 wrote a record as large as a link carries, in base64.
 const MAX_LINE_BYTES: u64 = 2 * MAX_FRAME_BYTES as u64;
 
 #[derive(Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
-use roost_client::{Error, Method};
+use roost_client::Method;
 use roost_core::ids::NodeId;
 use roost_node::admin::{FenceOrder, FencePlan};
 use roost_node::config::{ClusterConfig, ConfigVersion};
@@ -65,14 +65,15 @@ struct Fence<'a> {
     caution: Caution,
     /// The nodes that have answered every call so far.
     witnesses: Vec<NodeId>,
-    /// `None` if every node runs the last release, which knows no plans.
+    /// `None` until a decider has taken it.
     plan: Option<FencePlan>,
 }
 
 impl Fence<'_> {
     async fn attempt(&mut self) -> Result<()> {
         let mut fenced = self.nodes.to_vec();
-        for rival in self.leave_plan().await? {
+        let (FencePlan { run, decider, .. }, rivals) = self.leave_plan().await?;
+        for rival in rivals {
             // Whoever fenced its decider has counted its nodes already.
             if self.end(&rival).await.is_err() && self.remote.config.admits(rival.decider) {
                 fenced.extend(rival.nodes);
@@ -93,26 +94,21 @@ impl Fence<'_> {
         let mut config = self.remote.config.clone();
         config.raise_landmarks(&survey.landmarks());
         self.nodes.iter().try_for_each(|&node| config.declare_lost(node))?;
-        if let Some(FencePlan { run, decider, .. }) = self.plan {
-            let news = config.news_since(ConfigVersion::default()).context("no node is named")?;
-            let order = FenceOrder { run, news: serde_json::from_slice(&news)? };
-            let done =
-                self.remote.call::<()>(decider, Method::PUT, "/v1/admin/fence", &order).await;
-            let name = self.remote.name(decider);
-            done.with_context(|| format!("{name} did not confirm the fence; see `roost status`"))?;
-        }
+        let news = config.news_since(ConfigVersion::default()).context("no node is named")?;
+        let order = FenceOrder { run, news: serde_json::from_slice(&news)? };
+        let done = self.remote.call::<()>(decider, Method::PUT, "/v1/admin/fence", &order).await;
+        let name = self.remote.name(decider);
+        done.with_context(|| format!("{name} did not confirm the fence; see `roost status`"))?;
         self.remote.config = config;
         // The fenced nodes are told too, if they answer, so that they vouch for nobody.
         let absent = self.remote.tell_news(self.witnesses.iter().copied()).await?;
         self.witnesses.retain(|node| !absent.contains(node));
-        let is_known = self.plan.is_some() || self.witnesses.iter().any(|it| !fenced.contains(it));
-        ensure!(is_known, "no remaining node could be told");
         Ok(())
     }
 
-    /// Returns the plans of other commands. The decider takes this one first, so that whoever finds
-    /// it elsewhere can end it.
-    async fn leave_plan(&mut self) -> Result<Vec<FencePlan>> {
+    /// Returns this plan and those of other commands. The decider takes it first, so that whoever
+    /// finds it elsewhere can end it.
+    async fn leave_plan(&mut self) -> Result<(FencePlan, Vec<FencePlan>)> {
         let (run, mut rivals, mut failure) = (fastrand::u64(..), BTreeMap::new(), None);
         let by_run = |plans: Vec<FencePlan>| plans.into_iter().map(|plan| (plan.run, plan));
         for &decider in self.witnesses.iter().filter(|node| !self.nodes.contains(node)) {
@@ -123,23 +119,22 @@ impl Fence<'_> {
                     self.plan = Some(plan);
                     break;
                 }
-                Err(error) if knows_no_plans(&error) => {}
                 Err(error) => failure = Some(error),
             }
         }
         let Some(plan) = &self.plan else {
-            return failure.map_or(Ok(Vec::new()), Err).context("no node could record the fence");
+            let failure = failure.context("no remaining node could be told")?;
+            return Err(failure).context("no node could record the fence");
         };
         let others =
             Vec::from_iter(self.witnesses.iter().copied().filter(|&it| it != plan.decider));
         for (node, answer) in self.remote.call_each(others, Method::PUT, PLANS, plan).await {
             match answer {
                 Ok(plans) => rivals.extend(by_run(plans)),
-                Err(error) if knows_no_plans(&error) => {}
                 Err(_) => self.witnesses.retain(|&witness| witness != node),
             }
         }
-        Ok(rivals.into_values().collect())
+        Ok((plan.clone(), rivals.into_values().collect()))
     }
 
     /// Makes sure that the plan will not be carried out from now on. The witnesses forget it only
@@ -157,9 +152,4 @@ impl Fence<'_> {
         remote.call_each::<()>(self.witnesses.iter().copied(), Method::DELETE, PLANS, run).await;
         Ok(())
     }
-}
-
-/// A node of the last release.
-fn knows_no_plans(error: &Error) -> bool {
-    error.problem().is_some_and(|problem| problem.status == 404)
 }

@@ -1,13 +1,12 @@
 //! Says what a removal waits for, once it has stopped making progress.
 
-use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use roost_core::cluster::{MEMBERS, NodeState};
 use roost_core::ids::NodeId;
 
 use crate::remote::Remote;
-use crate::status::{Survey, confinements_in_the_way, hides_confinements};
+use crate::status::{Survey, confinements_in_the_way};
 
 /// A shard has chosen a new member by then, if there is one to choose.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -40,12 +39,12 @@ impl Stall {
 
 async fn causes(remote: &Remote, survey: &Survey, nodes: &[NodeId]) -> Vec<String> {
     // A shard that has a learner is being copied, which takes as long as it takes.
-    let idle = survey.shards.iter().filter(|(_, view)| {
-        view.members.len() == MEMBERS && nodes.iter().any(|&node| view.needs(node))
+    let is_idle = survey.shards.values().any(|view| {
+        let needs_one = nodes.iter().any(|&node| view.needs(node));
+        needs_one && view.members.len() == MEMBERS && view.leader.is_some()
     });
-    let leaders: Vec<_> = idle.filter_map(|(&shard, view)| Some((shard, view.leader?))).collect();
     let mut causes = Vec::new();
-    if leaders.is_empty() {
+    if !is_idle {
         return causes;
     }
 
@@ -61,21 +60,6 @@ async fn causes(remote: &Remote, survey: &Survey, nodes: &[NodeId]) -> Vec<Strin
             remote.names(&down)
         ));
         causes.extend(confinements_in_the_way(remote, survey, &[nodes, &down].concat()).await);
-    }
-
-    let (mut asked, mut old) = (BTreeSet::new(), Vec::new());
-    for (shard, leader) in leaders {
-        if asked.insert(leader) && hides_confinements(remote, leader, shard).await {
-            old.push(leader);
-        }
-    }
-    if !old.is_empty() {
-        causes.push(format!(
-            "Some shards have found no node to take their place. Confined objects may leave them no \
-             site, but these leaders run an earlier release, and cannot say: {}. Upgrade them, or \
-             give such objects a spare site with `roost move CLASS ID --confine`.",
-            remote.names(&old)
-        ));
     }
     causes
 }

@@ -74,11 +74,7 @@ impl Remote {
     /// Changes the configuration, and has every running node take that up. The others hear it from
     /// their peers once they are back.
     pub async fn propose(&mut self, change: ConfigChange) -> Result<()> {
-        self.submit(Proposal { after: 0, change }).await
-    }
-
-    /// As [`Self::propose`]. It sets the proposal's `after` by itself.
-    pub async fn submit(&mut self, mut proposal: Proposal) -> Result<()> {
+        let mut proposal = Proposal { after: 0, change };
         let client = self.client()?;
         loop {
             proposal.after = self.config.change_count();

@@ -61,13 +61,6 @@ pub async fn confinements_in_the_way(
     })
 }
 
-/// Whether the shard's leader is of the last release, which has no call for this.
-pub async fn hides_confinements(remote: &Remote, leader: NodeId, shard: ShardId) -> bool {
-    let query = Query { shard, with_names: false, after: None };
-    let answer = remote.call::<Page>(leader, Method::POST, PATH, &query).await;
-    answer.is_err_and(|error| error.problem().is_some_and(|problem| problem.status == 404))
-}
-
 struct Search<'a> {
     remote: &'a Remote,
     out: &'a [NodeId],

@@ -204,7 +204,6 @@ fn sides<'a>(views: &Views<'a>) -> BTreeSet<&'a [NodeId]> {
     let commit = views.values().map(|it| it.commit).max().unwrap_or_default();
     let of_view = |it: &&'a ShardStatus| -> &'a [Vec<NodeId>] {
         match () {
-            // The last release reports no electorate.
             () if it.commit == commit && !it.electorate.is_empty() => &it.electorate,
             () if it.last >= commit => &it.voters,
             () => &[],

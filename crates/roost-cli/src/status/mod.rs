@@ -17,7 +17,7 @@ use roost_node::config::{Layout, Mode};
 use roost_node::disk::Usage;
 use serde::Serialize;
 
-pub use self::confinements::{confinements_in_the_way, hides_confinements};
+pub use self::confinements::confinements_in_the_way;
 pub use self::fence_check::FenceCheck;
 use self::node_line::{NodeLine, State};
 pub use self::survey::Survey;

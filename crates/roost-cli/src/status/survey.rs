@@ -132,8 +132,6 @@ impl ShardView {
 
     fn of(status: &ShardStatus, is_caught_up: impl Fn(NodeId) -> bool) -> Self {
         let ShardStatus { serving, leader, members, waits_for, advice, .. } = status.clone();
-        // A node of the last release advises a fence without knowing what it would do.
-        let advice = advice.and_then(|it| Some(it.split(", or if they will never").next()?.into()));
         let copies = status.copies().into_iter().filter(|&node| is_caught_up(node)).collect();
         Self { serving, leader, members, copies, waits_for, advice, status: Some(status.clone()) }
     }

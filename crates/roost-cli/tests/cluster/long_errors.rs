@@ -1,4 +1,4 @@
-//! The whole errors that the last release kept of failed effects stop no export from being imported.
+//! The whole errors that releases before 0.2.0 kept of failed effects stop no export from being imported.
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;

@@ -26,7 +26,7 @@ pub struct NodeReport {
     pub serving: bool,
     /// It has handed over, and enough of its shards' other members answer that it can stop.
     pub drained: bool,
-    /// It leads nothing, and no request passes through it. The last release calls that `drained`.
+    /// It leads nothing, and no request passes through it.
     #[serde(default)]
     pub has_handed_over: bool,
     /// How many effects wait, if they are so many that it refuses new work.

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use roost_core::cluster::{ClusterMap, Landmarks, MapChange, NodeState};
+use roost_core::codec::OLDEST_WIRE_VERSION;
 use roost_core::ids::{NodeId, ShardId, SiteId};
 use roost_core::owner::backup::FileId;
 use roost_sdk::shape::{Description, Manifest, ShapeRecord};
@@ -127,17 +128,17 @@ pub enum ConfigChange {
         quota: Quota,
     },
     RemoveTenant(String),
-    /// A new build, or one that has a retired member, until wire version 5 is in force.
+    /// A build, as it was recorded before wire version 5. It is only replayed.
     RecordBuild(Manifest),
     /// The shapes of an export, before its objects come in. Or just news of members that no shape shows.
     RecordImport(ShapeRecord),
     /// A class, field, member or method that builds may leave out.
     Retire(String),
-    /// A build to which a node is changing, from wire version 5 on.
+    /// A build to which a node is changing.
     RecordDeploy(Description),
-    /// The details of a build that was serving before then.
+    /// The details of a build that was recorded by its manifest alone.
     RecordRunning(Description),
-    /// Before an import's first object, from wire version 5 on.
+    /// Before an import's first object.
     BeginImport(ImportedFile),
     /// An import has left no id partly imported, or the operator has given it up.
     EndImport {
@@ -214,6 +215,12 @@ impl ClusterConfig {
         files::write(path, serde_json::to_vec(self)?)
     }
 
+    /// For a stopped node of a cluster that is too old to agree on this as a change.
+    pub fn skip_to_oldest_wire_version(&mut self) {
+        let map = Arc::make_mut(&mut self.map);
+        map.wire_version = map.wire_version.max(OLDEST_WIRE_VERSION);
+    }
+
     /// The nodes that are not gone.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
         self.map.node_ids().filter(|&node| self.admits(node))
@@ -234,23 +241,10 @@ impl ClusterConfig {
     }
 
     /// What the key's tokens must have in `aud`. A tenant's key often signs for other services too,
-    /// so it needs one. If the last release added it with none, `roost finish-upgrade` asks first.
+    /// so it needs one. A release before 0.2.0 may have added it with none.
     pub fn required_audience<'a>(&self, key: &'a TokenKey) -> Option<&'a str> {
         let needs_one = key.tenant.is_some();
         key.audience.as_deref().or(needs_one.then_some(DEFAULT_AUDIENCE))
-    }
-
-    /// The record of shapes, with what only the list of changes tells of builds that gave no details.
-    pub fn shapes_in_use(&self) -> ShapeRecord {
-        let (mut record, mut retired_since) = (self.shapes.clone(), BTreeSet::new());
-        for change in self.changes.iter().rev() {
-            match change {
-                ConfigChange::Retire(name) => drop(retired_since.insert(&name[..])),
-                ConfigChange::RecordBuild(build) => record.recall(build, &retired_since),
-                _ => {}
-            }
-        }
-        record
     }
 
     pub fn has_made(&self, change: &ConfigChange) -> bool {
@@ -335,7 +329,7 @@ impl ClusterConfig {
         match &change {
             ConfigChange::Map(change) => {
                 ensure!(!matches!(change, MapChange::AddNode { .. }), "a node needs addresses");
-                // A map that the last release wrote does not show who has been enlisted.
+                // A map from before 0.2.0 does not show who has been enlisted.
                 if let &MapChange::Refound { node, .. } = change {
                     let enlistment = ConfigChange::Map(MapChange::Enlist(node));
                     ensure!(!self.has_made(&enlistment), "node {node} has been in service");

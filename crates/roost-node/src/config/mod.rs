@@ -10,6 +10,7 @@ pub mod files;
 mod folder;
 mod imports;
 mod layout;
+mod old_shapes;
 mod settings;
 mod tls;
 mod token_key;
@@ -22,6 +23,6 @@ pub use cluster::{
 pub use folder::{CONFIG_FILE, FAULTS_FILE, NodeFolder};
 pub use imports::{ImportOutcome, ImportedFile};
 pub use layout::{HostKey, Layout};
-pub use settings::{Https, Settings};
+pub use settings::{Https, SETTINGS_FILE, Settings};
 pub use tls::Tls;
 pub(crate) use token_key::{check_new_key, public_key};

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::files;
 
-const FILE: &str = "node.toml";
+pub const SETTINGS_FILE: &str = "node.toml";
 
 /// In the file, paths may be relative to the node's folder or begin with `~/`. They are resolved by
 /// [`Settings::resolve`].
@@ -57,12 +57,12 @@ impl Settings {
     }
 
     pub fn load(folder: &Path) -> Result<Self> {
-        let path = folder.join(FILE);
+        let path = folder.join(SETTINGS_FILE);
         Self::parse(&files::read_text(&path)?).with_context(|| format!("in {}", path.display()))
     }
 
     pub fn save(&self, folder: &Path) -> Result<()> {
-        files::write(&folder.join(FILE), toml::to_string(self)?)
+        files::write(&folder.join(SETTINGS_FILE), toml::to_string(self)?)
     }
 
     pub fn resolve(mut self, folder: &Path) -> Result<Self> {
@@ -104,10 +104,14 @@ fn resolve_path(path: &Path, folder: &Path, home: Option<&Path>) -> Result<PathB
         return Ok(literal);
     }
     let Ok(in_home) = path.strip_prefix("~") else {
-        bail!("{path:?} in {FILE} is not expanded: only a leading ~/ is. Write the path in full")
+        bail!(
+            "{path:?} in {SETTINGS_FILE} is not expanded: only a leading ~/ is. Write the path in full"
+        )
     };
     let home = home.filter(|home| home.is_absolute());
-    Ok(home.with_context(|| format!("{path:?} in {FILE} needs HOME to be set"))?.join(in_home))
+    Ok(home
+        .with_context(|| format!("{path:?} in {SETTINGS_FILE} needs HOME to be set"))?
+        .join(in_home))
 }
 
 /// An origin in any other form would silently never match.
@@ -153,7 +157,7 @@ mod tests {
 
     fn load(bytes: impl AsRef<[u8]>) -> Result<Settings, String> {
         let folder = tempfile::tempdir().unwrap();
-        std::fs::write(folder.path().join(FILE), bytes).unwrap();
+        std::fs::write(folder.path().join(SETTINGS_FILE), bytes).unwrap();
         Settings::load(folder.path()).map_err(|error| format!("{error:#}"))
     }
 

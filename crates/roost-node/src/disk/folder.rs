@@ -115,6 +115,10 @@ impl Folder {
         self.log().exists() || self.store().exists()
     }
 
+    pub(super) fn vouch_for(&self) -> io::Result<()> {
+        self.write(ADOPT, "")
+    }
+
     pub(super) fn is_vouched_for(&self) -> bool {
         self.path.join(ADOPT).exists()
     }

@@ -13,7 +13,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::folder::replace_file;
 
-/// Earlier releases pass over this name, so they can still open the folder.
 pub(super) const LABEL: &str = "label";
 /// A release refuses a label of a later format than its own, so this rises only if labels change.
 const LABELLED_SINCE_FORMAT: u16 = 4;

@@ -64,6 +64,12 @@ pub fn found(path: &Path, claim: &Claim, preamble: Bytes) -> Result<(), DiskErro
     write().map_err(|cause| folder.error(cause))
 }
 
+/// Lets the next start take data with no label, as releases before 0.2.0 left it, for the node's own.
+pub fn adopt(path: &Path) -> Result<(), DiskError> {
+    let folder = Folder::lock(path)?;
+    folder.vouch_for().map_err(|cause| folder.error(cause))
+}
+
 /// Locks and reads the folder, which is created if need be, and gives its contents to `replay`.
 /// Data that either finds damaged is set aside, and `replay` then gets an empty disk. `on_event` is
 /// called on other threads.

@@ -1,4 +1,4 @@
-//! The last release kept the errors of effects whole, so their rows may be too large for a record.
+//! Releases before 0.2.0 kept the errors of effects whole, so their rows may be too large for a record.
 
 use bytes::Bytes;
 use roost_sdk::failed::kept_error;

@@ -7,7 +7,6 @@ use std::cmp::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_sdk::edge::TRUSTED_CALLER;
 use roost_sdk::fingerprint::{fingerprint, rounded_fingerprint};
 use roost_sdk::runtime::{Caller, Rows};
 use roost_storage::Patch;
@@ -50,8 +49,7 @@ impl<Expiry> KeyRecord<Expiry> {
 /// The row under which a write's answer is kept.
 pub struct KeyRow {
     name: Vec<u8>,
-    /// If the key came in quotes or with padding: what an earlier release named it, and what an
-    /// owner does that heard of the upgrade before this one.
+    /// What a release before 0.2.0 named it, if it came in quotes or with padding.
     other_names: Vec<Vec<u8>>,
     sequence: u64,
     /// Of the session's write before this one, once it has been looked for.
@@ -83,7 +81,6 @@ impl KeyRow {
     fn of_caller(request: &Request, caller: &Caller) -> Option<Self> {
         let key = request.key.as_ref()?;
         let trimmed = key.trimmed_name();
-        // Releases before 0.2.0 stored a key with its padding.
         let padded = Some(key.text.as_str()).filter(|text| *text != trimmed);
         let other_names = padded.into_iter().map(|text| name_of(caller, text)).collect();
         let name = name_of(caller, &trimmed);
@@ -95,13 +92,6 @@ fn name_of(caller: &Caller, text: &str) -> Vec<u8> {
     let mut name = Vec::with_capacity(USUAL_NAME_BYTES);
     codec::encode_into(&(caller, text), &mut name);
     name
-}
-
-/// Names a record that an object has for as long as any trusted key with a scope. Nodes hear of the
-/// upgrade one by one, so an owner's map cannot say whether there are such keys. No real key is
-/// empty.
-fn scope_mark() -> Vec<u8> {
-    name_of(&Caller::Server(TRUSTED_CALLER.into()), "")
 }
 
 fn fingerprint_of(request: &Request) -> u64 {
@@ -149,7 +139,7 @@ pub fn recall_key(
     key: &mut KeyRow,
 ) -> Result<Option<Answer>, Problem> {
     if request.has_shared_key() {
-        // Its gateway has yet to hear of the upgrade, and another may have sent the key with a scope.
+        // Every gateway gives such a key a scope. Without one, its first answer could not be found.
         return Err(Problem::Unavailable);
     }
     if let Some(answer) = recall_row(txn, object, request, key)? {
@@ -191,26 +181,17 @@ pub fn record_key(
     request: &Request,
     key: KeyRow,
     answer: &Answer,
-    mut patch: Patch,
+    patch: Patch,
 ) -> Patch {
     let class = txn.cx.classes.class(object.key.class());
     let method =
         class.zip(request.operation.call()).and_then(|(class, call)| class.method(&call.method));
     let lifetime = method.map_or(MIN_LIFETIME, |method| method.key_lifetime.max(MIN_LIFETIME));
-    let mark = request.unscoped_caller().map(|_| {
-        let name = scope_mark();
-        let earlier = find_key(txn, object, &name).map(|(id, stored)| Replaced::of(id, &stored));
-        let answer = Answer { result: Ok(Bytes::new()), version: answer.version };
-        (name, earlier, KeyRecord { sequence: 0, fingerprint: 0, expires: (), answer })
-    });
     let (sequence, fingerprint) = (key.sequence, fingerprint_of(request));
     let record = KeyRecord { sequence, fingerprint, expires: (), answer: answer.clone() };
-    for (name, earlier, record) in mark.into_iter().chain([(key.name, key.earlier, record)]) {
-        let id = file(txn, object, object.header.time, lifetime + MARGIN, earlier);
-        let earlier = earlier.map(|it| it.id.row(&name));
-        patch = earlier.into_iter().fold(patch, Patch::remove).with(id.row(&name), &record);
-    }
-    patch
+    let id = file(txn, object, object.header.time, lifetime + MARGIN, key.earlier);
+    let earlier = key.earlier.map(|it| it.id.row(&key.name));
+    earlier.into_iter().fold(patch, Patch::remove).with(id.row(&key.name), &record)
 }
 
 /// The generation for a record that must last for `lifetime`, and as long as any that it replaces.

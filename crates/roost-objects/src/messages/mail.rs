@@ -23,7 +23,7 @@ pub enum MailContents {
     /// As disk format 1 has it, which knows only one way for an effect to fail.
     PlainEffectResult(EffectTicket, Result<Bytes, String>),
     EffectResult(EffectTicket, Result<Bytes, Failure>),
-    /// From wire version 5, as are the next two. The last batch waits behind a failed message.
+    /// The last batch waits behind a failed message.
     HeldUp(MailSender),
     /// They go ahead of the messages that are held up.
     Replies(MailSender, Vec<MailItem>),

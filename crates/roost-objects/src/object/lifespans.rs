@@ -51,7 +51,7 @@ pub struct Agreement {
 /// What a shard's note means for the objects of one class.
 #[derive(Clone, Copy)]
 pub enum Rollout {
-    /// The shard has no note, as before `finish-upgrade`. An object keeps its writer's span.
+    /// The shard has no note, as in data from before 0.2.0. An object keeps its writer's span.
     Unknown,
     /// Some node may lack this build's span. An object that was written from `since` on keeps its
     /// writer's span, and any other the `earlier` one.

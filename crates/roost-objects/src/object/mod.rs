@@ -47,8 +47,6 @@ const LONG_RUN_OF_TIMERS: Duration = Duration::from_millis(2);
 /// An empty object stays until its attempts have expired, so they need not go to its registrar.
 const RETIRE_AFTER: Duration = Duration::from_secs(15);
 
-const SHORTEST_REMINDER: Duration = Duration::from_secs(1);
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Life {
     /// This shard is its registrar, and has no entry for it.
@@ -228,21 +226,11 @@ impl Object {
         (is_spent && !self.is_kept()).then(|| self.header.convergence.cluster_time(time + idle))
     }
 
-    /// When its alarm rings next, if this build cannot tell its span. The last release may return
-    /// until `finish-upgrade`, and it expires an object only by an alarm.
-    fn reminder(&self, wall: Timestamp) -> Option<Timestamp> {
-        let is_unknown = matches!(self.rollout, Rollout::Unknown) && self.last_write.span.is_none();
-        let span = self.expire_after.filter(|_| is_unknown)?;
-        let due = self.header.expires_at(self.last_write.at, span)?;
-        Some(if due > wall { due } else { wall + span.max(SHORTEST_REMINDER) })
-    }
-
     /// In the cluster's time.
     pub fn next_chore(&self, wall: Timestamp) -> Option<Timestamp> {
         if self.header.is_being_replaced() {
             return Some(wall); // So the next leader goes on with it unasked.
         }
-        let expiry = self.expires_at().or_else(|| self.reminder(wall));
-        [self.keys_expire_at(), expiry, self.retires_at()].into_iter().flatten().min()
+        [self.keys_expire_at(), self.expires_at(), self.retires_at()].into_iter().flatten().min()
     }
 }

@@ -32,7 +32,7 @@ fn behind_prefix(sender: &ObjectKey) -> Bytes {
 impl Tasks<'_, '_> {
     pub(super) fn block_sender(&mut self, object: &Object, sender: &ObjectKey, message: u64) {
         self.txn.write(&object.space, Patch::default().with(blocker_row(sender), &message));
-        // Again at each try, since the last release did not tell it.
+        // Again at each try, since releases before 0.2.0 did not tell it.
         if self.txn.read::<()>(&object.space, &owed_row(sender)).is_some() {
             self.report_held_up(object, sender);
         }

@@ -159,7 +159,6 @@ impl Tasks<'_, '_> {
         let record = self.effect(object, ticket.id);
         let Some(record) = record.filter(|record| record.key == ticket.key) else { return };
         let _span = record.trace.filter(|_| result.is_err()).map(|it| it.span().entered());
-        // It may come from a node of an earlier release, which set no limit.
         let result = result.map_err(Failure::within_limits);
         match result {
             Ok(_) => self.end_effect(object, ticket.id, record, result),

@@ -138,8 +138,8 @@ impl Gaps {
         open.into_iter().next().filter(|path| retired.is_empty() || may_be_in_use(path))
     }
 
-    /// Whether a member of waiting work may have been dropped from the app while Roost's last release
-    /// ran it. That release asked for no retiring, and would have run the work without the member.
+    /// Whether a member of waiting work may have been dropped from the app while a release before
+    /// 0.2.0 ran it. That asked for no retiring, and would have run the work without the member.
     pub(super) fn was_dropped_earlier(&self, work: &str, views: &Views, member: &Suspect) -> bool {
         self.inherited_work.contains(work)
             && (member.is_null || !views.hides(member))

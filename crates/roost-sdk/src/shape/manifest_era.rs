@@ -1,8 +1,8 @@
 //! Makes up for what a record of manifests alone leaves out.
 //!
-//! Until `roost finish-upgrade`, the record must change just as it does in Roost's last release. That
-//! never ends a retirement, forgets that a type once hid its members, and retires only what a manifest
-//! shows. The cluster's list of changes still tells the first two.
+//! Releases before 0.2.0 kept such a record, and their changes are still replayed. It never ends a
+//! retirement, forgets that a type once hid its members, and retires only what a manifest shows. The
+//! cluster's list of changes still tells the first two.
 
 use std::collections::BTreeSet;
 
@@ -34,6 +34,19 @@ impl ShapeRecord {
                 }
             }
         }
+    }
+
+    /// Guards a member again. A class or a field stays retired, since no write erases its rows.
+    pub fn cancel_retirement_of_member(&mut self, path: &str) {
+        let is_field = path.rsplit_once('.').is_some_and(|it| self.classes.contains_key(it.0));
+        if !is_field && !self.classes.contains_key(path) && read_note(path).is_none() {
+            self.retired.remove(path);
+        }
+    }
+
+    /// The paths in a result of [`Self::retirement_of_unseen`]. An export's record has none.
+    pub fn bare_retirements(&self) -> impl Iterator<Item = &str> {
+        self.retired.iter().filter(|_| self.classes.is_empty()).map(String::as_str)
     }
 
     /// What to import in order to retire a member that [`Self::retire`] does not know, if rows or

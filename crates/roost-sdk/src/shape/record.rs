@@ -4,7 +4,7 @@
 //! schema stands, and a node can restart with it without asking anyone.
 //!
 //! Every node works the record out from the same list of changes. Until it has details, each
-//! operation must therefore give just what it gave in the last release, which may be running too.
+//! operation must therefore give just what it gave before 0.2.0, whose changes are replayed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -50,8 +50,7 @@ impl fmt::Display for Misfit {
 }
 
 impl ShapeRecord {
-    /// A record whose import adds these to what is retired, and does nothing else. Roost's last
-    /// release can apply that too.
+    /// A record whose import adds these to what is retired, and does nothing else.
     pub(super) fn of_retired(retired: BTreeSet<String>) -> Self {
         Self { retired, ..Self::default() }
     }

@@ -5,7 +5,7 @@
 //! members. The retirement does not apply to objects of a noted form. A namesake in another variant
 //! thus leaves it in force.
 //!
-//! A note is kept among the retired paths, where Roost's last release and every export carry it too.
+//! A note is kept among the retired paths, where every export carries it too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};

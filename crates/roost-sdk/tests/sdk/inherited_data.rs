@@ -1,4 +1,4 @@
-//! Rows, work and retirements from Roost's last release, whose builds gave only their manifests.
+//! Rows, work and retirements from before Roost 0.2, whose builds gave only their manifests.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -30,7 +30,7 @@ fn a_cluster_is_healthy_after_removing_a_node_that_never_started() {
         sim.run_for(secs(5));
         assert!(is_healthy(&sim, neighbour));
     }
-    // As the last release's `roost remove` did. The retirement now voids its shards too.
+    // As `roost remove` did before 0.2.0. The retirement now voids its shards too.
     sim.declare_lost(no_show);
     sim.retire(no_show);
     sim.run_for(secs(30));

@@ -1,4 +1,4 @@
-//! The moment at which `finish-upgrade` gives each sender's trusted keys a scope of their own.
+//! Each sender's trusted keys have a scope of their own.
 
 use roost_core::request::{Outcome, Problem, Request};
 use roost_sdk::Caller;
@@ -9,7 +9,7 @@ use serde_json::json;
 use crate::raw::{answer, keyed_append, read};
 
 #[test]
-fn a_repeat_through_a_gateway_that_has_yet_to_hear_of_the_upgrade_is_not_applied() {
+fn a_repeat_without_its_scope_is_not_applied() {
     let (mut sim, log) = (Sim::new(Seed(7)), object_key("log", "orders@nyc1"));
     let shared = Request { caller: Caller::Server(TRUSTED_CALLER.into()), ..keyed_append(&log) };
     let mut scoped = shared.clone();

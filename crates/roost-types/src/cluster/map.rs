@@ -34,7 +34,7 @@ pub struct ClusterMap {
     /// until [`MapChange::UseRelays`](super::MapChange::UseRelays).
     #[serde(default)]
     pub(super) next_hops: Option<Vec<Vec<SiteId>>>,
-    /// Each only rises. Nodes need not agree on them, and the last release ignores them.
+    /// Each only rises. Nodes need not agree on them.
     #[serde(default, skip_serializing_if = "Landmarks::is_empty")]
     pub(super) landmarks: Landmarks,
 }

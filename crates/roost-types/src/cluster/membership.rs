@@ -40,7 +40,7 @@ pub enum MapChange {
     UseRelays,
     /// Every node has been seen to speak this version.
     RaiseWireVersion(u16),
-    /// From wire version 5 on. Voids the shards of a node that was never enlisted, which therefore
+    /// Voids the shards of a node that was never enlisted, which therefore
     /// hold nothing. Unless it has been retired, it gets new ones, founded without the `absent`.
     Refound { node: NodeId, absent: Vec<NodeId> },
 }

@@ -2,7 +2,7 @@
 //!
 //! A key belongs to its request's caller, and every trusted call has the same one. So a gateway
 //! appends to that caller's name whom the handler serves, and the owner takes it off again for all
-//! but the key. An owner of wire version 4 would not, so this waits for version 5.
+//! but the key.
 
 use roost_sdk::edge::TRUSTED_CALLER;
 use roost_sdk::runtime::Caller;
@@ -12,7 +12,7 @@ use super::Request;
 const SEPARATOR: char = '\0';
 
 impl Request {
-    /// Whether its key is in the one scope that all trusted calls have under wire version 4.
+    /// Whether its key is that of a trusted call, and has yet to be given a scope.
     pub fn has_shared_key(&self) -> bool {
         let is_trusted = matches!(&self.caller, Caller::Server(name) if name == TRUSTED_CALLER);
         is_trusted && self.key.is_some() && self.operation.writes()

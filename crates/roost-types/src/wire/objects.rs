@@ -53,7 +53,7 @@ pub enum OwnerPayload {
         transfer: TransferId,
         progress: ChunkAck,
     },
-    /// From wire version 5, as is the next. The mail up to `mark` waits for these objects.
+    /// The mail up to `mark` waits for these objects.
     WhoHas {
         objects: Vec<ObjectKey>,
         mark: MailMark,

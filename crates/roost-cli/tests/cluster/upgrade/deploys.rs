@@ -229,13 +229,12 @@ pub async fn released_cluster(mode: &str) -> Cluster {
         config[part] = today[part].clone();
     }
     config["mode"] = mode.into();
-    config["map"]["wire_version"] = 5.into();
     for name in NYC {
         fs::write(cluster.dir().join(name).join(CONFIG_FILE), config.to_string()).unwrap();
         fs::remove_dir_all(cluster.data_dir(name)).unwrap();
         copy_folder(&Path::new(RELEASED).join(name), &cluster.data_dir(name));
-        fs::write(cluster.data_dir(name).join("adopt"), "").unwrap();
     }
+    cluster.roost(&["upgrade-folder", "--yes"]).await.ok();
     cluster
 }
 

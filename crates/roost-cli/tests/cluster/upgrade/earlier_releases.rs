@@ -36,7 +36,7 @@ async fn lose_disk(cluster: &mut Cluster, writers: &Writers, name: &str, binary:
 }
 
 /// Sells a seat, and makes a write that is safe to repeat only while its key is known.
-async fn sell(cluster: &Cluster, seat: usize) {
+pub async fn sell(cluster: &Cluster, seat: usize) {
     let client = cluster.roaming_client("nyc1-0");
     let claim = json!({"buyer": format!("buyer {seat}"), "seats": [seat], "ttl_ms": 60_000});
     call(&client, "seatmap", "hall", "hold", claim.clone()).await;
@@ -47,7 +47,7 @@ async fn sell(cluster: &Cluster, seat: usize) {
 }
 
 /// Repeats the keyed write of every sale so far.
-async fn assert_sold(cluster: &Cluster, seats: usize) {
+pub async fn assert_sold(cluster: &Cluster, seats: usize) {
     let client = cluster.roaming_client("nyc2-0");
     for seat in 0..seats {
         let (receipts, key) = (client.object("log", "receipts"), format!("receipt-{seat}"));
@@ -58,7 +58,7 @@ async fn assert_sold(cluster: &Cluster, seats: usize) {
     assert_eq!(read::<Value>(&client, "seatmap", "hall", "counts").await["sold"], seats);
 }
 
-async fn open_sale(cluster: &Cluster) -> Writers {
+pub async fn open_sale(cluster: &Cluster) -> Writers {
     call(&cluster.client("nyc1-0"), "seatmap", "hall", "create", json!({"seats": 10})).await;
     queued_sale::open(cluster).await;
     sell(cluster, 0).await;
@@ -79,7 +79,7 @@ fn everywhere(disk: u8, config: u8) -> Vec<(String, Value)> {
     vec![(format!("roost disk format {disk}\n"), config.into()); NYC.len()]
 }
 
-async fn finish_upgrade(cluster: &Cluster) {
+pub async fn finish_upgrade(cluster: &Cluster) {
     assert_eq!(formats(cluster), everywhere(4, 3));
     let finished = cluster.roost(&["finish-upgrade"]).await.ok();
     assert!(finished.contains("Wire version 6 is in force"));
@@ -88,12 +88,12 @@ async fn finish_upgrade(cluster: &Cluster) {
 }
 
 /// The sale was opened by an earlier release, which also admitted its first buyer.
-async fn assert_hall_is_guarded(cluster: &Cluster) {
+pub async fn assert_hall_is_guarded(cluster: &Cluster) {
     assert_eq!(queued_sale::hold(cluster, "eve", 9).await.as_deref(), Some("not_admitted"));
     assert_eq!(queued_sale::hold(cluster, "buyer-0", 9).await, None);
 }
 
-fn assert_all_was_understood(cluster: &Cluster) {
+pub fn assert_all_was_understood(cluster: &Cluster) {
     for name in NYC {
         let log = cluster.log(name);
         assert!(!log.contains("unreadable") && !log.contains("a panic"), "{log}");

@@ -6,6 +6,7 @@ mod earlier_releases;
 mod failed_work;
 mod older_exports;
 mod queued_sale;
+mod released_data;
 mod releases;
 mod retirements;
 mod shop;

@@ -1,12 +1,10 @@
-//! A member that was retired is guarded again once a build writes it, though no shape shows it or
-//! the upgrade of Roost is unfinished.
+//! A member that was retired is guarded again once a build writes it, though no shape shows it.
 
 use roost_sdk::App;
 use serde_json::json;
 
-use super::deploys::released_cluster;
-use super::{founded_with, restart_with, start};
-use crate::harness::{Cluster, NYC, put, read, until};
+use super::{founded_with, restart_with};
+use crate::harness::{Cluster, put, read, until};
 
 macro_rules! tills {
     ($($module:ident { $($note:tt)* })*) => {$(
@@ -84,15 +82,6 @@ async fn retire_and_bring_back(cluster: &mut Cluster) {
 #[tokio::test]
 async fn a_retired_member_that_no_shape_shows_is_guarded_when_it_comes_back() {
     retire_and_bring_back(&mut founded_with("till with notes").await).await;
-}
-
-#[tokio::test]
-async fn so_is_any_member_before_the_upgrade_is_finished() {
-    let mut cluster = released_cluster("production").await;
-    NYC.iter().for_each(|name| start(&mut cluster, name, "till with notes"));
-    cluster.renew_token().await;
-    cluster.until_healthy(&NYC).await;
-    retire_and_bring_back(&mut cluster).await;
 }
 
 #[tokio::test]

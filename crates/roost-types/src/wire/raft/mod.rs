@@ -118,9 +118,9 @@ pub enum Rpc {
     Members(LogBase),
     LogTail(LogTail),
     Stop(StopMessage),
-    /// From wire version 5 on: tells a drained follower which members hold a current copy.
+    /// Tells a drained follower which members hold a current copy.
     CurrentCopies(Vec<NodeId>),
-    /// From wire version 5 on: follows each [`AppendReply`] of a member whose disk is nearly full.
+    /// Follows each [`AppendReply`] of a member whose disk is nearly full.
     ShortOfRoom,
 }
 
@@ -327,13 +327,13 @@ pub enum StopMessage {
     Attested(Incarnation, StopReceipt),
     Resuming(StopReceipt),
     Vouched(Incarnation),
-    /// From wire version 5 on: asks whether those who vouch may have been declared lost.
+    /// Asks whether those who vouch may have been declared lost.
     Seconding {
         voters: Vec<NodeId>,
     },
     /// At most one of them has, as far as the sender knows. For this incarnation.
     Seconded(Incarnation),
-    /// From wire version 5 on: the sender still takes part, but is about to fall silent.
+    /// The sender still takes part, but is about to fall silent.
     Leaving,
     /// The sender will begin no change of voters that needs this incarnation, and knows of none
     /// that is open. The membership that it has is committed at this index.

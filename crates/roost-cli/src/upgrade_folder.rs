@@ -1,0 +1,115 @@
+//! `roost upgrade-folder`: brings stopped nodes' folders to the oldest wire version that this release
+//! speaks. It is for clusters that are too old to run beside this release.
+//!
+//! Each folder is changed alone and in the same way, so the nodes need no agreement. The command can
+//! be interrupted and run again.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use roost_core::codec::OLDEST_WIRE_VERSION;
+use roost_node::config::{
+    CONFIG_FILE, ClusterConfig, DEFAULT_AUDIENCE, SETTINGS_FILE, Settings, files,
+};
+use roost_node::disk;
+use roost_sdk::App;
+
+use crate::output;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A node's folder, or a folder of such folders
+    #[arg(long)]
+    dir: PathBuf,
+    /// Make the change. Without this, the command only says what would follow from it
+    #[arg(long)]
+    yes: bool,
+}
+
+pub fn run(Args { dir, yes }: Args, app: App) -> Result<()> {
+    let folders = node_folders(&dir)?.into_iter().map(StoppedNode::open);
+    let mut nodes = folders.collect::<Result<Vec<_>>>()?;
+    nodes.retain(|node| node.config.map.wire_version < OLDEST_WIRE_VERSION);
+    if nodes.is_empty() {
+        return output::print(&"This release opens the folder as it is. Nothing was changed.\n");
+    }
+
+    let mut consequences = BTreeSet::new();
+    for node in &mut nodes {
+        node.config.skip_to_oldest_wire_version();
+        consequences.extend(node.consequences(&app).context("nothing was changed")?);
+    }
+    for consequence in consequences {
+        eprintln!("- {consequence}");
+    }
+    ensure!(
+        yes,
+        "nothing was changed. To go on, stop every node of the cluster and add --yes. The release \
+         that ran here can then no longer return"
+    );
+    for node in &nodes {
+        node.save().with_context(|| format!("cannot upgrade {}", node.folder.display()))?;
+        output::print(&format_args!("Upgraded {}.\n", node.settings.name))?;
+    }
+    output::print(&"Upgrade every node's folder, start them, and run `roost finish-upgrade`.\n")
+}
+
+fn node_folders(dir: &Path) -> Result<Vec<PathBuf>> {
+    let is_of_a_node = |folder: &Path| folder.join(SETTINGS_FILE).exists();
+    if is_of_a_node(dir) {
+        return Ok(vec![dir.to_owned()]);
+    }
+    let entries = std::fs::read_dir(dir).with_context(|| format!("cannot read {}", dir.display()));
+    let mut folders = entries?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    folders.retain(|folder| is_of_a_node(folder));
+    folders.sort();
+    ensure!(!folders.is_empty(), "{} is no node's folder, and holds none", dir.display());
+    Ok(folders)
+}
+
+struct StoppedNode {
+    folder: PathBuf,
+    settings: Settings,
+    config: ClusterConfig,
+    _lock: File,
+}
+
+impl StoppedNode {
+    fn open(folder: PathBuf) -> Result<Self> {
+        let folder = std::path::absolute(folder)?;
+        let settings = Settings::load(&folder)?.resolve(&folder)?;
+        let lock = files::lock_folder(&folder).context("stop the node first")?;
+        let config = ClusterConfig::load(&folder.join(CONFIG_FILE))?;
+        Ok(Self { folder, settings, config, _lock: lock })
+    }
+
+    /// What the operator must know first. Fails if the node would refuse to start with this build.
+    fn consequences(&self, app: &App) -> Result<Vec<String>> {
+        self.config.shapes.clone().deploy(&app.description())?;
+        let mut lines = Vec::new();
+        for class in app.classes() {
+            lines.extend(class.expire_after.map(|span| {
+                let (class, span) = (class.name, humantime::format_duration(span));
+                format!("Each `{class}` that has had no write for {span} will be deleted.")
+            }));
+        }
+        for key in &self.config.token_keys {
+            if self.config.required_audience(key) != key.audience.as_deref() {
+                lines.push(format!(
+                    "Tokens of the key {:?} will be refused unless their `aud` has \
+                     {DEFAULT_AUDIENCE:?}.",
+                    key.id
+                ));
+            }
+        }
+        Ok(lines)
+    }
+
+    /// The configuration comes last, since it is what shows that the folder is done.
+    fn save(&self) -> Result<()> {
+        disk::adopt(&self.settings.data_dir)?;
+        self.config.save(&self.folder.join(CONFIG_FILE))
+    }
+}

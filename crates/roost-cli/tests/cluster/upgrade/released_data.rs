@@ -1,0 +1,188 @@
+//! The folders and exports of every release open whole. `scripts/record-release` made the archives.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use roost_node::config::{Authority, CONFIG_FILE, ClusterConfig, FAULTS_FILE, NodeFolder};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use super::earlier_releases::{
+    assert_all_was_understood, assert_hall_is_guarded, assert_sold, finish_upgrade, open_sale, sell,
+};
+use crate::harness::{Cluster, NYC, ROOST, copy_folder, read, until};
+
+const SEATS_SOLD: usize = 4;
+
+fn unpack(release: &str) -> TempDir {
+    let archive = format!("{}/tests/releases/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let folder = tempfile::tempdir().unwrap();
+    let tar = Command::new("tar").args(["-xzf", &archive]).current_dir(&folder).output();
+    assert!(tar.unwrap().status.success());
+    folder
+}
+
+pub fn read_config(folder: &Path) -> Value {
+    serde_json::from_slice(&fs::read(folder.join(CONFIG_FILE)).unwrap()).unwrap()
+}
+
+/// A stopped cluster with the recorded folders. Ports and certificates do not keep, so those are new.
+async fn with_folders_of(recorded: &Path) -> Cluster {
+    let mut cluster = Cluster::empty();
+    cluster.init().await;
+    let id = read_config(&recorded.join(NYC[0]))["id"].take();
+    let (authority, operator) =
+        (Authority::generate(id.as_str().unwrap()).unwrap(), cluster.dir().join("operator"));
+    authority.0.save(&operator, "authority").unwrap();
+    fs::write(operator.join("trusted.pem"), &authority.0.certificate).unwrap();
+    for name in NYC {
+        let folder = cluster.dir().join(name);
+        let (mut config, today) = (read_config(&recorded.join(name)), read_config(&folder));
+        for part in ["addresses", "token_keys"] {
+            config[part] = today[part].clone();
+        }
+        config["authorities"] = json!([authority.0.certificate]);
+        fs::write(folder.join(CONFIG_FILE), config.to_string()).unwrap();
+        let config = ClusterConfig::load(&folder.join(CONFIG_FILE)).unwrap();
+        let identity = authority.issue(&config, config.map.node_named(name).unwrap()).unwrap();
+        identity.save(&folder, NodeFolder::IDENTITY).unwrap();
+        fs::remove_dir_all(cluster.data_dir(name)).unwrap();
+        copy_folder(&recorded.join(name).join("data"), &cluster.data_dir(name));
+    }
+    cluster
+}
+
+/// Starts the nodes as a test bed whose clocks show the time of the recording, so nothing has expired.
+async fn start_at_time_of(cluster: &mut Cluster, recorded: &Path) {
+    let export = fs::read_to_string(recorded.join("export.jsonl")).unwrap();
+    let header: Value = serde_json::from_str(export.lines().next().unwrap()).unwrap();
+    let then = humantime::parse_rfc3339(header["began"].as_str().unwrap()).unwrap();
+    let millis = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap().as_millis() as i64;
+    let offset_ms = millis(then) + 3000 - millis(SystemTime::now());
+    let faults = json!({"clocks": BTreeMap::from(NYC.map(|name| (name, offset_ms)))});
+    for folder in NYC.map(|name| cluster.dir().join(name)) {
+        let mut config = read_config(&folder);
+        config["mode"] = "test_bed".into();
+        // Founding links all the nodes to one file.
+        fs::remove_file(folder.join(CONFIG_FILE)).unwrap();
+        fs::write(folder.join(CONFIG_FILE), config.to_string()).unwrap();
+        fs::write(folder.join(FAULTS_FILE), faults.to_string()).unwrap();
+    }
+    cluster.start(&NYC);
+    cluster.until_healthy(&NYC).await;
+}
+
+/// The rows, the idempotency keys and the waiting timer.
+async fn assert_is_whole(cluster: &Cluster) {
+    assert_sold(cluster, SEATS_SOLD).await;
+    let client = cluster.client("nyc1-0");
+    for seat in 0..SEATS_SOLD {
+        let cart = format!("{seat}@nyc{}", seat + 1);
+        assert_eq!(read::<Value>(&client, "cart", &cart, "items").await, json!({"ticket": 1}));
+    }
+    until("the last hold lapses", async || {
+        let counts: Value = read(&client, "seatmap", "hall", "counts").await;
+        (counts == json!({"free": 10 - SEATS_SOLD, "held": 0, "sold": SEATS_SOLD})).then_some(())
+    })
+    .await;
+    assert_all_was_understood(cluster);
+}
+
+async fn open_folders(release: &str, is_too_old: bool) {
+    let recorded = unpack(release);
+    let mut cluster = with_folders_of(recorded.path()).await;
+    if is_too_old {
+        assert!(cluster.roost(&["upgrade-folder"]).await.error().contains("add --yes"));
+        cluster.start(&NYC[..1]);
+        assert_eq!(cluster.exit_code(NYC[0]).await, Some(78));
+        assert!(cluster.log(NYC[0]).contains("`roost upgrade-folder`"));
+        cluster.roost(&["upgrade-folder", "--yes"]).await.ok();
+    }
+    assert!(cluster.roost(&["upgrade-folder"]).await.ok().contains("Nothing was changed"));
+    start_at_time_of(&mut cluster, recorded.path()).await;
+    assert_is_whole(&cluster).await;
+    assert!(cluster.roost(&["upgrade-folder"]).await.error().contains("stop the node first"));
+
+    finish_upgrade(&cluster).await;
+    cluster.kill(&NYC).await;
+    cluster.start(&NYC);
+    assert_is_whole(&cluster).await;
+}
+
+async fn import_export(release: &str) {
+    let (recorded, mut cluster) = (unpack(release), Cluster::empty());
+    cluster.init().await;
+    start_at_time_of(&mut cluster, recorded.path()).await;
+    cluster.roost(&["import", recorded.path().join("export.jsonl").to_str().unwrap()]).await.ok();
+    assert_is_whole(&cluster).await;
+}
+
+macro_rules! releases {
+    ($($module:ident: $archive:literal, is_too_old: $is_too_old:literal;)*) => {$(
+        mod $module {
+            #[tokio::test]
+            async fn its_folders_open_whole() {
+                super::open_folders($archive, $is_too_old).await;
+            }
+
+            #[tokio::test]
+            async fn its_export_imports_whole() {
+                super::import_export($archive).await;
+            }
+        }
+    )*};
+}
+
+releases! {
+    disk_format_1: "059df00", is_too_old: true;
+    disk_format_2: "e6eafbd", is_too_old: true;
+    disk_format_3: "d031bd6", is_too_old: true;
+    unfinished_upgrade_to_0_2: "d031bd6-then-7224fecd", is_too_old: true;
+    disk_format_4: "7224fecd", is_too_old: false;
+}
+
+#[tokio::test]
+async fn the_operator_hears_first_what_will_expire_and_which_tokens_will_be_refused() {
+    let cluster = with_folders_of(unpack("d031bd6").path()).await;
+    let folder = cluster.dir().join(NYC[0]);
+    let mut config = read_config(&folder);
+    let key = json!({"id": "login", "tenant": "default", "jwk": {}});
+    config["token_keys"].as_array_mut().unwrap().push(key);
+    fs::write(folder.join(CONFIG_FILE), config.to_string()).unwrap();
+
+    let refusal = cluster.roost(&["upgrade-folder"]).await.error();
+    assert!(refusal.contains("Each `cart` that has had no write for 30days"), "{refusal}");
+    assert_eq!(refusal.matches("will be refused unless their `aud`").count(), 1, "{refusal}");
+    assert_eq!(read_config(&folder), config);
+}
+
+#[tokio::test]
+#[ignore = "needs ROOST_OLD, the binary of a release before 0.2.0: see scripts/build-release"]
+async fn an_old_release_stops_under_load_and_starts_as_this_one() {
+    let mut cluster = Cluster::empty();
+    cluster.binary = std::env::var("ROOST_OLD").expect("ROOST_OLD names the binary");
+    cluster.run_production().await;
+    let writers = open_sale(&cluster).await;
+    writers.make_progress(20).await;
+
+    cluster.end(&NYC, Signal::TERM).await;
+    cluster.binary = ROOST.into();
+    cluster.roost(&["upgrade-folder", "--yes"]).await.ok();
+    cluster.start(&NYC);
+    cluster.until_healthy(&NYC).await;
+    writers.make_progress(20).await;
+    sell(&cluster, 1).await;
+    finish_upgrade(&cluster).await;
+
+    cluster.kill(&NYC).await;
+    cluster.start(&NYC);
+    writers.make_progress(20).await;
+    sell(&cluster, 2).await;
+    assert_hall_is_guarded(&cluster).await;
+    assert_all_was_understood(&cluster);
+    writers.verify(&cluster.client("nyc1-0")).await;
+}
