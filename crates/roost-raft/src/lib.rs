@@ -13,7 +13,7 @@
 //! - Entries go first to the fastest two followers, who also tell a nearby gateway what they have
 //!   synced. That *shortcut* saves it a hop.
 //! - A shard picks its own leader and members.
-//! - A silent voter's sibling may *stand in* for it with only the log.
+//! - A *stand-in* is a voter with only the log. Only release 0.2.0 and the one before it start any.
 //!
 //! Each module uses only those above it in this list:
 //!
@@ -53,6 +53,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use self::membership::OldLeaders;
 use roost_storage::{Damage, Disk, DiskEvent, Storage};
 use roost_types::Context;
 use roost_types::bugs::Bug;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use roost_core::copier::Limits;
 use roost_core::ids::NodeId;
 use roost_core::io::Input;
+use roost_core::shard::OldLeaders;
 use roost_core::storage::MemoryDisk;
 
 use crate::dice::{ms, secs};
@@ -32,7 +33,7 @@ impl Sim {
 }
 
 /// A site and a neighbour's machine fail. More faults then strike the stand-ins and the few whole
-/// members, while copies are slow.
+/// members, while copies are slow. At some point the leaders are upgraded, and start no more stand-ins.
 pub fn stand_ins(sim: &mut Sim, traffic: &mut Traffic) {
     sim.wait_until_healthy();
     traffic.mix.bulky = 0.0;
@@ -42,6 +43,7 @@ pub fn stand_ins(sim: &mut Sim, traffic: &mut Traffic) {
     let limits = Limits { bytes_per_second, ..Limits::default().scaled_down(512) };
     let mut nemesis = Nemesis::random(sim);
 
+    let mut old_leaders = Some(OldLeaders::imitate());
     let sites = [0, 1].map(|_| sim.dice.usize(..3)).map(|site| sim.map.sites[site].nodes.clone());
     let machine = sim.dice.pick(&sites[1]);
     sites[0].iter().chain([&machine]).for_each(|&id| sim.crash(id));
@@ -49,6 +51,7 @@ pub fn stand_ins(sim: &mut Sim, traffic: &mut Traffic) {
         sim.set_copy_limits(limits);
         let calm = sim.dice.pick(&[ms(50), ms(700), secs(2), secs(3), secs(11)]);
         traffic.run_for(sim, calm);
+        old_leaders.take_if(|_| sim.dice.chance(0.2));
         let anyone = sim.any_node();
         let stand_ins: Vec<_> = sim.nodes().filter(|&id| sim.stands_in(id)).collect();
         let victim = sim.dice.choice(stand_ins).filter(|_| sim.dice.chance(0.3)).unwrap_or(anyone);

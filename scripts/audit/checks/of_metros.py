@@ -1,4 +1,4 @@
-"""The promises about stand-ins, limping nodes and the copies that regions hold."""
+"""The promises about limping nodes and the copies that regions hold."""
 
 from collections.abc import Iterator
 from dataclasses import replace
@@ -26,13 +26,6 @@ def durations(record: MetrosRecord, span: Span, targets: list[str], mode: Mode) 
     ]
 
 
-def siblings_stand_in(record: MetrosRecord) -> Iterator[str]:
-    """With a site and a neighbour's machine lost, writes soon need no distant member."""
-    for span in record.stand_ins:
-        if (took := median(durations(record, span, [span.what], "write") or [inf])) > OCEAN_S:
-            yield f"the median write took {took:.3f} s: {span}"
-
-
 def limping_nodes_hand_over(record: MetrosRecord) -> Iterator[str]:
     """A node that keeps pausing leads nothing, and `roost status` calls it `limping`."""
     return (str(limp) for limp in record.limps if limp.leads or limp.state != "limping")
@@ -54,7 +47,6 @@ def answers_delayed(record: MetrosRecord) -> MetrosRecord:
 
 
 CHECKS: Checks[MetrosRecord] = {
-    siblings_stand_in: [answers_delayed],
     limping_nodes_hand_over: [
         lambda r: replace(r, limps=[Limp("nyc1-0", "limping", 1)]),
         lambda r: replace(r, limps=[Limp("nyc1-0", "up", 0)]),

@@ -1,6 +1,6 @@
 """Two nodes a site, in a small metro whose fifth site is overseas, and readers over there.
 
-Siblings stand in, leaders limp, and the nodes that hold the readers' copies fail.
+Near members die, leaders limp, and the nodes that hold the readers' copies fail.
 """
 
 import time
@@ -23,8 +23,7 @@ from users import User, unique
 SITES = ["nyc1", "nyc2", "nyc3", "nyc4", "lon1", "lon2", "lon3", "lon4", "lon5"]
 SHARED_LOGS = [f"log/shared-{number}@nyc{number % 4 + 1}" for number in range(40)]
 """So many that no node reads one often enough to keep a copy of its own."""
-NEAR_AGAIN_WITHIN_S, WATCH_S = 3, 2
-"""The manual says about a second after the failover. The rest is for a busy machine."""
+THIN_FOR_S, WATCH_S = 5, 2
 COPIED_WITHIN_S = 5
 LAPSES, LAPSE_S = 8, 0.5
 
@@ -39,8 +38,6 @@ class Limp:
 
 @dataclass
 class MetrosRecord(Record):
-    stand_ins: list[Span] = field(default_factory=list)
-    """When writes to the named log should have been near again."""
     limps: list[Limp] = field(default_factory=list)
     calm: Span = field(default_factory=lambda: Span("", 0, 0))
     """When London should have held every shared log."""
@@ -67,7 +64,7 @@ class Trial(Stage):
         time.sleep(0.03)
 
     @contextmanager
-    def standing_in(self) -> Iterator[list[Node]]:
+    def thinned(self) -> Iterator[list[Node]]:
         """Meanwhile a site and a neighbour's machine are dead. Gives the metro's other members."""
         site, *neighbours = self.hit = self.dice.sample(SITES[:4], 4)
         log = unique("log/thin-")
@@ -81,20 +78,19 @@ class Trial(Stage):
         with self.repeating(lambda user: user.append(log), members):
             time.sleep(1)
             self.cluster.kill(victims)
-            began = now() + NEAR_AGAIN_WITHIN_S
+            began = now()
             self.ride_out(victims)
-            time.sleep(max(0, began + WATCH_S - now()))
-            self.record.stand_ins.append(Span(log, began, began + WATCH_S))
+            time.sleep(max(0, began + THIN_FOR_S - now()))
             yield members
             self.cluster.start(victims)
 
     def lose_a_site_and_a_machine(self) -> None:
-        with self.standing_in():
+        with self.thinned():
             pass
 
-    def lose_two_disks_beside_a_stand_in(self) -> None:
-        """The last writes are then only in the stand-in's log, and perhaps overseas."""
-        with self.standing_in() as members:
+    def lose_two_disks_as_well(self) -> None:
+        """The last writes are then only overseas."""
+        with self.thinned() as members:
             self.cluster.kill(members)
             data_folders.swap(members)
             self.cluster.start(members)
@@ -139,7 +135,7 @@ class Trial(Stage):
 
 FAULTS = [
     Trial.lose_a_site_and_a_machine,
-    Trial.lose_two_disks_beside_a_stand_in,
+    Trial.lose_two_disks_as_well,
     Trial.limp,
     Trial.kill_holders,
     Trial.pause_holders,

@@ -26,7 +26,7 @@ use crate::election::Mandate;
 use crate::host::{Host, ShardEvent};
 use crate::log::{PersistentState, StateChange};
 use crate::member::Member;
-use crate::membership::{Confinement, Interruption, Repair, StandIns, direct_stand_ins};
+use crate::membership::{Confinement, Repair, StandIns, direct_stand_ins};
 use crate::replication::{
     AppendSender, DueTimers, Fanout, FollowerProgress, Followers, Forecast, Lease, RollCalls,
     Shortcuts, WriteThrottle,
@@ -59,7 +59,6 @@ pub struct Leadership {
     roll_calls: RollCalls,
     throttle: WriteThrottle,
     confinement: Confinement,
-    interruption: Interruption,
     handover: Option<Handover>,
     siting: Siting,
     /// The size of what the owner has written since the last flush, if it has.
@@ -310,8 +309,8 @@ impl Leadership {
 
     fn review_members(&mut self, cx: &Context, host: &mut Host, member: &mut Member) {
         let may_replace = self.may_reconfigure(&member.state);
-        let Self { followers, confinement, interruption, .. } = self;
-        let repair = Repair::review(cx, host, &member.state, followers, confinement, interruption);
+        let Self { followers, confinement, .. } = self;
+        let repair = Repair::review(cx, host, &member.state, followers, confinement);
         let next = self.recovery.is_none().then(|| repair.next_membership(host, may_replace));
         let findings = repair.findings;
         if let Some(membership) = next.flatten() {

@@ -62,11 +62,6 @@ impl Confinement {
     }
 }
 
-/// Whether a stand-in has had the learner's place since a voter failed. Each one costs the repair its
-/// copy, so a member that paused again and again would keep the repair from ever ending.
-#[derive(Default)]
-pub struct Interruption(bool);
-
 /// One review of a shard's members.
 pub struct Repair<'a> {
     cx: &'a Context,
@@ -83,7 +78,6 @@ impl<'a> Repair<'a> {
         state: &'a PersistentState,
         followers: &'a Followers,
         confinement: &'a Confinement,
-        Interruption(was_interrupted): &mut Interruption,
     ) -> Self {
         let now = cx.now.instant;
         // Silence is counted across terms, or a shard whose leaders kept changing would never be repaired.
@@ -95,14 +89,7 @@ impl<'a> Repair<'a> {
         let stand_ins = StandIns { cx, state, followers };
         let wanted = stand_ins.wanted(host, |site| confinement.allows(site));
         let findings = SilentMembers { overdue, wanted };
-        let mut repair = Self { cx, state, followers, confinement, findings };
-
-        let is_due = state.log().membership().voters.iter().any(|&it| repair.has_failed(it));
-        *was_interrupted = is_due && (*was_interrupted || stand_ins.current().is_some());
-        if *was_interrupted && wanted.is_some() && repair.has_replacement_in_view(host) {
-            repair.findings.wanted = None;
-        }
-        repair
+        Self { cx, state, followers, confinement, findings }
     }
 
     /// What the leader should append now, if anything.
@@ -189,15 +176,6 @@ impl<'a> Repair<'a> {
                 && !host.peers.has_given_notice(it.node, it.incarnation())
         };
         membership.has_quorum(|node| self.followers.get(node).map_or(!host.stopping, runs))
-    }
-
-    /// With no node to turn to there is no copy to protect.
-    fn has_replacement_in_view(&self, host: &mut Host) -> bool {
-        match self.plan(host, None) {
-            RepairPlan::Keep => false,
-            RepairPlan::Wait => self.state.log().membership().learner.is_some(),
-            RepairPlan::Swap { .. } => true,
-        }
     }
 
     fn has_failed(&self, voter: NodeId) -> bool {

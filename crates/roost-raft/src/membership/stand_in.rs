@@ -1,4 +1,5 @@
-//! Restoring a near quorum at once: a silent voter's sibling *stands in* for it with only the log.
+//! Takes over the *stand-ins* that a leader of release 0.2.0 has started, and brings them to an end.
+//! This release starts none. A stand-in is a silent voter's sibling, which holds only the log.
 //!
 //! A stand-in starts from a [backed](PersistentState::backed) entry, is confirmed as a
 //! learner, and enters by a joint change like any voter. It then votes, promises and helps to
@@ -16,11 +17,10 @@ use std::time::Duration;
 
 use roost_types::Context;
 use roost_types::bugs::Bug;
-use roost_types::ids::{LogIndex, NodeId, SiteId};
+use roost_types::ids::{LogIndex, NodeId};
 use roost_types::time::Instant;
 use roost_types::wire::raft::{Holding, Incarnations, Membership, QUORUM};
 
-use crate::host::Host;
 use crate::log::PersistentState;
 use crate::replication::{FollowerProgress, Followers};
 use crate::roster;
@@ -28,9 +28,6 @@ use crate::roster;
 /// A voter that has left an entry unanswered for this long is missed. A false alarm costs a few
 /// entries and no copy.
 const MISSED_AFTER: Duration = Duration::from_millis(400);
-
-/// A stand-in must shorten the round trip of a commit by this much.
-const LEAST_GAIN: Duration = Duration::from_millis(5);
 
 /// A stand-in takes at most this part of [a backlog](roost_storage::copier::Limits::backlog_bytes) beyond
 /// the backed entry, since every member keeps that much in memory and in its checkpoints.
@@ -42,7 +39,7 @@ pub struct Substitution {
     pub missed: NodeId,
 }
 
-fn is_missed(follower: &FollowerProgress, now: Instant) -> bool {
+pub(super) fn is_missed(follower: &FollowerProgress, now: Instant) -> bool {
     follower.is_silent(now)
         || follower.waited(now).min(follower.heard.quiet_for(now)) >= MISSED_AFTER
 }
@@ -65,7 +62,7 @@ pub struct StandIns<'a> {
 impl StandIns<'_> {
     /// Whether three whole members pass the test, the leader among them. They are of the latest
     /// five voters, or the one that made way for a stand-in if that has caught up.
-    fn has_three_copies(self, counts: impl Fn(&FollowerProgress) -> bool) -> bool {
+    pub(super) fn has_three_copies(self, counts: impl Fn(&FollowerProgress) -> bool) -> bool {
         let Self { state, followers, .. } = self;
         let is_current = |&node: &NodeId| {
             followers.get(node).is_some_and(|it| it.matched_whole >= state.backed())
@@ -139,49 +136,9 @@ impl StandIns<'_> {
         roster::is_active(map, missed).then_some(Substitution { stand_in, missed })
     }
 
-    fn log_only_voter(self) -> Option<NodeId> {
+    pub(super) fn log_only_voter(self) -> Option<NodeId> {
         let mut voters = self.state.log().membership().voters.iter().copied();
         voters.find(|&node| self.followers.get(node).is_some_and(FollowerProgress::is_log_only))
-    }
-
-    /// The stand-in that would make commits quickest, if any would be worth it.
-    pub fn wanted(
-        self,
-        host: &mut Host,
-        is_allowed: impl Fn(SiteId) -> bool,
-    ) -> Option<Substitution> {
-        let Self { cx, state, followers } = self;
-        let (map, now, membership) = (&*cx.map, cx.now.instant, state.log().membership());
-        let voters = membership.voters.iter().filter_map(|&node| followers.get(node));
-        let (missed, present): (Vec<_>, Vec<_>) = voters.partition(|it| is_missed(it, now));
-        let is_whole = |it: &FollowerProgress| it.holding == Holding::Whole && !is_missed(it, now);
-        if missed.is_empty() || self.log_only_voter().is_some() || !self.has_three_copies(is_whole)
-        {
-            return None;
-        }
-
-        let commit_rtt = |extra: Option<NodeId>| {
-            let nodes = present.iter().map(|it| it.node).chain(extra);
-            let mut rtts: Vec<_> = nodes.map(|node| roster::rtt(map, cx.me, node)).collect();
-            rtts.sort_unstable();
-            rtts.get(QUORUM - 2).copied().unwrap_or(Duration::MAX)
-        };
-        let mut answers = |node| match followers.get(node) {
-            Some(learner) => !is_missed(learner, now) && !learner.draining,
-            None => node != cx.me && host.peers.answers(now, &mut host.outbox, node),
-        };
-        let mut choices = Vec::new();
-        for missed in missed.iter().map(|it| it.node) {
-            let site = roster::site(map, missed)?;
-            if is_allowed(site) && commit_rtt(Some(missed)) + LEAST_GAIN <= commit_rtt(None) {
-                let siblings = map.site(site).nodes.iter().copied();
-                let able = siblings.filter(|&it| it != missed && roster::is_active(map, it));
-                let able = able.filter(|&node| answers(node) && !cx.clock.has_foreign_time(node));
-                choices.extend(able.map(|stand_in| Substitution { stand_in, missed }));
-            }
-        }
-        let is_new = |node| membership.learner != Some(node);
-        choices.into_iter().min_by_key(|it| (is_new(it.stand_in), commit_rtt(Some(it.missed))))
     }
 
     /// Whether the member that made way for a stand-in could take its place again.
@@ -190,20 +147,6 @@ impl StandIns<'_> {
         self.followers
             .get(missed)
             .is_some_and(|it| it.is_up_to_date(now, log) && !is_missed(it, now))
-    }
-
-    /// The next membership on the way to a substitution, if the shard is ready for it.
-    pub fn next_step(self, Substitution { stand_in, missed }: Substitution) -> Option<Membership> {
-        let Self { cx, state, followers } = self;
-        let current = state.log().membership();
-        if current.learner != Some(stand_in) {
-            return Some(current.with_learner(Some(stand_in)));
-        }
-        followers.get(stand_in).filter(|it| it.keeps_up(cx.now.instant, state.log()))?;
-        let (new, old) = (roster::name(&cx.map, stand_in), roster::name(&cx.map, missed));
-        tracing::info!(shard = %state.shard, new, old, "standing in for a silent member");
-        let next = current.promoting_learner(missed).with_learner(Some(missed));
-        Some(if Bug::StandInWithoutJoint.is_planted() { next.leaving_joint() } else { next })
     }
 }
 

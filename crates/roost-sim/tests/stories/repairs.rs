@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use roost_core::copier::Limits;
 use roost_core::ids::{NodeId, ShardId};
-use roost_core::shard::ShardStatus;
+use roost_core::shard::{OldLeaders, ShardStatus};
 use roost_sim::{Ask, Call, Object, Sim, ms, secs};
 use serde_json::json;
 
@@ -68,7 +68,7 @@ impl Shard {
 // A site is dead, a member pauses, and the far member dies as the paused one's stand-in enters.
 #[test]
 fn a_shard_with_three_whole_members_serves_however_its_stand_in_entered() {
-    let mut shard = Shard::new(&[4, 1], 2);
+    let (mut shard, _old_leaders) = (Shard::new(&[4, 1], 2), OldLeaders::imitate());
     let [leader, _, paused, _, far] = shard.members;
     crash_all_in(&mut shard.sim, "nyc4");
     shard.write_for(secs(2));
@@ -87,7 +87,7 @@ fn a_shard_with_three_whole_members_serves_however_its_stand_in_entered() {
 // The same, but the stand-in has taken all the log that it may before its copy ends.
 #[test]
 fn a_shard_that_has_outrun_its_stand_ins_copy_goes_on_once_that_ends() {
-    let mut shard = Shard::new(&[4, 1], 2);
+    let (mut shard, _old_leaders) = (Shard::new(&[4, 1], 2), OldLeaders::imitate());
     let [leader, _, paused, _, far] = shard.members;
     shard.copy_pace = 400;
     crash_all_in(&mut shard.sim, "nyc4");
@@ -109,7 +109,7 @@ fn a_shard_that_has_outrun_its_stand_ins_copy_goes_on_once_that_ends() {
 // A site is dead, and the second clean stop comes as the first one's stand-in enters.
 #[test]
 fn two_clean_restarts_beside_a_dead_site_need_no_operator_as_a_stand_in_enters() {
-    let mut shard = Shard::new(&[4, 1], 2);
+    let (mut shard, _old_leaders) = (Shard::new(&[4, 1], 2), OldLeaders::imitate());
     let [_, _, first, _, far] = shard.members;
     crash_all_in(&mut shard.sim, "nyc4");
     shard.write_for(secs(2));
@@ -126,7 +126,7 @@ fn a_clean_stop_never_crosses_a_change_of_voters_that_needs_it() {
     for (is_change_back, delay) in
         [false, true].into_iter().flat_map(|it| [0, 30, 60, 90, 120, 150].map(|delay| (it, delay)))
     {
-        let mut shard = Shard::new(&[4, 1], 2);
+        let (mut shard, _old_leaders) = (Shard::new(&[4, 1], 2), OldLeaders::imitate());
         let [_, _, first, _, far] = shard.members;
         crash_all_in(&mut shard.sim, "nyc4");
         shard.write_for(secs(2));

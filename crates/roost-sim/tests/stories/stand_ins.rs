@@ -1,11 +1,11 @@
-//! A silent member's sibling restores a near quorum with only the log, and nothing rests on it alone.
+//! This release starts no stand-in. It takes over those of release 0.2.0, and nothing rests on one alone.
 
 use std::time::Duration;
 
 use roost_core::copier::Limits;
 use roost_core::ids::{NodeId, ShardId};
 use roost_core::request::Operation;
-use roost_core::shard::{Holding, ShardStatus};
+use roost_core::shard::{Holding, OldLeaders, ShardStatus};
 use roost_sim::{Ask, Call, Class, Object, Seed, Sim, metros, ms, plain_request, secs};
 
 use crate::raw::{answer, pinned};
@@ -29,6 +29,8 @@ struct Metro {
     /// In the third member's site.
     gateway: NodeId,
     value: u64,
+    /// `None` once the nodes are upgraded.
+    old_leaders: Option<OldLeaders>,
 }
 
 impl Metro {
@@ -49,7 +51,9 @@ impl Metro {
                 Ask::new(&register, Call::Put { value: 1000 + u64::from(key) }).keyed(key),
             );
         }
-        let mut metro = Self { sim, register, shard, members, sibling, gateway, value: 1 };
+        let old_leaders = Some(OldLeaders::imitate());
+        let mut metro =
+            Self { sim, register, shard, members, sibling, gateway, value: 1, old_leaders };
         metro.pace_copies(SLOW);
         metro.put();
         metro
@@ -59,12 +63,14 @@ impl Metro {
         self.sim.set_copy_limits(Limits { bytes_per_second, page_bytes: 128, ..Limits::default() });
     }
 
-    /// Has lost its first site and its second member, for which the sibling stands in.
+    /// Has lost its first site and its second member, for which the sibling stands in. It was
+    /// then upgraded.
     fn thinned() -> Self {
         let mut metro = Self::new(4);
         metro.lose_a_site_and_a_machine();
         metro.put_for(secs(3));
         assert_eq!(metro.status().stand_ins, [metro.sibling]);
+        metro.old_leaders = None;
         metro
     }
 
@@ -121,10 +127,54 @@ fn status_at(sim: &Sim, id: NodeId, shard: ShardId) -> Option<ShardStatus> {
 }
 
 #[test]
-fn writes_are_near_again_three_seconds_after_a_site_and_a_machine_are_lost() {
+fn a_sibling_votes_only_once_it_has_the_rows_and_writes_are_then_near_again() {
     let mut metro = Metro::new(4);
+    metro.old_leaders = None;
     metro.lose_a_site_and_a_machine();
-    metro.put_for(secs(3));
+    let sibling = metro.sibling;
+    assert!(!metro.put_until(secs(15), |sim| sim.stands_in(sibling)));
+    assert!(metro.put() > NEAR && !metro.status().voters.concat().contains(&sibling));
+
+    metro.pace_copies(FAST);
+    metro.put_for(secs(10));
+    assert!(metro.put() < NEAR);
+    assert_eq!(metro.status().copies().len(), 5);
+    metro.finish();
+}
+
+#[test]
+#[ignore = "prints the figures of journal/no-more-stand-ins.md"]
+fn measure_writes_with_and_without_stand_ins() {
+    for (sites, has_stand_ins) in [(3, true), (3, false), (4, true), (4, false)] {
+        let mut metro = Metro::new(sites);
+        metro.old_leaders.take_if(|_| !has_stand_ins);
+        metro.sim.set_copy_limits(Limits::default());
+        let (calm, began) = (metro.put(), metro.sim.now());
+        if sites == 4 {
+            metro.sim.crash_site(metro.sim.site("nyc1"));
+        }
+        metro.sim.crash(metro.members[1]);
+        let (mut slow, mut last_slow) = (Vec::new(), began);
+        while metro.sim.now() < began + secs(30) {
+            let took = metro.put();
+            if took > NEAR {
+                slow.push(took);
+                last_slow = metro.sim.now();
+            }
+            metro.sim.run_for(ms(20));
+        }
+        slow.sort();
+        let (median, span) = (slow[slow.len() / 2], last_slow - began);
+        println!(
+            "{sites} sites, stand-ins {has_stand_ins}: {calm:?}, then {median:?} for {span:?}"
+        );
+        metro.finish();
+    }
+}
+
+#[test]
+fn an_inherited_stand_in_helps_to_commit_while_it_is_copied_the_rows() {
+    let mut metro = Metro::thinned();
     for _ in 0..30 {
         assert!(metro.put() < NEAR);
         metro.sim.run_for(ms(700));
@@ -260,6 +310,7 @@ fn a_member_that_made_way_keeps_its_rows_though_another_is_overdue() {
 fn a_member_that_pauses_again_and_again_does_not_keep_a_dead_one_from_being_replaced() {
     let mut metro = Metro::new(4);
     let [_, second, _, fourth, _] = metro.members;
+    metro.old_leaders = None;
     metro.pace_copies(10 * SLOW);
     metro.sim.crash_site(metro.sim.site_of(fourth));
     let is_replaced = (0..30).any(|_| {
@@ -270,10 +321,6 @@ fn a_member_that_pauses_again_and_again_does_not_keep_a_dead_one_from_being_repl
         !metro.status().members.contains(&fourth)
     });
     assert!(is_replaced, "{} copies were begun", metro.copies_begun());
-
-    metro.sim.pause(second);
-    metro.put_for(secs(2));
-    assert_eq!(metro.status().stand_ins, [metro.sibling], "stand-ins are back after the repair");
     metro.finish();
 }
 
@@ -298,15 +345,6 @@ fn an_entry_is_backed_only_by_logs_that_end_in_the_leaders_term() {
     assert!(metro.sim.run_until(secs(2), |sim| backed(sim) > before.backed));
     assert!(backed(&metro.sim) > before.last);
     metro.sim.undrain(leader);
-    metro.finish();
-}
-
-#[test]
-fn nobody_stands_in_while_the_quorum_is_near_anyway() {
-    let mut metro = Metro::new(4);
-    metro.sim.crash(metro.members[1]);
-    let (sibling, shard) = (metro.sibling, metro.shard);
-    assert!(!metro.put_until(secs(8), |sim| status_at(sim, sibling, shard).is_some()));
     metro.finish();
 }
 
