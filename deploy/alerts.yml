@@ -138,6 +138,17 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.handler }} is stuck on {{ $labels.instance }}" }
 
+      - alert: RoostHandlerCrashed
+        expr: max(roost_blocks{cause="crash"}) > 0
+        labels: { severity: page }
+        annotations: { summary: "A handler has crashed a node and is blocked; run `roost status`" }
+
+      - alert: RoostHandlerIsStillBlocked
+        expr: max(roost_blocks{cause="operator"}) > 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations: { summary: "An operator's block is still in force; run `roost status`" }
+
       # Errors that a handler returns are often passing, and RoostTenantCodeFails covers them.
       - alert: RoostWorkIsStuck
         expr: sum by (cause) (roost_failed_work{cause!="errored"}) > 0

@@ -41,7 +41,7 @@ the same 7 ms. A fixed penalty would have put a hot method on the slow path for 
 
 ## What is left
 
-- Sixteen hung turns make their method unavailable on that node until it restarts. A request's is [abandoned](bugs/k29-hung-turn-holds-object.md), which frees its object. A timer's, a message's or a callback's holds it.
+- Sixteen hung turns make their method unavailable on that node until it restarts. A request's is [abandoned](bugs/k29-hung-turn-holds-object.md), which frees its object. A timer's, a message's or a callback's holds it, until an operator [blocks](crashing-handlers.md) it.
 - "Slow" is wall time, since a handler that sleeps uses no CPU. A starved machine therefore names
   handlers that did nothing wrong.
 - Effects and edge handlers are tenant code too, and have [threads of their own](bugs/k28-blocking-handler-stops-effects.md).

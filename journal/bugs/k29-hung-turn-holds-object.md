@@ -30,7 +30,8 @@ and `a_timer_that_never_returns_is_reported`, on real processes, and `only_a_thr
 **Cost.** A method's first request of over 8 s on a node applies only if its caller repeats it. That caller has been told `unknown`. The watchdog cannot tell a
 handler that hangs from one that waits 8 s for its disk.
 
-**What is left.** A timer, a message or a callback that never returns holds its object, under each owner in turn, until the code is fixed.
+**What is left.** A timer, a message or a callback that never returns holds its object, under each owner in turn, until the code is fixed or an operator
+runs [`roost block`](../crashing-handlers.md).
 `known_bug_an_object_outlives_a_timer_that_never_returns` shows it. No deadline can mend that. Take any limit, a timer that never returns, and one that returns a
 second after the limit. Up to the limit no node can tell them apart, so a call that passes the first also passes the second, and gets a wrong answer.
 

@@ -9,6 +9,7 @@
 mod accept_time;
 mod allocator;
 mod backup;
+mod block;
 mod demo;
 mod dev;
 mod fault;
@@ -63,6 +64,10 @@ enum Command {
     List(objects::list::Args),
     /// List, retry or discard the messages, timers, callbacks and effects that have failed
     Failed(Targeted<objects::failed::Action>),
+    /// Stop a method, an effect or a route from running, and free the objects that it hangs on
+    Block(block::BlockArgs),
+    /// Let what was blocked run again, and retry its failed work
+    Unblock(block::UnblockArgs),
     /// Put load on a cluster, check every answer, and report the latencies
     Bench(roost_bench::BenchArgs),
     /// Cut or slow the links of a dev cluster or a test bed
@@ -150,6 +155,8 @@ fn run(command: Command, app: App) -> Result<ExitCode> {
         Command::Inspect(args) => block_on(objects::inspect::run(args)),
         Command::List(args) => block_on(objects::list::run(args)),
         Command::Failed(args) => block_on(objects::failed::run(args)),
+        Command::Block(args) => block_on(block::block(args)),
+        Command::Unblock(args) => block_on(block::unblock(args)),
         Command::Export(args) => block_on(backup::export::run(args)),
         Command::Import(args) => block_on(backup::import::run(args)),
         Command::Token(args) => security::token::run(args),

@@ -95,7 +95,15 @@ impl Ticket {
 }
 
 impl Handler {
-    pub fn run(self, classes: &dyn Classes) -> Result<Completion, Failure> {
+    pub fn object(&self) -> &ObjectKey {
+        &self.0.object
+    }
+
+    pub fn call(&self) -> &Call {
+        &self.0.call
+    }
+
+    pub fn run(&self, classes: &dyn Classes) -> Result<Completion, Failure> {
         let _span = self.0.ticket.map(|trace| trace.span().entered());
         classes.invoke(Invocation {
             class: self.0.object.class(),
@@ -105,7 +113,7 @@ impl Handler {
             time: self.0.time,
             version: self.0.version.0,
             schema: self.0.schema,
-            rows: self.0.rows,
+            rows: self.0.rows.clone(),
         })
     }
 }
@@ -124,6 +132,16 @@ impl OpenTurn {
     /// would overtake it.
     pub fn may_be_abandoned(&self) -> bool {
         !self.0.is_for_task()
+    }
+
+    /// Ends a turn that must not run, or must run no longer. A request is refused, and spends no key.
+    /// A timer, a message or a callback is kept as failed work, with `why` as its error.
+    pub fn block(self, why: String) -> FinishedTurn {
+        let result = match self.0.is_for_task() {
+            true => Ok(Err(Failure::Panicked(why))),
+            false => Err(Problem::Blocked),
+        };
+        FinishedTurn { ticket: self.0, result }
     }
 
     /// Frees the object of a handler that does not return. The request spends no key.

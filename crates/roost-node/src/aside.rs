@@ -2,19 +2,19 @@
 //!
 //! No request waits long, or holds its object for ever. A turn that runs too long is *overdue*, and its
 //! thread is lost until it returns. If it is a request's, it is also *abandoned*: it ends as a failure,
-//! and its late result is dropped. A timer, a message or a callback keeps its object however long it takes.
+//! and its late result is dropped. A timer, a message or a callback keeps its object however long it takes,
+//! unless it is [blocked](crate::blocks).
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::Bytes;
 use roost_core::collections::{FairLines, Line};
 use roost_core::ids::{ObjectKey, Version};
 use roost_core::request::Problem;
 use roost_core::time::Instant;
 use roost_core::trace::TraceId;
 use roost_core::turn::{FinishedTurn, Handler, OpenTurn, Turn};
-use roost_sdk::Caller;
+use roost_sdk::runtime::{Call, Caller};
 
 const THREADS: usize = 4;
 /// With the lost ones.
@@ -36,7 +36,7 @@ pub struct Running {
     pub id: u64,
     pub object: ObjectKey,
     pub trace: Option<TraceId>,
-    args: Bytes,
+    call: Call,
     caller: Caller,
     version: Version,
     /// `None` once it has been abandoned.
@@ -68,11 +68,11 @@ pub struct Aside {
 impl Running {
     pub fn begin(id: u64, turn: Turn) -> (Self, Handler) {
         let (object, trace) = (turn.object().clone(), turn.trace().copied());
-        let (args, caller) = (turn.call().args.clone(), turn.caller().clone());
+        let (call, caller) = (turn.call().clone(), turn.caller().clone());
         let version = turn.version();
         let (turn, handler) = turn.split();
         let (turn, ran) = (Some(turn), Duration::ZERO);
-        (Self { id, object, trace, args, caller, version, turn, is_overdue: false, ran }, handler)
+        (Self { id, object, trace, call, caller, version, turn, is_overdue: false, ran }, handler)
     }
 }
 
@@ -97,7 +97,7 @@ impl Aside {
     /// On other data, or for another caller, it gets a few more tries.
     pub fn still_hangs(&self, turn: &Turn) -> bool {
         let mut hung = self.running.iter().filter(|it| {
-            it.turn.is_none() && it.object == *turn.object() && it.args == turn.call().args
+            it.turn.is_none() && it.object == *turn.object() && it.call == *turn.call()
         });
         turn.may_be_skipped()
             && (hung.clone().count() >= THREADS_LOST_TO_ONE_CALL
@@ -151,6 +151,28 @@ impl Aside {
             true => self.longest_turn = self.longest_turn.max(ended.ran),
         }
         ended
+    }
+
+    /// Ends the running turns and the waiting tasks for which there is a `reason`, which frees their
+    /// objects. A request that waits is skipped soon in any case.
+    pub fn end_blocked(
+        &mut self,
+        reason: impl Fn(&ObjectKey, &Call) -> Option<String>,
+        finish: impl Fn(FinishedTurn),
+    ) {
+        for Running { object, call, turn, .. } in &mut self.running {
+            if let Some(why) = turn.as_ref().and_then(|_| reason(object, call))
+                && let Some(turn) = turn.take()
+            {
+                finish(turn.block(why));
+            }
+        }
+        for task in std::mem::take(&mut self.tasks) {
+            match reason(task.object(), task.call()) {
+                Some(why) => finish(task.split().0.block(why)),
+                None => self.tasks.push_back(task),
+            }
+        }
     }
 
     pub fn skip_late(&mut self, now: Instant) -> impl Iterator<Item = FinishedTurn> + use<> {

@@ -3,18 +3,54 @@
 //! The core limits how many run at once. If it hears nothing, it counts no attempt and starts the
 //! effect again.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use roost_core::ids::ObjectKey;
 use roost_core::io::{EffectRun, Input};
 use roost_core::owner::EFFECT_TIMEOUT;
 use roost_sdk::Failure;
 use tokio::time::timeout;
 use tracing::{Instrument, Span};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Handle;
+use crate::blocks::Work;
+use crate::crash::Witnessed;
+
+struct EffectWork {
+    object: ObjectKey,
+    name: String,
+    args: Bytes,
+}
+
+impl Work for EffectWork {
+    fn handler(&self) -> [&str; 3] {
+        ["effect(", &self.name, ")"]
+    }
+
+    fn tenant(&self) -> &str {
+        self.object.tenant()
+    }
+
+    fn id(&self) -> &str {
+        self.object.id()
+    }
+
+    fn digest_of_arguments(&self) -> u64 {
+        xxh3_64(&self.args)
+    }
+}
 
 pub fn run_effect(node: &Handle, effect: EffectRun) {
     let (shared, ticket) = (node.shared(), effect.ticket.clone());
     let id = (ticket.object.clone(), effect.key.clone());
+    let (name, args) = (effect.name.clone(), effect.args.clone());
+    let work = EffectWork { object: ticket.object.clone(), name, args };
+    if let Some(block) = shared.blocks.find(&work) {
+        // As after a panic, the effect is kept, uses up no attempt, and its callback hears nothing.
+        return node.input(Input::EffectDone(ticket, Err(Failure::Panicked(block.to_string()))));
+    }
     // While a run blocks, a second would take another thread. And if that one failed for good, the
     // first could act after the callback had heard so.
     if !shared.build.is_admitted() || !shared.tenant.effects_running.lock().insert(id.clone()) {
@@ -22,7 +58,8 @@ pub fn run_effect(node: &Handle, effect: EffectRun) {
     }
     let is_known = node.app().has_effect(&effect.name);
     let pool = shared.tenant.effects.pool(if is_known { &effect.name } else { "" });
-    let (run, node) = (pool.spawn(attempt(node.clone(), effect)), node.clone());
+    let attempt = Witnessed::new(Arc::new(work), attempt(node.clone(), effect));
+    let (run, node) = (pool.spawn(attempt), node.clone());
     shared.tenant.effects.runtime().spawn(async move {
         // After this long the core has given up on a run that has not begun.
         let ended = run.output(EFFECT_TIMEOUT).await;

@@ -14,6 +14,7 @@ use roost_core::time::Timestamp;
 use roost_sdk::App;
 use tokio::sync::oneshot;
 
+use crate::blocks::Blocks;
 use crate::build::Build;
 use crate::clients::Clients;
 use crate::config::NodeFolder;
@@ -34,6 +35,7 @@ pub(crate) struct Shared {
     folder: NodeFolder,
     app: Arc<App>,
     pub build: Arc<Build>,
+    pub blocks: Blocks,
     is_open: bool,
     pub core: Mutex<Node>,
     pub inbox: Arc<Inbox>,
@@ -54,6 +56,7 @@ impl Handle {
         folder: NodeFolder,
         app: Arc<App>,
         build: Arc<Build>,
+        blocks: Blocks,
         core: Node,
         inbox: Arc<Inbox>,
         faults: FaultsInForce,
@@ -70,6 +73,7 @@ impl Handle {
             folder,
             app,
             build,
+            blocks,
             is_open,
             core: Mutex::new(core),
             inbox,

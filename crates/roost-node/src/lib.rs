@@ -7,12 +7,14 @@
 
 pub mod admin;
 mod aside;
+pub mod blocks;
 mod build;
 mod clients;
 mod clock;
 pub mod config;
 mod connection;
 mod counters;
+mod crash;
 mod descriptors;
 pub mod disk;
 mod driver;
@@ -40,6 +42,7 @@ mod workers;
 
 pub use build::describe_build;
 pub use connection::WireVersions;
+pub use crash::catch_crash_signals;
 pub use faults::{Faults, Partition, Slow};
 use handle::Handle;
 pub use run::run;

@@ -12,8 +12,10 @@ use roost_sdk::App;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::field::display;
 
+use crate::blocks::Blocks;
 use crate::build::Build;
 use crate::config::NodeFolder;
+use crate::crash::Crashes;
 use crate::descriptors::Descriptors;
 use crate::disk::{self, Claim, Disks};
 use crate::driver::Driver;
@@ -31,7 +33,7 @@ const STOP_POLL: Duration = Duration::from_millis(5);
 const BLOCKING_THREADS: usize = 16;
 
 /// Runs a node until SIGTERM or SIGINT, or until the cluster refuses its build. A panic in the core
-/// ends the process.
+/// ends the process. After a crash in the app's code, the process runs its command line again.
 pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
     std::panic::set_hook(Box::new(log_panic));
     let wire = crate::connection::WireVersions::of_this_build(&folder.config().map);
@@ -42,11 +44,18 @@ pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
         .max_blocking_threads(BLOCKING_THREADS)
         .build()?;
     let build = Arc::new(Build::open(&folder, &app)?);
+    let blocks = Blocks::load(&folder, &build.name);
+    let crashes = Crashes::handle(&folder, &build.name, &blocks)?;
+    if crashes.has_news {
+        runtime.block_on(link::tell_neighbours(&folder, blocks.news()));
+    }
     let driver = {
         let _inside = runtime.enter();
-        start(folder, Arc::new(admin::with_system_classes(app)), Arc::clone(&build))?
+        let app = Arc::new(admin::with_system_classes(app));
+        start(folder, app, Arc::clone(&build), blocks, &crashes)?
     };
     driver::drive(runtime, driver)?;
+    crashes.restart_if_due()?;
     build.refusal().map_or(Ok(()), |misfit| Err(Barred(misfit.into()).into()))
 }
 
@@ -57,7 +66,13 @@ fn log_panic(panic: &PanicHookInfo<'_>) {
     tracing::error!(at, why, backtrace, "a panic");
 }
 
-fn start(folder: NodeFolder, app: Arc<App>, build: Arc<Build>) -> anyhow::Result<Driver> {
+fn start(
+    folder: NodeFolder,
+    app: Arc<App>,
+    build: Arc<Build>,
+    blocks: Blocks,
+    crashes: &Crashes,
+) -> anyhow::Result<Driver> {
     // First, so that a SIGHUP which comes while the disk is being opened is acted on.
     let hangups = signal(SignalKind::hangup())?;
     let inbox = Arc::new(Inbox::default());
@@ -75,17 +90,22 @@ fn start(folder: NodeFolder, app: Arc<App>, build: Arc<Build>) -> anyhow::Result
     let peers = listen(folder.settings.peer_listen, &known_as.peer)?;
     tracing::info!(node = folder.settings.name, listen = %clients.local_addr()?, "started");
 
-    let node = Handle::new(folder, app, build, core, inbox, faults);
+    let node = Handle::new(folder, app, build, blocks, core, inbox, faults);
     tokio::spawn(link::accept(node.clone(), peers));
     tokio::spawn(renewal::follow_https_files(node.clone(), hangups));
     tokio::spawn(wake_on_new_configs(node.clone()));
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let crashes = crashes.listen()?;
     startup::finish();
     let serving = node.clone();
     tokio::spawn(async move {
         let told_to_stop = async {
-            tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+                () = admin::until_ready_to_restart(&serving, crashes) => {}
+            }
             tracing::info!("stopping");
         };
         http::serve(&serving, clients, told_to_stop).await;

@@ -11,16 +11,18 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use roost_core::ids::ObjectKey;
 use roost_core::request::Problem;
 use roost_core::time::Instant;
 use roost_core::turn::{FinishedTurn, Handler, Turn};
-use roost_sdk::runtime::{Classes, Completion, Failure};
+use roost_sdk::runtime::{Call, Classes, Completion, Failure};
 
 use crate::aside::{Aside, Running};
+use crate::blocks::MethodCall;
 use crate::in_cluster::InCluster;
 use crate::inbox::Event;
 use crate::side_thread::exit_on_panic;
-use crate::{Handle, clock, side_thread};
+use crate::{Handle, clock, crash, side_thread};
 
 const WATCHDOG_TICK: Duration = Duration::from_millis(20);
 /// A turn that takes this long is counted and logged.
@@ -108,6 +110,9 @@ impl Turns {
         let Some(method) = method_of(node, &turn) else {
             return Ran::Here(turn.run(&InCluster(node)));
         };
+        if let Some(why) = reason_to_block(node, turn.object(), turn.call()) {
+            return Ran::Here(turn.split().0.block(why));
+        }
         let mut state = self.state.lock();
         let build = &node.shared().build;
         if !build.is_admitted() && build.description.manifest.classes.contains_key(method.0) {
@@ -173,7 +178,7 @@ impl Turns {
         state.watched[runner as usize] = Watched { begun: id, running: Some((method, running)) };
         drop(state);
 
-        let result = handler.run(&InCluster(node));
+        let result = run_handler(node, handler);
 
         let took = clock::instant() - now;
         let mut state = self.state.lock();
@@ -207,7 +212,7 @@ impl Turns {
         let mut was_quick = false;
         while let Some((id, handler)) = self.next_aside(method, was_quick) {
             let started = clock::instant();
-            let result = handler.run(&InCluster(node));
+            let result = run_handler(node, handler);
             let took = clock::instant() - started;
             was_quick = took < SLOW;
             if !self.end_aside(node, method, id, result, (!was_quick).then_some(took)) {
@@ -325,6 +330,9 @@ impl State {
     fn end_late_turns(&mut self, node: &Handle, elapsed: Duration) {
         let finish = |turn| node.shared().inbox.push(Event::Turn(turn));
         for (&(class, method), aside) in &mut self.aside {
+            if node.shared().blocks.has_any() {
+                aside.end_blocked(|object, call| reason_to_block(node, object, call), finish);
+            }
             aside.skip_late(clock::instant()).for_each(finish);
             for (object, abandoned) in aside.find_overdue(elapsed) {
                 let so =
@@ -355,6 +363,15 @@ fn add_thread(node: &Handle, method: Method, aside: &mut Aside) {
         let node = node.clone();
         side_thread::spawn("slow", move || node.shared().turns.work_aside(&node, method)).is_ok()
     });
+}
+
+/// Takes the handler, so that its view of the object is dropped before its changes are made.
+fn run_handler(node: &Handle, handler: Handler) -> Result<Completion, Failure> {
+    crash::during(&MethodCall(handler.object(), handler.call()), || handler.run(&InCluster(node)))
+}
+
+fn reason_to_block(node: &Handle, object: &ObjectKey, call: &Call) -> Option<String> {
+    node.shared().blocks.find(&MethodCall(object, call)).map(|block| block.to_string())
 }
 
 fn method_of(node: &Handle, turn: &Turn) -> Option<Method> {

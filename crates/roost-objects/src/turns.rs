@@ -262,6 +262,11 @@ impl Owner<'_> {
             (TurnCause::Request(serving), Err(Problem::Overloaded)) => {
                 self.shed(serving.delivery.reply_to, Excess::OfAll)
             }
+            (TurnCause::Request(serving), Err(Problem::Blocked))
+                if !self.txn.cx.map.wire_6_in_force() =>
+            {
+                self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::Unavailable))
+            }
             (TurnCause::Request(serving), Err(problem)) => {
                 self.decline(serving.delivery.reply_to, Verdict::Declined(problem))
             }

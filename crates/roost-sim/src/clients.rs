@@ -209,9 +209,11 @@ impl Sim {
                 self.tally.note("requests superseded");
                 ask.key.is_some_and(|(name, sequence)| self.clients.sequences[&name] > sequence)
             }
-            Problem::Unavailable | Problem::Overloaded | Problem::OldBuild | Problem::DiskFull => {
-                waiting.may_fail
-            }
+            Problem::Unavailable
+            | Problem::Overloaded
+            | Problem::OldBuild
+            | Problem::DiskFull
+            | Problem::Blocked => waiting.may_fail,
         };
         let Waiting { gateway, sent, .. } = waiting;
         assert!(is_excused, "{problem:?} at node {gateway}, asked at {sent:?}: {ask:?}");

@@ -57,6 +57,15 @@ impl Sim {
         self.slow_methods.insert(method.to_owned(), turn);
     }
 
+    /// From now on the node blocks just this method, in every class, through restarts too.
+    pub fn block(&mut self, id: NodeId, method: &'static str) {
+        self.blocked_methods.insert(id, method);
+    }
+
+    pub fn unblock_all(&mut self) {
+        self.blocked_methods.clear();
+    }
+
     /// Gives most nodes a build that fails one kind of the diarists' work.
     pub(crate) fn flaw_builds_at_random(&mut self) {
         let diarist = |method| (Some(Diarist::NAME), method);

@@ -110,6 +110,7 @@ pub struct Sim {
     hazards: Hazards,
     /// How long each turn of these methods takes, beside its node's thread.
     slow_methods: BTreeMap<String, Duration>,
+    blocked_methods: BTreeMap<NodeId, &'static str>,
     cpu_costs: Option<CpuCosts>,
     /// Of all nodes, since it was last taken.
     work: Work,
@@ -196,6 +197,7 @@ impl Sim {
             network: Default::default(),
             hazards: Default::default(),
             slow_methods: BTreeMap::new(),
+            blocked_methods: BTreeMap::new(),
             cpu_costs: None,
             work: Work::default(),
             time_errors: Default::default(),

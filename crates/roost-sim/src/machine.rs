@@ -355,7 +355,10 @@ impl Sim {
             && let Some(turn) = process.node.next_turn(now)
         {
             let mut takes = self.slow_methods.get(&turn.call().method).copied();
-            let turn = turn.run(&Build { classes: &*process.classes, flaw: process.flaw });
+            let turn = match self.blocked_methods.get(&id) == Some(&&*turn.call().method) {
+                true => turn.split().0.block("it is blocked".into()),
+                false => turn.run(&Build { classes: &*process.classes, flaw: process.flaw }),
+            };
             turns += 1;
             if self.dice.chance(self.hazards.slow_turn) {
                 self.tally.note("fault: slow turn");

@@ -10,7 +10,9 @@ use roost_core::owner::backup::Filter;
 use roost_core::owner::{FailedOrder, FailedPage, FailedReport};
 use roost_node::admin::catalog::Name;
 use roost_node::admin::failed::Query;
+use roost_node::blocks;
 use roost_node::config::DEFAULT_TENANT;
+use roost_sdk::failed::{Cause, Kind};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -159,21 +161,48 @@ async fn list_object(client: &Client, object: Name) -> Result<Vec<Entry>> {
 impl Choice {
     /// Returns how many pieces of work got the order.
     async fn order_each(&self, remote: &Remote, of: fn(u64) -> FailedOrder) -> Result<usize> {
-        let client = &remote.client()?;
         if let (Some(object), Some(number)) = (self.scope.object(), self.number) {
-            order::<()>(client, &object, of(number)).await?;
+            order::<()>(&remote.client()?, &object, of(number)).await?;
             return Ok(1);
         }
-        let give = |Entry { object, work }| async move {
-            match order::<()>(client, &object, of(work.number)).await {
-                Ok(()) => Ok(1),
-                Err(error) if error.refusal() == Some("no_such_work") => Ok(0),
-                Err(error) => bail!("stopped at {}: {error}", printable(&object.to_string())),
-            }
-        };
-        let counts = stream::iter(self.scope.list(remote).await?).map(give).buffered(CALLS_AT_ONCE);
-        counts.try_fold(0, async |sum, count| Ok(sum + count)).await
+        order_all(remote, self.scope.list(remote).await?, of).await
     }
+}
+
+/// Retries the work that these blocks may have put off, and counts it.
+pub async fn retry_crashed(remote: &Remote, lifted: &[blocks::Scope]) -> Result<usize> {
+    let mut entries = Scope { class: None, id: None, tenant: None }.list(remote).await?;
+    entries.retain(|Entry { object: Name { tenant, class, id }, work }| {
+        let handler = match work.kind {
+            Kind::Effect => format!("effect({})", work.name),
+            _ => format!("{class}.{}", work.name),
+        };
+        let (tenant, id) = (Some(tenant.clone()), Some(id.clone()));
+        let own = blocks::Scope { handler, tenant, id, arguments: None };
+        // A list does not show arguments, so any count as the blocked ones.
+        let covers =
+            |it: &blocks::Scope| blocks::Scope { arguments: None, ..it.clone() }.contains(&own);
+        work.cause == Cause::Crashed && lifted.iter().any(covers)
+    });
+    order_all(remote, entries, FailedOrder::Retry).await
+}
+
+/// Returns how many pieces of work got the order.
+async fn order_all(
+    remote: &Remote,
+    entries: Vec<Entry>,
+    of: fn(u64) -> FailedOrder,
+) -> Result<usize> {
+    let client = &remote.client()?;
+    let give = |Entry { object, work }| async move {
+        match order::<()>(client, &object, of(work.number)).await {
+            Ok(()) => Ok(1),
+            Err(error) if error.refusal() == Some("no_such_work") => Ok(0),
+            Err(error) => bail!("stopped at {}: {error}", printable(&object.to_string())),
+        }
+    };
+    let counts = stream::iter(entries).map(give).buffered(CALLS_AT_ONCE);
+    counts.try_fold(0, async |sum, count| Ok(sum + count)).await
 }
 
 struct List(Vec<Entry>);

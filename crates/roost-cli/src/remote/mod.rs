@@ -2,6 +2,7 @@
 
 mod contact;
 mod gateways;
+mod known_blocks;
 mod targeted;
 
 use std::path::Path;
@@ -18,6 +19,7 @@ use serde_json::value::RawValue;
 
 pub use self::contact::{DEFAULT_DIR, any_gateway, call, complete};
 pub use self::gateways::Gateways;
+pub use self::known_blocks::KnownBlocks;
 pub use self::targeted::Targeted;
 use crate::operator::Operator;
 

@@ -13,6 +13,7 @@ use roost_client::Target;
 use roost_core::cluster::MEMBERS;
 use roost_core::cluster::NodeState;
 use roost_core::ids::{NodeId, ShardId};
+use roost_node::blocks::Block;
 use roost_node::config::{Layout, Mode};
 use roost_node::disk::Usage;
 use serde::Serialize;
@@ -22,7 +23,7 @@ pub use self::fence_check::FenceCheck;
 use self::node_line::{NodeLine, State};
 pub use self::survey::Survey;
 use crate::output::{self, Table};
-use crate::remote::Remote;
+use crate::remote::{KnownBlocks, Remote};
 
 /// In a larger cluster, only the nodes that need attention are listed.
 const MAX_NODES_LISTED: usize = 40;
@@ -54,6 +55,7 @@ struct Status {
     shared_machines: Vec<Vec<String>>,
     /// The worst first.
     findings: Vec<Finding>,
+    blocks: Vec<Block>,
     /// Things to do that concern no one shard.
     advice: Vec<String>,
 }
@@ -98,6 +100,7 @@ impl Status {
             shards: survey.shards.len(),
             shards_serving,
             shards_short,
+            blocks: KnownBlocks::of(&survey.reports).in_force(),
             findings: findings(remote, survey),
             advice: advice_on_fence(remote, survey)
                 .into_iter()
@@ -307,6 +310,11 @@ impl fmt::Display for Status {
         }
         table.write_unless_empty(f)?;
         self.findings.iter().try_for_each(|finding| write!(f, "\n{finding}"))?;
+        for block in &self.blocks {
+            let or_deploy = if block.crash.is_some() { ", as does a new build" } else { "" };
+            let block = output::printable(&block.to_string());
+            writeln!(f, "\nBlock: {block}. `roost unblock` ends that{or_deploy}.")?;
+        }
         self.advice.iter().try_for_each(|advice| writeln!(f, "\n{advice}"))
     }
 }

@@ -139,6 +139,8 @@ impl PendingRequest {
             Verdict::Declined(
                 problem @ (Problem::KeyReused | Problem::KeySuperseded | Problem::KeyAmbiguous),
             ) => Next::Fail(problem),
+            // An open try is most likely the one that crashed its node, and will get no verdict.
+            Verdict::Declined(Problem::Blocked) => Next::Fail(Problem::Blocked),
             Verdict::Declined(Problem::Overloaded) | Verdict::OverShare if self.open == 0 => {
                 Next::Fail(Problem::Overloaded)
             }

@@ -4,7 +4,9 @@
 //! console's static files, the description of the cluster, and joining, which has its own token.
 
 pub mod activity;
+mod after_crash;
 pub mod backup;
+mod blocks;
 pub mod catalog;
 pub mod confinements;
 mod console;
@@ -31,6 +33,7 @@ use roost_sdk::runtime::Caller;
 use rustix::process::{Signal, getpid, kill_process};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::after_crash::until_ready_to_restart;
 pub use self::fences::{FenceOrder, FencePlan};
 pub use self::ledger::INVITATION_LIFE;
 pub use self::report::NodeReport;
@@ -70,6 +73,7 @@ pub(crate) fn with_system_classes(app: App) -> App {
 /// Starts the background tasks.
 pub(crate) fn start(node: &Handle) {
     tokio::spawn(upkeep::enlist(node.clone()));
+    tokio::spawn(blocks::follow_changes(node.clone()));
     tokio::spawn(drains::watch_members(node.clone()));
     tokio::spawn(landmarks::note_changes_of_voters(node.clone()));
     if node.is_open() {
@@ -148,6 +152,14 @@ pub(crate) async fn serve(
         "/v1/admin/drain" if methods.take(Method::PUT) => json(&drains::begin(node, parse(body)?)),
         "/v1/admin/drain" if methods.take(Method::DELETE) => {
             json(&drains::take_back(node, parse(body)?))
+        }
+        "/v1/admin/blocks" if methods.take(Method::PUT) => {
+            node.shared().blocks.merge(parse(body)?);
+            let not_saved = |why| Problem::new(500, "not_saved", format!("{why:#}"));
+            json(&blocks::save(node).await.map_err(not_saved)?)
+        }
+        "/v1/admin/has-handler" if methods.take(Method::POST) => {
+            json(&blocks::has_handler(node, &parse::<String>(body)?))
         }
         "/v1/admin/time" if methods.take(Method::PUT) => {
             node.input(Input::AcceptTime(parse(body)?));

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::Handle;
+use crate::blocks::BlockList;
 use crate::config::{ClusterConfig, ConfigVersion, expiry_of};
 use crate::connection::WireVersions;
 use crate::disk::Usage;
@@ -20,6 +21,8 @@ pub struct NodeReport {
     /// What other builds of the app can run, and this one cannot.
     #[serde(default)]
     pub build_lacks: Vec<String>,
+    /// `None` from a release that knows nothing of blocks.
+    pub blocks: Option<BlockList>,
     /// What `/healthz` says.
     pub healthy: bool,
     /// Every shard that is anchored on it can commit.
@@ -64,6 +67,7 @@ impl NodeReport {
                 wire: Some(WireVersions::of_this_build(&config.map)),
                 build: build.name.clone(),
                 build_lacks,
+                blocks: Some(node.shared().blocks.list()),
                 healthy: shards.healthy(cx) && build.is_admitted(),
                 serving: shards.anchored_serve(cx),
                 drained,

@@ -150,7 +150,9 @@ impl Problem {
     /// moment, or on this node's build, cannot rule that out.
     #[must_use]
     pub fn for_keyed_write(self) -> Self {
-        if self.retryable || matches!(self.status, 401 | 404 | 408) || self.code == "no_such_tenant"
+        if self.retryable
+            || matches!(self.status, 401 | 404 | 408)
+            || matches!(&*self.code, "no_such_tenant" | "blocked")
         {
             self.with_outcome(Outcome::Unknown)
         } else {
@@ -210,6 +212,9 @@ impl From<request::Problem> for Problem {
                 let detail =
                     "the owner's build lacks the class, method, member or schema that this needs";
                 Self::new(503, "old_build", detail)
+            }
+            request::Problem::Blocked => {
+                Self::new(500, "blocked", "this has crashed a node, or an operator has blocked it")
             }
             KeyReused => Self::new(422, "key_reused", "the key was first used for another call"),
             KeySuperseded => Self::new(422, "key_superseded", "the key has a higher sequence now"),

@@ -45,6 +45,8 @@ pub struct Connection {
     pub versions: WireVersions,
     /// Its `config_version` is raised as we send the peer newer configurations.
     pub hello: Hello,
+    /// The revision of this node's blocks that the peer was last sent.
+    pub blocks_told: u64,
     pub same_machine: bool,
     socket: Socket,
     tls: rustls::Connection,
@@ -80,6 +82,7 @@ impl Connection {
             opened: clock::instant(),
             versions,
             hello,
+            blocks_told: 0,
             same_machine: socket.local_addr()?.ip() == socket.peer_addr()?.ip(),
             socket: Socket::new(socket),
             tls,

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use roost_core::ids::{ObjectKey, SiteId, Version};
-use roost_core::request::{IdempotencyKey, Operation, Outcome, Request};
+use roost_core::request::{self, IdempotencyKey, Operation, Outcome, Request};
 use roost_sdk::limits::IDEMPOTENCY_KEY_BYTES;
 use roost_sdk::runtime::{Access, Call, Caller, Classes, Failure};
 
 use super::intake::PORTION_BYTES;
+use crate::blocks::{MethodCall, Work};
 use crate::clients::admission::RetryAfter;
 pub use crate::clients::call_log::Ended;
 use crate::clients::call_log::Traced;
@@ -88,6 +89,21 @@ pub fn authorize(
     })
 }
 
+pub fn require_unblocked(node: &Handle, work: &impl Work) -> Result<(), Problem> {
+    node.shared().blocks.find(work).map_or(Ok(()), |_| Err(request::Problem::Blocked.into()))
+}
+
+/// Refuses a blocked call at its gateway. One with a key is left to the owner, which may have its
+/// first answer, unless the owner may be of a release that would run it.
+fn refuse_if_blocked(node: &Handle, request: &Request) -> Result<(), Problem> {
+    let Some(call) = request.operation.call() else { return Ok(()) };
+    match require_unblocked(node, &MethodCall(&request.object, call)) {
+        Err(_) if request.key.is_some() && node.map().wire_6_in_force() => Ok(()),
+        Err(problem) if request.key.is_some() => Err(problem.for_keyed_write()),
+        checked => checked,
+    }
+}
+
 pub fn idempotency_key(
     text: Option<String>,
     sequence: Option<u64>,
@@ -155,6 +171,7 @@ pub fn send(
         let asker = request.caller.clone();
         request.scope_key_to(Some(&asker));
     }
+    refuse_if_blocked(node, &request)?;
     let started = clock::instant();
     let Clients { calls, admission, .. } = &shared.clients;
     let beside_it = |sample| shared.workers.spawn(from.map_or(0, Place::number), sample);

@@ -12,7 +12,7 @@ use http::StatusCode;
 use http_body_util::{Either, Full};
 use parking_lot::Mutex;
 use roost_core::ids::{ObjectKey, Version};
-use roost_core::request::{Outcome, Request, SendTime};
+use roost_core::request::{self, Outcome, Request, SendTime};
 use roost_core::trace::TraceId;
 use roost_sdk::Caller;
 use roost_sdk::edge::{self, ObjectCall, Objects};
@@ -20,6 +20,7 @@ use roost_sdk::shape::Gaps;
 use tokio::time::timeout;
 use tracing::{Instrument, Span};
 
+use super::route_work::RouteWork;
 use super::routes::Exchange;
 use super::upload::MAX_BODY_BYTES;
 use super::{access, call, objects, stamps};
@@ -27,6 +28,7 @@ use crate::Handle;
 use crate::clients::token::Grant;
 use crate::clients::{Account, Place, Problem, Response, call_log};
 use crate::config::DEFAULT_TENANT;
+use crate::crash::Witnessed;
 use crate::tenant::Unfinished;
 
 const ANSWERS_WITHIN: Duration = Duration::from_secs(30);
@@ -50,8 +52,8 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     // The router words the refusal, for which it needs no body.
     let is_admitted = node.app().route_admits(method, path, asker.as_ref());
     let routes = &node.shared().tenant.routes;
-    let pool =
-        routes.pool(node.app().route_name(method, path).filter(|_| is_admitted).unwrap_or(""));
+    let route = node.app().route_name(method, path).filter(|_| is_admitted).unwrap_or("");
+    let pool = routes.pool(route);
     if is_admitted && !method.is_safe() {
         exchange.account().admit_write()?;
     }
@@ -65,13 +67,15 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let trace = call_log::trace_in(&exchange.head.headers);
     let has_session = exchange.head.headers.contains_key(&objects::MIN_VERSION);
     let request = exchange.take_request(body);
-    let tenant = identity.as_ref().map_or(DEFAULT_TENANT, |identity| &identity.tenant).into();
+    let tenant = identity.as_ref().map_or(DEFAULT_TENANT, |identity| &identity.tenant);
+    let work = Arc::new(RouteWork::new(route, tenant, &request));
+    call::require_unblocked(&node, &*work)?;
     let has_written = Arc::new(AtomicBool::new(false));
     let objects = TenantObjects {
         node: node.clone(),
         place: exchange.place.clone(),
         grant,
-        tenant,
+        tenant: tenant.into(),
         asker: asker.clone(),
         trace,
         has_session,
@@ -80,6 +84,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         has_written: Arc::clone(&has_written),
     };
     let handler = node.app().serve(request, asker, Arc::new(objects));
+    let handler = Witnessed::new(Arc::clone(&work), handler);
     let run = pool.spawn(handler.instrument(trace.map_or_else(Span::none, |it| it.span())));
     // The inner timeout frees the handler's memory, and goes on if the client leaves. The outer one
     // answers even if a task that a handler has spawned blocks that runtime.
@@ -87,7 +92,14 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         let _share = share;
         timeout(ANSWERS_WITHIN, run.output(BEGINS_WITHIN)).await
     });
-    let response = match timeout(ANSWERS_WITHIN, handling).await {
+    let handled = tokio::select! {
+        biased;
+        handled = timeout(ANSWERS_WITHIN, handling) => handled,
+        () = node.shared().blocks.until_crashed(&*work) => {
+            return Err(Problem::from(request::Problem::Blocked).with_outcome(Outcome::Unknown));
+        }
+    };
+    let response = match handled {
         Ok(Ok(Ok(Ok(response)))) => response,
         Ok(Ok(Ok(Err(Unfinished::NeverBegan)))) => {
             return Err(Problem::new(503, "unavailable", "this route's threads are all taken"));

@@ -15,6 +15,7 @@ mod health;
 mod intake;
 mod objects;
 mod query_headers;
+mod route_work;
 mod routes;
 mod server;
 mod socket;

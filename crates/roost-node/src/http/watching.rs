@@ -7,7 +7,9 @@ use roost_core::io::Watch;
 use roost_sdk::runtime::{Call, Caller};
 
 use super::access::WatchPermit;
+use super::call::require_unblocked;
 use crate::Handle;
+use crate::blocks::MethodCall;
 use crate::clients::token::Grant;
 use crate::clients::{Place, Problem};
 use crate::watch::{News, Watcher};
@@ -32,6 +34,9 @@ impl Watching {
         call: Call,
         seen: Option<Version>,
     ) -> Result<Self, Problem> {
+        // Retryable, so that a watch which reconnects during a block outlasts it.
+        require_unblocked(node, &MethodCall(&object, &call))
+            .map_err(|blocked| Problem::new(503, blocked.code, blocked.detail))?;
         let permit = WatchPermit::take(node, &grant.identity)?;
         // The caller has been authorised, and a read-only method never sees who it was.
         let caller = Caller::Server(String::new());

@@ -4,6 +4,7 @@
 //! connection breaks, or to an emulated partition. Every queue is bounded.
 
 mod connect;
+mod early_news;
 mod fault_sync;
 #[cfg(test)]
 mod golden;
@@ -33,6 +34,7 @@ use crate::connection::Connection;
 use crate::connection::frame::Frame;
 use crate::faults::{Faults, Path};
 use crate::{Handle, clock};
+pub use early_news::tell_neighbours;
 pub use fault_sync::{reload_faults_after_pauses, save_faults};
 pub use handshake::accept;
 use outbox::Outbox;
@@ -49,6 +51,8 @@ const SWEEP_EVERY: Duration = Duration::from_secs(60);
 pub struct Links {
     node: Handle,
     config: Arc<ClusterConfig>,
+    /// The revision of the blocks for which every link was last touched.
+    blocks_seen: u64,
     /// Those in force that concern this site.
     faults: Faults,
     links: HashMap<NodeId, Link>,
@@ -95,6 +99,7 @@ impl Links {
             faults: faults_here(&node, &config),
             config,
             node,
+            blocks_seen: 0,
             links: HashMap::default(),
             touched: Vec::new(),
             timers: BTreeSet::new(),
@@ -171,6 +176,7 @@ impl Links {
                     inputs.push(Input::Peer(peer, message));
                 }
             }
+            Frame::News(news) if self.node.shared().blocks.hear(&news) => {}
             Frame::News(news) => {
                 self.node.shared().build.hear(&self.node.folder().config(), &news);
                 tokio::spawn(learn(self.node.clone(), peer, news));
@@ -300,6 +306,10 @@ impl Links {
             self.close_idle(now);
         }
         let mut touched = std::mem::take(&mut self.touched);
+        let revision = self.node.shared().blocks.revision();
+        if std::mem::replace(&mut self.blocks_seen, revision) != revision {
+            touched.extend(self.links.keys());
+        }
         touched.extend(std::iter::from_fn(|| pop_due(&mut self.timers, now)));
         touched.sort_unstable();
         touched.dedup();
@@ -314,7 +324,7 @@ impl Links {
 
     fn write(&mut self, now: Instant, peer: NodeId) {
         let Some(link) = self.links.get_mut(&peer) else { return };
-        match link.write(now, &self.config, &mut self.write_buffer) {
+        match link.write(now, &self.config, &self.node.shared().blocks, &mut self.write_buffer) {
             Ok(writes) => drop(self.node.shared().metrics.packets_sent.add(writes)),
             Err(why) => return self.on_broken(peer, &why.into()),
         }

@@ -8,6 +8,7 @@ use fastrand::Rng;
 use roost_core::time::Instant;
 
 use super::outbox::Outbox;
+use crate::blocks::Blocks;
 use crate::config::ClusterConfig;
 use crate::connection::Connection;
 use crate::connection::frame::{self, Frame};
@@ -142,6 +143,7 @@ impl Link {
         &mut self,
         now: Instant,
         config: &ClusterConfig,
+        blocks: &Blocks,
         buffer: &mut Vec<u8>,
     ) -> std::io::Result<u64> {
         let delay = self.delay();
@@ -155,6 +157,10 @@ impl Link {
         if let Some(news) = config.news_since(connection.hello.config_version) {
             frame::encode(&Frame::<()>::News(news), buffer);
             connection.hello.config_version = config.config_version();
+        }
+        let revision = blocks.revision();
+        if std::mem::replace(&mut connection.blocks_told, revision) != revision {
+            frame::encode(&Frame::<()>::News(blocks.news()), buffer);
         }
         buffer.append(&mut self.control);
         while buffer.len() < WRITE_BYTES

@@ -153,6 +153,11 @@ fn clients(page: &mut Page, node: &Handle) {
 
 /// Classes and methods are identifiers in the tenant's code, so they need no escaping.
 fn handlers(page: &mut Page, node: &Handle) {
+    let blocks = node.shared().blocks.in_force();
+    let crashes = blocks.iter().filter(|block| block.crash.is_some()).count();
+    let counts = [("crash", crashes), ("operator", blocks.len() - crashes)];
+    let counts = counts.map(|(cause, count)| ([("cause", cause)], ConstGauge::new(count)));
+    page.family("roost_blocks", "Blocks that keep handlers from running on this node.", counts);
     let slow = node.shared().turns.slow_methods();
     let labels = |(class, method)| [("class", class), ("method", method)];
     let turns = slow.iter().map(|it| (labels(it.method), ConstCounter::new(it.slow_turns)));

@@ -204,6 +204,8 @@ pub enum Problem {
     StaleStamp(Timestamp),
     /// The write would add data, and its shard's disks are nearly full.
     DiskFull,
+    /// The call has crashed a node, or an operator has blocked it. From wire version 6 on.
+    Blocked,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

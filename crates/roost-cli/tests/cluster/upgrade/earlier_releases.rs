@@ -160,3 +160,23 @@ async fn a_finished_clusters_export_waits_for_the_upgrade_to_be_finished() {
     finish_upgrade(&standby).await;
     standby.roost(&["import", &export]).await.ok();
 }
+
+#[tokio::test]
+#[ignore = "needs the last release's binary, which scripts/test builds"]
+async fn upgraded_gateways_keep_a_blocked_call_from_an_owner_of_the_last_release() {
+    let mut cluster = founded_by_last_release().await;
+    let writers = Writers::start(&cluster, &NYC);
+    roll_out(&mut cluster, &writers, &NYC[..2], ROOST).await;
+    let remarks = cluster.roost(&["block", "register.put"]).await.remarks();
+    assert!(remarks.contains("until they are upgraded: nyc3-0 nyc4-0 nyc5-0"), "{remarks}");
+    let (client, args) = (cluster.client("nyc1-0"), json!({"value": 1}));
+    let error = client.object("register", "r@nyc5").call_once::<()>("k", "put", &args).await;
+    assert_eq!(error.unwrap_err().problem().unwrap().code, "blocked");
+
+    writers.make_progress(10).await;
+    cluster.roost(&["unblock"]).await.ok();
+    client.object("register", "r@nyc5").call_once::<()>("k", "put", &args).await.unwrap();
+    writers.verify(&client).await;
+    assert_all_was_understood(&cluster);
+    assert!(!cluster.log("nyc5-0").contains("cannot take up a peer's configuration"));
+}

@@ -1,6 +1,7 @@
 //! A tenant replaces its build, one node at a time, while its objects are written.
 
 mod box_office;
+mod crashes;
 mod deploys;
 mod earlier_releases;
 mod failed_work;
@@ -87,9 +88,11 @@ fn tenant_node() {
         "till with notes" => retirements::noted::app(),
         "faulty" => failed_work::faulty(),
         "mended" => failed_work::mended(),
+        "crashing" | "sound" => crashes::app(),
         "stock" => larkspur::app(),
         other => panic!("there is no build {other:?}"),
     };
+    tracing_subscriber::fmt().with_writer(std::io::stderr).init();
     let folder = NodeFolder::open(Path::new(&std::env::var("FOLDER").unwrap())).unwrap();
     if let Err(error) = roost_node::run(folder, app) {
         eprintln!("error: {error:#}");
@@ -98,7 +101,11 @@ fn tenant_node() {
 }
 
 fn start(cluster: &mut Cluster, name: &str, build: &str) {
-    let mut node = Command::new(std::env::current_exe().unwrap());
+    start_from(&std::env::current_exe().unwrap(), cluster, name, build);
+}
+
+fn start_from(program: &Path, cluster: &mut Cluster, name: &str, build: &str) {
+    let mut node = Command::new(program);
     node.args(["--ignored", "--exact", "--nocapture", "upgrade::tenant_node"])
         .stdout(Stdio::null());
     cluster.start_as(name, node.env("BUILD", build).env("FOLDER", cluster.dir().join(name)));

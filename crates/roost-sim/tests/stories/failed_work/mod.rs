@@ -1,5 +1,6 @@
 //! A deploy may delay messages, timers, callbacks and effects. It never drops them.
 
+mod blocks;
 mod builds;
 mod callbacks;
 mod checkouts;

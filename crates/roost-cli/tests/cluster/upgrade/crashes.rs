@@ -1,0 +1,394 @@
+//! The tenant's code crashes or hangs in each way and place that it can, and the rest serves on.
+//! Nothing here starts a node that has ended.
+
+use std::hint::black_box;
+use std::path::Path;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use roost_client::{Client, Error, Method, WatchStatus};
+use roost_sdk::edge::{self, Edge, Route};
+use roost_sdk::{App, Cell, Class, Effect, Outcome, State, Turn, class, data};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use super::{founded_with, restart_with, start, start_from};
+use crate::harness::{Cluster, DEADLINE, NYC, Writers, call, read, until};
+
+/// In the cluster's folder. A handler makes it as it begins to hang.
+const HANGING: &str = "hanging";
+/// In the cluster's folder. While it is there, no handler misbehaves.
+const CURED: &str = "cured";
+
+fn misbehave(how: &str) {
+    struct PanicsAgain;
+
+    impl Drop for PanicsAgain {
+        fn drop(&mut self) {
+            panic!("in a drop");
+        }
+    }
+
+    fn descend(path: &[u64]) -> u64 {
+        if black_box(true) { descend(&black_box(path.to_vec())) + 1 } else { 0 }
+    }
+
+    let file = |name| Path::new(&std::env::var("FOLDER").unwrap()).with_file_name(name);
+    if std::env::var("BUILD").unwrap() == "sound" || file(CURED).exists() {
+        return;
+    }
+    match how.trim_end_matches(char::is_numeric) {
+        "overflow" => drop(descend(&[1])),
+        "abort" => std::process::abort(),
+        "deadlock" => {
+            let _needed_by_the_log = std::io::stderr().lock();
+            std::process::abort();
+        }
+        "allocate" => drop(black_box(Vec::<u8>::with_capacity(black_box(1 << 60)))),
+        "drop" => {
+            let _again = PanicsAgain;
+            panic!("once");
+        }
+        #[expect(unsafe_code, reason = "to write to an address that is never mapped")]
+        "segfault" => unsafe { std::ptr::dangling_mut::<u64>().write_volatile(1) },
+        "exit" => std::process::exit(3),
+        "hang" => {
+            std::fs::write(file(HANGING), "").unwrap();
+            std::thread::sleep(Duration::MAX);
+        }
+        _ => {}
+    }
+}
+
+#[derive(State)]
+struct Trap {
+    armed: Cell<String>,
+    survived: Cell<u64>,
+}
+
+#[data]
+struct Spring {
+    how: String,
+}
+
+impl Effect for Spring {
+    const NAME: &'static str = "spring";
+    const MAX_ATTEMPTS: u32 = 1;
+    type Output = ();
+}
+
+#[class]
+impl Trap {
+    pub fn look(&self, how: String) {
+        misbehave(&how);
+    }
+
+    pub fn spring(&mut self, how: String) -> u64 {
+        self.survived.update(|count| *count += 1);
+        misbehave(&how);
+        self.survived.get()
+    }
+
+    pub fn survived(&self) -> u64 {
+        misbehave(&self.armed.get());
+        self.survived.get()
+    }
+
+    pub fn arm(&mut self, how: String) {
+        self.armed.set(&how);
+    }
+
+    pub fn later(&mut self, turn: &mut Turn<Self>, by: String, how: String) {
+        match &by[..] {
+            "timer" => turn.set_timer("t", turn.now(), Self::CALL.spring(&how)),
+            "message" => turn.send("receiver@nyc2", Self::CALL.spring(&how)),
+            "effect" => turn.run_then(Spring { how }, Self::CALL.hear("")),
+            _ => turn.run_then(Spring { how: String::new() }, Self::CALL.hear(&how)),
+        }
+    }
+
+    #[roost(internal)]
+    fn hear(&mut self, how: String, outcome: Outcome<()>) {
+        outcome.unwrap();
+        self.spring(how);
+    }
+}
+
+pub fn app() -> App {
+    larkspur::app()
+        .with_class::<Trap>()
+        .with_effect(async |_, Spring { how }| {
+            tokio::task::yield_now().await;
+            misbehave(&how);
+            Ok(())
+        })
+        .with_route(Route::get("/trap/{how}"), async |edge: Edge| {
+            misbehave(edge.parameter("how"));
+            Ok(edge::json(&()))
+        })
+}
+
+async fn spring(client: &Client, id: &str, how: &str) -> Result<u64, Error> {
+    Ok(client.object("trap", id).call("spring", &json!({"how": how})).await?.result)
+}
+
+#[track_caller]
+fn assert_blocked(result: Result<impl std::fmt::Debug, Error>) {
+    let error = result.unwrap_err();
+    assert!(error.problem().is_some_and(|it| it.code == "blocked" && !it.retryable), "{error}");
+}
+
+async fn start_times(cluster: &Cluster) -> Vec<f64> {
+    join_all(NYC.map(|name| cluster.metric(name, "process_start_time_seconds"))).await
+}
+
+/// The node of each crash, by a list that all the nodes have saved.
+async fn crashed_nodes(cluster: &Cluster) -> Vec<String> {
+    let list_of = |name| {
+        let saved = std::fs::read(cluster.dir().join(name).join("blocks.json")).ok()?;
+        serde_json::from_slice::<Value>(&saved).unwrap()["crashes"].as_object().cloned()
+    };
+    let crashes = until("the nodes agree on the crashes", async || {
+        let mut lists = Vec::from(NYC.map(list_of));
+        lists.dedup();
+        lists.pop().filter(|_| lists.is_empty())
+    });
+    let node_of = |crash: &Value| crash["node"].as_str().unwrap().to_owned();
+    crashes.await.unwrap_or_default().values().map(node_of).collect()
+}
+
+/// Waits until each node that has crashed has restarted by itself, and counts the crashes.
+async fn until_recovered(cluster: &Cluster, started: &[f64]) -> usize {
+    let crashed = crashed_nodes(cluster).await;
+    let expected = NYC.map(|name| crashed.iter().any(|it| it == name));
+    until("just the nodes that crashed have restarted", async || {
+        let now = start_times(cluster).await;
+        now.iter().zip(started).map(|(now, then)| now != then).eq(expected).then_some(())
+    })
+    .await;
+    cluster.until_healthy(&NYC).await;
+    crashed_nodes(cluster).await.len()
+}
+
+async fn blocks(cluster: &Cluster) -> Vec<Value> {
+    cluster.status().await["blocks"].as_array().unwrap().clone()
+}
+
+async fn until_kept(cluster: &Cluster, count: usize) {
+    until(&format!("{count} pieces of work are kept"), async || {
+        let listed = cluster.roost(&["failed", "list", "--json"]).await;
+        let listed = listed.has_succeeded().then(|| listed.json())?;
+        let is_blocked = |it: &Value| it["error"].as_str().unwrap().contains("is blocked");
+        let listed = listed.as_array().unwrap();
+        (listed.len() == count && listed.iter().all(is_blocked)).then_some(())
+    })
+    .await;
+}
+
+async fn until_survived(client: &Client, id: &str, count: u64) {
+    let has = async || (read::<u64>(client, "trap", id, "survived").await == count).then_some(());
+    until(&format!("{id} has run {count} times"), has).await;
+}
+
+async fn until_hanging(cluster: &Cluster) {
+    until("a handler hangs", async || std::fs::remove_file(cluster.dir().join(HANGING)).ok()).await;
+}
+
+#[tokio::test]
+async fn a_call_that_crashes_in_any_way_is_named_and_refused_while_all_else_serves() {
+    let cluster = founded_with("crashing").await;
+    let writers = Writers::start(&cluster, &NYC);
+    let client = cluster.roaming_client("nyc5-0");
+    for (site, how, fault) in [
+        (1, "overflow", "stack_overflow"),
+        (2, "abort", "abort"),
+        (3, "allocate", "abort"),
+        (4, "drop", "abort"),
+        (5, "segfault", "trap"),
+        (1, "exit", "exit"),
+        (2, "deadlock", "abort"),
+    ] {
+        let (id, started) = (format!("{how}@nyc{site}"), start_times(&cluster).await);
+        assert_eq!(spring(&client, &id, "").await.unwrap(), 1);
+        assert_blocked(spring(&client, &id, how).await);
+        for name in NYC {
+            assert_blocked(spring(&cluster.client(name), &id, how).await);
+        }
+        assert_eq!(spring(&client, &id, "").await.unwrap(), 2, "{how} changed nothing");
+        assert!((1..=2).contains(&until_recovered(&cluster, &started).await), "{how}");
+
+        let [block] = &blocks(&cluster).await[..] else { panic!("{how} has not just one block") };
+        let named = json!([block["handler"], block["id"], block["crash"]["fault"]]);
+        assert_eq!(named, json!(["trap.spring", id, fault]));
+        assert_eq!(cluster.metric("nyc3-0", r#"roost_blocks{cause="crash"}"#).await, 1.0);
+        cluster.roost(&["unblock", "trap.spring"]).await.ok();
+    }
+    writers.verify(&client).await;
+}
+
+#[tokio::test]
+async fn a_watch_and_a_route_that_crash_on_every_node_at_once_end_none_of_them() {
+    let cluster = founded_with("crashing").await;
+    let (started, clients) =
+        (start_times(&cluster).await, NYC.map(|it| cluster.roaming_client(it)));
+    let writers = Writers::start(&cluster, &NYC);
+    spring(&clients[0], "w@nyc1", "").await.unwrap();
+    let mut watches = clients
+        .each_ref()
+        .map(|it| it.object("trap", "w@nyc1").watch::<u64>("survived", &()).unwrap());
+    for watch in &mut watches {
+        assert_eq!(watch.next().await.unwrap().result, 1);
+    }
+    call(&clients[0], "trap", "w@nyc1", "arm", json!({"how": "overflow"})).await;
+    let get = async |client: &Client| client.request::<()>(Method::GET, "/trap/abort", &()).await;
+    join_all(clients.iter().map(get)).await.into_iter().for_each(assert_blocked);
+    until("both are blocked", async || (blocks(&cluster).await.len() == 2).then_some(())).await;
+    for client in &clients {
+        assert_blocked(client.object("trap", "w@nyc1").snapshot::<u64>("survived", &()).await);
+        client.request::<()>(Method::GET, "/trap/none", &()).await.unwrap();
+    }
+    until_recovered(&cluster, &started).await;
+    writers.verify(&clients[0]).await;
+
+    call(&clients[0], "trap", "w@nyc1", "arm", json!({"how": ""})).await;
+    spring(&clients[0], "w@nyc1", "").await.unwrap();
+    cluster.roost(&["unblock"]).await.ok();
+    for watch in &mut watches {
+        while watch.next().await.unwrap().result != 2 {}
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_its_shards_cannot_spare_serves_on_after_a_crash() {
+    let mut cluster = founded_with("crashing").await;
+    let (started, client) = (start_times(&cluster).await, cluster.client("nyc1-0"));
+    cluster.kill(&NYC[3..]).await;
+    for (id, how) in [("a@nyc1", "abort1"), ("a@nyc1", "abort2"), ("b@nyc1", "abort")] {
+        assert_blocked(
+            client.object("trap", id).snapshot::<()>("look", &json!({"how": how})).await,
+        );
+    }
+    let look =
+        async |id, how| client.object("trap", id).read::<()>("look", &json!({"how": how})).await;
+    assert_blocked(look("a@nyc1", "none").await);
+    look("b@nyc1", "none").await.unwrap();
+    assert_blocked(look("c@nyc1", "abort").await);
+    assert_blocked(look("d@nyc2", "none").await);
+    let has_put_it_off = async || cluster.log("nyc1-0").find("once its shards can do without it");
+    until("the node has put off its restart", has_put_it_off).await;
+    assert_eq!(spring(&client, "a@nyc1", "").await.unwrap(), 1);
+
+    NYC[3..].iter().for_each(|name| start(&mut cluster, name, "crashing"));
+    let has_restarted = async || (start_times(&cluster).await[0] != started[0]).then_some(());
+    until("the node has restarted", has_restarted).await;
+}
+
+#[tokio::test]
+async fn work_that_crashes_is_kept_until_a_fixed_build_runs_it_once() {
+    let mut cluster = founded_with("crashing").await;
+    let (started, client) = (start_times(&cluster).await, cluster.roaming_client("nyc5-0"));
+    let work = ["timer@nyc1", "message@nyc1", "effect@nyc1", "callback@nyc2", "timer@nyc2"];
+    for id in work {
+        let by = id.split('@').next();
+        call(&client, "trap", id, "later", json!({"by": by, "how": "overflow"})).await;
+    }
+    until_kept(&cluster, work.len()).await;
+    assert!(until_recovered(&cluster, &started).await <= 2 * work.len());
+    client.object("trap", "timer@nyc2").delete().await.unwrap();
+
+    let crashes = crashed_nodes(&cluster).await;
+    restart_with(&mut cluster, "crashing").await;
+    until_kept(&cluster, work.len() - 1).await;
+    assert_eq!(crashed_nodes(&cluster).await, crashes, "the blocks outlast every node");
+    let status = cluster.roost(&["status"]).await.ok();
+    let line = r#"one call of effect(spring) on "effect@nyc1" (tenant default) is blocked, since it overflowed"#;
+    assert!(status.contains(line), "{status}");
+
+    // A build is known by the hash of its file. Another process writes it, so that no child of this
+    // one can hold it open.
+    let fixed = cluster.dir().join("fixed");
+    let mut copy = std::process::Command::new("sh");
+    copy.args(["-c", r#"cp "$0" "$1" && echo >> "$1""#]).arg(std::env::current_exe().unwrap());
+    assert!(copy.arg(&fixed).status().unwrap().success());
+    for name in NYC {
+        cluster.end(&[name], Signal::TERM).await;
+        start_from(&fixed, &mut cluster, name, "sound");
+        cluster.until_healthy(&NYC).await;
+    }
+    until_kept(&cluster, 0).await;
+    for id in ["timer@nyc1", "receiver@nyc2", "effect@nyc1", "callback@nyc2"] {
+        until_survived(&client, id, 1).await;
+    }
+    until_survived(&client, "timer@nyc2", 0).await;
+    assert!(blocks(&cluster).await.is_empty());
+}
+
+#[tokio::test]
+async fn a_signal_from_outside_ends_the_node_and_blames_no_call() {
+    let mut cluster = founded_with("crashing").await;
+    for signal in [Signal::KILL, Signal::ABORT, Signal::SEGV] {
+        let client = cluster.strict_client("nyc1-0");
+        let end_node = async {
+            until_hanging(&cluster).await;
+            cluster.end(&["nyc1-0"], signal).await;
+        };
+        tokio::join!(client.request::<()>(Method::GET, "/trap/hang", &()), end_node).0.unwrap_err();
+        start(&mut cluster, "nyc1-0", "crashing");
+        cluster.until_healthy(&NYC).await;
+        assert!(crashed_nodes(&cluster).await.is_empty(), "{signal:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_operators_block_frees_objects_that_hang_and_reaches_a_node_that_was_down() {
+    let mut cluster = founded_with("crashing").await;
+    let client = cluster.client("nyc1-0");
+    for id in ["a@nyc1", "b@nyc2"] {
+        call(&client, "trap", id, "later", json!({"by": "timer", "how": "hang"})).await;
+        until_hanging(&cluster).await;
+    }
+    let (other, args) = (client.object("trap", "other@nyc1"), json!({"how": ""}));
+    cluster.kill(&["nyc5-0"]).await;
+    cluster.roost(&["block", "trap.spring", "--id", "a@nyc1"]).await.ok();
+    until_survived(&client, "a@nyc1", 0).await;
+    assert_eq!(other.call_once::<u64>("first", "spring", &args).await.unwrap().result, 1);
+
+    assert!(cluster.roost(&["block", "trap.spring()"]).await.remarks().contains("nyc5-0"));
+    cluster.roost(&["block", "GET /trap/{how}"]).await.ok();
+    client.object("trap", "b@nyc2").delete().await.unwrap();
+    assert_eq!(other.call_once::<u64>("first", "spring", &args).await.unwrap().result, 1);
+    assert_blocked(other.call_once::<u64>("second", "spring", &args).await);
+    start(&mut cluster, "nyc5-0", "crashing");
+    cluster.until_healthy(&NYC).await;
+    assert_blocked(cluster.client("nyc5-0").request::<()>(Method::GET, "/trap/none", &()).await);
+    assert_eq!(cluster.metric("nyc5-0", r#"roost_blocks{cause="operator"}"#).await, 2.0);
+    until_kept(&cluster, 1).await;
+
+    for (command, error) in [
+        (&["block", "trap.sprung"][..], "no node's build has"),
+        (&["block", "roost_ledger.append"], "no node's build has"),
+        (&["block", "trap.spring", "--id", ""], "an id has"),
+        (&["block", "trap.spring", "--tenant", "nobody"], "no tenant"),
+        (&["unblock", "trap.look"], "not blocked"),
+        (&["unblock", "trap.spring", "--id", "a@nyc1"], "all of trap.spring is blocked"),
+    ] {
+        assert!(cluster.roost(command).await.error().contains(error), "{command:?}");
+    }
+    std::fs::write(cluster.dir().join(CURED), "").unwrap();
+    cluster.roost(&["unblock", "trap.spring"]).await.ok();
+    until_survived(&client, "a@nyc1", 1).await;
+    assert_eq!(other.call_once::<u64>("second", "spring", &args).await.unwrap().result, 2);
+    assert_eq!(blocks(&cluster).await.len(), 1);
+
+    let mut watch = other.watch::<u64>("survived", &()).unwrap();
+    assert_eq!(watch.next().await.unwrap().result, 2);
+    cluster.roost(&["block", "trap.survived"]).await.ok();
+    assert_eq!(spring(&client, "other@nyc1", "").await.unwrap(), 3);
+    let mut status = watch.status();
+    let unblock_once_stalled = async {
+        status.wait_for(|it| *it == WatchStatus::Stalled).await.unwrap();
+        cluster.roost(&["unblock", "trap.survived"]).await.ok();
+    };
+    let resumed = async { tokio::join!(watch.next(), unblock_once_stalled).0.unwrap().result };
+    assert_eq!(tokio::time::timeout(DEADLINE, resumed).await, Ok(3));
+}

@@ -1,0 +1,51 @@
+//! Keeps a running node's [blocks](crate::blocks) saved and told, and answers `roost block`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use roost_sdk::runtime::Classes;
+
+use crate::Handle;
+use crate::inbox::Event;
+
+const RETRY_SAVE_AFTER: Duration = Duration::from_secs(10);
+
+/// After each change, wakes the links so that they tell it, and saves it.
+pub(super) async fn follow_changes(node: Handle) {
+    let mut states = node.shared().blocks.changes();
+    if node.shared().blocks.revision() > 0 {
+        states.mark_changed();
+    }
+    let mut unsaved = states.clone();
+    let tell = async {
+        while states.changed().await.is_ok() {
+            node.shared().inbox.push(Event::Wake);
+        }
+    };
+    let keep = async {
+        while unsaved.changed().await.is_ok() {
+            while let Err(why) = save(&node).await {
+                tracing::warn!(%why, "cannot save the blocks");
+                tokio::time::sleep(RETRY_SAVE_AFTER).await;
+            }
+        }
+    };
+    tokio::join!(tell, keep);
+}
+
+pub(super) async fn save(node: &Handle) -> Result<()> {
+    node.with_files(|node| node.shared().blocks.save(node.folder())).await
+}
+
+/// Whether the tenant's app has a handler by that name. Roost's own classes cannot be blocked.
+pub(super) fn has_handler(node: &Handle, name: &str) -> bool {
+    let (app, manifest) = (node.app(), &node.shared().build.description.manifest);
+    let is_method = |(class, method): (&str, &str)| {
+        manifest.classes.contains_key(class)
+            && app.class(class).is_some_and(|class| class.method(method).is_some())
+    };
+    let effect = name.strip_prefix("effect(").and_then(|rest| rest.strip_suffix(')'));
+    name.rsplit_once('.').is_some_and(is_method)
+        || effect.is_some_and(|effect| app.has_effect(effect))
+        || manifest.routes.contains(name)
+}

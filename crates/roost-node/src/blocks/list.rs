@@ -1,0 +1,231 @@
+//! The cluster's record of what must not run: operators' orders, and the crashes that nodes have had.
+//!
+//! It is not in the ledger, since a crash must be told at once, and by a node that may lead the
+//! ledger's shard. Entries and the ids of lifted entries are only added, so two lists merge without
+//! conflict, and may come from any peer, late or twice.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use anyhow::{Result, ensure};
+use roost_core::time::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use super::Scope;
+
+const MAX_ORDERS: usize = 256;
+/// Past this the oldest are forgotten, which are mostly those of builds that no longer run.
+const MAX_CRASHES: usize = 256;
+/// Crashes with this many different arguments block the handler on that object.
+const CALLS_TO_BLOCK_OBJECT: usize = 2;
+/// Crashes on this many objects block the handler for their tenant.
+const OBJECTS_TO_BLOCK_HANDLER: usize = 3;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BlockList {
+    /// Each entry has an id of its own, so a scope that was unblocked can be blocked again.
+    orders: BTreeMap<u64, Scope>,
+    crashes: BTreeMap<u64, Crash>,
+    lifted: BTreeSet<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Crash {
+    /// Exactly the work that the thread was running.
+    pub culprit: Scope,
+    pub fault: Fault,
+    pub node: String,
+    /// The crash blocks nothing on nodes that run another build, so a deploy ends its block.
+    pub build: String,
+    pub at: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fault {
+    StackOverflow,
+    /// A call of `abort`, a failed allocation, or a panic that cannot unwind.
+    Abort,
+    /// A bad address or instruction.
+    Trap,
+    Exit,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Block {
+    #[serde(flatten)]
+    pub scope: Scope,
+    /// The latest one behind this block. `None` if an operator ordered it.
+    pub crash: Option<Crash>,
+}
+
+impl BlockList {
+    /// Adds an operator's block, unless it is there already.
+    pub fn order(&mut self, scope: Scope) -> Result<()> {
+        if !self.orders.values().any(|it| *it == scope) {
+            ensure!(
+                self.orders.len() < MAX_ORDERS,
+                "there are {MAX_ORDERS} blocks already; unblock some, and block the whole method"
+            );
+            self.orders.insert(crate::random::random() as u64, scope);
+        }
+        Ok(())
+    }
+
+    /// Ends the orders and forgives the crashes that `is_chosen` picks.
+    pub fn lift(&mut self, is_chosen: impl Fn(&Scope) -> bool) {
+        let culprits = self.crashes.iter().map(|(id, crash)| (id, &crash.culprit));
+        let chosen = self.orders.iter().chain(culprits).filter(|(_, scope)| is_chosen(scope));
+        self.lifted.extend(chosen.map(|(id, _)| id));
+        self.prune();
+    }
+
+    pub(crate) fn of_crashes(crashes: impl IntoIterator<Item = (u64, Crash)>) -> Self {
+        Self { crashes: crashes.into_iter().collect(), ..Self::default() }
+    }
+
+    pub(crate) fn crashes(&self) -> impl Iterator<Item = &Crash> {
+        self.crashes.values()
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.orders.extend(other.orders);
+        self.crashes.extend(other.crashes);
+        self.lifted.extend(other.lifted);
+        self.prune();
+    }
+
+    fn prune(&mut self) {
+        self.orders.retain(|id, _| !self.lifted.contains(id));
+        self.crashes.retain(|id, _| !self.lifted.contains(id));
+        let by_age = BTreeSet::from_iter(self.crashes.iter().map(|(&id, crash)| (crash.at, id)));
+        for (_, id) in by_age.iter().rev().skip(MAX_CRASHES) {
+            self.crashes.remove(id);
+        }
+    }
+
+    /// What a node that runs `build` refuses. No block is within another.
+    pub fn in_force(&self, build: &str) -> Vec<Block> {
+        let mut crashes = Vec::from_iter(self.crashes().filter(|crash| crash.build == build));
+        crashes.sort_by_key(|crash| crash.at);
+        let object_of = |call: &Scope| Scope { arguments: None, ..call.clone() };
+        let calls = BTreeSet::from_iter(crashes.iter().map(|crash| crash.culprit.clone()));
+        let objects = BTreeSet::from_iter(calls.iter().map(object_of));
+        let count = |all: &BTreeSet<_>, of: &Scope| all.iter().filter(|it| of.contains(it)).count();
+        let widened = |call: &Scope| {
+            let (object, handler) = (object_of(call), Scope { id: None, ..object_of(call) });
+            if count(&objects, &handler) >= OBJECTS_TO_BLOCK_HANDLER {
+                handler
+            } else if count(&calls, &object) >= CALLS_TO_BLOCK_OBJECT {
+                object
+            } else {
+                call.clone()
+            }
+        };
+        let automatic = crashes.iter().map(|&crash| (widened(&crash.culprit), Some(crash)));
+        let ordered = self.orders.values().map(|scope| (scope.clone(), None));
+        let all = BTreeMap::from_iter(automatic.chain(ordered));
+        all.iter()
+            .filter(|&(scope, _)| !all.keys().any(|wider| wider != scope && wider.contains(scope)))
+            .map(|(scope, crash)| Block { scope: scope.clone(), crash: crash.cloned() })
+            .collect()
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::StackOverflow => "overflowed its stack",
+            Self::Abort => "aborted",
+            Self::Trap => "used a bad address or instruction",
+            Self::Exit => "called exit",
+        })
+    }
+}
+
+impl fmt::Display for Block {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.crash {
+            Some(Crash { fault, node, .. }) => {
+                write!(f, "{} is blocked, since it {fault} on {node}", self.scope)
+            }
+            None => write!(f, "{} is blocked by an operator", self.scope),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn whole() -> Scope {
+        Scope { handler: "tree.depth".into(), tenant: None, id: None, arguments: None }
+    }
+
+    fn crash(number: u64, tenant: &str, id: &str, arguments: u64) -> BlockList {
+        let (tenant, id) = (Some(tenant.into()), Some(id.into()));
+        let culprit = Scope { tenant, id, arguments: Some(arguments), ..whole() };
+        let (node, build, at) = ("n".into(), "bad".into(), Timestamp(number));
+        BlockList::of_crashes([(number, Crash { culprit, fault: Fault::Abort, node, build, at })])
+    }
+
+    fn blocked(list: &BlockList, build: &str) -> Vec<String> {
+        list.in_force(build).iter().map(|block| block.scope.to_string()).collect()
+    }
+
+    #[test]
+    fn a_block_widens_only_as_other_calls_and_objects_of_its_tenant_crash() {
+        let mut list = crash(1, "t", "a", 1);
+        list.merge(crash(2, "t", "a", 1));
+        assert_eq!(blocked(&list, "bad"), [r#"one call of tree.depth on "a" (tenant t)"#]);
+        list.merge(crash(3, "t", "a", 2));
+        assert_eq!(blocked(&list, "bad"), [r#"tree.depth on "a" (tenant t)"#]);
+        list.merge(crash(4, "t", "b", 1));
+        list.merge(crash(5, "u", "c", 1));
+        assert_eq!(blocked(&list, "bad").len(), 3);
+        list.merge(crash(6, "t", "c", 1));
+        let of_other_tenant = r#"one call of tree.depth on "c" (tenant u)"#;
+        assert_eq!(blocked(&list, "bad"), ["tree.depth (tenant t)", of_other_tenant]);
+    }
+
+    #[test]
+    fn another_build_ends_the_block_of_a_crash_and_not_an_operators() {
+        let mut list = crash(1, "t", "a", 1);
+        assert!(blocked(&list, "fixed").is_empty());
+        list.order(whole()).unwrap();
+        assert_eq!([blocked(&list, "fixed"), blocked(&list, "bad")], [["tree.depth"]; 2]);
+    }
+
+    #[test]
+    fn a_stale_list_neither_brings_a_block_back_nor_lifts_a_later_one() {
+        let mut list = crash(1, "t", "a", 1);
+        list.order(whole()).unwrap();
+        let while_blocked = list.clone();
+        list.lift(|scope| whole().contains(scope));
+        list.merge(while_blocked);
+        assert!(blocked(&list, "bad").is_empty());
+
+        let while_lifted = list.clone();
+        list.order(whole()).unwrap();
+        list.merge(while_lifted);
+        assert_eq!(blocked(&list, "bad"), ["tree.depth"]);
+    }
+
+    #[test]
+    fn full_lists_keep_the_newest_crashes_in_whatever_order_they_heard() {
+        let (mut east, mut west) = (BlockList::default(), BlockList::default());
+        let crashes = (0..MAX_CRASHES as u64 + 9).map(|number| crash(number, "t", "a", 1));
+        crashes.clone().for_each(|it| east.merge(it));
+        crashes.rev().for_each(|it| west.merge(it));
+        assert_eq!(east, west);
+        assert_eq!(east.crashes().map(|crash| crash.at).min(), Some(Timestamp(9)));
+    }
+
+    #[test]
+    fn an_order_past_the_limit_is_refused() {
+        let mut list = BlockList::default();
+        let mut order = |id: usize| list.order(Scope { id: Some(id.to_string()), ..whole() });
+        (0..MAX_ORDERS).chain([0]).try_for_each(&mut order).unwrap();
+        assert!(order(MAX_ORDERS).is_err());
+    }
+}
