@@ -19,9 +19,14 @@ in the export, so it has no receipt when the restored hall replies. And a hall t
 **A deleted checkout** has no state to ask, so at first it still went by the version, and was refunded. Now an order that begins to pay notes the receipt in itself, as `pays_since`. Every later step
 follows one of its own effects. Those are rows of its id, so they can come from a file only by an import of that id, which changes the receipt. The field is set only after `finish-upgrade`.
 
-**What stays open.** A deleted order whose import comes before the hall's answer still goes by the version, for the reasons above. It ends unsold, with no charge made.
-To mend that, the runtime would have to mark the work that came in by an import, and all that follows from it.
+**A deleted order whose import came before the hall's answer** still went by the version, and we guessed that only the runtime could mend that, by marking imported work. It takes two stored facts instead.
+The order notes the receipt as it *starts*. And the hall notes the life in which it gave each lock, and sells on no other, which catches the deleted order that no file has.
+A model's trial of the hall's half alone failed, since restored orders charged anew.
+
+The life is in a table of its own. In the lock it would have made release 0.2 wait, and lowered the most seats that one order can lock. A lock that lapses leaves its row there.
+The order trusts its note only if the hall's answer has a label, which shows that the hall is of this release. So until `finish-upgrade` the old rule stands.
+The price is that an order whose `sell` was on its way at the export is now refunded, where it used to sell.
 
 **Cost.** Three reads of rows, in a step that sees a jump. One read more in the first turn of an id, in a cluster that has had an import. Neither was measured.
 
-**Tests.** `stories/live_imports.rs`, with `known_bug_so_is_one_that_is_deleted_before_its_hall_answers` for what stays.
+**Tests.** `stories/live_imports.rs`.

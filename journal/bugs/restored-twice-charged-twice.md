@@ -1,6 +1,7 @@
 # A repeated checkout is charged twice if the file lacks its hall's life
 
-**Open.** It is what remains of [K12](k12-charged-twice.md), and d031bd6 does the same.
+**Fixed by [audits](../payment-audits.md), if the payment server can list its charges.** The rest of this file is about one that cannot, and about charges with no label.
+It is what remains of [K12](k12-charged-twice.md), and d031bd6 does the same.
 
 **Trigger.** An order is charged, its cluster is lost, and it is sent again to one that is restored from a file that does not know the life that the hall paid in. That is so if:
 
@@ -36,5 +37,4 @@ It failed in plain use, with no restore: a hall was deleted and made again, and 
 A count of the id's halls could replace it, but must outlive every delete and be exported, and the cluster would have to know its predecessors for ids that no file has. That was not built.
 
 **Tests.** In `stories/repeated_effects.rs`: `a_checkout_is_paid_for_once_if_the_file_was_taken_before_a_restored_halls_first_write` and
-`a_repeated_checkout_is_paid_for_once_in_a_hall_of_an_earlier_release`. For what stays, `known_bug_a_checkout_is_paid_for_once_if_one_file_is_restored_twice` and
-`known_bug_a_repeated_checkout_is_paid_for_once_if_its_hall_was_made_after_the_export`.
+`a_repeated_checkout_is_paid_for_once_in_a_hall_of_an_earlier_release`. For what stays, `known_bug_so_it_is_though_the_payment_server_cannot_list_its_charges`.

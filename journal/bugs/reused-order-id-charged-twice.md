@@ -26,4 +26,4 @@ with ordinary purchases. It is now of the id and the seats together. A seat sell
 **Cost.** Each order in a restored hall makes three refund requests for each restore, nine at most, one after another, before it pays. The hall keeps a row for each id and set of seats. Not measured.
 
 **Tests.** In `stories/repeated_effects.rs`: `a_repeated_checkout_is_paid_for_once_though_its_id_was_used_again_after_the_export`,
-`a_repeated_checkout_is_paid_for_once_however_many_other_seats_its_id_has_bought` and `known_bug_a_repeated_checkout_is_paid_for_once_however_often_its_id_was_used`.
+`a_repeated_checkout_is_paid_for_once_however_many_other_seats_its_id_has_bought` and `a_repeated_checkout_is_paid_for_once_however_often_its_id_was_used`, which [audits](../payment-audits.md) have since made true of a payment server that can list its charges.

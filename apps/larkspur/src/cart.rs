@@ -11,6 +11,8 @@ use crate::seatmap::Seats;
 pub struct Cart {
     items: Table<String, u64>,
     tickets: List<Tickets>,
+    /// The reference of each order whose tickets it has.
+    orders: Table<String, ()>,
 }
 
 /// Seats that were paid for. The seat map has the lasting record.
@@ -18,6 +20,16 @@ pub struct Cart {
 pub struct Tickets {
     pub sale: String,
     pub seats: Seats,
+}
+
+/// Tickets on their way from a checkout.
+#[data]
+pub struct Delivery {
+    pub sale: String,
+    pub seats: Seats,
+    /// The order's reference. There is none until the upgrade to 0.3 is finished.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub order: Option<String>,
 }
 
 #[derive(Debug, thiserror::Error, Refusal)]
@@ -58,8 +70,16 @@ impl Cart {
         self.tickets.iter_from(0).collect()
     }
 
+    /// Takes each order's tickets once, even if its checkout was deleted and cannot tell a repeat.
     #[roost(internal)]
-    pub fn purchased(&mut self, tickets: Tickets) {
-        self.tickets.push(&tickets);
+    pub fn purchased(&mut self, tickets: Delivery) {
+        let Delivery { sale, seats, order } = tickets;
+        if let Some(order) = order {
+            if self.orders.contains(&order) {
+                return;
+            }
+            self.orders.insert(&order, &());
+        }
+        self.tickets.push(&Tickets { sale, seats });
     }
 }

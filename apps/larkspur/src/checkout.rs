@@ -9,6 +9,7 @@
 //!
 //! An order that comes from a backup refunds, and sells on no approval that it has yet to act on. The
 //! old cluster may have refunded the charge, and the payment server would still replay its answer.
+//! Each step is taken once, so an answer that comes again changes nothing.
 //!
 //! The card travels with the order only as far as the charge, and is never part of the state.
 
@@ -17,10 +18,11 @@ use std::time::Duration;
 use roost_sdk::limits::{RESTORE_GAP, is_valid_id};
 use roost_sdk::{Caller, Cell, Class, Outcome, Refusal, State, Turn, class, data, owner_of};
 
-use crate::cart::{Cart, Tickets};
+use crate::audit::audit_order;
+use crate::cart::{Cart, Delivery};
 use crate::payments::{Charge, Refund, Verdict};
 use crate::queue::{Place, Queue};
-use crate::seatmap::{Payment, SeatMap, Seats, fits_one_lock};
+use crate::seatmap::{Payment, SeatMap, Seats, fits_one_lock, label};
 
 pub const SEAT_PRICE_CENTS: u64 = 4_500;
 const MAX_PAYMENT_TIME: Duration = Duration::from_mins(2);
@@ -57,9 +59,13 @@ struct Order {
     /// What it has yet to refund, since a cluster from before a restore may have charged it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     lost: Vec<String>,
-    /// The file that its id had been restored from when it began to pay, or zero for none.
+    /// The file that its id had been restored from when it started, or zero for none. Until the
+    /// upgrade to 0.3 is finished, it is noted only as the order begins to pay.
+    #[serde(default, skip_serializing_if = "Option::is_none", rename = "pays_since")]
+    restored_from: Option<u64>,
+    /// What an audit finds its charge by.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pays_since: Option<u64>,
+    label: Option<String>,
 }
 
 /// How far an order has got. `sold`, `failed` and `refunded` are final.
@@ -80,6 +86,26 @@ pub enum Stage {
     Refunded {
         reason: Reason,
     },
+}
+
+/// The stages in the order in which they come.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Step {
+    Reserving,
+    Paying,
+    Refunding,
+    Ended,
+}
+
+impl Stage {
+    fn step(&self) -> Step {
+        match self {
+            Self::Reserving => Step::Reserving,
+            Self::Paying => Step::Paying,
+            Self::Refunding { .. } => Step::Refunding,
+            Self::Sold | Self::Failed { .. } | Self::Refunded { .. } => Step::Ended,
+        }
+    }
 }
 
 #[data]
@@ -158,7 +184,8 @@ impl Checkout {
             pay_within,
             payment: None,
             lost: Vec::new(),
-            pays_since: None,
+            restored_from: turn.is_upgraded_to_0_3().then(|| file_of(turn)),
+            label: None,
         };
         self.order.set(&order.clone().without_card());
         self.stage.set(&Some(Stage::Reserving));
@@ -179,10 +206,7 @@ impl Checkout {
     /// Removes the card that release 0.1.0 kept with an order that has ended.
     pub fn forget_card(&mut self) {
         let order = self.order.get();
-        let has_ended = matches!(
-            self.stage.get(),
-            Some(Stage::Sold | Stage::Failed { .. } | Stage::Refunded { .. })
-        );
+        let has_ended = self.stage.get().is_some_and(|stage| stage.step() == Step::Ended);
         if has_ended && order.card.is_some() {
             self.order.set(&order.without_card());
         }
@@ -190,6 +214,16 @@ impl Checkout {
 
     #[roost(internal)]
     fn on_place(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<Option<Place>>) {
+        if self.is_past(&order, Step::Reserving) {
+            return;
+        }
+        // Every version in a restored cluster is this high, and the old one may have had this order.
+        if order.card.is_some() && turn.version() >= RESTORE_GAP && turn.is_upgraded_to_0_3() {
+            audit_order(
+                turn,
+                &label::of_order(turn.tenant(), &order.sale, turn.id(), &order.seats),
+            );
+        }
         let Ok(Some(Place { admitted: true, .. } | Place { admitting: true, .. })) = outcome else {
             return self.give_up(turn, order, Reason::NotAdmitted);
         };
@@ -210,6 +244,9 @@ impl Checkout {
 
     #[roost(internal)]
     fn on_locked(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<()>) {
+        if self.is_past(&order, Step::Reserving) {
+            return;
+        }
         match outcome {
             Ok(()) => self.pay(turn, order, Stage::Reserving),
             Err(_) => self.give_up(turn, order, Reason::NotHeld),
@@ -218,9 +255,15 @@ impl Checkout {
 
     #[roost(internal)]
     fn on_locked_to_pay(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<Payment>) {
+        if self.is_past(&order, Step::Reserving) {
+            return;
+        }
         match outcome {
-            Ok(Payment { reference, lost }) => {
-                self.pay(turn, Order { payment: Some(reference), lost, ..order }, Stage::Reserving)
+            Ok(Payment { reference, lost, label }) => {
+                // A hall that gives no label may be of release 0.2, and not know a restored lock.
+                let restored_from = order.restored_from.filter(|_| label.is_some());
+                let order = Order { payment: Some(reference), lost, label, restored_from, ..order };
+                self.pay(turn, order, Stage::Reserving);
             }
             Err(_) => self.give_up(turn, order, Reason::NotHeld),
         }
@@ -228,6 +271,9 @@ impl Checkout {
 
     #[roost(internal)]
     fn on_cleared(&mut self, turn: &mut Turn<Self>, mut order: Order, outcome: Outcome<()>) {
+        if self.is_past(&order, Step::Paying) {
+            return;
+        }
         if outcome.is_err() {
             order.unlock(turn);
             return self.refund(turn, &order.without_card(), Reason::PaymentUnanswered);
@@ -244,11 +290,17 @@ impl Checkout {
         reason: Reason,
         outcome: Outcome<Vec<String>>,
     ) {
+        if self.is_past(&order, Step::Reserving) {
+            return;
+        }
         self.end_unpaid(turn, Order { lost: outcome.unwrap_or_default(), ..order }, reason);
     }
 
     #[roost(internal)]
     fn on_charged(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<Verdict>) {
+        if self.is_past(&order, Step::Paying) {
+            return;
+        }
         let order = order.without_card();
         match outcome {
             Ok(Verdict::Approved) if self.is_restored(turn, &order, Stage::Paying) => {
@@ -270,16 +322,22 @@ impl Checkout {
 
     #[roost(internal)]
     fn on_sold(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<()>) {
+        if self.is_past(&order, Step::Paying) {
+            return;
+        }
         let order = order.without_card();
         if outcome.is_err() {
+            // A lock from before a restore sells nothing, but it still keeps the seats.
+            order.unlock(turn);
             return match order.had_card {
                 true => self.refund(turn, &order, Reason::PaidTooLate),
                 false => self.enter(&order, Stage::Failed { reason: Reason::NotHeld }),
             };
         }
         self.enter(&order, Stage::Sold);
-        if let Order { cart: Some(cart), sale, seats, .. } = order {
-            turn.send(&cart, Cart::CALL.purchased(Tickets { sale, seats }));
+        if let Order { cart: Some(cart), sale, seats, reference, .. } = order {
+            let order = turn.is_upgraded_to_0_3().then_some(reference);
+            turn.send(&cart, Cart::CALL.purchased(Delivery { sale, seats, order }));
         }
     }
 
@@ -309,12 +367,13 @@ impl Checkout {
             order.unlock(turn);
             return self.refund(turn, &order.without_card(), Reason::NotHeld);
         }
-        order.pays_since = Some(turn.restored_from().unwrap_or(0));
+        order.restored_from = Some(file_of(turn));
         if let Some(reference) = order.lost.last().cloned() {
             turn.run_then(Refund { reference }, Self::CALL.on_cleared(order.clone()));
         } else {
             let amount_cents = SEAT_PRICE_CENTS * order.seats.len() as u64;
-            let charge = Charge { reference: order.charged_as().clone(), card, amount_cents };
+            let (reference, label) = (order.charged_as().clone(), order.label.clone());
+            let charge = Charge { reference, card, amount_cents, label };
             turn.run_then(charge, Self::CALL.on_charged(order.clone().without_card()));
         }
         self.enter(&order, Stage::Paying);
@@ -348,14 +407,16 @@ impl Checkout {
         self.enter(order, Stage::Refunding { reason });
     }
 
-    /// Whether this step, which belongs to `stage`, may come from a backup. Every import raises the
-    /// version so far, so the state must show that the order has been here all along. The receipt
-    /// alone cannot: a restored hall may answer an order that has ended, or that the file lacks.
+    /// Whether this step, which belongs to `stage`, may come from a backup.
+    ///
+    /// A deleted order that only waits for an answer is in no file, and so sees no restore. Its lock
+    /// is then from an earlier life of the hall, which sells nothing on it.
     fn is_restored(&self, turn: &Turn<Self>, order: &Order, stage: Stage) -> bool {
-        // From then on its steps follow its own effects, which only an import of this id brings back.
-        if order.pays_since.is_some_and(|file| file == turn.restored_from().unwrap_or(0)) {
-            return false;
+        if let Some(file) = order.restored_from {
+            return file != file_of(turn);
         }
+        // An order of release 0.2 cannot count on its hall. It takes any jump of its version for a
+        // restore, unless the state shows that it has been here all along.
         let has_stayed = || {
             self.order.get().reference == order.reference
                 && self.stage.get() == Some(stage)
@@ -364,13 +425,26 @@ impl Checkout {
         turn.version() >= order.version + RESTORE_GAP && !has_stayed()
     }
 
-    /// An order that has been deleted has no status.
+    /// False for an order that has been deleted, since that has no status.
+    fn is_past(&self, order: &Order, step: Step) -> bool {
+        self.stage.get().is_some_and(|stage| stage.step() > step) && self.holds(order)
+    }
+
+    fn holds(&self, order: &Order) -> bool {
+        self.order.get().reference == order.reference
+    }
+
+    /// An order never leaves a final stage.
     fn enter(&mut self, order: &Order, stage: Stage) {
-        if self.order.get().reference == order.reference {
+        if self.holds(order) && !self.is_past(order, Step::Refunding) {
             self.stage.set(&Some(stage));
             self.forget_card();
         }
     }
+}
+
+fn file_of(turn: &Turn<Checkout>) -> u64 {
+    turn.restored_from().unwrap_or(0)
 }
 
 impl Order {

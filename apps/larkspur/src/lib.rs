@@ -13,7 +13,7 @@ mod shop;
 use roost_sdk::App;
 
 use crate::payments::PaymentServer;
-pub use crate::seatmap::queue;
+pub use crate::seatmap::{audit, ledger, queue};
 
 /// The shop, charging cards at the server that `LARKSPUR_PAYMENT_URL` names.
 pub fn app() -> App {
@@ -24,6 +24,8 @@ pub fn app() -> App {
         .with_class::<cart::Cart>()
         .with_class::<chat::Chat>()
         .with_class::<checkout::Checkout>()
+        .with_class::<ledger::PaymentLedger>()
+        .with_class::<audit::PaymentAudit>()
         .with_class::<register::Register>()
         .with_class::<log::Log>();
     let takes_cards = payments.is_set();

@@ -8,17 +8,22 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use http_body_util::{BodyExt, Limited};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::TokioExecutor;
 use roost_dns::HttpDialer;
 use roost_sdk::http::header::CONTENT_TYPE;
+use roost_sdk::http::request::Builder;
 use roost_sdk::http::{Request, StatusCode};
 use roost_sdk::{App, Effect, EffectError, data, serde_json};
 
 /// The environment variable that holds the payment server's base URL.
 pub const URL_SETTING: &str = "LARKSPUR_PAYMENT_URL";
 const TIMEOUT: Duration = Duration::from_secs(3);
+/// One turn handles a page, and may refund all of it.
+const PAGE_CHARGES: usize = 1_000;
+const PAGE_BYTES: usize = 3 << 20;
 
 /// `POST /charges`, answered with 200 or, for a declined card, 402.
 #[data]
@@ -26,6 +31,9 @@ pub struct Charge {
     pub reference: String,
     pub card: String,
     pub amount_cents: u64,
+    /// Sent as the header `Charge-Label`, which a server that lists no charges will ignore.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub label: Option<String>,
 }
 
 #[data]
@@ -54,6 +62,38 @@ impl Effect for Refund {
     type Output = ();
 }
 
+/// `GET /charges`, answered with a page of those that were approved.
+#[data]
+pub struct ListCharges {
+    pub label_prefix: String,
+    pub since_ms: u64,
+    /// The `next` of the page before.
+    pub after: Option<String>,
+}
+
+#[data]
+pub enum ChargePage {
+    Listed {
+        charges: Vec<ListedCharge>,
+        next: Option<String>,
+    },
+    /// What the server answered in place of a page. Asking again would not help.
+    Unsupported(String),
+}
+
+#[data]
+pub struct ListedCharge {
+    pub reference: String,
+    pub label: Option<String>,
+}
+
+impl Effect for ListCharges {
+    const NAME: &'static str = "list_charges";
+    /// The audit asks again, at its own pace.
+    const MAX_ATTEMPTS: u32 = 1;
+    type Output = ChargePage;
+}
+
 pub(crate) struct PaymentServer {
     url: Option<String>,
     /// Made on first use, so that a node that takes no payments keeps no root certificates.
@@ -71,30 +111,69 @@ impl PaymentServer {
     }
 
     pub fn with_effects(self, app: App) -> App {
-        let for_charges = Arc::new(self);
-        let for_refunds = Arc::clone(&for_charges);
+        let [for_charges, for_refunds, for_lists] = std::array::repeat(Arc::new(self));
         app.with_effect(move |key, charge| Arc::clone(&for_charges).charge(key, charge))
             .with_effect(move |key, refund| Arc::clone(&for_refunds).refund(key, refund))
+            .with_effect(move |_, query| Arc::clone(&for_lists).list(query))
     }
 
-    async fn charge(self: Arc<Self>, key: String, charge: Charge) -> Result<Verdict, EffectError> {
-        match self.post("charges", &key, serde_json::to_string(&charge)?).await? {
+    async fn charge(
+        self: Arc<Self>,
+        key: String,
+        mut charge: Charge,
+    ) -> Result<Verdict, EffectError> {
+        let mut request = Request::post(self.url("charges")?);
+        if let Some(label) = charge.label.take() {
+            request = request.header("charge-label", label);
+        }
+        match self.post(request, &key, serde_json::to_string(&charge)?).await? {
             StatusCode::PAYMENT_REQUIRED => Ok(Verdict::Declined),
             status => expect_ok(status).map(|()| Verdict::Approved),
         }
     }
 
     async fn refund(self: Arc<Self>, key: String, refund: Refund) -> Result<(), EffectError> {
-        expect_ok(self.post("refunds", &key, serde_json::to_string(&refund)?).await?)
+        let request = Request::post(self.url("refunds")?);
+        expect_ok(self.post(request, &key, serde_json::to_string(&refund)?).await?)
     }
 
-    async fn post(&self, path: &str, key: &str, json: String) -> Result<StatusCode, EffectError> {
-        let url = self.url.as_ref().ok_or_else(|| format!("{URL_SETTING} is not set"))?;
-        let request = Request::post(format!("{url}/{path}"))
+    /// No buyer waits for it, so it has all the time that any effect has.
+    async fn list(self: Arc<Self>, list: ListCharges) -> Result<ChargePage, EffectError> {
+        let query = form_urlencoded::Serializer::new(String::new())
+            .append_pair("label_prefix", &list.label_prefix)
+            .append_pair("since_ms", &list.since_ms.to_string())
+            .append_pair("limit", &PAGE_CHARGES.to_string())
+            .extend_pairs(list.after.as_ref().map(|after| ("after", after)))
+            .finish();
+        let request = Request::get(self.url(&format!("charges?{query}"))?).body(String::new())?;
+        let (head, body) = self.client().request(request).await?.into_parts();
+        if let Err(error) = expect_ok(head.status) {
+            let may_pass = matches!(head.status.as_u16(), 408 | 429 | 500 | 502..);
+            return if may_pass {
+                Err(error)
+            } else {
+                Ok(ChargePage::Unsupported(error.to_string()))
+            };
+        }
+        Ok(read_page(&Limited::new(body, PAGE_BYTES).collect().await?.to_bytes(), list.after))
+    }
+
+    async fn post(
+        &self,
+        request: Builder,
+        key: &str,
+        json: String,
+    ) -> Result<StatusCode, EffectError> {
+        let request = request
             .header(CONTENT_TYPE, "application/json")
             .header("idempotency-key", key)
             .body(json)?;
         Ok(tokio::time::timeout(TIMEOUT, self.client().request(request)).await??.status())
+    }
+
+    fn url(&self, path: &str) -> Result<String, EffectError> {
+        let base = self.url.as_ref().ok_or_else(|| format!("{URL_SETTING} is not set"))?;
+        Ok(format!("{base}/{path}"))
     }
 
     fn client(&self) -> &Client<HttpsConnector<HttpDialer>, String> {
@@ -114,6 +193,24 @@ impl PaymentServer {
                 .build(tls.https_or_http().enable_http1().wrap_connector(dialer))
         })
     }
+}
+
+fn read_page(json: &[u8], after: Option<String>) -> ChargePage {
+    #[data]
+    struct Page {
+        charges: Vec<ListedCharge>,
+        next: Option<String>,
+    }
+
+    let fault = match serde_json::from_slice(json) {
+        Ok(Page { next, .. }) if next.is_some() && next == after => "it leads to itself".into(),
+        Ok(Page { charges, next }) if charges.len() <= PAGE_CHARGES => {
+            return ChargePage::Listed { charges, next: next.filter(|next| !next.is_empty()) };
+        }
+        Ok(_) => format!("it has over {PAGE_CHARGES}"),
+        Err(error) => error.to_string(),
+    };
+    ChargePage::Unsupported(format!("the payment server's answer is no page of charges: {fault}"))
 }
 
 fn expect_ok(status: StatusCode) -> Result<(), EffectError> {

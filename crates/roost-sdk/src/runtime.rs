@@ -116,6 +116,10 @@ pub trait Rows: Send + Sync {
         Stride::of(self.scan(range, Direction::Ascending, limit), limit)
     }
 
+    fn tenant(&self) -> &str {
+        "default"
+    }
+
     /// Sets the object apart from those of its name in other tenants and clusters.
     fn nonce(&self) -> u64 {
         0

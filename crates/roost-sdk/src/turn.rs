@@ -26,6 +26,11 @@ impl<'a, C> Turn<'a, C> {
         self.invocation.id
     }
 
+    /// The name of the object's tenant, which a restore keeps. In a test's `World` it is `default`.
+    pub fn tenant(&self) -> &'a str {
+        self.invocation.rows.tenant()
+    }
+
     pub fn caller(&self) -> &'a Caller {
         self.invocation.caller
     }

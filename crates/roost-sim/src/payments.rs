@@ -4,11 +4,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use larkspur::payments::{Charge, Refund, Verdict};
+use larkspur::payments::{Charge, ChargePage, ListCharges, ListedCharge, Refund, Verdict};
 use roost_core::io::EffectRun;
 use roost_sdk::Effect;
 
 use crate::Sim;
+
+/// Few, so that short stories need several pages.
+const PAGE_CHARGES: usize = 20;
 
 #[derive(Default)]
 pub struct Payments {
@@ -19,6 +22,9 @@ pub struct Payments {
     /// By reference.
     pub charged: BTreeSet<String>,
     pub refunded: BTreeSet<String>,
+    /// Of the approved charges, by reference.
+    labels: BTreeMap<String, String>,
+    cannot_list: bool,
     /// The keys under which each diarist's effect has run, by its token.
     pub(crate) keys_of_tokens: BTreeMap<u64, BTreeSet<String>>,
 }
@@ -27,6 +33,11 @@ impl Sim {
     /// Lets the id be charged once more, for a story that starts another order under it.
     pub fn expect_another_order(&mut self, id: &str) {
         self.payments.charged_orders.remove(id);
+    }
+
+    /// Unless they may be, as at first, the payment server only charges and refunds.
+    pub fn let_charges_be_listed(&mut self, may_be: bool) {
+        self.payments.cannot_list = !may_be;
     }
 }
 
@@ -45,9 +56,31 @@ impl Payments {
         self.charged.range(format!("{order}/")..format!("{order}0"))
     }
 
+    fn list(&self, ListCharges { label_prefix, after, .. }: ListCharges) -> ChargePage {
+        if self.cannot_list {
+            return ChargePage::Unsupported("the payment server answered 404".into());
+        }
+        let charges: Vec<_> = (self.labels.iter())
+            .filter(|(reference, label)| {
+                Some(*reference) > after.as_ref() && label.starts_with(&label_prefix)
+            })
+            .map(|(reference, label)| ListedCharge {
+                reference: reference.clone(),
+                label: Some(label.clone()),
+            })
+            .take(PAGE_CHARGES)
+            .collect();
+        let next = charges.get(PAGE_CHARGES - 1).map(|last| last.reference.clone());
+        ChargePage::Listed { charges, next }
+    }
+
     /// `None` if the effect is not one of Larkspur's.
     pub(crate) fn serve(&mut self, run: &EffectRun) -> Option<Bytes> {
         let EffectRun { name, key, args, .. } = run;
+        if name == ListCharges::NAME {
+            let page = self.list(serde_json::from_slice(args).expect("a query"));
+            return Some(serde_json::to_vec(&page).expect("it is plain data").into());
+        }
         // A diarist's effect may have the same name, but it is for no order.
         let Refund { reference } = serde_json::from_slice(args).ok()?;
         let charge: Option<Charge> = match name.as_str() {
@@ -68,6 +101,7 @@ impl Payments {
             let order = reference.split('/').next().unwrap_or_default();
             assert!(self.charged_orders.insert(order.to_owned()), "{order} is charged twice");
             assert!(self.charged.insert(reference.clone()), "two orders paid as {reference}");
+            self.labels.extend(charge.and_then(|it| Some((it.reference, it.label?))));
             Some(Verdict::Approved)
         };
         let answer = Bytes::from(serde_json::to_vec(&verdict).expect("it is plain data"));

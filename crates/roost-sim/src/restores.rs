@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use larkspur::audit::PaymentAudit;
 use larkspur::cart::Cart;
 use larkspur::checkout::{Checkout, Stage};
 use larkspur::queue::Queue;
@@ -56,6 +57,7 @@ pub fn run_restore(seed: Seed) -> Tally {
         for order in &orders {
             tally.note(check_order(&mut sim, order));
         }
+        check_audit(&mut sim);
         let keys = sim.payments.keys_of_tokens.get(&SUBSCRIPTION);
         assert!(keys.is_none_or(|keys| keys.len() == 1), "the subscription is charged twice");
     }
@@ -108,6 +110,17 @@ fn check_order(sim: &mut Sim, order: &ObjectKey) -> &'static str {
         (false, true) => "restored orders refunded",
         (false, false) => "restored orders never charged",
     }
+}
+
+/// Once the charges of the orders that came after the cut are refunded, one stands for each sold seat.
+fn check_audit(sim: &mut Sim) {
+    let client = begin_write(sim, PaymentAudit::NAME, SALE, "start", &json!({"since_ms": 0}));
+    sim.wait_for(client).and_then(|it| it.answer.ok()?.result.ok()).expect("the audit starts");
+    sim.eventually(secs(300), |sim| {
+        let sold = read(sim, &object_key(SeatMap::NAME, SALE), "counts", &json!({}))["sold"].take();
+        let standing = sim.payments.charged.difference(&sim.payments.refunded).count();
+        (sold == standing).then_some(()).ok_or(format!("{standing} charges stand for {sold} seats"))
+    });
 }
 
 /// An order, its cart and its one seat share a number.

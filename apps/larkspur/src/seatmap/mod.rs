@@ -1,12 +1,16 @@
 //! A hall's seats. A seat has at most one buyer; holds lapse, and purchases never do.
 //!
 //! A free seat has no row, so no method's cost depends on the size of the hall.
-//! The hall and its `queue` call each other, so that is in this folder too.
+//! The hall's `queue`, its `ledger` and each `audit` exchange messages with it, so they are in this
+//! folder too.
 
+pub mod audit;
 mod chart;
 mod claim;
 mod guard;
+pub(crate) mod label;
 mod lapses;
+pub mod ledger;
 pub mod queue;
 mod references;
 mod roll;
@@ -14,13 +18,16 @@ mod roll;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use roost_sdk::{Caller, Cell, Outcome, Refusal, State, Table, Timestamp, Turn, class, data};
+use roost_sdk::{
+    Caller, Cell, Class, Outcome, Refusal, State, Table, Timestamp, Turn, class, data,
+};
 
 pub(crate) use self::claim::fits_one_lock;
 use self::claim::{Claim, held_by, locked_by};
 use self::lapses::Lapse;
+use self::ledger::PaymentLedger;
 pub use self::references::Payment;
-use self::references::name_of;
+use self::references::{name_of, present_life};
 use self::roll::{Heard, Page, new_serial};
 use crate::page::DEFAULT_PAGE;
 
@@ -56,6 +63,11 @@ pub struct SeatMap {
     /// How many payments there have been, by the name of an order's id and seats. An id may be used
     /// again after a delete.
     payments: Table<String, u64>,
+    /// The hash of each reference that it has given out with a label. The ledger has a copy, so
+    /// deleting or putting back either object alone gets no sale refunded.
+    issued: Table<String, ()>,
+    /// The life in which each paying order got its lock. Locks of release 0.2 are not here.
+    lock_lives: Table<String, u64>,
 }
 
 #[data]
@@ -248,11 +260,27 @@ impl SeatMap {
         seats: Seats,
         ttl: Duration,
     ) -> Result<Payment> {
+        self.lock_lives.insert(&order, &present_life(turn));
         self.lock(turn, order, buyer, seats.clone(), ttl)?;
-        let payment = self.next_payment(turn, &id, &seats);
+        let mut payment = self.next_payment(turn, &id, &seats);
         let name = name_of(&(&id, &seats));
         self.payments.insert(&name, &(self.payments.get(&name).unwrap_or(0) + 1));
+        // Release 0.2 has no ledger, and would hold up an order that has a label.
+        if turn.is_upgraded_to_0_3() {
+            let hash = name_of(&payment.reference);
+            self.issued.insert(&hash, &());
+            turn.send(turn.id(), PaymentLedger::CALL.record(&hash));
+            payment.label = Some(label::of_order(turn.tenant(), turn.id(), &id, &seats));
+        }
         Ok(payment)
+    }
+
+    /// Passes on to the ledger the references that this hall did not give out. They follow every
+    /// record that a hall with this id has sent there, which a question from the audit could overtake.
+    #[roost(internal)]
+    pub fn find_lost(&mut self, turn: &mut Turn<Self>, audit: String, mut references: Vec<String>) {
+        references.retain(|reference| !self.issued.contains(&name_of(reference)));
+        turn.send(turn.id(), PaymentLedger::CALL.find_lost(&audit, references));
     }
 
     /// What the checkout may have been charged under before a restore, if it gets no lock here.
@@ -269,7 +297,9 @@ impl SeatMap {
         }
     }
 
-    /// Refused once the order's lock has lapsed.
+    /// Refused once the order's lock has lapsed, or if the hall has been restored since it was
+    /// taken. The old cluster may have refunded the charge, and the payment server still replays its
+    /// approval.
     #[roost(internal)]
     pub fn sell(
         &mut self,
@@ -278,11 +308,15 @@ impl SeatMap {
         buyer: String,
         seats: Seats,
     ) -> Result<()> {
-        self.change(turn, &seats, Some(Claim::Sold { buyer }), locked_by(&order))
+        let is_restored = self.take_life_of_lock(&order).is_some_and(|it| it != present_life(turn));
+        self.change(turn, &seats, Some(Claim::Sold { buyer }), |seat, claim| {
+            locked_by(&order)(seat, claim.filter(|_| !is_restored))
+        })
     }
 
     #[roost(internal)]
     pub fn unlock(&mut self, turn: &mut Turn<Self>, order: String, seats: Seats) -> Result<()> {
+        self.take_life_of_lock(&order);
         self.change(turn, &seats, None, locked_by(&order))
     }
 
@@ -338,6 +372,10 @@ impl SeatMap {
         let Some(mut hall) = self.hall.get() else { return };
         self.remove_lapsed_holds(turn, &mut hall);
         self.hall.set(&Some(hall));
+    }
+
+    fn take_life_of_lock(&mut self, order: &String) -> Option<u64> {
+        self.lock_lives.get(order).inspect(|_| self.lock_lives.remove(order))
     }
 
     fn next_payment(&self, turn: &Turn<Self>, id: &String, seats: &Seats) -> Payment {

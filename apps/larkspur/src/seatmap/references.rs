@@ -3,6 +3,7 @@
 //! A restore loses the orders that came after its export, and their charges stand. If one is sent
 //! again, nothing shows whether the old cluster charged it, or charged and refunded it. So the order
 //! refunds the references that it could have had there, and pays under one that no other hall has.
+//! That needs nothing of the payment server. An `audit` finds the rest, if the server can list them.
 
 use ring::digest::{SHA256, digest};
 use roost_sdk::serde::Serialize;
@@ -19,6 +20,9 @@ pub struct Payment {
     pub reference: String,
     /// What the same order could have paid under, in the clusters that this one was restored from.
     pub lost: Vec<String>,
+    /// What an audit finds the charge by. There is none until the upgrade to 0.3 is finished.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub label: Option<String>,
 }
 
 impl Payment {
@@ -34,14 +38,19 @@ impl Payment {
         let reference = |life: u64, uses: u64| {
             format!("{order}/pay-{}", name_of(&(hall, life, order, seats, uses)))
         };
-        let mut lives = turn.lives();
-        let present = lives.pop().expect("there is a present life");
+        let present = present_life(turn);
+        let earlier = turn.lives().into_iter().filter(|&life| life != present);
         let lost = |life| (uses..uses + USES_UNDONE).map(move |uses| reference(life, uses));
         Self {
             reference: reference(present, uses),
-            lost: lives.into_iter().flat_map(lost).collect(),
+            lost: earlier.flat_map(lost).collect(),
+            label: None,
         }
     }
+}
+
+pub fn present_life(turn: &Turn<SeatMap>) -> u64 {
+    turn.lives().pop().expect("there is a present life")
 }
 
 /// A buyer chooses some of the parts, and must not be able to make two names alike.

@@ -16,8 +16,8 @@ use roost_sdk::{Caller, Class, Failure, Outcome, Timestamp};
 
 use crate::{HALL, assert_refused, chart, hall_of};
 
-const ORDER: &str = "ann~1";
-const CART: &str = "ann~cart";
+pub const ORDER: &str = "ann~1";
+pub const CART: &str = "ann~cart";
 
 /// The first two, for a second.
 fn ann_holds_two_seats(world: &World) {
@@ -38,13 +38,13 @@ fn start(world: &World, order: &str, card: Option<&str>, cart: &str) -> Outcome<
     world.call(order, Checkout::CALL.start(HALL, [0, 1].into(), card, cart, None))
 }
 
-fn ann_paying() -> World {
+pub fn ann_paying() -> World {
     let world = ann_at_the_till();
     start(&world.user("ann"), ORDER, Some("visa"), CART).unwrap();
     world
 }
 
-fn stage(world: &World, order: &str) -> Stage {
+pub fn stage(world: &World, order: &str) -> Stage {
     world.call(order, Checkout::CALL.status()).unwrap().unwrap()
 }
 

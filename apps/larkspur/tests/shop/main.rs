@@ -1,6 +1,7 @@
 //! The shop's classes on a hand-driven clock.
 
 mod admission;
+mod audit;
 mod blocks;
 mod cart;
 mod chat;
@@ -8,6 +9,7 @@ mod checkout;
 mod log;
 mod queue;
 mod register;
+mod repeated_answers;
 mod seatmap;
 
 use std::fmt::Debug;

@@ -209,6 +209,30 @@ export interface Api {
       readOnly: true;
     };
   };
+  /** One search of the payment server's books. Its id is any name. */
+  payment_audit: {
+    /** The references that it has refunded, in order from `from` on: 10,000 unless `limit` says otherwise. */
+    refunded: {
+      args: { from?: string | null; limit?: number | null };
+      result: Array<string>;
+      refusal: never;
+      readOnly: true;
+    };
+    /** Refunds each charge of this tenant since the Unix time `since_ms` that this cluster did not make. Run it after a restore, once the old cluster has stopped. */
+    start: {
+      args: { since_ms: number };
+      result: null;
+      refusal: never;
+      readOnly: false;
+    };
+    /** Null until the audit is started. */
+    status: {
+      args: { [key: string]: never };
+      result: AuditStage | null;
+      refusal: never;
+      readOnly: true;
+    };
+  };
   /** Any JSON value, at first null. */
   register: {
     /** Puts `value` only if the register holds `expect`. */
@@ -255,6 +279,8 @@ export interface Api {
     };
   };
 }
+
+export type AuditStage = { stage: "running" } | { stage: "done" } | { error: string; stage: "failed" };
 
 export type Counts = { free: number; held: number; sold: number };
 

@@ -32,6 +32,10 @@ impl Rows for TurnRows {
         self.rows.stride(range, limit)
     }
 
+    fn tenant(&self) -> &str {
+        self.object.tenant()
+    }
+
     fn nonce(&self) -> u64 {
         xxh3_64(&codec::encode(&(self.node, &self.object)))
     }

@@ -1,12 +1,12 @@
 //! An import into a live cluster raises every version, and must not pass for a restore of an order.
 
-use roost_core::request::Operation;
+use roost_core::request::{Operation, TimerChoice};
 use roost_sim::{Backup, Flaw, Hazards, Sim, object_key, plain_request, secs};
 use serde_json::json;
 
-use crate::raw::{answer, read};
+use crate::raw::{answer, read, write};
 use crate::repeated_effects::{
-    await_stage, check_out, check_out_too_slowly, hold, open_sale, order, restore,
+    await_stage, check_out, check_out_too_slowly, hall, hold, open_sale, order, restore,
     seats_and_charges,
 };
 use crate::restart_in_turn;
@@ -19,6 +19,13 @@ fn begin_slow_payment(sim: &mut Sim) {
     sim.set_hazards(Hazards { effect_time: Some(secs(2)), ..Hazards::default() });
     check_out(sim);
     await_stage(sim, &["paying"]);
+}
+
+/// Until the nodes restart.
+fn stall_at(sim: &mut Sim, class: &'static str, name: &'static str) {
+    for node in Vec::from_iter(sim.nodes()) {
+        sim.flaw_build(node, Flaw { class: Some(class), name, panics: true });
+    }
 }
 
 fn file_of_nothing(sim: &mut Sim) -> Backup {
@@ -70,20 +77,16 @@ fn so_is_one_whose_checkout_is_deleted_as_it_pays() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_so_is_one_that_is_deleted_before_its_hall_answers() {
+fn so_is_one_that_is_deleted_before_its_hall_answers() {
     let mut sim = open_sale();
     let nothing = file_of_nothing(&mut sim);
-    let nodes: Vec<_> = sim.nodes().collect();
-    for &node in &nodes {
-        sim.flaw_build(node, Flaw { class: Some("seatmap"), name: "lock_to_pay", panics: true });
-    }
+    stall_at(&mut sim, "seatmap", "lock_to_pay");
     check_out(&mut sim);
     sim.import(&nothing);
     delete_order(&mut sim);
     restart_in_turn(&mut sim);
     sim.run_for(secs(60));
-    assert!(sim.payments().standing_charges(order().id()) == 1, "KNOWN BUG: it was not sold");
+    assert!(sim.payments().standing_charges(order().id()) == 1, "it was not sold");
 }
 
 // The file has the deleted order as it pays, and the old cluster then refunds it.
@@ -108,4 +111,44 @@ fn a_deleted_order_that_is_restored_as_it_pays_is_not_sold() {
     sim.run_for(secs(30));
     let (gateway, hall) = (sim.node("nyc4"), object_key("seatmap", "gig"));
     assert_eq!(read(&mut sim, gateway, &hall, "counts", json!({}))["sold"], 0);
+}
+
+// The order only waits for its hall, so nothing but the hall can tell that it was restored.
+#[test]
+fn a_restored_hall_sells_nothing_on_a_lock_from_before_the_export() {
+    let mut sim = open_sale();
+    stall_at(&mut sim, "seatmap", "sell");
+    check_out(&mut sim);
+    sim.run_for(secs(5));
+    assert_eq!(sim.payments().standing_charges(order().id()), 1);
+    let backup = sim.export();
+
+    let mut sim = restore(sim, &backup);
+    assert_eq!(seats_and_charges(&mut sim), (json!(0), 0));
+    // The seat is free at once.
+    hold(&mut sim);
+}
+
+// The file has the hall with the order's lock. The order is sold, or is still paying.
+#[test]
+fn a_hall_that_is_put_back_gives_no_seat_away_and_names_no_payment_twice() {
+    for is_sold_first in [false, true] {
+        let mut sim = open_sale();
+        let unlocked = sim.export();
+        begin_slow_payment(&mut sim);
+        let locked = sim.export();
+        if is_sold_first {
+            await_stage(&mut sim, &["sold"]);
+        }
+        sim.put_back(&locked, &hall(), Some(TimerChoice::Then)).unwrap();
+        assert_eq!(seats_and_charges(&mut sim), (json!(0), usize::from(is_sold_first)));
+
+        sim.put_back(&unlocked, &hall(), Some(TimerChoice::Then)).unwrap();
+        delete_order(&mut sim);
+        sim.expect_another_order(order().id());
+        let (gateway, start) =
+            (sim.node("nyc4"), json!({"sale": "gig", "seats": [0], "card": "visa"}));
+        write(&mut sim, gateway, &order(), "start", start);
+        assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
+    }
 }

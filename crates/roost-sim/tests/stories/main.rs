@@ -36,6 +36,7 @@ mod leases;
 mod lifetimes;
 mod live_imports;
 mod long_errors;
+mod lost_charges;
 mod mail_backlogs;
 mod mail_routes;
 mod membership;

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use crate::raw::{answer, inspect, read, write, write_request};
 use crate::restart_in_turn;
 
-fn hall() -> ObjectKey {
+pub fn hall() -> ObjectKey {
     object_key("seatmap", "gig")
 }
 
@@ -25,7 +25,9 @@ fn admit_and_hold(sim: &mut Sim) {
     admit_and_hold_among(sim, 1);
 }
 
+/// The payment server cannot list its charges, so that no audit hides what an order leaves undone.
 fn admit_and_hold_among(sim: &mut Sim, seats: u64) {
+    sim.let_charges_be_listed(false);
     let (gateway, queue) = (sim.node("nyc4"), object_key("queue", "gig"));
     write(sim, gateway, &hall(), "create", json!({"seats": seats}));
     write(sim, gateway, &queue, "join", json!({"buyer": "ada"}));
@@ -166,8 +168,9 @@ fn a_checkout_that_is_repeated_after_each_of_two_restores_is_paid_for_once() {
 }
 
 /// Sells the order in a restored cluster, and again in one that is restored after it.
-fn charges_after_two_restores(is_exported_again: bool) -> usize {
+fn charges_after_two_restores(is_exported_again: bool, can_list: bool) -> usize {
     let mut sim = open_sale();
+    sim.let_charges_be_listed(can_list);
     let first = sim.export();
     let mut sim = restore(sim, &first);
     let second = if is_exported_again { sim.export() } else { first };
@@ -180,13 +183,18 @@ fn charges_after_two_restores(is_exported_again: bool) -> usize {
 
 #[test]
 fn a_checkout_is_paid_for_once_if_the_file_was_taken_before_a_restored_halls_first_write() {
-    assert_eq!(charges_after_two_restores(true), 1);
+    assert_eq!(charges_after_two_restores(true, false), 1);
+}
+
+#[test]
+fn a_checkout_is_paid_for_once_if_one_file_is_restored_twice() {
+    assert_eq!(charges_after_two_restores(false, true), 1);
 }
 
 #[test]
 #[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_checkout_is_paid_for_once_if_one_file_is_restored_twice() {
-    let standing = charges_after_two_restores(false);
+fn known_bug_so_it_is_though_the_payment_server_cannot_list_its_charges() {
+    let standing = charges_after_two_restores(false, false);
     assert!(standing == 1, "KNOWN BUG: {standing} charges stand");
 }
 
@@ -234,8 +242,7 @@ fn a_refund_in_a_hall_undoes_no_sale_of_a_deleted_hall_with_its_id() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_repeated_checkout_is_paid_for_once_if_its_hall_was_made_after_the_export() {
+fn a_repeated_checkout_is_paid_for_once_if_its_hall_was_made_after_the_export() {
     let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
     let backup = sim.export();
     admit_and_hold(&mut sim);
@@ -244,9 +251,10 @@ fn known_bug_a_repeated_checkout_is_paid_for_once_if_its_hall_was_made_after_the
 
     let mut sim = restore(sim, &backup);
     admit_and_hold(&mut sim);
+    sim.let_charges_be_listed(true);
     check_out(&mut sim);
     let (seats, charges) = seats_and_charges(&mut sim);
-    assert!(seats == charges, "KNOWN BUG: {seats} seats are sold, and {charges} charges stand");
+    assert!(seats == charges, "{seats} seats are sold, and {charges} charges stand");
 }
 
 #[test]
@@ -285,8 +293,9 @@ fn imports_of_other_objects_do_not_hide_a_charge_from_a_later_restore() {
 }
 
 /// Has the order's id pay and be refunded `tries` times after the export, and then buy.
-fn repeat_an_order_whose_id_was_used(tries: usize) -> (Value, usize) {
+fn repeat_an_order_whose_id_was_used(tries: usize, can_list: bool) -> (Value, usize) {
     let mut sim = open_sale();
+    sim.let_charges_be_listed(can_list);
     let (backup, gateway) = (sim.export(), sim.node("nyc4"));
     for _ in 0..tries {
         check_out_too_slowly(&mut sim);
@@ -303,7 +312,7 @@ fn repeat_an_order_whose_id_was_used(tries: usize) -> (Value, usize) {
 
 #[test]
 fn a_repeated_checkout_is_paid_for_once_though_its_id_was_used_again_after_the_export() {
-    assert_eq!(repeat_an_order_whose_id_was_used(2), (json!(1), 1));
+    assert_eq!(repeat_an_order_whose_id_was_used(2, false), (json!(1), 1));
 }
 
 // The shop gives all of a buyer's orders one id, and deletes each when it has ended.
@@ -331,10 +340,9 @@ fn a_repeated_checkout_is_paid_for_once_however_many_other_seats_its_id_has_boug
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_repeated_checkout_is_paid_for_once_however_often_its_id_was_used() {
-    let (seats, charges) = repeat_an_order_whose_id_was_used(3);
-    assert!(seats == charges, "KNOWN BUG: {seats} seats are sold, and {charges} charges stand");
+fn a_repeated_checkout_is_paid_for_once_however_often_its_id_was_used() {
+    let (seats, charges) = repeat_an_order_whose_id_was_used(3, true);
+    assert!(seats == charges, "{seats} seats are sold, and {charges} charges stand");
 }
 
 // Each cluster is restored from one file, and has an order of the same id and seats.

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
@@ -22,6 +22,8 @@ const STALL: Duration = Duration::from_millis(3_500);
 pub struct Books {
     /// The amounts taken for each reference. A second means that a retry came under a new key.
     pub charges: BTreeMap<String, Vec<u64>>,
+    /// Of the approved charges, by reference.
+    pub labels: BTreeMap<String, String>,
     pub refunds: BTreeSet<String>,
     pub faults: BTreeMap<Fault, usize>,
     pub answers_by_key: BTreeMap<String, u16>,
@@ -63,20 +65,31 @@ impl Fault {
 pub struct PaymentServer {
     pub url: String,
     pub books: Mutex<Books>,
-    dice: Mutex<fastrand::Rng>,
+    /// `None` if it has no faults.
+    dice: Option<Mutex<fastrand::Rng>>,
 }
 
 struct Request {
     is_refund: bool,
     key: String,
+    label: Option<String>,
+    /// That of a request for a list.
+    query: Option<BTreeMap<String, String>>,
     body: Value,
 }
 
 impl PaymentServer {
     pub async fn start(seed: u64) -> Arc<Self> {
+        Self::listen(Some(fastrand::Rng::with_seed(seed).into())).await
+    }
+
+    pub async fn start_faultless() -> Arc<Self> {
+        Self::listen(None).await
+    }
+
+    async fn listen(dice: Option<Mutex<fastrand::Rng>>) -> Arc<Self> {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        let dice = fastrand::Rng::with_seed(seed).into();
         let server = Arc::new(Self { url, books: Mutex::default(), dice });
         let serving = Arc::clone(&server);
         tokio::spawn(async move {
@@ -96,6 +109,12 @@ impl PaymentServer {
         let mut repeat = None;
         loop {
             let request = read_request(&mut stream).await?;
+            if let Some(query) = &request.query {
+                let page = self.list(query).to_string();
+                let answer =
+                    format!("HTTP/1.1 200 \r\ncontent-length: {}\r\n\r\n{page}", page.len());
+                return stream.write_all(answer.as_bytes()).await;
+            }
             // The worst moment for a second answer: it looks like the next request's.
             if let Some(status) = repeat.take() {
                 answer(&mut stream, status).await?;
@@ -120,7 +139,8 @@ impl PaymentServer {
 
     /// Half of all requests meet a fault.
     fn draw_fault(&self) -> Option<Fault> {
-        let fault = *Fault::ALL.get(self.dice.lock().unwrap().usize(..2 * Fault::ALL.len()))?;
+        let fault =
+            *Fault::ALL.get(self.dice.as_ref()?.lock().unwrap().usize(..2 * Fault::ALL.len()))?;
         *self.books.lock().unwrap().faults.entry(fault).or_default() += 1;
         Some(fault)
     }
@@ -132,7 +152,18 @@ impl PaymentServer {
         self.act(request)
     }
 
-    fn act(&self, Request { is_refund, key, body }: &Request) -> u16 {
+    /// One charge to a page.
+    fn list(&self, query: &BTreeMap<String, String>) -> Value {
+        let books = self.books.lock().unwrap();
+        let found = books.labels.iter().find(|(reference, label)| {
+            Some(*reference) > query.get("after") && label.starts_with(&query["label_prefix"])
+        });
+        found.map_or(json!({"charges": []}), |(reference, label)| {
+            json!({"charges": [{"reference": reference, "label": label}], "next": reference})
+        })
+    }
+
+    fn act(&self, Request { is_refund, key, label, body, .. }: &Request) -> u16 {
         let mut books = self.books.lock().unwrap();
         let reference = body["reference"].as_str().unwrap().to_owned();
         let status = if let Some(&first) = books.answers_by_key.get(key) {
@@ -143,6 +174,7 @@ impl PaymentServer {
         } else if body["card"] == DECLINED_CARD || books.refunds.contains(&reference) {
             402
         } else {
+            books.labels.extend(label.clone().map(|label| (reference.clone(), label)));
             books
                 .charges
                 .entry(reference)
@@ -163,13 +195,16 @@ async fn read_request(stream: &mut BufReader<TcpStream>) -> io::Result<Request> 
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
     }
-    let header = |name| head.lines().find_map(|line| line.strip_prefix(name)).unwrap();
-    let mut body = vec![0; header("content-length: ").parse().unwrap()];
+    let header = |name| head.lines().find_map(|line| line.strip_prefix(name));
+    let mut body = vec![0; header("content-length: ").map_or(0, |it| it.parse().unwrap())];
     stream.read_exact(&mut body).await?;
+    let query = header("GET /charges?").and_then(|rest| rest.strip_suffix(" HTTP/1.1"));
     Ok(Request {
         is_refund: head.starts_with("POST /refunds "),
-        key: header("idempotency-key: ").into(),
-        body: serde_json::from_slice(&body)?,
+        key: header("idempotency-key: ").or(query).unwrap().into(),
+        label: header("charge-label: ").map(Into::into),
+        query: query.map(|it| form_urlencoded::parse(it.as_bytes()).into_owned().collect()),
+        body: if query.is_some() { Value::Null } else { serde_json::from_slice(&body)? },
     })
 }
 

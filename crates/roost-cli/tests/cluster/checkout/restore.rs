@@ -64,6 +64,47 @@ async fn each_order_in_an_export_ends_in_one_sale_or_one_refund() {
     assert!(under_way > 0 && sold > 0);
 }
 
+// The file is restored twice, and each cluster makes the hall after the export.
+#[tokio::test]
+async fn a_checkout_that_is_sent_to_three_clusters_in_turn_is_paid_for_once() {
+    const ORDER: &str = "zoë & co~1";
+    let payments = PaymentServer::start_faultless().await;
+    let standing = || {
+        let books = payments.books.lock().unwrap();
+        Vec::from_iter(books.charges.keys().filter(|it| !books.refunds.contains(*it)).cloned())
+    };
+    let buy = async |client: &Client, order: &str, seat: u64| {
+        let buyer = roost_sdk::owner_of(order).unwrap();
+        call(client, "queue", SALE, "join", json!({"buyer": buyer})).await;
+        call(client, "queue", SALE, "admit", json!({"count": 1})).await;
+        let hold = json!({"buyer": buyer, "seats": [seat], "ttl_ms": 600_000});
+        call(client, "seatmap", SALE, "hold", hold).await;
+        let start = json!({"sale": SALE, "seats": [seat], "card": "visa"});
+        call(client, "checkout", order, "start", start).await;
+        let stage = async || read::<Stage>(client, "checkout", order, "status").await;
+        until("the order is sold", async || (stage().await == Stage::Sold).then_some(())).await;
+    };
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for (nth, command) in ["export", "import", "import"].into_iter().enumerate() {
+        let cluster = cluster_that_pays_at(&payments).await;
+        cluster.roost(&[command, file.path().to_str().unwrap()]).await.ok();
+        let (client, before) = (cluster.client("nyc1-0"), standing());
+        call(&client, "seatmap", SALE, "create", json!({"seats": 2})).await;
+        buy(&client, ORDER, 0).await;
+        let latest = standing().into_iter().find(|it| !before.contains(it)).unwrap();
+        if nth == 0 {
+            buy(&client, "never back~1", 1).await;
+        }
+        until("the earlier charge is refunded", async || (standing().len() == 2).then_some(()))
+            .await;
+        if nth == 2 {
+            call(&client, "payment_audit", "a", "start", json!({"since_ms": 0})).await;
+            let is_settled = async || (standing() == [&*latest]).then_some(());
+            until("the buyer who never came back is refunded", is_settled).await;
+        }
+    }
+}
+
 /// The hall moves meanwhile, and the node that it leaves is killed.
 async fn export_in_trouble(cluster: &mut Cluster, file: &Path) {
     let dir = cluster.dir().to_str().unwrap().to_owned();

@@ -1,0 +1,214 @@
+//! Refunds the charges that a restore has lost.
+//!
+//! A hall records each reference before any order can be charged under it. So if the payment server
+//! lists a charge that neither the hall nor its ledger knows, another cluster made it after the
+//! export, and no order here will ever sell or refund it. A charge that they know is left to its order.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use roost_sdk::{Cell, Class, Outcome, State, Table, Turn, class, data};
+
+use super::references::name_of;
+use super::{SeatMap, label};
+use crate::page::DEFAULT_PAGE;
+use crate::payments::{ChargePage, ListCharges, ListedCharge, Refund};
+
+/// A charge that the old cluster sent as it stopped may reach the server after the first listing.
+const LIST_AGAIN_AFTER: Duration = Duration::from_mins(1);
+/// The wait after a failed listing doubles from a second, so an audit goes on for a day and a half.
+const MAX_FAILURES: u32 = 17;
+
+#[derive(State)]
+pub struct PaymentAudit {
+    progress: Cell<Option<Progress>>,
+    refunded: Table<String, ()>,
+}
+
+#[data]
+struct Progress {
+    /// The audit of one order has no reader, and deletes itself when it ends.
+    is_for_one_order: bool,
+    /// `None` once nothing more will be listed.
+    listing: Option<Listing>,
+    /// The questions to halls, and the refunds, that have yet to be answered.
+    awaited: u64,
+    /// Why the last request for a page failed.
+    error: Option<String>,
+}
+
+#[data]
+struct Listing {
+    /// Tells its pages from those of an earlier start.
+    serial: u64,
+    next: ListCharges,
+    is_second: bool,
+    failures: u32,
+}
+
+#[data]
+#[serde(tag = "stage", rename_all = "snake_case")]
+pub enum AuditStage {
+    Running,
+    /// Every lost charge has been refunded.
+    Done,
+    /// The payment server did not list its charges.
+    Failed {
+        error: String,
+    },
+}
+
+/// One search of the payment server's books. Its id is any name.
+#[class(expire_after = Duration::from_hours(30 * 24))]
+impl PaymentAudit {
+    /// Refunds each charge of this tenant since the Unix time `since_ms` that this cluster did not
+    /// make. Run it after a restore, once the old cluster has stopped.
+    pub fn start(&mut self, turn: &mut Turn<Self>, since_ms: u64) {
+        self.begin(turn, label::of_tenant(turn.tenant()), since_ms, false);
+    }
+
+    /// Null until the audit is started.
+    pub fn status(&self) -> Option<AuditStage> {
+        self.progress.get().map(|progress| match progress.has_ended() {
+            true => progress.error.map_or(AuditStage::Done, |error| AuditStage::Failed { error }),
+            false => AuditStage::Running,
+        })
+    }
+
+    /// The references that it has refunded, in order from `from` on: 10,000 unless `limit` says otherwise.
+    pub fn refunded(&self, from: Option<String>, limit: Option<usize>) -> Vec<String> {
+        let references = self.refunded.range(from.unwrap_or_default()..).map(|(it, ())| it);
+        references.take(limit.unwrap_or(DEFAULT_PAGE)).collect()
+    }
+
+    #[roost(internal)]
+    fn start_for_order(&mut self, turn: &mut Turn<Self>, label: String) {
+        self.begin(turn, label, 0, true);
+    }
+
+    #[roost(internal)]
+    fn list(&mut self, turn: &mut Turn<Self>) {
+        if let Some(Progress { listing: Some(listing), .. }) = self.progress.get() {
+            turn.run_then(listing.next, Self::CALL.on_listed(listing.serial));
+        }
+    }
+
+    #[roost(internal)]
+    fn on_listed(&mut self, turn: &mut Turn<Self>, serial: u64, outcome: Outcome<ChargePage>) {
+        let Some(mut progress) = self.progress.get() else { return };
+        let Some(listing) = progress.listing.take_if(|it| it.serial == serial) else { return };
+        (progress.listing, progress.error) = match outcome {
+            Ok(ChargePage::Listed { charges, next }) => {
+                progress.awaited += ask_halls(turn, &listing.next.label_prefix, charges);
+                (listing.after_page(turn, next), None)
+            }
+            Ok(ChargePage::Unsupported(why)) => (None, Some(why)),
+            Err(failure) => (listing.after_failure(turn), Some(failure.to_string())),
+        };
+        self.save(turn, progress);
+    }
+
+    /// The answer to one question to a hall, which comes by way of its ledger.
+    #[roost(internal)]
+    pub fn refund_lost(&mut self, turn: &mut Turn<Self>, references: Vec<String>) {
+        references.iter().for_each(|reference| refund(turn, reference));
+        self.on_answer(turn, references.len() as u64);
+    }
+
+    #[roost(internal)]
+    fn on_refunded(&mut self, turn: &mut Turn<Self>, reference: String, outcome: Outcome<()>) {
+        // The buyer is owed the money however long the payment server is down.
+        if outcome.is_err() {
+            return refund(turn, &reference);
+        }
+        self.refunded.insert(&reference, &());
+        self.on_answer(turn, 0);
+    }
+
+    fn begin(
+        &mut self,
+        turn: &mut Turn<Self>,
+        label_prefix: String,
+        since_ms: u64,
+        is_for_one_order: bool,
+    ) {
+        let next = ListCharges { label_prefix, since_ms, after: None };
+        let listing = Some(Listing { serial: turn.version(), next, is_second: false, failures: 0 });
+        let awaited = self.progress.get().map_or(0, |earlier| earlier.awaited);
+        self.progress.set(&Some(Progress { is_for_one_order, listing, awaited, error: None }));
+        turn.cancel_timer("list");
+        self.list(turn);
+    }
+
+    /// `more` is how many refunds the answer has led to.
+    fn on_answer(&mut self, turn: &mut Turn<Self>, more: u64) {
+        if let Some(mut progress) = self.progress.get() {
+            // An audit that was deleted and started again may get answers that it has not counted.
+            progress.awaited = progress.awaited.saturating_sub(1) + more;
+            self.save(turn, progress);
+        }
+    }
+
+    fn save(&mut self, turn: &mut Turn<Self>, progress: Progress) {
+        match progress.is_for_one_order && progress.has_ended() {
+            true => turn.delete(),
+            false => self.progress.set(&Some(progress)),
+        }
+    }
+}
+
+/// Has the lost charges with this label refunded, without holding up the order that it names.
+pub(crate) fn audit_order<C>(turn: &mut Turn<C>, label: &str) {
+    turn.send(&name_of(&label), PaymentAudit::CALL.start_for_order(label));
+}
+
+impl Progress {
+    fn has_ended(&self) -> bool {
+        self.listing.is_none() && self.awaited == 0
+    }
+}
+
+impl Listing {
+    fn after_page(mut self, turn: &mut Turn<PaymentAudit>, next: Option<String>) -> Option<Self> {
+        (self.next.after, self.failures) = (next, 0);
+        if self.next.after.is_some() {
+            Some(self.resumed_after(turn, Duration::ZERO))
+        } else if self.is_second {
+            None
+        } else {
+            Some(Self { is_second: true, ..self }.resumed_after(turn, LIST_AGAIN_AFTER))
+        }
+    }
+
+    fn after_failure(self, turn: &mut Turn<PaymentAudit>) -> Option<Self> {
+        let (wait, failures) = (Duration::from_secs(1 << self.failures), self.failures + 1);
+        (failures <= MAX_FAILURES).then(|| Self { failures, ..self }.resumed_after(turn, wait))
+    }
+
+    fn resumed_after(self, turn: &mut Turn<PaymentAudit>, wait: Duration) -> Self {
+        turn.set_timer("list", turn.now() + wait, PaymentAudit::CALL.list());
+        self
+    }
+}
+
+/// Returns how many halls it has asked.
+fn ask_halls(turn: &mut Turn<PaymentAudit>, prefix: &str, charges: Vec<ListedCharge>) -> u64 {
+    let mut by_sale = BTreeMap::<String, Vec<String>>::new();
+    for ListedCharge { reference, label } in charges {
+        // A server that ignores the prefix must not get another shop's charges refunded.
+        let label = label.filter(|label| label.starts_with(prefix));
+        if let Some(sale) = label.as_deref().and_then(label::sale_in) {
+            by_sale.entry(sale).or_default().push(reference);
+        }
+    }
+    let halls = by_sale.len() as u64;
+    for (sale, references) in by_sale {
+        turn.send(&sale, SeatMap::CALL.find_lost(turn.id(), references));
+    }
+    halls
+}
+
+fn refund(turn: &mut Turn<PaymentAudit>, reference: &str) {
+    let refund = Refund { reference: reference.into() };
+    turn.run_then(refund, PaymentAudit::CALL.on_refunded(reference));
+}
