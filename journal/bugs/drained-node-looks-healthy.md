@@ -4,7 +4,7 @@ Found by a model tester of operations.
 
 **How it showed.** Behind HAProxy with checks of `/healthz`, 5% of writes failed while two nodes were drained and restarted in turn.
 
-**Fix.** `/readyz` fails once a node is drained.
+**Fix.** `/readyz` fails once a node is drained. With checks of that, the same trial failed none of 1,363 writes, in one run.
 
 | Option | Against it |
 |---|---|

@@ -25,5 +25,6 @@ so `roost drain` would have failed during the upgrade, and a tenant's handler ma
 which can end once no node of 0.2.0 is supported.
 
 **Cost.** About 80 bytes more in each write over HTTP, and none on a socket, where busy clients' calls go.
+A mock that matches a write's whole URL no longer matches. Our own page's tests did that, and failed until their patterns allowed a query.
 
 **Tests.** `dropped_headers` in `roost-node` has real nodes behind a proxy that drops every header and doubles every request. The Rust client's mock node now sends none of Roost's headers.

@@ -38,7 +38,7 @@ async function loseAnswerTo(page: Page, method: string): Promise<void> {
     });
     await route.abort();
   };
-  await page.route(`**/${method}`, lose, { times: 1 });
+  await page.route(`**/${method}*`, lose, { times: 1 });
 }
 
 async function switchSite(page: Page): Promise<void> {
@@ -61,10 +61,10 @@ test("an order whose answer was lost is followed to its end, and the next is a n
 test("an order that an error has stopped is not offered as a purchase of other seats", async () => {
   const ann = await enter("stopped");
   ann.off("pageerror", assert.fail);
-  await ann.route("**/start", (route) => route.fulfill({ status: 403 }));
+  await ann.route("**/start*", (route) => route.fulfill({ status: 403 }));
   await buy(ann, "A1");
   await ann.getByText("Something went wrong").waitFor();
-  await ann.unroute("**/start");
+  await ann.unroute("**/start*");
   await button(ann, "A2, free").click();
   await button(ann, "A2, mine").waitFor();
   await button(ann, "Go on with your order for A1").click();
@@ -91,7 +91,7 @@ test("a hold whose answer has not come is the buyer's after a reload, and at ano
     ["A1", () => ann.reload()],
     ["A2", () => switchSite(ann)],
   ] as const) {
-    await ann.route("**/hold", (route) => void route.fetch().catch(() => {}));
+    await ann.route("**/hold*", (route) => void route.fetch().catch(() => {}));
     await button(ann, `${seat}, free`).click();
     await button(ann, `${seat}, held`).waitFor();
     await leave();
@@ -115,13 +115,13 @@ test("a seat whose release got no answer is not shown as the buyer's", async () 
 
 test("an order that was sold and cleared away while its buyer was gone is called sold", async () => {
   const ann = await enter("cleared");
-  await ann.route("**/start", (route) => void route.fetch().catch(() => {}));
-  const sent = ann.waitForRequest("**/start");
+  await ann.route("**/start*", (route) => void route.fetch().catch(() => {}));
+  const sent = ann.waitForRequest("**/start*");
   await buy(ann, "A1");
   await button(ann, "A1, bought").waitFor();
   const shop = ann.url();
   await ann.goto(`${urlOf(0)}/shop/terms`);
-  await ann.unroute("**/start");
+  await ann.unroute("**/start*");
   const order = decodeURIComponent((await sent).url().split("/").at(-2) as string);
   await through(0).object("checkout", order).delete();
   await ann.goto(shop);
@@ -143,8 +143,8 @@ test("a buyer's holds follow them to another site", async () => {
 
 test("an order that is under way follows its buyer to another site", async () => {
   const ann = await enter("moving");
-  await ann.route(`${urlOf(0)}/**/start`, () => {});
-  const sent = ann.waitForRequest("**/start");
+  await ann.route(`${urlOf(0)}/**/start*`, () => {});
+  const sent = ann.waitForRequest("**/start*");
   await buy(ann, "A1");
   await sent;
   await switchSite(ann);

@@ -60,7 +60,7 @@ test("a seat that the buyer no longer holds can still be put back", async () => 
 test("a double click asks for a seat once, so a buyer does not race themselves", async () => {
   const ann = await enter("twice", "ann", 1);
   const holds: Route[] = [];
-  await ann.route("**/hold", (route) => holds.push(route));
+  await ann.route("**/hold*", (route) => holds.push(route));
   await seat(ann, "A1", "free").dblclick();
   await seat(ann, "A2", "free").click();
   const seats = () => holds.flatMap((hold) => hold.request().postDataJSON().seats);
@@ -76,7 +76,7 @@ test("a buyer who holds too many seats is told that, and not that the seat is ta
   const detail = "a user may hold 10 seats at once";
   const json = { code: "too_many_seats", detail, retryable: false, outcome: "not_applied" };
   const refusal = { status: 409, contentType: "application/problem+json", json };
-  await ann.route("**/hold", (route) => route.fulfill(refusal));
+  await ann.route("**/hold*", (route) => route.fulfill(refusal));
   await seat(ann, "A1", "free").click();
   await ann.getByText(`Sorry: ${detail}.`).waitFor();
 });
