@@ -184,17 +184,21 @@ fn plan(
     (time, then, place): (&str, &Inventory, &Record),
     choice: Option<Timers>,
 ) -> impl std::fmt::Display {
+    let size = |bytes: u64, rows: u64| {
+        format!("{bytes} bytes in {rows} {}", if rows == 1 { "row" } else { "rows" })
+    };
+    let size_now = size(now.bytes as u64, now.rows as u64);
     let data_now = match (now.exists, now.size_is_exact) {
         (false, _) => "no data".to_owned(),
-        (true, true) => format!("{} bytes in {} rows, which go", now.bytes, now.rows),
-        (true, false) => format!("more than {} bytes in {} rows, which go", now.bytes, now.rows),
+        (true, true) => format!("{size_now}, all to be dropped"),
+        (true, false) => format!("more than {size_now}, all to be dropped"),
     };
-    let timers = match (choice, then.timers()) {
-        (Some(Timers::Then), count) => {
-            format!("the {count} that it had replace any that it has now")
+    let timers = match choice {
+        Some(Timers::Then) => {
+            format!("the backup's {} in place of any present ones", then.timers())
         }
-        (Some(Timers::Now) | None, count) => {
-            format!("it had {count}, and keeps those that it has now")
+        Some(Timers::Now) | None => {
+            format!("any present ones stay; the backup has {}", then.timers())
         }
     };
     let left_out = (then.other_work > 0)
@@ -202,11 +206,12 @@ fn plan(
     let facts = [
         ("Object", name.to_string()),
         ("Now", format!("version {}: {data_now}", now.version)),
-        ("Gets", format!("{} bytes in {} rows, as of {time}", then.data_bytes, then.data_rows)),
+        ("Gets", format!("{}, as of {time}", size(then.data_bytes, then.data_rows))),
         ("Timers", timers),
         ("Left out", left_out.unwrap_or_default()),
         ("Pinned to", place.site.clone().filter(|_| place.pinned).unwrap_or_default()),
         ("Confined to", place.confined_to.join(" ")),
+        ("Others", "are not told, and keep whatever this object has done to them since".to_owned()),
     ];
     std::fmt::from_fn(move |f| crate::output::write_facts(f, facts.clone()))
 }
@@ -219,6 +224,7 @@ fn with_advice(error: Error) -> anyhow::Error {
             "Add `--timers then` for the old ones, which ring at once if they are due, or \
              `--timers now` to keep the present ones"
         }
+        Some("partly_imported") => "Run that import again, or delete the object first",
         Some("import_lapsed") => "Run the command again",
         _ => return error.into(),
     };

@@ -129,7 +129,7 @@ async fn no_work_starts_while_an_outage_keeps_an_object_of_the_file_out() {
     old.roost(&["export", &file]).await.ok();
     drop(old);
 
-    begin_import(&new, &file).await;
+    begin_import(&new.client("lon1-0"), &file).await;
     // Every shard has a leader, but the id's registrar cannot reach its owner.
     new.roost(&["move", "register", "r@lon1", "nyc2"]).await.ok();
     let [nyc, lon] = ["nyc1,nyc2,nyc3,nyc4,nyc5", "lon1,lon2,lon3,lon4,lon5"];

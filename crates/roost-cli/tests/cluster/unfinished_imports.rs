@@ -2,7 +2,7 @@
 
 use std::process::Stdio;
 
-use roost_client::Method;
+use roost_client::{Client, Method};
 use roost_node::config::ClusterConfig;
 use serde_json::{Value, json};
 
@@ -11,7 +11,7 @@ use crate::harness::{Cluster, ROOST, get, put, until};
 
 /// Leaves the ledger as a run does that found the cluster fresh and was killed at once. So a fault
 /// that follows meets the next run as it sends objects, and not as it looks for ones in use.
-pub async fn begin_import(cluster: &Cluster, file: &str) {
+pub async fn begin_import(admin: &Client, file: &str) {
     let text = std::fs::read_to_string(file).unwrap();
     let header: Value = serde_json::from_str(text.lines().next().unwrap()).unwrap();
     let [source, began] = ["cluster", "began"].map(|it| header[it].as_str().unwrap());
@@ -19,7 +19,6 @@ pub async fn begin_import(cluster: &Cluster, file: &str) {
     let digest = ring::digest::digest(&ring::digest::SHA256, name.as_bytes());
     let id = u64::from_be_bytes(*digest.as_ref().first_chunk().unwrap());
     let change = json!({"begin_import": {"id": id, "began": began, "tenants": ["default"]}});
-    let admin = cluster.client("lon1-0");
     until("no node's own change overtakes it", async || {
         let config: ClusterConfig =
             admin.request(Method::GET, "/v1/admin/charter/agreed", &()).await.unwrap();
@@ -42,7 +41,7 @@ async fn an_older_export_is_refused_beside_the_objects_of_a_killed_import() {
     old.roost(&["export", "--class", "log", &unrelated]).await.ok();
     drop(old);
 
-    begin_import(&new, &newer).await;
+    begin_import(&new.client("lon1-0"), &newer).await;
     // The import waits for an id whose registrar cannot reach its owner.
     new.roost(&["move", "register", "r@lon1", "nyc2"]).await.ok();
     let [nyc, lon] = ["nyc1,nyc2,nyc3,nyc4,nyc5", "lon1,lon2,lon3,lon4,lon5"];

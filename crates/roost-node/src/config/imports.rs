@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use roost_core::cluster::MapChange;
 use roost_core::owner::backup::FileId;
 use serde::{Deserialize, Serialize};
 
@@ -71,6 +72,8 @@ impl ClusterConfig {
         let is_open = self.changes_after(0).iter().rev().find_map(|change| match change {
             ConfigChange::BeginImport(begun) if begun.id == id => Some(true),
             ConfigChange::EndImport { file, .. } if *file == id => Some(false),
+            // Release 0.2.0 began imports in live clusters too.
+            ConfigChange::Map(MapChange::RaiseWireVersion(..=6)) => Some(false),
             _ => None,
         });
         is_open == Some(true)

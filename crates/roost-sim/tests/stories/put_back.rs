@@ -100,6 +100,23 @@ fn a_write_that_was_answered_since_the_backup_is_still_applied_only_once() {
     assert_eq!(read(&mut sim, gateway, &log, "read", json!({})), json!([0]));
 }
 
+/// A hall names its payments by its life, and must not use again the names that it has forgotten.
+#[test]
+fn each_time_it_begins_a_new_life_and_remembers_the_earlier_ones() {
+    let (mut sim, backup) = large_object(1);
+    let mut earlier = vec![backup.cluster.0];
+    for _ in 0..2 {
+        sim.put_back(&backup, &ann(), None).unwrap();
+        let mut rows =
+            sim.export().objects.remove(&ann()).unwrap().into_iter().flat_map(|it| it.rows);
+        let (_, lives) = rows.find(|(row, _)| row == "n").expect("it has a row of lives");
+        let mut lives: Vec<u64> = roost_core::codec::decode(&lives).unwrap();
+        let present = lives.pop().unwrap();
+        assert!(lives == earlier && !lives.contains(&present));
+        earlier.push(present);
+    }
+}
+
 #[test]
 fn only_the_chosen_timers_ring() {
     for (choice, rings) in [(TimerChoice::Then, 1), (TimerChoice::Now, 2)] {

@@ -145,6 +145,27 @@ async fn the_last_release_works_beside_this_one_and_can_return_until_the_upgrade
 
 #[tokio::test]
 #[ignore = "needs the last release's binary, which scripts/test builds"]
+async fn an_import_that_the_last_release_began_in_a_live_cluster_is_not_taken_up() {
+    let mut cluster = founded_by_last_release().await;
+    call(&cluster.client("nyc1-0"), "seatmap", "hall", "create", json!({"seats": 3})).await;
+    let export = cluster.dir().join("export").display().to_string();
+    cluster.roost(&["export", &export]).await.ok();
+    let admin = cluster.builder("nyc1-0").token(cluster.token(&["admin", "test"]).await);
+    crate::unfinished_imports::begin_import(&admin.build().unwrap(), &export).await;
+
+    cluster.end(&NYC, Signal::TERM).await;
+    cluster.binary = ROOST.into();
+    cluster.start(&NYC);
+    cluster.until_healthy(&NYC).await;
+    let put_back = ["import", &export, "--only", "seatmap/hall", "--replace"];
+    assert!(cluster.roost(&put_back).await.error().contains("finish-upgrade"));
+    finish_upgrade(&cluster).await;
+    assert!(cluster.roost(&["import", &export]).await.error().contains("not fresh"));
+    cluster.roost(&put_back).await.ok();
+}
+
+#[tokio::test]
+#[ignore = "needs the last release's binary, which scripts/test builds"]
 async fn a_finished_clusters_export_waits_for_the_upgrade_to_be_finished() {
     let (source, mut standby) = tokio::join!(Cluster::production(), founded_by_last_release());
     call(&source.client("nyc1-0"), "seatmap", "hall", "create", json!({"seats": 3})).await;
