@@ -39,6 +39,8 @@ use roost_node::Barred;
 use roost_sdk::App;
 
 use crate::remote::Targeted;
+#[doc(hidden)]
+pub use crate::upgrade_folder::consequences_of_upgrading;
 
 /// Live, single-writer objects that sit near their users and are durable in three sites.
 #[derive(Parser)]

@@ -21,6 +21,7 @@ pub fn state(item: ItemStruct) -> Result<TokenStream> {
                 name: #name,
                 shape: (&&&::roost_sdk::glue::Describe::<#kind>::FIELD).shape(),
                 views: #views,
+                rewrite: (&&::roost_sdk::glue::Describe::<#kind>::FIELD).rewrite(),
             }
         };
         Ok((opened, described))
@@ -34,7 +35,7 @@ pub fn state(item: ItemStruct) -> Result<TokenStream> {
 
             fn fields() -> &'static [::roost_sdk::glue::FieldType] {
                 #[allow(unused_imports)]
-                use ::roost_sdk::glue::{ByProbing as _, BySchema as _, Unusable as _};
+                use ::roost_sdk::glue::{ByProbing as _, ByRewriting as _, BySchema as _, Unusable as _};
                 static FIELDS: ::std::sync::OnceLock<::std::vec::Vec<::roost_sdk::glue::FieldType>> =
                     ::std::sync::OnceLock::new();
                 FIELDS.get_or_init(|| ::std::vec![#(#types),*])

@@ -57,7 +57,7 @@ pub fn hottest<'a>(
 pub struct Inspection {
     /// False for an id that was never written, or was deleted.
     pub exists: bool,
-    /// An import has begun to fill it and not ended. An owner on the last release does not say.
+    /// An import has begun to fill it and not ended.
     #[serde(default)]
     pub importing: Option<bool>,
     /// It has messages, replies or effects to see through, even if it is empty. An owner on

@@ -43,6 +43,7 @@ pub mod placement;
 mod requests;
 mod restores;
 mod rows;
+mod stored_json;
 mod tasks;
 mod turns;
 mod txn;
@@ -74,6 +75,7 @@ pub use self::overdue::{first_due, has_overdue_work};
 pub use self::rows::{
     DATA_PREFIX, Floor, HEADER_ROW, Header, KEY, KEY_GENERATION, Presence, TenantRows,
 };
+pub use self::stored_json::stored_json;
 pub use self::tasks::{
     EFFECT_BACKLOG, EFFECT_TIMEOUT, EFFECTS_AT_ONCE, EffectLoad, FailedCounts, FailedPage,
     FailedReport, objects_with_failed_work,

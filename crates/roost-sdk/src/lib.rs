@@ -52,8 +52,8 @@ pub mod glue {
     };
     pub use crate::outcome::read_outcome;
     pub use crate::shape::describe::{
-        Argument, ByProbing, BySchema, Describe, Unusable, list_words_together, with_alias,
-        with_keys,
+        Argument, ByProbing, ByRewriting, BySchema, Describe, Unusable, list_words_together,
+        with_alias, with_keys,
     };
     pub use crate::state::{Draft, Field, FieldType};
 }

@@ -101,16 +101,10 @@ impl Sim {
         Epoch(highest.unwrap_or_default().0 + self.dice.u64(1..1 << 32))
     }
 
-    /// As while a node runs the last release. Unlike the command, it goes on if some shards hear of
-    /// the cut too late.
-    pub fn cut_by_clocks(&mut self, meanwhile: Meanwhile<'_>) -> (Epoch, Timestamp) {
+    /// Each shard cuts when the order or a message reaches it, so only the epochs keep the cut whole.
+    pub fn cut_without_barriers(&mut self, meanwhile: Meanwhile<'_>) -> (Epoch, Timestamp) {
         let epoch = self.next_epoch(meanwhile);
-        let notice = self.dice.span(ms(1)..ms(500));
-        let (due, time) = (self.now + notice, self.true_time() + notice);
-        self.order(Order::PlanCut(epoch, time), meanwhile);
-        while self.now < due {
-            meanwhile(self);
-        }
+        let time = self.true_time();
         self.order(Order::KeepCut(epoch), meanwhile);
         (epoch, time)
     }

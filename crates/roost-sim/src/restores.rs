@@ -36,7 +36,7 @@ pub fn run_restore(seed: Seed) -> Tally {
     let (mut shop, mut tally) = (Shop::open(&mut sim), Tally::default());
     shop.run_for(&mut sim, dice.span(ms(200)..secs(2)));
     let backup = loop {
-        let cut = dice.pick(&[Sim::cut, Sim::cut_by_clocks]);
+        let cut = dice.pick(&[Sim::cut, Sim::cut_without_barriers]);
         let meanwhile = &mut |sim: &mut Sim| shop.step(sim);
         let (epoch, time) = cut(&mut sim, meanwhile);
         match sim.end_export(epoch, time, meanwhile) {

@@ -15,8 +15,6 @@ use crate::remote::Remote;
 const FIRST_BARRIER: Duration = Duration::from_secs(1);
 /// Silent nodes can make one try take most of the patience.
 const FEWEST_TRIES: u32 = 4;
-/// How far ahead a cut by clocks is first planned. Every shard must have committed the plan by then.
-const FIRST_NOTICE: Duration = Duration::from_millis(250);
 /// A shard that has not heard by then lets the cut go by itself.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -55,11 +53,7 @@ impl Cut {
     /// False if the cut may not be one state, or may lack a shard. Each try is given more time.
     async fn make(&mut self, target: &Target, earlier_tries: u32) -> Result<bool> {
         let (known, factor) = (self.shards.ids(), 1 << earlier_tries.min(5));
-        let is_made = match self.shards.may_run_last_release() {
-            true => self.make_by_clocks(FIRST_NOTICE * factor).await?,
-            false => self.make_behind_barriers(LONGEST_BARRIER.min(FIRST_BARRIER * factor)).await?,
-        };
-        if !is_made {
+        if !self.make_behind_barriers(LONGEST_BARRIER.min(FIRST_BARRIER * factor)).await? {
             return Ok(false);
         }
         // Whatever shard had joined by the cut has joined by now.
@@ -81,18 +75,6 @@ impl Cut {
         Ok(made.iter().all(|(shard, made)| {
             raised.get(shard).is_some_and(|raised| made.has_cut_behind(raised, self.epoch))
         }))
-    }
-
-    async fn make_by_clocks(&mut self, notice: Duration) -> Result<bool> {
-        let due = tokio::time::Instant::now() + notice;
-        self.time = self.time + notice;
-        self.shards.order(Order::PlanCut(self.epoch, self.time)).await?;
-        if due < tokio::time::Instant::now() {
-            return Ok(false);
-        }
-        tokio::time::sleep_until(due).await;
-        let made = self.shards.order(Order::KeepCut(self.epoch)).await?;
-        Ok(made.values().all(|it| it.kept.contains(&self.epoch)))
     }
 
     /// Never returns.

@@ -7,11 +7,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_client::{Client, Method};
-use roost_core::codec::OLDEST_WIRE_VERSION;
 use roost_core::ids::{NodeId, ShardId};
 use roost_core::owner::backup::{CutAnswer, CutStatus, Epoch, Order, Query};
 use roost_core::time::Timestamp;
-use roost_node::WireVersions;
 use roost_node::admin::cuts::{OrderDone, Packed, Reading};
 use tokio::sync::Mutex;
 
@@ -38,8 +36,6 @@ pub struct Shards {
     /// One survey serves all the calls that have failed.
     surveying: Mutex<()>,
     surveyed: Cell<Instant>,
-    /// A node has said that it runs an earlier release.
-    has_old_node: Cell<bool>,
 }
 
 impl Shards {
@@ -52,7 +48,6 @@ impl Shards {
             members: RefCell::default(),
             surveying: Mutex::default(),
             surveyed: Instant::now().into(),
-            has_old_node: false.into(),
         };
         shards.survey().await;
         Ok(shards)
@@ -61,11 +56,6 @@ impl Shards {
     /// All but those that wait for their node to join, and so have never held anything.
     pub fn ids(&self) -> Vec<ShardId> {
         self.members.borrow().keys().copied().collect()
-    }
-
-    /// If this is false, a node of that release that was silent still refuses what it does not know.
-    pub fn may_run_last_release(&self) -> bool {
-        self.has_old_node.get()
     }
 
     /// Returns once every shard has committed the order.
@@ -132,10 +122,6 @@ impl Shards {
     async fn survey(&self) {
         let survey = Survey::take(&self.remote).await;
         let answering: BTreeSet<_> = survey.answers().map(|(node, _)| node).collect();
-        let is_old =
-            |wire: Option<WireVersions>| wire.is_none_or(|it| it.newest < OLDEST_WIRE_VERSION);
-        let has_old_node = survey.answers().any(|(_, report)| is_old(report.wire));
-        self.has_old_node.update(|had| had || has_old_node);
         for (shard, view) in
             survey.shards.into_iter().filter(|it| self.remote.config.is_in_use(it.0))
         {

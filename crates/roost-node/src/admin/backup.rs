@@ -61,7 +61,7 @@ pub enum Imported {
 }
 
 impl Imported {
-    /// The last release gives the code nowhere but at the start of the detail.
+    /// The detail starts with the code.
     pub fn is_refused_as(&self, code: &str) -> bool {
         matches!(self, Self::Failed { detail, .. } if detail.split(':').next() == Some(code))
     }
@@ -116,7 +116,7 @@ impl Record {
         self.page.recoded(|text| STANDARD.decode(text).map(Bytes::from))
     }
 
-    /// For a record that the last release exported.
+    /// For a record that a release before 0.2.0 exported.
     pub fn shorten_errors(&mut self) -> Result<(), base64::DecodeError> {
         for (row, value) in &mut self.page.rows {
             *value = STANDARD

@@ -70,6 +70,28 @@ pub fn adopt(path: &Path) -> Result<(), DiskError> {
     folder.vouch_for().map_err(|cause| folder.error(cause))
 }
 
+/// Gives the contents of a stopped node's folder to `read`. It changes no data. A row that
+/// is found damaged ends the process as it would end a node, and the next call fails at once.
+pub fn inspect<T>(
+    path: &Path,
+    claim: &Claim,
+    read: impl FnOnce(Disk) -> T,
+) -> Result<T, DiskError> {
+    let folder = Arc::new(Folder::lock(path)?);
+    let load = || {
+        if let Some(mark) = folder.condemnation()? {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, mark.reason));
+        }
+        let (_, segments) = Segments::open(folder.log(), Label::new(claim.owner.clone()))?;
+        let on_failure = folder.clone();
+        let store =
+            Store::read(&folder.store(), move |cause| on_failure.fail("read the store", cause))?;
+        let checkpoint_bytes = DiskSpace::of(&folder.store())?.checkpoint_bytes() as usize;
+        Ok(read(Disk { store: store.view(), reads: store.reads(), segments, checkpoint_bytes }))
+    };
+    load().map_err(|cause| folder.error(cause))
+}
+
 /// Locks and reads the folder, which is created if need be, and gives its contents to `replay`.
 /// Data that either finds damaged is set aside, and `replay` then gets an empty disk. `on_event` is
 /// called on other threads.

@@ -5,9 +5,7 @@
 //! that was sent or acknowledged after one shard's cut shows before another's, whatever the clocks
 //! say.
 //!
-//! Clients carry causes too, and no epoch. So their writes wait at a [`Barrier`] for the cut. The
-//! last release has none, and plans a cut for one time in every shard, which is only as good as the
-//! clocks.
+//! Clients carry causes too, and no epoch. So their writes wait at a [`Barrier`] for the cut.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_raft::Leader;
 use roost_storage::{PINS, Patch, ShardView};
-use roost_types::time::{Instant, Now, Timestamp};
+use roost_types::time::{Instant, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::barrier::Barrier;
@@ -34,8 +32,8 @@ const MAX_CUTS: usize = 8;
 pub(super) struct CutSchedule {
     /// Never falls.
     pub epoch: Epoch,
-    /// All above `epoch`.
-    pub planned: BTreeMap<Epoch, Timestamp>,
+    /// Unused, but part of the row. Releases before 0.2.0 planned each cut for a time.
+    planned: BTreeMap<Epoch, Timestamp>,
 }
 
 impl CutSchedule {
@@ -67,25 +65,15 @@ impl Cuts {
         self.schedule.epoch
     }
 
-    pub fn plan(&mut self, txn: &mut Txn<'_>, epoch: Epoch, at: Timestamp) {
-        if epoch > self.epoch() && self.schedule.planned.insert(epoch, at).is_none() {
-            self.save(txn);
-        }
-    }
-
-    /// Cuts before the open entry, unless the shard has passed `epoch`. The planned cuts that this
-    /// overtakes are made in the same place.
+    /// Cuts before the open entry, unless the shard has passed `epoch`.
     pub fn enter_epoch(&mut self, txn: &mut Txn<'_>, epoch: Epoch) {
         let now = txn.cx.now.instant;
         if epoch <= self.epoch() {
             self.pinned.entry(epoch).and_modify(|asked| *asked = now);
             return;
         }
-        let overtaken = self.schedule.planned.extract_if(..=epoch, |_, _| true);
-        for epoch in overtaken.map(|(epoch, _)| epoch).chain([epoch]) {
-            self.pinned.insert(epoch, now);
-            txn.write(&PINS, Patch::default().with(epoch.pin(), &()));
-        }
+        self.pinned.insert(epoch, now);
+        txn.write(&PINS, Patch::default().with(epoch.pin(), &()));
         self.schedule.epoch = epoch;
         self.barrier.on_cut(epoch);
         self.save(txn);
@@ -97,13 +85,9 @@ impl Cuts {
         }
     }
 
-    /// Makes the planned cuts whose time has come, and releases those that are abandoned. Comes
-    /// before every seal, so no entry that is sealed after a cut's time lies before the cut.
+    /// Releases the cuts that are abandoned.
     pub fn review(&mut self, txn: &mut Txn<'_>) {
-        let Now { wall, instant: now, .. } = txn.cx.now;
-        if let Some((&epoch, _)) = self.schedule.planned.iter().rfind(|(_, at)| **at <= wall) {
-            self.enter_epoch(txn, epoch);
-        }
+        let now = txn.cx.now.instant;
         while let Some((&epoch, _)) = (self.pinned.iter())
             .find(|(_, asked)| self.pinned.len() > MAX_CUTS || now - **asked >= CUT_LIFETIME)
         {
@@ -112,7 +96,6 @@ impl Cuts {
     }
 
     pub fn validate(&self) {
-        assert!(self.schedule.planned.keys().all(|&planned| planned > self.epoch()));
         assert!(self.pinned.keys().all(|&pinned| pinned <= self.epoch()));
     }
 

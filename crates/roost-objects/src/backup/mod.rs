@@ -59,11 +59,6 @@ fn is_portable(row: &[u8]) -> bool {
     PORTABLE.iter().chain(&[KEY, KEY_GENERATION, REPLACEMENT]).any(|prefix| row.starts_with(prefix))
 }
 
-/// Whether the last release would refuse to import the row.
-fn needs_format_3(row: &[u8]) -> bool {
-    row == LAST_WRITE_ROW || row == LIVES_ROW
-}
-
 /// Whether the row of an exported page is an idempotency record.
 pub fn is_key(row: &[u8]) -> bool {
     row.starts_with(KEY)

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use roost_storage::{PINS, ShardView};
 use roost_types::ids::Version;
-use roost_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::barrier::BarrierId;
@@ -20,19 +19,19 @@ use crate::txn::Txn;
 pub enum Order {
     /// Changes nothing.
     Report,
-    PlanCut(Epoch, Timestamp),
     /// Makes the cut now if it has yet to be made, and keeps it for another
     /// [`CUT_LIFETIME`](super::CUT_LIFETIME).
     KeepCut(Epoch),
     ReleaseCut(Epoch),
     RaiseFloor(Version),
-    /// Has new writes wait for that cut, for this long at most. The last release refuses it.
+    /// Has new writes wait for that cut, for this long at most.
     RaiseBarrier(Epoch, Duration),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CutStatus {
     pub epoch: Epoch,
+    /// Always empty. The command of release 0.2.0 requires the member.
     planned: Vec<Epoch>,
     /// The cuts that can be read.
     pub kept: Vec<Epoch>,
@@ -43,11 +42,11 @@ pub struct CutStatus {
 
 impl CutStatus {
     pub(crate) fn of(shard: &ShardView, cuts: &Cuts) -> Self {
-        let CutSchedule { epoch, planned } = CutSchedule::of(shard);
+        let CutSchedule { epoch, .. } = CutSchedule::of(shard);
         let pins = shard.space(&PINS).under(b"", None, usize::MAX);
         Self {
             epoch,
-            planned: planned.into_keys().collect(),
+            planned: Vec::new(),
             kept: pins.iter().map(|(pin, _)| Epoch(number(pin))).collect(),
             version_floor: version_floor(&shard.space(&VERSION_FLOOR)),
             barriers: cuts.barrier.ids(),
@@ -69,7 +68,6 @@ impl CutStatus {
     pub fn has_obeyed(&self, order: Order) -> bool {
         match order {
             Order::Report => true,
-            Order::PlanCut(epoch, _) => self.epoch >= epoch || self.planned.contains(&epoch),
             Order::KeepCut(epoch) => self.epoch >= epoch,
             Order::ReleaseCut(epoch) => self.epoch >= epoch && !self.kept.contains(&epoch),
             Order::RaiseFloor(floor) => self.version_floor >= floor,
@@ -81,7 +79,6 @@ impl CutStatus {
 impl Cuts {
     pub(crate) fn on_order(&mut self, txn: &mut Txn<'_>, order: Order) {
         match order {
-            Order::PlanCut(epoch, at) => self.plan(txn, epoch, at),
             Order::KeepCut(epoch) => self.enter_epoch(txn, epoch),
             Order::ReleaseCut(epoch) => {
                 // Or else a message could make the cut later, for nobody.

@@ -12,7 +12,7 @@ use roost_storage::{ShardView, Space, SpaceView};
 use roost_types::ids::{ChannelSeq, ObjectKey, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{PAGE_BYTES, is_portable, needs_format_3};
+use super::{PAGE_BYTES, is_portable};
 use crate::channel::{last_received, outbox_position};
 use crate::messages::{ChannelRecord, Handoff, Mail};
 use crate::rows::{
@@ -83,23 +83,6 @@ pub(super) enum CutItem {
     Arrival(ShardId, Box<Handoff>),
     Rows { object: ObjectKey, header: Box<Header>, rows: Vec<(Bytes, Bytes)>, are_last: bool },
     Staged(Vec<(Bytes, Bytes)>),
-}
-
-impl CutAnswer {
-    /// Leaves out what the last release could not import.
-    pub fn keep_to_format_2(&mut self) {
-        for item in &mut self.found {
-            match item {
-                CutItem::Rows { rows, .. } | CutItem::Staged(rows) => {
-                    rows.retain(|(row, _)| !needs_format_3(row));
-                }
-                CutItem::Arrival(_, it) => {
-                    it.chunk.patch.rows.retain(|row, _| !needs_format_3(row))
-                }
-                CutItem::Numbers { .. } | CutItem::Mail(_) => {}
-            }
-        }
-    }
 }
 
 impl Query {

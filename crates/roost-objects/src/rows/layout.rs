@@ -126,7 +126,7 @@ pub static NEWBORNS: Space = space(b"Q");
 /// Object key: how far its move has come.
 pub static BOOKMARKS: Space = space(b"R");
 
-/// The empty key: the shard's epoch, and the cuts that are planned. Space `P` pins those it has
+/// The empty key: the shard's epoch. Space `P` pins the cuts that it has
 /// made.
 pub static CUTS: Space = space(b"K");
 

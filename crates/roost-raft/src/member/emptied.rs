@@ -12,16 +12,13 @@ use crate::log::{PersistentState, StateChange};
 
 #[derive(Default)]
 pub struct EmptiedMark {
-    /// The only trace of it while the last release, which knows no such record, may return.
-    is_in_memory: bool,
     /// The mark is off the disk once this record is synced.
     cleared_by: Option<RecordSeq>,
 }
 
 impl EmptiedMark {
     pub fn is_set(&self, cx: &Context, state: &PersistentState) -> bool {
-        let is_marked = self.is_in_memory || state.was_emptied();
-        has_no_log(cx, state) || (is_marked && !Bug::ForgottenEmptyDisk.is_planted())
+        has_no_log(cx, state) || (state.was_emptied() && !Bug::ForgottenEmptyDisk.is_planted())
     }
 
     /// Must come before the member takes anything from a leader.
@@ -31,8 +28,7 @@ impl EmptiedMark {
         storage: &mut Storage,
         state: &mut PersistentState,
     ) {
-        self.is_in_memory |= has_no_log(cx, state);
-        if self.is_in_memory && !state.was_emptied() {
+        if has_no_log(cx, state) && !state.was_emptied() {
             state.record(storage, StateChange::Emptied(true));
         }
     }
@@ -40,7 +36,6 @@ impl EmptiedMark {
     /// The member has all that it ever acknowledged. Returns whether its disk says so too: if the
     /// mark outlived the confirmation, two more bad disks would stop the shard for good.
     pub fn clear(&mut self, storage: &mut Storage, state: &mut PersistentState) -> bool {
-        self.is_in_memory = false;
         if state.was_emptied() {
             self.cleared_by = Some(state.record(storage, StateChange::Emptied(false)));
         }

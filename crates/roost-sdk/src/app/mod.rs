@@ -1,6 +1,7 @@
 //! Everything that a tenant deploys, and the one place where its code is entered. Whatever that
 //! code does, a panic included, fails only the call that ran it.
 
+mod lacking;
 mod openapi;
 mod query;
 
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 
+pub use self::lacking::StoredJson;
 use crate::class::{ClassDefinition, EncodedResult, MethodDefinition};
 use crate::edge::{self, Edge, Objects, Route, Router};
 use crate::effect::{Attempt, EffectHandlers, panic_message};

@@ -17,7 +17,7 @@ pub struct Carried {
     rewrite: Box<SharedRewrite>,
 }
 
-type SharedRewrite = dyn Fn(&str) -> Option<Rewritten> + Send + Sync;
+pub type SharedRewrite = dyn Fn(&str) -> Option<Rewritten> + Send + Sync;
 
 impl Carried {
     pub fn argument<T: Serialize + DeserializeOwned>(
@@ -59,9 +59,13 @@ impl Carried {
         })
     }
 
+    pub(crate) fn find_in_effect(&self, name: &str, json: &[u8], gaps: &Gaps) -> Option<String> {
+        self.find(|| effect_path(name), json, gaps, true)
+    }
+
     /// Fails if the effect has such a member.
     pub(crate) fn check_effect(&self, name: &str, json: &[u8], gaps: &Gaps) -> Result<(), Failure> {
-        let found = self.find(|| effect_path(name), json, gaps, true);
+        let found = self.find_in_effect(name, json, gaps);
         found.map_or(Ok(()), |path| Err(Gaps::failure_at(&path)))
     }
 

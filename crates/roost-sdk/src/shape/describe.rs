@@ -6,11 +6,12 @@
 use std::marker::PhantomData;
 
 use schemars::JsonSchema;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use super::schema::{list_words_together, with_alias, with_keys};
 use super::views::Schemas;
-use super::{FieldShape, Grain, Shape, probe, schema};
+use super::{FieldShape, Grain, Shape, SharedRewrite, probe, rewrite, schema};
 
 /// A cell, a table, a list or an argument.
 pub trait Stored {
@@ -67,6 +68,16 @@ impl<F: Stored<Value: DeserializeOwned>> ByProbing for &&Describe<F> {
     }
 }
 
+pub trait ByRewriting {
+    fn rewrite(self) -> Box<SharedRewrite>;
+}
+
+impl<F: Stored<Value: Serialize + DeserializeOwned>> ByRewriting for &&Describe<F> {
+    fn rewrite(self) -> Box<SharedRewrite> {
+        Box::new(rewrite::<F::Value> as fn(&str) -> _)
+    }
+}
+
 /// For what no other trait offers, as to a field that can be declared but never read or written.
 pub trait Unusable: Sized {
     fn shape(self) -> FieldShape {
@@ -79,6 +90,10 @@ pub trait Unusable: Sized {
 
     fn probed(self) -> Shape {
         Shape::Unknown
+    }
+
+    fn rewrite(self) -> Box<SharedRewrite> {
+        Box::new(|_| None)
     }
 }
 

@@ -33,7 +33,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::carried::Carried;
+pub use self::carried::{Carried, SharedRewrite};
 pub use self::declared::Declared;
 pub use self::details::Description;
 pub use self::gaps::Gaps;
@@ -44,6 +44,7 @@ pub use self::round_trip::Rewritten;
 pub(crate) use self::round_trip::{Rewrite, RoundTrip, rewrite};
 pub(crate) use self::suspects::Suspect;
 pub use self::views::Views;
+pub use crate::app::StoredJson;
 
 /// How far into a type its shape goes. Any deeper, and a cluster's configuration that held it could
 /// not be read.

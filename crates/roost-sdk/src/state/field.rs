@@ -13,18 +13,24 @@ use super::scan::Scan;
 use super::{Draft, Key, KeyRef, value};
 use crate::call::{lasting, with_scratch};
 use crate::limits;
-use crate::shape::{Declared, FieldShape, Rewrite, RoundTrip, Views, rewrite};
+use crate::shape::{Declared, FieldShape, Rewrite, RoundTrip, SharedRewrite, Views, rewrite};
 
 /// What `#[derive(State)]` finds out about a field.
 pub struct FieldType {
     pub name: &'static str,
     pub shape: FieldShape,
     pub views: Views,
+    pub rewrite: Box<SharedRewrite>,
 }
 
 impl FieldType {
     pub fn declared(name: &'static str, layout: String, value: &'static dyn Declared) -> Self {
-        Self { name, shape: FieldShape { layout, value: value.shape() }, views: value.views() }
+        Self {
+            name,
+            shape: FieldShape { layout, value: value.shape() },
+            views: value.views(),
+            rewrite: Box::new(|json: &str| value.rewrite(json)),
+        }
     }
 }
 

@@ -47,7 +47,7 @@ impl Guard {
     }
 
     /// For a row that the turn reads or overwrites.
-    pub(super) fn inspect(&self, field: &str, views: &Views, json: &[u8], rewrite: Rewrite) {
+    pub(crate) fn inspect(&self, field: &str, views: &Views, json: &[u8], rewrite: Rewrite) {
         if let Some(names) = self.names() {
             if views.is_misled_by_members {
                 self.stop_if_named(json);

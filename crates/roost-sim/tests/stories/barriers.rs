@@ -46,7 +46,10 @@ fn cuts_with_a_second_write_alone(cut: Cutter) -> usize {
 #[test]
 fn an_export_never_has_a_clients_second_write_without_its_first() {
     assert_eq!(cuts_with_a_second_write_alone(Sim::cut), 0);
-    assert!(cuts_with_a_second_write_alone(Sim::cut_by_clocks) > 0, "the story tests nothing");
+    assert!(
+        cuts_with_a_second_write_alone(Sim::cut_without_barriers) > 0,
+        "the story tests nothing"
+    );
 }
 
 #[test]
@@ -87,12 +90,4 @@ fn a_write_that_waits_for_a_cut_applies_once_if_its_leader_fails_and_the_cut_is_
     let answer = sim.wait_for(waiting.unwrap()).unwrap().answer.unwrap();
     let gateway = sim.node("nyc4");
     assert_eq!(read(&mut sim, gateway, &log, "length", json!({})), json!(answer.version.0));
-}
-
-// A node runs the interim release, so the export cuts by clocks, and one is 100 ms ahead.
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_an_export_in_an_upgrade_never_has_a_clients_second_write_without_its_first() {
-    let torn = cuts_with_a_second_write_alone(Sim::cut_by_clocks);
-    assert!(torn == 0, "KNOWN BUG: {torn} of 10 exports are torn");
 }

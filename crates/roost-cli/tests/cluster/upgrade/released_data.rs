@@ -7,6 +7,7 @@ use std::process::Command;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use roost_node::config::{Authority, CONFIG_FILE, ClusterConfig, FAULTS_FILE, NodeFolder};
+use roost_sdk::App;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -14,7 +15,8 @@ use tempfile::TempDir;
 use super::earlier_releases::{
     assert_all_was_understood, assert_hall_is_guarded, assert_sold, finish_upgrade, open_sale, sell,
 };
-use crate::harness::{Cluster, NYC, ROOST, copy_folder, read, until};
+use super::retirements;
+use crate::harness::{Cluster, NYC, ROOST, call, copy_folder, read, until};
 
 const SEATS_SOLD: usize = 4;
 
@@ -96,7 +98,9 @@ async fn open_folders(release: &str, is_too_old: bool) {
     let recorded = unpack(release);
     let mut cluster = with_folders_of(recorded.path()).await;
     if is_too_old {
-        assert!(cluster.roost(&["upgrade-folder"]).await.error().contains("add --yes"));
+        let refusal = cluster.roost(&["upgrade-folder"]).await.error();
+        assert!(refusal.contains("add --yes") && !refusal.contains("not checked"), "{refusal}");
+        assert!(!refusal.contains("roost retire"), "{refusal}");
         cluster.start(&NYC[..1]);
         assert_eq!(cluster.exit_code(NYC[0]).await, Some(78));
         assert!(cluster.log(NYC[0]).contains("`roost upgrade-folder`"));
@@ -158,6 +162,33 @@ async fn the_operator_hears_first_what_will_expire_and_which_tokens_will_be_refu
     assert!(refusal.contains("Each `cart` that has had no write for 30days"), "{refusal}");
     assert_eq!(refusal.matches("will be refused unless their `aud`").count(), 1, "{refusal}");
     assert_eq!(read_config(&folder), config);
+}
+
+#[tokio::test]
+async fn and_which_members_of_rows_and_of_waiting_work_to_retire() {
+    let mut cluster = super::founded_with("till with notes").await;
+    let client = cluster.client("nyc1-0");
+    for field in ["shown", "hidden"] {
+        call(&client, "till", "t", "put", json!({"field": field})).await;
+    }
+    call(&client, "till", "t", "remind", json!({})).await;
+    // A log shows that a write is committed only once another follows it.
+    call(&client, "till", "t", "put", json!({"field": "shown"})).await;
+    cluster.end(&NYC, Signal::TERM).await;
+    for folder in NYC.map(|name| cluster.dir().join(name)) {
+        let mut config = read_config(&folder);
+        config["map"]["wire_version"] = 4.into();
+        fs::write(folder.join(CONFIG_FILE), config.to_string()).unwrap();
+    }
+
+    let listed = |app: App| {
+        let lines = roost_cli::consequences_of_upgrading(cluster.dir(), app).unwrap();
+        assert!(lines.iter().all(|line| !line.contains("not checked")), "{lines:?}");
+        Vec::from_iter(lines.iter().filter_map(|line| Some(line.split('\'').nth(1)?.to_owned())))
+    };
+    assert_eq!(listed(retirements::noted::app()), [""; 0]);
+    let paths = ["till.hidden.note", "till.ring().about.note", "till.shown.note"];
+    assert_eq!(listed(retirements::bare::app()), paths);
 }
 
 #[tokio::test]

@@ -9,7 +9,7 @@ use crate::harness::{Cluster, put, read, until};
 macro_rules! tills {
     ($($module:ident { $($note:tt)* })*) => {$(
         pub mod $module {
-            use roost_sdk::{Cell, State, class, serde_json};
+            use roost_sdk::{Cell, Class, State, Turn, class, serde_json};
             use serde::{Deserialize, Serialize};
 
             #[derive(Serialize, Deserialize)]
@@ -30,6 +30,16 @@ macro_rules! tills {
                         "shown" => self.shown.set(&serde_json::from_str(json).unwrap()),
                         _ => self.hidden.set(&serde_json::from_str(json).unwrap()),
                     }
+                }
+
+                pub fn remind(&mut self, turn: &mut Turn<Self>) {
+                    let at = turn.now() + std::time::Duration::from_hours(1);
+                    turn.set_timer("ring", at, Self::CALL.ring(self.hidden.get().unwrap()));
+                }
+
+                #[roost(internal)]
+                fn ring(&mut self, about: Hidden) {
+                    self.hidden.set(&Some(about));
                 }
 
                 pub fn count(&self) -> usize {

@@ -4,9 +4,12 @@
 //! Each folder is changed alone and in the same way, so the nodes need no agreement. The command can
 //! be interrupted and run again.
 
+mod members;
+
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use roost_core::codec::OLDEST_WIRE_VERSION;
@@ -29,19 +32,12 @@ pub struct Args {
 }
 
 pub fn run(Args { dir, yes }: Args, app: App) -> Result<()> {
-    let folders = node_folders(&dir)?.into_iter().map(StoppedNode::open);
-    let mut nodes = folders.collect::<Result<Vec<_>>>()?;
-    nodes.retain(|node| node.config.map.wire_version < OLDEST_WIRE_VERSION);
+    let nodes = old_nodes(&dir)?;
     if nodes.is_empty() {
         return output::print(&"This release opens the folder as it is. Nothing was changed.\n");
     }
 
-    let mut consequences = BTreeSet::new();
-    for node in &mut nodes {
-        node.config.skip_to_oldest_wire_version();
-        consequences.extend(node.consequences(&app).context("nothing was changed")?);
-    }
-    for consequence in consequences {
+    for consequence in consequences(&nodes, app).context("nothing was changed")? {
         eprintln!("- {consequence}");
     }
     ensure!(
@@ -54,6 +50,28 @@ pub fn run(Args { dir, yes }: Args, app: App) -> Result<()> {
         output::print(&format_args!("Upgraded {}.\n", node.settings.name))?;
     }
     output::print(&"Upgrade every node's folder, start them, and run `roost finish-upgrade`.\n")
+}
+
+/// What the command would say of the folders, if `app` were the build.
+pub fn consequences_of_upgrading(dir: &Path, app: App) -> Result<BTreeSet<String>> {
+    consequences(&old_nodes(dir)?, app)
+}
+
+fn consequences(nodes: &[StoppedNode], app: App) -> Result<BTreeSet<String>> {
+    let (app, mut lines) = (Arc::new(app), BTreeSet::new());
+    for node in nodes {
+        lines.extend(node.consequences(&app)?);
+    }
+    Ok(lines)
+}
+
+/// Those that need the upgrade, each with the configuration that it is to get.
+fn old_nodes(dir: &Path) -> Result<Vec<StoppedNode>> {
+    let folders = node_folders(dir)?.into_iter().map(StoppedNode::open);
+    let mut nodes = folders.collect::<Result<Vec<_>>>()?;
+    nodes.retain(|node| node.config.map.wire_version < OLDEST_WIRE_VERSION);
+    nodes.iter_mut().for_each(|node| node.config.skip_to_oldest_wire_version());
+    Ok(nodes)
 }
 
 fn node_folders(dir: &Path) -> Result<Vec<PathBuf>> {
@@ -86,7 +104,7 @@ impl StoppedNode {
     }
 
     /// What the operator must know first. Fails if the node would refuse to start with this build.
-    fn consequences(&self, app: &App) -> Result<Vec<String>> {
+    fn consequences(&self, app: &Arc<App>) -> Result<Vec<String>> {
         self.config.shapes.clone().deploy(&app.description())?;
         let mut lines = Vec::new();
         for class in app.classes() {
@@ -103,6 +121,19 @@ impl StoppedNode {
                     key.id
                 ));
             }
+        }
+        let Settings { name, data_dir, .. } = &self.settings;
+        let me = self.config.map.node_named(name).context("node.toml names an unknown node")?;
+        match members::unretired_members(&self.config, me, data_dir, app) {
+            Ok(paths) => lines.extend(paths.iter().map(|path| {
+                format!(
+                    "Rows or work hold a member that this build lacks, and will wait. If it is gone \
+                     for good, run `roost retire '{}'` after the start.",
+                    output::printable(path)
+                )
+            })),
+            // Such a node must still be upgraded, so that its peers can fill it again.
+            Err(why) => lines.push(format!("The data of {name} was not checked: {why:#}.")),
         }
         Ok(lines)
     }

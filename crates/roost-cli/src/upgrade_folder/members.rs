@@ -1,0 +1,49 @@
+//! Finds the members that a stopped node's data holds, and that this build lacks.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Result;
+use roost_core::ids::{ClusterId, Incarnation, NodeId};
+use roost_core::{Node, Start};
+use roost_node::config::ClusterConfig;
+use roost_node::disk::{self, Claim};
+use roost_sdk::App;
+
+/// Each would make writes or work wait until it is retired. Only the operator knows whether it was
+/// dropped for good, or was renamed or rolled back.
+pub fn unretired_members(
+    config: &ClusterConfig,
+    me: NodeId,
+    data_dir: &Path,
+    app: &Arc<App>,
+) -> Result<BTreeSet<String>> {
+    let (mut record, build) = (config.shapes_in_use(), app.description());
+    record.add_running(&build);
+    let (mut gaps, mut found) = (Arc::new(record.gaps_of(&build)), BTreeSet::new());
+    disk::inspect(data_dir, &Claim::of(config, me), |disk| {
+        // It only replays the log. Nothing that it would send or write is taken from it.
+        let node = Node::start(Start {
+            cluster: ClusterId::of(&config.id),
+            me,
+            incarnation: Incarnation(0),
+            map: Arc::clone(&config.map),
+            classes: app.clone(),
+            disk,
+            now: Default::default(),
+        })?;
+        for shard in config.map.shard_ids() {
+            roost_core::owner::stored_json(&node.shards().storage().shard_view(shard), |value| {
+                // A value shows its next member once the last is retired.
+                while let Some(path) = app.member_lacking_from(&value, &gaps)
+                    && found.insert(path.clone())
+                {
+                    record.retire(&path);
+                    gaps = Arc::new(record.gaps_of(&build));
+                }
+            });
+        }
+        Ok(found)
+    })?
+}
