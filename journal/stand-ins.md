@@ -104,3 +104,7 @@ The stories found each of these.
 Seed 830055913 at `9b590ed` failed the check that three whole members hold the backed entry. The check took the highest that any node reported, and that was a tombstone's:
 a learner that had just been dropped, at entry 446, where the leader's was 440. No vote, trim or restart rests on a tombstone's figure, and a copy overwrites it. A model that had not written the change read it, and agreed.
 The check now leaves tombstones out. The other check, that any two losses are survived, had passed.
+
+## Since 0.3.0
+
+[None is started any more](no-more-stand-ins.md).

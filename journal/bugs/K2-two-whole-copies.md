@@ -10,3 +10,5 @@ Covers K2 and `replication/K2-two-whole-copies`. Listed by a model's reading, an
 as early as it could. In all 135,183 states the voters' disks can rebuild every committed entry, and some have answered a write on two whole copies. It has one term and one stand-in.
 
 It loses an entry without any one of four rules: a stand-in's log begins at a backed entry, a member gives up its rows only if it lacks that entry, the joint membership lasts until it is backed, and a voter is confirmed only with its rows.
+
+**Since 0.3.0** [no stand-in is started](../no-more-stand-ins.md), so this needs one that 0.2.0 left. `a_sibling_votes_only_once_it_has_the_rows_and_writes_are_then_near_again` shows that.

@@ -11,3 +11,5 @@ Report: `fix-effects/finish-upgrade-doubles-trusted-key`. Found by a model teste
 - **Tests.** `nor_is_it_applied_by_owners_that_have_yet_to_hear` and `an_owner_that_has_yet_to_hear_finds_a_padded_key_under_its_trimmed_name`, in `roost-sim`'s `trusted_keys`.
 - **Dropped.** Having a late owner decline scoped keys. The object can still pass from an owner that has heard to one that has not.
 - **Cost.** A trusted keyed write reads and writes one more small row. That was not measured.
+
+**Since 0.3.0** [wire version 4 is gone](../dropping-wire-4.md), and with it this state and the tests that needed it.

@@ -16,3 +16,5 @@ A record that is still too long fails the export by name, and not the restore.
 **Cost.** The command may hold a line of 128 MiB, and decodes each effect's row once more. Not measured.
 
 **Tests.** `cluster/long_errors.rs`, and `a_record_that_no_import_would_take_is_not_written`.
+
+**Since 0.3.0** a callback's error is shortened too, to the 64 KiB that a new one gets: `a_callback_keeps_its_context_and_the_start_of_its_error`.

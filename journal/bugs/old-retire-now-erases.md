@@ -33,3 +33,8 @@ The record cannot tell the two apart, since d031bd6 records nothing when a known
 ## Cost
 
 A member that was retired ahead of a deploy which has not happened before the upgrade must be retired again.
+
+## Since 0.3.0
+
+What was left is closed, since [wire version 4 is gone](../dropping-wire-4.md). An upgrade by `upgrade-folder` cancels every member's retirement.
+`an_old_retirement_erases_nothing_until_it_is_repeated` replaces the test on real nodes.

@@ -19,3 +19,5 @@ The first fix made that check in the command. A model tester of the fix ran d031
 `a_tenants_key_from_the_last_release_needs_no_audience_until_the_upgrade_is_finished`; and the refusal in both tests of `upgrade::earlier_releases`.
 
 **Cost.** A tenant whose tokens have no `aud` must add it before the upgrade can be finished.
+
+**Since 0.3.0** `roost upgrade-folder` names such keys, and `the_operator_hears_first_what_will_expire_and_which_tokens_will_be_refused` tests it.

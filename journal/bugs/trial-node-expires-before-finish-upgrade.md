@@ -12,3 +12,5 @@ Found by a model tester of the SDK's fixes, on real processes of 9046093.
 - **Tests.** In `lifetimes::trials` of `roost-sim`: `a_trial_before_finish_upgrade_keeps_old_objects`, and for the other side `a_write_before_finish_upgrade_expires_wherever_it_goes`.
 
 `known_bug_an_old_object_expires_before_finish_upgrade_once_every_node_has_the_span` shows that cost. A build with no expiry stands in for d031bd6, since neither records a span.
+
+**Since 0.3.0** [wire version 4 is gone](../dropping-wire-4.md), and with it this state and the tests that needed it.

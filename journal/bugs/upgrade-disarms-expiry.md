@@ -15,3 +15,5 @@ A fixed short period was set aside: a million old objects would ring without pau
 leave the same rows, and the second must delete nothing. Agreeing among the upgraded nodes would not do either: it would delete objects that d031bd6 keeps, while a rollback is still promised.
 
 **Test.** `an_old_object_keeps_an_alarm_before_finish_upgrade`, which fails without the fix.
+
+**Since 0.3.0** [wire version 4 is gone](../dropping-wire-4.md), and with it this state and the tests that needed it.

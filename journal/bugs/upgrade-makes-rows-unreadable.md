@@ -31,3 +31,8 @@ d031bd6 cannot replay: it can, as an import. To let the reads go on for ever wou
 ## Cost
 
 That renaming is missed by reads until `finish-upgrade`, as on d031bd6.
+
+## Since 0.3.0
+
+There is no time before that `finish-upgrade`, since [wire version 4 is gone](../dropping-wire-4.md). `roost upgrade-folder` lists the members to retire:
+`and_which_members_of_rows_and_of_waiting_work_to_retire`.

@@ -30,3 +30,8 @@ To switch the check off until `finish-upgrade` would only put the stop off, and 
 ## Cost
 
 Before `finish-upgrade`, an old build of the app runs work without a newer build's member that no row holds, as on d031bd6.
+
+## Since 0.3.0
+
+There is no time before that `finish-upgrade`, since [wire version 4 is gone](../dropping-wire-4.md). `roost upgrade-folder` lists the members to retire:
+`and_which_members_of_rows_and_of_waiting_work_to_retire`.

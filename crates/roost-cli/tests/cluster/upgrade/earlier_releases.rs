@@ -36,7 +36,7 @@ async fn lose_disk(cluster: &mut Cluster, writers: &Writers, name: &str, binary:
 }
 
 /// Sells a seat, and makes a write that is safe to repeat only while its key is known.
-pub async fn sell(cluster: &Cluster, seat: usize) {
+async fn sell(cluster: &Cluster, seat: usize) {
     let client = cluster.roaming_client("nyc1-0");
     let claim = json!({"buyer": format!("buyer {seat}"), "seats": [seat], "ttl_ms": 60_000});
     call(&client, "seatmap", "hall", "hold", claim.clone()).await;
@@ -58,7 +58,7 @@ pub async fn assert_sold(cluster: &Cluster, seats: usize) {
     assert_eq!(read::<Value>(&client, "seatmap", "hall", "counts").await["sold"], seats);
 }
 
-pub async fn open_sale(cluster: &Cluster) -> Writers {
+async fn open_sale(cluster: &Cluster) -> Writers {
     call(&cluster.client("nyc1-0"), "seatmap", "hall", "create", json!({"seats": 10})).await;
     queued_sale::open(cluster).await;
     sell(cluster, 0).await;
@@ -88,7 +88,7 @@ pub async fn finish_upgrade(cluster: &Cluster) {
 }
 
 /// The sale was opened by an earlier release, which also admitted its first buyer.
-pub async fn assert_hall_is_guarded(cluster: &Cluster) {
+async fn assert_hall_is_guarded(cluster: &Cluster) {
     assert_eq!(queued_sale::hold(cluster, "eve", 9).await.as_deref(), Some("not_admitted"));
     assert_eq!(queued_sale::hold(cluster, "buyer-0", 9).await, None);
 }

@@ -12,11 +12,9 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use super::earlier_releases::{
-    assert_all_was_understood, assert_hall_is_guarded, assert_sold, finish_upgrade, open_sale, sell,
-};
+use super::earlier_releases::{assert_all_was_understood, assert_sold, finish_upgrade};
 use super::retirements;
-use crate::harness::{Cluster, NYC, ROOST, call, copy_folder, read, until};
+use crate::harness::{Cluster, NYC, call, copy_folder, read, until};
 
 const SEATS_SOLD: usize = 4;
 
@@ -189,31 +187,4 @@ async fn and_which_members_of_rows_and_of_waiting_work_to_retire() {
     assert_eq!(listed(retirements::noted::app()), [""; 0]);
     let paths = ["till.hidden.note", "till.ring().about.note", "till.shown.note"];
     assert_eq!(listed(retirements::bare::app()), paths);
-}
-
-#[tokio::test]
-#[ignore = "needs ROOST_OLD, the binary of a release before 0.2.0: see scripts/build-release"]
-async fn an_old_release_stops_under_load_and_starts_as_this_one() {
-    let mut cluster = Cluster::empty();
-    cluster.binary = std::env::var("ROOST_OLD").expect("ROOST_OLD names the binary");
-    cluster.run_production().await;
-    let writers = open_sale(&cluster).await;
-    writers.make_progress(20).await;
-
-    cluster.end(&NYC, Signal::TERM).await;
-    cluster.binary = ROOST.into();
-    cluster.roost(&["upgrade-folder", "--yes"]).await.ok();
-    cluster.start(&NYC);
-    cluster.until_healthy(&NYC).await;
-    writers.make_progress(20).await;
-    sell(&cluster, 1).await;
-    finish_upgrade(&cluster).await;
-
-    cluster.kill(&NYC).await;
-    cluster.start(&NYC);
-    writers.make_progress(20).await;
-    sell(&cluster, 2).await;
-    assert_hall_is_guarded(&cluster).await;
-    assert_all_was_understood(&cluster);
-    writers.verify(&cluster.client("nyc1-0")).await;
 }
