@@ -4,8 +4,7 @@ use std::iter::successors;
 use std::ops::Bound;
 
 use bytes::Bytes;
-use roost_sdk::runtime::Message;
-use roost_sdk::shape::StoredJson;
+use roost_sdk::runtime::{Message, StoredJson};
 use roost_storage::{ShardView, Space, SpaceView};
 use roost_types::ids::ObjectKey;
 

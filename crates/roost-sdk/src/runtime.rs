@@ -269,6 +269,22 @@ impl Callback {
     }
 }
 
+/// A value that a build has left in an object.
+pub enum StoredJson {
+    Row {
+        class: String,
+        schema: u32,
+        key: Bytes,
+        json: Bytes,
+    },
+    /// A timer, a message or a callback, for an object of that class.
+    Call {
+        class: String,
+        call: Call,
+    },
+    Effect(Effect),
+}
+
 /// Why a turn changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Failure {

@@ -3,28 +3,10 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use bytes::Bytes;
-
 use super::App;
-use crate::runtime::{Call, Effect};
+use crate::runtime::StoredJson;
 use crate::shape::{Carried, Gaps};
 use crate::state::{Guard, Unreadable};
-
-/// A value that a build has left in an object.
-pub enum StoredJson {
-    Row {
-        class: String,
-        schema: u32,
-        key: Bytes,
-        json: Bytes,
-    },
-    /// A timer, a message or a callback, for an object of that class.
-    Call {
-        class: String,
-        call: Call,
-    },
-    Effect(Effect),
-}
 
 impl App {
     /// The path of one member that the value has, this build lacks, and nobody has retired.

@@ -13,7 +13,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 
-pub use self::lacking::StoredJson;
 use crate::class::{ClassDefinition, EncodedResult, MethodDefinition};
 use crate::edge::{self, Edge, Objects, Route, Router};
 use crate::effect::{Attempt, EffectHandlers, panic_message};

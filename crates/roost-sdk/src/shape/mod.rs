@@ -44,7 +44,6 @@ pub use self::round_trip::Rewritten;
 pub(crate) use self::round_trip::{Rewrite, RoundTrip, rewrite};
 pub(crate) use self::suspects::Suspect;
 pub use self::views::Views;
-pub use crate::app::StoredJson;
 
 /// How far into a type its shape goes. Any deeper, and a cluster's configuration that held it could
 /// not be read.
