@@ -98,7 +98,8 @@ impl Model for Protocol {
 }
 
 fn assert_safe(bounds: Bounds) {
-    let checker = Protocol { bounds, broken: None }.checker().threads(2).spawn_dfs().join();
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let checker = Protocol { bounds, broken: None }.checker().threads(cores).spawn_dfs().join();
     println!("{bounds:?}: {} states", checker.unique_state_count());
     checker.assert_properties();
 }

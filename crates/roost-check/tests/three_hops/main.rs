@@ -161,7 +161,8 @@ fn has(node: &Node, through: u8, answer: Provisional) -> bool {
 }
 
 fn assert_safe(bounds: Bounds) {
-    let checker = Protocol { bounds, broken: None }.checker().threads(2).spawn_dfs().join();
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let checker = Protocol { bounds, broken: None }.checker().threads(cores).spawn_dfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
