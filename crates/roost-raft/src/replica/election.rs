@@ -315,8 +315,11 @@ impl Replica {
     /// gives the successor time to win.
     fn await_successor(&mut self, cx: &Context, successor: Option<NodeId>, leader: Option<NodeId>) {
         self.role = Role::Waiting { successor };
-        let decided_by = cx.now.instant + self.member.exchange_time(cx);
-        self.timer.await_turn(cx, &self.member, decided_by, leader);
+        // On a full network its request for votes may be queued, and a rival would depose it.
+        let is_queued = cx.must_spare_network();
+        let wait =
+            if is_queued { vote_time(cx, &self.member) } else { self.member.exchange_time(cx) };
+        self.timer.await_turn(cx, &self.member, cx.now.instant + wait, leader);
     }
 
     /// Takes the entries that a stand-in has and this candidate lacks, and then tries again.
