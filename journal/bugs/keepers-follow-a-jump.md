@@ -38,6 +38,5 @@ Two stories that had a foreign spare join now assert that it does not. The guard
 
 ## What is left
 
-- A new node's shards are founded by the map, with no leader to refuse anybody. If the founders' times are far apart and the clocks are still ahead, the later time spreads, with no restart
-  (`known_bug_a_founder_that_is_ahead_does_not_pass_on_its_time`). By our reading the new node first shows the earlier time, so that it is no longer a newcomer, and then follows the founder that is ahead. No fix was tried. One to try: a founder takes up no shard until the other founders have shown its time.
+- New nodes and moves also passed the time on, until [the guard was widened](../measured-outages.md#foreign-times).
 - The rule is about joining. A shard that spanned two metros *before* one of them restarted into a jump still links their times. That follows from reading.

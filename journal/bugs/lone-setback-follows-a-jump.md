@@ -1,6 +1,4 @@
-# A node that alone accepted a jump back follows the next jump as it restarts
-
-**Open.**
+# A node that alone accepted a jump back followed the next jump as it restarted
 
 **Who found it.** The simulator: seed 1500000823, in the run of [narrower excuses](../narrower-excuses.md). It has not been shown on real processes.
 
@@ -8,6 +6,7 @@
 
 **Cause.** The node's log counts one setback more than its peers do, so their times prove nothing to it. It finds no keeper and goes by the wall clocks, as after a power cut. Its peers then take its time, since it knows of the later setback.
 
-**Test.** `known_bug_a_node_that_alone_accepted_a_jump_back_follows_no_jump_at_its_restart`.
+**Fix.** Wall clocks [measure an outage](../measured-outages.md) only if no node in reach keeps any time. Keepers that missed the setback count like those of another region: the node takes their time, or the wall clocks' if that is earlier.
+A peer's higher count of setbacks now only ever takes a node's time back.
 
-**No fix was tried.** One to try: a time after a setback is never later than one from before it, unless a jump forward was accepted too. So keepers that missed the setback could cap what the wall clocks say, which errs late.
+**Test.** `a_node_that_alone_accepted_a_jump_back_follows_no_jump_at_its_restart`, which was the known bug's.

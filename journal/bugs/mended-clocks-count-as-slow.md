@@ -1,4 +1,4 @@
-**Open.** Clocks that were put right at boot are corrected into slow ones.
+**Open.** Clocks that were put right at boot are corrected into slow ones. It now takes a reboot of every machine in reach, since [any clock that ran measures the outage](../measured-outages.md).
 
 **Who found it.** A model tester of [the latest time](../latest-time.md), on real processes with shifted clocks. 8532b60 caused it: 22628a9 and d031bd6 pass.
 

@@ -34,3 +34,5 @@ All that holds only if *every* shard of the node has three upgraded members. Wit
 
 - Three old members of a shard commit without upgraded ones (`known_bug_two_upgraded_members_among_three_old_ones_follow_no_jump`). Those follow, and take along other upgraded nodes that they share a shard with.
 - If the clocks return before another leader is elected, the old one commits what it expired meanwhile. So it may with the help of an upgraded member that has just started and heard no other. Both follow from reading.
+
+**Since then.** No build runs beside that release any more, so `old_peers.rs` and its tests are gone.

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::{StreamExt, stream};
 use roost_client::{Method, Target};
 use roost_core::ids::NodeId;
 use roost_core::time::MAX_STEERING;
 use roost_node::admin::NodeReport;
 
 use crate::output;
-use crate::remote::Remote;
+use crate::remote::{CALLS_AT_ONCE, Remote};
 
 /// A node may come to dispute its time a moment after the others, as it hears more clocks.
 const ROUNDS: usize = 20;
@@ -21,7 +22,7 @@ const MAX_SILENT: usize = 2;
 pub struct Args {
     #[command(flatten)]
     target: Target,
-    /// The jump that you agree to, negative for one back. Without it, nothing is changed
+    /// The largest jump that you agree to, negative for one back. Without it, nothing is changed
     #[arg(long, allow_negative_numbers = true)]
     by_seconds: Option<i64>,
 }
@@ -31,25 +32,61 @@ type Disputes = Vec<(NodeId, i64)>;
 
 pub async fn run(Args { target, by_seconds }: Args) -> Result<()> {
     let remote = Remote::connect(target).await?;
-    let mut disputes = survey(&remote).await?;
+    let disputes = survey(&remote).await?;
     if disputes.is_empty() {
         return output::print(&"No node's time is disputed, so there is nothing to accept.\n");
     }
     let seconds = by_seconds.with_context(|| advice(&disputes))?;
     let by_ms = seconds.saturating_mul(1000);
-    let is_agreed = |it: &(_, i64)| Duration::from_millis(it.1.abs_diff(by_ms)) <= MAX_STEERING;
-    ensure!(disputes.iter().any(is_agreed), "that is not the jump: {}", advice(&disputes));
+    let is_named = disputes.iter().any(|it| is_about(it.1, by_ms));
+    ensure!(is_named, "that is not the jump: {}", advice(&disputes));
+    accept_up_to(&remote, disputes, by_ms).await?;
+    output::print(&format_args!("The cluster's time jumped by {seconds} s.\n"))
+}
+
+/// For a cluster on one machine, whose clock is the only one. Returns how many seconds of an outage
+/// the cluster had not counted, if any.
+pub async fn accept_outage(remote: &Remote) -> Result<Option<i64>> {
+    let disputes = survey(remote).await?;
+    let by_ms = largest(&disputes);
+    if by_ms <= 0 {
+        return Ok(None);
+    }
+    accept_up_to(remote, disputes, by_ms).await?;
+    Ok(Some(seconds(by_ms)))
+}
+
+/// Smaller jumps the same way are made too: after an outage that was not counted, each metro runs on
+/// from its own logs, so no two are equally late.
+async fn accept_up_to(remote: &Remote, mut disputes: Disputes, by_ms: i64) -> Result<()> {
+    let is_agreed = |it: i64| is_about(it, by_ms) || (by_ms.min(0)..=by_ms.max(0)).contains(&it);
     for _ in 0..ROUNDS {
-        let nodes = disputes.iter().map(|&(node, _)| node);
-        remote.call_each::<()>(nodes, Method::PUT, "/v1/admin/time", &by_ms).await;
+        let agreed = stream::iter(disputes.iter().filter(|it| is_agreed(it.1)));
+        // The next survey shows whom an order did not reach.
+        let order = async |&(node, jump_ms): &(NodeId, i64)| {
+            let _ = remote.call::<()>(node, Method::PUT, "/v1/admin/time", &jump_ms).await;
+        };
+        agreed.for_each_concurrent(CALLS_AT_ONCE, order).await;
         tokio::time::sleep(BETWEEN_ROUNDS).await;
-        disputes = survey(&remote).await?;
+        disputes = survey(remote).await?;
         if disputes.is_empty() {
-            return output::print(&format_args!("The cluster's time jumped by {seconds} s.\n"));
+            return Ok(());
         }
     }
     let names = remote.names(disputes.iter().map(|(node, _)| node));
     bail!("the time of {names} is still disputed: {}", advice(&disputes))
+}
+
+fn is_about(jump_ms: i64, by_ms: i64) -> bool {
+    Duration::from_millis(jump_ms.abs_diff(by_ms)) <= MAX_STEERING
+}
+
+fn largest(disputes: &Disputes) -> i64 {
+    disputes.iter().map(|it| it.1).max_by_key(|it| it.unsigned_abs()).unwrap_or(0)
+}
+
+fn seconds(millis: i64) -> i64 {
+    (millis as f64 / 1e3).round() as i64
 }
 
 /// Nodes that do not answer take the time only from members of their own shards, so most of every
@@ -69,9 +106,7 @@ async fn survey(remote: &Remote) -> Result<Disputes> {
 }
 
 fn advice(disputes: &Disputes) -> String {
-    let mut jumps_ms: Vec<_> = disputes.iter().map(|&(_, by_ms)| by_ms).collect();
-    jumps_ms.sort_unstable();
-    let seconds = (jumps_ms[jumps_ms.len() / 2] as f64 / 1e3).round() as i64;
+    let seconds = seconds(largest(disputes));
     let (side, effect) = if seconds > 0 {
         (
             "ahead of",
@@ -81,7 +116,7 @@ fn advice(disputes: &Disputes) -> String {
         ("behind", "Tokens that expired within the jump are then good again")
     };
     format!(
-        "most wall clocks are {} s {side} the cluster's time. If they are wrong, mend them. \
+        "most wall clocks are up to {} s {side} the cluster's time. If they are wrong, mend them. \
          If they are right, run `roost accept-time --by-seconds {seconds}`. {effect}",
         seconds.unsigned_abs()
     )

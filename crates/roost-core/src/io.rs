@@ -40,8 +40,6 @@ pub enum Input {
     Peer(NodeId, PeerMessage),
     /// The connection to this node broke or was refused. A hint only: silence has no such sign.
     LinkDown(NodeId),
-    /// Whether this node runs a release from before wire version 5. None does until this says so.
-    PeerIsOld(NodeId, bool),
     Disk(DiskEvent),
     /// The JSON result of an [`Output::RunEffect`], or why it failed.
     EffectDone(EffectTicket, Result<Bytes, Failure>),

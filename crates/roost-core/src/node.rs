@@ -10,7 +10,7 @@ use roost_types::Context;
 use roost_types::background::Scheduler;
 use roost_types::cluster::{ClusterMap, MapChange};
 use roost_types::ids::{ClusterId, Incarnation, NodeId, ShardId};
-use roost_types::time::{Instant, Now};
+use roost_types::time::{ClockSetting, Instant, Now};
 use roost_types::wire::{Address, Message, PeerMessage};
 
 use crate::io::{Input, Output};
@@ -73,6 +73,12 @@ impl Node {
         self.owners.limit_effects(at_once);
     }
 
+    /// Gives the node, before any input, what the last process under this boot knew of the time.
+    pub fn carry_on_time(&mut self, setting: ClockSetting) {
+        self.cx.clock.carry_on(setting);
+        self.cx.now = self.cx.clock.now();
+    }
+
     pub fn handle(&mut self, now: Now, input: Input) {
         let Self { cx, out, shards, owners, snapshots, router, .. } = self;
         cx.advance(now);
@@ -98,7 +104,6 @@ impl Node {
                 }
             }
             Input::LinkDown(peer) => router.on_link_down(cx, peer),
-            Input::PeerIsOld(peer, is_old) => cx.clock.set_peer_is_old(peer, is_old),
             Input::Disk(event) => {
                 shards.on_disk(cx, event);
                 out.pass_on(shards.storage_mut().drain_tasks().map(Output::Disk));

@@ -1,6 +1,7 @@
 //! The clocks, and one precise timer.
 
 mod monotonic;
+mod setting_file;
 
 use std::io;
 use std::os::fd::OwnedFd;
@@ -17,6 +18,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use self::monotonic::Monotonic;
+pub use self::setting_file::SettingFile;
 
 const NANOS_PER_MILLI: u64 = 1_000_000;
 const NANOS_PER_SECOND: u64 = 1_000_000_000;

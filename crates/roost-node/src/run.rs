@@ -77,7 +77,9 @@ fn start(
     let hangups = signal(SignalKind::hangup())?;
     let inbox = Arc::new(Inbox::default());
     let faults = crate::faults::FaultsInForce::resume(&folder)?;
-    let (core, disks) = open_core(&folder, &app, &inbox)?;
+    let (mut core, disks) = open_core(&folder, &app, &inbox)?;
+    let clock_file = clock::SettingFile::open(&folder.settings.data_dir, &folder.config().id)?;
+    clock_file.saved().into_iter().for_each(|setting| core.carry_on_time(setting));
     clock::follow(core.context().clock.latest());
     // Until now peers and clients are refused, which sends them elsewhere faster than silence.
     let config = folder.config();
@@ -112,7 +114,7 @@ fn start(
         stop_cleanly(&serving).await;
     });
     admin::start(&node);
-    Driver::new(node, disks)
+    Driver::new(node, disks, clock_file)
 }
 
 /// Gives the core time to record its stop, so that its next start needs no quorum to confirm it.

@@ -95,6 +95,8 @@ pub struct Shards {
     /// The last pause of the monotonic clock that has been acted on.
     paused_at: Option<Instant>,
     time_notes: TimeNotes,
+    /// The version of the map whose nodes the clock was last told of.
+    clock_knows_map: Option<u64>,
     health: Health,
     stop: Option<Stop>,
 }
@@ -114,6 +116,7 @@ impl Shards {
             heartbeats: 0,
             paused_at: None,
             time_notes: TimeNotes { last: restored.time },
+            clock_knows_map: None,
             health: Health::new(if restored.known_shards.is_some() { now } else { now + SILENCE }),
             stop: None,
         };
@@ -122,10 +125,13 @@ impl Shards {
             tracing::warn!(%shard, "the configuration is older than the data, and waits for news");
         }
         shards.join_as_founder(cx, restored.known_shards.is_some());
-        if restored.known_shards != Some(0) {
+        if cx.map.is_joining(cx.me) {
+            cx.clock.join(restored.time);
+        } else if restored.known_shards != Some(0) {
             cx.clock.resume_from(restored.time);
-            cx.now = cx.clock.now();
         }
+        shards.tell_clock_of_peers(cx);
+        cx.now = cx.clock.now();
         Ok(shards)
     }
 
@@ -145,6 +151,7 @@ impl Shards {
             sent: message.from.at,
             sent_after: message.echo.filter(|it| it.incarnation == cx.incarnation).map(|it| it.at),
         };
+        cx.clock.learn_era(message.clock.era);
         if let Some(echoed) = sender.sent_after {
             cx.clock.hear(from, message.clock, echoed);
             cx.now = cx.clock.now();
@@ -154,10 +161,6 @@ impl Shards {
         host.peers.on_message(cx.now.instant, sender);
         if message.ping {
             host.outbox.answer_ping(from);
-        }
-        // It is still echoed, or it would get no reading that could bring it back.
-        if cx.clock.shuns(from, message.clock) {
-            return;
         }
         for part in message.messages {
             let shard = part.shard;
@@ -244,6 +247,7 @@ impl Shards {
         }
         let due = DueTimers { heartbeat, broadcast: heartbeat && self.heartbeats == 0, lazy };
         self.replicas.values_mut().for_each(|replica| replica.flush(cx, host, due));
+        cx.clock.take_pings().into_iter().for_each(|node| host.outbox.ping(node));
         host.outbox.flush(cx, &host.peers, host.storage.synced());
         if self.stop.is_none() && self.health.fault().is_none() {
             self.time_notes.note(cx, &mut host.storage);
@@ -266,13 +270,7 @@ impl Shards {
         self.host.storage.flush(cx.now.instant);
         if heartbeat {
             self.host.peers.review(cx);
-            cx.clock.set_shards(
-                self.members().flat_map(|it| it.member().state.log().membership().sides()),
-            );
-            cx.clock.set_lost(|node| {
-                roster::is_lost(&cx.map, node) || !roster::is_present(&cx.map, node)
-            });
-            cx.clock.allow_setbacks();
+            self.tell_clock_of_peers(cx);
             cx.clock.witnesses().into_iter().for_each(|node| self.host.outbox.ping(node));
             self.health.sample(cx, &self.replicas);
         }

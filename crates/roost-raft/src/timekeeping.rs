@@ -1,12 +1,17 @@
-//! Notes the cluster's time in the node's log, so that it does not go back when all nodes restart.
+//! Tells the node's clock whom to go by, and notes its time in the log, so that the time does not go
+//! back when all machines reboot.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use roost_storage::Storage;
 use roost_types::Context;
+use roost_types::cluster::ClusterMap;
+use roost_types::ids::NodeId;
 use roost_types::time::TimeNote;
 
 use crate::log::{Logged, StateChange};
+use crate::{Shards, roster};
 
 /// No write in the log is much later than the note before it.
 const NOTE_EVERY: Duration = Duration::from_secs(1);
@@ -30,4 +35,44 @@ impl TimeNotes {
         storage.log_by(&Logged::<StateChange>::Time(note), cx.now.instant + wait);
         self.last = Some(note);
     }
+}
+
+impl Shards {
+    /// The members of this node's shards whose time is foreign. The map names a new node's fellow
+    /// founders whatever their times, so it must not be enlisted while there are any.
+    pub fn members_with_foreign_times(&self, cx: &Context) -> BTreeSet<NodeId> {
+        let members = self.members().flat_map(|it| it.member().state.log().membership().nodes());
+        members.filter(|&node| cx.clock.has_foreign_time(node)).collect()
+    }
+
+    pub(crate) fn tell_clock_of_peers(&mut self, cx: &mut Context) {
+        let (map, me) = (&*cx.map, cx.me);
+        // Until a new node is enlisted, its shards must not pass one founder's time to another.
+        let counts = |shard| map.is_joining(me) || !map.may_void(map.shard(shard).anchor);
+        let states = self.members().map(|it| &it.member().state).filter(|it| counts(it.shard));
+        cx.clock.set_shards(states.flat_map(|it| it.log().membership().sides()));
+        cx.clock.set_joining(map.is_joining(me));
+        cx.clock.set_lost(|node| !roster::is_present(map, node));
+        if self.clock_knows_map.replace(map.version) != Some(map.version) {
+            cx.clock.set_other_nodes(across_regions(map, me));
+        }
+    }
+}
+
+/// The other nodes in service: one of each region, then a second of each, and so on. Nodes begin at
+/// different places within a region, so together they ask more of it.
+fn across_regions(map: &ClusterMap, me: NodeId) -> Vec<NodeId> {
+    let mut regions = BTreeMap::<_, Vec<_>>::new();
+    let serves = |node| map.is_in_service(node) && roster::is_present(map, node);
+    for node in map.node_ids().filter(|&node| node != me && serves(node)) {
+        regions.entry(map.site_of(node).region).or_default().push(node);
+    }
+    let mut ranked = Vec::new();
+    for mut nodes in regions.into_values() {
+        let first = me.0 as usize % nodes.len();
+        nodes.rotate_left(first);
+        ranked.extend(nodes.into_iter().enumerate());
+    }
+    ranked.sort_by_cached_key(|&(rank, node)| (rank, roster::rtt(map, me, node)));
+    ranked.into_iter().map(|(_, node)| node).collect()
 }

@@ -31,6 +31,10 @@ pub struct Hazards {
 impl Sim {
     /// Cuts the machine's power: it falls silent, and writes in flight are torn or lost.
     pub fn crash(&mut self, id: NodeId) {
+        self.end_process(id, true);
+    }
+
+    fn end_process(&mut self, id: NodeId, usually_reboots: bool) {
         let machine = &mut self.machines[id.0 as usize];
         let Some(process) = machine.process.take() else { return };
         (machine.refuses, machine.disk_hung) = (false, false);
@@ -38,14 +42,16 @@ impl Sim {
             self.tally.note("fault: torn or unsynced write");
             machine.disk.tear(task, &mut self.dice);
         }
+        self.may_reboot(id, usually_reboots);
         self.retire_counters(&process.node);
         self.drop_clients_of(id);
         self.fault(id, "fault: crash");
     }
 
-    /// Like [`crash`](Self::crash), but its peers see their connections break.
+    /// Like [`crash`](Self::crash), but the machine stays on: its clock runs on, and its peers see
+    /// their connections break.
     pub fn kill(&mut self, id: NodeId) {
-        self.crash(id);
+        self.end_process(id, false);
         self.machines[id.0 as usize].refuses = true;
         self.nodes().filter(|peer| *peer != id).for_each(|peer| self.refuse_connection(id, peer));
     }
@@ -93,6 +99,11 @@ impl Sim {
         self.fault(id, "fault: disk hung");
     }
 
+    /// Drops the writes that a hung disk holds, of which a crash might leave some.
+    pub fn lose_unsynced_writes(&mut self, id: NodeId) {
+        self.process(id).into_iter().for_each(|process| process.writing.clear());
+    }
+
     /// Makes each write take this long, until the node is [revived](Self::revive).
     pub fn slow_disk(&mut self, id: NodeId, latency: Duration) {
         self.machines[id.0 as usize].slow_disk = Some(latency);
@@ -120,11 +131,13 @@ impl Sim {
     /// Crashes the node and gives it an earlier copy of its disk.
     pub fn roll_back_disk(&mut self, id: NodeId, copy: MemoryDisk) {
         *self.spoil_disk(id, "fault: disk rolled back") = copy;
+        self.machines[id.0 as usize].boot.iter_mut().for_each(|it| it.setting = it.first_setting);
     }
 
     /// Crashes the node and empties its disk.
     pub fn destroy(&mut self, id: NodeId) {
         *self.spoil_disk(id, "fault: disk emptied") = MemoryDisk::default();
+        self.machines[id.0 as usize].boot.iter_mut().for_each(|it| it.setting = None);
     }
 
     /// Crashes the node and flips one bit of its log.

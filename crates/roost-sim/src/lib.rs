@@ -43,6 +43,7 @@ mod nemesis;
 mod network;
 mod on_call;
 mod payments;
+mod reboots;
 mod restores;
 mod run;
 mod scenario;
@@ -114,6 +115,7 @@ pub struct Sim {
     cpu_costs: Option<CpuCosts>,
     /// Of all nodes, since it was last taken.
     work: Work,
+    reboots: Option<reboots::Reboots>,
     time_errors: time_errors::TimeErrors,
     clients: clients::Clients,
     watches: BTreeMap<ClientId, watches::Watching>,
@@ -201,6 +203,7 @@ impl Sim {
             cpu_costs: None,
             work: Work::default(),
             time_errors: Default::default(),
+            reboots: None,
             clients: Default::default(),
             watches: Default::default(),
             audit: Default::default(),

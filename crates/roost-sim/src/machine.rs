@@ -20,6 +20,7 @@ use crate::clock::Clock;
 use crate::cpu::{CpuCosts, Meter, Work};
 use crate::dice::{ms, us};
 use crate::flaws::{Build, Flaw};
+use crate::reboots::Boot;
 use crate::{Event, Sim, trace};
 
 /// A real driver flushes after a bounded number of turns too.
@@ -40,6 +41,8 @@ pub struct Machine {
     /// How long each write takes, if the disk is slow.
     pub slow_disk: Option<Duration>,
     pub clock: Clock,
+    /// `None` while it is off.
+    pub boot: Option<Boot>,
     /// Kept outside the disk, so it outlives it.
     pub map: Arc<ClusterMap>,
     /// It cannot save a newer one, and goes on with `map`.
@@ -128,6 +131,7 @@ impl Machine {
             disk_hung: false,
             slow_disk: None,
             clock,
+            boot: None,
             map,
             keeps_old_map: false,
             joining: Default::default(),
@@ -169,7 +173,11 @@ impl Sim {
         let machine = &mut self.machines[id.0 as usize];
         assert!(machine.process.is_none(), "node {id} is already running");
         machine.life += 1;
-        machine.clock.reset(self.now, Instant(self.dice.u64(..1 << 40) * self.dice.u64(..2)));
+        let booted_at = Instant(self.dice.u64(..1 << 40) * self.dice.u64(..2));
+        if machine.boot.is_none() {
+            machine.clock.reset(self.now, booted_at);
+        }
+        let setting = machine.boot.get_or_insert_default().setting;
         let incarnation = Incarnation(self.dice.u128(..));
         let start = |machine: &Machine| {
             Node::start(Start {
@@ -182,12 +190,14 @@ impl Sim {
                 now: machine.clock.read(self.now),
             })
         };
-        let node = start(machine).unwrap_or_else(|damage| {
+        let mut node = start(machine).unwrap_or_else(|damage| {
             assert!(self.invariants.doubts(id), "a crash alone damaged the disk: {damage}");
             self.tally.note("damaged disks noticed");
             machine.disk = MemoryDisk::default();
             start(machine).expect("an empty disk is not damaged")
         });
+        setting.into_iter().for_each(|setting| node.carry_on_time(setting));
+        self.time_errors.on_start(self.now, id, node.context().clock.keeps_time());
         machine.process = Some(Process {
             node,
             classes: self.classes.clone(),
@@ -328,7 +338,10 @@ impl Sim {
         let is_doomed = process.doomed_in == Some(0);
         process.doomed_in = process.doomed_in.map(|steps| steps.saturating_sub(1));
         (self.steps, self.last_stepped) = (self.steps + 1, id);
-        if !process.missed_a_pause {
+        let (setting, is_checked) =
+            (process.node.context().clock.setting(), !process.missed_a_pause);
+        self.machines[id.0 as usize].boot.as_mut().expect("it is on").save(setting);
+        if is_checked {
             self.assert_leases_of(id);
             self.assert_time_of(id);
         }

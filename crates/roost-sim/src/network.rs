@@ -66,6 +66,12 @@ pub struct Network {
 }
 
 impl Network {
+    /// Whether a packet may be lost, or be long on its way.
+    pub fn is_troubled(&self) -> bool {
+        let is_whole = self.cuts.is_empty() && self.slow.is_empty() && self.bottlenecks.is_empty();
+        !is_whole || self.faults.loss > 0.0
+    }
+
     pub fn links_used(&self) -> usize {
         self.last_arrivals.len()
     }

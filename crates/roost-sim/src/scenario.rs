@@ -64,6 +64,7 @@ pub fn run_seed(seed: Seed) -> Tally {
         (|sim, mut traffic| storm(sim, &mut traffic), world)
     };
     let mut sim = Sim::cold(seed, &metros(sites), nodes_per_site);
+    sim.draw_reboots();
     let traffic = Traffic::random(&mut sim);
     story(&mut sim, traffic);
     sim.finish()

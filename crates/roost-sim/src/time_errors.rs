@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use roost_core::cluster::NodeState;
 use roost_core::ids::NodeId;
-use roost_core::time::MAX_STEERING;
+use roost_core::time::{LONGEST_UNMEASURED_OUTAGE, MAX_STEERING};
 
 use crate::Sim;
 use crate::clock::MAX_DRIFT_PPM;
@@ -49,8 +49,12 @@ pub struct TimeErrors {
     pub drifting_since: Option<Duration>,
     /// That any packet has been on its way.
     pub longest_delay: Duration,
-    /// The start of each node that has come to keep the time.
-    keepers: BTreeMap<NodeId, u32>,
+    /// Since when the last process of each node has kept the time.
+    keepers: BTreeMap<NodeId, Duration>,
+    /// When a node that looked for the time may last have been kept from hearing another.
+    hindered_at: Option<Duration>,
+    /// Outages up to this moment have been excused already, in case they were not counted.
+    uncounted_until: Duration,
     /// Where leaders' times may be, since more clocks were wrong than is harmless.
     excused: Spread,
     was_outvoted: bool,
@@ -62,6 +66,11 @@ impl TimeErrors {
     pub fn on_step(&mut self, now: Duration, id: NodeId, before_ms: i64) {
         self.first_step.get_or_insert(now);
         self.former_offsets.extend((before_ms != 0).then_some((now, id, before_ms)));
+    }
+
+    pub fn on_start(&mut self, now: Duration, id: NodeId, keeps_time: bool) {
+        self.keepers.remove(&id);
+        self.keepers.extend(keeps_time.then_some((id, now)));
     }
 
     pub fn may_be_wrong(&self) -> bool {
@@ -77,16 +86,19 @@ impl Sim {
     /// Checks the time that the node has just gone by, if that may have been an object's.
     pub(crate) fn assert_time_of(&mut self, id: NodeId) {
         let Some(node) = self.core(id) else { return };
-        let (clock, life) = (&node.context().clock, self.machines[id.0 as usize].life);
+        let clock = &node.context().clock;
         let leads = node.shards().readable().any(|shard| node.shards().leads(shard));
         let error_ms = clock.now().wall.0.wrapping_sub(self.true_time().0).cast_signed();
-        let has_just_begun =
-            clock.keeps_time() && self.time_errors.keepers.insert(id, life) != Some(life);
+        let has_just_begun = clock.keeps_time() && !self.time_errors.keepers.contains_key(&id);
+        if !clock.keeps_time() && self.may_hide_a_keeper() {
+            self.time_errors.hindered_at = Some(self.now);
+        }
+        self.time_errors.keepers.extend(has_just_begun.then_some((id, self.now)));
         if self.time_errors.first_step.is_none() {
             return;
         }
         if has_just_begun {
-            self.excuse_a_start_with_no_keeper(id);
+            self.excuse_a_start_with_few_keepers(id);
         }
         if ms(error_ms.unsigned_abs()) > TOLERANCE {
             self.excuse_steering_by_most_clocks();
@@ -143,27 +155,70 @@ impl Sim {
         }
     }
 
-    /// Three nodes that have all just started may have only their wall clocks and logs. Two wrong
-    /// clocks must not make them early even so, nor late unless a member is lost, and then only by
-    /// a time that no log rules out. Nothing is excused if two members have kept the time.
-    fn excuse_a_start_with_no_keeper(&mut self, id: NodeId) {
-        let keeps = |it| self.core(it).is_some_and(|node| node.context().clock.keeps_time());
-        if self.nodes().filter(|&it| it == id || !keeps(it)).count() <= HARMLESS {
-            return;
+    /// Three slow clocks may hold back all but two members that kept the time. With no such member, the
+    /// outage may go uncounted. Only if no keeper at all is in reach may it count for too much.
+    fn excuse_a_start_with_few_keepers(&mut self, id: NodeId) {
+        let keeps =
+            |it| it != id && self.core(it).is_some_and(|it| it.context().clock.keeps_time());
+        let has_run = |it: NodeId| {
+            keeps(it) && self.machines[it.0 as usize].boot.as_ref().is_some_and(|it| !it.was_paused)
+        };
+        let shards = Vec::from_iter(self.statuses(id).into_iter().flat_map(|it| it.voters));
+        let most = |counts: &dyn Fn(NodeId) -> bool| {
+            shards.iter().map(|voters| voters.iter().filter(|&&it| counts(it)).count()).max()
+        };
+        let (keepers, running) = (most(&keeps).unwrap_or(0), most(&has_run).unwrap_or(0));
+        let is_past = |moment: &Duration| self.now - *moment > READING_LIFE;
+        let has_long_kept =
+            |it| keeps(it) && self.time_errors.keepers.get(&it).is_some_and(is_past);
+        let is_measured = keepers > 0
+            || self.time_errors.hindered_at.as_ref().is_none_or(is_past)
+                && self.nodes().any(|it| has_long_kept(it) && self.map().is_in_service(it));
+        let has_lost = self.nodes().any(|it| self.map().node(it).state == NodeState::Gone);
+        let is_outvoted = self.is_outvoted();
+        if is_outvoted && !is_measured {
+            self.excuse_fast_clocks_up_to_a_day();
         }
-        let has_keepers =
-            |voters: &Vec<NodeId>| voters.iter().filter(|&&it| it != id && keeps(it)).count() >= 2;
-        let shards = self.statuses(id);
-        if !shards.is_empty() && shards.iter().all(|it| it.voters.iter().all(has_keepers)) {
-            return;
+        if running == 0 && (keepers > 0 || self.has_had_a_far_jump() && is_outvoted) {
+            self.excuse_an_uncounted_outage();
         }
-        if self.is_outvoted() {
-            return self.excuse_any_clocks_time();
+        if is_outvoted && keepers < 2 || has_lost && !is_measured {
+            self.excuse_clocks_that_no_log_shows_to_be_slow();
         }
-        if !self.nodes().any(|it| self.map().node(it).state == NodeState::Gone) {
-            return;
+    }
+
+    fn has_had_a_far_jump(&self) -> bool {
+        let former = self.time_errors.former_offsets.iter().map(|it| it.2);
+        let mut offsets = former.chain(self.machines.iter().map(|it| it.clock.wall_offset_ms));
+        offsets.any(|offset_ms| ms(offset_ms.unsigned_abs()) > MAX_STEERING)
+    }
+
+    fn may_hide_a_keeper(&self) -> bool {
+        let mut processes = self.machines.iter().flat_map(|it| &it.process);
+        self.network.is_troubled() || processes.any(|it| it.paused)
+    }
+
+    /// A clock that was fast as its node stopped counts for only what it has gained since.
+    fn excuse_fast_clocks_up_to_a_day(&mut self) {
+        let (wrong, errors) = (self.wrong_offsets(), &mut self.time_errors);
+        let (ahead_ms, day_ms) = (errors.excused.1, LONGEST_UNMEASURED_OUTAGE.as_millis() as i64);
+        for (id, offset_ms) in wrong {
+            let former = errors.former_offsets.iter().filter(|it| it.1 == id && it.2 > 0);
+            let errors_ms = former.map(|it| offset_ms.min(ahead_ms + offset_ms - it.2));
+            for error_ms in errors_ms.chain([offset_ms]).filter(|it| *it <= ahead_ms + day_ms) {
+                errors.excused.cover(error_ms.max(0));
+            }
         }
-        // Any log is from after the simulation began. In its first moments there may be none.
+    }
+
+    /// No log is from before the simulation began, so all such outages together are no longer than it.
+    fn excuse_an_uncounted_outage(&mut self) {
+        let outage = self.now - std::mem::replace(&mut self.time_errors.uncounted_until, self.now);
+        self.time_errors.excused.0 -= outage.as_millis() as i64;
+    }
+
+    fn excuse_clocks_that_no_log_shows_to_be_slow(&mut self) {
+        // In the simulation's first moments there may be no log.
         let has_logs = self.time_errors.first_step > Some(READING_LIFE);
         for (_, offset_ms) in self.wrong_offsets() {
             if !has_logs || ms(offset_ms.unsigned_abs()) <= self.now + MAX_STEERING + MAX_ROUND_TRIP

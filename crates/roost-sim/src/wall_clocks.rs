@@ -98,26 +98,14 @@ impl Sim {
 
     /// Does what `roost accept-time` does: has each node that disputes its time take the clocks'.
     pub fn accept_time(&mut self) {
-        for id in self.nodes() {
-            if let Some(by_ms) = self.core(id).and_then(|it| it.context().clock.dispute_ms()) {
-                self.excuse_any_clocks_time();
-                self.tally.note("fault: jump accepted");
-                self.deliver(id, Input::AcceptTime(by_ms).into());
-            }
-        }
+        self.nodes().for_each(|id| self.accept_time_at(id));
     }
 
-    /// Has the node's peers take it for one of the last release.
-    pub fn pass_off_as_old(&mut self, id: NodeId) {
-        for peer in self.nodes().filter(|&it| it != id) {
-            self.deliver(peer, Input::PeerIsOld(id, true).into());
-        }
-    }
-
-    /// Has the node follow a jump of most wall clocks by itself, as the last release does.
-    pub fn follow_clocks(&mut self, id: NodeId) {
+    /// The operator's order reaches this node.
+    pub fn accept_time_at(&mut self, id: NodeId) {
         if let Some(by_ms) = self.core(id).and_then(|it| it.context().clock.dispute_ms()) {
             self.excuse_any_clocks_time();
+            self.tally.note("fault: jump accepted");
             self.deliver(id, Input::AcceptTime(by_ms).into());
         }
     }
@@ -154,6 +142,7 @@ impl Sim {
         let began = self.now;
         let instant = self.machines[id.0 as usize].clock.read(began).instant;
         self.pause(id);
+        self.machines[id.0 as usize].boot.iter_mut().for_each(|boot| boot.was_paused = true);
         during(self);
         self.machines[id.0 as usize].clock.reset(self.now, instant);
         self.now - began

@@ -22,7 +22,7 @@ use self::ports::Ports;
 use self::processes::{Ended, Processes};
 use crate::remote::{DEFAULT_DIR, Remote};
 use crate::signals::StopSignals;
-use crate::{founding, listing};
+use crate::{accept_time, founding, listing};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -116,7 +116,10 @@ impl LocalCluster {
     pub async fn publish_once_serving(&mut self) -> Result<()> {
         let remote = Remote::new(Target::default(), self.config.clone());
         tokio::select! {
-            () = until_serving(&remote) => listing::write(&self.dir, &self.nodes),
+            () = until_serving(&remote) => {
+                count_the_outage(&remote).await;
+                listing::write(&self.dir, &self.nodes)
+            }
             Ended { log, status } = self.next_end() => {
                 let tail = last_lines(&log)?;
                 bail!("a node ended as it started ({status}). {}:\n{tail}", log.display())
@@ -152,6 +155,17 @@ fn last_lines(log: &Path) -> Result<String> {
     let text = String::from_utf8_lossy(&fs::read(log)?).into_owned();
     let lines: Vec<_> = text.lines().collect();
     Ok(lines[lines.len().saturating_sub(SHOWN)..].join("\n"))
+}
+
+/// A machine that was off for over a day leaves the time late, which a real cluster's operator settles.
+async fn count_the_outage(remote: &Remote) {
+    match accept_time::accept_outage(remote).await {
+        Ok(None) => {}
+        Ok(Some(seconds)) => {
+            say(format!("The cluster's time jumped by {seconds} s, to this machine's."))
+        }
+        Err(error) => say(format!("The cluster's time may be late: {error:#}")),
+    }
 }
 
 async fn until_serving(remote: &Remote) {

@@ -23,7 +23,7 @@ pub use self::known_blocks::KnownBlocks;
 pub use self::targeted::Targeted;
 use crate::operator::Operator;
 
-const CALLS_AT_ONCE: usize = 128;
+pub const CALLS_AT_ONCE: usize = 128;
 
 pub struct Remote {
     /// Its URL is that of a node that has answered.

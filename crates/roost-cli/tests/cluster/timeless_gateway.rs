@@ -10,6 +10,7 @@ async fn a_new_client_writes_through_a_node_whose_metro_is_mostly_down() {
     put(&cluster.client("nyc1-0"), "price@nyc1", 1).await;
     let london: Vec<_> = cluster.names().into_iter().filter(|it| it.starts_with("lon")).collect();
     cluster.kill(&london).await;
+    cluster.forget_boots(&london);
     cluster.start(&london[..2]);
     assert_eq!(get(&cluster.client(&london[0]), "price@nyc1").await, 1);
 

@@ -37,12 +37,23 @@ pub async fn enlist(node: Handle) {
     tokio::spawn(submit_returns(node.clone()));
 
     let me = node.folder().me;
-    let mut joining = Joining::default();
+    let (mut joining, mut has_warned) = (Joining::default(), false);
     while node.map().is_joining(me) {
         // Either change is about the shards of this configuration, and holds only if none follows it.
         let config = node.folder().config();
         let is_current = node.with_node(|core| core.context().map.version >= config.map.version);
+        let foreign =
+            node.with_node(|core| core.shards().members_with_foreign_times(core.context()));
+        if !foreign.is_empty() && !std::mem::replace(&mut has_warned, true) {
+            let nodes = foreign.iter().filter_map(|&it| config.map.find_node(it));
+            tracing::warn!(
+                founders = ?Vec::from_iter(nodes.map(|it| &it.name)),
+                "the founders of this node's shards have different times, so it waits to join: \
+                 put the clocks right, and run `roost accept-time`"
+            );
+        }
         let change = match NodeReport::of(&node).is_ready() {
+            true if !foreign.is_empty() => None,
             true => Some(MapChange::Enlist(me)),
             false => node.with_node(|core| core.refounding(&mut joining)),
         };

@@ -23,7 +23,7 @@ use roost_core::io::{ClientId, Input, Output};
 use roost_core::time::{Instant, Now};
 use roost_core::turn::Turn;
 
-use crate::clock::{self, Alarm};
+use crate::clock::{self, Alarm, SettingFile};
 use crate::disk::Disks;
 use crate::inbox::Event;
 use crate::turns::Ran;
@@ -46,6 +46,7 @@ pub struct Driver {
     node: Handle,
     links: LinkThread,
     disks: Disks,
+    clock_file: SettingFile,
     alarm: Alarm,
     cores: Cores,
     hold_ups: HoldUps,
@@ -73,11 +74,12 @@ enum Pause {
 }
 
 impl Driver {
-    pub fn new(node: Handle, disks: Disks) -> anyhow::Result<Self> {
+    pub fn new(node: Handle, disks: Disks, clock_file: SettingFile) -> anyhow::Result<Self> {
         Ok(Self {
             links: LinkThread::new(node.clone()),
             node,
             disks,
+            clock_file,
             alarm: Alarm::new()?,
             cores: Cores::default(),
             hold_ups: HoldUps::default(),
@@ -196,6 +198,7 @@ impl Driver {
             self.cadence.on_batch(began, &self.outputs);
         }
         self.disks.follow(&core.context().map);
+        self.clock_file.follow(core.context().clock.setting());
         clock::follow(core.context().clock.latest());
         self.node.shared().clients.time.follow(&core.context().clock);
         for output in self.outputs.drain(..) {

@@ -163,11 +163,6 @@ impl Links {
 
     fn on_frame(&mut self, peer: NodeId, frame: Frame, inputs: &mut Vec<Input>) {
         let Some(link) = self.links.get_mut(&peer) else { return };
-        if let Some(is_old) = link.open().map(|it| it.versions.newest < 5)
-            && link.is_old.replace(is_old) != Some(is_old)
-        {
-            inputs.push(Input::PeerIsOld(peer, is_old));
-        }
         #[cfg(feature = "next-release")]
         let frame = next_release::receive(link, frame);
         match frame {

@@ -37,8 +37,6 @@ pub struct Link {
     pub failures: u32,
     /// It has carried heartbeats or votes.
     pub keeps_leases: bool,
-    /// Whether the peer's release is from before wire version 5, as the core was last told.
-    pub is_old: Option<bool>,
     /// Frames that skip the queues and the emulator.
     control: Vec<u8>,
     rtts: VecDeque<Duration>,
@@ -59,7 +57,6 @@ impl Link {
             dial_at: Some(now),
             failures: 0,
             keeps_leases: false,
-            is_old: None,
             control: Vec::new(),
             rtts: VecDeque::new(),
             pinged: Instant(0),

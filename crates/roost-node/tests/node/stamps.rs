@@ -16,6 +16,8 @@ async fn after_a_power_cut() -> Cluster {
     cluster.client(0).add("c@a", 1).await;
     for node in 0..SITES.len() {
         cluster.stop(node).await;
+        // A reboot voids this file.
+        std::fs::remove_file(cluster.folder(node).join("data/clock")).unwrap();
     }
     cluster.spawn(0);
     cluster.until_listening(0).await;

@@ -28,6 +28,8 @@ pub struct BirthHints {
     pub hint: Option<SiteId>,
     /// The object's shard in the caller's site held a lease as the call left.
     pub origin_commits: bool,
+    /// The caller's site, if the call's stamp shows the time there.
+    pub stamped_in: Option<SiteId>,
     /// The call came by a troubled link.
     pub is_delayed: bool,
     /// The id was not registered before this call.
@@ -47,15 +49,21 @@ impl Migrations<'_, '_> {
             return;
         }
         let commits = self.is_seen_to_commit(shard, hints.origin.filter(|_| hints.origin_commits));
-        if commits && hints.is_first {
+        let is_on_time = self.is_known_to_share_time(shard, hints.stamped_in);
+        if commits && hints.is_first && is_on_time {
             self.depart_newborn(object, Destination::new(shard, MoveReason::Birth, &object.header));
-        } else if !(commits && self.leave_for_birth_site(object, shard)) {
+        } else if !(commits && is_on_time && self.set_out(object, shard)) {
             self.queue_newborn(&object.key, shard);
         }
     }
 
     /// For a shard that has just been seen to commit. False if the object must try again later.
     pub fn leave_for_birth_site(&mut self, object: &mut Object, shard: ShardId) -> bool {
+        self.shares_time_with(shard).is_some_and(|shares| !shares || self.set_out(object, shard))
+    }
+
+    /// As [`Self::leave_for_birth_site`], for a shard that is known to have this one's time.
+    fn set_out(&mut self, object: &mut Object, shard: ShardId) -> bool {
         let is_moving = self.state.transfer(&object.key).is_some();
         if object.header.placed || is_moving || self.txn.cx.clock.is_late() {
             return true;

@@ -2,7 +2,8 @@
 //!
 //! `birth` and `place` decide where it goes. The source copies its rows ahead (`precopy`), the
 //! target keeps them (`staging`), and one channel record then carries the object itself
-//! (`handoff`). No object goes to a shard that has not just been seen to commit (`newborns`).
+//! (`handoff`). No object goes to a shard that has not just been seen to commit (`newborns`), or
+//! whose time is another (`times`).
 
 mod birth;
 mod bookmark;
@@ -15,6 +16,7 @@ mod place;
 mod precopy;
 mod reader;
 mod staging;
+mod times;
 
 use std::collections::BTreeMap;
 
@@ -32,6 +34,7 @@ use self::handoff::RecentMisses;
 pub use self::newborns::NewbornStep;
 use self::newborns::Newborns;
 use self::precopy::Transfer;
+pub use self::times::stamped_in;
 use crate::channel::Channels;
 use crate::dedup::Attempts;
 use crate::gates::OutputGate;

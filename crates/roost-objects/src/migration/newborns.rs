@@ -62,6 +62,8 @@ impl Migrations<'_, '_> {
     pub(super) fn queue_newborn(&mut self, key: &ObjectKey, shard: ShardId) {
         self.state.newborns.add(key.clone(), shard, self.txn.cx.now.instant);
         self.txn.put(&NEWBORNS, key.as_bytes().clone(), &shard);
+        // Asked now, the shard tells its time no later than it answers the probe.
+        self.shares_time_with(shard);
     }
 
     /// The object no longer waits, if it did.

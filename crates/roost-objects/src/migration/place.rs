@@ -11,7 +11,7 @@ use roost_types::time::age;
 
 use super::birth::SET_UP_TIME;
 use super::confinement::{lies_within, set_confinement, would_lie_within};
-use super::{Destination, Migrations};
+use super::{Destination, Migrations, stamped_in};
 use crate::gates::HeldOutput;
 use crate::messages::{ChannelRecord, MoveReason};
 use crate::object::{Life, Object};
@@ -63,7 +63,6 @@ impl Migrations<'_, '_> {
         let hysteresis = header.hysteresis;
         let situation =
             Situation { map, site: here, hysteresis, allows: &allows, surcharge: &surcharge };
-        let vouched = delivery.site_commits.then_some(origin);
         match object.demand.on_request(situation, origin, writes, now) {
             Advice::Move(site, evidence) if self.may_move(object) => {
                 let shard = shard_for(site).expect("the site was allowed");
@@ -71,9 +70,9 @@ impl Migrations<'_, '_> {
                 if let Some(neighbour) = neighbour_in(site) {
                     self.budget.loads.book(instant, neighbour, turns);
                 }
-                let commits = self.is_seen_to_commit(shard, vouched);
+                let may_go = self.may_go_uninvited(shard, origin, delivery);
                 if !(self.channels.is_stalled(shard)
-                    || commits && self.depart_if_small(object, &destination))
+                    || may_go && self.depart_if_small(object, &destination))
                 {
                     self.begin_transfer(object, destination);
                 }
@@ -85,16 +84,22 @@ impl Migrations<'_, '_> {
                     self.abort_transfer(&object.key);
                 }
             }
-            Advice::Move(..) | Advice::Wait => self.hasten(object, vouched),
+            Advice::Move(..) | Advice::Wait => self.hasten(object, origin, delivery),
         }
     }
 
+    /// By what is known of the shard, and what a request from `origin` shows.
+    fn may_go_uninvited(&mut self, shard: ShardId, origin: SiteId, delivery: &Delivery) -> bool {
+        self.is_seen_to_commit(shard, delivery.site_commits.then_some(origin))
+            && self.is_known_to_share_time(shard, stamped_in(Some(origin), delivery))
+    }
+
     /// Spares a small object the rest of its invitation, once its target is seen to commit.
-    fn hasten(&mut self, object: &mut Object, vouched: Option<SiteId>) {
+    fn hasten(&mut self, object: &mut Object, origin: SiteId, delivery: &Delivery) {
         let invited = self.state.transfer(&object.key).filter(|it| it.copied_bytes == 0);
         let destination = invited.map(|transfer| transfer.destination.clone());
         if let Some(to) = destination.filter(|it| matches!(it.reason, MoveReason::Demand(_)))
-            && self.is_seen_to_commit(to.shard, vouched)
+            && self.may_go_uninvited(to.shard, origin, delivery)
         {
             self.depart_if_small(object, &to);
         }

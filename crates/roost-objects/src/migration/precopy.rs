@@ -43,6 +43,8 @@ pub enum AbortReason {
     NewLeader,
     #[error("the time of its shard is behind the wall clocks, so its timers might ring early")]
     Late,
+    #[error("the shard that was to take it has another time: see `roost accept-time`")]
+    ForeignTime,
     #[error("it was no longer wanted")]
     Cancelled,
 }
@@ -73,6 +75,8 @@ pub struct Transfer {
     /// How much of the captured changes `backpressure` has been told of.
     charged_bytes: usize,
     is_slowing: bool,
+    /// When the target's time was last known, or else when the transfer began.
+    awaits_time_since: Instant,
     wake_at: Instant,
 }
 
@@ -109,7 +113,7 @@ impl Transfer {
         // Only callers can be slowed, and only for a move that a person asked for.
         let is_outrun = changed > limits.backlog_bytes
             || (self.is_slowing && self.destination.reason != MoveReason::Order);
-        let has_stalled = self.copier.stalled_for(now) > timeout;
+        let has_stalled = self.copier.stalled_for(now).max(now - self.awaits_time_since) > timeout;
         has_stalled.then_some(AbortReason::Stalled).or(is_outrun.then_some(AbortReason::Outrun))
     }
 }
@@ -158,6 +162,7 @@ impl Migrations<'_, '_> {
             backpressure: Backpressure::default(),
             charged_bytes: 0,
             is_slowing: false,
+            awaits_time_since: now,
             wake_at: now,
         };
         self.state.transfers.entry(key.clone()).insert_entry(transfer).into_mut()
@@ -236,12 +241,19 @@ impl Migrations<'_, '_> {
     /// Sends what is due. Returns the transfer, for [`Self::cut_over`], once little is left.
     pub fn advance_transfer(&mut self, key: &ObjectKey) -> Option<Transfer> {
         let (now, limits) = (self.txn.cx.now.instant, self.txn.cx.scheduler.limits);
+        let shares_time = self.shares_time_with(self.state.transfer(key)?.destination.shard);
         if self.txn.cx.clock.is_late() {
             self.give_up_transfer(key, AbortReason::Late);
+        } else if shares_time == Some(false) {
+            self.give_up_transfer(key, AbortReason::ForeignTime);
         }
         let mut transfer = self.state.transfers.remove(key)?;
+        if shares_time.is_some() {
+            transfer.awaits_time_since = now;
+        }
         let changed_bytes = changes(self.txn.state, key).bytes();
-        if !transfer.reader.has_more()
+        if shares_time.is_some()
+            && !transfer.reader.has_more()
             && transfer.copier.is_idle()
             && transfer.reader.end_round(changed_bytes, limits)
         {

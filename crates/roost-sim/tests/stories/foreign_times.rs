@@ -1,14 +1,13 @@
 //! A time that has gone wrong elsewhere does not take healthy members along when their clocks jump.
 
-use roost_core::codec;
+use roost_core::cluster::Slot;
 use roost_core::ids::{NodeId, ObjectKey, SiteId};
-use roost_core::io::PeerMessage;
 use roost_sim::{Seed, Sim, metros, ms, object_key, secs};
 use serde_json::json;
 
 use crate::raw::{read, write};
 
-const JUMP_MS: i64 = 12 * 24 * 3_600_000;
+const JUMP_MS: i64 = 12 * 3_600_000;
 
 /// A hall in the first metro, with a seat that is held for ten minutes.
 fn hall_with_a_hold(sizes: &[usize]) -> (Sim, ObjectKey) {
@@ -29,18 +28,27 @@ fn chart(sim: &mut Sim, hall: &ObjectKey) -> serde_json::Value {
     read(sim, NodeId(2), hall, "chart", json!({}))
 }
 
-fn two_metros_that_are_days_apart() -> (Sim, ObjectKey) {
-    second_metro_is_days_ahead(&[5, 5])
+fn two_metros_that_are_hours_apart() -> (Sim, ObjectKey) {
+    second_metro_is_hours_ahead(&[5, 5])
 }
 
-/// All clocks jump while the second metro is down. With no keeper, it takes that for an outage.
-fn second_metro_is_days_ahead(sizes: &[usize]) -> (Sim, ObjectKey) {
+/// All clocks jump while the machines reboot. With no other in reach, they take that for an outage.
+fn reboot_into_a_jump(sim: &mut Sim, machines: &[NodeId]) {
+    machines.iter().for_each(|&id| sim.crash(id));
+    sim.nodes().for_each(|id| sim.step_clock(id, JUMP_MS));
+    sim.isolate(machines);
+    machines.iter().for_each(|&id| sim.start(id));
+    sim.run_for(secs(5));
+    sim.mend_links();
+    sim.run_for(secs(5));
+    let time = sim.core(machines[0]).unwrap().context().now.wall;
+    assert!(time.since(sim.true_time()) > secs(3600));
+}
+
+fn second_metro_is_hours_ahead(sizes: &[usize]) -> (Sim, ObjectKey) {
     let (mut sim, hall) = hall_with_a_hold(sizes);
     let far: Vec<_> = sim.nodes().skip(5).take(5).collect();
-    far.iter().for_each(|&id| sim.crash(id));
-    sim.nodes().for_each(|id| sim.step_clock(id, JUMP_MS));
-    far.iter().for_each(|&id| sim.start(id));
-    sim.run_for(secs(5));
+    reboot_into_a_jump(&mut sim, &far);
     assert_eq!(chart(&mut sim, &hall), "h.");
     (sim, hall)
 }
@@ -52,7 +60,7 @@ fn metros_share_a_shard(sim: &Sim) -> bool {
 
 #[test]
 fn a_metro_that_is_asked_for_a_spare_does_not_pass_on_its_time() {
-    let (mut sim, hall) = two_metros_that_are_days_apart();
+    let (mut sim, hall) = two_metros_that_are_hours_apart();
     sim.crash(NodeId(4));
     sim.run_for(secs(11));
     assert!(!metros_share_a_shard(&sim));
@@ -61,7 +69,7 @@ fn a_metro_that_is_asked_for_a_spare_does_not_pass_on_its_time() {
 
 #[test]
 fn a_spare_from_a_metro_that_is_ahead_does_not_bring_its_time_into_a_shard() {
-    let (mut sim, hall) = two_metros_that_are_days_apart();
+    let (mut sim, hall) = two_metros_that_are_hours_apart();
     sim.crash(NodeId(4));
     sim.run_for(secs(25));
     assert!(!metros_share_a_shard(&sim));
@@ -70,7 +78,7 @@ fn a_spare_from_a_metro_that_is_ahead_does_not_bring_its_time_into_a_shard() {
 
 #[test]
 fn a_spare_does_not_take_the_time_of_a_shard_that_is_ahead_home() {
-    let (mut sim, hall) = two_metros_that_are_days_apart();
+    let (mut sim, hall) = two_metros_that_are_hours_apart();
     sim.crash(NodeId(9));
     sim.run_for(secs(25));
     assert!(!metros_share_a_shard(&sim));
@@ -79,7 +87,7 @@ fn a_spare_does_not_take_the_time_of_a_shard_that_is_ahead_home() {
 
 #[test]
 fn a_node_that_a_metro_ahead_wanted_as_a_spare_does_not_take_its_time_at_a_restart() {
-    let (mut sim, hall) = two_metros_that_are_days_apart();
+    let (mut sim, hall) = two_metros_that_are_hours_apart();
     sim.crash(NodeId(9));
     sim.run_for(secs(25));
     for id in (0..5).map(NodeId) {
@@ -91,8 +99,25 @@ fn a_node_that_a_metro_ahead_wanted_as_a_spare_does_not_take_its_time_at_a_resta
 }
 
 #[test]
+fn a_metro_that_reboots_with_right_clocks_does_not_take_the_time_of_one_that_is_ahead() {
+    let (mut sim, hall) = two_metros_that_are_hours_apart();
+    sim.nodes().take(5).for_each(|id| sim.step_clock(id, 0));
+    sim.nodes().take(5).for_each(|id| sim.restart(id));
+    sim.run_for(secs(10));
+    assert_eq!(chart(&mut sim, &hall), "h.");
+}
+
+#[test]
+fn a_metro_that_reboots_with_fast_clocks_takes_the_earlier_of_two_regions_times() {
+    let (mut sim, hall) = second_metro_is_hours_ahead(&[5, 5, 5]);
+    sim.nodes().take(5).for_each(|id| sim.restart(id));
+    sim.run_for(secs(10));
+    assert_eq!(chart(&mut sim, &hall), "h.");
+}
+
+#[test]
 fn a_spare_that_was_ahead_joins_once_its_time_is_put_right() {
-    let (mut sim, hall) = two_metros_that_are_days_apart();
+    let (mut sim, hall) = two_metros_that_are_hours_apart();
     sim.crash(NodeId(4));
     sim.run_for(secs(25));
     assert!(!metros_share_a_shard(&sim));
@@ -104,7 +129,7 @@ fn a_spare_that_was_ahead_joins_once_its_time_is_put_right() {
 
 #[test]
 fn a_shard_passes_over_spares_that_are_ahead_for_a_farther_one() {
-    let (mut sim, hall) = second_metro_is_days_ahead(&[5, 5, 5]);
+    let (mut sim, hall) = second_metro_is_hours_ahead(&[5, 5, 5]);
     sim.crash(NodeId(4));
     sim.run_for(secs(30));
     let voters = sim.statuses(NodeId(0)).into_iter().flat_map(|it| it.voters.concat());
@@ -116,7 +141,7 @@ fn a_shard_passes_over_spares_that_are_ahead_for_a_farther_one() {
 /// To the node that starts, the others would look paused, and the spare like the one that ran on.
 #[test]
 fn a_member_that_restarts_beside_a_spare_that_is_ahead_does_not_take_its_time() {
-    let (mut sim, hall) = two_metros_that_are_days_apart();
+    let (mut sim, hall) = two_metros_that_are_hours_apart();
     sim.crash(NodeId(4));
     sim.run_for(secs(25));
     sim.crash(NodeId(3));
@@ -136,33 +161,90 @@ fn a_sibling_that_is_ahead_does_not_stand_in() {
     let before = voters(&sim);
     let siblings: Vec<_> = sim.nodes().filter(|it| !before.contains(it)).collect();
     assert_eq!(siblings.len(), 5);
-    siblings.iter().for_each(|&id| sim.crash(id));
-    sim.nodes().for_each(|id| sim.step_clock(id, JUMP_MS));
-    siblings.iter().for_each(|&id| sim.start(id));
-    sim.run_for(secs(5));
+    reboot_into_a_jump(&mut sim, &siblings);
     sim.crash(NodeId(2));
     sim.run_for(secs(5));
     assert_eq!(voters(&sim), before);
 }
 
 /// Too few sites are left in the first metro, so the new node's shards are founded across both.
-/// Founders follow from the map, whatever their times.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_founder_that_is_ahead_does_not_pass_on_its_time() {
-    let (mut sim, hall) = two_metros_that_are_days_apart();
+fn a_new_node_whose_founders_have_two_times_passes_neither_on_and_joins_once_they_agree() {
+    let (mut sim, hall) = two_metros_that_are_hours_apart();
     sim.crash(NodeId(4));
     sim.declare_lost(NodeId(4));
-    sim.add_node(SiteId(0));
+    let new = sim.add_node(SiteId(0));
     sim.run_for(secs(10));
     assert!(metros_share_a_shard(&sim));
-    assert_eq!(chart(&mut sim, &hall), "h.", "KNOWN BUG: the hold was freed");
+    for id in (0..4).map(NodeId) {
+        sim.restart(id);
+        sim.run_for(secs(4));
+        assert!(!sim.try_enlist(new));
+    }
+    assert_eq!(chart(&mut sim, &hall), "h.", "the hold was freed");
+    sim.set_time(0);
+    sim.run_for(secs(3));
+    assert!(sim.try_enlist(new));
+    assert_eq!(chart(&mut sim, &hall), "h.");
 }
 
-/// To the node that starts, keepers that missed its setback prove nothing, so it goes by the clocks.
+/// Its founders do not go by it, so they would never learn of its setback.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_node_that_alone_accepted_a_jump_back_follows_no_jump_at_its_restart() {
+fn a_new_node_that_alone_accepted_a_jump_returns_to_its_founders_time_and_joins() {
+    for offset_ms in [-JUMP_MS, JUMP_MS] {
+        let (mut sim, hall) = hall_with_a_hold(&[5]);
+        let new = sim.add_node(SiteId(0));
+        sim.run_for(secs(3));
+        sim.nodes().for_each(|id| sim.step_clock(id, offset_ms));
+        sim.run_for(secs(1));
+        sim.accept_time_at(new);
+        sim.run_for(secs(1));
+        sim.enlist(new);
+        sim.run_for(secs(3));
+        assert_eq!(chart(&mut sim, &hall), "h.");
+    }
+}
+
+#[test]
+fn neither_demand_nor_an_order_moves_a_hall_into_a_metro_that_is_ahead() {
+    for mended in [0, 5, 10] {
+        let (mut sim, hall) = two_metros_that_are_hours_apart();
+        sim.nodes().take(mended).for_each(|id| sim.step_clock(id, 0));
+        sim.run_for(secs(3));
+        let (london, site) = (sim.node("lon1"), sim.site("lon1"));
+        for _ in 0..200 {
+            assert_eq!(read(&mut sim, london, &hall, "chart", json!({})), "h.");
+        }
+        let order = sim.begin_move(NodeId(0), &hall, site);
+        sim.wait_for(order);
+        assert_eq!(chart(&mut sim, &hall), "h.");
+
+        sim.set_time(0);
+        sim.run_for(secs(3));
+        let order = sim.begin_move(NodeId(0), &hall, site);
+        sim.wait_for(order);
+        assert_eq!(sim.owner(&hall), Some(london));
+        assert_eq!(chart(&mut sim, &hall), "h.");
+    }
+}
+
+#[test]
+fn an_object_that_a_metro_ahead_creates_does_not_leave_a_registrar_that_is_on_time() {
+    let (mut sim, _) = two_metros_that_are_hours_apart();
+    sim.nodes().take(5).for_each(|id| sim.step_clock(id, 0));
+    sim.run_for(secs(3));
+    let map = sim.core(NodeId(0)).unwrap().context().map.clone();
+    let mut carts = (0..).map(|number| object_key("cart", &format!("buyer{number}")));
+    let cart = carts.find(|it| map.shard_site(map.registrar(Slot::of(it))).0 < 5).unwrap();
+    let london = sim.node("lon1");
+    write(&mut sim, london, &cart, "add", json!({"item": "scarf", "qty": 1}));
+    sim.run_for(secs(3));
+    assert!(sim.owner(&cart).unwrap().0 < 5);
+}
+
+/// Keepers that missed the node's setback may be ahead, but they still show that the clocks jumped.
+#[test]
+fn a_node_that_alone_accepted_a_jump_back_follows_no_jump_at_its_restart() {
     let (mut sim, hall) = hall_with_a_hold(&[5]);
     let lone = NodeId(3);
     sim.nodes().for_each(|id| sim.step_clock(id, -60_000));
@@ -170,46 +252,12 @@ fn known_bug_a_node_that_alone_accepted_a_jump_back_follows_no_jump_at_its_resta
     sim.step_clock(NodeId(4), JUMP_MS);
     sim.run_for(secs(1));
     sim.isolate(&[lone]);
-    sim.follow_clocks(lone);
+    sim.accept_time_at(lone);
     sim.run_for(ms(100));
     sim.crash(lone);
     sim.nodes().for_each(|id| sim.step_clock(id, JUMP_MS));
     sim.mend_links();
     sim.start(lone);
     sim.run_for(secs(10));
-    assert_eq!(chart(&mut sim, &hall), "h.", "KNOWN BUG: the hold was freed");
-}
-
-#[test]
-fn an_old_leader_that_follows_a_jump_frees_no_seat() {
-    let (mut sim, hall) = hall_with_a_hold(&[5]);
-    let old = sim.owner(&hall).unwrap();
-    sim.pass_off_as_old(old);
-    sim.nodes().for_each(|id| sim.step_clock(id, JUMP_MS));
-    sim.run_for(secs(1));
-    sim.follow_clocks(old);
-    sim.run_for(secs(15));
-    assert_ne!(sim.owner(&hall), Some(old));
-    assert_eq!(chart(&mut sim, &hall), "h.");
-    hold(&mut sim, &hall, 1);
-}
-
-// The last release comes back only by what it reads of the others' clocks, and a reading needs an echo.
-#[test]
-fn an_old_member_that_is_cut_off_for_its_time_is_still_echoed() {
-    let (mut sim, hall) = hall_with_a_hold(&[5]);
-    let old = sim.others(&[sim.owner(&hall).unwrap()])[0];
-    sim.pass_off_as_old(old);
-    sim.nodes().for_each(|id| sim.step_clock(id, JUMP_MS));
-    sim.run_for(secs(1));
-    sim.follow_clocks(old);
-    sim.run_for(secs(15));
-    let began = sim.core(old).unwrap().context().now.instant;
-    let packets = sim.tap(|sim| sim.run_for(secs(3)));
-    let to_old = packets.iter().filter(|packet| packet.to == old);
-    let mut messages = to_old.flat_map(|it| codec::decode::<Vec<PeerMessage>>(&it.bytes).unwrap());
-    assert!(messages.any(|message| match message {
-        PeerMessage::Shard(message) => message.echo.is_some_and(|echo| echo.at >= began),
-        PeerMessage::Route(_) => false,
-    }));
+    assert_eq!(chart(&mut sim, &hall), "h.", "the hold was freed");
 }

@@ -1,74 +1,12 @@
 //! The cluster keeps its time, whatever most wall clocks do, until an operator says otherwise.
 
-use roost_core::ids::{NodeId, ObjectKey};
-use roost_sim::{Hazards, Seed, Sim, metros, ms, object_key, secs};
+use roost_core::ids::NodeId;
+use roost_sim::{Hazards, ms, object_key, secs};
 use serde_json::json;
 
 use crate::raw::{read, write};
+use crate::timed_shop::{DAY_MS, HOUR_MS, Shop};
 use crate::{cluster_with_register, put, restart_in_turn};
-
-const HOUR_MS: i64 = 3_600_000;
-const DAY_MS: i64 = 24 * HOUR_MS;
-
-/// One shard's five members, with a cart that lasts 30 days and a seat that is held for 10 minutes.
-struct Shop {
-    sim: Sim,
-    cart: ObjectKey,
-    hall: ObjectKey,
-}
-
-impl Shop {
-    fn open() -> Self {
-        let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
-        let (cart, hall) = (object_key("cart", "ann@nyc1"), object_key("seatmap", "gig@nyc1"));
-        write(&mut sim, NodeId(0), &cart, "add", json!({"item": "scarf", "qty": 1}));
-        write(&mut sim, NodeId(0), &hall, "create", json!({"seats": 2}));
-        let mut shop = Self { sim, cart, hall };
-        shop.hold(0, 600_000);
-        shop
-    }
-
-    fn hold(&mut self, seat: u32, ttl_ms: u64) {
-        let hold = json!({"buyer": "ann", "seats": [seat], "ttl_ms": ttl_ms});
-        write(&mut self.sim, NodeId(2), &self.hall, "hold", hold);
-    }
-
-    fn chart(&mut self) -> serde_json::Value {
-        read(&mut self.sim, NodeId(2), &self.hall, "chart", json!({}))
-    }
-
-    fn step_first_clocks(&mut self, count: usize, offset_ms: i64) {
-        self.sim.nodes().take(count).for_each(|id| self.sim.step_clock(id, offset_ms));
-    }
-
-    /// Only the first `returning` nodes come back, with the first `wrong` clocks out.
-    fn cut_power(&mut self, outage_s: u64, returning: usize, wrong: usize, offset_ms: i64) {
-        self.sim.nodes().for_each(|id| self.sim.crash(id));
-        self.sim.nodes().skip(returning).for_each(|id| self.sim.declare_lost(id));
-        self.sim.run_for(secs(outage_s));
-        self.step_first_clocks(wrong, offset_ms);
-        self.sim.nodes().take(returning).for_each(|id| self.sim.start(id));
-        self.sim.run_for(secs(10));
-    }
-
-    #[track_caller]
-    fn assert_nothing_is_lost(&mut self) {
-        assert_eq!(self.chart(), "h.");
-        let items = read(&mut self.sim, NodeId(2), &self.cart, "items", json!({}));
-        assert_eq!(items, json!({"scarf": 1}));
-    }
-
-    #[track_caller]
-    fn assert_errors_within(&self, allowed: std::ops::RangeInclusive<i64>) {
-        for node in self.sim.nodes().filter_map(|id| self.sim.core(id)) {
-            // A node's time is as old as its last step.
-            let context = node.context();
-            let error_ms = context.now.wall.0.wrapping_sub(self.sim.true_time().0).cast_signed();
-            let allowed = allowed.start() - 300..=*allowed.end();
-            assert!(allowed.contains(&error_ms), "node {} is {error_ms} ms out", context.me);
-        }
-    }
-}
 
 fn assert_a_jump_and_its_end_change_nothing(offset_ms: i64) {
     for wrong in [3, 5] {
@@ -297,12 +235,12 @@ fn members_whose_clocks_jump_while_they_are_down_wait_for_those_that_are_out_of_
     shop.assert_errors_within(0..=5);
 }
 
-/// No node can tell this from an outage of a month: see `journal/kept-time.md`.
+/// No node can tell this from an outage of an hour: see `journal/measured-outages.md`.
 #[test]
 #[should_panic(expected = "KNOWN BUG")]
 fn known_bug_three_fast_clocks_after_a_power_cut_expire_objects() {
     let mut shop = Shop::open();
-    shop.cut_power(5, 5, 3, 31 * DAY_MS);
+    shop.cut_power(5, 5, 3, HOUR_MS);
     assert_eq!(shop.chart(), "h.", "KNOWN BUG: a hold of ten minutes lapsed in seconds");
 }
 

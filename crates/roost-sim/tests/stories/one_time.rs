@@ -135,9 +135,14 @@ fn restart_beside_paused_members(paused: usize) -> Sim {
     sim
 }
 
+/// No node can tell this from one member that stayed up while every wall clock jumped.
 #[test]
-fn members_that_start_believe_their_wall_clocks_over_one_peer_that_was_paused() {
-    assert_true_time(&restart_beside_paused_members(1));
+fn members_that_boot_beside_one_that_was_paused_dispute_its_time_until_an_operator_acts() {
+    let mut sim = restart_beside_paused_members(1);
+    assert!(sim.nodes().all(|id| sim.core(id).unwrap().context().clock.dispute_ms().is_some()));
+    sim.accept_time();
+    sim.run_for(secs(1));
+    assert_true_time(&sim);
 }
 
 #[test]
@@ -155,6 +160,10 @@ fn two_paused_peers_do_not_take_the_time_below_the_logs() {
     }
     members[..2].iter().for_each(|&id| sim.start(id));
     sim.run_for(secs(10));
+    // No clock ran through the last 2 s, and the logs have the time to the second.
+    assert!(worst_error(&sim) < ms(3500), "a node's time is {:?} out", worst_error(&sim));
+    sim.start(members[2]);
+    sim.run_for(secs(25));
     assert_true_time(&sim);
 }
 

@@ -14,7 +14,7 @@ pub const MAX_STEERING_MS: i64 = MAX_STEERING.as_millis() as i64;
 /// One more than the number of wrong clocks that do no harm.
 pub const QUORUM: usize = 3;
 
-pub const WHOLE_SHARD: usize = 2 * QUORUM - 1;
+const WHOLE_SHARD: usize = 2 * QUORUM - 1;
 
 /// Where a clock stands, in milliseconds. A reading is as old as its message, so it is a range.
 #[derive(Clone, Copy)]
@@ -85,6 +85,10 @@ impl Walls {
     /// Whether enough were read to prove anything.
     pub fn has_quorum(&self) -> bool {
         !self.by_shard.is_empty()
+    }
+
+    pub fn has_a_whole_shard(&self) -> bool {
+        self.by_shard.iter().any(|shard| shard.len() >= WHOLE_SHARD)
     }
 
     /// Whether three clocks of a shard, and so a right one, show no later time than this.

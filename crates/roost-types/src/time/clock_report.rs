@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::clock_quorum::{MAX_STEERING_MS, Range};
+use super::clock_quorum::{MAX_STEERING, MAX_STEERING_MS, Range};
 use super::{Era, Instant, Timestamp};
 
 /// A shorter step back is not worth a sync of its own.
@@ -15,7 +15,7 @@ const SHORTEST_CORRECTION: Duration = Duration::from_secs(1);
 pub struct ClockReport {
     pub(super) wall: Timestamp,
     pub(super) knows: Knowledge,
-    pub(super) era: Era,
+    pub era: Era,
     /// How long ago the sender got the message that it echoes.
     pub(super) held_ms: u32,
 }
@@ -28,10 +28,9 @@ pub(super) enum Knowledge {
     Time {
         skew_ms: i64,
     },
-    /// It has just started, and has only its log's note. Logs have notes only once wire version 5
-    /// is in force.
+    /// It has just started, and has only its log's note.
     AtLeast(TimeNote),
-    /// As `Time`, once there has been a setback. None is counted until wire version 5 is in force.
+    /// As `Time`, once there has been a setback.
     TimeAfterSetback {
         skew_ms: i64,
         setbacks: u32,
@@ -62,6 +61,7 @@ impl TimeNote {
     /// Whether a start would be misled by `earlier`, which is worse than finding it stale.
     pub fn corrects(&self, earlier: &Self) -> bool {
         earlier.time.since(self.time) >= SHORTEST_CORRECTION
+            || self.time.since(earlier.time) > MAX_STEERING
             || self.setbacks != earlier.setbacks
             || self.fast_by_ms.abs_diff(earlier.fast_by_ms) > MAX_STEERING_MS.unsigned_abs()
     }

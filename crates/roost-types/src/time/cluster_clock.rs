@@ -5,7 +5,7 @@
 //! has a time in a log. A node therefore goes by the latest of those that it hears of, and one member
 //! that ran on puts all others right. Three wall clocks of a shard include a right one, so they
 //! bound the truth from both sides: they steer the time, cap a peer's that has drifted, and measure
-//! an outage that nobody stayed up for.
+//! an outage of up to a day in which every machine in reach rebooted.
 //!
 //! If they are far from the time, it is *disputed*, and stays as it is until an operator accepts the
 //! jump: what it would expire cannot be brought back. An accepted jump back is a *setback*. Setbacks
@@ -13,13 +13,17 @@
 
 mod fellows;
 mod keeping;
-mod old_peers;
+mod restarting;
 mod starting;
+mod strangers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use self::starting::Starting;
+pub use self::restarting::ClockSetting;
+pub use self::starting::LONGEST_UNMEASURED_OUTAGE;
+use self::starting::{Starter, Starting};
+use self::strangers::ClockRequest;
 use super::clock_quorum::{MAX_STEERING_MS, QUORUM, Range, TOLERANCE_MS, Walls};
 use super::clock_report::{ClockReport, Knowledge, Reading, TimeNote, millis, signed};
 use super::{Era, Instant, Now, Timestamp};
@@ -52,8 +56,13 @@ pub struct ClusterClock {
     lost: Vec<NodeId>,
     /// Voters that joined this node while it kept the time, and have yet to show the same time.
     newcomers: BTreeSet<NodeId>,
-    /// Peers whose release follows a jump of most wall clocks.
-    old_peers: BTreeSet<NodeId>,
+    /// It is not enlisted yet, so its fellows do not go by it.
+    is_joining: bool,
+    /// The rest of the cluster.
+    other_nodes: Vec<NodeId>,
+    requests: BTreeMap<NodeId, ClockRequest>,
+    pings: Vec<NodeId>,
+    doubted: BTreeSet<NodeId>,
     /// The machine's clocks, as last read.
     machine: Now,
     /// The time is the monotonic clock plus this.
@@ -63,11 +72,10 @@ pub struct ClusterClock {
     /// The offsets that the wall clock may take the time to before peers vouch for it again.
     vouched_offsets: Range,
     setbacks: u32,
-    counts_setbacks: bool,
     /// `None` once the node keeps the time.
     start: Option<Starting>,
     readings: BTreeMap<NodeId, Reading>,
-    /// The last of every peer, whether or not it counts. Only for choosing members.
+    /// The last of every peer, whether or not it counts.
     last_heard: BTreeMap<NodeId, Reading>,
     review_at: Instant,
     /// The steering that the time up to here allows has been used.
@@ -87,14 +95,17 @@ impl ClusterClock {
             me,
             shards: Vec::new(),
             lost: Vec::new(),
-            old_peers: BTreeSet::new(),
+            is_joining: false,
+            other_nodes: Vec::new(),
+            requests: BTreeMap::new(),
+            pings: Vec::new(),
+            doubted: BTreeSet::new(),
             newcomers: BTreeSet::new(),
             machine,
             offset_ms: offset_of(machine),
             follows_wall: true,
             vouched_offsets: Range::at(offset_of(machine)),
             setbacks: 0,
-            counts_setbacks: false,
             start: Some(Starting::default()),
             readings: BTreeMap::new(),
             last_heard: BTreeMap::new(),
@@ -110,17 +121,21 @@ impl ClusterClock {
 
     /// Says that the node has run before. `note` is the last in its log, if that has any.
     pub fn resume_from(&mut self, note: Option<TimeNote>) {
-        self.start = Some(Starting::again(note, self.machine.instant));
+        self.start_as(Starter::Member, note);
+    }
+
+    /// Says that the node was added to a running cluster, and is not in service yet.
+    pub fn join(&mut self, note: Option<TimeNote>) {
+        self.start_as(Starter::Joiner, note);
+    }
+
+    fn start_as(&mut self, starter: Starter, note: Option<TimeNote>) {
+        self.start = Some(Starting::new(starter, note, self.machine.instant));
         if let Some(note) = note {
             self.setbacks = note.setbacks;
             self.confirmed_skew_ms = note.fast_by_ms();
             self.set(self.time_ms().max(signed(note.time)));
         }
-    }
-
-    /// Lets the node speak of setbacks, which nodes before wire version 5 cannot read.
-    pub fn allow_setbacks(&mut self) {
-        self.counts_setbacks = true;
     }
 
     pub fn set_shards<'a>(&mut self, voters: impl Iterator<Item = &'a [NodeId]>) {
@@ -133,7 +148,7 @@ impl ClusterClock {
         }
         // Nobody checks the time of a node that is in no shard, so it must not bring it into one.
         if self.shards.is_empty() && self.keeps_time() {
-            self.start = Some(Starting::again(None, self.machine.instant));
+            self.start_as(Starter::Joiner, None);
         }
     }
 
@@ -166,8 +181,14 @@ impl ClusterClock {
     /// As [`Self::now`], but by the wall clocks if they say that it is late. It is for what must
     /// not outlast its time, and loses nothing by ending early.
     pub fn latest(&self) -> Now {
-        let ahead_ms = if self.is_late() { self.lag_ms } else { 0 };
-        Now { wall: timestamp(self.time_ms() + ahead_ms), ..self.machine }
+        let time = self.time_ms();
+        // With members lost, one slow clock may keep any three from agreeing that it is late.
+        let shards = self.shards.iter().filter(|_| !self.lost.is_empty());
+        let walls = shards.filter_map(|voters| self.walls_of_all(voters));
+        let lags_ms = walls.map(|walls| Range::allowed_by_most(&walls, 1).earliest - time);
+        let lag_ms = lags_ms.fold(self.lag_ms, i64::max);
+        let ahead_ms = if lag_ms > millis(MAX_STEP) { lag_ms } else { 0 };
+        Now { wall: timestamp(time + ahead_ms), ..self.machine }
     }
 
     /// How far the machine's wall clock is ahead of the time that the node goes by.
@@ -219,8 +240,12 @@ impl ClusterClock {
         self.era
     }
 
+    /// Strangers are told of a new one, since a write that is stamped in an old era may fail.
     pub fn learn_era(&mut self, era: Era) {
-        self.era = self.era.max(era);
+        if era > self.era {
+            self.era = era;
+            self.ask_contacts();
+        }
     }
 
     /// Takes a new reading of the machine's clocks.
@@ -255,12 +280,16 @@ impl ClusterClock {
         let is_agreed = |it: &i64| it.abs_diff(by_ms) <= MAX_STEERING_MS.unsigned_abs();
         if let Some(jump_ms) = self.dispute_ms().filter(is_agreed) {
             tracing::warn!(jump_ms, "the cluster's time jumps, by an operator's order");
-            if jump_ms < 0 && self.counts_setbacks {
-                self.setbacks = self.setbacks.saturating_add(1);
+            if jump_ms < 0 {
+                self.count_setback();
             }
             self.set(self.time_ms() + jump_ms);
             self.lag_ms = 0;
         }
+    }
+
+    fn count_setback(&mut self) {
+        self.setbacks = self.setbacks.saturating_add(1);
     }
 
     /// For the node's log, if it keeps the time.
@@ -288,7 +317,6 @@ impl ClusterClock {
 
     /// Takes a peer's report, from a message that echoes the one which this node sent at `echoed`.
     pub fn hear(&mut self, peer: NodeId, report: ClockReport, echoed: Instant) {
-        self.learn_era(report.era);
         let now = self.machine.instant;
         // At least this much has passed here too, if the clocks run within 10% of each other.
         let held = Duration::from_millis(report.held_ms.into()) / 10 * 9;
@@ -301,7 +329,7 @@ impl ClusterClock {
             return;
         }
         let reading = Reading { report, received: now, round_trip };
-        self.last_heard.insert(peer, reading);
+        self.remember(peer, reading);
         let Some(reading) = self.admit(peer, reading) else { return };
         let (time, setbacks) = (reading.time_at(now), reading.setbacks());
         let before = self.readings.insert(peer, reading).and_then(|it| it.time_at(now));
@@ -309,7 +337,9 @@ impl ClusterClock {
         let is_news = before.is_some_and(|it| has_leapt(it.latest));
         if setbacks > self.setbacks && (time.is_some() || !self.keeps_time()) {
             self.setbacks = setbacks;
-            time.into_iter().for_each(|time| self.set(time.earliest));
+            // One that is later is caught up with like any other, which the wall clocks may refute.
+            let earlier = time.filter(|it| it.widened().latest < self.time_ms());
+            earlier.into_iter().for_each(|time| self.set(time.earliest));
         }
         if now >= self.review_at || is_news || !(self.follows_wall && self.keeps_time()) {
             self.review_at = now + REVIEW_EVERY;
@@ -324,6 +354,7 @@ impl ClusterClock {
     fn review(&mut self) {
         let now = self.machine.instant;
         self.readings.retain(|_, reading| now - reading.received < READING_LIFE);
+        self.defer_to_founders();
         self.find_time();
         if self.keeps_time() {
             self.keep_time();
@@ -351,21 +382,22 @@ impl ClusterClock {
         Walls { all: all.collect(), by_shard: by_shard.collect() }
     }
 
+    /// The wall clocks of a shard, if all but those of lost members were read, and are a quorum.
+    fn walls_of_all(&self, voters: &[NodeId]) -> Option<Vec<Range>> {
+        let is_missing = |&it: &NodeId| self.wall_of(it).is_none() && !self.lost.contains(&it);
+        let walls = Vec::from_iter(voters.iter().filter_map(|&it| self.wall_of(it)));
+        (walls.len() >= QUORUM && !voters.iter().any(is_missing)).then_some(walls)
+    }
+
     fn wall_of(&self, node: NodeId) -> Option<Range> {
         let own = (node == self.me).then(|| Range::at(signed(self.machine.wall)));
         own.or_else(|| Some(self.readings.get(&node)?.wall_at(self.machine.instant)))
     }
 
-    /// Of the peers that have kept it.
+    /// Of the fellows that have kept it, and know of every setback.
     fn times(&self) -> Vec<Range> {
-        let kept = self.reported_times().filter(|&(peer, time)| !self.has_strayed(peer, time));
-        kept.map(|(_, time)| time).collect()
-    }
-
-    /// Of the peers that say that they keep it, and know of every setback.
-    fn reported_times(&self) -> impl Iterator<Item = (NodeId, Range)> {
-        let current = self.readings.iter().filter(|(_, it)| it.setbacks() == self.setbacks);
-        current.filter_map(|(&peer, it)| Some((peer, it.time_at(self.machine.instant)?)))
+        let current = self.readings.values().filter(|it| it.setbacks() == self.setbacks);
+        current.filter_map(|it| it.time_at(self.machine.instant)).collect()
     }
 
     /// Of the nodes that are starting, this one included, if their logs know of every setback.

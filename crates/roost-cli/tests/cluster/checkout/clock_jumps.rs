@@ -1,5 +1,9 @@
 //! A sale whose wall clocks all jump, and the operator who says whether they are right.
 
+use std::fs;
+
+use roost_node::config::FAULTS_FILE;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::wrong_clocks::{HOUR_MS, hold, shift_clock, until_chart_is, until_skew_is};
@@ -68,4 +72,51 @@ async fn no_jump_is_accepted_while_most_members_of_a_shard_may_be_silent() {
     let error = cluster.roost(&["accept-time", "--by-seconds", "3600"]).await.error();
     assert!(silent.iter().all(|name| error.contains(name)), "{error}");
     until_skew_is(&cluster, &names[0], HOUR_MS).await;
+}
+
+#[tokio::test]
+async fn clocks_that_jump_while_nodes_are_down_free_no_seat_if_any_machine_stayed_on() {
+    let (mut cluster, _payments) = cluster_with_payments(1).await;
+    let (client, all) = (cluster.client("nyc1-0"), cluster.names());
+    let new_york = Vec::from_iter(all.iter().filter(|it| it.starts_with("nyc")).cloned());
+    call(&client, "seatmap", SALE, "create", json!({"seats": 2})).await;
+    hold(&client, "ann", 0, 600_000).await;
+    shift_every_clock(&cluster, HOUR_MS).await;
+    until_every_skew_is(&cluster, HOUR_MS).await;
+    let fast_clocks = fs::read(cluster.dir().join("nyc1-0").join(FAULTS_FILE)).unwrap();
+
+    for (stopping, rebooting) in [(&all, &vec![]), (&new_york, &new_york)] {
+        shift_every_clock(&cluster, 0).await;
+        until_every_skew_is(&cluster, 0).await;
+        hold(&client, "bob", 1, 200).await;
+        cluster.kill(stopping).await;
+        for name in stopping {
+            fs::write(cluster.dir().join(name).join(FAULTS_FILE), &fast_clocks).unwrap();
+        }
+        cluster.forget_boots(rebooting);
+        cluster.start(stopping);
+        cluster.until_healthy(stopping).await;
+        until_chart_is(&client, "h.").await;
+        until_skew_is(&cluster, "nyc1-0", HOUR_MS).await;
+    }
+}
+
+#[tokio::test]
+async fn a_dev_cluster_that_was_off_for_weeks_comes_back_on_time() {
+    let mut cluster = Cluster::dev().await;
+    shift_every_clock(&cluster, -MONTH_MS).await;
+    let by_seconds = (-MONTH_MS / 1000).to_string();
+    until("the jump back is accepted", async || {
+        let said = cluster.roost(&["accept-time", "--by-seconds", &by_seconds]).await.ok();
+        said.contains("jumped").then_some(())
+    })
+    .await;
+    until_every_skew_is(&cluster, 0).await;
+    cluster.stop_dev(Signal::TERM);
+    cluster.forget_boots(&cluster.names());
+
+    // It starts with no faults, so its clocks are 40 days later than its logs.
+    cluster.run_dev().await;
+    assert!(cluster.roost(&["accept-time"]).await.ok().contains("nothing to accept"));
+    until_every_skew_is(&cluster, 0).await;
 }

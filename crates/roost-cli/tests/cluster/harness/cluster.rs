@@ -174,6 +174,11 @@ impl Cluster {
         self.dir().join(name).join("data")
     }
 
+    /// To nodes that are down, this is as if their machines had rebooted.
+    pub fn forget_boots(&self, names: &[String]) {
+        names.iter().for_each(|it| std::fs::remove_file(self.data_dir(it).join("clock")).unwrap());
+    }
+
     pub fn last_checkpoint(&self, name: &str) -> Vec<u8> {
         std::fs::read(self.data_dir(name).join("store/manifest")).unwrap()
     }

@@ -5,35 +5,42 @@
 //! refute it, but not while they have jumped.
 //!
 //! A node that restarts cannot tell which fellows are new. So nodes whose times are far apart are
-//! kept from becoming fellows at all.
+//! [kept from becoming fellows](super::strangers) at all.
 
 use super::ClusterClock;
+use super::starting::Starter;
 use crate::ids::NodeId;
 use crate::time::clock_quorum::Range;
 use crate::time::clock_report::{Reading, signed};
 
 impl ClusterClock {
-    /// Whether the peer's time is so far from this node's, either way, that it must not be brought
-    /// into a shard: the later time would spread to the members that have the earlier one.
-    pub fn has_foreign_time(&self, peer: NodeId) -> bool {
-        let Some(reading) = self.last_heard.get(&peer) else { return false };
-        let own = self.time_ms();
-        let is_ahead = |time| Range::at(own).is_far_behind(time);
-        if let Some(kept) = reading.time_at(self.machine.instant) {
-            return is_ahead(kept.earliest) || kept.is_far_behind(own);
+    pub fn set_joining(&mut self, is_joining: bool) {
+        self.is_joining = is_joining;
+    }
+
+    /// Nobody follows a joining node, so one that is alone with its time takes its fellows' again.
+    pub(super) fn defer_to_founders(&mut self) {
+        if !self.is_joining || !self.keeps_time() {
+            return;
         }
-        // A node in no shard is put right only by joining one. Its log does no harm there if a
-        // setback or the wall clocks refute it.
-        reading.note().is_some_and(|note| {
-            note.setbacks >= self.setbacks
-                && is_ahead(signed(note.time))
-                && is_ahead(self.walls().bounds().latest)
-        })
+        let keeps = |(_, it): &(_, &Reading)| it.time_at(self.machine.instant).is_some();
+        let keepers = Vec::from_iter(self.readings.iter().filter(keeps));
+        let agrees = |&(&peer, reading): &(&NodeId, &Reading)| {
+            reading.setbacks() == self.setbacks && !self.has_foreign_time(peer)
+        };
+        if keepers.len() > 1 && !keepers.iter().any(agrees) {
+            self.setbacks = keepers.iter().map(|(_, it)| it.setbacks()).fold(0, u32::max);
+            self.start_as(Starter::Joiner, None);
+        }
+    }
+
+    pub(super) fn is_fellow(&self, node: NodeId) -> bool {
+        is_in(&self.shards, node)
     }
 
     /// As much of a peer's reading as counts. A node in no shard has only strangers to guess by.
     pub(super) fn admit(&mut self, peer: NodeId, reading: Reading) -> Option<Reading> {
-        if !self.shards.is_empty() && !is_in(&self.shards, peer) {
+        if !self.shards.is_empty() && !self.is_fellow(peer) {
             return None;
         }
         if !self.keeps_time() || !self.newcomers.contains(&peer) {

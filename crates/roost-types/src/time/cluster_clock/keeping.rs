@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use super::starting::Starting;
 use super::{ClusterClock, MAX_STEP, STEERING_RATE, offset_of};
 use crate::time::clock_quorum::{MAX_STEERING_MS, QUORUM, Range, TOLERANCE_MS};
 use crate::time::clock_report::{Reading, millis, signed};
@@ -74,14 +73,14 @@ impl ClusterClock {
             // Or nodes that catch up with each other's steering would add it up.
             self.steered_until = self.machine.instant;
         }
+        // Or the time that it leaves could return in the log of a peer that is down.
+        if Range::at(time).is_far_behind(before) {
+            self.count_setback();
+        }
         self.set(time);
         // What it read before a pause is as late as it was, and would take it back there.
         if time > before + millis(MAX_STEP) + ROUNDING_MS {
             self.readings.clear();
-        }
-        // It was paused, and a log says only when its writer stopped. The outage came on top.
-        if Range::at(before.max(kept)).is_far_behind(logged) {
-            self.start = Some(Starting::again(self.note(), self.machine.instant));
         }
     }
 
@@ -93,10 +92,11 @@ impl ClusterClock {
         let kept = (self.skew_ms().abs() > TOLERANCE_MS).then(|| self.time_ms());
         let allowed = |reading: &Reading| {
             let peer = reading.wall_at(now);
+            let above_ms = TOLERANCE_MS - ROUNDING_MS;
             // The peer's clock may be later than it reads, by the whole round trip.
-            let below_ms = (TOLERANCE_MS - millis(reading.round_trip)).max(ROUNDING_MS);
+            let below_ms = (above_ms - millis(reading.round_trip)).max(ROUNDING_MS);
             let range =
-                Range { earliest: peer.earliest - below_ms, latest: peer.earliest + TOLERANCE_MS };
+                Range { earliest: peer.earliest - below_ms, latest: peer.earliest + above_ms };
             let vouches =
                 range.contains(own) && kept.is_none_or(|kept| !peer.widened().contains(kept));
             vouches.then_some(range)

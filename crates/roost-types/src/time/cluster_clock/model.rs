@@ -22,6 +22,8 @@ struct Faults {
     /// How many machines may ever be paused, and how many never restart.
     paused: usize,
     staying_up: usize,
+    /// How many may reboot as their nodes restart.
+    rebooting: usize,
 }
 
 #[derive(Default)]
@@ -33,8 +35,8 @@ struct Machine {
     log: Option<TimeNote>,
     /// Machines hear each other if this is the same.
     side: u8,
-    /// It reports its wall clock as a time that it has kept.
-    is_old: bool,
+    /// What its last process left, unless it has rebooted since.
+    setting: Option<ClockSetting>,
 }
 
 type Check = fn(&Model, usize, &ClusterClock);
@@ -73,7 +75,7 @@ impl Model {
         let mut clock = ClusterClock::new(NodeId(node as u32), self.now(node));
         clock.resume_from(self.machines[node].log);
         clock.set_shards([&[0, 1, 2, 3, 4].map(NodeId)[..]].into_iter());
-        clock.allow_setbacks();
+        self.machines[node].setting.take().into_iter().for_each(|it| clock.carry_on(it));
         self.machines[node].clock = Some(clock);
     }
 
@@ -107,7 +109,11 @@ impl Model {
                 }
             }
             0..=2 if machine.clock.is_none() => self.start(node),
-            0 | 1 if node < MEMBERS - faults.staying_up => machine.clock = None,
+            0 | 1 if node < MEMBERS - faults.staying_up => {
+                let setting = machine.clock.take().and_then(|clock| clock.setting());
+                machine.setting =
+                    setting.filter(|_| node >= faults.rebooting || self.random.bool());
+            }
             2 | 3 if node < faults.paused && machine.clock.is_some() => machine.is_paused = true,
             4 if may_be_wrong => {
                 let error_ms = self.random.choice(faults.errors_ms).unwrap();
@@ -139,11 +145,7 @@ impl Model {
         self.random.shuffle(&mut links);
         for (from, to) in links {
             let (report, now) = (self.running(from).unwrap().report(Duration::ZERO), self.now(to));
-            let is_old = self.machines[from].is_old;
-            let knows = if is_old { Knowledge::Time { skew_ms: 0 } } else { report.knows };
-            let report = ClockReport { knows, ..report };
             let clock = self.machines[to].clock.as_mut().unwrap();
-            clock.set_peer_is_old(NodeId(from as u32), is_old);
             clock.hear(NodeId(from as u32), report, now.instant);
         }
     }
@@ -153,8 +155,7 @@ impl Model {
         for _ in 0..span_ms / TICK_MS {
             self.tick();
             for node in 0..MEMBERS {
-                let is_old = self.machines[node].is_old;
-                let keeper = self.running(node).filter(|clock| clock.keeps_time() && !is_old);
+                let keeper = self.running(node).filter(|clock| clock.keeps_time());
                 keeper.into_iter().for_each(|clock| (self.on_time)(self, node, clock));
             }
         }
@@ -224,6 +225,7 @@ const TWO_WRONG: Faults = Faults {
     errors_ms: &[110, 3000, 25_000, HOUR, 800 * HOUR],
     paused: MEMBERS,
     staying_up: 0,
+    rebooting: MEMBERS,
 };
 
 #[test]
@@ -264,14 +266,27 @@ fn leaders_are_on_time_with_two_wrong_clocks_and_two_paused_machines_if_none_res
 }
 
 #[test]
-fn leaders_are_on_time_with_two_wrong_clocks_and_one_paused_machine_whoever_restarts() {
-    check_each_run(Faults { paused: 1, ..TWO_WRONG }, assert_leaders_are_on_time);
+fn leaders_are_on_time_with_two_wrong_clocks_whoever_reboots() {
+    check_each_run(Faults { paused: 0, ..TWO_WRONG }, assert_leaders_are_on_time);
+}
+
+#[test]
+fn leaders_are_on_time_with_two_wrong_clocks_and_one_paused_machine_if_another_does_not_reboot() {
+    let faults = Faults { paused: 1, rebooting: MEMBERS - 1, ..TWO_WRONG };
+    check_each_run(faults, assert_leaders_are_on_time);
 }
 
 #[test]
 fn no_jump_of_any_number_of_clocks_moves_the_time_while_two_members_stay_up() {
     let errors_ms = &[25_000, HOUR, 800 * HOUR];
-    let faults = Faults { wrong_clocks: MEMBERS, errors_ms, paused: 0, staying_up: 2 };
+    let faults = Faults { wrong_clocks: MEMBERS, errors_ms, paused: 0, staying_up: 2, ..TWO_WRONG };
+    check_each_run(faults, |model, node, clock, _| assert_on_time(model, node, clock));
+}
+
+#[test]
+fn no_jump_of_any_number_of_clocks_moves_the_time_while_one_machine_does_not_reboot() {
+    let (errors_ms, rebooting) = (&[25_000, HOUR, 800 * HOUR], MEMBERS - 1);
+    let faults = Faults { wrong_clocks: MEMBERS, errors_ms, paused: 0, staying_up: 0, rebooting };
     check_each_run(faults, |model, node, clock, _| assert_on_time(model, node, clock));
 }
 
@@ -390,90 +405,6 @@ fn known_bug_most_clocks_that_are_put_right_during_a_longer_outage_leave_the_tim
     (0..30).for_each(|_| model.tick());
     let late_ms = model.late_by_ms(model.running(0).unwrap());
     assert!(late_ms <= TOLERANCE_MS, "KNOWN BUG: the time is {late_ms} ms late");
-}
-
-#[test]
-fn an_upgraded_node_takes_the_time_from_old_ones_if_it_hears_no_others() {
-    let mut model = Model::new(0, TWO_WRONG);
-    model.machines[..2].iter_mut().for_each(|machine| machine.is_old = true);
-    model.stop_all_but(2);
-    model.start(2);
-    model.stay_on_time_for(2500);
-    assert!(model.running(2).unwrap().is_confirmed());
-}
-
-/// How early the last node is after all clocks have jumped, if the first so many are old.
-fn early_ms_after_a_jump(old: usize) -> i64 {
-    let mut model = Model::new(0, TWO_WRONG);
-    model.machines[..old].iter_mut().for_each(|machine| machine.is_old = true);
-    model.set_clocks(MEMBERS, |_| HOUR);
-    (0..10).for_each(|_| model.tick());
-    -model.late_by_ms(model.running(MEMBERS - 1).unwrap())
-}
-
-#[test]
-fn upgraded_members_beside_an_old_one_follow_no_jump() {
-    let early_ms = early_ms_after_a_jump(1);
-    assert!(early_ms <= TOLERANCE_MS, "the time is {early_ms} ms early");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_two_upgraded_members_among_three_old_ones_follow_no_jump() {
-    let early_ms = early_ms_after_a_jump(QUORUM);
-    assert!(early_ms <= TOLERANCE_MS, "KNOWN BUG: the time is {early_ms} ms early");
-}
-
-#[test]
-fn one_or_two_old_nodes_take_no_upgraded_one_along_either_way_even_if_it_restarts() {
-    for seed in 0..SEEDS {
-        let mut model = Model::new(seed, TWO_WRONG);
-        let old = model.random.usize(1..QUORUM);
-        model.machines[..old].iter_mut().for_each(|machine| machine.is_old = true);
-        for _ in 0..5 {
-            let error_ms = model.random.choice([0, 25_000, HOUR, 800 * HOUR]).unwrap();
-            let error_ms = if model.random.bool() { error_ms } else { -error_ms };
-            let wrong = model.random.usize(QUORUM..=MEMBERS);
-            model.set_clocks(wrong, |_| error_ms);
-            model.stay_on_time_for(1000);
-            model.stop_all_but(MEMBERS - 1);
-            let down_ms = model.random.choice([0, 3000]).unwrap();
-            model.stay_on_time_for(down_ms);
-            model.start_the_rest();
-            model.stay_on_time_for(3000);
-            assert!(model.running(MEMBERS - 1).unwrap().keeps_time(), "seed {seed}");
-        }
-    }
-}
-
-#[test]
-fn upgrading_the_last_old_node_during_a_jump_moves_no_time() {
-    for seed in 0..SEEDS {
-        let mut model = Model::new(seed, TWO_WRONG);
-        model.machines[0].is_old = true;
-        model.set_clocks(MEMBERS, |_| HOUR);
-        model.stay_on_time_for(1000);
-        (model.machines[0].is_old, model.machines[0].log) = (false, None);
-        model.start(0);
-        // The link opens before the new process's first report counts.
-        for clock in model.machines.iter_mut().flat_map(|machine| &mut machine.clock) {
-            clock.set_peer_is_old(NodeId(0), false);
-        }
-        model.stay_on_time_for(3000);
-    }
-}
-
-#[test]
-fn upgraded_members_that_are_no_quorum_come_back_from_a_jump_with_the_old_ones() {
-    for error_ms in [HOUR, -HOUR] {
-        let mut model = Model::new(0, TWO_WRONG);
-        model.machines[..QUORUM].iter_mut().for_each(|machine| machine.is_old = true);
-        for wrong in [MEMBERS, 0] {
-            model.set_clocks(wrong, |_| error_ms);
-            (0..30).for_each(|_| model.tick());
-        }
-        model.stay_on_time_for(1000);
-    }
 }
 
 #[test]

@@ -1,29 +1,38 @@
-//! How a node that has just started finds the time.
+//! How a node finds the time after its machine has booted.
 //!
-//! Two peers that have kept it decide. Otherwise the wall clocks must say how much has passed since
-//! the latest time that is known, and they may only once every member of a shard has been heard:
-//! one that is missing might know better. A shard in which so few stayed up needs them all anyway.
+//! It takes the time of a clock that kept running: a fellow's, or else a stranger's. Only if there is
+//! none do the wall clocks say how much has passed since the logs ended. Two fellows decide at once.
+//! Anything less waits until every member of a shard has been heard, since one that is missing might
+//! know better. A shard in which so few stayed up needs them all anyway.
 
 use std::time::Duration;
 
 use super::{ClusterClock, timestamp};
 use crate::ids::NodeId;
 use crate::time::Instant;
-use crate::time::clock_quorum::{MAX_STEERING_MS, QUORUM, Range, TOLERANCE_MS, WHOLE_SHARD, Walls};
-use crate::time::clock_report::{TimeNote, signed};
+use crate::time::clock_quorum::{MAX_STEERING_MS, QUORUM, Range, TOLERANCE_MS, Walls};
+use crate::time::clock_report::{TimeNote, millis, signed};
 
-/// The least that a node waits for more peers before it goes by wall clocks. One that is starting too may
-/// yet hear a keeper in another of its shards.
+/// How long a node waits for a better answer. A stranger that takes longer is out of reach.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// A lone keeper whose time is behind the wall clocks by up to this is taken to have been paused.
-/// Any further, and believing the clocks could delete what is meant to last for days.
-const LONGEST_PAUSE_MS: i64 = 24 * 3_600_000;
+/// The longest outage that wall clocks alone can prove. They may have jumped instead, and believing
+/// them further could delete what is meant to last for days.
+pub const LONGEST_UNMEASURED_OUTAGE: Duration = Duration::from_hours(24);
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Starter {
+    /// It has never run, nor has its cluster, so it may found shards with any two other members.
+    #[default]
+    Founder,
+    /// It is new to a cluster that has a time already, so it never goes by wall clocks.
+    Joiner,
+    Member,
+}
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Starting {
-    /// Whether the node has run before. If not, it may found shards with any two other members.
-    has_run: bool,
+    starter: Starter,
     /// The last in the node's log, and when it was taken up. Its time runs on from then.
     note: Option<(TimeNote, Instant)>,
     /// Since when the clocks of a shard's quorum have been heard.
@@ -31,8 +40,8 @@ pub(super) struct Starting {
 }
 
 impl Starting {
-    pub fn again(note: Option<TimeNote>, now: Instant) -> Self {
-        Self { has_run: true, note: note.map(|note| (note, now)), heard_since: None }
+    pub fn new(starter: Starter, note: Option<TimeNote>, now: Instant) -> Self {
+        Self { starter, note: note.map(|note| (note, now)), heard_since: None }
     }
 
     pub fn note_at(self, now: Instant) -> Option<TimeNote> {
@@ -54,34 +63,68 @@ impl ClusterClock {
             self.start = Some(Starting { heard_since: None, ..start });
             return self.guess(floor, !kept.is_empty());
         }
-
-        let reached = surely_reached(&walls, floor);
         let is_borne_out = matches!(kept[..], [lone] if lone.widened().contains(floor))
             && walls.rule_out_later_than(floor);
-        let waited = now - *start.heard_since.get_or_insert(now);
-        let is_hasty = waited < PATIENCE && self.awaits_upgraded_keeper();
-        if (kept.len() > 1 || is_borne_out) && !is_hasty {
+        if kept.len() > 1 || is_borne_out {
             return self.begin_to_keep(floor);
         }
-        let is_too_far = kept.len() == 1 && reached - floor > LONGEST_PAUSE_MS;
-        let time = if is_too_far { floor } else { reached };
-        let is_heard = |node: &NodeId| *node == self.me || self.readings.contains_key(node);
-        let is_complete = |voters: &Vec<NodeId>| {
-            voters.iter().filter(|it| is_heard(it)).count() >= QUORUM
-                && voters.iter().all(|it| is_heard(it) || self.lost.contains(it))
+
+        let reached = surely_reached(&walls, floor);
+        let waited = now - *start.heard_since.get_or_insert(now);
+        let is_founding = start.starter == Starter::Founder && known.is_none();
+        let (running, is_complete) = (self.times_in_reach(), self.has_heard_a_whole_shard());
+        let (time, is_final) = if !kept.is_empty() {
+            (floor, is_complete && waited >= PATIENCE)
+        } else if !running.is_empty() {
+            // It settles before a fellow whose contacts are all down goes by the wall clocks.
+            let has_waited = self.has_heard_its_contacts() || waited >= PATIENCE / 2;
+            (self.time_by(&running, start.starter, floor, reached), is_complete && has_waited)
+        } else if is_founding && walls.rule_out_later_than(reached) {
+            (reached, walls.has_a_whole_shard() || waited >= PATIENCE)
+        } else {
+            let is_too_far = known.is_some() && reached - floor > millis(LONGEST_UNMEASURED_OUTAGE);
+            let has_nothing_to_learn = walls.has_a_whole_shard()
+                && self.awaited().all(|it| self.is_heard(it))
+                && self.has_heard_every_stranger();
+            let has_waited = has_nothing_to_learn || (is_complete && waited >= PATIENCE);
+            (
+                if is_too_far { floor } else { reached },
+                has_waited && start.starter != Starter::Joiner,
+            )
         };
-        let is_founding = !start.has_run && known.is_none() && walls.rule_out_later_than(time);
-        let is_ready = is_founding || self.shards.iter().any(is_complete);
-        let has_nothing_to_learn = kept.is_empty()
-            && walls.by_shard.iter().any(|shard| shard.len() >= WHOLE_SHARD)
-            && (is_founding || self.awaited().all(|it| is_heard(&it)));
-        if has_nothing_to_learn || (is_ready && waited >= PATIENCE) {
+        if is_final {
             return self.begin_to_keep(time);
+        }
+        if kept.is_empty() && !is_founding {
+            self.ask_contacts();
         }
         self.start = Some(start);
         self.set(time);
         // The wait may be long, and one slow clock must not keep expired tokens good meanwhile.
         self.lag_ms = Range::allowed_by_most(&walls.all, 1).earliest - time;
+    }
+
+    /// The time by clocks that are `running` elsewhere. Any of them may be ahead, so the earliest
+    /// counts, and the wall clocks here cap it unless the logs show them to be slow.
+    fn time_by(&self, running: &[Range], starter: Starter, floor: i64, reached: i64) -> i64 {
+        let credible = running.iter().filter(|time| !time.is_far_behind(floor));
+        let Some(earliest) = credible.min_by_key(|time| time.latest) else { return floor };
+        // Wall clocks that agree with a far node are more precise than its reading.
+        if earliest.widened().contains(reached) {
+            return reached;
+        }
+        let walls = self.walls_by(|it| Some(Range::at(self.wall_of(it)?.earliest))).bounds();
+        let is_capped = starter != Starter::Joiner && !walls.is_far_behind(floor);
+        earliest.earliest.min(if is_capped { walls.latest } else { i64::MAX }).max(floor)
+    }
+
+    fn is_heard(&self, node: NodeId) -> bool {
+        node == self.me || self.readings.contains_key(&node)
+    }
+
+    /// Members that are declared lost are not waited for.
+    fn has_heard_a_whole_shard(&self) -> bool {
+        self.shards.iter().any(|voters| self.walls_of_all(voters).is_some())
     }
 
     /// Tokens go by the guess, and one wall clock is a worse one than a keeper's time.

@@ -303,7 +303,10 @@ fn a_lone_peer_whose_clocks_stood_still_does_not_take_the_time_below_the_logs() 
             fast_by_ms: 0,
         }));
     }
+    let uncounted_ms = members.elapsed_ms;
     members.run_for(300);
+    assert!(members.worst_error_ms() <= uncounted_ms);
+    members.run_for(5000);
     assert_eq!(members.worst_error_ms(), 0);
 }
 
@@ -368,7 +371,6 @@ fn a_right_clock_whose_messages_are_slow_does_not_vouch_for_two_that_are_too_slo
 #[test]
 fn a_member_that_missed_a_jump_back_follows_it_even_if_its_own_clock_does_not() {
     let mut members = Members::start([HOUR; 5]);
-    members.clocks.iter_mut().for_each(ClusterClock::allow_setbacks);
     (members.running, members.errors_ms) = (4, [0, 0, 0, 0, HOUR]);
     members.run_for(3000);
     members.clocks[..4].iter_mut().for_each(|clock| clock.accept_jump(-HOUR));
@@ -396,5 +398,58 @@ fn tokens_do_not_go_by_one_slow_clock_while_members_wait_for_more() {
     for clock in &members.clocks[..3] {
         assert!(!clock.keeps_time());
         assert_eq!(signed(clock.latest().wall), TRUE_START + members.elapsed_ms);
+    }
+}
+
+#[test]
+fn tokens_do_not_go_by_one_slow_clock_among_the_last_three_members() {
+    let mut members = Members::start([0; 5]);
+    (members.running, members.errors_ms) = (3, [-HOUR, 0, 0, 0, 0]);
+    for node in 0..3 {
+        members.restart(node);
+        members.clocks[node].resume_from(None);
+        members.clocks[node].set_lost(|it| it.0 >= 3);
+    }
+    members.run_for(5000);
+    for clock in &members.clocks[..3] {
+        assert!(clock.keeps_time());
+        assert_eq!(signed(clock.latest().wall), TRUE_START + members.elapsed_ms);
+    }
+}
+
+#[test]
+fn nodes_that_join_together_take_the_clusters_time_and_never_their_wall_clocks() {
+    let mut members = Members::start([0; 5]);
+    let mut stranger = members.new_clock(0);
+    stranger.carry_on(members.clocks[0].setting().unwrap());
+    members.errors_ms = [HOUR; 5];
+    for node in 0..5 {
+        members.restart(node);
+        members.clocks[node].join(None);
+    }
+    members.run_for(60_000);
+    assert!(!members.clocks.iter().any(ClusterClock::keeps_time));
+
+    let now = members.machine(0);
+    stranger.advance(now);
+    members.clocks[0].hear(NodeId(9), stranger.report(Duration::ZERO), now.instant);
+    members.run_for(300);
+    assert!(members.clocks.iter().all(ClusterClock::keeps_time));
+    assert_eq!(members.worst_error_ms(), 0);
+}
+
+#[test]
+fn a_setting_from_before_a_jump_that_the_log_knows_of_is_not_taken_up() {
+    for jump_ms in [HOUR, -HOUR] {
+        let mut members = Members::start([0; 5]);
+        let stale = members.clocks[0].setting().unwrap();
+        members.errors_ms = [jump_ms; 5];
+        members.run_for(200);
+        members.clocks[0].accept_jump(jump_ms);
+        let note = members.clocks[0].note();
+        members.restart(0);
+        members.clocks[0].resume_from(note);
+        members.clocks[0].carry_on(stale);
+        assert!(!members.clocks[0].keeps_time());
     }
 }

@@ -1,0 +1,130 @@
+//! A clock that kept running measures an outage. Wall clocks do only if none did, up to a day.
+
+use std::time::Duration;
+
+use roost_core::ids::NodeId;
+use roost_sim::{Sim, secs};
+
+use crate::timed_shop::{DAY_MS, HOUR_MS, Shop};
+
+const OUTAGE: Duration = secs(120);
+
+/// Stops the shop's five nodes, of which the first so many reboot, while a second hold falls due.
+/// They start with clocks that are out by `offset_ms`.
+fn interrupt(shop: &mut Shop, rebooting: u32, offset_ms: i64) {
+    shop.hold(1, 100_000);
+    for id in 0..5 {
+        let stop = if id < rebooting { Sim::crash } else { Sim::kill };
+        stop(&mut shop.sim, NodeId(id));
+    }
+    shop.sim.run_for(OUTAGE);
+    shop.step_first_clocks(5, offset_ms);
+    (0..5).for_each(|id| shop.sim.start(NodeId(id)));
+    shop.sim.run_for(secs(10));
+}
+
+#[track_caller]
+fn assert_on_time(shop: &mut Shop) {
+    shop.assert_nothing_is_lost();
+    shop.assert_errors_within(0..=5);
+}
+
+#[test]
+fn one_machine_that_did_not_reboot_measures_the_outage() {
+    for rebooting in [0, 3, 4] {
+        for offset_ms in [HOUR_MS, 31 * DAY_MS, -40 * DAY_MS] {
+            let mut shop = Shop::open();
+            interrupt(&mut shop, rebooting, offset_ms);
+            assert_on_time(&mut shop);
+        }
+    }
+}
+
+#[test]
+fn two_machines_that_did_not_reboot_outweigh_clocks_that_are_slow_by_less_than_the_outage() {
+    for rebooting in [0, 3] {
+        let mut shop = Shop::open();
+        interrupt(&mut shop, rebooting, -60_000);
+        assert_on_time(&mut shop);
+    }
+}
+
+/// No node can tell this from right clocks beside a region that is ahead.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_another_region_outweighs_clocks_that_are_slow_by_less_than_the_outage() {
+    let mut shop = Shop::open_in(&[5, 5]);
+    interrupt(&mut shop, 5, -60_000);
+    assert_eq!(shop.chart(), "h.", "KNOWN BUG: a hold is 30 s overdue");
+}
+
+#[test]
+fn another_region_measures_a_power_cut() {
+    for offset_ms in [HOUR_MS, 31 * DAY_MS, -40 * DAY_MS] {
+        let mut shop = Shop::open_in(&[5, 5]);
+        interrupt(&mut shop, 5, offset_ms);
+        assert_on_time(&mut shop);
+    }
+}
+
+#[test]
+fn clocks_that_are_put_right_during_an_outage_leave_the_time_right_if_any_clock_ran() {
+    for (sizes, rebooting) in [(&[5][..], 0), (&[5, 5], 5)] {
+        let mut shop = Shop::open_in(sizes);
+        shop.step_first_clocks(5, 60_000);
+        shop.sim.run_for(secs(3));
+        interrupt(&mut shop, rebooting, 0);
+        assert_on_time(&mut shop);
+    }
+}
+
+#[test]
+fn a_slow_clock_among_the_last_three_members_delays_nothing_if_any_clock_ran() {
+    for (sizes, stop) in [(&[5][..], Sim::kill as fn(&mut Sim, NodeId)), (&[5, 5], Sim::crash)] {
+        let mut shop = Shop::open_in(sizes);
+        shop.hold(1, 100_000);
+        (0..5).for_each(|id| stop(&mut shop.sim, NodeId(id)));
+        (3..5).for_each(|id| shop.sim.declare_lost(NodeId(id)));
+        shop.sim.run_for(OUTAGE);
+        shop.step_first_clocks(1, -60_000);
+        (0..3).for_each(|id| shop.sim.start(NodeId(id)));
+        shop.sim.run_for(secs(10));
+        assert_on_time(&mut shop);
+    }
+}
+
+#[test]
+fn right_clocks_measure_a_power_cut_everywhere_of_up_to_a_day() {
+    let mut shop = Shop::open();
+    shop.cut_power(23 * 3600, 5, 0, 0);
+    shop.assert_errors_within(0..=5);
+    assert_eq!(shop.chart(), "..");
+}
+
+#[test]
+fn a_gap_of_over_a_day_counts_as_nothing_until_it_is_accepted() {
+    for wrong in [3, 5] {
+        let mut shop = Shop::open();
+        shop.cut_power(5, 5, wrong, 25 * HOUR_MS);
+        shop.assert_nothing_is_lost();
+        shop.assert_errors_within(-6000..=-5000);
+        shop.sim.accept_time();
+        shop.sim.run_for(secs(1));
+        shop.assert_errors_within(25 * HOUR_MS..=25 * HOUR_MS);
+        assert_eq!(shop.chart(), "..");
+    }
+}
+
+#[test]
+fn a_process_that_was_down_during_an_accepted_jump_follows_it_as_it_returns() {
+    for offset_ms in [-HOUR_MS, 60_000] {
+        let mut shop = Shop::open();
+        shop.sim.kill(NodeId(0));
+        shop.sim.run_for(secs(3));
+        shop.sim.set_time(offset_ms);
+        shop.sim.start(NodeId(0));
+        shop.sim.run_for(secs(5));
+        shop.assert_errors_within(offset_ms..=offset_ms + 5);
+        shop.assert_nothing_is_lost();
+    }
+}
