@@ -46,6 +46,9 @@ Five nodes of a debug build ran on one busy machine, with a payment mock that fa
 | An export, and 1,500 more orders. The file is restored twice, and 100 of them are sent again each time | One charge stands for each of the 100. |
 | An audit | The other 1,400 are refunded, and none that has a seat. It was `done` after 68 s, of which 60 are the wait between its listings. |
 
+In a second trial, a model tester's checker restored one file twice under load, with every order sent again. If the server could not list, 378 of 758 orders were charged twice. If it could, none of 961 was.
+300 simulated restores also ended with one charge for each sold seat.
+
 ## What stays
 
 - A server that cannot list, and charges from before `finish-upgrade`, have only the derived references.

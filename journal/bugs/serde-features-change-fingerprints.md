@@ -32,6 +32,7 @@ that comes as digits. A default build writes the same bytes as before.
 The first try scanned strings a byte at a time, and parsed every integer as an `f64` too.
 
 **What stays.** A build of 0.2.0 that had `arbitrary_precision` stored fingerprints of its own for calls with fractions, and those match no longer. With that feature serde itself cannot read a
-fraction inside a flattened or untagged type. By reading, Roost's own flattened types hold none. No whole node was built with the features.
+fraction inside a flattened or untagged type. A node that was built with every feature
+gave a repeat the answer that 0.2.0 had stored, and passed `roost demo`. The nodes' own tests were not run with the features.
 
 **Tests.** `json_features.rs` and `the_fingerprints_that_release_0_2_0_stored_can_still_be_taken`, whose numbers the released code gave. `scripts/test-json-features` runs them with every feature on.
