@@ -19,7 +19,7 @@ browser tests timing out on a bug that had nothing to do with load.
 | Build the next release | 148 | | |
 
 The first phase is 5,600 s, or three minutes of 32 cores. Its longest chain is the build and then one story of about a minute. The second phase mostly waits: its Rust tests took 2,600 s of wall time between them and the
-longest 93 s, so the pages, whose files run in turn, should bound it at two or three minutes. That predicts seven or eight minutes in all.
+longest 93 s, so the TypeScript client and the pages should bound it. With that bug fixed, they took 143 s. That predicts seven or eight minutes in all.
 
 ## What each change gains
 
