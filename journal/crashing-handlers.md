@@ -18,6 +18,9 @@ deaths in a minute, and its object could not be deleted. No log named a class, a
 `signal-hook` refuses SIGSEGV and does not ask for the alternate stack, so this is the node's first `unsafe` code. The handler replaces the standard library's,
 which would call `abort` and so put a second signal frame on a small stack.
 
+A task that an effect or a route spawns ran on one runtime for all of them, and Tokio's hooks that could say who spawned it are unstable. So each handler now has a runtime of its own,
+at one thread and four files each, and a crash there blocks the whole handler. A spawned task that blocks now holds up only its own handler, too.
+
 ## What becomes of the node
 
 The first plan was to write a note, tell the peers and die. Three things spoke against it.
@@ -45,7 +48,24 @@ writer to another object of the same owner:
 | Recursion that allocates | 1 | 9 | 0.05 to 0.08 s | 0.06 s, and once 0.92 s | 0 |
 | A bad address | 1 | 0 | 0.75 to 0.91 s | 0.76 to 0.95 s | 0 |
 
-The switch is needed. The tests' nodes use glibc's allocator, and there recursion that allocates stopped the node at each of five crashes in the first run.
+The one slow run was most likely an overflow inside the allocator, under its lock. The tests' nodes then used glibc's allocator, where that is the usual case, and a watch then made two nodes
+restart together. The guess that the switch was answer enough was wrong. So the allocator is now wrapped, and a thread with under 32 KiB of stack counts as overflowed before it goes in.
+With jemalloc, nodes stood still in 1 of 50 runs before and 0 of 40 after, which is too few to show a gain. The test of watches now uses an allocator that always holds a lock, and demands an orderly restart of every node.
+
+The script that first showed the bug, on ten nodes:
+
+| Case | Processes that ended, before | After | Other writes that failed, before | After |
+|---|---|---|---|---|
+| One GET | 5 | 0 | 0 of 150 | 0 |
+| Two GETs a second | 23 | 0 | 44 of 200 | 0 |
+| One timer | 32 | 0 | 35 of 600 | 0 |
+
+It does not count a node's own restart. The object can be deleted.
+
+## What it costs
+
+In an optimised loop, naming the work takes 4.5 ns, and the check of the stack adds 0.3 to 0.4 ns to the 3.5 ns of an allocation and its release. While nothing is blocked, the test for a block is one
+atomic load. A whole request was not timed before and after. On 30 dev nodes, `roost block` takes 0.05 s and `unblock` 0.09 s.
 
 ## Where blocks are kept
 
@@ -70,9 +90,10 @@ If an earlier try went to a node that died, its outcome stays `unknown`.
 - A blocked watch first got the final 500 that a call gets. The node's own restart then made its watchers reconnect, which ended their streams. It is now a retryable 503.
 - The switch first fired after any half second of silence. A starved node whose shards could not spare it would then have restarted and stopped them. Now that holds only until the peers
   have had time to hear, and then it is 5 s.
+- A node whose links or disk waited for the crashed thread's lock could never have drained, and so never restarted. One that sees none of its shards serve now restarts anyway.
 
 ## What is left
 
-- A task or a thread that a handler spawns has no work to name. Tokio's hooks for that are unstable.
+- A thread that the app starts itself has no work to name.
 - Nodes that must restart at once do not take turns. If three of a shard's members do so together, it waits for them, and for a dead site too if there is one.
 - A lock that only some thread other than the core's needs is noticed by nobody, and holds that thread until the restart.

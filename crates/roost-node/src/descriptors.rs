@@ -11,6 +11,8 @@ pub struct Descriptors {
     pub connections: usize,
     pub effects: usize,
     pub tables: usize,
+    /// How many effects, and how many routes, may have a runtime of their own. Each takes four files.
+    pub runtimes: usize,
 }
 
 impl Descriptors {
@@ -22,6 +24,7 @@ impl Descriptors {
             connections: files - reserved,
             effects: (reserved / 4).clamp(1, EFFECTS_AT_ONCE),
             tables: (reserved / 16).max(1),
+            runtimes: reserved / 64,
         }
     }
 }

@@ -57,7 +57,8 @@ pub fn run_effect(node: &Handle, effect: EffectRun) {
         return;
     }
     let is_known = node.app().has_effect(&effect.name);
-    let pool = shared.tenant.effects.pool(if is_known { &effect.name } else { "" });
+    let name = if is_known { &effect.name } else { "" };
+    let pool = shared.tenant.effects.pool(name, |name| format!("effect({name})"));
     let attempt = Witnessed::new(Arc::new(work), attempt(node.clone(), effect));
     let (run, node) = (pool.spawn(attempt), node.clone());
     shared.tenant.effects.runtime().spawn(async move {

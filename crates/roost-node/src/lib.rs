@@ -42,7 +42,7 @@ mod workers;
 
 pub use build::describe_build;
 pub use connection::WireVersions;
-pub use crash::catch_crash_signals;
+pub use crash::{StackChecked, catch_crash_signals};
 pub use faults::{Faults, Partition, Slow};
 use handle::Handle;
 pub use run::run;

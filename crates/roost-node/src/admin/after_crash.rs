@@ -49,6 +49,12 @@ fn neighbours_ahead(node: &Handle, own: &Crash) -> u32 {
     neighbours.filter(|&it| ahead.contains(&map.node(it).name)).count() as u32
 }
 
+/// The crashed thread may hold a lock that the node's links or disk need, and then it never drains.
+fn is_of_no_use(node: &Handle) -> bool {
+    let status = NodeReport::of(node).status;
+    status.fault.is_some() || !status.shards.iter().any(|shard| shard.serving)
+}
+
 /// Returns once the node leads nothing, and its shards would serve without it. While they would not,
 /// it serves on, and tries again from time to time.
 async fn until_drained(node: &Handle) {
@@ -60,7 +66,7 @@ async fn until_drained(node: &Handle) {
                 sleep(DRAIN_POLL).await;
             }
         };
-        if timeout(DRAINS_WITHIN, drained).await.is_ok() {
+        if timeout(DRAINS_WITHIN, drained).await.is_ok() || is_of_no_use(node) {
             return;
         }
         drains::take_back(node, run);

@@ -31,7 +31,7 @@ pub struct BlockList {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Crash {
-    /// Exactly the work that the thread was running.
+    /// The one call that the thread was running, or the whole handler if it ran a spawned task.
     pub culprit: Scope,
     pub fault: Fault,
     pub node: String,

@@ -14,7 +14,7 @@ pub trait Work {
     /// The pieces of a name such as `seatmap.hold`, `effect(charge)` or `GET /sales/{sale}`.
     fn handler(&self) -> [&str; 3];
     fn tenant(&self) -> &str;
-    /// The object's id, or the path of a route's request.
+    /// The object's id, or the path of a route's request. It is empty if only the handler is known.
     fn id(&self) -> &str;
     fn digest_of_arguments(&self) -> u64;
 }

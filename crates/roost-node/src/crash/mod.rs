@@ -9,6 +9,7 @@
 //!
 //! Any thread of the standard library's may run tenant's code, provided that it does so in [`during`].
 
+mod allocator;
 mod note;
 mod restart;
 mod signals;
@@ -23,10 +24,11 @@ use std::sync::atomic::Ordering::SeqCst;
 use anyhow::{Context, Result};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
+pub use self::allocator::StackChecked;
 use self::restart::Restart;
 use self::signals::CrashHandler;
 pub use self::signals::{PULSE, catch_crash_signals};
-pub use self::witness::{Witnessed, during};
+pub use self::witness::{Witnessed, during, from_now_on};
 use crate::blocks::{BlockList, Blocks, Crash};
 use crate::config::NodeFolder;
 use crate::log_queue;

@@ -58,12 +58,13 @@ fn parse(line: &str) -> Option<Crash> {
     let [node, build, nanos, fault, handler, tenant, id, arguments, ""] = fields[..] else {
         return None;
     };
+    let is_one_call = !id.is_empty();
     Some(Crash {
         culprit: Scope {
             handler: handler.into(),
-            tenant: Some(tenant.into()),
-            id: Some(id.into()),
-            arguments: Some(arguments.parse().ok()?),
+            tenant: is_one_call.then(|| tenant.into()),
+            id: is_one_call.then(|| id.into()),
+            arguments: is_one_call.then_some(arguments.parse().ok()?),
         },
         fault: FAULTS.iter().find(|it| it.1 == fault)?.0,
         node: node.into(),

@@ -117,10 +117,17 @@ impl CrashHandler {
 }
 
 /// Returns unless this thread is running the tenant's code.
-fn blame_running_work(fault: Fault) {
+pub fn blame_running_work(fault: Fault) {
     if let Some(handler) = HANDLER.get() {
         witness::with_running(|work| handler.handle(fault, work));
     }
+}
+
+/// Aborts, and blames nothing.
+pub fn end_process() -> ! {
+    // SAFETY: the default action needs no handler.
+    unsafe { libc::signal(SIGABRT, libc::SIG_DFL) };
+    process::abort()
 }
 
 extern "C" fn on_exit() {

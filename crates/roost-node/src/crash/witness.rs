@@ -18,8 +18,10 @@ use crate::blocks::Work;
 thread_local! {
     /// Points to a `&dyn Work` in the frame of [`during`], or is null.
     static RUNNING: Cell<*const ()> = const { Cell::new(ptr::null()) };
-    /// The lowest address of the thread's stack, and the size of the guard beside it.
-    static STACK_END: Cell<Option<(usize, usize)>> = const { Cell::new(None) };
+    static OTHERWISE: Cell<Option<&'static dyn Work>> = const { Cell::new(None) };
+    /// The lowest address of the thread's stack, or 0 until it has run tenant's code.
+    static STACK_END: Cell<usize> = const { Cell::new(0) };
+    static GUARD_BYTES: Cell<usize> = const { Cell::new(0) };
 }
 
 /// Runs tenant's code. If this thread crashes meanwhile, `work` is blamed.
@@ -32,39 +34,53 @@ pub fn during<T>(work: &dyn Work, run: impl FnOnce() -> T) -> T {
         }
     }
 
-    if STACK_END.get().is_none() {
-        STACK_END.set(find_stack_end());
+    if STACK_END.get() == 0 {
+        find_stack_end();
     }
     let _outer = Restore(RUNNING.replace(ptr::from_ref(&work).cast()));
     run()
 }
 
-/// Calls `read` with this thread's work, if it is within [`during`].
+/// For a thread that runs nothing but `work`.
+pub fn from_now_on(work: &'static dyn Work) {
+    find_stack_end();
+    OTHERWISE.set(Some(work));
+}
+
+/// Calls `read` with this thread's work, if it has any.
 pub(super) fn with_running<T>(read: impl FnOnce(&dyn Work) -> T) -> Option<T> {
     // SAFETY: unless it is null, it was set by a call of `during` that has yet to return or unwind.
-    unsafe { RUNNING.get().cast::<&dyn Work>().as_ref() }.map(|work| read(*work))
+    unsafe { RUNNING.get().cast::<&dyn Work>().as_ref() }.copied().or(OTHERWISE.get()).map(read)
 }
 
 /// Whether a fault at this address is an overflow of this thread's stack. Versions of glibc differ
 /// in which side of the stack's end has the guard.
 pub(super) fn is_in_stack_guard(address: usize) -> bool {
-    STACK_END.get().is_some_and(|(end, guard)| address.abs_diff(end) <= guard)
+    STACK_END.get() != 0 && address.abs_diff(STACK_END.get()) <= GUARD_BYTES.get()
+}
+
+/// In bytes. It is vast on a thread that has run no tenant's code.
+#[inline(always)]
+pub(super) fn stack_left() -> usize {
+    let here = MaybeUninit::<u8>::uninit();
+    here.as_ptr().addr().wrapping_sub(STACK_END.get())
 }
 
 #[cold]
-fn find_stack_end() -> Option<(usize, usize)> {
+fn find_stack_end() {
     let mut attributes = MaybeUninit::uninit();
     let (mut end, mut size, mut guard) = (ptr::null_mut(), 0, 0);
     // SAFETY: the attributes are read and destroyed only once the first call has filled them in.
     unsafe {
         if libc::pthread_getattr_np(libc::pthread_self(), attributes.as_mut_ptr()) != 0 {
-            return None;
+            return;
         }
         libc::pthread_attr_getstack(attributes.as_ptr(), &raw mut end, &raw mut size);
         libc::pthread_attr_getguardsize(attributes.as_ptr(), &raw mut guard);
         libc::pthread_attr_destroy(attributes.as_mut_ptr());
     }
-    Some((end.addr(), guard))
+    STACK_END.set(end.addr());
+    GUARD_BYTES.set(guard);
 }
 
 /// A future that is polled and dropped [`during`] its work, on whichever thread that happens.

@@ -53,7 +53,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let is_admitted = node.app().route_admits(method, path, asker.as_ref());
     let routes = &node.shared().tenant.routes;
     let route = node.app().route_name(method, path).filter(|_| is_admitted).unwrap_or("");
-    let pool = routes.pool(route);
+    let pool = routes.pool(route, str::to_owned);
     if is_admitted && !method.is_safe() {
         exchange.account().admit_write()?;
     }

@@ -3,6 +3,7 @@
 
 mod own_task;
 mod pool;
+mod spawned;
 
 use std::sync::{Arc, OnceLock};
 
@@ -13,7 +14,8 @@ use tokio::runtime;
 
 use self::pool::Pool;
 pub use self::pool::Unfinished;
-use crate::side_thread;
+use self::spawned::start_runtime;
+use crate::descriptors::Descriptors;
 
 #[derive(Default)]
 pub struct Tenant {
@@ -31,20 +33,20 @@ pub struct Handlers {
 }
 
 impl Handlers {
-    /// For the handlers' sockets and timers, and the tasks that they spawn.
+    /// For the node's own tasks that time the handlers, and for handlers that could get no runtime.
     pub fn runtime(&self) -> &runtime::Handle {
-        self.runtime.get_or_init(|| {
-            let mut builder = runtime::Builder::new_current_thread();
-            side_thread::start("tenant", builder.enable_all().max_blocking_threads(16))
-                .expect("a thread can start")
-        })
+        self.runtime.get_or_init(|| start_runtime(None).expect("a thread can start"))
     }
 
-    /// `name` must be from the app's code, since a pool is kept for each.
-    pub fn pool(&self, name: &str) -> Arc<Pool> {
+    /// `name` must be from the app's code, since a pool is kept for each. `block_name` turns it into
+    /// the name that a block has.
+    pub fn pool(&self, name: &str, block_name: fn(&str) -> String) -> Arc<Pool> {
         let mut pools = self.pools.lock();
         if !pools.contains_key(name) {
-            pools.insert(name.into(), Pool::new(name, self.runtime().clone()));
+            let has_room = pools.len() < Descriptors::of_process().runtimes;
+            let own = has_room.then(|| start_runtime(Some(&block_name(name))).ok()).flatten();
+            let runtime = own.unwrap_or_else(|| self.runtime().clone());
+            pools.insert(name.into(), Pool::new(name, runtime));
         }
         Arc::clone(&pools[name])
     }

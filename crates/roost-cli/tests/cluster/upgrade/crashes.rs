@@ -1,24 +1,53 @@
 //! The tenant's code crashes or hangs in each way and place that it can, and the rest serves on.
 //! Nothing here starts a node that has ended.
 
+use std::alloc::{GlobalAlloc, Layout, System};
 use std::hint::black_box;
 use std::path::Path;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use roost_client::{Client, Error, Method, WatchStatus};
+use roost_node::StackChecked;
 use roost_sdk::edge::{self, Edge, Route};
 use roost_sdk::{App, Cell, Class, Effect, Outcome, State, Turn, class, data};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use super::{founded_with, restart_with, start, start_from};
 use crate::harness::{Cluster, DEADLINE, NYC, Writers, call, read, until};
 
-/// In the cluster's folder. A handler makes it as it begins to hang.
+/// In the cluster's folder. As a handler begins to hang, it makes this a link to its thread.
 const HANGING: &str = "hanging";
 /// In the cluster's folder. While it is there, no handler misbehaves.
 const CURED: &str = "cured";
+
+/// In its deepest frame it always holds a lock that the node needs. A real allocator does so by chance.
+struct LockingAllocator;
+
+#[expect(unsafe_code, reason = "`GlobalAlloc` is an unsafe trait")]
+unsafe impl GlobalAlloc for LockingAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        #[inline(never)]
+        fn use_stack() {
+            black_box(&mut [0_u8; 4096]);
+        }
+
+        let _needed_by_the_log = std::io::stderr().lock();
+        use_stack();
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { System.dealloc(block, layout) }
+    }
+}
+
+#[expect(unsafe_code, reason = "to call an allocator that is not the global one")]
+fn descend_through_allocator() -> usize {
+    let block = unsafe { StackChecked(LockingAllocator).alloc(Layout::new::<u8>()) };
+    if black_box(true) { black_box(descend_through_allocator()) ^ block.addr() } else { 0 }
+}
 
 fn misbehave(how: &str) {
     struct PanicsAgain;
@@ -29,8 +58,8 @@ fn misbehave(how: &str) {
         }
     }
 
-    fn descend(path: &[u64]) -> u64 {
-        if black_box(true) { descend(&black_box(path.to_vec())) + 1 } else { 0 }
+    fn descend() -> u64 {
+        if black_box(true) { black_box(descend()) + 1 } else { 0 }
     }
 
     let file = |name| Path::new(&std::env::var("FOLDER").unwrap()).with_file_name(name);
@@ -38,12 +67,14 @@ fn misbehave(how: &str) {
         return;
     }
     match how.trim_end_matches(char::is_numeric) {
-        "overflow" => drop(descend(&[1])),
+        "overflow" => drop(descend()),
+        "overflow in allocator" => drop(descend_through_allocator()),
         "abort" => std::process::abort(),
         "deadlock" => {
             let _needed_by_the_log = std::io::stderr().lock();
             std::process::abort();
         }
+        "thread" => std::thread::spawn(|| misbehave("abort")).join().unwrap(),
         "allocate" => drop(black_box(Vec::<u8>::with_capacity(black_box(1 << 60)))),
         "drop" => {
             let _again = PanicsAgain;
@@ -53,7 +84,8 @@ fn misbehave(how: &str) {
         "segfault" => unsafe { std::ptr::dangling_mut::<u64>().write_volatile(1) },
         "exit" => std::process::exit(3),
         "hang" => {
-            std::fs::write(file(HANGING), "").unwrap();
+            let thread = std::fs::read_link("/proc/thread-self").unwrap();
+            let _ = std::os::unix::fs::symlink(thread, file(HANGING));
             std::thread::sleep(Duration::MAX);
         }
         _ => {}
@@ -119,8 +151,15 @@ pub fn app() -> App {
         .with_class::<Trap>()
         .with_effect(async |_, Spring { how }| {
             tokio::task::yield_now().await;
-            misbehave(&how);
+            match &how[..] {
+                "spawn" => tokio::spawn(async { misbehave("overflow") }).await?,
+                _ => misbehave(&how),
+            }
             Ok(())
+        })
+        .with_route(Route::get("/spawn"), async |_| {
+            tokio::task::spawn_blocking(|| misbehave("abort")).await.unwrap();
+            Ok(edge::json(&()))
         })
         .with_route(Route::get("/trap/{how}"), async |edge: Edge| {
             misbehave(edge.parameter("how"));
@@ -190,8 +229,12 @@ async fn until_survived(client: &Client, id: &str, count: u64) {
     until(&format!("{id} has run {count} times"), has).await;
 }
 
-async fn until_hanging(cluster: &Cluster) {
-    until("a handler hangs", async || std::fs::remove_file(cluster.dir().join(HANGING)).ok()).await;
+/// Returns the id of the thread that hangs.
+async fn until_hanging(cluster: &Cluster) -> Pid {
+    let link = cluster.dir().join(HANGING);
+    let thread = until("a handler hangs", async || std::fs::read_link(&link).ok()).await;
+    std::fs::remove_file(link).unwrap();
+    Pid::from_raw(thread.file_name().unwrap().to_str().unwrap().parse().unwrap()).unwrap()
 }
 
 #[tokio::test]
@@ -227,7 +270,7 @@ async fn a_call_that_crashes_in_any_way_is_named_and_refused_while_all_else_serv
 }
 
 #[tokio::test]
-async fn a_watch_and_a_route_that_crash_on_every_node_at_once_end_none_of_them() {
+async fn a_watch_and_a_route_that_crash_on_every_node_at_once_restart_them_in_turn() {
     let cluster = founded_with("crashing").await;
     let (started, clients) =
         (start_times(&cluster).await, NYC.map(|it| cluster.roaming_client(it)));
@@ -239,7 +282,7 @@ async fn a_watch_and_a_route_that_crash_on_every_node_at_once_end_none_of_them()
     for watch in &mut watches {
         assert_eq!(watch.next().await.unwrap().result, 1);
     }
-    call(&clients[0], "trap", "w@nyc1", "arm", json!({"how": "overflow"})).await;
+    call(&clients[0], "trap", "w@nyc1", "arm", json!({"how": "overflow in allocator"})).await;
     let get = async |client: &Client| client.request::<()>(Method::GET, "/trap/abort", &()).await;
     join_all(clients.iter().map(get)).await.into_iter().for_each(assert_blocked);
     until("both are blocked", async || (blocks(&cluster).await.len() == 2).then_some(())).await;
@@ -248,6 +291,9 @@ async fn a_watch_and_a_route_that_crash_on_every_node_at_once_end_none_of_them()
         client.request::<()>(Method::GET, "/trap/none", &()).await.unwrap();
     }
     until_recovered(&cluster, &started).await;
+    for name in crashed_nodes(&cluster).await {
+        assert!(cluster.log(&name).contains("to be rid of a thread"), "{name} did not drain first");
+    }
     writers.verify(&clients[0]).await;
 
     call(&clients[0], "trap", "w@nyc1", "arm", json!({"how": ""})).await;
@@ -324,13 +370,53 @@ async fn work_that_crashes_is_kept_until_a_fixed_build_runs_it_once() {
 }
 
 #[tokio::test]
+async fn a_crash_in_a_spawned_task_blocks_the_handler_that_spawned_it_and_no_other() {
+    let cluster = founded_with("crashing").await;
+    let (started, client) = (start_times(&cluster).await, cluster.roaming_client("nyc5-0"));
+    assert_blocked(client.request::<()>(Method::GET, "/spawn", &()).await);
+    client.request::<()>(Method::GET, "/trap/none", &()).await.unwrap();
+    call(&client, "trap", "e@nyc1", "later", json!({"by": "effect", "how": "spawn"})).await;
+    until_kept(&cluster, 1).await;
+    assert_eq!(until_recovered(&cluster, &started).await, 2);
+    let name = |block: &Value| json!([block["handler"], block["id"]]);
+    let named = Value::from_iter(blocks(&cluster).await.iter().map(name));
+    assert_eq!(named, json!([["GET /spawn", null], ["effect(spring)", null]]));
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_crash_on_a_thread_that_the_app_starts_is_blocked() {
+    let cluster = founded_with("crashing").await;
+    let client = cluster.strict_client("nyc1-0");
+    let error = client.request::<()>(Method::GET, "/trap/thread", &()).await.unwrap_err();
+    assert_eq!(error.problem().expect("KNOWN BUG: the node has ended").code, "blocked");
+}
+
+#[tokio::test]
+async fn after_a_crash_a_node_stops_for_good_if_told_to_and_restarts_if_it_serves_nothing() {
+    let mut cluster = founded_with("crashing").await;
+    let started = start_times(&cluster).await;
+    cluster.kill(&NYC[2..]).await;
+    for (name, path) in [("nyc1-0", "/trap/abort1"), ("nyc2-0", "/trap/abort2")] {
+        assert_blocked(cluster.client(name).request::<()>(Method::GET, path, &()).await);
+    }
+    cluster.signal("nyc2-0", Signal::TERM);
+    assert_eq!(cluster.exit_code("nyc2-0").await, Some(0));
+    until("the other node has restarted", async || {
+        (cluster.metric("nyc1-0", "process_start_time_seconds").await != started[0]).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_signal_from_outside_ends_the_node_and_blames_no_call() {
     let mut cluster = founded_with("crashing").await;
     for signal in [Signal::KILL, Signal::ABORT, Signal::SEGV] {
         let client = cluster.strict_client("nyc1-0");
         let end_node = async {
-            until_hanging(&cluster).await;
-            cluster.end(&["nyc1-0"], signal).await;
+            // Given a thread's id, the kernel prefers that thread for the process's signal.
+            kill_process(until_hanging(&cluster).await, signal).unwrap();
+            assert_eq!(cluster.exit_code("nyc1-0").await, None);
         };
         tokio::join!(client.request::<()>(Method::GET, "/trap/hang", &()), end_node).0.unwrap_err();
         start(&mut cluster, "nyc1-0", "crashing");

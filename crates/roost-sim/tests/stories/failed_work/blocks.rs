@@ -1,9 +1,9 @@
 //! A blocked method refuses its calls truthfully, and its other work is kept.
 
 use roost_check::Class;
-use roost_core::request::{Outcome, Problem};
+use roost_core::request::{Operation, Outcome, Problem};
 use roost_sdk::failed::Cause;
-use roost_sim::{Object, Seed, Sim, Traffic, ms, object_key, secs};
+use roost_sim::{Object, Seed, Sim, Traffic, ms, object_key, plain_request, secs};
 use serde_json::json;
 
 use super::builds::good;
@@ -60,6 +60,21 @@ fn answers_stay_right_while_nodes_disagree_about_a_block_and_crash() {
     }
     sim.unblock_all();
     sim.finish();
+}
+
+#[test]
+fn a_block_lets_a_delete_pass_a_timer_that_writes_without_end() {
+    let (mut sim, diarist) = (Sim::new(Seed(7)), object_key("diarist", "d@nyc1"));
+    let (gateway, delete) = (sim.node("nyc2"), plain_request(&diarist, Operation::Delete));
+    sim.slow_down("chime", ms(5));
+    write(&mut sim, gateway, &diarist, "chime", json!({"times": u32::MAX}));
+    assert!(sim.request(gateway, delete.clone()).unwrap().answer.is_err());
+    block_everywhere(&mut sim, "chime");
+    sim.run_for(secs(5));
+    answer(&mut sim, gateway, delete).result.unwrap();
+    sim.unblock_all();
+    sim.run_for(secs(30));
+    assert_eq!(read(&mut sim, gateway, &diarist, "diary", json!({})), json!([]));
 }
 
 #[test]
