@@ -53,7 +53,7 @@ impl GuestTurn {
     }
 
     pub fn send(&self, message: Message) {
-        self.draft.push_message(message);
+        self.with(|turn| turn.post_untyped(message));
     }
 
     pub fn run(&self, effect: Effect) {

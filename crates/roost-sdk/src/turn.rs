@@ -91,13 +91,6 @@ impl<'a, C> Turn<'a, C> {
     ///
     /// If no object [can have the id](limits::is_valid_id), this turn fails and changes nothing.
     pub fn send<To: Class, R>(&mut self, id: &str, call: Call<To, R>) {
-        if !limits::is_valid_id(id) {
-            let shown = limits::shorten(id.to_owned(), limits::ID_BYTES);
-            let why = format!("no message can reach the {} {shown:?}: {InvalidId}", To::NAME);
-            // A client can mend its request. Other work is kept until a deploy mends the code.
-            let failure = if self.is_call() { Failure::BadArguments } else { Failure::Panicked };
-            limits::end_turn(failure(why));
-        }
         self.post(id, call, None);
     }
 
@@ -140,7 +133,19 @@ impl<'a, C> Turn<'a, C> {
         // The app need not have the class, so it may not have checked the name.
         limits::assert_valid_class_name(To::NAME);
         let to = Address { class: To::NAME.into(), id: id.into() };
-        self.draft.push_message(Message { to, call: call.untyped, reply });
+        self.post_untyped(Message { to, call: call.untyped, reply });
+    }
+
+    pub(crate) fn post_untyped(&mut self, message: Message) {
+        let Address { class, id } = &message.to;
+        if message.reply.is_none() && !limits::is_valid_id(id) {
+            let shown = limits::shorten(id.clone(), limits::ID_BYTES);
+            let why = format!("no message can reach the {class} {shown:?}: {InvalidId}");
+            // A client can mend its request. Other work is kept until a deploy mends the code.
+            let failure = if self.is_call() { Failure::BadArguments } else { Failure::Panicked };
+            limits::end_turn(failure(why));
+        }
+        self.draft.push_message(message);
     }
 
     fn start<E: Effect>(&mut self, effect: E, then: Option<Callback>) {
