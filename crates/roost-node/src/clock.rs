@@ -67,6 +67,11 @@ pub fn shift_wall(offset_ms: i64) {
     WALL_OFFSET_MS.store(offset_ms, Relaxed);
 }
 
+/// Names this boot of this machine.
+pub fn boot_id() -> io::Result<String> {
+    Ok(std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?.trim().to_owned())
+}
+
 /// The processor time that the calling thread has used.
 pub fn thread_time() -> Duration {
     Duration::from_nanos(nanos(ClockId::ThreadCPUTime))

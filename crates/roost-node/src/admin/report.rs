@@ -86,16 +86,12 @@ impl NodeReport {
     /// Also asks the kernel and the disk, which may take a moment.
     pub(super) async fn with_disk(node: &Handle) -> Self {
         let disk = crate::metrics::disk_usage(node).await;
-        Self { disk, boot_id: boot_id(), ..Self::of(node) }
+        Self { disk, boot_id: crate::clock::boot_id().ok(), ..Self::of(node) }
     }
 
     pub fn is_ready(&self) -> bool {
         self.healthy && self.serving
     }
-}
-
-fn boot_id() -> Option<String> {
-    Some(std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().to_owned())
 }
 
 /// The body of `/v1/cluster`: what a client needs to choose its gateways.

@@ -16,7 +16,7 @@ use rustix::time::ClockId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{NANOS_PER_MILLI, instant, nanos};
+use super::{NANOS_PER_MILLI, boot_id, instant, nanos};
 use crate::side_thread;
 
 /// Earlier releases pass over this name.
@@ -96,7 +96,7 @@ fn save_or_remove(path: &Path, cluster: &str, setting: Option<ClockSetting>) {
 
 /// Where a setting holds.
 fn scope(cluster: &str) -> io::Result<String> {
-    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    let boot = boot_id()?;
     // A time namespace shifts the monotonic clocks. Kernels that have none lack the file.
     let shifts = fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default();
     Ok(format!("{cluster} {boot} {shifts}"))

@@ -120,3 +120,21 @@ async fn a_dev_cluster_that_was_off_for_weeks_comes_back_on_time() {
     assert!(cluster.roost(&["accept-time"]).await.ok().contains("nothing to accept"));
     until_every_skew_is(&cluster, 0).await;
 }
+
+#[tokio::test]
+async fn one_order_settles_metros_that_are_late_by_different_amounts() {
+    let cluster = Cluster::dev().await;
+    let offset_ms = |node: &str| if node.starts_with("nyc") { HOUR_MS } else { HOUR_MS - 60_000 };
+    for node in cluster.names() {
+        shift_clock(&cluster, &node, offset_ms(&node)).await;
+    }
+    for node in cluster.names() {
+        until("the jump is disputed", async || {
+            (cluster.metric(&node, "roost_clock_dispute_seconds").await > 0.0).then_some(())
+        })
+        .await;
+    }
+    assert!(cluster.roost(&["accept-time"]).await.error().contains("--by-seconds 3600"));
+    cluster.roost(&["accept-time", "--by-seconds", "3600"]).await.ok();
+    until_every_skew_is(&cluster, 0).await;
+}
