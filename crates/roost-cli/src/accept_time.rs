@@ -105,7 +105,7 @@ async fn survey(remote: &Remote) -> Result<Disputes> {
     Ok(reports.into_iter().filter_map(dispute).collect())
 }
 
-fn advice(disputes: &Disputes) -> String {
+pub fn advice(disputes: &Disputes) -> String {
     let seconds = seconds(largest(disputes));
     let (side, effect) = if seconds > 0 {
         (

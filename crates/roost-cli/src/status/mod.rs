@@ -105,6 +105,7 @@ impl Status {
             advice: advice_on_fence(remote, survey)
                 .into_iter()
                 .chain(shared_machines.iter().map(|names| advice_on_sharing(names)))
+                .chain(advice_on_time(survey))
                 .chain(advice_on_disks(&nodes, is_safe))
                 .chain(general_advice(remote, survey, &nodes))
                 .collect(),
@@ -156,6 +157,13 @@ fn shared_machines(remote: &Remote, survey: &Survey) -> Vec<Vec<String>> {
         }
     }
     layout.shared_machines()
+}
+
+fn advice_on_time(survey: &Survey) -> Option<String> {
+    let disputes = survey.answers().filter_map(|(node, it)| Some((node, it.clock_dispute_ms?)));
+    let disputes = Vec::from_iter(disputes);
+    (!disputes.is_empty())
+        .then(|| format!("The time is disputed: {}.", crate::accept_time::advice(&disputes)))
 }
 
 fn advice_on_sharing(names: &[String]) -> String {

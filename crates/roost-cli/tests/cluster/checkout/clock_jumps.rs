@@ -135,6 +135,7 @@ async fn one_order_settles_metros_that_are_late_by_different_amounts() {
         .await;
     }
     assert!(cluster.roost(&["accept-time"]).await.error().contains("--by-seconds 3600"));
+    assert!(cluster.status().await["advice"].to_string().contains("--by-seconds 3600"));
     cluster.roost(&["accept-time", "--by-seconds", "3600"]).await.ok();
     until_every_skew_is(&cluster, 0).await;
 }
