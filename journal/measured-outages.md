@@ -56,9 +56,10 @@ One seed of the first 4,000, 4100002985, then had the new node alone count a set
 | The target refuses while its time is disputed | On paper: it is not disputed while its clocks are still fast. |
 | Put the time in every delivery and acknowledgement | On paper: bytes on every request, and no help before `finish-upgrade`. |
 | Ping the target before each move | Built first. A rush from overseas was followed after 235 ms, which broke the story's limit of two round trips. |
-| **Ping, unless a write's stamp has shown the time** (built) | Shards already refuse stamps that are ahead. A gateway whose stamp was refused is doubted until it answers a ping. Births and rushes of writes are as quick as before. |
+| Trust a site unless one of its gateways' stamps was refused | Built next. But a client that has just changed gateways brings the old one's time, which the new one lets pass for 45 s. |
+| **Ping, unless a write's stamp has shown the time** (built) | A member of the target already vouches, in a passing request, that its shard commits. Now it does not if the stamp is over 5 s from its time, and the sender compares the same stamp with its own. Births and rushes of writes are as quick as before. |
 
-Reads have no stamp, and a keyed write that its client did not stamp is backdated, so those wait for the ping. A stamp is weaker evidence than a ping: a client that has just changed gateways may bring the old one's time, which the new one lets pass for a lead of up to 45 s.
+Reads have no stamp, and a keyed write that its client did not stamp is backdated, so those wait for the ping.
 
 A shard that spanned both metros all along still passes the later time on. Its members could ignore a peer that has rebooted, but then one shard would have two times, and a failover would cut its holds.
 

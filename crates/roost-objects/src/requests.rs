@@ -15,7 +15,7 @@ use super::dedup::{KeyRow, recall_key, record_key};
 use super::directory::predates_restore;
 use super::gates::{Excess, HeldOutput, HeldReply};
 use super::leader::Owner;
-use super::migration::{BirthHints, stamped_in};
+use super::migration::{BirthHints, site_on_time};
 use super::object::{Applied, Life, Object};
 use super::tasks::MailRoom;
 use super::turns::{ChainStart, OwnerTicket, TurnCause};
@@ -41,9 +41,6 @@ impl Owner<'_> {
         let mut serving = Serving { delivery, key, arrived, began, reads_version: None };
         self.lift_if_empty(object);
         if let Some(verdict) = self.verdict_on_repeat(object, &mut serving) {
-            if matches!(verdict, Verdict::BadStamp { .. }) {
-                self.txn.cx.clock.doubt(serving.delivery.reply_to.gateway);
-            }
             self.reply(object, &serving, verdict, false);
             return None;
         }
@@ -214,7 +211,7 @@ impl Owner<'_> {
             origin,
             hint: request.birth_site,
             origin_commits: delivery.site_commits,
-            stamped_in: stamped_in(origin, delivery),
+            on_time: site_on_time(origin, delivery, self.txn.cx.now.wall),
             is_delayed: delivery.is_delayed,
             is_first: object.life == Life::Unborn,
         }

@@ -405,6 +405,7 @@ fn is_home_served(cx: &Context, shards: &Shards, delivery: &Delivery) -> bool {
     let site = cx.map.find_node(delivery.reply_to.gateway).map(|gateway| gateway.site);
     let home = site.and_then(|site| cx.map.home_shard(site, &delivery.request.object));
     home.is_some_and(|home| shards.is_served(home, cx.now.instant))
+        && delivery.is_stamped_near(cx.now.wall) != Some(false)
 }
 
 fn is_here(cx: &Context, shards: &Shards, address: Address) -> bool {

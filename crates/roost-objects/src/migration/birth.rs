@@ -28,8 +28,8 @@ pub struct BirthHints {
     pub hint: Option<SiteId>,
     /// The object's shard in the caller's site held a lease as the call left.
     pub origin_commits: bool,
-    /// The caller's site, if the call's stamp shows the time there.
-    pub stamped_in: Option<SiteId>,
+    /// The caller's site, if the call's stamp shows that it has this node's time.
+    pub on_time: Option<SiteId>,
     /// The call came by a troubled link.
     pub is_delayed: bool,
     /// The id was not registered before this call.
@@ -49,7 +49,7 @@ impl Migrations<'_, '_> {
             return;
         }
         let commits = self.is_seen_to_commit(shard, hints.origin.filter(|_| hints.origin_commits));
-        let is_on_time = self.is_known_to_share_time(shard, hints.stamped_in);
+        let is_on_time = self.is_known_to_share_time(shard, hints.on_time);
         if commits && hints.is_first && is_on_time {
             self.depart_newborn(object, Destination::new(shard, MoveReason::Birth, &object.header));
         } else if !(commits && is_on_time && self.set_out(object, shard)) {

@@ -34,7 +34,7 @@ use self::handoff::RecentMisses;
 pub use self::newborns::NewbornStep;
 use self::newborns::Newborns;
 use self::precopy::Transfer;
-pub use self::times::stamped_in;
+pub use self::times::site_on_time;
 use crate::channel::Channels;
 use crate::dedup::Attempts;
 use crate::gates::OutputGate;

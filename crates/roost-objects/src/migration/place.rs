@@ -11,7 +11,7 @@ use roost_types::time::age;
 
 use super::birth::SET_UP_TIME;
 use super::confinement::{lies_within, set_confinement, would_lie_within};
-use super::{Destination, Migrations, stamped_in};
+use super::{Destination, Migrations, site_on_time};
 use crate::gates::HeldOutput;
 use crate::messages::{ChannelRecord, MoveReason};
 use crate::object::{Life, Object};
@@ -91,7 +91,10 @@ impl Migrations<'_, '_> {
     /// By what is known of the shard, and what a request from `origin` shows.
     fn may_go_uninvited(&mut self, shard: ShardId, origin: SiteId, delivery: &Delivery) -> bool {
         self.is_seen_to_commit(shard, delivery.site_commits.then_some(origin))
-            && self.is_known_to_share_time(shard, stamped_in(Some(origin), delivery))
+            && self.is_known_to_share_time(
+                shard,
+                site_on_time(Some(origin), delivery, self.txn.cx.now.wall),
+            )
     }
 
     /// Spares a small object the rest of its invitation, once its target is seen to commit.

@@ -2,7 +2,8 @@
 
 use roost_types::cluster::NodeState;
 use roost_types::ids::{ShardId, SiteId};
-use roost_types::request::{Delivery, SendTime};
+use roost_types::request::Delivery;
+use roost_types::time::Timestamp;
 
 use super::Migrations;
 
@@ -15,23 +16,20 @@ impl Migrations<'_, '_> {
         cx.clock.shares_time_with(members.filter(|&it| map.node(it).state != NodeState::Gone))
     }
 
-    /// Whether the shard is known to have this one's time, with no wait. A gateway whose stamp is
-    /// refused is doubted, so a write that was [`stamped_in`] the shard's site may stand for an answer.
+    /// Whether the shard is known to have this one's time, with no wait. `on_time` is the site, if
+    /// any, of which a request has [just shown](site_on_time) that.
     pub(super) fn is_known_to_share_time(
         &mut self,
         shard: ShardId,
-        stamped_in: Option<SiteId>,
+        on_time: Option<SiteId>,
     ) -> bool {
-        let (cx, site) = (&*self.txn.cx, self.txn.cx.map.shard_site(shard));
-        let is_doubted = || cx.map.site(site).nodes.iter().any(|&node| cx.clock.doubts(node));
-        stamped_in == Some(site) && !is_doubted() || self.shares_time_with(shard) == Some(true)
+        on_time == Some(self.txn.cx.map.shard_site(shard))
+            || self.shares_time_with(shard) == Some(true)
     }
 }
 
-/// The site that the request came from, if its stamp shows the time there. A gateway backdates a
-/// keyed write that its client has not stamped.
-pub fn stamped_in(origin: Option<SiteId>, delivery: &Delivery) -> Option<SiteId> {
-    let request = &delivery.request;
-    let is_true = request.key.is_none() || matches!(request.sent, Some(SendTime::At(_)));
-    origin.filter(|_| delivery.attempt.is_some() && is_true)
+/// The request's `origin`, if both a member of the object's shard there and this node find its stamp
+/// close to their time.
+pub fn site_on_time(origin: Option<SiteId>, delivery: &Delivery, now: Timestamp) -> Option<SiteId> {
+    origin.filter(|_| delivery.site_commits && delivery.is_stamped_near(now) == Some(true))
 }

@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use crate::time::{Era, Instant, Now, Timestamp};
+use super::Delivery;
+use crate::time::{Era, Instant, MAX_STEERING, Now, Timestamp};
 
 /// A body may take 30 s to arrive.
 pub const STAMP_LIFE: Duration = Duration::from_secs(45);
@@ -30,6 +31,17 @@ pub enum SendTime {
 pub fn is_fresh(stamp: Timestamp, time: Timestamp) -> bool {
     let (_, sent) = Era::split(stamp);
     sent <= time + MAX_AHEAD && time <= sent + STAMP_LIFE
+}
+
+impl Delivery {
+    /// Whether its stamp is close to `time`. Two nodes that both find it so have times that are not
+    /// foreign to each other. `None` for a read, and for a keyed write that its gateway backdated.
+    pub fn is_stamped_near(&self, time: Timestamp) -> Option<bool> {
+        let is_true =
+            self.request.key.is_none() || matches!(self.request.sent, Some(SendTime::At(_)));
+        let (_, stamped) = Era::split(self.attempt.filter(|_| is_true)?.stamp);
+        Some(stamped.since(time).max(time.since(stamped)) <= MAX_STEERING / 2)
+    }
 }
 
 /// Whether a long pause lies between two of a node's times. If it stopped the monotonic clock, it

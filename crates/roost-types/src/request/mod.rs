@@ -264,7 +264,7 @@ pub struct Delivery {
     /// How often shards have passed it on.
     pub forwards: u8,
     /// A node on its way saw that the object's shard in the gateway's site could commit, so the
-    /// object may be sent there unasked.
+    /// object may be sent there unasked. That node, a member, found no stamp far from its own time.
     pub site_commits: bool,
     /// It went to the registrar by a troubled link, so that is further away than the map says.
     pub is_delayed: bool,

@@ -62,7 +62,6 @@ pub struct ClusterClock {
     other_nodes: Vec<NodeId>,
     requests: BTreeMap<NodeId, ClockRequest>,
     pings: Vec<NodeId>,
-    doubted: BTreeSet<NodeId>,
     /// The machine's clocks, as last read.
     machine: Now,
     /// The time is the monotonic clock plus this.
@@ -99,7 +98,6 @@ impl ClusterClock {
             other_nodes: Vec::new(),
             requests: BTreeMap::new(),
             pings: Vec::new(),
-            doubted: BTreeSet::new(),
             newcomers: BTreeSet::new(),
             machine,
             offset_ms: offset_of(machine),

@@ -284,10 +284,18 @@ fn no_jump_of_any_number_of_clocks_moves_the_time_while_two_members_stay_up() {
 }
 
 #[test]
-fn no_jump_of_any_number_of_clocks_moves_the_time_while_one_machine_does_not_reboot() {
+fn no_jump_of_any_number_of_clocks_makes_the_time_early_while_one_machine_does_not_reboot() {
     let (errors_ms, rebooting) = (&[25_000, HOUR, 800 * HOUR], MEMBERS - 1);
     let faults = Faults { wrong_clocks: MEMBERS, errors_ms, paused: 0, staying_up: 0, rebooting };
+    check_each_run(faults, |model, node, clock, _| assert_not_early(model, node, clock));
+    // Only clocks that are slow by less than an outage make it late.
+    let faults = Faults { errors_ms: &errors_ms[1..], ..faults };
     check_each_run(faults, |model, node, clock, _| assert_on_time(model, node, clock));
+}
+
+fn assert_not_early(model: &Model, node: usize, clock: &ClusterClock) {
+    let (seed, early_ms) = (model.seed, -model.late_by_ms(clock));
+    assert!(early_ms <= TOLERANCE_MS, "seed {seed}: node {node} is {early_ms} ms early");
 }
 
 fn assert_on_time(model: &Model, node: usize, clock: &ClusterClock) {
@@ -337,10 +345,7 @@ fn put_clocks_right_during_outages(check: Check) {
 
 #[test]
 fn clocks_that_were_put_right_during_an_outage_never_make_the_time_early() {
-    put_clocks_right_during_outages(|model, node, clock| {
-        let (seed, early_ms) = (model.seed, -model.late_by_ms(clock));
-        assert!(early_ms <= TOLERANCE_MS, "seed {seed}: node {node} is {early_ms} ms early");
-    });
+    put_clocks_right_during_outages(assert_not_early);
 }
 
 #[test]

@@ -78,25 +78,11 @@ impl ClusterClock {
         None
     }
 
-    /// Something other than its own report suggests that the peer has another time.
-    pub fn doubt(&mut self, peer: NodeId) {
-        if peer != self.me {
-            self.doubted.insert(peer);
-            self.ask(peer);
-        }
-    }
-
-    /// Whether the peer's time is foreign, or was [doubted](Self::doubt) and not reported since.
-    pub fn doubts(&self, peer: NodeId) -> bool {
-        self.doubted.contains(&peer) || self.has_foreign_time(peer)
-    }
-
     /// Keeps a reading whether or not it counts for this node's time.
     pub(super) fn remember(&mut self, peer: NodeId, reading: Reading) {
         self.last_heard.insert(peer, reading);
         if reading.time_at(reading.received).is_some() {
             self.requests.remove(&peer);
-            self.doubted.remove(&peer);
         }
     }
 
