@@ -66,6 +66,8 @@ class Run:
         office = self.user("nyc1", "office")
         office.write(HALL, "create", seats=HALL_SEATS)
         office.write(SALE_HALL, "create", seats=10**9)
+        # The queue asks for its hall once. After `pace`, the answer would pass for an extra ring.
+        office.write(DOOR, "guard_hall")
         with ThreadPoolExecutor(16) as pool:
             list(pool.map(self.wait_at_the_door, range(DOOR_BUYERS)))
         office.write(DOOR, "pace", per_second=1)

@@ -79,8 +79,7 @@ impl Queue {
         }
     }
 
-    /// From now on the hall with this id refuses holds to users who are not admitted. It does nothing
-    /// until an upgrade of Roost is finished.
+    /// From now on the hall with this id refuses holds to users who are not admitted.
     pub fn guard_hall(&mut self, turn: &mut Turn<Self>) {
         self.seek_hall(turn);
         self.send_page(turn);

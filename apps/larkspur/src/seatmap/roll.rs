@@ -3,9 +3,6 @@
 //! A buyer sees an admission only once the hall has it, and so is never refused there afterwards.
 //! So the queue admits nobody until it has heard whether there is a hall. Either may be deleted and
 //! made again with mail under way, so each page and its answer count only for the two that it names.
-//!
-//! Nothing begins while Roost's last release may still run the queue. That release's shop would
-//! admit buyers without telling the hall.
 
 use std::ops::Bound;
 use std::time::Duration;

@@ -89,7 +89,7 @@ export interface Api {
       refusal: never;
       readOnly: false;
     };
-    /** From now on the hall with this id refuses holds to users who are not admitted. It does nothing until an upgrade of Roost is finished. */
+    /** From now on the hall with this id refuses holds to users who are not admitted. */
     guard_hall: {
       args: { [key: string]: never };
       result: null;

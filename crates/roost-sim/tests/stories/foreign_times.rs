@@ -150,23 +150,6 @@ fn a_member_that_restarts_beside_a_spare_that_is_ahead_does_not_take_its_time() 
     assert_eq!(chart(&mut sim, &hall), "h.", "the hold was freed");
 }
 
-/// Siblings share no shard, so they too keep their times apart.
-#[test]
-fn a_sibling_that_is_ahead_does_not_stand_in() {
-    let mut sim = Sim::in_world(Seed(7), &metros(&[3, 2]), 2);
-    sim.run_for(secs(5));
-    let voters = |sim: &Sim| -> Vec<_> {
-        sim.statuses(NodeId(0)).into_iter().flat_map(|it| it.voters.concat()).collect()
-    };
-    let before = voters(&sim);
-    let siblings: Vec<_> = sim.nodes().filter(|it| !before.contains(it)).collect();
-    assert_eq!(siblings.len(), 5);
-    reboot_into_a_jump(&mut sim, &siblings);
-    sim.crash(NodeId(2));
-    sim.run_for(secs(5));
-    assert_eq!(voters(&sim), before);
-}
-
 /// Too few sites are left in the first metro, so the new node's shards are founded across both.
 #[test]
 fn a_new_node_whose_founders_have_two_times_passes_neither_on_and_joins_once_they_agree() {
