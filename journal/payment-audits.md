@@ -31,6 +31,7 @@ An export is one cut, so a record is in the file exactly if its order is, or has
 | An operator starts the audit of the whole tenant | Chosen for buyers who never return. It takes a time, which bounds the harm if both a hall and its ledger were left out. |
 
 The label names the tenant, and no cluster. A name for the shop that survives restores cannot be stored in an object, since the file may predate that object. So sibling clusters need separate accounts.
+An audit in one of two that shared an account refunded all the other's sales, so [the label now names the hall too](bugs/audit-refunds-another-shop.md).
 
 ## Cost
 

@@ -22,6 +22,7 @@ use crate::audit::audit_order;
 use crate::cart::{Cart, Delivery};
 use crate::payments::{Charge, Refund, Verdict};
 use crate::queue::{Place, Queue};
+use crate::seatmap::ledger::PaymentLedger;
 use crate::seatmap::{Payment, SeatMap, Seats, fits_one_lock, label};
 
 pub const SEAT_PRICE_CENTS: u64 = 4_500;
@@ -293,7 +294,26 @@ impl Checkout {
         if self.is_past(&order, Step::Reserving) {
             return;
         }
-        self.end_unpaid(turn, Order { lost: outcome.unwrap_or_default(), ..order }, reason);
+        let lost = outcome.unwrap_or_default();
+        if lost.is_empty() || !turn.is_upgraded_to_0_3() {
+            return self.end_unpaid(turn, Order { lost, ..order }, reason);
+        }
+        // A hall that was put back has also forgotten sales of this cluster, whose tickets stand.
+        let then = Self::CALL.on_unrecorded_payments(order.clone(), reason);
+        turn.ask(&order.sale, PaymentLedger::CALL.unrecorded(lost), then);
+    }
+
+    #[roost(internal)]
+    fn on_unrecorded_payments(
+        &mut self,
+        turn: &mut Turn<Self>,
+        order: Order,
+        reason: Reason,
+        outcome: Outcome<Vec<String>>,
+    ) {
+        if !self.is_past(&order, Step::Reserving) {
+            self.end_unpaid(turn, Order { lost: outcome.unwrap_or_default(), ..order }, reason);
+        }
     }
 
     #[roost(internal)]

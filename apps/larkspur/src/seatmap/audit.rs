@@ -3,8 +3,12 @@
 //! A hall records each reference before any order can be charged under it. So if the payment server
 //! lists a charge that neither the hall nor its ledger knows, another cluster made it after the
 //! export, and no order here will ever sell or refund it. A charge that they know is left to its order.
+//!
+//! That holds only for a hall which this cluster has. Any other may have been made after the export,
+//! but may as well be another shop's, or have yet to be imported. A refund cannot be taken back, so
+//! the operator must name such a sale.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use roost_sdk::{Cell, Class, Outcome, State, Table, Turn, class, data};
@@ -18,11 +22,17 @@ use crate::payments::{ChargePage, ListCharges, ListedCharge, Refund};
 const LIST_AGAIN_AFTER: Duration = Duration::from_mins(1);
 /// The wait after a failed listing doubles from a second, so an audit goes on for a day and a half.
 const MAX_FAILURES: u32 = 17;
+/// Keeps the status small beside a shop with any number of halls.
+const MAX_UNKNOWN_SALES: usize = 1_000;
 
 #[derive(State)]
 pub struct PaymentAudit {
     progress: Cell<Option<Progress>>,
     refunded: Table<String, ()>,
+    /// The sales that the operator has said are this shop's, though their halls are not here.
+    lost_sales: Cell<BTreeSet<String>>,
+    /// The other sales that have unrecorded charges of a hall which is not here.
+    unknown_sales: Cell<BTreeSet<String>>,
 }
 
 #[data]
@@ -52,6 +62,11 @@ pub enum AuditStage {
     Running,
     /// Every lost charge has been refunded.
     Done,
+    /// It has left the charges of these sales alone, since their halls are not in this cluster. Start
+    /// it again, and name in `lost_sales` those that were made after the export.
+    Unsure {
+        sales: BTreeSet<String>,
+    },
     /// The payment server did not list its charges.
     Failed {
         error: String,
@@ -62,16 +77,27 @@ pub enum AuditStage {
 #[class(expire_after = Duration::from_hours(30 * 24))]
 impl PaymentAudit {
     /// Refunds each charge of this tenant since the Unix time `since_ms` that this cluster did not
-    /// make. Run it after a restore, once the old cluster has stopped.
-    pub fn start(&mut self, turn: &mut Turn<Self>, since_ms: u64) {
+    /// make. Run it after a restore, once the old cluster has stopped. The charges of a hall that is
+    /// not here are refunded only if its id is among `lost_sales`.
+    pub fn start(
+        &mut self,
+        turn: &mut Turn<Self>,
+        since_ms: u64,
+        lost_sales: Option<BTreeSet<String>>,
+    ) {
+        self.lost_sales.set(&lost_sales.unwrap_or_default());
+        self.unknown_sales.take();
         self.begin(turn, label::of_tenant(turn.tenant()), since_ms, false);
     }
 
     /// Null until the audit is started.
     pub fn status(&self) -> Option<AuditStage> {
-        self.progress.get().map(|progress| match progress.has_ended() {
-            true => progress.error.map_or(AuditStage::Done, |error| AuditStage::Failed { error }),
-            false => AuditStage::Running,
+        let (progress, sales) = (self.progress.get()?, self.unknown_sales.get());
+        Some(match progress.error {
+            _ if !progress.has_ended() => AuditStage::Running,
+            Some(error) => AuditStage::Failed { error },
+            None if sales.is_empty() => AuditStage::Done,
+            None => AuditStage::Unsure { sales },
         })
     }
 
@@ -99,7 +125,9 @@ impl PaymentAudit {
         let Some(listing) = progress.listing.take_if(|it| it.serial == serial) else { return };
         (progress.listing, progress.error) = match outcome {
             Ok(ChargePage::Listed { charges, next }) => {
-                progress.awaited += ask_halls(turn, &listing.next.label_prefix, charges);
+                let lost_sales = self.lost_sales.get();
+                let is_ours = |sale: &str| progress.is_for_one_order || lost_sales.contains(sale);
+                progress.awaited += ask_halls(turn, &listing.next.label_prefix, charges, is_ours);
                 (listing.after_page(turn, next), None)
             }
             Ok(ChargePage::Unsupported(why)) => (None, Some(why)),
@@ -113,6 +141,18 @@ impl PaymentAudit {
     pub fn refund_lost(&mut self, turn: &mut Turn<Self>, references: Vec<String>) {
         references.iter().for_each(|reference| refund(turn, reference));
         self.on_answer(turn, references.len() as u64);
+    }
+
+    /// The answer if the charges are of a hall that this cluster does not have.
+    #[roost(internal)]
+    pub fn note_unknown(&mut self, turn: &mut Turn<Self>, sale: String) {
+        let mut sales = self.unknown_sales.get();
+        // A sale that has been named may still get an answer to an earlier start.
+        let is_named = self.lost_sales.get().contains(&sale);
+        if !is_named && sales.len() < MAX_UNKNOWN_SALES && sales.insert(sale) {
+            self.unknown_sales.set(&sales);
+        }
+        self.on_answer(turn, 0);
     }
 
     #[roost(internal)]
@@ -192,18 +232,25 @@ impl Listing {
 }
 
 /// Returns how many halls it has asked.
-fn ask_halls(turn: &mut Turn<PaymentAudit>, prefix: &str, charges: Vec<ListedCharge>) -> u64 {
-    let mut by_sale = BTreeMap::<String, Vec<String>>::new();
+fn ask_halls(
+    turn: &mut Turn<PaymentAudit>,
+    prefix: &str,
+    charges: Vec<ListedCharge>,
+    is_ours: impl Fn(&str) -> bool,
+) -> u64 {
+    let mut by_hall = BTreeMap::<_, Vec<String>>::new();
     for ListedCharge { reference, label } in charges {
         // A server that ignores the prefix must not get another shop's charges refunded.
-        let label = label.filter(|label| label.starts_with(prefix));
-        if let Some(sale) = label.as_deref().and_then(label::sale_in) {
-            by_sale.entry(sale).or_default().push(reference);
+        if let Some(label) = label.filter(|label| label.starts_with(prefix))
+            && let Some(sale) = label::sale_in(&label)
+        {
+            let hall = (!is_ours(&sale)).then(|| label::hall_in(&label));
+            by_hall.entry((sale, hall)).or_default().push(reference);
         }
     }
-    let halls = by_sale.len() as u64;
-    for (sale, references) in by_sale {
-        turn.send(&sale, SeatMap::CALL.find_lost(turn.id(), references));
+    let halls = by_hall.len() as u64;
+    for ((sale, hall), references) in by_hall {
+        turn.send(&sale, SeatMap::CALL.find_lost(turn.id(), references, hall));
     }
     halls
 }

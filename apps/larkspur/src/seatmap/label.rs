@@ -11,14 +11,29 @@ pub fn of_tenant(tenant: &str) -> String {
     Serializer::new(String::new()).append_pair("tenant", tenant).finish() + "&"
 }
 
-/// The same in every cluster, so that an order which is sent again can find its earlier charges.
+/// The start of an order's labels. It is the same in every cluster, so that an order which is sent
+/// again can find its earlier charges.
 pub fn of_order(tenant: &str, sale: &str, order: &str, seats: &Seats) -> String {
     let parts = [("sale", sale), ("order", &name_of(&(order, seats)))];
     of_tenant(tenant) + &Serializer::new(String::new()).extend_pairs(parts).finish()
 }
 
+/// `hall` tells the hall from any other with its id, in this shop or another.
+pub fn of_charge(order_label: &str, hall: &str) -> String {
+    Serializer::new(order_label.to_owned()).append_pair("hall", hall).finish()
+}
+
 /// `None` unless the label names a sale that could exist.
 pub fn sale_in(label: &str) -> Option<String> {
-    let (_, sale) = form_urlencoded::parse(label.as_bytes()).find(|(name, _)| name == "sale")?;
-    is_valid_id(&sale).then(|| sale.into_owned())
+    part(label, "sale").filter(|sale| is_valid_id(sale))
+}
+
+/// Empty for a hall from before release 0.2, which has no name.
+pub fn hall_in(label: &str) -> String {
+    part(label, "hall").unwrap_or_default()
+}
+
+fn part(label: &str, sought: &str) -> Option<String> {
+    let (_, value) = form_urlencoded::parse(label.as_bytes()).find(|(name, _)| name == sought)?;
+    Some(value.into_owned())
 }

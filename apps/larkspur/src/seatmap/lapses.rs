@@ -10,7 +10,7 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::ops::Range;
 use std::time::Duration;
 
-use roost_sdk::{Class, Timestamp, Turn};
+use roost_sdk::{Caller, Class, Timestamp, Turn};
 
 use super::claim::Claim;
 use super::{Hall, SeatMap};
@@ -21,6 +21,8 @@ const REMOVED_PER_TURN: usize = 32;
 
 /// Well above the length of a turn, or the timer would be due again before any call could pass.
 const SWEEP_EVERY: Duration = Duration::from_millis(3);
+/// Setting the timer again puts it off, so that must be rare.
+const SWEEP_DOUBTED_AFTER: Duration = Duration::from_secs(1);
 
 /// When a hold ends, and its seat.
 pub type Lapse = (Timestamp, u64);
@@ -37,6 +39,15 @@ impl Hall {
         }
     }
 
+    /// A hall that was restored without its timers would wait for them for ever, and no hold would
+    /// lapse again. A due timer runs before any call, so one that a call finds overdue is missing.
+    pub(super) fn replace_missing_timer(&self, turn: &mut Turn<SeatMap>) {
+        let is_call = matches!(turn.caller(), Caller::Server(_) | Caller::User(_));
+        if let Some(overdue) = self.next_lapse.filter(|&next| is_call && next < turn.now()) {
+            turn.set_timer("lapse", overdue, SeatMap::CALL.lapse());
+        }
+    }
+
     /// A seat's stored claim, unless that only waits to be removed.
     pub(super) fn in_force<'a>(&self, seat: u64, claim: Option<&'a Claim>) -> Option<&'a Claim> {
         claim.filter(|claim| !claim.until().is_some_and(|until| self.has_lapsed((until, seat))))
@@ -48,7 +59,8 @@ impl SeatMap {
         let due: Vec<_> = self.holds_until(hall, turn.now()).take(COUNTED_PER_TURN).collect();
         hall.held -= due.len() as u64;
         if hall.lapsed_through.is_some() || due.len() > REMOVED_PER_TURN {
-            if hall.lapsed_through.is_none() {
+            // If the last lapse was long ago, the timer may have been lost in a restore.
+            if hall.lapsed_through.is_none_or(|(last, _)| last + SWEEP_DOUBTED_AFTER < turn.now()) {
                 turn.set_timer("sweep", turn.now() + SWEEP_EVERY, Self::CALL.sweep());
             }
             hall.lapsed_through = due.last().copied().or(hall.lapsed_through);

@@ -19,10 +19,28 @@ impl PaymentLedger {
         self.issued.insert(&hash, &());
     }
 
-    /// Tells the audit which of the references it has no record of.
+    /// Those of the references that it has no record of.
     #[roost(internal)]
-    pub fn find_lost(&mut self, turn: &mut Turn<Self>, audit: String, mut references: Vec<String>) {
+    pub fn unrecorded(&self, mut references: Vec<String>) -> Vec<String> {
         references.retain(|reference| !self.issued.contains(&name_of(reference)));
-        turn.send(&audit, PaymentAudit::CALL.refund_lost(references));
+        references
+    }
+
+    /// Tells the audit which of the references are lost. To have no record of one shows that only if
+    /// the charge `is_ours`, since it may be another shop's.
+    #[roost(internal)]
+    pub fn find_lost(
+        &mut self,
+        turn: &mut Turn<Self>,
+        audit: String,
+        references: Vec<String>,
+        is_ours: bool,
+    ) {
+        let unrecorded = self.unrecorded(references);
+        if is_ours || unrecorded.is_empty() {
+            turn.send(&audit, PaymentAudit::CALL.refund_lost(unrecorded));
+        } else {
+            turn.send(&audit, PaymentAudit::CALL.note_unknown(turn.id()));
+        }
     }
 }

@@ -270,17 +270,26 @@ impl SeatMap {
             let hash = name_of(&payment.reference);
             self.issued.insert(&hash, &());
             turn.send(turn.id(), PaymentLedger::CALL.record(&hash));
-            payment.label = Some(label::of_order(turn.tenant(), turn.id(), &id, &seats));
+            let order_label = label::of_order(turn.tenant(), turn.id(), &id, &seats);
+            payment.label = Some(label::of_charge(&order_label, &self.name.get()));
         }
         Ok(payment)
     }
 
     /// Passes on to the ledger the references that this hall did not give out. They follow every
     /// record that a hall with this id has sent there, which a question from the audit could overtake.
+    /// `hall` is the name in their labels, unless the audit knows already that they are this shop's.
     #[roost(internal)]
-    pub fn find_lost(&mut self, turn: &mut Turn<Self>, audit: String, mut references: Vec<String>) {
+    pub fn find_lost(
+        &mut self,
+        turn: &mut Turn<Self>,
+        audit: String,
+        mut references: Vec<String>,
+        hall: Option<String>,
+    ) {
+        let is_ours = hall.is_none_or(|name| !name.is_empty() && name == self.name.get());
         references.retain(|reference| !self.issued.contains(&name_of(reference)));
-        turn.send(turn.id(), PaymentLedger::CALL.find_lost(&audit, references));
+        turn.send(turn.id(), PaymentLedger::CALL.find_lost(&audit, references, is_ours));
     }
 
     /// What the checkout may have been charged under before a restore, if it gets no lock here.
@@ -411,6 +420,7 @@ impl SeatMap {
     ) -> Result<()> {
         let Some(&highest) = seats.last() else { return Ok(()) };
         let mut hall = self.hall_with(highest)?;
+        hall.replace_missing_timer(turn);
         for &seat in seats {
             let old = self.seats.get(&seat);
             allow(seat, hall.in_force(seat, old.as_ref()))?;

@@ -11,7 +11,7 @@ const OURS: &str = "tenant=default&sale=gig&order=1";
 
 fn auditing() -> World {
     let world = World::new(larkspur::app());
-    world.call("a", PaymentAudit::CALL.start(7)).unwrap();
+    world.call("a", PaymentAudit::CALL.start(7, Some(["gig".into()].into()))).unwrap();
     world
 }
 

@@ -218,9 +218,9 @@ export interface Api {
       refusal: never;
       readOnly: true;
     };
-    /** Refunds each charge of this tenant since the Unix time `since_ms` that this cluster did not make. Run it after a restore, once the old cluster has stopped. */
+    /** Refunds each charge of this tenant since the Unix time `since_ms` that this cluster did not make. Run it after a restore, once the old cluster has stopped. The charges of a hall that is not here are refunded only if its id is among `lost_sales`. */
     start: {
-      args: { since_ms: number };
+      args: { lost_sales?: Array<string> | null; since_ms: number };
       result: null;
       refusal: never;
       readOnly: false;
@@ -280,7 +280,7 @@ export interface Api {
   };
 }
 
-export type AuditStage = { stage: "running" } | { stage: "done" } | { error: string; stage: "failed" };
+export type AuditStage = { stage: "running" } | { stage: "done" } | { sales: Array<string>; stage: "unsure" } | { error: string; stage: "failed" };
 
 export type Counts = { free: number; held: number; sold: number };
 

@@ -152,3 +152,22 @@ fn a_hall_that_is_put_back_gives_no_seat_away_and_names_no_payment_twice() {
         assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
     }
 }
+
+// The file says that the hall's timer is set, and that has rung since.
+#[test]
+fn holds_still_lapse_in_a_hall_that_is_put_back_without_its_timers() {
+    let mut sim = open_sale();
+    let (gateway, hall) = (sim.node("nyc4"), object_key("seatmap", "opera"));
+    let hold_until_lapsed = |sim: &mut Sim, seat: u64| {
+        let hold = json!({"buyer": "ada", "seats": [seat], "ttl_ms": 20_000});
+        write(sim, gateway, &hall, "hold", hold);
+        let backup = sim.export();
+        sim.run_for(secs(25));
+        backup
+    };
+    write(&mut sim, gateway, &hall, "create", json!({"seats": 2}));
+    let backup = hold_until_lapsed(&mut sim, 0);
+    sim.put_back(&backup, &hall, Some(TimerChoice::Now)).unwrap();
+    hold_until_lapsed(&mut sim, 1);
+    assert_eq!(read(&mut sim, gateway, &hall, "chart", json!({})), "..");
+}

@@ -1,13 +1,14 @@
 //! Audits refund the charges that a restore has lost, and never one that has bought a seat.
 
 use roost_core::ids::ObjectKey;
-use roost_core::request::Operation;
-use roost_sim::{Sim, object_key, plain_request, secs};
-use serde_json::json;
+use roost_core::request::{Operation, TimerChoice};
+use roost_sim::{Sim, metros, object_key, plain_request, secs};
+use serde_json::{Value, json};
 
 use crate::raw::{answer, read, write};
 use crate::repeated_effects::{
-    await_stage, check_out, hall, hold, open_sale, order, restore, seats_and_charges,
+    admit_and_hold, await_stage, check_out, hall, hold, open_sale, order, restore,
+    seats_and_charges,
 };
 
 fn sale_with_listing() -> Sim {
@@ -25,16 +26,31 @@ fn delete(sim: &mut Sim, object: &ObjectKey) {
     answer(sim, sim.node("nyc4"), plain_request(object, Operation::Delete)).result.unwrap();
 }
 
-/// Returns how many charges it has refunded.
-fn audit(sim: &mut Sim, tenant: &str) -> usize {
+/// Returns the status that it ends with, and how many charges it has refunded.
+fn audit_with(sim: &mut Sim, tenant: &str, start: Value) -> (Value, usize) {
     let (gateway, audit) =
         (sim.node("nyc4"), ObjectKey::new(tenant, "payment_audit", "a").unwrap());
-    write(sim, gateway, &audit, "start", json!({"since_ms": 0}));
+    write(sim, gateway, &audit, "start", start);
     sim.eventually(secs(120), |sim| {
         let status = read(sim, gateway, &audit, "status", json!({}));
-        (status["stage"] == "done").then_some(()).ok_or(format!("the audit is {status}"))
+        (status["stage"] != "running").then_some(()).ok_or("the audit runs".to_owned())
     });
-    read(sim, gateway, &audit, "refunded", json!({})).as_array().unwrap().len()
+    let status = read(sim, gateway, &audit, "status", json!({}));
+    (status, read(sim, gateway, &audit, "refunded", json!({})).as_array().unwrap().len())
+}
+
+/// Returns how many charges it has refunded.
+fn audit(sim: &mut Sim, tenant: &str) -> usize {
+    let (status, refunded) = audit_with(sim, tenant, json!({"since_ms": 0}));
+    assert_eq!(status["stage"], "done");
+    refunded
+}
+
+/// An empty cluster, whose payment server has the charge of a seat that another cluster has sold.
+fn second_shop() -> Sim {
+    let mut first = sale_with_listing();
+    buy(&mut first);
+    first.into_successor(&metros(&[5]), secs(5))
 }
 
 #[test]
@@ -89,4 +105,53 @@ fn no_audit_refunds_a_sale_of_a_hall_whose_ledger_is_gone() {
     sim.run_for(secs(5));
     delete(&mut sim, &object_key("payment_ledger", hall().id()));
     assert_eq!(audit(&mut sim, "default"), 0);
+}
+
+// That is another shop on the same account, or a cluster whose import is still to come.
+#[test]
+fn an_audit_refunds_nothing_of_a_hall_that_its_cluster_has_never_had() {
+    let mut sim = second_shop();
+    let unsure = (json!({"stage": "unsure", "sales": ["gig"]}), 0);
+    assert_eq!(audit_with(&mut sim, "default", json!({"since_ms": 0})), unsure);
+    let gateway = sim.node("nyc4");
+    write(&mut sim, gateway, &hall(), "create", json!({"seats": 1}));
+    assert_eq!(audit_with(&mut sim, "default", json!({"since_ms": 0})), unsure);
+}
+
+#[test]
+fn the_charges_of_a_hall_that_was_made_after_the_export_are_refunded_once_it_is_named() {
+    let mut sim = second_shop();
+    let start = |sale| json!({"since_ms": 0, "lost_sales": [sale]});
+    assert_eq!(audit_with(&mut sim, "default", start("opera")).1, 0);
+    assert_eq!(audit_with(&mut sim, "default", start("gig")), (json!({"stage": "done"}), 1));
+}
+
+// Nothing tells it from an order that is sent again to a hall that was made after the export.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_an_order_in_a_restored_shop_leaves_its_namesake_in_another_shop_alone() {
+    let mut sim = second_shop();
+    let own_file = sim.export();
+    let mut sim = restore(sim, &own_file);
+    admit_and_hold(&mut sim);
+    sim.let_charges_be_listed(true);
+    buy(&mut sim);
+    let (_, standing) = seats_and_charges(&mut sim);
+    assert!(standing == 2, "KNOWN BUG: two shops have sold a seat, and {standing} charge stands");
+}
+
+// The operator mends the hall with `buy`. Ada's id is then used again, and finds the seat taken.
+#[test]
+fn an_order_that_gets_no_seats_refunds_no_sale_that_its_hall_forgot_in_a_put_back() {
+    let mut sim = sale_with_listing();
+    let backup = sim.export();
+    let mut sim = restore(sim, &backup);
+    buy(&mut sim);
+    sim.put_back(&backup, &hall(), Some(TimerChoice::Then)).unwrap();
+    let gateway = sim.node("nyc4");
+    write(&mut sim, gateway, &hall(), "buy", json!({"buyer": "ada", "seats": [0]}));
+    delete(&mut sim, &order());
+    let start = json!({"sale": "gig", "seats": [0], "card": "visa"});
+    write(&mut sim, gateway, &order(), "start", start);
+    assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
 }

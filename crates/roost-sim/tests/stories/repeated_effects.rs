@@ -21,7 +21,7 @@ pub fn order() -> ObjectKey {
 }
 
 /// Ada is admitted, and holds the only seat.
-fn admit_and_hold(sim: &mut Sim) {
+pub fn admit_and_hold(sim: &mut Sim) {
     admit_and_hold_among(sim, 1);
 }
 

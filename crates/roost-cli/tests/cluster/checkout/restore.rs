@@ -98,7 +98,8 @@ async fn a_checkout_that_is_sent_to_three_clusters_in_turn_is_paid_for_once() {
         until("the earlier charge is refunded", async || (standing().len() == 2).then_some(()))
             .await;
         if nth == 2 {
-            call(&client, "payment_audit", "a", "start", json!({"since_ms": 0})).await;
+            let start = json!({"since_ms": 0, "lost_sales": [SALE]});
+            call(&client, "payment_audit", "a", "start", start).await;
             let is_settled = async || (standing() == [&*latest]).then_some(());
             until("the buyer who never came back is refunded", is_settled).await;
         }

@@ -1,9 +1,9 @@
-//! The build in service restores an export from before a part of the app was retired.
+//! The build in service restores an export from before a part of the app was retired or migrated.
 
 use roost_sdk::{App, Cell, State, class};
 use serde_json::json;
 
-use super::founded_with;
+use super::{founded_with, restart_with};
 use crate::harness::{call, read};
 
 macro_rules! builds {
@@ -51,4 +51,26 @@ async fn a_field_that_only_the_file_has_is_retired_as_the_refusal_advises() {
     target.roost(&["import", file, "--retire", "counter.notes"]).await.ok();
     let restored: (u64, String) = read(&target.client("nyc1-0"), "counter", "c", "get").await;
     assert_eq!(restored, (1, String::new()));
+}
+
+#[tokio::test]
+async fn an_object_that_is_put_back_is_migrated_once_and_never_reaches_an_earlier_schema() {
+    let (mut cluster, behind) = tokio::join!(founded_with("old"), founded_with("old"));
+    let [dollars, cents] = ["1", "2"].map(|it| cluster.dir().join(it).display().to_string());
+    call(&cluster.client("nyc1-0"), "wallet", "ann", "deposit", json!({"dollars": 3})).await;
+    cluster.roost(&["export", &dollars]).await.ok();
+    restart_with(&mut cluster, "new").await;
+    let client = cluster.roaming_client("nyc1-0");
+    let put_back = |file| ["import", file, "--only", "wallet/ann", "--replace"];
+    for _ in 0..2 {
+        call(&client, "wallet", "ann", "deposit", json!({"dollars": 1})).await;
+        assert_eq!(read::<u64>(&client, "wallet", "ann", "cents").await, 400);
+        cluster.roost(&put_back(&dollars)).await.ok();
+        assert_eq!(read::<u64>(&client, "wallet", "ann", "cents").await, 300);
+    }
+
+    call(&client, "wallet", "ann", "deposit", json!({"dollars": 1})).await;
+    cluster.roost(&["export", &cents]).await.ok();
+    let error = behind.roost(&put_back(&cents)).await.error();
+    assert!(error.contains("nothing was changed") && error.contains("earlier schema"), "{error}");
 }
