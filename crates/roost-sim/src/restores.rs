@@ -46,6 +46,8 @@ pub fn run_restore(seed: Seed) -> Tally {
     };
     shop.run_for(&mut sim, dice.span(ms(1)..secs(2)));
 
+    let hall = object_key(SeatMap::NAME, SALE);
+    assert!(backup.objects.contains_key(&hall), "the hall is not in the cut");
     let orders: Vec<_> = backup.objects.keys().filter(|it| it.class() == Checkout::NAME).collect();
     let mut versions: BTreeMap<_, _> = shop.objects().map(|it| (it, 0)).collect();
     for _ in 0..dice.u32(1..=2) {
