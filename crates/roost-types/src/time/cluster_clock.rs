@@ -184,9 +184,21 @@ impl ClusterClock {
         let shards = self.shards.iter().filter(|_| !self.lost.is_empty());
         let walls = shards.filter_map(|voters| self.walls_of_all(voters));
         let lags_ms = walls.map(|walls| Range::allowed_by_most(&walls, 1).earliest - time);
-        let lag_ms = lags_ms.fold(self.lag_ms, i64::max);
+        let lag_ms = lags_ms.chain(self.lag_without_a_quorum_ms()).fold(self.lag_ms, i64::max);
         let ahead_ms = if lag_ms > millis(MAX_STEP) { lag_ms } else { 0 };
         Now { wall: timestamp(time + ahead_ms), ..self.machine }
+    }
+
+    /// How late the time is by this machine's wall clock, as far as most of the clocks that the
+    /// process has ever heard bear that out. A node that hears too few to dispute its time can still
+    /// reach the objects of other metros.
+    fn lag_without_a_quorum_ms(&self) -> Option<i64> {
+        if self.skew_ms() <= millis(MAX_STEP) || self.walls().has_quorum() {
+            return None;
+        }
+        let heard = self.last_heard.values().map(|it| it.wall_at(self.machine.instant));
+        let walls = Vec::from_iter(heard.chain(self.wall_of(self.me)));
+        Some(self.skew_ms().min(Range::allowed_by_most(&walls, 1).earliest - self.time_ms()))
     }
 
     /// How far the machine's wall clock is ahead of the time that the node goes by.

@@ -417,6 +417,33 @@ fn tokens_do_not_go_by_one_slow_clock_among_the_last_three_members() {
     }
 }
 
+/// It can still reach the objects of other metros.
+#[test]
+fn tokens_do_not_go_by_a_late_time_at_a_node_that_hears_too_few_clocks() {
+    for (running, restarts) in [(2, false), (2, true), (1, true)] {
+        let mut members = Members::start([-HOUR; 5]);
+        members.errors_ms = [0; 5];
+        members.run_for(1000);
+        members.running = running;
+        if restarts {
+            let setting = members.clocks[0].setting().unwrap();
+            members.restart(0);
+            members.clocks[0].carry_on(setting);
+        }
+        members.run_for(5000);
+        assert_eq!(members.worst_error_ms(), HOUR);
+        assert_eq!(signed(members.clocks[0].latest().wall), TRUE_START + members.elapsed_ms);
+    }
+}
+
+#[test]
+fn nor_by_two_fast_clocks_if_the_other_members_have_gone() {
+    let mut members = Members::start([0; 5]);
+    (members.running, members.errors_ms) = (2, [HOUR, HOUR, 0, 0, 0]);
+    members.run_for(5000);
+    assert_eq!(signed(members.clocks[0].latest().wall), TRUE_START + members.elapsed_ms);
+}
+
 #[test]
 fn nodes_that_join_together_take_the_clusters_time_and_never_their_wall_clocks() {
     let mut members = Members::start([0; 5]);
