@@ -289,3 +289,13 @@ async fn a_cluster_of_the_first_release_opens_whole_and_takes_the_shapes_of_its_
         refusal_of(&mut cluster, "nyc1-0", "first").await.contains("lacks the class `seatmap`")
     );
 }
+
+#[tokio::test]
+async fn a_running_build_adds_its_details_to_the_record_of_an_old_release() {
+    let mut cluster = released_cluster("production").await;
+    let config = cluster.dir().join("nyc1-0").join(CONFIG_FILE);
+    let has_details = || fs::read_to_string(&config).unwrap().contains("\"details\"");
+    assert!(!has_details());
+    cluster.start(&NYC);
+    until("the details are on record", async || has_details().then_some(())).await;
+}
