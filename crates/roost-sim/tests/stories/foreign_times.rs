@@ -2,10 +2,12 @@
 
 use roost_core::cluster::Slot;
 use roost_core::ids::{NodeId, ObjectKey, SiteId};
+use roost_core::request::{IdempotencyKey, Request, SendTime};
+use roost_core::shard::OldLeaders;
 use roost_sim::{Seed, Sim, metros, ms, object_key, secs};
 use serde_json::json;
 
-use crate::raw::{read, write};
+use crate::raw::{answer, read, write, write_request};
 
 const JUMP_MS: i64 = 12 * 3_600_000;
 
@@ -150,6 +152,24 @@ fn a_member_that_restarts_beside_a_spare_that_is_ahead_does_not_take_its_time() 
     assert_eq!(chart(&mut sim, &hall), "h.", "the hold was freed");
 }
 
+/// Siblings share no shard, so they too keep their times apart.
+#[test]
+fn a_sibling_that_is_ahead_does_not_stand_in() {
+    let _old_leaders = OldLeaders::imitate();
+    let mut sim = Sim::in_world(Seed(7), &metros(&[3, 2]), 2);
+    sim.run_for(secs(5));
+    let voters = |sim: &Sim| -> Vec<_> {
+        sim.statuses(NodeId(0)).into_iter().flat_map(|it| it.voters.concat()).collect()
+    };
+    let before = voters(&sim);
+    let siblings: Vec<_> = sim.nodes().filter(|it| !before.contains(it)).collect();
+    assert_eq!(siblings.len(), 5);
+    reboot_into_a_jump(&mut sim, &siblings);
+    sim.crash(NodeId(2));
+    sim.run_for(secs(5));
+    assert_eq!(voters(&sim), before);
+}
+
 /// Too few sites are left in the first metro, so the new node's shards are founded across both.
 #[test]
 fn a_new_node_whose_founders_have_two_times_passes_neither_on_and_joins_once_they_agree() {
@@ -211,18 +231,45 @@ fn neither_demand_nor_an_order_moves_a_hall_into_a_metro_that_is_ahead() {
     }
 }
 
+fn cart_registered_in_new_york(sim: &Sim) -> ObjectKey {
+    let map = sim.map();
+    let mut carts = (0..).map(|number| object_key("cart", &format!("buyer{number}")));
+    carts.find(|it| map.shard_site(map.registrar(Slot::of(it))).0 < 5).unwrap()
+}
+
 #[test]
 fn an_object_that_a_metro_ahead_creates_does_not_leave_a_registrar_that_is_on_time() {
     let (mut sim, _) = two_metros_that_are_hours_apart();
     sim.nodes().take(5).for_each(|id| sim.step_clock(id, 0));
     sim.run_for(secs(3));
-    let map = sim.core(NodeId(0)).unwrap().context().map.clone();
-    let mut carts = (0..).map(|number| object_key("cart", &format!("buyer{number}")));
-    let cart = carts.find(|it| map.shard_site(map.registrar(Slot::of(it))).0 < 5).unwrap();
-    let london = sim.node("lon1");
+    let (cart, london) = (cart_registered_in_new_york(&sim), sim.node("lon1"));
     write(&mut sim, london, &cart, "add", json!({"item": "scarf", "qty": 1}));
     sim.run_for(secs(3));
     assert!(sim.owner(&cart).unwrap().0 < 5);
+}
+
+/// A client that has just changed gateways still has the old one's time. And a stamp that is half a
+/// minute old is not refused.
+#[test]
+fn nor_does_a_stamp_that_the_registrar_accepts_take_it_to_a_metro_with_another_time() {
+    for (offset_ms, stamped_by) in [(0, "nyc1"), (JUMP_MS, "nyc1"), (-30_000, "lon1")] {
+        let (mut sim, _) = hall_with_a_hold(&[5, 5]);
+        let ahead = if offset_ms > 0 { 5..10 } else { 0..5 };
+        ahead.for_each(|id| sim.step_clock(NodeId(id), offset_ms.abs()));
+        sim.run_for(secs(1));
+        sim.accept_time();
+        sim.run_for(secs(3));
+        let (cart, london) = (cart_registered_in_new_york(&sim), sim.node("lon1"));
+        let request = Request {
+            key: Some(IdempotencyKey { text: "scarf".into(), sequence: 0 }),
+            sent: Some(SendTime::At(sim.core(sim.node(stamped_by)).unwrap().context().now.wall)),
+            ..write_request(&cart, "add", json!({"item": "scarf", "qty": 1}))
+        };
+        answer(&mut sim, london, request).result.unwrap();
+        sim.run_for(secs(3));
+        let has_moved = sim.owner(&cart) == Some(london);
+        assert_eq!(has_moved, offset_ms == 0, "London is {offset_ms} ms ahead");
+    }
 }
 
 /// Keepers that missed the node's setback may be ahead, but they still show that the clocks jumped.

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use roost_core::ids::NodeId;
-use roost_sim::{Sim, secs};
+use roost_sim::{Sim, object_key, secs};
+use serde_json::json;
 
+use crate::raw::write;
 use crate::timed_shop::{DAY_MS, HOUR_MS, Shop};
 
 const OUTAGE: Duration = secs(120);
@@ -127,4 +129,41 @@ fn a_process_that_was_down_during_an_accepted_jump_follows_it_as_it_returns() {
         shop.assert_errors_within(offset_ms..=offset_ms + 5);
         shop.assert_nothing_is_lost();
     }
+}
+
+/// Its machine's clock gives it the time from before the jump, while the others look for theirs.
+#[test]
+fn a_process_that_missed_a_jump_back_frees_no_seat_after_the_other_machines_reboot() {
+    for missing in [1, 2] {
+        let mut shop = Shop::open_in(&[5, 5]);
+        let members = Vec::from_iter(shop.sim.nodes().take(5));
+        members[..missing].iter().for_each(|&id| shop.sim.kill(id));
+        shop.sim.run_for(secs(3));
+        shop.sim.set_time(-HOUR_MS);
+        shop.sim.run_for(secs(1));
+        let hall = object_key("seatmap", "encore@nyc1");
+        write(&mut shop.sim, NodeId(2), &hall, "create", json!({"seats": 2}));
+        shop.hall = hall;
+        shop.hold(0, 600_000);
+        shop.sim.nodes().skip(missing).for_each(|id| shop.sim.crash(id));
+        // The network returns last, so elections race with the wait for the other metro.
+        members.iter().for_each(|&id| shop.sim.isolate(&[id]));
+        members.iter().for_each(|&id| shop.sim.start(id));
+        shop.sim.run_for(secs(2));
+        shop.sim.mend_links();
+        shop.sim.run_for(secs(10));
+        shop.assert_nothing_is_lost();
+        shop.assert_errors_within(-HOUR_MS..=5 - HOUR_MS);
+    }
+}
+
+/// The logs show that its time is wrong, yet since it has one, the wall clocks are not asked.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_process_that_missed_a_jump_forward_does_not_keep_a_power_cut_from_counting() {
+    let mut shop = Shop::open();
+    shop.sim.kill(NodeId(4));
+    shop.sim.set_time(300_000);
+    interrupt(&mut shop, 4, 300_000);
+    assert_eq!(shop.chart(), "h.", "KNOWN BUG: a hold is 30 s overdue");
 }

@@ -147,10 +147,9 @@ fn members_wait_for_more_clocks_after_a_power_cut_if_two_of_three_are_slow() {
     assert!(!is_held(&mut sim, members[0], &hall), "a hold is 10 s overdue");
 }
 
-/// Its first turn comes before any peer's message, and no other leader could be elected meanwhile.
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_hold_that_a_leader_takes_as_it_resumes_loses_the_pause() {
+/// Whether a hold of 8 s lasts 3 s, if it follows `first` at a leader that resumes from a pause in
+/// which no other could be elected.
+fn hold_outlasts_a_resumption(first: fn(&mut Sim, NodeId, &ObjectKey)) -> bool {
     let (mut sim, hall, members) = open_hall(&[5]);
     members[3..].iter().for_each(|&id| sim.crash(id));
     sim.run_for(secs(3));
@@ -159,7 +158,34 @@ fn known_bug_a_hold_that_a_leader_takes_as_it_resumes_loses_the_pause() {
     freeze(&mut sim, &[owner], &|sim| sim.run_for(secs(8)));
     sim.mend_links();
     sim.resume(owner);
+    first(&mut sim, owner, &hall);
     hold(&mut sim, owner, &hall, 8000);
     sim.run_for(secs(3));
-    assert!(is_held(&mut sim, owner, &hall), "KNOWN BUG: a hold of 8 s lapsed within 3 s");
+    is_held(&mut sim, owner, &hall)
+}
+
+/// Its first turn comes before any peer's message.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_hold_that_a_leader_takes_as_it_resumes_loses_the_pause() {
+    let outlasts = hold_outlasts_a_resumption(|_, _, _| {});
+    assert!(outlasts, "KNOWN BUG: a hold of 8 s lapsed within 3 s");
+}
+
+/// The read's round trip to the other members puts the leader's time right.
+#[test]
+fn one_that_it_takes_after_an_owner_read_does_not() {
+    assert!(hold_outlasts_a_resumption(|sim, owner, hall| assert!(!is_held(sim, owner, hall))));
+}
+
+/// Only a node that has booted asks another metro for the time.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_metro_that_was_paused_catches_up_with_another_that_ran_on() {
+    let (mut sim, hall, members) = open_hall(&[5, 5]);
+    hold(&mut sim, members[0], &hall, 30_000);
+    freeze(&mut sim, &members, &|sim| sim.run_for(secs(40)));
+    members.iter().for_each(|&id| sim.resume(id));
+    sim.run_for(secs(10));
+    assert!(!is_held(&mut sim, members[0], &hall), "KNOWN BUG: a hold is 20 s overdue");
 }
