@@ -24,4 +24,4 @@ We kept the fix: the outage has a safe way out, and `roost drain` refuses that r
 
 **Tests.** `fenced_attesters_do_not_confirm_a_whole_old_folder` and `fenced_attesters_do_not_confirm_old_data`.
 
-What is left is shown by `known_bug_fenced_attesters_do_not_confirm_two_whole_old_folders` and `known_bug_fenced_attesters_do_not_confirm_a_whole_folder_from_before_the_upgrade`.
+What is left is shown by `known_bug_fenced_attesters_do_not_confirm_two_whole_old_folders`.

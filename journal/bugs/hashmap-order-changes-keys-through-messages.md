@@ -19,7 +19,7 @@ reasoned through, and none was built:
 | Its rank by arguments | A list that lost a late entry in the restore, which is right today and on d031bd6 |
 
 Sorting only what looks shuffled does not help. A list of 5 and 3 is one order of a set, so it must get the names that 3 and 5 get. Each list may lose its late entry in the restore, so
-each message must be named as if it were alone. That leaves only its arguments. Nor can the order be pinned: the standard library seeds each new table differently.
+each message must be named as if it were alone. That leaves only its arguments. We also thought that the order could not be pinned, which [was wrong](../what-no-design-prevents.md#messages-in-a-hashmaps-order).
 
 **What the receiver could do.** Siblings need different names only so that *equal* effects get different keys. So they could share a name, and the object that runs an effect could count the equal ones.
 There are three spans for which it could keep the counts:
