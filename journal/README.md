@@ -29,6 +29,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [giving-space-back](giving-space-back.md) | The store lists parts of tables, measured against RocksDB |
 | [copier](copier.md) | A copy streams the log beside its rows, resumes under any leader, and slows writers before it gives up |
 | [stand-ins](stand-ins.md) | A sibling with only the log restores a near quorum, and why a write still survives two more losses |
+| [no-more-stand-ins](no-more-stand-ins.md) | None is started any more, and what that costs |
 | [clean-stops](clean-stops.md) | Members that stayed up vouch for one that stopped cleanly: the argument, and a model that needs each rule |
 | **Routing** | |
 | [finding-leaders](finding-leaders.md) | Objects and leaders are found without a flood |
@@ -46,13 +47,16 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [trace-ids](trace-ids.md) | A client's id follows its request into the logs, and the alerts for latency |
 | **The node** | |
 | [wire-versions](wire-versions.md) | One wire version is in force for the whole cluster, so a release works beside the next |
+| [dropping-wire-4](dropping-wire-4.md) | Only the last release runs beside this one; older folders are upgraded while stopped |
 | [libraries](libraries.md) | Which plumbing comes from libraries, and why the rest does not |
 | [links](links.md) | Links are served ahead of clients, on one connection for each pair |
 | [hung-handlers](hung-handlers.md) | A handler that hangs loses its thread, and costs no lease |
+| [crashing-handlers](crashing-handlers.md) | The thread that crashes names its work, which every node then refuses |
 | [membership](membership.md) | Changes to the cluster are a log of amendments, carried by the links |
 | [health](health.md) | A shard serves only if it can commit, and `drain` asks every member before it lets one go |
 | [backup](backup.md) | Objects are listed by their registrars, so that moves hide none, and imported a page at a time |
 | [restores](restores.md) | An export is one cut, and a restore keeps effects' keys and raises every version |
+| [one-rule-for-restores](one-rule-for-restores.md) | Work is restored only with all of a cut; a live object gets its old data as a new write |
 | [stalled-watches](stalled-watches.md) | The gateway says when a watch cannot reach its object |
 | [keys-and-tokens](keys-and-tokens.md) | Stricter idempotency keys and tokens that leave the old ones working |
 | **For tenants** | |
@@ -71,11 +75,13 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [kept-time](kept-time.md) | The cluster keeps its time, and wall clocks only steer it |
 | [one-time](one-time.md) | What the first version of that got wrong: members and metros that kept different times |
 | [latest-time](latest-time.md) | The rule that replaced both: a node goes by the latest time that was kept |
+| [measured-outages](measured-outages.md) | Only a clock that kept running measures an outage |
 | [roll-calls](roll-calls.md) | Owner reads rest on a quorum's answer, not on a clock; why snapshots do not |
 | [void-shards](void-shards.md) | The shards of a node that has yet to join can be ended and founded anew |
 | [members-that-a-build-lacks](members-that-a-build-lacks.md) | A row is stored as written, and a build that lacks a member waits. It replaces the merge of [stored-shapes](stored-shapes.md) |
 | [members-that-no-shape-shows](members-that-no-shape-shows.md) | Every member is judged, and a retirement ends where the member is written |
 | [payments-across-a-restore](payments-across-a-restore.md) | A restored order refunds its old reference and pays under a new one |
+| [payment-audits](payment-audits.md) | Charges that a restore has lost are found by listing them |
 | [spans-that-cannot-be-early](spans-that-cannot-be-early.md) | Only the agreed span, or a build's own write, shortens an object's life |
 | [halls-never-guess](halls-never-guess.md) | A hall asks its queue before it serves a user |
 | [effect-queue](effect-queue.md) | Effects wait for a place before their time starts, and a full node refuses new work |
@@ -96,6 +102,8 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [loosened-checks](loosened-checks.md) | Checks that had been loosened after a failing run, and which were put back |
 | [narrower-excuses](narrower-excuses.md) | A stricter check of the time, what it found, and why it is not in the simulator |
 | [leads](leads.md) | What came of each thing that the first testers suspected |
+| [what-no-design-prevents](what-no-design-prevents.md) | Seven arguments that a known issue has no fix, and the three that fell |
+| [ci-time](ci-time.md) | Stages run side by side, in two phases |
 | **Speed** | |
 | [load-generator](load-generator.md) | A load generator whose figures can be trusted |
 | [rough-benchmark](rough-benchmark.md) | A benchmark as rough as a customer, and what it found in the first release |
