@@ -79,6 +79,10 @@ verdict `Blocked` waits for wire version 6.
 Blocking the method on its object would let one buyer's odd arguments end a sale. Blocking only exact calls would let a client restart nodes for ever by varying them. So a block starts
 as the exact call, covers the object at the second, and covers the tenant's method at the third object. Those numbers are judgement, and were not measured.
 
+A model that tested this then showed that one user could still end a sale: two bad calls shut the hall for everyone, and three objects of their own the whole method.
+So a user's crashes now widen only that user's block, and just the first counts towards anyone else's. The price is that each of the first few users restarts up to four nodes.
+A server's calls cannot be told apart in that way, so two bad ones that it passes on still shut the method on that object.
+
 A block that lapsed with time would crash a node each time. One that waited for an operator would make a fixed deploy look broken. So a crash blocks only the binary that had it, by its hash.
 The manifest's digest would not do, since a fix seldom changes a shape.
 

@@ -45,7 +45,7 @@ impl Only {
     fn scope_of(self, handler: &str) -> Scope {
         // `roost retire` has a method end in brackets.
         let handler = handler.strip_suffix("()").unwrap_or(handler).to_owned();
-        Scope { handler, tenant: self.tenant, id: self.id, arguments: None }
+        Scope { handler, tenant: self.tenant, id: self.id, arguments: None, user: None }
     }
 }
 

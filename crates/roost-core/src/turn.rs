@@ -103,6 +103,10 @@ impl Handler {
         &self.0.call
     }
 
+    pub fn caller(&self) -> &Caller {
+        &self.0.caller
+    }
+
     pub fn run(&self, classes: &dyn Classes) -> Result<Completion, Failure> {
         let _span = self.0.ticket.map(|trace| trace.span().entered());
         classes.invoke(Invocation {

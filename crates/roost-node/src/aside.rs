@@ -16,6 +16,8 @@ use roost_core::trace::TraceId;
 use roost_core::turn::{FinishedTurn, Handler, OpenTurn, Turn};
 use roost_sdk::runtime::{Call, Caller};
 
+use crate::blocks::MethodCall;
+
 const THREADS: usize = 4;
 /// With the lost ones.
 const THREADS_IN_ALL: usize = 16;
@@ -157,18 +159,18 @@ impl Aside {
     /// objects. A request that waits is skipped soon in any case.
     pub fn end_blocked(
         &mut self,
-        reason: impl Fn(&ObjectKey, &Call) -> Option<String>,
+        reason: impl Fn(&MethodCall<'_>) -> Option<String>,
         finish: impl Fn(FinishedTurn),
     ) {
-        for Running { object, call, turn, .. } in &mut self.running {
-            if let Some(why) = turn.as_ref().and_then(|_| reason(object, call))
+        for Running { object, call, caller, turn, .. } in &mut self.running {
+            if let Some(why) = turn.as_ref().and_then(|_| reason(&MethodCall(object, call, caller)))
                 && let Some(turn) = turn.take()
             {
                 finish(turn.block(why));
             }
         }
         for task in std::mem::take(&mut self.tasks) {
-            match reason(task.object(), task.call()) {
+            match reason(&MethodCall::of(&task)) {
                 Some(why) => finish(task.split().0.block(why)),
                 None => self.tasks.push_back(task),
             }

@@ -11,11 +11,10 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use roost_core::ids::ObjectKey;
 use roost_core::request::Problem;
 use roost_core::time::Instant;
 use roost_core::turn::{FinishedTurn, Handler, Turn};
-use roost_sdk::runtime::{Call, Classes, Completion, Failure};
+use roost_sdk::runtime::{Classes, Completion, Failure};
 
 use crate::aside::{Aside, Running};
 use crate::blocks::MethodCall;
@@ -110,7 +109,7 @@ impl Turns {
         let Some(method) = method_of(node, &turn) else {
             return Ran::Here(turn.run(&InCluster(node)));
         };
-        if let Some(why) = reason_to_block(node, turn.object(), turn.call()) {
+        if let Some(why) = reason_to_block(node, &MethodCall::of(&turn)) {
             return Ran::Here(turn.split().0.block(why));
         }
         let mut state = self.state.lock();
@@ -331,7 +330,7 @@ impl State {
         let finish = |turn| node.shared().inbox.push(Event::Turn(turn));
         for (&(class, method), aside) in &mut self.aside {
             if node.shared().blocks.has_any() {
-                aside.end_blocked(|object, call| reason_to_block(node, object, call), finish);
+                aside.end_blocked(|work| reason_to_block(node, work), finish);
             }
             aside.skip_late(clock::instant()).for_each(finish);
             for (object, abandoned) in aside.find_overdue(elapsed) {
@@ -367,11 +366,12 @@ fn add_thread(node: &Handle, method: Method, aside: &mut Aside) {
 
 /// Takes the handler, so that its view of the object is dropped before its changes are made.
 fn run_handler(node: &Handle, handler: Handler) -> Result<Completion, Failure> {
-    crash::during(&MethodCall(handler.object(), handler.call()), || handler.run(&InCluster(node)))
+    let work = MethodCall(handler.object(), handler.call(), handler.caller());
+    crash::during(&work, || handler.run(&InCluster(node)))
 }
 
-fn reason_to_block(node: &Handle, object: &ObjectKey, call: &Call) -> Option<String> {
-    node.shared().blocks.find(&MethodCall(object, call)).map(|block| block.to_string())
+fn reason_to_block(node: &Handle, work: &MethodCall<'_>) -> Option<String> {
+    node.shared().blocks.find(work).map(|block| block.to_string())
 }
 
 fn method_of(node: &Handle, turn: &Turn) -> Option<Method> {

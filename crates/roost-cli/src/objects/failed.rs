@@ -178,7 +178,7 @@ pub async fn retry_crashed(remote: &Remote, lifted: &[blocks::Scope]) -> Result<
             _ => format!("{class}.{}", work.name),
         };
         let (tenant, id) = (Some(tenant.clone()), Some(id.clone()));
-        let own = blocks::Scope { handler, tenant, id, arguments: None };
+        let own = blocks::Scope { handler, tenant, id, arguments: None, user: None };
         // A list does not show arguments, so any count as the blocked ones.
         let covers =
             |it: &blocks::Scope| blocks::Scope { arguments: None, ..it.clone() }.contains(&own);

@@ -12,14 +12,11 @@ use roost_core::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::Scope;
+use super::reach::Reach;
 
 const MAX_ORDERS: usize = 256;
 /// Past this the oldest are forgotten, which are mostly those of builds that no longer run.
 const MAX_CRASHES: usize = 256;
-/// Crashes with this many different arguments block the handler on that object.
-const CALLS_TO_BLOCK_OBJECT: usize = 2;
-/// Crashes on this many objects block the handler for their tenant.
-const OBJECTS_TO_BLOCK_HANDLER: usize = 3;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct BlockList {
@@ -108,21 +105,10 @@ impl BlockList {
     pub fn in_force(&self, build: &str) -> Vec<Block> {
         let mut crashes = Vec::from_iter(self.crashes().filter(|crash| crash.build == build));
         crashes.sort_by_key(|crash| crash.at);
-        let object_of = |call: &Scope| Scope { arguments: None, ..call.clone() };
-        let calls = BTreeSet::from_iter(crashes.iter().map(|crash| crash.culprit.clone()));
-        let objects = BTreeSet::from_iter(calls.iter().map(object_of));
-        let count = |all: &BTreeSet<_>, of: &Scope| all.iter().filter(|it| of.contains(it)).count();
-        let widened = |call: &Scope| {
-            let (object, handler) = (object_of(call), Scope { id: None, ..object_of(call) });
-            if count(&objects, &handler) >= OBJECTS_TO_BLOCK_HANDLER {
-                handler
-            } else if count(&calls, &object) >= CALLS_TO_BLOCK_OBJECT {
-                object
-            } else {
-                call.clone()
-            }
-        };
-        let automatic = crashes.iter().map(|&crash| (widened(&crash.culprit), Some(crash)));
+        let reach = Reach::of(crashes.iter().map(|crash| &crash.culprit));
+        let automatic = crashes.iter().flat_map(|&crash| {
+            reach.scopes_for(&crash.culprit).map(move |scope| (scope, Some(crash)))
+        });
         let ordered = self.orders.values().map(|scope| (scope.clone(), None));
         let all = BTreeMap::from_iter(automatic.chain(ordered));
         all.iter()
@@ -159,7 +145,7 @@ mod tests {
     use super::*;
 
     fn whole() -> Scope {
-        Scope { handler: "tree.depth".into(), tenant: None, id: None, arguments: None }
+        Scope { handler: "tree.depth".into(), tenant: None, id: None, arguments: None, user: None }
     }
 
     fn crash(number: u64, tenant: &str, id: &str, arguments: u64) -> BlockList {
@@ -186,6 +172,27 @@ mod tests {
         list.merge(crash(6, "t", "c", 1));
         let of_other_tenant = r#"one call of tree.depth on "c" (tenant u)"#;
         assert_eq!(blocked(&list, "bad"), ["tree.depth (tenant t)", of_other_tenant]);
+    }
+
+    #[test]
+    fn a_user_counts_once_towards_blocking_others() {
+        let (mut list, mut number) = (BlockList::default(), 0);
+        let mut after_crash_by = |user, id, arguments| {
+            number += 1;
+            let mut new = crash(number, "t", id, arguments);
+            new.crashes.values_mut().for_each(|crash| crash.culprit.user = Some(user));
+            list.merge(new);
+            blocked(&list, "bad")
+        };
+        let (first, own) = (after_crash_by(1, "a", 1), "tree.depth by one user (tenant t)");
+        assert_eq!(first, [r#"one call of tree.depth on "a" by one user (tenant t)"#]);
+        assert_eq!(after_crash_by(1, "a", 2), [r#"tree.depth on "a" by one user (tenant t)"#]);
+        after_crash_by(1, "b", 1);
+        assert_eq!(after_crash_by(1, "c", 1), [own]);
+        assert_eq!(after_crash_by(2, "a", 1), [own, r#"one call of tree.depth on "a" (tenant t)"#]);
+        assert_eq!(after_crash_by(3, "a", 3), [own, r#"tree.depth on "a" (tenant t)"#]);
+        after_crash_by(4, "b", 1);
+        assert_eq!(after_crash_by(5, "d", 1), ["tree.depth (tenant t)"]);
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! that it is heard. It is then saved, and each link tells it ahead of its next message.
 
 mod list;
+mod reach;
 mod work;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};

@@ -3,7 +3,8 @@
 use std::fmt;
 
 use roost_core::ids::ObjectKey;
-use roost_sdk::runtime::Call;
+use roost_core::turn::Turn;
+use roost_sdk::runtime::{Call, Caller};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,9 +18,27 @@ pub trait Work {
     /// The object's id, or the path of a route's request. It is empty if only the handler is known.
     fn id(&self) -> &str;
     fn digest_of_arguments(&self) -> u64;
+
+    fn caller(&self) -> Option<&Caller> {
+        None
+    }
+
+    /// `None` unless a user asked for the work. A server's calls are made for many people.
+    fn digest_of_user(&self) -> Option<u64> {
+        match self.caller()? {
+            Caller::User(subject) => Some(xxh3_64(subject.as_bytes())),
+            _ => None,
+        }
+    }
 }
 
-pub struct MethodCall<'a>(pub &'a ObjectKey, pub &'a Call);
+pub struct MethodCall<'a>(pub &'a ObjectKey, pub &'a Call, pub &'a Caller);
+
+impl<'a> MethodCall<'a> {
+    pub fn of(turn: &'a Turn) -> Self {
+        Self(turn.object(), turn.call(), turn.caller())
+    }
+}
 
 impl Work for MethodCall<'_> {
     fn handler(&self) -> [&str; 3] {
@@ -37,6 +56,10 @@ impl Work for MethodCall<'_> {
     fn digest_of_arguments(&self) -> u64 {
         xxh3_64(&self.1.args)
     }
+
+    fn caller(&self) -> Option<&Caller> {
+        Some(self.2)
+    }
 }
 
 /// Some of one handler's work. A field that is `None` matches anything.
@@ -47,6 +70,8 @@ pub struct Scope {
     pub id: Option<String>,
     /// Their digest.
     pub arguments: Option<u64>,
+    /// The digest of the subject of a user's token.
+    pub user: Option<u64>,
 }
 
 impl Scope {
@@ -56,6 +81,7 @@ impl Scope {
             && (self.tenant.is_none() || self.tenant == other.tenant)
             && (self.id.is_none() || self.id == other.id)
             && (self.arguments.is_none() || self.arguments == other.arguments)
+            && (self.user.is_none() || self.user == other.user)
     }
 
     /// Returns a test of whether a scope covers the work, which is cheap to repeat.
@@ -66,6 +92,7 @@ impl Scope {
             rest == Some("")
                 && scope.tenant.as_ref().is_none_or(|it| it == tenant)
                 && scope.id.as_ref().is_none_or(|it| it == id)
+                && scope.user.is_none_or(|it| Some(it) == work.digest_of_user())
                 && scope.arguments.is_none_or(|it| it == work.digest_of_arguments())
         }
     }
@@ -78,6 +105,9 @@ impl fmt::Display for Scope {
         }
         f.write_str(&self.handler)?;
         self.id.iter().try_for_each(|id| write!(f, " on {id:?}"))?;
+        if self.user.is_some() {
+            f.write_str(" by one user")?;
+        }
         self.tenant.iter().try_for_each(|tenant| write!(f, " (tenant {tenant})"))
     }
 }

@@ -36,11 +36,13 @@ impl Note<'_> {
         let (mut nanos, mut arguments) = (itoa::Buffer::new(), itoa::Buffer::new());
         let nanos = nanos.format(at.as_nanos() as u64);
         let arguments = arguments.format(work.digest_of_arguments());
+        let mut user = itoa::Buffer::new();
+        let user = work.digest_of_user().map_or("", |digest| user.format(digest));
         let (tenant, id, [first, second, third]) = (work.tenant(), work.id(), work.handler());
         // The line begins with its break, so that a torn note spoils no later one.
         let pieces = [
             "\n", node, "\0", build, "\0", nanos, "\0", fault, "\0", first, second, third, "\0",
-            tenant, "\0", id, "\0", arguments, "\0",
+            tenant, "\0", id, "\0", arguments, "\0", user, "\0",
         ];
         let length = pieces.iter().map(|piece| piece.len()).sum();
         rustix::io::writev(to, &pieces.map(|piece| IoSlice::new(piece.as_bytes()))) == Ok(length)
@@ -55,7 +57,7 @@ pub fn read(text: &[u8]) -> Vec<(u64, Crash)> {
 
 fn parse(line: &str) -> Option<Crash> {
     let fields = Vec::from_iter(line.split('\0'));
-    let [node, build, nanos, fault, handler, tenant, id, arguments, ""] = fields[..] else {
+    let [node, build, nanos, fault, handler, tenant, id, arguments, user, ""] = fields[..] else {
         return None;
     };
     let is_one_call = !id.is_empty();
@@ -65,6 +67,7 @@ fn parse(line: &str) -> Option<Crash> {
             tenant: is_one_call.then(|| tenant.into()),
             id: is_one_call.then(|| id.into()),
             arguments: is_one_call.then_some(arguments.parse().ok()?),
+            user: user.parse().ok(),
         },
         fault: FAULTS.iter().find(|it| it.1 == fault)?.0,
         node: node.into(),
@@ -78,7 +81,7 @@ mod tests {
     use std::os::fd::AsFd;
 
     use roost_core::ids::ObjectKey;
-    use roost_sdk::runtime::Call;
+    use roost_sdk::runtime::{Call, Caller};
 
     use super::*;
     use crate::blocks::MethodCall;
@@ -87,7 +90,7 @@ mod tests {
     fn a_note_that_is_torn_anywhere_blames_nothing_and_the_next_is_still_read() {
         let object = ObjectKey::new("shop", "tree", "é/1").unwrap();
         let call = Call { method: "depth".into(), args: "{}".into() };
-        let (at, work) = (Duration::from_secs(7), &MethodCall(&object, &call));
+        let (at, work) = (Duration::from_secs(7), &MethodCall(&object, &call, &Caller::Itself));
         let note = Note { node: "n", build: "b", at, fault: Fault::Trap, work };
         let file = tempfile::NamedTempFile::new().unwrap();
         assert!(note.write(file.as_fd()));

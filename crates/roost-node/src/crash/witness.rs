@@ -10,6 +10,8 @@ use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::ptr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::compiler_fence;
 use std::task::{Context, Poll};
 
 use crate::blocks::Work;
@@ -30,6 +32,7 @@ pub fn during<T>(work: &dyn Work, run: impl FnOnce() -> T) -> T {
 
     impl Drop for Restore {
         fn drop(&mut self) {
+            compiler_fence(SeqCst);
             RUNNING.set(self.0);
         }
     }
@@ -38,6 +41,8 @@ pub fn during<T>(work: &dyn Work, run: impl FnOnce() -> T) -> T {
         find_stack_end();
     }
     let _outer = Restore(RUNNING.replace(ptr::from_ref(&work).cast()));
+    // The compiler does not know of the handler, and might drop a write that nothing else reads.
+    compiler_fence(SeqCst);
     run()
 }
 
@@ -116,7 +121,7 @@ mod tests {
     use std::panic::{AssertUnwindSafe, catch_unwind};
 
     use roost_core::ids::ObjectKey;
-    use roost_sdk::runtime::Call;
+    use roost_sdk::runtime::{Call, Caller};
 
     use super::*;
     use crate::blocks::MethodCall;
@@ -131,7 +136,8 @@ mod tests {
             seen.extend([named(), std::thread::spawn(named).join().unwrap()]);
             panic!("on purpose");
         };
-        catch_unwind(AssertUnwindSafe(|| during(&MethodCall(&object, &call), run))).unwrap_err();
+        let work = MethodCall(&object, &call, &Caller::Itself);
+        catch_unwind(AssertUnwindSafe(|| during(&work, run))).unwrap_err();
         seen.push(named());
         assert_eq!(seen, [Some("oak".into()), None, None]);
     }

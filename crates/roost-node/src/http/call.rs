@@ -97,7 +97,7 @@ pub fn require_unblocked(node: &Handle, work: &impl Work) -> Result<(), Problem>
 /// first answer, unless the owner may be of a release that would run it.
 fn refuse_if_blocked(node: &Handle, request: &Request) -> Result<(), Problem> {
     let Some(call) = request.operation.call() else { return Ok(()) };
-    match require_unblocked(node, &MethodCall(&request.object, call)) {
+    match require_unblocked(node, &MethodCall(&request.object, call, &request.caller)) {
         Err(_) if request.key.is_some() && node.map().wire_6_in_force() => Ok(()),
         Err(problem) if request.key.is_some() => Err(problem.for_keyed_write()),
         checked => checked,

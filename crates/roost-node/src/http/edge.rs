@@ -68,7 +68,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let has_session = exchange.head.headers.contains_key(&objects::MIN_VERSION);
     let request = exchange.take_request(body);
     let tenant = identity.as_ref().map_or(DEFAULT_TENANT, |identity| &identity.tenant);
-    let work = Arc::new(RouteWork::new(route, tenant, &request));
+    let work = Arc::new(RouteWork::new(route, tenant, asker.clone(), &request));
     call::require_unblocked(&node, &*work)?;
     let has_written = Arc::new(AtomicBool::new(false));
     let objects = TenantObjects {

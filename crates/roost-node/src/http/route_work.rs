@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use http::{Request, Uri};
+use roost_sdk::Caller;
 use roost_sdk::limits::ID_BYTES;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -10,14 +11,20 @@ use crate::blocks::Work;
 pub struct RouteWork {
     route: String,
     tenant: String,
+    caller: Option<Caller>,
     uri: Uri,
     body: Bytes,
 }
 
 impl RouteWork {
-    pub fn new(route: &str, tenant: &str, request: &Request<Bytes>) -> Self {
+    pub fn new(
+        route: &str,
+        tenant: &str,
+        caller: Option<Caller>,
+        request: &Request<Bytes>,
+    ) -> Self {
         let (uri, body) = (request.uri().clone(), request.body().clone());
-        Self { route: route.into(), tenant: tenant.into(), uri, body }
+        Self { route: route.into(), tenant: tenant.into(), caller, uri, body }
     }
 }
 
@@ -34,6 +41,10 @@ impl Work for RouteWork {
     fn id(&self) -> &str {
         let path = self.uri.path();
         &path[..path.floor_char_boundary(ID_BYTES)]
+    }
+
+    fn caller(&self) -> Option<&Caller> {
+        self.caller.as_ref()
     }
 
     fn digest_of_arguments(&self) -> u64 {

@@ -35,7 +35,7 @@ impl Watching {
         seen: Option<Version>,
     ) -> Result<Self, Problem> {
         // Retryable, so that a watch which reconnects during a block outlasts it.
-        require_unblocked(node, &MethodCall(&object, &call))
+        require_unblocked(node, &MethodCall(&object, &call, &grant.identity.caller))
             .map_err(|blocked| Problem::new(503, blocked.code, blocked.detail))?;
         let permit = WatchPermit::take(node, &grant.identity)?;
         // The caller has been authorised, and a read-only method never sees who it was.

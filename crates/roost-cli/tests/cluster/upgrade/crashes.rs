@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use roost_client::{Client, Error, Method, WatchStatus};
 use roost_node::StackChecked;
 use roost_sdk::edge::{self, Edge, Route};
-use roost_sdk::{App, Cell, Class, Effect, Outcome, State, Turn, class, data};
+use roost_sdk::{App, Caller, Cell, Class, Effect, Outcome, State, Turn, class, data};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -115,6 +115,7 @@ impl Trap {
         misbehave(&how);
     }
 
+    #[roost(users)]
     pub fn spring(&mut self, how: String) -> u64 {
         self.survived.update(|count| *count += 1);
         misbehave(&how);
@@ -156,6 +157,12 @@ pub fn app() -> App {
                 _ => misbehave(&how),
             }
             Ok(())
+        })
+        .with_route(Route::get("/me").users(), async |edge: Edge| {
+            if let Some(Caller::User(subject)) = edge.caller() {
+                misbehave(subject);
+            }
+            Ok(edge::json(&()))
         })
         .with_route(Route::get("/spawn"), async |_| {
             tokio::task::spawn_blocking(|| misbehave("abort")).await.unwrap();
@@ -327,6 +334,58 @@ async fn a_node_that_its_shards_cannot_spare_serves_on_after_a_crash() {
     NYC[3..].iter().for_each(|name| start(&mut cluster, name, "crashing"));
     let has_restarted = async || (start_times(&cluster).await[0] != started[0]).then_some(());
     until("the node has restarted", has_restarted).await;
+}
+
+#[tokio::test]
+async fn one_users_crashes_shut_no_object_method_or_route_for_others() {
+    let cluster = founded_with("crashing").await;
+    let as_user = async |subject| {
+        let token = cluster.token(&["user", subject]).await;
+        cluster.builder("nyc5-0").token(token).build().unwrap()
+    };
+    let (unlucky, ann) = (as_user("abort").await, as_user("ann").await);
+    for (id, how) in [("hot", "abort1"), ("hot", "abort2"), ("b", "abort"), ("c", "abort")] {
+        assert_blocked(spring(&unlucky, &format!("{id}@nyc1"), how).await);
+        spring(&ann, "hot@nyc1", "").await.unwrap();
+    }
+    assert_blocked(spring(&unlucky, "d@nyc1", "").await);
+
+    assert_blocked(unlucky.request::<()>(Method::GET, "/me", &()).await);
+    ann.request::<()>(Method::GET, "/me", &()).await.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_bad_calls_that_a_server_passes_on_shut_no_object_for_others() {
+    let cluster = founded_with("crashing").await;
+    let server = cluster.client("nyc5-0");
+    for how in ["abort1", "abort2"] {
+        assert_blocked(spring(&server, "hot@nyc1", how).await);
+    }
+    spring(&server, "hot@nyc1", "").await.expect("KNOWN BUG: a sound call is blocked");
+}
+
+/// The client sees its connection close before the restarted node has told its peers.
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_client_that_tries_each_gateway_with_a_bad_address_restarts_only_the_first() {
+    let cluster = founded_with("crashing").await;
+    let clients = NYC.map(|name| cluster.strict_client(name));
+    // The client nearly always wins that race, and gets two chances.
+    for path in ["/trap/segfault", "/trap/segfault2"] {
+        let started = start_times(&cluster).await;
+        for client in &clients {
+            client.request::<()>(Method::GET, "/trap/none", &()).await.unwrap();
+        }
+        clients[0].request::<()>(Method::GET, path, &()).await.unwrap_err();
+        for client in &clients[1..] {
+            let error = client.request::<()>(Method::GET, path, &()).await.unwrap_err();
+            assert!(error.problem().is_some(), "KNOWN BUG: a second node has restarted: {error}");
+        }
+        until("it has restarted", async || (start_times(&cluster).await != started).then_some(()))
+            .await;
+        cluster.until_healthy(&NYC).await;
+    }
 }
 
 #[tokio::test]
