@@ -1,4 +1,4 @@
-//! The turns of one method that has been slow: those that wait for its threads, and those that run.
+//! The turns of one method that has held up a thread: those that wait for its threads, and those that run.
 //!
 //! No request waits long, or holds its object for ever. A turn that runs too long is *overdue*, and its
 //! thread is lost until it returns. If it is a request's, it is also *abandoned*: it ends as a failure,
@@ -17,6 +17,7 @@ use roost_core::turn::{FinishedTurn, Handler, OpenTurn, Turn};
 use roost_sdk::runtime::{Call, Caller};
 
 use crate::blocks::MethodCall;
+use crate::conduct::Conduct;
 
 const THREADS: usize = 4;
 /// With the lost ones.
@@ -44,14 +45,17 @@ pub struct Running {
     /// `None` once it has been abandoned.
     pub turn: Option<OpenTurn>,
     pub is_overdue: bool,
+    /// As slow, before it ended.
+    pub is_counted: bool,
+    /// It has run for a whole tick of the watchdog.
+    is_stuck: bool,
     /// As the watchdog has counted it, so without the time for which the whole process stood still.
     ran: Duration,
 }
 
 #[derive(Default)]
 pub struct Aside {
-    /// The method's turns come here. Otherwise it has recovered, though it may have lost threads.
-    pub is_in_force: bool,
+    conduct: Conduct,
     /// Not counting the lost.
     threads: usize,
     /// Each tenant's callers take turns. A request has the time at which it came.
@@ -74,11 +78,33 @@ impl Running {
         let version = turn.version();
         let (turn, handler) = turn.split();
         let (turn, ran) = (Some(turn), Duration::ZERO);
-        (Self { id, object, trace, call, caller, version, turn, is_overdue: false, ran }, handler)
+        let running = Self {
+            id,
+            object,
+            trace,
+            call,
+            caller,
+            version,
+            turn,
+            is_overdue: false,
+            is_counted: false,
+            is_stuck: false,
+            ran,
+        };
+        (running, handler)
     }
 }
 
 impl Aside {
+    /// Whether the method's turns come here. Otherwise it may still have threads, in earlier turns.
+    pub fn is_in_force(&self) -> bool {
+        self.conduct.is_set_aside()
+    }
+
+    pub fn on_turn_elsewhere(&mut self) {
+        self.conduct.on_turn();
+    }
+
     pub fn threads(&self) -> usize {
         self.threads
     }
@@ -107,7 +133,6 @@ impl Aside {
     }
 
     pub fn push(&mut self, turn: Turn, now: Instant) {
-        self.is_in_force = true;
         if turn.may_be_skipped() {
             let caller = (turn.object().tenant().to_owned(), turn.caller().clone());
             self.requests.join(caller).push_back((now, turn));
@@ -118,9 +143,11 @@ impl Aside {
 
     /// Takes over a thread that is stuck in this turn.
     pub fn adopt(&mut self, running: Running) {
-        self.is_in_force = true;
+        if !self.running.is_empty() {
+            self.conduct.on_stuck_twice();
+        }
         self.threads += 1;
-        self.running.push(running);
+        self.running.push(Running { is_stuck: true, ..running });
     }
 
     /// `start` starts a thread if one is wanted, and says whether it could.
@@ -145,9 +172,14 @@ impl Aside {
     }
 
     /// Its handler has returned. If it was overdue, its thread ends.
-    pub fn end_turn(&mut self, id: u64, now: Instant) -> Running {
+    pub fn end_turn(&mut self, id: u64, now: Instant, was_slow: bool) -> Running {
         let position = self.running.iter().position(|running| running.id == id);
         let ended = self.running.swap_remove(position.expect("it was added as it began"));
+        if was_slow {
+            self.conduct.on_slow_turn(now);
+        } else if !self.running.iter().any(|it| it.is_stuck && !it.is_overdue) {
+            self.conduct.on_quick_turn(now);
+        }
         match ended.is_overdue {
             false => self.last_ended = Some(now),
             true => self.longest_turn = self.longest_turn.max(ended.ran),
@@ -192,11 +224,20 @@ impl Aside {
         late.into_iter().map(move |(_, turn)| turn.skip(problem))
     }
 
+    /// The running turns that have lasted for `span`, each once.
+    pub fn count_longer_than(&mut self, span: Duration) -> impl Iterator<Item = &Running> {
+        self.running.iter_mut().filter(move |it| it.ran >= span && !it.is_counted).map(|it| {
+            it.is_counted = true;
+            &*it
+        })
+    }
+
     /// Adds `elapsed` to every running turn's time. Returns the objects of those that become overdue,
     /// each with its turn's end if that is abandoned.
     pub fn find_overdue(&mut self, elapsed: Duration) -> Vec<(ObjectKey, Option<FinishedTurn>)> {
         let (limit, mut overdue) = (OVERDUE_AFTER.max(2 * self.longest_turn), Vec::new());
-        for Running { object, turn, ran, is_overdue, .. } in &mut self.running {
+        for Running { object, turn, ran, is_overdue, is_stuck, .. } in &mut self.running {
+            *is_stuck |= !ran.is_zero();
             *ran += elapsed;
             if *ran >= limit && !std::mem::replace(is_overdue, true) {
                 let abandoned = turn.take_if(|it| it.may_be_abandoned()).map(OpenTurn::abandon);

@@ -2,9 +2,10 @@
 //!
 //! Turns run on the driver. Once that is full, those that will wait for the store go to a *helper*.
 //!
-//! A method whose turn held up either thread is [set aside](Aside): its turns go to a few threads of its
-//! own until none has been slow for a second. So each method can stall the node once, for two ticks of
-//! the watchdog, and tie up few threads, however many objects it hangs on.
+//! A thread that a turn holds up is replaced. That alone says nothing of the method, since the thread
+//! may have been paused or starved. One that does it again is [set aside](Aside): its turns go to a few
+//! threads of its own until none has been slow for a second. So each method can stall the node twice,
+//! for two ticks of the watchdog, and tie up few threads, however many objects it hangs on.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,15 +22,16 @@ use crate::blocks::MethodCall;
 use crate::in_cluster::InCluster;
 use crate::inbox::Event;
 use crate::side_thread::exit_on_panic;
+use crate::stopwatch::Stopwatch;
 use crate::{Handle, clock, crash, side_thread};
 
 const WATCHDOG_TICK: Duration = Duration::from_millis(20);
-/// A turn that takes this long is counted and logged.
+/// A turn that runs or blocks for this long is counted and logged.
 const SLOW: Duration = Duration::from_millis(10);
+/// One that has yet to end counts after this, since nobody can tell how long it has waited for a core.
+const SURELY_SLOW: Duration = Duration::from_millis(200);
 /// A tick that took longer shows that the process stood still, which is no handler's fault.
 const LONGEST_TICK: Duration = Duration::from_millis(100);
-/// One quick turn does not show that a method has recovered: the next caller's may be slow again.
-const WELL_AFTER: Duration = Duration::from_secs(1);
 const MAX_HELD: usize = 4096;
 /// With more waiting, the helper is further behind than the driver.
 const MAX_COLD: usize = 256;
@@ -61,7 +63,7 @@ struct State {
     /// For the helper, which starts on first use.
     cold: VecDeque<(Method, Turn)>,
     has_helper: bool,
-    /// Each method that has ever been set aside.
+    /// Each method that has ever held up a thread.
     aside: HashMap<Method, Aside>,
     /// How many turns have begun, on any thread.
     begun: u64,
@@ -99,7 +101,6 @@ pub struct SlowMethod {
 #[derive(Default)]
 struct Slow {
     turns: u64,
-    last: Instant,
     next_log: Instant,
 }
 
@@ -164,12 +165,13 @@ impl Turns {
     ) -> Ran {
         match state.aside.get_mut(&method) {
             Some(aside) if aside.still_hangs(&turn) => return Ran::Here(turn.split().0.abandon()),
-            Some(aside) if aside.is_in_force => {
+            Some(aside) if aside.is_in_force() => {
                 aside.push(turn, now);
                 add_thread(node, method, aside);
                 return Ran::Aside;
             }
-            _ => {}
+            Some(aside) => aside.on_turn_elsewhere(),
+            None => {}
         }
         state.begun += 1;
         let id = state.begun;
@@ -177,19 +179,20 @@ impl Turns {
         state.watched[runner as usize] = Watched { begun: id, running: Some((method, running)) };
         drop(state);
 
+        let stopwatch = Stopwatch::start(now);
         let result = run_handler(node, handler);
 
-        let took = clock::instant() - now;
+        let slow_for = stopwatch.at_least(SLOW, clock::instant());
         let mut state = self.state.lock();
         let running = state.watched[runner as usize].running.take_if(|(_, it)| it.id == id);
         if let Some((_, running)) = running {
-            if took >= SLOW {
-                state.note_slow(method, &running, took);
+            if let Some(took) = slow_for {
+                state.slow.entry(method).or_default().note(method, &running, took);
             }
             return Ran::Here(running.turn.expect("only those aside are abandoned").finish(result));
         }
         drop(state);
-        if self.end_aside(node, method, id, result, None) {
+        if self.end_aside(node, method, id, result, slow_for) {
             self.work_aside(node, method);
         }
         Ran::Replaced
@@ -208,34 +211,25 @@ impl Turns {
 
     /// Called by a thread that `method`'s [`Aside`] counts.
     fn work_aside(&self, node: &Handle, method: Method) {
-        let mut was_quick = false;
-        while let Some((id, handler)) = self.next_aside(method, was_quick) {
-            let started = clock::instant();
+        while let Some((id, handler)) = self.next_aside(method) {
+            let stopwatch = Stopwatch::start(clock::instant());
             let result = run_handler(node, handler);
-            let took = clock::instant() - started;
-            was_quick = took < SLOW;
-            if !self.end_aside(node, method, id, result, (!was_quick).then_some(took)) {
+            let slow_for = stopwatch.at_least(SLOW, clock::instant());
+            if !self.end_aside(node, method, id, result, slow_for) {
                 return;
             }
         }
     }
 
-    fn next_aside(&self, method: Method, was_quick: bool) -> Option<(u64, Handler)> {
+    fn next_aside(&self, method: Method) -> Option<(u64, Handler)> {
         let mut state = self.state.lock();
-        let is_well = was_quick
-            && state
-                .slow
-                .get(&method)
-                .is_none_or(|slow| clock::instant() - slow.last >= WELL_AFTER);
         state.begun += 1;
         let id = state.begun;
         let aside = state.aside.get_mut(&method).expect("it has a thread");
-        let handler = aside.begin_turn(id);
-        aside.is_in_force = aside.threads() > 0 || !is_well;
-        Some((id, handler?))
+        Some((id, aside.begin_turn(id)?))
     }
 
-    /// Returns false if the turn was overdue. `slow_for` is its time, if that is to be noted.
+    /// Returns false if the turn was overdue. `slow_for` is its time, if it was slow.
     fn end_aside(
         &self,
         node: &Handle,
@@ -246,9 +240,9 @@ impl Turns {
     ) -> bool {
         let mut state = self.state.lock();
         let aside = state.aside.get_mut(&method).expect("it has a thread");
-        let ended = aside.end_turn(id, clock::instant());
-        if let Some(took) = slow_for {
-            state.note_slow(method, &ended, took);
+        let ended = aside.end_turn(id, clock::instant(), slow_for.is_some());
+        if let Some(took) = slow_for.filter(|_| !ended.is_counted) {
+            state.slow.entry(method).or_default().note(method, &ended, took);
         }
         drop(state);
         if let Some(turn) = ended.turn {
@@ -321,7 +315,6 @@ impl State {
         let Watched { begun, running } = &mut self.watched[runner as usize];
         let stuck = running.take_if(|_| *begun == begun_before[runner as usize]);
         let Some((method, running)) = stuck else { return false };
-        self.note_slow(method, &running, WATCHDOG_TICK);
         self.aside.entry(method).or_default().adopt(running);
         true
     }
@@ -339,17 +332,21 @@ impl State {
                 tracing::error!(class, method, ?object, "a handler hangs, so {so}");
                 abandoned.into_iter().for_each(finish);
             }
+            for turn in aside.count_longer_than(SURELY_SLOW) {
+                let slow = self.slow.entry((class, method)).or_default();
+                slow.note((class, method), turn, SURELY_SLOW);
+            }
             add_thread(node, (class, method), aside);
         }
     }
+}
 
-    fn note_slow(&mut self, (class, method): Method, turn: &Running, at_least: Duration) {
-        let Running { object, trace, .. } = turn;
-        let (slow, now) = (self.slow.entry((class, method)).or_default(), clock::instant());
-        slow.turns += 1;
-        slow.last = now;
-        if now >= slow.next_log {
-            slow.next_log = now + LOG_EVERY;
+impl Slow {
+    fn note(&mut self, (class, method): Method, turn: &Running, at_least: Duration) {
+        let (Running { object, trace, .. }, now) = (turn, clock::instant());
+        self.turns += 1;
+        if now >= self.next_log {
+            self.next_log = now + LOG_EVERY;
             let _span = trace.map(|trace| trace.span().entered());
             tracing::warn!(class, method, ?object, ?at_least, "a handler is slow");
         }
