@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from dataclasses import replace
 from math import inf
-from statistics import median, quantiles
+from statistics import quantiles
 
 from parts.metros import SHARED_LOGS, Limp, MetrosRecord
 from record import Mode, Span
