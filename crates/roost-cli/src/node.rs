@@ -1,5 +1,6 @@
 //! `roost node`: runs one node until it is told to stop.
 
+use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -17,6 +18,9 @@ pub struct Args {
     /// The node's folder, as `roost init`, `roost join` or `roost dev` wrote it
     #[arg(long)]
     dir: PathBuf,
+    /// How many cores to start threads for, on a shared machine [default: all that it may use]
+    #[arg(long, value_name = "N")]
+    cores: Option<NonZero<usize>>,
     /// The least important lines to log: error, warn, info or debug
     #[arg(long, env = "ROOST_LOG", default_value = "info")]
     log_level: LevelFilter,
@@ -47,7 +51,11 @@ pub fn run(args: Args, app: App) -> Result<()> {
         LogFormat::Text => log.init(),
         LogFormat::Json => log.json().flatten_event(true).init(),
     }
-    let ran = NodeFolder::open(&args.dir).and_then(|folder| roost_node::run(folder, app));
+    let ran = NodeFolder::open(&args.dir).and_then(|mut folder| {
+        let threads = &mut folder.settings.threads;
+        threads.cores = threads.cores.or(args.cores);
+        roost_node::run(folder, app)
+    });
     log_queue::flush();
     ran
 }

@@ -50,7 +50,6 @@ pub struct Metrics {
     pub peers_refused: Counter,
     pub calls_refused: Counter,
     pub fsyncs: Counter,
-    pub link_threads: Counter,
     pub disk: UsageMeter,
     /// The last is any other status.
     pub responses: [Counter; STATUSES.len() + 1],

@@ -24,7 +24,7 @@ use crate::inbox::{Event, Inbox};
 use crate::tenant::Tenant;
 use crate::turns::Turns;
 use crate::watch::Watches;
-use crate::workers::{self, Asker, Workers};
+use crate::workers::{self, Asker, ClientThreads};
 
 /// Cheap to clone, and usable from any thread.
 #[derive(Clone)]
@@ -45,7 +45,7 @@ pub(crate) struct Shared {
     pub clients: Clients,
     /// The numbers that runs of `roost drain` drew for themselves.
     pub drains: Mutex<BTreeSet<u64>>,
-    pub workers: Arc<Workers>,
+    pub workers: Arc<ClientThreads>,
     pub tenant: Tenant,
     pub metrics: Metrics,
     pub started: Timestamp,
@@ -60,12 +60,12 @@ impl Handle {
         core: Node,
         inbox: Arc<Inbox>,
         faults: FaultsInForce,
-    ) -> Self {
+    ) -> std::io::Result<Self> {
         let is_open = folder.config().mode.is_open();
-        let workers = Arc::new(Workers::for_this_machine());
+        let workers = Arc::new(ClientThreads::start(folder.settings.threads.client())?);
         let clients = Clients::new(&folder);
         clients.time.follow(&core.context().clock);
-        Self(Arc::new(Shared {
+        Ok(Self(Arc::new(Shared {
             clients,
             drains: Default::default(),
             watches: Arc::new(Watches::new(Arc::clone(&inbox), Arc::clone(&workers))),
@@ -82,7 +82,7 @@ impl Handle {
             tenant: Tenant::default(),
             metrics: Metrics::default(),
             started: crate::clock::wall(),
-        }))
+        })))
     }
 
     pub(crate) fn shared(&self) -> &Shared {
@@ -120,7 +120,7 @@ impl Handle {
     /// on its way whether or not its response is awaited.
     pub fn request(&self, request: Request) -> impl Future<Output = Response> + Unpin + use<> {
         let (client, response) = Asker::on_this_thread();
-        if workers::is_worker_thread() {
+        if workers::this_thread().is_some() {
             self.0.inbox.wait_for_room();
         }
         self.0.inbox.push(Event::Request(request, client));

@@ -19,8 +19,6 @@ pub enum Event {
     Turn(FinishedTurn),
     Accepted(Box<Connection>),
     Dialled(NodeId, anyhow::Result<Box<Connection>>),
-    /// The links' thread has inputs.
-    Received,
     /// The faults in force have changed.
     Faults,
     CountLinks(oneshot::Sender<usize>),
@@ -29,7 +27,7 @@ pub enum Event {
     Stop,
 }
 
-/// A worker waits while this many events do, so rounds stay short under any load.
+/// A client thread waits while this many events do, so rounds stay short under any load.
 const ROOM: usize = 1024;
 
 /// Each sender is bounded, and every round empties it.
@@ -58,8 +56,8 @@ impl Inbox {
         }
     }
 
-    /// Holds up the whole calling thread, which must not be the driver's. So a worker's clients feel
-    /// an overloaded driver just as they would on its own thread: their sockets are not read.
+    /// Holds up the whole calling thread, which must not be the driver's. So its clients feel an
+    /// overloaded driver just as they would on its own thread: their sockets are not read.
     pub fn wait_for_room(&self) {
         self.emptied.wait_while(&mut self.state.lock(), |state| state.events.len() >= ROOM);
     }
@@ -90,7 +88,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_worker_that_floods_the_inbox_never_gets_more_than_one_round_ahead() {
+    fn a_client_thread_that_floods_the_inbox_never_gets_more_than_one_round_ahead() {
         let (inbox, mut taken) = (Inbox::default(), 0);
         thread::scope(|scope| {
             scope.spawn(|| {

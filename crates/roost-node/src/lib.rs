@@ -1,7 +1,7 @@
 //! Roost's I/O: the shell that drives a [`roost_core::Node`] with a real disk, links and clients.
 //!
-//! One thread, the driver, runs the core and its links in batches. It serves clients too while it
-//! has the time, and workers do when it has not. Other threads only sync the disk, write
+//! One thread, the driver, runs the core and its links in batches. A fixed number of client threads
+//! serve connections, or the driver does on one core. Other threads only sync the disk, write
 //! checkpoints, read and write other files and standard error, run the tenant's async code,
 //! and watch for a handler that hangs.
 

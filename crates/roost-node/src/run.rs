@@ -21,16 +21,13 @@ use crate::disk::{self, Claim, Disks};
 use crate::driver::Driver;
 use crate::inbox::{Event, Inbox};
 use crate::random::random;
-use crate::{Barred, Handle, admin, clock, driver, http, link, net, renewal, startup};
+use crate::{Barred, Handle, admin, clock, driver, file_work, http, link, net, renewal, startup};
 
 /// How many client tasks run between two polls of the driver, at most.
 const TASKS_PER_ROUND: u32 = 256;
 
 const STOP_LIMIT: Duration = Duration::from_millis(1500);
 const STOP_POLL: Duration = Duration::from_millis(5);
-
-/// For files and exports. They are started as needed. Lookups can hang, so they have their own.
-const BLOCKING_THREADS: usize = 16;
 
 /// Runs a node until SIGTERM or SIGINT, or until the cluster refuses its build. A panic in the core
 /// ends the process. After a crash in the app's code, the process runs its command line again.
@@ -41,7 +38,7 @@ pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .event_interval(TASKS_PER_ROUND)
-        .max_blocking_threads(BLOCKING_THREADS)
+        .max_blocking_threads(file_work::THREADS)
         .build()?;
     let build = Arc::new(Build::open(&folder, &app)?);
     let blocks = Blocks::load(&folder, &build.name);
@@ -92,7 +89,7 @@ fn start(
     let peers = listen(folder.settings.peer_listen, &known_as.peer)?;
     tracing::info!(node = folder.settings.name, listen = %clients.local_addr()?, "started");
 
-    let node = Handle::new(folder, app, build, blocks, core, inbox, faults);
+    let node = Handle::new(folder, app, build, blocks, core, inbox, faults)?;
     tokio::spawn(link::accept(node.clone(), peers));
     tokio::spawn(renewal::follow_https_files(node.clone(), hangups));
     tokio::spawn(wake_on_new_configs(node.clone()));

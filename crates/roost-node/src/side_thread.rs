@@ -4,8 +4,6 @@ use std::future::pending;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::{io, process, thread};
 
-use rustix::process::getpid;
-use rustix::thread::{sched_getaffinity, sched_setaffinity};
 use tokio::runtime::{Builder, Handle};
 
 /// The exit code after a panic in the core: `EX_SOFTWARE`.
@@ -20,11 +18,7 @@ pub fn start(name: &str, builder: &mut Builder) -> io::Result<Handle> {
 }
 
 pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
-    thread::Builder::new().name(name.into()).spawn(move || {
-        // It would inherit the one core that a busy driver keeps to.
-        let _ = sched_getaffinity(Some(getpid())).and_then(|all| sched_setaffinity(None, &all));
-        work();
-    })?;
+    thread::Builder::new().name(name.into()).spawn(work)?;
     Ok(())
 }
 

@@ -9,6 +9,7 @@ mod processes;
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -32,6 +33,9 @@ pub struct Args {
     /// How many nodes each site has [default: 1]
     #[arg(long, value_name = "N", value_parser = crate::founding::init::nodes_per_site())]
     nodes_per_site: Option<u16>,
+    /// How many cores each node starts threads for [default: an equal share of this machine's]
+    #[arg(long, value_name = "N", env = "ROOST_CORES_PER_NODE")]
+    cores_per_node: Option<NonZero<usize>>,
     /// Where the cluster keeps its data. The same folder resumes
     #[arg(long, default_value = DEFAULT_DIR)]
     dir: PathBuf,
@@ -43,7 +47,13 @@ pub struct Args {
 impl Args {
     /// The default cluster, on free ports.
     pub fn scratch(dir: &Path) -> Self {
-        Self { topology: None, nodes_per_site: None, dir: dir.to_owned(), port: Some(0) }
+        Self {
+            topology: None,
+            nodes_per_site: None,
+            cores_per_node: None,
+            dir: dir.to_owned(),
+            port: Some(0),
+        }
     }
 }
 
@@ -95,8 +105,10 @@ impl LocalCluster {
 
         let child_ended = signal(SignalKind::child())?;
         let (mut processes, mut nodes) = (Processes::default(), listing::of(&config));
+        let share = (std::thread::available_parallelism()?.get() / nodes.len()).max(1);
+        let cores = args.cores_per_node.map_or(share, NonZero::get);
         for node in &mut nodes {
-            node.process = Some(processes.start(&dir.join(&node.name))?);
+            node.process = Some(processes.start(&dir.join(&node.name), cores)?);
         }
         let ended = Vec::new();
         Ok(Self {

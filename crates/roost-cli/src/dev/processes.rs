@@ -22,10 +22,11 @@ pub struct Ended {
 
 impl Processes {
     /// Call it from the main thread: the kernel kills the node when the calling thread ends.
-    pub fn start(&mut self, folder: &Path) -> Result<roost_client::Process> {
+    pub fn start(&mut self, folder: &Path, cores: usize) -> Result<roost_client::Process> {
         let text = |path: &Path| path.to_str().map(String::from).context("a path is not UTF-8");
-        let command =
-            vec![text(&std::env::current_exe()?)?, "node".into(), "--dir".into(), text(folder)?];
+        let (program, cores, dir) =
+            (text(&std::env::current_exe()?)?, cores.to_string(), text(folder)?);
+        let command = vec![program, "node".into(), "--cores".into(), cores, "--dir".into(), dir];
         let log = folder.join("node.log");
         let child = Command::new(&command[0])
             .args(&command[1..])

@@ -109,6 +109,7 @@ struct Held {
     scrapes: Budget,
     awake: Arc<Awake>,
     address: OnceLock<IpAddr>,
+    share_of_thread: OnceLock<Share>,
 }
 
 /// Where a request comes from.
@@ -167,8 +168,9 @@ impl Connections {
         let id = open.admitted;
         open.by_id.insert(id, Arc::clone(&activity));
         let (scrapes, awake) = (Budget::new(1), Arc::clone(&open.awake));
-        let address = OnceLock::new();
-        let held = Held { id, activity, open: Arc::clone(&self.open), scrapes, awake, address };
+        let (open, address, share_of_thread) =
+            (Arc::clone(&self.open), OnceLock::new(), OnceLock::new());
+        let held = Held { id, activity, open, scrapes, awake, address, share_of_thread };
         Some(Place(Arc::new(held)))
     }
 
@@ -240,6 +242,11 @@ impl Place {
     /// Connections are numbered in the order that they came.
     pub fn number(&self) -> u64 {
         self.0.id
+    }
+
+    /// Counts the connection as its thread's for as long as it has this place.
+    pub fn keep(&self, share_of_thread: Share) {
+        let _ = self.0.share_of_thread.set(share_of_thread);
     }
 
     pub fn set_address(&self, address: IpAddr) {

@@ -12,6 +12,7 @@ mod imports;
 mod layout;
 mod old_shapes;
 mod settings;
+mod threads;
 mod tls;
 mod token_key;
 
@@ -24,5 +25,6 @@ pub use folder::{CONFIG_FILE, FAULTS_FILE, NodeFolder};
 pub use imports::{ImportOutcome, ImportedFile};
 pub use layout::{HostKey, Layout};
 pub use settings::{Https, SETTINGS_FILE, Settings};
+pub use threads::{MAX_CLIENT_THREADS, Threads};
 pub use tls::Tls;
 pub(crate) use token_key::{check_new_key, public_key};

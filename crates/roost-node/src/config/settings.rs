@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::files;
+use super::{Threads, files};
 
 pub const SETTINGS_FILE: &str = "node.toml";
 
@@ -29,6 +29,9 @@ pub struct Settings {
     pub https: Option<Https>,
     #[serde(default)]
     pub limits: Limits,
+    /// Left out unless set, since earlier releases refuse a file that has it.
+    #[serde(default, skip_serializing_if = "Threads::is_default")]
+    pub threads: Threads,
 }
 
 /// PEM files.
@@ -53,6 +56,7 @@ impl Settings {
             cors_origins: Vec::new(),
             https: None,
             limits: Limits::default(),
+            threads: Threads::default(),
         }
     }
 
@@ -92,6 +96,7 @@ impl Settings {
                  in lower case, with no path, wildcard or default port"
             );
         }
+        settings.threads.check()?;
         Ok(settings)
     }
 }

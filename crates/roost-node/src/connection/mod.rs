@@ -23,7 +23,6 @@ pub use self::version::WireVersions;
 use crate::clock;
 use crate::config::ConfigVersion;
 use crate::faults::FaultsInForce;
-use crate::workers::Socket;
 
 const PEER_CLOSES_WITHIN: Duration = Duration::from_secs(5);
 
@@ -48,7 +47,7 @@ pub struct Connection {
     /// The revision of this node's blocks that the peer was last sent.
     pub blocks_told: u64,
     pub same_machine: bool,
-    socket: Socket,
+    socket: TcpStream,
     tls: rustls::Connection,
     decoder: Decoder,
     /// When we ended our half.
@@ -84,7 +83,7 @@ impl Connection {
             hello,
             blocks_told: 0,
             same_machine: socket.local_addr()?.ip() == socket.peer_addr()?.ip(),
-            socket: Socket::new(socket),
+            socket,
             tls,
             decoder: Decoder::default(),
             closed: None,
@@ -181,7 +180,7 @@ impl Connection {
 }
 
 /// The socket as the blocking writer that rustls expects.
-struct Writer<'a, 'b>(&'a mut Socket, &'a mut Context<'b>);
+struct Writer<'a, 'b>(&'a mut TcpStream, &'a mut Context<'b>);
 
 impl Write for Writer<'_, '_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {

@@ -71,7 +71,7 @@ impl Crashes {
             process: std::process::id(),
             notes: file,
             to_node,
-            restart: Restart::prepare()?,
+            restart: Restart::prepare(),
             pulses: 0.into(),
             is_told_to_stop: Arc::default(),
         };

@@ -9,33 +9,25 @@ use std::mem::MaybeUninit;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::PathBuf;
 use std::sync::atomic::AtomicPtr;
-use std::{env, fs, io, ptr};
-
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use std::{env, fs, ptr};
 
 /// All that a restart needs, made ready while memory can still be allocated.
 pub struct Restart {
     arguments: Vec<AtomicPtr<c_char>>,
     environment: Vec<AtomicPtr<c_char>>,
-    cores: CpuSet,
 }
 
 impl Restart {
-    pub fn prepare() -> io::Result<Self> {
+    pub fn prepare() -> Self {
         restore_name();
         let variables = env::vars_os().map(|(name, value)| [name, value].join("=".as_ref()));
-        Ok(Self {
-            arguments: c_strings(env::args_os()),
-            environment: c_strings(variables),
-            cores: sched_getaffinity(None)?,
-        })
+        Self { arguments: c_strings(env::args_os()), environment: c_strings(variables) }
     }
 
     /// Returns only if the kernel refuses. A signal handler may call this.
     pub fn now(&self) {
-        // The new program inherits these from this thread, which may keep to one core and block the
-        // signal that it is handling.
-        let _ = sched_setaffinity(None, &self.cores);
+        // The new program inherits the mask of this thread, which may block the signal that it is
+        // handling.
         let mut no_signals = MaybeUninit::uninit();
         let (arguments, environment) = (self.arguments.as_ptr(), self.environment.as_ptr());
         // SAFETY: the set is filled in before it is read. Both lists hold C strings that are never

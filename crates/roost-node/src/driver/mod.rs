@@ -1,17 +1,13 @@
 //! The event loop: feeds the core in batches and acts on what it decides.
 //!
 //! The driver is the runtime's main future, which tokio polls ahead of its tasks and again after
-//! every few of them. Links belong to the driver or to a thread of their own, and clients to tasks,
-//! here or on a worker. So no number of clients can keep a heartbeat waiting.
+//! every few of them. Links belong to the driver, and clients to tasks, which have threads of their
+//! own unless the node has one core. So no number of clients can keep a heartbeat waiting.
 
-mod affinity;
-mod cores;
 mod hold_ups;
-mod link_thread;
+mod load;
 mod rest;
-mod scaling;
 mod threads;
-mod usage;
 
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -26,12 +22,12 @@ use roost_core::turn::Turn;
 use crate::clock::{self, Alarm, SettingFile};
 use crate::disk::Disks;
 use crate::inbox::Event;
+use crate::link::Links;
 use crate::turns::Ran;
 use crate::workers::{Answers, Asker};
 use crate::{Handle, effects};
-use cores::Cores;
 use hold_ups::HoldUps;
-use link_thread::{Command, LinkThread};
+use load::LoadMeter;
 use rest::Rest;
 pub use threads::drive;
 
@@ -44,11 +40,11 @@ const MAX_TURNS: Duration = Duration::from_millis(20);
 
 pub struct Driver {
     node: Handle,
-    links: LinkThread,
+    links: Links,
     disks: Disks,
     clock_file: SettingFile,
     alarm: Alarm,
-    cores: Cores,
+    load: LoadMeter,
     hold_ups: HoldUps,
     clients: HashMap<ClientId, Asker>,
     answers: Answers,
@@ -76,12 +72,12 @@ enum Pause {
 impl Driver {
     pub fn new(node: Handle, disks: Disks, clock_file: SettingFile) -> anyhow::Result<Self> {
         Ok(Self {
-            links: LinkThread::new(node.clone()),
+            links: Links::new(node.clone()),
             node,
             disks,
             clock_file,
             alarm: Alarm::new()?,
-            cores: Cores::default(),
+            load: LoadMeter::default(),
             hold_ups: HoldUps::default(),
             clients: HashMap::default(),
             answers: Answers::default(),
@@ -117,10 +113,10 @@ impl Driver {
             self.end_round(&mut core, began);
             self.inputs.extend(self.hold_ups.end_round(due).map(Input::HeldUp));
         }
-        self.fit_threads();
+        let load = self.load.review(clock::instant(), &self.node.shared().metrics);
+        self.inputs.extend(load.map(Input::Load));
         let (links_due, now) = (self.links.transmit(), clock::instant());
-        // Once other threads have the sockets, a rest delays writes and saves the node nothing.
-        if now < self.cadence.rests_until() && !self.links.is_in_use() {
+        if now < self.cadence.rests_until() {
             self.rest = Rest::Due { until: self.cadence.rests_until(), since: now };
             cx.waker().wake_by_ref();
         } else if self.node.shared().inbox.poll_events(cx).is_ready() || self.links.has_news() {
@@ -130,16 +126,6 @@ impl Driver {
             self.alarm.wake_by(cx, self.core_due.min(links_due));
         }
         Poll::Pending
-    }
-
-    fn fit_threads(&mut self) {
-        let Some(load) = self.cores.review(clock::instant(), &self.node) else { return };
-        self.inputs.push(Input::Load(load));
-        if !self.node.shared().workers.leave_links_a_core() {
-            self.links.take_back(&mut self.inputs);
-        } else if let Err(why) = self.links.hand_over() {
-            tracing::debug!(%why, "cannot start a thread for the links");
-        }
     }
 
     /// Returns whether the core has work. Often only a link has.
@@ -174,17 +160,16 @@ impl Driver {
                 core.handle(now, Input::Request(ClientId(self.next_client), request));
             }
             Event::Turn(turn) => core.finish_turn(now, turn),
-            Event::Accepted(connection) => self.links.command(Command::Accepted(connection)),
-            Event::Dialled(peer, outcome) => self.links.command(Command::Dialled(peer, outcome)),
-            Event::Faults => self.links.command(Command::Faults),
-            Event::CountLinks(asker) => self.links.command(Command::Count(asker)),
-            Event::Wake => self.links.on_config(),
-            Event::Received | Event::Stop => {}
+            Event::Accepted(connection) => self.links.on_connected(*connection),
+            Event::Dialled(peer, outcome) => self.links.on_dialled(peer, outcome),
+            Event::Faults => self.links.on_faults(),
+            Event::CountLinks(asker) => drop(asker.send(self.links.count_open())),
+            Event::Wake | Event::Stop => {}
         }
     }
 
     fn end_round(&mut self, core: &mut Node, began: Instant) {
-        self.cores.count_round(self.next_client + core.context().counters.turns);
+        self.load.count_round(self.next_client + core.context().counters.turns);
         let now = clock::now();
         let commit_rtt = || commit_rtt(&core.context().map, self.node.me());
         let has_request = std::mem::take(&mut self.has_request);
@@ -203,9 +188,7 @@ impl Driver {
         self.node.shared().clients.time.follow(&core.context().clock);
         for output in self.outputs.drain(..) {
             match output {
-                Output::Send(peer, message) => {
-                    self.links.command(Command::Send(now.instant, peer, message))
-                }
+                Output::Send(peer, message) => self.links.send(now.instant, peer, &message),
                 Output::Disk(task) => self.disks.submit(task),
                 Output::Respond(client, response) => {
                     if let Some(asker) = self.clients.remove(&client) {

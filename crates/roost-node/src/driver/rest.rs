@@ -11,8 +11,8 @@ use std::time::Duration;
 use roost_core::time::Instant;
 use rustix::thread::set_current_timer_slack;
 
-use super::link_thread::LinkThread;
 use crate::clock;
+use crate::link::Links;
 
 /// A pass of the runtime that is quicker has run next to nothing, so no backlog is behind it.
 const IDLE_PASS: Duration = Duration::from_micros(20);
@@ -35,7 +35,7 @@ pub fn sleep_precisely() {
 impl Rest {
     /// Returns false once the next round may begin. Until then, the runtime must have a pass between
     /// two calls. Links go on sending what they hold back for the emulator.
-    pub fn goes_on(&mut self, links: &mut LinkThread) -> bool {
+    pub fn goes_on(&mut self, links: &mut Links) -> bool {
         let (until, since) = match std::mem::take(self) {
             Self::None => return false,
             Self::Over => return true,
@@ -56,7 +56,7 @@ impl Rest {
     }
 }
 
-fn sleep(until: Instant, links: &mut LinkThread) {
+fn sleep(until: Instant, links: &mut Links) {
     loop {
         let (links_due, now) = (links.transmit(), clock::instant());
         if until <= now {

@@ -15,6 +15,7 @@ pub use crate::clients::call_log::Ended;
 use crate::clients::call_log::Traced;
 use crate::clients::{Clients, Place, Problem};
 use crate::counters::Kind;
+use crate::workers::this_thread;
 use crate::{Handle, clock};
 
 /// An object whose class exists.
@@ -174,7 +175,7 @@ pub fn send(
     refuse_if_blocked(node, &request)?;
     let started = clock::instant();
     let Clients { calls, admission, .. } = &shared.clients;
-    let beside_it = |sample| shared.workers.spawn(from.map_or(0, Place::number), sample);
+    let beside_it = |sample| shared.workers.spawn_on(this_thread().unwrap_or(0), sample);
     // A large call is late through its own upload, and reading it was most of its cost, so it is
     // not shed.
     let is_late =

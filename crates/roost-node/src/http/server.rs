@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -23,7 +24,6 @@ use super::intake::Intake;
 use super::routes;
 use crate::clients::connections::TAKES_SOMETHING_WITHIN;
 use crate::clients::{Clients, Place};
-use crate::workers::Socket;
 use crate::{Handle, clock, net};
 
 pub const MAX_HEAD_BYTES: usize = 64 << 10;
@@ -49,12 +49,9 @@ pub async fn serve(node: &Handle, listener: TcpListener, stop: impl Future<Outpu
         tokio::select! {
             socket = net::accept(&listener) => {
                 if let Some(place) = clients.connections.admit() {
-                    let number = place.number();
                     let client = Client { node: node.clone(), place, stopping: graceful.watcher() };
                     // A connection that breaks this early is just dropped.
-                    if let Ok(socket) = prepare(socket, &client) {
-                        node.shared().workers.spawn(number, client.serve(socket).boxed());
-                    }
+                    let _ = client.start(socket);
                 }
             }
             _ = sweeps.tick() => clients.connections.close_expired(clock::instant()),
@@ -89,13 +86,13 @@ fn note_awake(clients: &Clients, listener: &TcpListener, last: Now) -> Now {
     now
 }
 
-fn prepare(socket: TcpStream, client: &Client) -> std::io::Result<Intake<Socket>> {
+fn prepare(socket: TcpStream, client: &Client) -> std::io::Result<Intake<TcpStream>> {
     socket.set_nodelay(true)?;
     client.place.set_address(socket.peer_addr()?.ip());
     // The kernel drops a client that leaves its socket unread.
     set_tcp_user_timeout(&socket, TAKES_SOMETHING_WITHIN.as_millis() as u32)?;
     let memory = client.node.shared().clients.read_ahead.clone();
-    Ok(Intake::new(Socket::new(socket), client.place.clone(), memory))
+    Ok(Intake::new(socket, client.place.clone(), memory))
 }
 
 fn protocols(streams: Streams) -> auto::Builder<Streams> {
@@ -120,7 +117,7 @@ struct Streams(Handle, Place);
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Streams {
     fn execute(&self, stream: F) {
         if let Some(held) = self.0.shared().clients.connections.admit_stream(&self.1) {
-            self.0.shared().workers.spawn(self.1.number(), stream.map(|()| drop(held)).boxed());
+            tokio::spawn(stream.map(|()| drop(held)));
         }
     }
 }
@@ -132,7 +129,20 @@ struct Client {
 }
 
 impl Client {
-    async fn serve(self, socket: Intake<Socket>) {
+    /// Moves the connection to the thread that will serve it.
+    fn start(self, socket: TcpStream) -> std::io::Result<()> {
+        let (threads, socket) = (Arc::clone(&self.node.shared().workers), socket.into_std()?);
+        let (thread, share) = threads.choose();
+        self.place.keep(share);
+        threads.spawn_on(thread, async move {
+            if let Ok(socket) = TcpStream::from_std(socket).and_then(|it| prepare(it, &self)) {
+                self.serve(socket).await;
+            }
+        });
+        Ok(())
+    }
+
+    async fn serve(self, socket: Intake<TcpStream>) {
         let place = self.place.clone();
         let conversation = async {
             match self.node.folder().tls().https.clone() {
@@ -145,7 +155,11 @@ impl Client {
         tokio::select! { biased; _ = conversation => {}, () = place.lost() => {} }
     }
 
-    async fn speak_securely(self, tls: TlsAcceptor, socket: Intake<Socket>) -> std::io::Result<()> {
+    async fn speak_securely(
+        self,
+        tls: TlsAcceptor,
+        socket: Intake<TcpStream>,
+    ) -> std::io::Result<()> {
         self.speak(tls.accept(socket).await?).await;
         Ok(())
     }

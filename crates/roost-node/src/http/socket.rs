@@ -88,7 +88,7 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
             socket = socket_over(socket.into_inner().renewed()).await;
         }
     };
-    exchange.node.shared().workers.spawn(exchange.place.number(), conversation.map(drop).boxed());
+    tokio::spawn(conversation);
     Ok(accepted)
 }
 

@@ -132,11 +132,6 @@ impl Links {
         inputs.extend(self.down.drain(..).filter(known).map(Input::LinkDown));
     }
 
-    /// Another thread drives them from now on. A socket moves to it when it is next read.
-    pub fn on_new_thread(&mut self) {
-        self.ready.peers.lock().extend(self.links.keys());
-    }
-
     /// Whether [`Self::receive`] has work.
     pub fn has_news(&self) -> bool {
         !self.down.is_empty() || !self.ready.peers.lock().is_empty()

@@ -35,10 +35,8 @@ fn process(page: &mut Page, node: &Handle) {
     page.add("process_cpu_seconds_total", "CPU time of all threads.", cpu);
     let driver = ConstCounter::new(node.shared().metrics.driver_micros.get() as f64 / 1e6);
     page.add("roost_driver_cpu_seconds_total", "CPU time of the core's thread.", driver);
-    let workers = node.shared().workers.in_use();
-    page.gauge("roost_workers", "Other threads that serve clients.", workers);
-    let link_threads = node.shared().metrics.link_threads.get();
-    page.gauge("roost_link_threads", "1 while the links have a thread of their own.", link_threads);
+    let workers = node.shared().workers.count();
+    page.gauge("roost_workers", "Threads that only serve clients.", workers);
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let field = |name: &str| -> Option<u64> {
         let line = status.lines().find_map(|line| line.strip_prefix(name))?;

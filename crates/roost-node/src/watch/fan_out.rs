@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::Waker;
 
-use futures_util::FutureExt;
 use tokio::sync::Mutex;
 
-use crate::workers::{MAX_WORKERS, Workers};
+use crate::config::MAX_CLIENT_THREADS;
+use crate::workers::{ClientThreads, this_thread};
 
 /// Work is counted in the bytes that take as long to send. This is about a fifth of a millisecond.
 const SLICE_BYTES: usize = 128 << 10;
@@ -24,7 +24,7 @@ type Wakers = BTreeMap<(u64, u64), Waker>;
 
 /// The watchers of one watch that wait for news, by the thread that serves them.
 #[derive(Default)]
-pub struct Parked([Wakers; MAX_WORKERS]);
+pub struct Parked([Wakers; MAX_CLIENT_THREADS]);
 
 /// Where one watcher is, if it is parked.
 pub struct Seat {
@@ -33,19 +33,15 @@ pub struct Seat {
 }
 
 impl Seat {
+    /// Called on the thread that serves the connection.
     pub fn new(connection: u64, watcher: u64) -> Self {
-        Self { thread: 0, key: (connection, watcher) }
+        Self { thread: this_thread().unwrap_or(0), key: (connection, watcher) }
     }
 }
 
 impl Parked {
-    pub fn insert(&mut self, workers: &Workers, seat: &mut Seat, waker: &Waker) {
-        let thread = workers.worker_for(seat.key.0).unwrap_or(0);
-        if thread != seat.thread {
-            self.remove(seat);
-            seat.thread = thread;
-        }
-        self.0[thread].insert(seat.key, waker.clone());
+    pub fn insert(&mut self, seat: &Seat, waker: &Waker) {
+        self.0[seat.thread].insert(seat.key, waker.clone());
     }
 
     pub fn remove(&mut self, seat: &Seat) {
@@ -55,15 +51,15 @@ impl Parked {
 
 /// For each thread, how much of its present slice is used.
 #[derive(Default)]
-pub struct FanOut([Arc<Mutex<usize>>; MAX_WORKERS]);
+pub struct FanOut([Arc<Mutex<usize>>; MAX_CLIENT_THREADS]);
 
 impl FanOut {
     /// Takes the same time however many are parked. Each is about to send `update_bytes`.
-    pub fn wake(&self, workers: &Arc<Workers>, parked: &mut Parked, update_bytes: usize) {
+    pub fn wake(&self, workers: &ClientThreads, parked: &mut Parked, update_bytes: usize) {
         for (thread, wakers) in parked.0.iter_mut().enumerate().filter(|it| !it.1.is_empty()) {
             let slice = Arc::clone(&self.0[thread]);
             let waking = wake_in_slices(slice, std::mem::take(wakers), update_bytes);
-            workers.spawn(thread as u64, waking.boxed());
+            workers.spawn_on(thread, waking);
         }
     }
 }
@@ -103,13 +99,13 @@ mod tests {
 
     #[tokio::test]
     async fn a_large_audience_lets_other_tasks_and_a_small_audience_pass_and_is_woken_whole() {
-        let (workers, fan_out) = (Arc::new(Workers::for_this_machine()), FanOut::default());
+        let (workers, fan_out) = (ClientThreads::start(0).unwrap(), FanOut::default());
         let woken = Arc::new(parking_lot::Mutex::new(Vec::new()));
         for audience in [0..10_000, 10_000..10_001] {
             let mut parked = Parked::default();
             for name in audience {
                 let waker = Arc::new(Named(name, Arc::clone(&woken))).into();
-                parked.insert(&workers, &mut Seat::new(name, name), &waker);
+                parked.insert(&Seat::new(name, name), &waker);
             }
             fan_out.wake(&workers, &mut parked, 100);
         }

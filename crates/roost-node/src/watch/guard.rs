@@ -50,11 +50,12 @@ mod tests {
 
     use super::*;
     use crate::watch::{News, Watcher};
-    use crate::workers::Workers;
+    use crate::workers::ClientThreads;
 
     #[tokio::test]
     async fn watches_are_stalled_for_as_long_as_the_driver_runs_no_round() {
-        let watches = Arc::new(Watches::new(Arc::default(), Arc::new(Workers::for_this_machine())));
+        let watches =
+            Arc::new(Watches::new(Arc::default(), Arc::new(ClientThreads::start(0).unwrap())));
         let object = ObjectKey::new("t", "hall", "h").unwrap();
         let call = Call { method: "counts".to_owned(), args: "{}".into() };
         let mut watcher = Watcher::new(&watches, 0, Watch { object, call, caller: Caller::Itself });

@@ -20,7 +20,6 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use foldhash::HashMap;
-use futures_util::FutureExt;
 use parking_lot::Mutex;
 use roost_core::ids::Version;
 use roost_core::io::{ClientId, Input, Watch};
@@ -31,14 +30,10 @@ use self::memory::{Latest, UpdateMemory};
 pub use self::update::Update;
 use crate::inbox::{Event, Inbox};
 use crate::side_thread;
-use crate::workers::Workers;
+use crate::workers::ClientThreads;
 
 /// Keeps the ids of watches apart from those of requests.
 const WATCH_IDS: u64 = 1 << 63;
-/// With this many watchers one change is milliseconds of work, so clients leave the driver's thread.
-const CROWD: usize = 256;
-/// A worker is asked for ahead of need, since a thread that fills up makes updates late.
-const WATCHERS_PER_WORKER: usize = 4096;
 /// An update that found no room is asked for again after one to two times this.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(3);
 
@@ -52,7 +47,7 @@ pub enum News {
 
 pub struct Watches {
     inbox: Arc<Inbox>,
-    workers: Arc<Workers>,
+    workers: Arc<ClientThreads>,
     state: Mutex<State>,
     fan_out: FanOut,
     memory: UpdateMemory,
@@ -68,8 +63,6 @@ struct State {
     feeds: HashMap<ClientId, (Arc<Feed>, usize)>,
     /// The sum of those numbers.
     watchers: usize,
-    /// Kept for them.
-    workers: usize,
     started: u64,
     /// The thread of `guard` is running.
     is_guarded: bool,
@@ -105,7 +98,7 @@ pub struct Watcher {
 }
 
 impl Watches {
-    pub fn new(inbox: Arc<Inbox>, workers: Arc<Workers>) -> Self {
+    pub fn new(inbox: Arc<Inbox>, workers: Arc<ClientThreads>) -> Self {
         let (state, fan_out, memory, rounds) = Default::default();
         Self { inbox, workers, state, fan_out, memory, rounds }
     }
@@ -122,7 +115,7 @@ impl Watches {
             status.latest = self.memory.replace(status.latest.take(), update);
             let lacked_room = std::mem::replace(&mut status.lacks_room, status.latest.is_none());
             if status.lacks_room && !lacked_room {
-                self.workers.spawn(0, Arc::clone(&feed).ask_until_room().boxed());
+                self.workers.spawn_on(0, Arc::clone(&feed).ask_until_room());
             }
         });
     }
@@ -143,16 +136,6 @@ impl Watches {
 
     fn feed(&self, id: ClientId) -> Option<Arc<Feed>> {
         self.state.lock().feeds.get(&id).map(|(feed, _)| Arc::clone(feed))
-    }
-}
-
-impl State {
-    /// A worker goes only once half of its watchers have, since connections move with each change.
-    fn keep_workers(&mut self, workers: &Workers) {
-        let needed =
-            |count: usize| if count < CROWD { 0 } else { count.div_ceil(WATCHERS_PER_WORKER) };
-        self.workers = self.workers.clamp(needed(self.watchers), needed(2 * self.watchers));
-        workers.keep_at_least(self.workers);
     }
 }
 
@@ -212,7 +195,6 @@ impl Watcher {
         *watchers += 1;
         state.watchers += 1;
         let feed = Arc::clone(feed);
-        state.keep_workers(&watches.workers);
         Self {
             feed,
             seat: Seat::new(connection, state.started),
@@ -267,7 +249,7 @@ impl Watcher {
             }
             Some(_) if self.is_stalled && !status.is_stalled() => Poll::Ready(News::Current),
             _ => {
-                status.parked.insert(&self.feed.watches.workers, &mut self.seat, cx.waker());
+                status.parked.insert(&self.seat, cx.waker());
                 Poll::Pending
             }
         }
@@ -288,6 +270,5 @@ impl Drop for Watcher {
             watches.memory.release(status.lock().latest.take());
             watches.tell_core(Input::Unwatch(*id));
         }
-        state.keep_workers(&watches.workers);
     }
 }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use roost_core::cluster::{ClusterMap, Topology, TopologySite};
 use roost_core::ids::NodeId;
 use roost_node::config::{
-    Addresses, Authority, CONFIG_FILE, ClusterConfig, Mode, NodeFolder, Settings,
+    Addresses, Authority, CONFIG_FILE, ClusterConfig, Mode, NodeFolder, Settings, Threads,
 };
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -49,7 +49,11 @@ impl Cluster {
         let address = |port: usize| ports[port].local_addr().unwrap();
         let nodes = map.nodes.iter().enumerate();
         let settings: Vec<_> = nodes
-            .map(|(n, node)| Settings::new(&node.name, address(2 * n), address(2 * n + 1)))
+            .map(|(n, node)| Settings {
+                // Every test then meets nodes with several client threads, with one and with none.
+                threads: Threads { client: Some([2, 0, 1][n % 3]), ..Threads::default() },
+                ..Settings::new(&node.name, address(2 * n), address(2 * n + 1))
+            })
             .collect();
         let scheme = if mode.is_open() { "http" } else { "https" };
         let addresses = settings.iter().map(|node| Addresses {

@@ -1,44 +1,39 @@
-//! A node whose clients and links change threads while it serves.
-
-use std::cell::Cell;
-use std::thread::available_parallelism;
+//! Nodes with several client threads, and with none.
 
 use futures_util::future::join_all;
 use roost_node::config::Mode;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::client::Client;
 use crate::cluster::{Cluster, eventually};
 use crate::streams::{Events, Socket};
 
-/// So many watchers get a worker on any machine, however little they do.
-const CROWD: u64 = 300;
+const CONNECTIONS: usize = 6;
 const IN_FLIGHT: u64 = 20;
+const ROUNDS: u64 = 10;
 
-async fn until_threads(node: &Client, is_crowded: bool) {
-    let cores = available_parallelism().unwrap().get();
-    let expected = [cores >= 2, cores >= 4].map(|has_core| is_crowded && has_core);
-    eventually("the threads fit the crowd", async || {
-        let counts = [node.metric("roost_workers").await, node.metric("roost_link_threads").await];
-        counts.map(|count| count > 0.0) == expected
-    })
-    .await;
+/// The first node has three client threads, and the second none.
+async fn launch() -> Cluster {
+    let mut cluster = Cluster::plan(Mode::Dev, 2.0);
+    cluster.settings[0].threads.client = Some(3);
+    cluster.settings[1].threads.client = Some(0);
+    cluster.launch().await
 }
 
 #[tokio::test]
-async fn calls_watches_and_links_carry_on_while_threads_come_and_go() {
-    let cluster = Cluster::plan(Mode::Dev, 2.0).launch().await;
-    let (owner, gateway) = (cluster.client(0), cluster.client(1));
-    owner.add("c@a", 0).await;
-    let mut writer = Socket::open(&gateway, "").await;
-    let mut watcher = Events::open(&gateway.over_http2(), "c@a/total").await;
-    let links_down = || (0..2).map(|node| cluster.log(node).matches("a link is down").count());
-    let down_before: usize = links_down().sum();
+async fn calls_on_every_thread_apply_once_and_watchers_on_every_thread_see_them() {
+    let cluster = launch().await;
+    let nodes = [cluster.client(0), cluster.client(1)];
+    nodes[0].add("c@a", 0).await;
+    assert_eq!(join_all(nodes.iter().map(|it| it.metric("roost_workers"))).await, [3.0, 0.0]);
+    let each_connection = || nodes.iter().cycle().take(CONNECTIONS);
+    let watch = async |node: &Client| Events::open(&node.over_http2(), "c@a/total").await;
+    let watchers = join_all(each_connection().map(watch)).await;
+    let writers = join_all(each_connection().map(|node| Socket::open(node, ""))).await;
 
-    let is_done = Cell::new(false);
-    let write = async {
+    let write = async |mut writer: Socket| {
         let mut totals = Vec::new();
-        while !is_done.get() {
+        for _ in 0..ROUNDS {
             for id in 0..IN_FLIGHT {
                 writer.send(id, "call", "add", json!({ "amount": 1 })).await;
             }
@@ -48,39 +43,20 @@ async fn calls_watches_and_links_carry_on_while_threads_come_and_go() {
         }
         totals
     };
-    let come_and_go = async {
-        for node in [&owner, &gateway, &owner, &gateway] {
-            let mut crowd = Socket::open(node, "").await;
-            for id in 0..CROWD {
-                crowd.send(id, "watch", "note", Value::Null).await;
-            }
-            until_threads(node, true).await;
-            node.add("other@a", 1).await;
-            drop(crowd);
-            until_threads(node, false).await;
-        }
-        is_done.set(true);
-    };
-    let (mut totals, ()) = tokio::join!(write, come_and_go);
+    let mut totals = join_all(writers.into_iter().map(write)).await.concat();
 
     totals.sort_unstable();
     assert!(totals.iter().copied().eq(1..=totals.len() as u64), "a write was lost or repeated");
-    while watcher.next().await.unwrap()["result"] != totals.len() {}
-    assert_eq!(owner.add("other@a", 0).await, 4);
-    assert_eq!(links_down().sum::<usize>(), down_before);
+    for mut watcher in watchers {
+        while watcher.next().await.unwrap()["result"] != totals.len() {}
+    }
 }
 
-/// With under four cores there is no helper, and the same must hold.
 #[tokio::test]
 async fn a_handler_that_hangs_on_the_helper_holds_up_no_other_cold_object() {
-    let cluster = Cluster::plan(Mode::Dev, 2.0).launch().await;
+    let cluster = launch().await;
     let owner = cluster.client(0);
     owner.add("c@a", 0).await;
-    let mut crowd = Socket::open(&owner, "").await;
-    for id in 0..CROWD {
-        crowd.send(id, "watch", "note", Value::Null).await;
-    }
-    until_threads(&owner, true).await;
 
     let hang = async { owner.call("hung@a/stall", r#"{"millis":3600000}"#).await.status };
     let bystanders = async {
@@ -96,14 +72,9 @@ async fn a_handler_that_hangs_on_the_helper_holds_up_no_other_cold_object() {
 /// An object's first write goes to the helper if it comes alone, and the others arrive meanwhile.
 #[tokio::test]
 async fn writes_that_race_a_turn_on_the_helper_each_apply_once() {
-    let cluster = Cluster::plan(Mode::Dev, 2.0).launch().await;
+    let cluster = launch().await;
     let owner = cluster.client(0);
     owner.add("c@a", 0).await;
-    let mut crowd = Socket::open(&owner, "").await;
-    for id in 0..CROWD {
-        crowd.send(id, "watch", "note", Value::Null).await;
-    }
-    until_threads(&owner, true).await;
 
     for number in 0..100 {
         let id = format!("cold{number}@a");

@@ -1,0 +1,61 @@
+//! How many threads of each kind a node runs. The counts are fixed when it starts.
+
+use std::num::NonZero;
+use std::thread::available_parallelism;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+/// More than this would only wait for the core.
+pub const MAX_CLIENT_THREADS: usize = 8;
+
+/// `[threads]` in `node.toml`. A count that is not given follows from the cores.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Threads {
+    /// For a node that shares its machine. Otherwise it counts all that the process may use.
+    pub cores: Option<NonZero<usize>>,
+    pub client: Option<usize>,
+}
+
+impl Threads {
+    /// Those that serve clients' connections. With none, the driver's thread does.
+    pub fn client(&self) -> usize {
+        self.client.unwrap_or(match self.cores() {
+            1 => 0,
+            cores => (cores.saturating_mul(3) / 8).clamp(1, MAX_CLIENT_THREADS),
+        })
+    }
+
+    /// The standard library heeds both the affinity mask and a container's quota.
+    fn cores(&self) -> usize {
+        self.cores.or_else(|| available_parallelism().ok()).map_or(1, NonZero::get)
+    }
+
+    pub(super) fn check(&self) -> Result<()> {
+        let client = self.client();
+        ensure!(
+            client <= MAX_CLIENT_THREADS,
+            "threads.client is {client}, but a node has {MAX_CLIENT_THREADS} at most"
+        );
+        Ok(())
+    }
+
+    pub(super) fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn client_threads_follow_from_the_cores_unless_their_number_is_given() {
+        let on = |cores, client| Threads { cores: NonZero::new(cores), client };
+        let counts = [1, 2, 4, 8, 16, 256].map(|cores| on(cores, None).client());
+        assert_eq!(counts, [0, 1, 1, 3, 6, MAX_CLIENT_THREADS]);
+        assert_eq!([on(1, Some(2)).client(), on(8, Some(0)).client()], [2, 0]);
+        assert!(on(8, Some(MAX_CLIENT_THREADS + 1)).check().is_err());
+    }
+}
