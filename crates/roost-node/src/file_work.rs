@@ -8,9 +8,6 @@ use crate::Handle;
 /// Callers take turns in order, so a disk that hangs keeps one thread and no more.
 static TURN: Mutex<()> = Mutex::const_new(());
 
-/// For each runtime's files and exports. They start as needed. Lookups can hang, so they have their own.
-pub const THREADS: usize = 16;
-
 impl Handle {
     /// Runs `work`, which may read, write and sync files, on a thread that serves nobody.
     pub(crate) async fn with_files<T: Send + 'static>(

@@ -21,7 +21,7 @@ use crate::disk::{self, Claim, Disks};
 use crate::driver::Driver;
 use crate::inbox::{Event, Inbox};
 use crate::random::random;
-use crate::{Barred, Handle, admin, clock, driver, file_work, http, link, net, renewal, startup};
+use crate::{Barred, Handle, admin, clock, driver, http, link, net, renewal, side_thread, startup};
 
 /// How many client tasks run between two polls of the driver, at most.
 const TASKS_PER_ROUND: u32 = 256;
@@ -38,7 +38,7 @@ pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .event_interval(TASKS_PER_ROUND)
-        .max_blocking_threads(file_work::THREADS)
+        .max_blocking_threads(side_thread::BLOCKING_THREADS)
         .build()?;
     let build = Arc::new(Build::open(&folder, &app)?);
     let blocks = Blocks::load(&folder, &build.name);

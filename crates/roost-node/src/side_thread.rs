@@ -9,6 +9,9 @@ use tokio::runtime::{Builder, Handle};
 /// The exit code after a panic in the core: `EX_SOFTWARE`.
 const PANICKED: i32 = 70;
 
+/// For each runtime's files and exports. They start as needed. Lookups have their own, since they can hang.
+pub const BLOCKING_THREADS: usize = 16;
+
 /// Starts a thread that runs tasks for as long as the process lasts.
 pub fn start(name: &str, builder: &mut Builder) -> io::Result<Handle> {
     let runtime = builder.build()?;

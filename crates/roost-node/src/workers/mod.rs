@@ -15,7 +15,7 @@ use tokio::runtime;
 
 pub use self::answers::{Answers, Asker};
 use crate::clients::{Budget, Share};
-use crate::{file_work, side_thread};
+use crate::side_thread::{self, BLOCKING_THREADS};
 
 thread_local! {
     static THIS_THREAD: Cell<Option<usize>> = const { Cell::new(None) };
@@ -80,7 +80,7 @@ impl ClientThreads {
 fn start_thread(thread: usize) -> io::Result<runtime::Handle> {
     let mut builder = runtime::Builder::new_current_thread();
     // Answers are woken from the driver's thread, and must not wait behind new requests.
-    builder.enable_all().global_queue_interval(2).max_blocking_threads(file_work::THREADS);
+    builder.enable_all().global_queue_interval(2).max_blocking_threads(BLOCKING_THREADS);
     let runtime = side_thread::start("client", &mut builder)?;
     // The first task that it runs.
     runtime.spawn(async move { THIS_THREAD.set(Some(thread)) });
