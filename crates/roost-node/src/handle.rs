@@ -16,7 +16,8 @@ use tokio::sync::oneshot;
 
 use crate::blocks::Blocks;
 use crate::build::Build;
-use crate::clients::Clients;
+use crate::client::Clients;
+use crate::client::threads::{self, Asker, ClientThreads};
 use crate::config::NodeFolder;
 use crate::counters::Metrics;
 use crate::faults::FaultsInForce;
@@ -24,7 +25,6 @@ use crate::inbox::{Event, Inbox};
 use crate::tenant::Tenant;
 use crate::turns::Turns;
 use crate::watch::Watches;
-use crate::workers::{self, Asker, ClientThreads};
 
 /// Cheap to clone, and usable from any thread.
 #[derive(Clone)]
@@ -45,7 +45,7 @@ pub(crate) struct Shared {
     pub clients: Clients,
     /// The numbers that runs of `roost drain` drew for themselves.
     pub drains: Mutex<BTreeSet<u64>>,
-    pub workers: Arc<ClientThreads>,
+    pub client_threads: Arc<ClientThreads>,
     pub tenant: Tenant,
     pub metrics: Metrics,
     pub started: Timestamp,
@@ -62,14 +62,14 @@ impl Handle {
         faults: FaultsInForce,
     ) -> std::io::Result<Self> {
         let is_open = folder.config().mode.is_open();
-        let workers = Arc::new(ClientThreads::start(folder.settings.threads.client())?);
+        let client_threads = Arc::new(ClientThreads::start(folder.settings.threads.client())?);
         let clients = Clients::new(&folder);
         clients.time.follow(&core.context().clock);
         Ok(Self(Arc::new(Shared {
             clients,
             drains: Default::default(),
-            watches: Arc::new(Watches::new(Arc::clone(&inbox), Arc::clone(&workers))),
-            workers,
+            watches: Arc::new(Watches::new(Arc::clone(&inbox), Arc::clone(&client_threads))),
+            client_threads,
             folder,
             app,
             build,
@@ -120,7 +120,7 @@ impl Handle {
     /// on its way whether or not its response is awaited.
     pub fn request(&self, request: Request) -> impl Future<Output = Response> + Unpin + use<> {
         let (client, response) = Asker::on_this_thread();
-        if workers::this_thread().is_some() {
+        if threads::this_thread().is_some() {
             self.0.inbox.wait_for_room();
         }
         self.0.inbox.push(Event::Request(request, client));

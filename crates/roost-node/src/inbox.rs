@@ -9,8 +9,8 @@ use roost_core::request::Request;
 use roost_core::turn::FinishedTurn;
 use tokio::sync::oneshot;
 
+use crate::client::threads::Asker;
 use crate::connection::Connection;
-use crate::workers::Asker;
 
 pub enum Event {
     Input(Input),

@@ -9,7 +9,7 @@ pub mod admin;
 mod aside;
 pub mod blocks;
 mod build;
-mod clients;
+mod client;
 mod clock;
 mod conduct;
 pub mod config;
@@ -40,7 +40,6 @@ mod stopwatch;
 mod tenant;
 mod turns;
 mod watch;
-mod workers;
 
 pub use build::describe_build;
 pub use connection::WireVersions;

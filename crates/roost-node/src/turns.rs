@@ -123,7 +123,7 @@ impl Turns {
             return Ran::Aside;
         }
         self.wake_watchdog(&mut state);
-        let is_full = node.shared().workers.count() > 2;
+        let is_full = node.shared().client_threads.count() > 2;
         if is_full && turn.is_cold() && state.cold.len() < MAX_COLD && state.start_helper(node) {
             state.cold.push_back((method, turn));
             return Ran::Aside;

@@ -23,7 +23,7 @@ use super::cuts::Packed;
 use super::ledger::SYSTEM_TENANT;
 use super::own_request;
 use crate::Handle;
-use crate::clients::{Problem, Response, json};
+use crate::client::{Problem, Response, json};
 
 /// Enough to hide an ocean's round trip, and few enough to leave the node to its clients.
 const OBJECTS_AT_ONCE: usize = 128;

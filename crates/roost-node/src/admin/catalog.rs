@@ -11,7 +11,7 @@ use roost_core::storage::ShardView;
 use serde::{Deserialize, Serialize};
 
 use super::ledger::SYSTEM_TENANT;
-use crate::clients::Problem;
+use crate::client::Problem;
 use crate::{Handle, clock};
 
 /// The node does nothing else while it reads a page.

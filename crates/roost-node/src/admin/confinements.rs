@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::catalog::{Name, current_view};
 use crate::Handle;
-use crate::clients::Problem;
+use crate::client::Problem;
 
 /// Confined objects have no index, so a search reads every object. This many take a moment.
 const SEARCHED_AT_ONCE: usize = 10_000;

@@ -14,7 +14,7 @@ use roost_core::time::Timestamp;
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::clients::Problem;
+use crate::client::Problem;
 use crate::{Handle, clock};
 
 /// Longer than a commit takes anywhere.
@@ -80,7 +80,7 @@ pub(super) async fn order(
 pub(super) async fn read(
     node: &Handle,
     Reading { shard, epoch, query }: Reading,
-) -> Result<crate::clients::Response, Problem> {
+) -> Result<crate::client::Response, Problem> {
     let cut = node.with_node(|core| core.shards().storage().pinned(shard, &epoch.pin()));
     let cut = cut.ok_or_else(|| Problem::new(404, "no_cut", "this node does not keep that cut"))?;
     let _turn = READING.lock().await;
@@ -92,7 +92,7 @@ pub(super) async fn read(
     let answer = tokio::task::spawn_blocking(move || {
         let began = clock::instant();
         let answer = query.0.answer(&cut);
-        let answer = crate::clients::json(&Packed(answer));
+        let answer = crate::client::json(&Packed(answer));
         let took = (clock::instant() - began).min(LONGEST_CHARGE);
         node.with_node(|core| core.scheduler().charge(Job::Backups, began, took));
         answer

@@ -8,7 +8,7 @@ use serde_json::Value;
 use super::catalog::Name;
 use super::own_request;
 use crate::Handle;
-use crate::clients::Problem;
+use crate::client::Problem;
 
 #[derive(Serialize, Deserialize)]
 pub struct Query {

@@ -16,7 +16,7 @@ use roost_core::time::{Instant, Timestamp};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-use crate::clients::Problem;
+use crate::client::Problem;
 use crate::config::files;
 use crate::{Handle, clock};
 

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use crate::Handle;
-use crate::clients::Problem;
+use crate::client::Problem;
 use crate::config::{ClusterConfig, ConfigChange, Layout};
 
 /// No tenant's name starts with an underscore.

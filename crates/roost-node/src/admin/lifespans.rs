@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use super::ledger::{self, SpanCensus};
 use crate::Handle;
-use crate::clients::Problem;
+use crate::client::Problem;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);

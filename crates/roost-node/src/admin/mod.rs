@@ -38,7 +38,7 @@ pub use self::fences::{FenceOrder, FencePlan};
 pub use self::ledger::INVITATION_LIFE;
 pub use self::report::NodeReport;
 use crate::Handle;
-use crate::clients::{Methods, Problem, Response, json, parse};
+use crate::client::{Methods, Problem, Response, json, parse};
 use crate::config::{ClusterConfig, ConfigChange, check_new_key};
 
 const ADDRESSEE: &str = "node=";

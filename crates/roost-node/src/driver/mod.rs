@@ -19,12 +19,12 @@ use roost_core::io::{ClientId, Input, Output};
 use roost_core::time::{Instant, Now};
 use roost_core::turn::Turn;
 
+use crate::client::threads::{Answers, Asker};
 use crate::clock::{self, Alarm, SettingFile};
 use crate::disk::Disks;
 use crate::inbox::Event;
 use crate::link::Links;
 use crate::turns::Ran;
-use crate::workers::{Answers, Asker};
 use crate::{Handle, effects};
 use hold_ups::HoldUps;
 use load::LoadMeter;
@@ -201,7 +201,7 @@ impl Driver {
             }
         }
         self.node.shared().watches.on_round();
-        self.answers.deliver(&self.node.shared().workers);
+        self.answers.deliver(&self.node.shared().client_threads);
         self.node.shared().metrics.fsyncs.set(self.disks.fsyncs());
     }
 }

@@ -9,8 +9,8 @@ use http::request::Parts;
 use roost_sdk::runtime::Caller;
 
 use super::health;
-use crate::clients::Problem;
-use crate::clients::token::{Grant, Identity};
+use crate::client::Problem;
+use crate::client::token::{Grant, Identity};
 use crate::{Handle, clock};
 
 /// A node that starts meets its peers within some milliseconds, if they are up.

@@ -10,12 +10,12 @@ use roost_sdk::runtime::{Access, Call, Caller, Classes, Failure};
 
 use super::intake::PORTION_BYTES;
 use crate::blocks::{MethodCall, Work};
-use crate::clients::admission::RetryAfter;
-pub use crate::clients::call_log::Ended;
-use crate::clients::call_log::Traced;
-use crate::clients::{Clients, Place, Problem};
+use crate::client::admission::RetryAfter;
+pub use crate::client::call_log::Ended;
+use crate::client::call_log::Traced;
+use crate::client::threads::this_thread;
+use crate::client::{Clients, Place, Problem};
 use crate::counters::Kind;
-use crate::workers::this_thread;
 use crate::{Handle, clock};
 
 /// An object whose class exists.
@@ -175,7 +175,7 @@ pub fn send(
     refuse_if_blocked(node, &request)?;
     let started = clock::instant();
     let Clients { calls, admission, .. } = &shared.clients;
-    let beside_it = |sample| shared.workers.spawn_on(this_thread().unwrap_or(0), sample);
+    let beside_it = |sample| shared.client_threads.spawn_on(this_thread().unwrap_or(0), sample);
     // A large call is late through its own upload, and reading it was most of its cost, so it is
     // not shed.
     let is_late =

@@ -13,7 +13,7 @@ use tokio_tungstenite::tungstenite::protocol::CloseFrame;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 
 use super::socket_meter::Meter;
-use crate::clients::Problem;
+use crate::client::Problem;
 
 const CLOSES_WITHIN: Duration = Duration::from_secs(1);
 

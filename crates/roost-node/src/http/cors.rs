@@ -15,7 +15,7 @@ use http::uri::Authority;
 use http::{HeaderName, HeaderValue, Method, StatusCode};
 
 use crate::Handle;
-use crate::clients::{Problem, Response, response};
+use crate::client::{Problem, Response, response};
 
 /// The request's origin, if it has one and that is allowed.
 pub fn check(node: &Handle, request: &Parts) -> Result<Option<HeaderValue>, Problem> {

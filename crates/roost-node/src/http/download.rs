@@ -9,10 +9,10 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use hyper::body::{Frame, SizeHint};
 
-use crate::clients::budget::attach;
-use crate::clients::connections::Offered;
-use crate::clients::reply::Body;
-use crate::clients::{Place, SMALL_BODY_BYTES};
+use crate::client::budget::attach;
+use crate::client::connections::Offered;
+use crate::client::reply::Body;
+use crate::client::{Place, SMALL_BODY_BYTES};
 
 /// One frame of HTTP/2.
 const PIECE_BYTES: usize = 16 << 10;

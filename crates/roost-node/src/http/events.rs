@@ -24,9 +24,9 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 use super::accept::{self, Wanted};
 use super::routes::Exchange;
 use super::watching::Watching;
-use crate::clients::connections::Offered;
-use crate::clients::token::Grant;
-use crate::clients::{Place, Problem, Response, reply};
+use crate::client::connections::Offered;
+use crate::client::token::Grant;
+use crate::client::{Place, Problem, Response, reply};
 use crate::watch::News;
 use crate::{Handle, clock};
 

@@ -7,7 +7,7 @@ use roost_core::shard::Unhealthy;
 
 use super::call;
 use crate::Handle;
-use crate::clients::Problem;
+use crate::client::Problem;
 
 pub fn check(node: &Handle) -> Result<(), Problem> {
     if !node.shared().build.is_admitted() {

@@ -20,8 +20,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
-use crate::clients::budget::attach;
-use crate::clients::{Budget, Place};
+use crate::client::budget::attach;
+use crate::client::{Budget, Place};
 
 /// About a hundred small calls.
 pub const PORTION_BYTES: usize = 16 << 10;
@@ -146,7 +146,7 @@ mod tests {
     use tokio::io::AsyncReadExt;
 
     use super::*;
-    use crate::clients::Connections;
+    use crate::client::Connections;
 
     fn intake_of(flood: &[u8], memory_bytes: usize) -> Intake<&[u8]> {
         Intake::new(flood, Connections::new(1).admit().unwrap(), Budget::new(memory_bytes))

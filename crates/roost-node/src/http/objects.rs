@@ -18,8 +18,8 @@ use super::routes::Exchange;
 use super::upload::MAX_BODY_BYTES;
 use super::{access, events, stamps, watching};
 use crate::Handle;
-use crate::clients::token::Grant;
-use crate::clients::{Problem, Response, call_log, content, parse, response, write_success};
+use crate::client::token::Grant;
+use crate::client::{Problem, Response, call_log, content, parse, response, write_success};
 
 pub const CALLS: &str = "/v1/objects/";
 pub const PLACEMENTS: &str = "/v1/placement/";

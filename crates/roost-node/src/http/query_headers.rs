@@ -8,7 +8,7 @@ use http::{HeaderName, HeaderValue, Uri};
 use percent_encoding::percent_decode_str;
 
 use super::{objects, stamps};
-use crate::clients::Problem;
+use crate::client::Problem;
 
 fn header_for(parameter: &str) -> Option<&'static HeaderName> {
     match parameter {

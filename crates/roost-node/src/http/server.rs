@@ -22,8 +22,8 @@ use tokio_rustls::TlsAcceptor;
 use super::download::Download;
 use super::intake::Intake;
 use super::routes;
-use crate::clients::connections::TAKES_SOMETHING_WITHIN;
-use crate::clients::{Clients, Place};
+use crate::client::connections::TAKES_SOMETHING_WITHIN;
+use crate::client::{Clients, Place};
 use crate::{Handle, clock, net};
 
 pub const MAX_HEAD_BYTES: usize = 64 << 10;
@@ -131,7 +131,8 @@ struct Client {
 impl Client {
     /// Moves the connection to the thread that will serve it.
     fn start(self, socket: TcpStream) -> std::io::Result<()> {
-        let (threads, socket) = (Arc::clone(&self.node.shared().workers), socket.into_std()?);
+        let (threads, socket) =
+            (Arc::clone(&self.node.shared().client_threads), socket.into_std()?);
         let (thread, share) = threads.choose();
         self.place.keep(share);
         threads.spawn_on(thread, async move {

@@ -39,8 +39,8 @@ use super::socket_meter::Meter;
 use super::upload::MAX_BODY_BYTES;
 use super::watching::{self, Watching};
 use super::{access, events, objects, stamps};
-use crate::clients::token::Grant;
-use crate::clients::{Account, Busy, Place, Problem, Response, parse, response, write_success};
+use crate::client::token::Grant;
+use crate::client::{Account, Busy, Place, Problem, Response, parse, response, write_success};
 use crate::watch::{News, Update};
 use crate::{Handle, clock};
 

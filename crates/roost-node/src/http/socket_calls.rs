@@ -13,7 +13,7 @@ use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 
-use crate::clients::{Budget, Busy, Place, Share};
+use crate::client::{Budget, Busy, Place, Share};
 
 pub struct Calls {
     /// Each gives the frame that answers it.

@@ -14,7 +14,7 @@ use tokio_tungstenite::tungstenite::protocol::frame::coding::OpCode;
 
 use super::server::MAX_HEAD_BYTES;
 use super::upload::ARRIVES_WITHIN;
-use crate::clients::Charge;
+use crate::client::Charge;
 
 /// As much as any connection may hold of a request's head.
 const UNCOUNTED_BYTES: usize = MAX_HEAD_BYTES;

@@ -9,8 +9,8 @@ use roost_core::time::{Era, Timestamp};
 use super::access;
 use super::objects::number;
 use crate::Handle;
-use crate::clients::token::Identity;
-use crate::clients::{Place, Problem, Response, response};
+use crate::client::token::Identity;
+use crate::client::{Place, Problem, Response, response};
 
 static TIME: HeaderName = HeaderName::from_static("roost-time");
 pub static STAMP: HeaderName = HeaderName::from_static("roost-stamp");

@@ -7,8 +7,8 @@ use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use tokio::time::timeout;
 
-use crate::clients::budget::attach;
-use crate::clients::{Account, Problem, SMALL_BODY_BYTES};
+use crate::client::budget::attach;
+use crate::client::{Account, Problem, SMALL_BODY_BYTES};
 
 pub const MAX_BODY_BYTES: usize = 2 << 20;
 pub const ARRIVES_WITHIN: Duration = Duration::from_secs(30);

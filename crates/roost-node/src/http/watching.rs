@@ -10,8 +10,8 @@ use super::access::WatchPermit;
 use super::call::require_unblocked;
 use crate::Handle;
 use crate::blocks::MethodCall;
-use crate::clients::token::Grant;
-use crate::clients::{Place, Problem};
+use crate::client::token::Grant;
+use crate::client::{Place, Problem};
 use crate::watch::{News, Watcher};
 
 const STARTS_WITHIN: Duration = Duration::from_secs(4);

@@ -35,7 +35,7 @@ fn process(page: &mut Page, node: &Handle) {
     page.add("process_cpu_seconds_total", "CPU time of all threads.", cpu);
     let driver = ConstCounter::new(node.shared().metrics.driver_micros.get() as f64 / 1e6);
     page.add("roost_driver_cpu_seconds_total", "CPU time of the core's thread.", driver);
-    let workers = node.shared().workers.count();
+    let workers = node.shared().client_threads.count();
     page.gauge("roost_workers", "Threads that only serve clients.", workers);
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let field = |name: &str| -> Option<u64> {

@@ -10,8 +10,8 @@ use std::task::Waker;
 
 use tokio::sync::Mutex;
 
+use crate::client::threads::{ClientThreads, this_thread};
 use crate::config::MAX_CLIENT_THREADS;
-use crate::workers::{ClientThreads, this_thread};
 
 /// Work is counted in the bytes that take as long to send. This is about a fifth of a millisecond.
 const SLICE_BYTES: usize = 128 << 10;

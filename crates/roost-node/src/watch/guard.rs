@@ -49,8 +49,8 @@ mod tests {
     use tokio::time::timeout;
 
     use super::*;
+    use crate::client::threads::ClientThreads;
     use crate::watch::{News, Watcher};
-    use crate::workers::ClientThreads;
 
     #[tokio::test]
     async fn watches_are_stalled_for_as_long_as_the_driver_runs_no_round() {

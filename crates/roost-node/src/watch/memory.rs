@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 
 use super::Update;
-use crate::clients::{Budget, Share};
+use crate::client::{Budget, Share};
 
 const LIMIT_BYTES: usize = 128 << 20;
 
@@ -78,7 +78,7 @@ mod tests {
     use roost_core::request::Answer;
 
     use super::*;
-    use crate::clients::Connections;
+    use crate::client::Connections;
 
     fn update(result_bytes: usize) -> Update {
         Update::new(Answer { result: Ok(vec![b'1'; result_bytes].into()), version: Version(1) })
@@ -106,7 +106,7 @@ mod tests {
             drop(update.event(&quick));
             unread.extend(slow.get(version).map(|place| update.event(place)));
         }
-        let is_lost = |place: &crate::clients::Place| place.lost().now_or_never().is_some();
+        let is_lost = |place: &crate::client::Place| place.lost().now_or_never().is_some();
         assert!(!is_lost(&quick));
         assert_eq!(slow.each_ref().map(is_lost), [true, true, false, false]);
     }

@@ -28,9 +28,9 @@ use roost_core::request::Answer;
 use self::fan_out::{FanOut, Parked, Seat};
 use self::memory::{Latest, UpdateMemory};
 pub use self::update::Update;
+use crate::client::threads::ClientThreads;
 use crate::inbox::{Event, Inbox};
 use crate::side_thread;
-use crate::workers::ClientThreads;
 
 /// Keeps the ids of watches apart from those of requests.
 const WATCH_IDS: u64 = 1 << 63;

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use roost_core::ids::Version;
 use roost_core::request::Answer;
 
-use crate::clients::{Place, Problem, SMALL_BODY_BYTES, write_success};
+use crate::client::{Place, Problem, SMALL_BODY_BYTES, write_success};
 
 const END_OF_EVENT: &[u8] = b"\n\n";
 

@@ -3,7 +3,7 @@
 use http::HeaderValue;
 use http::header::CONTENT_SECURITY_POLICY;
 
-use crate::clients::{Response, response};
+use crate::client::{Response, response};
 
 /// The page holds an admin token, so it runs no script but its own, and in no other page's frame.
 const POLICY: &str =

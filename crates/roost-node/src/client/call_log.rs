@@ -14,7 +14,7 @@ use roost_core::time::Instant;
 use roost_core::token_bucket::TokenBucket;
 use roost_core::trace::TraceId;
 
-use crate::clients::Problem;
+use crate::client::Problem;
 use crate::clock;
 
 static TRACEPARENT: HeaderName = HeaderName::from_static("traceparent");

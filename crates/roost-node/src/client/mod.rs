@@ -1,5 +1,5 @@
-//! What the servers of calls, watches and admin requests share: replies and refusals, tokens and
-//! rates, and the bounds on connections, calls and memory.
+//! What the servers of calls, watches and admin requests share: their threads, replies and refusals,
+//! tokens and rates, and the bounds on connections, calls and memory.
 
 pub mod admission;
 mod body;
@@ -13,6 +13,7 @@ mod methods;
 mod rate;
 pub mod reply;
 mod signatures;
+pub mod threads;
 mod time;
 pub mod token;
 

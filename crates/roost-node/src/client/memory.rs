@@ -312,7 +312,7 @@ fn no_room() -> Problem {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::clients::token::Grant;
+    use crate::client::token::Grant;
 
     const MIB: usize = 1 << 20;
 

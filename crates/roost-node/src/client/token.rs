@@ -12,7 +12,7 @@ use roost_sdk::runtime::Caller;
 use serde::Deserialize;
 
 use super::signatures;
-use crate::clients::Problem;
+use crate::client::Problem;
 use crate::config::{ClusterConfig, DEFAULT_AUDIENCE, DEFAULT_TENANT, TokenKey, public_key};
 
 /// A token is good this long before its `nbf`, since its issuer's clock may be ahead.

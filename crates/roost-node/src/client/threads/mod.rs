@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tokio::runtime;
 
 pub use self::answers::{Answers, Asker};
-use crate::clients::{Budget, Share};
+use crate::client::{Budget, Share};
 use crate::side_thread::{self, BLOCKING_THREADS};
 
 thread_local! {
