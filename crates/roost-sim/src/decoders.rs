@@ -56,7 +56,7 @@ pub fn mangle(original: &[u8], edits: &[u8]) -> Vec<u8> {
 /// Twelve frames of one to three records each.
 fn written_log() -> (MemoryDisk, Vec<Bytes>) {
     let (now, mut disk) = (Instant::default(), MemoryDisk::founded("preamble".into()));
-    let (mut storage, _) =
+    let (storage, _) =
         Storage::open(&mut Rng::with_seed(1), disk.open()).expect("a new disk is sound");
     let mut records = Vec::new();
     for frame in 0..12 {

@@ -54,9 +54,15 @@ impl Staging {
         writes
     }
 
-    /// An entry with these edits of the space has been applied. This layer now only repeats them,
-    /// so they are removed in bulk later, which saves a search for each.
-    pub fn retire(&mut self, applied: LogIndex, space: &[u8], edits: Edits<'_>) {
+    /// The entry has been applied. This layer now only repeats its edits, so they are removed in bulk
+    /// later, which saves a search for each.
+    pub fn retire(&mut self, applied: LogIndex, writes: &WriteSet) {
+        if !self.spaces.is_empty() {
+            writes.spaces().for_each(|(space, edits)| self.retire_in(applied, space, edits));
+        }
+    }
+
+    fn retire_in(&mut self, applied: LogIndex, space: &[u8], edits: Edits<'_>) {
         let Some(staged) = self.spaces.get_mut(space) else { return };
         staged.applied_edits += edits.count();
         if staged.last <= applied {

@@ -3,54 +3,64 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use roost_types::collections::Map;
 use roost_types::ids::ShardId;
 use roost_types::rows::edit::{Edit, Edits};
 
-use super::{Patch, Space, WriteSet};
+use super::{Patch, Space, SpaceView, Storage, WriteSet};
 
+pub struct Tracker<'a>(pub(super) &'a Storage);
+
+/// The tracked spaces of all shards that have changed. Nothing is locked under this lock.
+pub(super) type Touched = Mutex<BTreeSet<(ShardId, Space)>>;
+
+/// Those of one shard.
 #[derive(Default)]
-pub struct Tracker {
-    shards: Map<ShardId, Map<Space, Tracked>>,
-    touched: BTreeSet<(ShardId, Space)>,
-}
+pub(super) struct TrackedSpaces(Map<Space, Tracked>);
 
 struct Tracked {
     prefix: &'static [u8],
     changes: Patch,
 }
 
-impl Tracker {
+impl Tracker<'_> {
     /// From now on collects the changes to the space's rows that have `prefix`.
-    pub fn track(&mut self, shard: ShardId, space: Space, prefix: &'static [u8]) {
+    pub fn track(&self, shard: ShardId, space: Space, prefix: &'static [u8]) {
         let tracked = Tracked { prefix, changes: Patch::default() };
-        self.shards.entry(shard).or_default().insert(space, tracked);
+        self.0.change(shard, |rows| rows.committed().tracked.0.insert(space, tracked));
     }
 
-    pub fn untrack(&mut self, shard: ShardId, space: &Space) {
-        self.shards.get_mut(&shard).map(|spaces| spaces.remove(space));
+    pub fn untrack(&self, shard: ShardId, space: &Space) {
+        self.0.find(shard, |rows| rows.committed().tracked.0.remove(space));
     }
 
-    /// All that was applied since the last call, as one patch, with the prefix cut from its keys.
-    pub fn take_changes(&mut self, shard: ShardId, space: &Space) -> Patch {
-        let tracked = self.shards.get_mut(&shard).and_then(|spaces| spaces.get_mut(space));
-        tracked.map(|tracked| std::mem::take(&mut tracked.changes)).unwrap_or_default()
+    /// All that was applied since the last call, as one patch with the prefix cut from its keys, and
+    /// the committed rows in which it ends.
+    pub fn take_changes(&self, shard: ShardId, space: &Space) -> (Patch, SpaceView) {
+        self.0.change(shard, |rows| {
+            let mut committed = rows.committed();
+            let tracked = committed.tracked.0.get_mut(space);
+            let changes = tracked.map(|tracked| std::mem::take(&mut tracked.changes));
+            (changes.unwrap_or_default(), committed.view.space(space))
+        })
     }
 
     /// The tracked spaces in which any row has changed since the last call.
-    pub fn take_touched(&mut self) -> BTreeSet<(ShardId, Space)> {
-        std::mem::take(&mut self.touched)
+    pub fn take_touched(&self) -> BTreeSet<(ShardId, Space)> {
+        std::mem::take(&mut self.0.0.touched.lock())
     }
+}
 
-    pub(super) fn on_edits(
+impl TrackedSpaces {
+    pub fn on_edits(
         &mut self,
-        shard: ShardId,
-        space: &[u8],
+        (shard, space): (ShardId, &[u8]),
         edits: Edits<'_>,
         writes: &WriteSet,
+        touched: &Touched,
     ) {
-        let tracked = self.shards.get_mut(&shard).and_then(|spaces| spaces.get_mut(space));
-        let Some(Tracked { prefix, changes }) = tracked else { return };
+        let Some(Tracked { prefix, changes }) = self.0.get_mut(space) else { return };
         let within = |key: &[u8]| key.strip_prefix(*prefix).map(|rest| writes.share(rest));
         for edit in edits {
             match edit {
@@ -62,13 +72,13 @@ impl Tracker {
                 }
             }
         }
-        self.touched.insert((shard, Space(writes.share(space))));
+        touched.lock().insert((shard, Space(writes.share(space))));
     }
 
-    pub(super) fn on_shard_cleared(&mut self, shard: ShardId) {
-        for (space, tracked) in self.shards.get_mut(&shard).into_iter().flatten() {
+    pub fn on_shard_cleared(&mut self, shard: ShardId, touched: &Touched) {
+        for (space, tracked) in &mut self.0 {
             tracked.changes.wipe(Bytes::new());
-            self.touched.insert((shard, space.clone()));
+            touched.lock().insert((shard, space.clone()));
         }
     }
 }

@@ -235,7 +235,7 @@ impl Publisher {
 
     /// Must come between any commit and the next batch, whose proof covers that commit.
     pub fn note_changes(&mut self, shards: &mut Shards) {
-        for (shard, space) in shards.storage_mut().tracker().take_touched() {
+        for (shard, space) in shards.storage().tracker().take_touched() {
             if let Some(published) = self.shards.get_mut(&shard)
                 && let Ok(object) = ObjectKey::try_from(space.0)
                 && let Some(source) = published.sources.on_touched(&object)

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use roost_objects::{DATA_PREFIX, Header, Standing, first_due, has_overdue_work, predates_restore};
 use roost_raft::Shards;
-use roost_storage::Space;
+use roost_storage::{Space, SpaceView};
 use roost_types::Context;
 use roost_types::background::{OBJECT_COST, ROW_COST};
 use roost_types::collections::Map;
@@ -77,7 +77,7 @@ impl PublishedObjects {
     ) -> &mut PublishedObject {
         let shard = self.shard;
         let source = self.by_object.entry(object.clone()).or_insert_with(|| {
-            shards.storage_mut().tracker().track(shard, Space::from(object), DATA_PREFIX);
+            shards.storage().tracker().track(shard, Space::from(object), DATA_PREFIX);
             PublishedObject::unread(cx.now.instant)
         });
         // What is said of an absent or empty object also depends on rows that are not tracked.
@@ -122,7 +122,7 @@ impl PublishedObjects {
                 now.filter(|&now| now < source.shared_until.max(source.used_at + UNUSED_FOR));
             match used {
                 Some(now) => source.history.trim(now),
-                None => shards.storage_mut().tracker().untrack(self.shard, &Space::from(object)),
+                None => shards.storage().tracker().untrack(self.shard, &Space::from(object)),
             }
             used.is_some()
         });
@@ -159,14 +159,13 @@ impl PublishedObject {
         object: &ObjectKey,
     ) -> bool {
         self.is_stale = false;
-        let changes = shards.storage_mut().tracker().take_changes(shard, &Space::from(object));
-        let header = committed_header(cx, shards, shard, object);
+        let (changes, rows) = shards.storage().tracker().take_changes(shard, &Space::from(object));
+        let header = committed_header(cx, shards, (shard, object), &rows);
         let at = header.as_ref().ok().map(|header| (header.version, header.move_number));
-        let rows = || shards.storage().committed(shard, &Space::from(object));
-        let due = header.as_ref().ok().and_then(|header| first_due(cx, (object, header), &rows()));
+        let due = header.as_ref().ok().and_then(|header| first_due(cx, (object, header), &rows));
         self.stale_at = due.map(|due| due + OVERDUE_AFTER);
         // The history goes on while a timer is overdue, so that copies can go on from where they were.
-        let head = header.and_then(|header| head_of(cx, shards, (shard, object), header));
+        let head = header.and_then(|header| head_of(cx, (shard, object), header, &rows));
         match (std::mem::replace(&mut self.tracked_from, at), at) {
             (before, now) if before == now => {}
             (Some((from, stay)), Some((to, same_stay))) if stay == same_stay => {
@@ -190,13 +189,17 @@ impl PublishedObject {
     }
 }
 
+/// `rows` are the object's. They are not looked up again, since the shard may have applied more since.
 fn committed_header(
     cx: &Context,
     shards: &Shards,
-    shard: ShardId,
-    object: &ObjectKey,
+    (shard, object): (ShardId, &ObjectKey),
+    rows: &SpaceView,
 ) -> Result<Header, News> {
-    let committed = |space: &Space| shards.storage().committed(shard, space);
+    let committed = |space: &Space| match *space.0 == *object.as_bytes() {
+        true => rows.clone(),
+        false => shards.storage().committed(shard, space),
+    };
     match Standing::of(object, shard, &cx.map, committed) {
         Standing::Here(header) if header.importing => Err(News::Waiting),
         Standing::Here(header) if predates_restore(&header, committed) => Err(News::Unborn),
@@ -209,12 +212,11 @@ fn committed_header(
 
 fn head_of(
     cx: &Context,
-    shards: &Shards,
     (shard, object): (ShardId, &ObjectKey),
     header: Header,
+    rows: &SpaceView,
 ) -> Result<Head, News> {
-    let rows = shards.storage().committed(shard, &Space::from(object));
-    if has_overdue_work(cx, (object, &header), &rows, OVERDUE_AFTER) {
+    if has_overdue_work(cx, (object, &header), rows, OVERDUE_AFTER) {
         return Err(News::Waiting);
     }
     let Header { version, move_number, schema, confined_to, .. } = header;

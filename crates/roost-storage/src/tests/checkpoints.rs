@@ -14,7 +14,7 @@ use crate::{DiskEvent, DiskTask, Patch, Span};
 fn a_small_object_takes_little_more_memory_than_its_rows() {
     let mut rig = Rig::new();
     rig.install(Patch::default().put("d", vec![1; 100]).put("h", vec![2; 50]));
-    assert!((150..350).contains(&rig.storage.schedule.memory_bytes));
+    assert!((150..350).contains(&rig.memory_bytes()));
 }
 
 #[test]
@@ -27,7 +27,7 @@ fn a_space_that_grows_row_by_row_keeps_them_all_at_a_cost_in_proportion() {
     let view = rig.storage.committed(SHARD, &SPACE);
     let rows = view.scan(EVERYTHING, Direction::Ascending, usize::MAX);
     assert!(rows.iter().map(|(key, _)| key).eq(&keys));
-    assert!(rig.storage.schedule.memory_bytes < 200 * keys.len());
+    assert!(rig.memory_bytes() < 200 * keys.len());
 }
 
 #[test]

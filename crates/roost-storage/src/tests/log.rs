@@ -22,7 +22,7 @@ fn one_sync_covers_every_record_logged_while_the_last_was_in_flight() {
     rig.storage.log(&"b");
     let third = rig.storage.log(&"c");
     rig.storage.flush(rig.now);
-    assert_eq!(rig.storage.tasks.len(), 1);
+    assert_eq!(rig.tasks().len(), 1);
     assert!(rig.storage.synced() < first);
 
     rig.finish_task(0);
@@ -56,7 +56,7 @@ fn a_flipped_bit_is_damage_unless_it_could_be_a_torn_tail_or_its_records_are_rep
     let frames = records.map(|record| {
         rig.storage.log(&record);
         rig.storage.flush(rig.now);
-        let DiskTask::Append(append) = &rig.storage.tasks[0] else { panic!("no sync") };
+        let DiskTask::Append(append) = &rig.tasks()[0] else { panic!("no sync") };
         let span = append.offset as usize..append.offset as usize + append.bytes.len();
         rig.finish_task(0);
         span
@@ -120,14 +120,15 @@ fn no_crash_loses_a_synced_record_or_invents_one() {
                         .0
                 }
                 4..7 => rig.storage.flush(rig.now),
-                7..10 if !rig.storage.tasks.is_empty() => {
-                    rig.finish_task(random.usize(..rig.storage.tasks.len()));
+                7..10 if !rig.tasks().is_empty() => {
+                    let position = random.usize(..rig.tasks().len());
+                    rig.finish_task(position);
                 }
                 10 if !rig.storage.is_checkpointing() => {
                     rig.storage.checkpoint(rig.now, &mut rig.random, codec::encode(&logged));
                 }
                 11 => {
-                    while !rig.storage.tasks.is_empty() {
+                    while !rig.tasks().is_empty() {
                         let task = rig.take_task(0);
                         rig.disk.tear(task, &mut random);
                     }

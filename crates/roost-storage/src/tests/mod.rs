@@ -26,6 +26,7 @@ struct Rig {
     random: Rng,
     storage: Storage,
     disk: MemoryDisk,
+    tasks: Vec<DiskTask>,
 }
 
 impl Rig {
@@ -36,11 +37,21 @@ impl Rig {
     fn open(disk: MemoryDisk) -> Result<(Self, Replay), Damage> {
         let mut random = Rng::with_seed(1);
         let (storage, replay) = Storage::open(&mut random, disk.open())?;
-        Ok((Self { now: Instant::default(), random, storage, disk }, replay))
+        Ok((Self { now: Instant::default(), random, storage, disk, tasks: Vec::new() }, replay))
+    }
+
+    /// Those that the disk has yet to do.
+    fn tasks(&mut self) -> &mut Vec<DiskTask> {
+        self.tasks.extend(self.storage.drain_tasks());
+        &mut self.tasks
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.storage.0.log.read().schedule.memory_bytes
     }
 
     fn take_task(&mut self, position: usize) -> DiskTask {
-        self.storage.tasks.remove(position)
+        self.tasks().remove(position)
     }
 
     fn finish_task(&mut self, position: usize) {
@@ -52,7 +63,7 @@ impl Rig {
 
     fn settle(&mut self) {
         self.storage.flush(self.now);
-        while !self.storage.tasks.is_empty() {
+        while !self.tasks().is_empty() {
             self.finish_task(0);
         }
     }

@@ -9,7 +9,7 @@ use crate::{Patch, WriteSet};
 
 #[test]
 fn an_entry_carries_a_row_once_however_often_it_was_written() {
-    let mut rig = Rig::new();
+    let rig = Rig::new();
     for count in 0..1000 {
         let patch = Patch::default().put("count", count.to_string());
         rig.storage.stage(SHARD, LogIndex(1), &SPACE, patch);
@@ -34,7 +34,7 @@ fn a_write_set_whose_rows_are_out_of_order_is_refused() {
 #[test]
 fn a_changed_byte_never_panics_the_reader_of_a_write_set() {
     let mut random = Rng::with_seed(3);
-    let mut rig = Rig::new();
+    let rig = Rig::new();
     let patch = random_patch(&mut random).put("key", "value");
     let valid = codec::encode(&WriteSet::of([(&SPACE, &patch)]));
     let mut accepted = 0;
