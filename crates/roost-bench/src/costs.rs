@@ -10,6 +10,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use crate::run::Stage;
+use crate::threads::{ThreadKind, ThreadTimes};
 
 const SCRAPES_AT_ONCE: usize = 64;
 const SCRAPE_PATIENCE: Duration = Duration::from_secs(2);
@@ -31,6 +32,7 @@ pub struct Usage {
     /// One reading at the start, every ten seconds, and at the end.
     pub resident_mib: Vec<f64>,
     pub cpu_seconds_by_node: BTreeMap<String, f64>,
+    pub thread_kinds: BTreeMap<String, ThreadKind>,
 }
 
 /// Each metric, summed over its labels.
@@ -60,12 +62,15 @@ pub async fn of_cluster(stage: &Stage<'_>) -> Option<Usage> {
     // This opens the connections, so that doing so is not measured.
     scrape(&clients).await;
     stage.reach(0.0).await;
+    let (threads_before, began) = (ThreadTimes::of(&cluster.nodes), stage.second());
     let first = scrape(&clients).await;
     let mut usage = Usage { resident_mib: vec![resident_mib(&first)], ..Usage::default() };
     let mut second = 0.0;
     let last = loop {
         second = stage.window.seconds().min(second + MEMORY_PERIOD_SECONDS);
         stage.reach(second).await.then_some(())?;
+        let (threads, seconds) = (ThreadTimes::of(&cluster.nodes), stage.second() - began);
+        usage.thread_kinds = threads.since(&threads_before, seconds);
         let latest = scrape(&clients).await;
         usage.resident_mib.push(resident_mib(&latest));
         if second >= stage.window.seconds() {

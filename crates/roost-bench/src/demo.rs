@@ -37,6 +37,8 @@ const SOLD: &str = "seats sold";
 pub fn demo(dir: &Path) -> Result<bool> {
     let cores = std::thread::available_parallelism()?.get() as u32;
     let options = Options {
+        line: false,
+        connections: None,
         target: Target::dev(dir),
         rate: Some(MAX_RATE.min(RATE_PER_CORE * cores)),
         seconds: SECONDS,

@@ -17,6 +17,7 @@ mod plan;
 pub mod rehearsal;
 mod report;
 mod run;
+mod threads;
 mod workloads;
 mod world;
 
@@ -37,6 +38,10 @@ pub fn run(mut args: BenchArgs) -> anyhow::Result<ExitCode> {
     };
     if options.json {
         println!("{}", serde_json::to_string(&report)?);
+    } else if options.line && report.passed {
+        print!("{}", report::Line(&report));
+    } else if options.line {
+        print!("{report}{}", report::Line(&report));
     } else {
         print!("{report}");
     }

@@ -26,6 +26,9 @@ pub(crate) struct Options {
     /// Print the report as one line of JSON
     #[arg(long)]
     pub json: bool,
+    /// Print the main figures in one line, and the whole report only if the run fails
+    #[arg(long, conflicts_with = "json")]
+    pub line: bool,
     /// Also write every request and its answer to this file, as lines of JSON
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
@@ -41,6 +44,9 @@ pub(crate) struct Options {
     /// Threads that send requests [default: enough for the rate]
     #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
+    /// Connections to each node [default: one for each 2,500 requests/s, and 12 at most]
+    #[arg(long, value_parser = value_parser!(u16).range(1..))]
+    pub connections: Option<u16>,
     /// Print no progress
     #[arg(long)]
     pub quiet: bool,

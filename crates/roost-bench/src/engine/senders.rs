@@ -21,7 +21,13 @@ use crate::run::{Recorder, Run, SampleLog, Timer};
 use crate::world::Site;
 
 /// A rate at which a thread is mostly idle, and so sends on time.
-const RATE_PER_THREAD: f64 = 5_000.0;
+const RATE_PER_THREAD: f64 = 25_000.0;
+const RATE_PER_CONNECTION: f64 = 2_500.0;
+/// To each node. They divide evenly among one, two, three, four or six client threads.
+const MAX_CONNECTIONS: usize = 12;
+/// A site's requests that fall due in one tick leave at its end, in one packet. Waking and writing
+/// for each would cost more than all the rest. The wait counts in their latency.
+const TICK: Micros = 100;
 /// Requests that one thread keeps in flight at most. Beyond it they are recorded as unsent.
 const MAX_IN_FLIGHT: usize = 50_000;
 /// Requests in flight for each client while objects are set up or read back.
@@ -75,11 +81,14 @@ impl<'a> Senders<'a> {
         let highest = (0..options.seconds).map(rate_at).fold(0.0, f64::max) + plan.hidden_rate;
         let own_rate = highest * own_sites as f64 / run.share.len() as f64;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let enough = ((own_rate / RATE_PER_THREAD).ceil() as usize).clamp(1, cores.div_ceil(2));
+        let enough = ((own_rate / RATE_PER_THREAD).ceil() as usize).min(cores - 1).max(1);
         let threads = options.threads.map_or(enough, usize::from);
         let nodes_per_site = world.map.sites().map(|site| world.nodes_in(site).len()).max();
         let nodes_per_site = nodes_per_site.filter(|_| options.by_lane.is_none()).unwrap_or(1);
-        let clients = plan.clients_per_site.max(threads.div_ceil(own_sites));
+        let node_rate = own_rate / (own_sites * nodes_per_site) as f64;
+        let enough = ((node_rate / RATE_PER_CONNECTION).ceil() as usize).min(MAX_CONNECTIONS);
+        let connections = options.connections.map_or(enough, usize::from) * nodes_per_site;
+        let clients = plan.clients_per_site.max(threads.div_ceil(own_sites)).max(connections);
         Self {
             run,
             sample_log,
@@ -103,7 +112,7 @@ impl<'a> Senders<'a> {
                 (orders, scope.spawn(move || self.work(pace, inbox, recorder)))
             };
             let (outboxes, workers): (Vec<_>, Vec<_>) = (0..self.threads).map(start).unzip();
-            self.deal(jobs, outboxes);
+            self.deal(pace, jobs, outboxes);
             workers.into_iter().try_for_each(|it| it.join().expect("a worker does not panic"))
         })
     }
@@ -111,6 +120,7 @@ impl<'a> Senders<'a> {
     /// Stops early only if a worker has.
     fn deal(
         &self,
+        pace: Pace,
         jobs: impl Iterator<Item = (Micros, Job)>,
         outboxes: Vec<mpsc::Sender<Vec<Order>>>,
     ) -> Option<()> {
@@ -119,13 +129,17 @@ impl<'a> Senders<'a> {
             let mut pairs = outboxes.iter().zip(batches);
             pairs.try_for_each(|(to, batch)| to.blocking_send(std::mem::take(batch)).ok())
         };
-        let mut dealt = vec![0; self.run.share.len()];
+        let own_sites = self.run.share.iter().flatten().count();
+        // For each site, the tick of its last job, and how often its clients have taken turns.
+        let mut turns = vec![(0, 0); own_sites];
         let mut batch_ends = 0;
         for (due, job) in jobs {
             let Some(rank) = self.run.share[job.site] else { continue };
-            dealt[job.site] += 1;
-            let nth = dealt[job.site] % self.clients_per_site;
-            let worker = (rank * self.clients_per_site + nth) % self.threads;
+            let ((last_tick, turn), tick) = (&mut turns[rank], due.div_ceil(TICK));
+            let is_new_tick = std::mem::replace(last_tick, tick) != tick;
+            *turn += usize::from(is_new_tick || pace == Pace::Bulk || job.mode == Mode::Watch);
+            let nth = *turn % self.clients_per_site;
+            let worker = (nth * own_sites + rank) % self.threads;
             if due > batch_ends || batches[worker].len() >= BATCH_JOBS {
                 flush(&mut batches)?;
                 batch_ends = due + BATCH_SPAN;
@@ -188,7 +202,7 @@ impl Worker<'_> {
         let (caller, clock) = (self.caller(job.site, nth)?, &self.senders.run.clock);
         while self.calls.try_join_next().transpose()?.is_some() {}
         if pace != Pace::Bulk {
-            self.timer.wait_until(clock, due).await?;
+            self.timer.wait_until(clock, due.next_multiple_of(TICK)).await?;
         } else {
             if self.calls.len() >= BULK_IN_FLIGHT * self.callers.len() {
                 self.calls.join_next().await.transpose()?;

@@ -1,11 +1,13 @@
 //! The result of a run. Its fields are those of the JSON.
 
 mod figures;
+mod line;
 mod text;
 
 use roost_check::Micros;
 use serde::{Deserialize, Serialize};
 
+pub use self::line::Line;
 use crate::analysis::{Figures, Findings, Outcome};
 use crate::costs::{SideCpu, Usage};
 use crate::options::Options;

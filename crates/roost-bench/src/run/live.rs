@@ -41,7 +41,10 @@ impl Troubles {
 impl Live {
     pub fn count(&self, sample: &Sample) {
         self.answered.fetch_add(sample.version().is_some().into(), Relaxed);
-        self.slowest_micros.fetch_max(sample.operation.ended.saturating_sub(sample.due), Relaxed);
+        let taken = sample.operation.ended.saturating_sub(sample.due);
+        if taken > self.slowest_micros.load(Relaxed) {
+            self.slowest_micros.fetch_max(taken, Relaxed);
+        }
     }
 
     /// The answers since the last call, and the longest wait among them in milliseconds.
