@@ -121,7 +121,7 @@ impl<'a> Call<'a> {
 }
 
 pub(crate) fn path_of(prefix: &str, segments: &[&str]) -> String {
-    let mut path = String::with_capacity(96);
+    let mut path = String::with_capacity(128);
     path.push_str(prefix);
     for segment in segments {
         path.push('/');

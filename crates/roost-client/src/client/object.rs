@@ -136,7 +136,7 @@ impl<'a> Object<'a> {
         };
         let lane = self.client.0.lanes.of(self.class, self.id);
         let answer = self.client.retrying(lane, Repeat::Harmless, ATTEMPT_TIMEOUT, attempt).await;
-        Ok(self.finish::<IgnoredAny>(answer)?.version)
+        Ok(self.finish::<IgnoredAny>(parse(answer))?.version)
     }
 
     async fn send<R: DeserializeOwned>(
@@ -147,27 +147,33 @@ impl<'a> Object<'a> {
     ) -> Result<Reply<R>, Error> {
         let args = encode(args)?;
         let call = Call { class: self.class, id: self.id, method, args: args.as_deref(), mode };
-        let mut answer = self.client.call(&call).await;
-        // A proxy may have dropped the header that names the least version.
-        if let Mode::Snapshot { min_version: Some(least) } = mode
-            && version_of(&answer).is_some_and(|version| version < least)
         {
-            answer = Box::pin(self.client.call(&Call { mode: Mode::Read, ..call })).await;
+            let (reply, version) = parse(self.client.call(&call).await);
+            // A proxy may have dropped the header that names the least version.
+            let is_too_old = matches!((mode, version),
+                (Mode::Snapshot { min_version: Some(least) }, Some(version)) if version < least);
+            if !is_too_old {
+                return self.finish((reply, version));
+            }
         }
-        self.finish(answer)
+        self.finish(parse(Box::pin(self.client.call(&Call { mode: Mode::Read, ..call })).await))
     }
 
-    /// Parses an answer and notes its version.
-    fn finish<R: DeserializeOwned>(
-        &self,
-        answer: Result<RawReply, Error>,
-    ) -> Result<Reply<R>, Error> {
-        let reply = answer.as_ref().map_err(Error::clone).and_then(RawReply::parse);
-        // A write whose result is of another type has happened all the same.
-        let version = reply.as_ref().map_or_else(|_| version_of(&answer), |it| Some(it.version));
+    /// Notes an answer's version in the session.
+    fn finish<R>(&self, (reply, version): Parsed<R>) -> Result<Reply<R>, Error> {
         if let Some(version) = version {
             self.client.observe(self.key, version);
         }
         reply
     }
+}
+
+/// A reply, and the version that it shows even if it is an error.
+type Parsed<R> = (Result<Reply<R>, Error>, Option<u64>);
+
+fn parse<R: DeserializeOwned>(answer: Result<RawReply, Error>) -> Parsed<R> {
+    let reply = answer.as_ref().map_err(Error::clone).and_then(RawReply::parse);
+    // A write whose result is of another type has happened all the same.
+    let version = reply.as_ref().map_or_else(|_| version_of(&answer), |it| Some(it.version));
+    (reply, version)
 }

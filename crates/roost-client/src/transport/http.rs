@@ -36,6 +36,8 @@ pub(crate) const KEEP_ALIVE: Duration = Duration::from_secs(5);
 const HTTP1_CONNECTIONS: usize = 512;
 /// A larger write is not sent just to be refused with the time.
 const SMALL_WRITE_BYTES: usize = 16 << 10;
+/// Room for the usual key, sequence and stamp.
+const WRITE_QUERY_BYTES: usize = 128;
 
 static KEY: HeaderName = HeaderName::from_static("idempotency-key");
 static SEQUENCE: HeaderName = HeaderName::from_static("idempotency-sequence");
@@ -105,8 +107,15 @@ impl Http {
     }
 
     pub fn head(&self, method: Method, gateway: &Endpoint, path: &str) -> request::Builder {
-        let head = http::Request::builder().method(method).uri([&gateway.url, path].concat());
-        with(head, &AUTHORIZATION, self.authorization.as_ref())
+        self.head_at(method, [&gateway.url, path].concat())
+    }
+
+    fn head_at(&self, method: Method, url: String) -> request::Builder {
+        let head = http::Request::builder().method(method).uri(url);
+        match &self.authorization {
+            Some(token) => head.header(AUTHORIZATION, token),
+            None => head,
+        }
     }
 
     /// The head of one try of a write that applies once.
@@ -121,24 +130,27 @@ impl Http {
         sequence: Option<u64>,
         birth_site: Option<&str>,
     ) -> request::Builder {
-        let (stamp, sequence) = (self.time.stamp().to_string(), sequence.map(|it| it.to_string()));
+        let mut digits = [itoa::Buffer::new(); 2];
+        let [stamp, number] = &mut digits;
+        let (stamp, sequence) =
+            (stamp.format(self.time.stamp()), sequence.map(|it| number.format(it)));
         let fields = [
             (&KEY, "roost-key=", Some(key)),
-            (&SEQUENCE, "roost-sequence=", sequence.as_deref()),
-            (&STAMP, "roost-stamp=", Some(&stamp)),
+            (&SEQUENCE, "roost-sequence=", sequence),
+            (&STAMP, "roost-stamp=", Some(stamp)),
             (&BIRTH_SITE, "roost-birth-site=", birth_site),
         ];
-        let mut target = path.to_owned();
+        let mut url = String::with_capacity(gateway.url.len() + path.len() + WRITE_QUERY_BYTES);
+        url.extend([&gateway.url, path]);
+        let (has_query, mut separator) = (path.contains('?'), "?");
         // A node of 0.2.0 would show a handler these as the end of its own query.
-        for (_, parameter, value) in fields.into_iter().filter(|_| !path.contains('?')) {
+        for (_, parameter, value) in fields.into_iter().filter(|_| !has_query) {
             let Some(value) = value else { continue };
-            target.extend([if target.contains('?') { "&" } else { "?" }, parameter]);
-            target.extend(utf8_percent_encode(value, ESCAPED));
+            url.extend([std::mem::replace(&mut separator, "&"), parameter]);
+            url.extend(utf8_percent_encode(value, ESCAPED));
         }
-        // As text, a header's value would have to be ASCII.
-        fields.into_iter().fold(self.head(method, gateway, &target), |head, (name, _, value)| {
-            with(head, name, value.map(str::as_bytes))
-        })
+        let head = self.head_at(method, url);
+        fields.into_iter().fold(head, |head, (name, _, value)| with_changing(head, name, value))
     }
 
     /// Has an empty request refused for want of the time, in place of a large write.
@@ -166,7 +178,10 @@ impl Http {
             }
             Mode::Read => self.head(method, gateway, &path),
             Mode::Snapshot { min_version } => {
-                let head = with(self.head(method, gateway, &path), &MIN_VERSION, min_version);
+                let mut digits = itoa::Buffer::new();
+                let min_version = min_version.map(|it| digits.format(it));
+                let head = self.head(method, gateway, &path);
+                let head = with_changing(head, &MIN_VERSION, min_version);
                 head.header(&READ, HeaderValue::from_static("snapshot"))
             }
             Mode::Watch => {
@@ -249,16 +264,21 @@ pub(crate) fn request(head: request::Builder, json: Option<&RawValue>) -> Result
     request.map(Box::new).map_err(|error| Error::Invalid(format!("bad request: {error}")))
 }
 
-pub(crate) fn with<V>(
+/// Adds a header whose value seldom repeats. Marked as sensitive, it stays out of HTTP/2's table of
+/// headers, where it would push out those that do repeat and lengthen every search.
+fn with_changing(
     head: request::Builder,
     name: &HeaderName,
-    value: Option<V>,
-) -> request::Builder
-where
-    V: TryInto<HeaderValue, Error: Into<http::Error>>,
-{
-    match value {
-        Some(value) => head.header(name, value),
-        None => head,
+    value: Option<&str>,
+) -> request::Builder {
+    let Some(value) = value else { return head };
+    // As text, a header's value would have to be ASCII.
+    match HeaderValue::from_bytes(value.as_bytes()) {
+        Ok(mut value) => {
+            value.set_sensitive(true);
+            head.header(name, value)
+        }
+        // The builder keeps the error until the request is finished.
+        Err(_) => head.header(name, value.as_bytes()),
     }
 }

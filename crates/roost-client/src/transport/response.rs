@@ -77,13 +77,19 @@ impl Response {
 
     /// Reads the rest, which is an error unless the status is a success.
     pub async fn finish(&mut self, gateway: &Endpoint) -> Result<RawReply, Error> {
-        let (mut chunks, began) = (Vec::new(), Instant::now());
+        let began = Instant::now();
+        // Most bodies come in one part, which is then neither copied nor listed.
+        let (mut first, mut rest) = (None, Vec::new());
         while let Some(chunk) = self.chunk(&gateway.url).await? {
             gateway.trickle.on_part(began);
-            chunks.push(chunk);
+            if first.is_none() { first = Some(chunk) } else { rest.push(chunk) }
         }
         self.on_whole_message();
-        let body = if chunks.len() == 1 { chunks.remove(0) } else { chunks.concat().into() };
+        let mut body = first.unwrap_or_default();
+        if !rest.is_empty() {
+            rest.insert(0, body);
+            body = rest.concat().into();
+        }
         if self.status.is_success() {
             return Ok(RawReply { body, owner: self.owner.take() });
         }
