@@ -1,6 +1,6 @@
 //! Keeps the tenant's code from running where it has crashed a node, or where an operator says so.
 //!
-//! Every turn, effect and route asks [`Blocks::find`] before it runs. A change holds from the moment
+//! Every turn, effect and route asks `Blocks::find` before it runs. A change holds from the moment
 //! that it is heard. It is then saved, and each link tells it ahead of its next message.
 
 mod list;
