@@ -48,6 +48,8 @@ Since a metro can still end up ahead, its time must stay there. The rule for spa
 **New nodes.** The map names a new node's fellow founders, and no leader can refuse them. But its shards are empty until it is enlisted. So until then they count for no other node's time, and it is not enlisted while its founders disagree.
 Founding anew without the foreign ones would need to know which side is right. The new node goes by the later time, so it would have picked the wrong one.
 One seed of the first 4,000, 4100002985, then had the new node alone count a setback. Its founders no longer heard of that, so nothing confirmed its time and its shards never served. A joining node that agrees with none of its founders now takes their time again.
+A founder that was silent did not count as disagreeing. A story showed the loss: the new node forgot that founder's time with its disk, was enlisted, and a member that then restarted took the time of the founder that had returned.
+So the node must now have *heard* every founder's time. One that dies in that moment holds up the join until a repair replaces it.
 
 **Moves.** A small object leaves in one record that the target cannot refuse, so the sender must know beforehand.
 

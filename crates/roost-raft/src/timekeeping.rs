@@ -38,8 +38,7 @@ impl TimeNotes {
 }
 
 impl Shards {
-    /// The members of this node's shards whose time is foreign. The map names a new node's fellow
-    /// founders whatever their times, so it must not be enlisted while there are any.
+    /// The members of this node's shards whose time is foreign.
     pub fn members_with_foreign_times(&self, cx: &Context) -> BTreeSet<NodeId> {
         let members = self.members().flat_map(|it| it.member().state.log().membership().nodes());
         members.filter(|&node| cx.clock.has_foreign_time(node)).collect()

@@ -46,7 +46,7 @@ impl Sim {
         let node = process.as_mut().map(|process| &mut process.node);
         let node = node.filter(|node| node.context().map.shards.len() == self.map.shards.len());
         let change = node.and_then(|node| match node.shards().anchored_serve(node.context()) {
-            true if !node.shards().members_with_foreign_times(node.context()).is_empty() => None,
+            true if !node.context().clock.shares_time_with_all_fellows() => None,
             true => Some(MapChange::Enlist(id)),
             false => node.refounding(joining),
         });

@@ -53,7 +53,8 @@ pub async fn enlist(node: Handle) {
             );
         }
         let change = match NodeReport::of(&node).is_ready() {
-            true if !foreign.is_empty() => None,
+            // The map names the founders whatever their times.
+            true if !node.with_node(|it| it.context().clock.shares_time_with_all_fellows()) => None,
             true => Some(MapChange::Enlist(me)),
             false => node.with_node(|core| core.refounding(&mut joining)),
         };

@@ -191,6 +191,53 @@ fn a_new_node_whose_founders_have_two_times_passes_neither_on_and_joins_once_the
     assert_eq!(chart(&mut sim, &hall), "h.");
 }
 
+/// Once the shards are founded, the others serve without that founder.
+#[test]
+fn nor_does_it_join_while_the_founder_with_the_other_time_is_silent() {
+    let (mut sim, hall) = two_metros_that_are_hours_apart();
+    sim.crash(NodeId(4));
+    sim.declare_lost(NodeId(4));
+    let new = sim.add_node(SiteId(0));
+    sim.run_for(secs(10));
+    sim.isolate(&Vec::from_iter(sim.nodes().skip(5).take(5)));
+    // Or its log would still have that founder's time.
+    sim.crash(new);
+    sim.destroy(new);
+    sim.start(new);
+    for _ in 0..8 {
+        sim.run_for(secs(1));
+        sim.try_enlist(new);
+    }
+    sim.mend_links();
+    for id in (0..4).map(NodeId) {
+        sim.restart(id);
+        sim.run_for(secs(4));
+    }
+    assert_eq!(chart(&mut sim, &hall), "h.", "the hold was freed");
+}
+
+#[test]
+fn a_new_node_joins_though_a_founder_dies_before_it_restarts() {
+    let (mut sim, _) = hall_with_a_hold(&[5, 5]);
+    let new = sim.add_node(SiteId(0));
+    sim.run_for(secs(3));
+    sim.crash(NodeId(4));
+    sim.restart(new);
+    sim.run_for(secs(5));
+    sim.enlist(new);
+}
+
+/// No node can tell this from a long outage beside a metro that is right.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_metro_that_reboots_with_fast_clocks_does_not_follow_the_only_other_one_ahead() {
+    let (mut sim, hall) = two_metros_that_are_hours_apart();
+    sim.nodes().take(5).for_each(|id| sim.crash(id));
+    sim.nodes().take(5).for_each(|id| sim.start(id));
+    sim.run_for(secs(10));
+    assert_eq!(chart(&mut sim, &hall), "h.", "KNOWN BUG: the hold was freed");
+}
+
 /// Its founders do not go by it, so they would never learn of its setback.
 #[test]
 fn a_new_node_that_alone_accepted_a_jump_returns_to_its_founders_time_and_joins() {

@@ -155,12 +155,13 @@ impl ClusterClock {
     }
 
     /// The members to ask for their clocks. Followers do not otherwise hear each other, which
-    /// matters only at a start, as a member joins, or while some clock or time that this node hears
-    /// is not its own.
+    /// matters only at a start, as it or a member joins, or while some clock or time that this node
+    /// hears is not its own.
     pub fn witnesses(&self) -> BTreeSet<NodeId> {
         let (time, times) = (self.time_ms(), self.times());
         let agrees = |it: &Range| it.widened().contains(time);
-        if self.keeps_time() && self.walls().all.iter().chain(&times).all(agrees) {
+        let is_settled = self.keeps_time() && !self.is_joining;
+        if is_settled && self.walls().all.iter().chain(&times).all(agrees) {
             return self.awaited().filter(|it| self.newcomers.contains(it)).collect();
         }
         self.awaited().collect()
@@ -383,6 +384,11 @@ impl ClusterClock {
 
     fn walls(&self) -> Walls {
         self.walls_by(|node| self.wall_of(node))
+    }
+
+    /// Where the true time lies, if no message took any time.
+    fn guessed_bounds(&self) -> Range {
+        self.walls_by(|node| Some(Range::at(self.wall_of(node)?.earliest))).bounds()
     }
 
     fn walls_by(&self, wall_of: impl Fn(NodeId) -> Option<Range>) -> Walls {

@@ -18,6 +18,14 @@ impl ClusterClock {
         self.is_joining = is_joining;
     }
 
+    /// Whether this process has heard the time of every fellow that is not lost, and none is foreign.
+    pub fn shares_time_with_all_fellows(&self) -> bool {
+        self.awaited().all(|peer| {
+            let kept = self.last_heard.get(&peer).and_then(|it| it.time_at(self.machine.instant));
+            kept.is_some() && !self.has_foreign_time(peer)
+        })
+    }
+
     /// Nobody follows a joining node, so one that is alone with its time takes its fellows' again.
     pub(super) fn defer_to_founders(&mut self) {
         if !self.is_joining || !self.keeps_time() {

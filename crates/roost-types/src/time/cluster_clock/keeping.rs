@@ -35,7 +35,7 @@ impl ClusterClock {
                 latest: offset_ms + (latest - own).min(MAX_CREEP_MS),
             };
         }
-        let ahead_ms = truth.nearest_to(self.time_ms()) - self.time_ms();
+        let ahead_ms = self.lag_behind(truth);
         if ahead_ms.abs() > MAX_STEERING_MS && self.dispute_ms().is_none() {
             tracing::warn!(ahead_ms, "most wall clocks dispute the cluster's time, which stays");
         }
@@ -43,6 +43,18 @@ impl ClusterClock {
         if self.skew_ms() != self.confirmed_skew_ms && self.is_confirmed() {
             self.confirmed_skew_ms = self.skew_ms();
         }
+    }
+
+    /// How far `truth` is ahead of the time. A reading widens as it ages, so clocks that are too slow to
+    /// follow would come to seem near enough. Their best guesses say whether they are.
+    fn lag_behind(&self, truth: Range) -> i64 {
+        let time = self.time_ms();
+        let lag_ms = truth.nearest_to(time) - time;
+        if lag_ms > -MAX_STEERING_MS / 2 {
+            return lag_ms;
+        }
+        let guess = self.guessed_bounds();
+        if guess.is_far_behind(time) { guess.latest - time } else { lag_ms }
     }
 
     /// The wall clocks say that the time is within `truth`.
@@ -57,7 +69,7 @@ impl ClusterClock {
         };
         let (kept, logged) = (latest(&times), latest(&self.logged_times()));
 
-        let error_ms = truth.nearest_to(before) - before;
+        let error_ms = self.lag_behind(truth);
         let step_ms = if error_ms.abs() > MAX_STEERING_MS { 0 } else { self.steer_by(error_ms) };
         let steered = before + step_ms;
         let (ahead, behind) = (kept.max(logged), most.latest.max(truth.latest));

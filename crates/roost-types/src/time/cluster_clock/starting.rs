@@ -113,7 +113,7 @@ impl ClusterClock {
         if earliest.widened().contains(reached) {
             return reached;
         }
-        let walls = self.walls_by(|it| Some(Range::at(self.wall_of(it)?.earliest))).bounds();
+        let walls = self.guessed_bounds();
         let is_capped = starter != Starter::Joiner && !walls.is_far_behind(floor);
         earliest.earliest.min(if is_capped { walls.latest } else { i64::MAX }).max(floor)
     }

@@ -273,6 +273,18 @@ fn tokens_go_by_the_later_side_of_a_dispute_and_not_by_two_clocks() {
 }
 
 #[test]
+fn clocks_that_are_just_too_slow_to_follow_steer_nobody_as_their_readings_age() {
+    let mut members = Members::start([0; 5]);
+    members.errors_ms[1..].fill(-MAX_STEERING_MS - 139);
+    members.run_for(1000);
+    members.running = 2;
+    for _ in 0..30 {
+        members.run_for(100);
+        assert_eq!(members.worst_error_ms(), 0);
+    }
+}
+
+#[test]
 fn two_clocks_that_creep_together_do_not_outvote_the_one_other_that_is_left() {
     let mut members = Members::start([0; 5]);
     members.running = 3;
