@@ -1,6 +1,7 @@
 //! A disk in memory, for tests and the simulator to tear and corrupt.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,8 +10,7 @@ use roost_sdk::runtime::{Direction, KeyRange, Rows};
 use roost_types::rows::Span;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::cursor::directed;
-use super::{Append, Change, Checkpoint, Disk, DiskEvent, DiskTask};
+use super::{Append, Change, Checkpoint, CowMap, Disk, DiskEvent, DiskTask};
 
 /// Far smaller than a sector, so that even short frames tear.
 const TEAR_BYTES: usize = 32;
@@ -111,9 +111,7 @@ impl MemoryDisk {
         assert!(changes.is_sorted_by(|(one, _), (next, _)| one < next), "keys must rise");
         let SharedRows(rows) = Arc::make_mut(&mut self.store);
         for span in checkpoint.cleared() {
-            for (key, _) in rows.clone().range::<_, [u8]>(span.bounds()) {
-                rows.remove(key);
-            }
+            rows.remove_range(span.bounds());
         }
         for (key, value) in changes {
             match value {
@@ -124,9 +122,19 @@ impl MemoryDisk {
     }
 }
 
-/// A clone shares what has not changed, so a checkpoint does not copy the rows that views hold.
+/// Rows in memory. A clone shares what has not changed, so a write does not copy the rows that views hold.
 #[derive(Clone, Default)]
-struct SharedRows(imbl::OrdMap<Bytes, Bytes>);
+pub struct SharedRows(pub CowMap<Bytes, Bytes>);
+
+impl SharedRows {
+    /// In rising order of keys.
+    pub fn starting_at<'a>(
+        &'a self,
+        key: &'a [u8],
+    ) -> impl Iterator<Item = (&'a Bytes, &'a Bytes)> {
+        self.0.range::<[u8]>((Bound::Included(key), Bound::Unbounded), Direction::Ascending)
+    }
+}
 
 impl Rows for SharedRows {
     fn get(&self, key: &[u8]) -> Option<Bytes> {
@@ -134,8 +142,7 @@ impl Rows for SharedRows {
     }
 
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
-        let span = Span::of(range);
-        let rows = directed(self.0.range::<_, [u8]>(span.bounds()), direction).take(limit);
+        let rows = self.0.range::<[u8]>(range, direction).take(limit);
         rows.map(|(key, value)| (key.clone(), value.clone())).collect()
     }
 }

@@ -1,6 +1,5 @@
 //! A layer that can take any number of edits, each at a cost that hardly grows with its size.
 
-use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
@@ -9,10 +8,10 @@ use roost_sdk::runtime::Direction;
 use roost_types::ids::LogIndex;
 use roost_types::rows::Span;
 use roost_types::rows::edit::Edit;
-use roost_types::rows::remove_prefix;
 
 use super::compact::Compact;
-use super::cursor::{Cursor, directed, overlay, uncleared};
+use super::cow_map::{CowMap, Cuttings};
+use super::cursor::{Cursor, overlay, uncleared};
 use super::empty_spans::EmptySpans;
 
 /// How many removed rows in a row are worth noting as an empty span. Where a scan begins it can
@@ -23,19 +22,20 @@ const REMOVED_MIDWAY: usize = 64;
 /// Each may hide a stored row with dozens of the store's marks after it.
 const REMOVED_PER_STRIDE: usize = 256;
 
-/// So few rows are removed faster than the map is split.
-const ROWS_CLEARED_SINGLY: usize = 256;
+/// The value, and the entry that set it. `None` hides the row beneath.
+type Row = (Option<Compact>, LogIndex);
 
-type Rows = BTreeMap<Compact, (Option<Compact>, LogIndex)>;
+/// Fewer cleared rows than this are freed at once.
+const MANY_ROWS: usize = 256;
 
+/// Cheap to clone, whatever its size.
 #[derive(Clone, Default)]
 pub(super) struct Tree {
     /// Prefixes that hide the rows beneath, each with the entry that cleared it.
-    cleared: BTreeMap<Bytes, LogIndex>,
-    /// `None` hides the row beneath.
-    rows: Rows,
-    /// Rows that were split off. They are freed with the tree, which is not on the core's thread.
-    garbage: Vec<Arc<Rows>>,
+    cleared: CowMap<Bytes, LogIndex>,
+    rows: CowMap<Compact, Row>,
+    /// Rows that were cleared. They are freed with the tree, which is not on the core's thread.
+    garbage: Vec<Arc<Cuttings<Compact, Row>>>,
     empty_spans: EmptySpans,
 }
 
@@ -44,9 +44,13 @@ impl Tree {
         match edit {
             Edit::Clear(prefix) => {
                 let prefix = prefix.to_bytes();
-                self.clear_rows(&prefix);
-                remove_prefix(&mut self.cleared, &prefix);
+                let span = Span::of_prefix(&prefix);
+                self.cleared.remove_range(span.bounds());
                 self.cleared.insert(prefix, index);
+                let cleared = self.rows.remove_range(span.bounds());
+                if cleared.entry_count() >= MANY_ROWS {
+                    self.garbage.push(Arc::new(cleared));
+                }
             }
             Edit::Set(key, value) => {
                 if value.is_some() {
@@ -57,36 +61,11 @@ impl Tree {
         }
     }
 
-    /// Costs as much as the fewest of the rows before the prefix, under it and after it.
-    fn clear_rows(&mut self, prefix: &Bytes) {
-        let span = Span::of_prefix(prefix);
-        let rows = |start, end| self.rows.range::<[u8], _>((start, end));
-        let before = rows(Unbounded, Excluded(&span.start[..]));
-        let after = span.end.iter().flat_map(|end| rows(Included(&end[..]), Unbounded));
-        let under = self.rows.range::<[u8], _>(span.bounds());
-        let (mut sides, mut under) = (before.zip(after), under.skip(ROWS_CLEARED_SINGLY));
-        loop {
-            if under.next().is_none() {
-                return remove_prefix(&mut self.rows, prefix);
-            } else if sides.next().is_none() {
-                break;
-            }
-        }
-        drop(sides);
-        let mut cleared = self.rows.split_off(&span.start[..]);
-        let mut rest = span.end.map(|end| cleared.split_off(&end[..])).unwrap_or_default();
-        self.garbage.push(Arc::new(cleared));
-        if rest.len() > self.rows.len() {
-            std::mem::swap(&mut rest, &mut self.rows);
-        }
-        self.rows.extend(rest);
-    }
-
     /// Forgets the edits that are now beneath this layer too.
     pub fn retire(&mut self, applied: LogIndex) {
         self.garbage.clear();
-        self.cleared.retain(|_, index| *index > applied);
-        self.rows.retain(|_, (_, index)| *index > applied);
+        self.cleared.retain(|index| *index > applied);
+        self.rows.retain(|(_, index)| *index > applied);
     }
 
     /// The edits of the last entry that changed this layer, each row once.
@@ -102,7 +81,7 @@ impl Tree {
         // Inline keys compare faster with each other than with a slice.
         match Compact::inline(key).map_or_else(|| self.rows.get(key), |key| self.rows.get(&key)) {
             Some((value, _)) => Some(value.as_ref().map(Compact::to_bytes)),
-            None => self.cleared.keys().any(|prefix| key.starts_with(prefix)).then_some(None),
+            None => self.cleared().any(|prefix| key.starts_with(prefix)).then_some(None),
         }
     }
 
@@ -112,17 +91,26 @@ impl Tree {
 
     /// In key order.
     pub fn cleared(&self) -> impl Iterator<Item = &[u8]> {
-        self.cleared.keys().map(|prefix| &**prefix)
+        self.cleared.iter().map(|(prefix, _)| &**prefix)
     }
 
     pub fn rows(&self) -> impl Iterator<Item = (&[u8], Option<Bytes>)> {
         self.rows.iter().map(|(key, (value, _))| (&**key, value.as_ref().map(Compact::to_bytes)))
     }
 
+    fn rows_of<'a>(
+        &'a self,
+        span: &Span,
+        direction: Direction,
+    ) -> impl Iterator<Item = (&'a Compact, &'a Row)> + use<'a> {
+        let end = span.end.as_ref().map_or(Unbounded, |end| Excluded(Compact::from(end)));
+        self.rows.range((Included(Compact::from(&span.start)), end), direction)
+    }
+
     pub fn stride_end(&self, span: Span, limit: usize) -> Option<Bytes> {
         let rest = self.empty_spans.skip(span, Direction::Ascending);
         let within_reach = limit.saturating_add(REMOVED_PER_STRIDE);
-        let rows = self.rows.range::<[u8], _>(rest.bounds()).take(within_reach);
+        let rows = self.rows_of(&rest, Direction::Ascending).take(within_reach);
         let mut removed = rows.filter(|(_, (value, _))| value.is_none());
         removed.nth(REMOVED_PER_STRIDE - 1).map(|(key, _)| key.to_bytes())
     }
@@ -136,7 +124,8 @@ impl Tree {
     ) -> Cursor<'a> {
         let open = move |span| {
             let rest = self.empty_spans.skip(span, direction);
-            let own = directed(self.rows.range::<[u8], _>(rest.bounds()), direction)
+            let own = self
+                .rows_of(&rest, direction)
                 .map(|(key, (value, _))| (key.to_bytes(), value.as_ref().map(Compact::to_bytes)));
             overlay(own, uncleared(rest, self.cleared(), direction).flat_map(beneath), direction)
         };

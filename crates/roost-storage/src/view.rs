@@ -15,7 +15,7 @@ use super::layer::Layer;
 use super::store::{self, Paging, StoreView, first_stride};
 
 /// One space as it was at some moment. Cheap to take, and later writes do not show in it.
-/// Drop it before writing to the space, or the write has to copy a layer.
+/// While it is held, a write copies only the few nodes of a tree that lead to its row.
 #[derive(Clone)]
 pub struct SpaceView {
     shard: ShardId,
@@ -32,7 +32,7 @@ impl SpaceView {
     }
 
     /// Whether the space has had few writes since the last checkpoint, and none is uncommitted. Reads
-    /// will then mostly reach the store, and holding the view makes no write copy anything.
+    /// will then mostly reach the store.
     pub fn is_cold(&self) -> bool {
         matches!(self.layers, [None, None | Some(Layer::Packed(_)), _])
     }

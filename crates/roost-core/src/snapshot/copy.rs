@@ -4,11 +4,10 @@
 //! version, and the object is never held still for it.
 
 use std::collections::VecDeque;
-use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roost_storage::MemoryStore;
+use roost_storage::SharedRows;
 use roost_storage::copier::Page;
 use roost_types::Context;
 use roost_types::time::Instant;
@@ -24,7 +23,7 @@ const COPY_OVERHEAD_BYTES: usize = 1500;
 
 pub struct LocalCopy {
     pub head: Head,
-    pub rows: Arc<MemoryStore>,
+    pub rows: Arc<SharedRows>,
     /// Of the keys and values in `rows`.
     pub bytes: usize,
     /// Rows from this key on may be missing, or of an earlier version.
@@ -75,8 +74,7 @@ impl LocalCopy {
             return false;
         }
         for prefix in &delta.changes.cleared {
-            let rest =
-                self.rows.0.range::<[u8], _>((Bound::Included(&prefix[..]), Bound::Unbounded));
+            let rest = self.rows.starting_at(prefix);
             let doomed = rest.map(|(key, _)| key).take_while(|key| key.starts_with(prefix));
             doomed.cloned().collect::<Vec<_>>().iter().for_each(|key| self.set(key, None));
         }
@@ -104,14 +102,14 @@ impl LocalCopy {
     /// Makes the page's span hold its rows, the kept chunks and nothing else. Returns false if a
     /// chunk is not as the sender thought.
     fn take_page(&mut self, start: &Bytes, page: &Page, kept: &[RangeHash]) -> bool {
-        let from = |start: &Bytes| self.rows.0.range(start.clone()..);
         let is_right = |chunk: &RangeHash| {
-            outline::matches(chunk, from(&chunk.start).take_while(|(key, _)| chunk.contains(key)))
+            let rows = self.rows.starting_at(&chunk.start);
+            outline::matches(chunk, rows.take_while(|(key, _)| chunk.contains(key)))
         };
         if !kept.iter().all(is_right) {
             return false;
         }
-        let keys = from(start).map(|(key, _)| key);
+        let keys = self.rows.starting_at(start).map(|(key, _)| key);
         let span = keys.take_while(|&key| page.next.as_ref().is_none_or(|next| key < next));
         let doomed = span.filter(|key| !kept.iter().any(|chunk| chunk.contains(key)));
         doomed.cloned().collect::<Vec<_>>().iter().for_each(|key| self.set(key, None));

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roost_storage::MemoryStore;
+use roost_storage::SharedRows;
 use roost_storage::copier::Page;
 use roost_types::wire::snapshot::RangeHash;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -26,11 +26,11 @@ fn with_row(hash: u64, key: &[u8], value: &[u8]) -> u64 {
 }
 
 /// Chunks that cover every key, in order. `bytes` is the size of the rows.
-pub fn of(rows: &MemoryStore, bytes: usize, page_bytes: usize) -> VecDeque<RangeHash> {
+pub fn of(rows: &SharedRows, bytes: usize, page_bytes: usize) -> VecDeque<RangeHash> {
     let chunk_bytes = (bytes / MAX_CHUNKS).max(page_bytes / CHUNKS_PER_PAGE).max(1);
     let starting = |start| RangeHash { start, end: None, hash: 0 };
     let (mut chunks, mut open, mut open_bytes) = (VecDeque::new(), starting(Bytes::new()), 0);
-    for (key, value) in &rows.0 {
+    for (key, value) in rows.0.iter() {
         if open_bytes >= chunk_bytes {
             open.end = Some(key.clone());
             chunks.push_back(std::mem::replace(&mut open, starting(key.clone())));
@@ -75,16 +75,16 @@ mod tests {
 
     const PAGE_BYTES: usize = 32 << 10;
 
-    fn seats(sold: impl Fn(u32) -> bool) -> MemoryStore {
+    fn seats(sold: impl Fn(u32) -> bool) -> SharedRows {
         let row = |seat: u32| {
             let value = if sold(seat) { "sold" } else { "free" };
             (Bytes::copy_from_slice(&seat.to_be_bytes()), Bytes::from(value))
         };
-        MemoryStore((0..20_000).map(row).collect())
+        SharedRows((0..20_000).map(row).collect())
     }
 
     /// The rows that pages of `new` carry to a copy of `old`.
-    fn rows_sent(old: &MemoryStore, new: &MemoryStore) -> Vec<(Bytes, Bytes)> {
+    fn rows_sent(old: &SharedRows, new: &SharedRows) -> Vec<(Bytes, Bytes)> {
         let (mut outline, mut sent) = (of(old, 8 * old.0.len(), PAGE_BYTES), Vec::new());
         let mut next = Some(Bytes::new());
         while let Some(start) = next {
