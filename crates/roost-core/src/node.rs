@@ -292,6 +292,7 @@ impl Node {
                 }
                 (_, Message::Residents(message)) => router.on_residents(cx, out, shards, message),
                 (_, Message::Load(report)) => owners.on_load_report(cx, report),
+                (_, Message::Behind(shard)) => router.on_behind(cx, shard),
                 (_, Message::Link(report)) => {
                     cx.distances.on_report(&cx.map, cx.now.instant, report)
                 }

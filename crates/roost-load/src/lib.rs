@@ -1,17 +1,23 @@
-//! Roost's one rule for load, in two halves.
+//! Roost's rules for load.
 //!
 //! - Whoever has a queue refuses what has waited too long in it: the [`Shedder`].
 //! - Whoever is refused sends little more than is accepted: the [`AdaptiveLimit`].
+//! - Whoever hears that a queue is long keeps its own excess: the [`Window`].
+//! - Few tries are repeated only for being late: the [`RetryBudget`].
 //!
-//! Neither reads a clock. Each takes the instants of its caller, of any type `T`.
+//! None reads a clock. Each takes the instants of its caller, of any type `T`.
 
 mod limit;
+mod retries;
 mod shedder;
+mod window;
 
 pub use limit::AdaptiveLimit;
-pub use shedder::Shedder;
+pub use retries::RetryBudget;
+pub use shedder::{Shedder, is_late};
+pub use window::Window;
 
 use std::time::Duration;
 
-/// Both halves stand down once they have had no sign of overload for this long.
+/// A shedder and a limit stand down once they have had no sign of overload for this long.
 const CALM_AFTER: Duration = Duration::from_secs(1);

@@ -15,6 +15,11 @@ const TARGET: Duration = Duration::from_millis(100);
 /// quicker.
 const INTERVAL: Duration = Duration::from_millis(500);
 
+/// Whether a request that has waited so long is refused, once its queue stands.
+pub fn is_late(delay: Duration) -> bool {
+    delay > TARGET
+}
+
 /// Watches one queue.
 pub struct Shedder<T>(Option<Lateness<T>>);
 
@@ -35,7 +40,7 @@ impl<T: Copy + Sub<Output = Duration>> Shedder<T> {
     /// Whether to refuse the request at the head of the queue, which has waited for `delay`.
     pub fn sheds(&mut self, now: T, delay: Duration) -> bool {
         self.0.take_if(|lateness| now - lateness.last >= CALM_AFTER);
-        if delay <= TARGET {
+        if !is_late(delay) {
             self.on_empty();
             return false;
         }

@@ -1,6 +1,9 @@
 //! Routes a request that reaches a shard: it joins its object's queue, follows the object to
 //! another shard, or waits for the object to arrive.
 
+use std::time::Duration;
+
+use roost_types::ids::NodeId;
 use roost_types::request::{Delivery, Location, Problem, ReplyTo, Verdict};
 
 use super::backup::Barred;
@@ -97,11 +100,20 @@ impl Owner<'_> {
 
     pub fn shed(&mut self, reply_to: ReplyTo, excess: Excess) {
         self.txn.cx.counters.shed += 1;
+        self.tell_if_behind(reply_to.gateway, None);
         let verdict = match excess {
             Excess::OfAll => Verdict::Declined(Problem::Overloaded),
             Excess::OfFlow => Verdict::OverShare,
         };
         self.decline(reply_to, verdict);
+    }
+
+    /// `wait` is how long the gateway's call has waited, unless it is refused.
+    pub fn tell_if_behind(&mut self, gateway: NodeId, wait: Option<Duration>) {
+        let cx = &self.txn.cx;
+        if self.state.lag.should_tell(cx.now.instant, gateway, wait) && cx.map.wire_6_in_force() {
+            self.txn.outputs.tell_behind(gateway, self.txn.shard);
+        }
     }
 
     /// Replies at once, so `verdict` must reveal nothing of the object's state.

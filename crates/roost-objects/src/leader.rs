@@ -18,7 +18,7 @@ use super::backup::Cuts;
 use super::channel::Channels;
 use super::dedup::{Attempts, LogAges};
 use super::directory::{Bulletins, Standing, StraySlots, send_slot};
-use super::gates::{InputGate, OutputGate, disown};
+use super::gates::{InputGate, Lag, OutputGate, disown};
 use super::growth::RemovalAllowance;
 use super::messages::EffectTicket;
 use super::migration::{MigrationBudget, MigrationState, Migrations};
@@ -40,6 +40,7 @@ pub(super) struct LeaderState {
     /// Private, so that an object can be changed only through a [`Checkout`].
     objects: Objects,
     pub input: InputGate,
+    pub lag: Lag,
     pub output: OutputGate,
     pub attempts: Attempts,
     pub removals: RemovalAllowance,
@@ -88,6 +89,7 @@ impl LeaderState {
             term: log.term(),
             objects: Objects::default(),
             input: InputGate::default(),
+            lag: Lag::default(),
             output: OutputGate::default(),
             attempts: Attempts::load(log),
             removals: RemovalAllowance::default(),
@@ -367,6 +369,7 @@ impl<'t> Owner<'t> {
         }
         self.tasks().flush_addressing(epoch);
         let Self { txn, state, .. } = self;
+        state.lag.on_batch(now, !state.objects.queues.is_empty(RunQueue::Foreground));
         state.channels.flush(txn, epoch);
         state.objects.evict_idle_objects(txn);
         let seen = LogState { has_room: !state.log_full, ..LogState::of(txn.log()) };

@@ -38,6 +38,7 @@ impl Owner<'_> {
     pub fn start_request(&mut self, object: &mut Object) -> Option<PreparedTurn<OwnerTicket>> {
         let (arrived, delivery) = self.state.input.dequeue(&mut object.waiting)?;
         let (key, began) = (KeyRow::of(&delivery.request), self.txn.cx.now.instant);
+        self.tell_if_behind(delivery.reply_to.gateway, Some(began - arrived));
         let mut serving = Serving { delivery, key, arrived, began, reads_version: None };
         self.lift_if_empty(object);
         if let Some(verdict) = self.verdict_on_repeat(object, &mut serving) {

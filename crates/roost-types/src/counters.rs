@@ -43,6 +43,8 @@ counters! {
     pub slot_moves: u64,
     /// Requests declined for overload.
     pub shed: u64,
+    /// Requests that waited at this gateway, since their shard was behind.
+    pub held: u64,
     /// Elections. A calm cluster has none.
     pub elections: u64,
     /// Votes called because a shard had no leader. Handovers are not among them.

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use roost_load::RetryBudget;
 use roost_objects::{LargeBodies, is_large};
 use roost_raft::Shards;
 use roost_sdk::runtime::Caller;
@@ -26,6 +27,7 @@ use super::pending::{Next, PendingRequest, Stage, TRY_BITS};
 use super::rechecks::Rechecks;
 use super::request_table::RequestTable;
 use super::throttle::Throttles;
+use super::windows::{Held, Windows};
 use crate::io::ClientId;
 use crate::outbox::Outbox;
 
@@ -37,6 +39,8 @@ const TRY_TIMEOUT: Duration = Duration::from_millis(500);
 /// A try that is this late makes the gateway ask who leads the shard. That is sooner than an
 /// election ends, so the winner finds the question waiting.
 const INQUIRE_AFTER: Duration = Duration::from_millis(150);
+/// For a late try that may not be repeated yet.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// Enough to follow a stale hint, a move and a change of leader without a pause.
 const PROMPT_RESENDS: u32 = 4;
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
@@ -47,7 +51,8 @@ const MAX_RELEASED_AT_ONCE: usize = 64;
 /// Nodes that keep the time differ only until a jump has reached them all. A skew that outlived that
 /// would spoil the stamp of a later write, which cannot be replaced once a try is in doubt.
 const SKEW_LIFE: Duration = Duration::from_secs(2);
-/// About 60,000 small requests. Those for a shard with no leader may take half.
+/// About 60,000 small requests. Those for a shard with no leader may take half, and those that a window
+/// holds three quarters.
 const MAX_BYTES: usize = 64 << 20;
 /// A second one makes up for a holder that has missed a move.
 const HOLDERS_RECHECKED: usize = 2;
@@ -56,6 +61,7 @@ const MAX_LARGE_BYTES: usize = 2 * MAX_BYTES;
 
 pub(super) struct Gateway {
     pub locations: Locations,
+    pub windows: Windows,
     requests: RequestTable,
     rechecks: Rechecks,
     /// Of all the requests, and of the large ones among them.
@@ -68,6 +74,8 @@ pub(super) struct Gateway {
     /// when.
     skews: Map<ShardId, (i64, Instant)>,
     throttles: Throttles,
+    /// Only for the shards that have ever been late.
+    retries: Map<ShardId, RetryBudget<Instant>>,
 }
 
 impl Gateway {
@@ -82,6 +90,8 @@ impl Gateway {
             last_nonce: cx.random.u64(..),
             skews: Map::default(),
             throttles: Throttles::default(),
+            retries: Map::default(),
+            windows: Windows::default(),
         }
     }
 
@@ -106,8 +116,7 @@ impl Gateway {
             self.bytes_like(&pending) > MAX_BYTES
         };
         if is_full || !self.throttles.admit(now, &pending.request) {
-            cx.counters.shed += 1;
-            return self.fail(out, pending, Problem::Overloaded);
+            return self.shed(cx, out, pending);
         }
         self.last_id = self.last_id.wrapping_add(1 << TRY_BITS);
         self.send(cx, out, shards, dispatcher, self.last_id, pending);
@@ -130,6 +139,11 @@ impl Gateway {
             }
             return;
         };
+        let is_answer = matches!(reply.verdict, Verdict::Answered { .. });
+        self.windows.on_verdict(cx.now.instant, &pending, is_answer.then_some(reply.timing.queue));
+        if pending.timeouts > 0 && reply.try_id != id {
+            self.retries.entry(pending.shard).and_modify(RetryBudget::on_retry_answered);
+        }
         self.learn(cx, dispatcher, &mut pending, &reply.verdict);
         // A try that was passed on may have met a lost shard which this gateway would not pick.
         let leaderless = match reply.verdict {
@@ -168,10 +182,13 @@ impl Gateway {
     /// Queues for another try the requests that waited for this leader, and those that the last one
     /// never answered.
     pub fn on_leader_found(&mut self, cx: &mut Context, shard: ShardId, is_new: bool) {
+        if is_new {
+            self.windows.lift(shard);
+        }
         self.requests.requeue(cx, |_, pending| match pending.stage {
             Stage::Parked => pending.shard == shard,
             Stage::Awaiting | Stage::BackingOff => is_new && pending.shard == shard,
-            Stage::InBacklog => false,
+            Stage::InBacklog | Stage::Held => false,
         });
     }
 
@@ -207,6 +224,17 @@ impl Gateway {
             self.requests.on_released(id, pace);
         }
         let now = cx.now.instant;
+        for Held { pending, .. } in
+            self.windows.shed(now, self.bytes - self.large.bytes() > MAX_BYTES / 2)
+        {
+            self.shed(cx, out, *pending);
+        }
+        while let Some(Held { id, pending, .. }) = self.windows.release() {
+            match pending.deadline <= now {
+                true => self.shed(cx, out, *pending),
+                false => self.send(cx, out, shards, dispatcher, id, *pending),
+            }
+        }
         for (id, mut pending) in self.requests.take_due(now) {
             match pending.stage {
                 _ if pending.deadline <= now => self.fail(out, pending, Problem::Unavailable),
@@ -218,10 +246,8 @@ impl Gateway {
                     dispatcher.inquire(cx, shards, pending.shard);
                     self.requests.wait(cx, id, pending, Stage::Awaiting, grace);
                 }
-                // The try is most likely still in the object's queue, which another try would
-                // lengthen.
-                Stage::Awaiting if self.throttles.is_overloaded(now, &pending.request) => {
-                    self.requests.wait(cx, id, pending, Stage::Awaiting, TRY_TIMEOUT);
+                Stage::Awaiting if !self.may_repeat(now, &pending) => {
+                    self.requests.wait(cx, id, pending, Stage::Awaiting, ASK_AGAIN_AFTER);
                 }
                 stage => {
                     pending.timeouts += u32::from(stage == Stage::Awaiting);
@@ -232,13 +258,23 @@ impl Gateway {
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        self.requests.wake_at().into_iter().chain(self.locations.directory.wake_at()).min()
+        let times =
+            [self.requests.wake_at(), self.windows.wake_at(), self.locations.directory.wake_at()];
+        times.into_iter().flatten().min()
     }
 
     pub fn validate(&self) {
-        assert_eq!(self.requests.validate(), self.bytes, "a request was dropped with no response");
+        let bytes = self.requests.validate() + self.windows.validate(self.requests.iter());
+        assert_eq!(bytes, self.bytes, "a request was dropped with no response");
         self.rechecks.validate();
         self.locations.directory.validate();
+    }
+
+    /// Not if the late try is most likely still in a queue, which another would lengthen.
+    fn may_repeat(&mut self, now: Instant, pending: &PendingRequest) -> bool {
+        !self.windows.is_limited(pending.shard)
+            && !self.throttles.is_overloaded(now, &pending.request)
+            && self.retries.entry(pending.shard).or_default().admits(now)
     }
 
     /// Takes whatever hints a verdict holds.
@@ -293,6 +329,10 @@ impl Gateway {
         let location = locate(&mut self.locations, cx, shards, dispatcher, &pending);
         let shard = location.map_or_else(registrar, |at| at.shard);
         pending.shard = shard;
+        if pending.is_untried() && pending.stage != Stage::Held && self.windows.must_hold(&pending)
+        {
+            return self.hold(cx, out, id, pending);
+        }
         let may_try_holder = location.is_none()
             && pending.tried_holder.is_none_or(|it| !dispatcher.is_responsive(cx, it));
         pending.holder =
@@ -309,6 +349,7 @@ impl Gateway {
         let Some(mut delivery) = pending.next_try(first, fresh) else {
             return self.fail(out, pending, Problem::Unavailable);
         };
+        self.windows.enter(cx.now.instant, &mut pending);
         cx.counters.retries += u64::from(delivery.reply_to != first);
         delivery.via = location.and_then(|at| at.via);
         delivery.is_delayed = location.is_none() && dispatcher.is_delayed(cx, shard);
@@ -390,14 +431,25 @@ impl Gateway {
         }
     }
 
+    fn hold(&mut self, cx: &mut Context, out: &mut Outbox, id: u64, mut pending: PendingRequest) {
+        if self.bytes_like(&pending) > MAX_BYTES / 4 * 3 {
+            return self.shed(cx, out, pending);
+        }
+        cx.counters.held += 1;
+        pending.stage = Stage::Held;
+        self.windows.hold(cx.now.instant, id, pending);
+    }
+
     fn park(
         &mut self,
         cx: &Context,
         out: &mut Outbox,
         dispatcher: &mut Dispatcher,
         id: u64,
-        pending: PendingRequest,
+        mut pending: PendingRequest,
     ) {
+        self.windows.leave(&mut pending);
+        self.windows.lift(pending.shard);
         dispatcher.search(cx, pending.shard);
         if self.bytes_like(&pending) > MAX_BYTES / 2 {
             return self.fail(out, pending, Problem::Unavailable);
@@ -411,12 +463,18 @@ impl Gateway {
         if is_large(&pending.request) { large } else { self.bytes - large }
     }
 
+    fn shed(&mut self, cx: &mut Context, out: &mut Outbox, pending: PendingRequest) {
+        cx.counters.shed += 1;
+        self.fail(out, pending, Problem::Overloaded);
+    }
+
     fn fail(&mut self, out: &mut Outbox, pending: PendingRequest, problem: Problem) {
         let response = Response::failed(pending.cause_of(problem), pending.outcome(problem));
         self.respond(out, pending, response);
     }
 
-    fn respond(&mut self, out: &mut Outbox, pending: PendingRequest, response: Response) {
+    fn respond(&mut self, out: &mut Outbox, mut pending: PendingRequest, response: Response) {
+        self.windows.leave(&mut pending);
         self.bytes -= pending.bytes();
         if is_large(&pending.request) {
             self.large.remove(&pending.request);

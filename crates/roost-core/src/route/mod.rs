@@ -5,6 +5,7 @@
 //!
 //! - The `gateway` retries a client's request until it has an answer or its time is up.
 //! - The `directory` tells it where an object is that it has never asked for.
+//! - `windows` hold its excess back from a shard that is behind.
 //! - `rechecks` find an object that is not in the lost shard where it was last seen.
 //! - The `commit_gate` holds a provisional reply until its entry is committed.
 //! - The `dispatcher` carries a message to a node or to a shard's leader, and a request at most
@@ -24,6 +25,7 @@ mod pending;
 mod rechecks;
 mod request_table;
 mod throttle;
+mod windows;
 
 use roost_raft::Shards;
 pub use roost_transport::{LinkHealth, LinkState};
@@ -85,6 +87,10 @@ impl Router {
 
     pub fn on_reply(&mut self, cx: &mut Context, out: &mut Outbox, shards: &Shards, reply: Reply) {
         self.gateway.on_reply(cx, out, shards, &mut self.dispatcher, reply);
+    }
+
+    pub fn on_behind(&mut self, cx: &Context, shard: ShardId) {
+        self.gateway.windows.on_behind(cx.now.instant, shard);
     }
 
     pub fn on_provisional(

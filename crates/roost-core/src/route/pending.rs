@@ -33,6 +33,8 @@ pub(super) struct PendingRequest {
     pub grace: Option<Duration>,
     /// Where the last try went, or where the next is to go.
     pub shard: ShardId,
+    /// The shard in whose window it has a place, and when its last try was sent.
+    pub in_flight: Option<(ShardId, Instant)>,
     /// The holder that the last try went by. Then `shard` is the registrar, and only a guess.
     pub holder: Option<NodeId>,
     /// The last holder that any try went by. Its hint may have been wrong, so later tries go to the
@@ -60,6 +62,8 @@ pub(super) enum Stage {
     Parked,
     /// Waits in the paced queue of requests that a failure held up.
     InBacklog,
+    /// Waits for a place in its shard's window, and not in the table of requests.
+    Held,
     BackingOff,
 }
 
@@ -82,6 +86,7 @@ impl PendingRequest {
             due: deadline,
             grace: None,
             shard: ShardId::default(),
+            in_flight: None,
             holder: None,
             tried_holder: None,
             setbacks: 0,
@@ -119,6 +124,10 @@ impl PendingRequest {
         self.open |= 1 << self.tries;
         self.tries += 1;
         Some(delivery)
+    }
+
+    pub fn is_untried(&self) -> bool {
+        self.tries == 0
     }
 
     pub fn on_verdict(&mut self, number: u32, verdict: Verdict) -> Next {

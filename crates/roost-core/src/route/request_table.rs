@@ -28,6 +28,10 @@ impl RequestTable {
         self.waiting.get(&id)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &PendingRequest> {
+        self.waiting.values()
+    }
+
     pub fn take(&mut self, id: u64) -> Option<PendingRequest> {
         self.backlog.on_ended(id);
         self.waiting.remove(&id)

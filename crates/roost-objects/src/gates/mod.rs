@@ -3,10 +3,12 @@
 
 mod fair_queue;
 mod input;
+mod lag;
 mod large_bodies;
 mod output;
 
 pub use self::fair_queue::{Excess, FairQueue, WaitingRequest};
 pub use self::input::InputGate;
+pub use self::lag::Lag;
 pub use self::large_bodies::{LargeBodies, is_large};
 pub use self::output::{HeldOutput, HeldReply, OutputGate, disown};

@@ -53,6 +53,10 @@ impl OwnerOutputs {
         self.messages.push((Address::Node(node), Message::Residents(message)));
     }
 
+    pub(crate) fn tell_behind(&mut self, gateway: NodeId, shard: ShardId) {
+        self.messages.push((Address::Node(gateway), Message::Behind(shard)));
+    }
+
     pub(crate) fn tell_load(&mut self, node: NodeId, report: LoadReport) {
         self.messages.push((Address::Node(node), Message::Load(report)));
     }

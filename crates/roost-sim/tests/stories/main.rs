@@ -81,6 +81,7 @@ mod timed_shop;
 mod trusted_keys;
 mod upgrades;
 mod watches;
+mod windows;
 mod wrong_clocks;
 
 use std::time::Duration;

@@ -38,6 +38,15 @@ impl<K: Clone + Eq + Hash, L: Line> FairLines<K, L> {
             L::default()
         })
     }
+
+    pub fn has_line(&self, key: &K) -> bool {
+        self.lines.contains_key(key)
+    }
+
+    /// In no particular order.
+    pub fn lines(&self) -> impl Iterator<Item = &L> {
+        self.lines.values()
+    }
 }
 
 impl<K: Eq + Hash, L: Line> Line for FairLines<K, L> {

@@ -27,7 +27,7 @@ use self::raft::{CommitNews, Condition, ShardMessage};
 use self::residents::DirectoryMessage;
 use self::snapshot::SnapshotMessage;
 use crate::cluster::LinkReport;
-use crate::ids::{NodeId, ObjectKey};
+use crate::ids::{NodeId, ObjectKey, ShardId};
 use crate::request::{Delivery, Location, Reply, Verdict};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,6 +61,8 @@ pub enum Message {
     Residents(DirectoryMessage),
     Load(LoadReport),
     Link(LinkReport),
+    /// To a gateway whose calls wait because the shard has too many. From wire version 6 on.
+    Behind(ShardId),
 }
 
 impl Message {
@@ -73,6 +75,7 @@ impl Message {
             | Self::Located(..)
             | Self::Load(_)
             | Self::Link(_)
+            | Self::Behind(_)
             | Self::Residents(_) => Priority::Request,
             Self::Shard(message) => message.priority(),
             Self::Snapshot(message) => message.priority(),

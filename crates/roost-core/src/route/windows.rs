@@ -1,0 +1,172 @@
+//! Keeps a shard's queue short by keeping its excess at the gateways, where refusing is cheap.
+//!
+//! There is no limit until a shard says that it is behind. Then this gateway has a [`Window`] of calls
+//! in flight to it, and the rest are *held*: objects take turns, and so do each object's callers. They
+//! are shed as any queue is, so a burst or a pause only delays them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use roost_load::{Shedder, Window};
+use roost_types::collections::{FairLines, Line, Map};
+use roost_types::ids::ShardId;
+use roost_types::request::Flow;
+use roost_types::time::Instant;
+
+use super::pending::PendingRequest;
+
+/// A limit is lifted by a verdict that comes this long after the shard last said that it was behind.
+/// That is sooner than a shedder acts, so saying it once gets nothing refused.
+const LIFTED_AFTER: Duration = Duration::from_millis(400);
+/// Or by the time alone. A shard that is silent may be further behind than ever.
+const LIFTED_IN_SILENCE_AFTER: Duration = Duration::from_secs(2);
+const SHED_EVERY: Duration = Duration::from_millis(25);
+
+#[derive(Default)]
+pub(super) struct Windows {
+    /// No count is zero.
+    in_flight: Map<ShardId, u32>,
+    limits: BTreeMap<ShardId, Limit>,
+}
+
+struct Limit {
+    window: Window<Instant>,
+    told: Instant,
+    /// It goes once the held calls have left.
+    is_lifted: bool,
+    /// By the hash of their object.
+    held: FairLines<u64, FairLines<Flow, VecDeque<Held>>>,
+    holds_since: Instant,
+    shedder: Shedder<Instant>,
+    shed_at: Instant,
+}
+
+pub(super) struct Held {
+    since: Instant,
+    pub id: u64,
+    pub pending: Box<PendingRequest>,
+}
+
+impl Windows {
+    pub fn on_behind(&mut self, now: Instant, shard: ShardId) {
+        let limit = self.limits.entry(shard).or_insert_with(|| Limit {
+            window: Window::new(now, count(&self.in_flight, shard)),
+            told: now,
+            is_lifted: false,
+            held: FairLines::default(),
+            holds_since: now,
+            shedder: Shedder::default(),
+            shed_at: now,
+        });
+        (limit.told, limit.is_lifted) = (now, false);
+    }
+
+    pub fn lift(&mut self, shard: ShardId) {
+        self.limits.entry(shard).and_modify(|limit| limit.is_lifted = true);
+    }
+
+    pub fn is_limited(&self, shard: ShardId) -> bool {
+        self.limits.contains_key(&shard)
+    }
+
+    /// An object with no held calls may use the window's headroom, so that a hot neighbour, which
+    /// takes each place as it comes free, does not delay it.
+    pub fn must_hold(&self, pending: &PendingRequest) -> bool {
+        self.limits.get(&pending.shard).is_some_and(|limit| {
+            !(limit.is_lifted || limit.window.has_headroom(count(&self.in_flight, pending.shard)))
+                || limit.held.has_line(&pending.request.object.stable_hash())
+        })
+    }
+
+    /// For a call that [must be held](Self::must_hold).
+    pub fn hold(&mut self, now: Instant, id: u64, pending: PendingRequest) {
+        let limit = self.limits.get_mut(&pending.shard).expect("only a limit can be full");
+        if limit.held.is_empty() {
+            limit.holds_since = now;
+            limit.shedder.on_empty();
+        }
+        let (object, flow) = (pending.request.object.stable_hash(), pending.request.flow());
+        let held = Held { since: now, id, pending: Box::new(pending) };
+        limit.held.join(object).join(flow).push_back(held);
+    }
+
+    /// Counts the call as in flight to its shard, until it [leaves](Self::leave).
+    pub fn enter(&mut self, now: Instant, pending: &mut PendingRequest) {
+        self.leave(pending);
+        pending.in_flight = Some((pending.shard, now));
+        *self.in_flight.entry(pending.shard).or_default() += 1;
+    }
+
+    pub fn leave(&mut self, pending: &mut PendingRequest) {
+        let Some((shard, _)) = pending.in_flight.take() else { return };
+        let count = self.in_flight.get_mut(&shard).expect("it was counted as it entered");
+        *count -= 1;
+        if *count == 0 {
+            self.in_flight.remove(&shard);
+        }
+    }
+
+    /// If the verdict is an answer, `queued` is how long the call waited at its owner.
+    pub fn on_verdict(&mut self, now: Instant, pending: &PendingRequest, queued: Option<Duration>) {
+        let Some((shard, sent)) = pending.in_flight else { return };
+        let Some(limit) = self.limits.get_mut(&shard) else { return };
+        if let Some(queued) = queued {
+            limit.window.on_answer(now - sent, queued);
+        }
+        limit.window.review(now, count(&self.in_flight, shard));
+        limit.is_lifted |= now - limit.told >= LIFTED_AFTER;
+    }
+
+    /// A held call that may be sent now.
+    pub fn release(&mut self) -> Option<Held> {
+        let open =
+            self.limits.iter_mut().filter(|(shard, it)| it.has_room(&self.in_flight, **shard));
+        open.into_iter().find_map(|(_, limit)| limit.held.pop())
+    }
+
+    /// The held calls that are to be refused. If `is_short_of_memory`, a burst is not waited out.
+    pub fn shed(&mut self, now: Instant, is_short_of_memory: bool) -> Vec<Held> {
+        let mut late = Vec::new();
+        self.limits.retain(|_, limit| {
+            limit.is_lifted |= now - limit.told >= LIFTED_IN_SILENCE_AFTER;
+            if !limit.held.is_empty() && now >= limit.shed_at {
+                limit.shed_at = now + SHED_EVERY;
+                if limit.shedder.sheds(now, now - limit.holds_since) || is_short_of_memory {
+                    limit.held.take_late(&|it| roost_load::is_late(now - it.since), &mut late);
+                }
+            }
+            !(limit.is_lifted && limit.held.is_empty())
+        });
+        late
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        let holding = self.limits.iter().filter(|(_, limit)| !limit.held.is_empty());
+        let due = holding.map(|(&shard, limit)| match limit.has_room(&self.in_flight, shard) {
+            true => Instant::default(),
+            false => limit.shed_at,
+        });
+        due.min()
+    }
+
+    /// `others` are all the gateway's requests that are not held. Returns the memory that the held pin.
+    pub fn validate<'a>(&self, others: impl Iterator<Item = &'a PendingRequest>) -> usize {
+        let mut in_flight = Map::<ShardId, u32>::default();
+        for (shard, _) in others.filter_map(|pending| pending.in_flight) {
+            *in_flight.entry(shard).or_default() += 1;
+        }
+        assert!(in_flight == self.in_flight, "a call that has ended holds a place in its window");
+        let lines = self.limits.values().flat_map(|it| it.held.lines()).flat_map(FairLines::lines);
+        lines.flatten().map(|held| held.pending.bytes()).sum()
+    }
+}
+
+impl Limit {
+    fn has_room(&self, in_flight: &Map<ShardId, u32>, shard: ShardId) -> bool {
+        self.is_lifted || self.window.has_room(count(in_flight, shard))
+    }
+}
+
+fn count(in_flight: &Map<ShardId, u32>, shard: ShardId) -> u32 {
+    in_flight.get(&shard).copied().unwrap_or_default()
+}

@@ -1,0 +1,239 @@
+//! A node that is offered more than it can do goes on doing all that it can, and one that is offered
+//! less refuses nothing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use fastrand::Rng;
+use roost_core::cluster::Topology;
+use roost_core::ids::{NodeId, ObjectKey};
+use roost_core::io::ClientId;
+use roost_core::request::Problem;
+use roost_sim::{CpuCosts, Seed, Sim, first_sites, metros, ms, object_key, secs, us};
+use serde_json::json;
+
+use crate::raw::{pinned, place, write, write_request};
+
+/// Only writes cost much, so the owner is full at a little under 4,000 a second and no gateway is.
+const WRITE: Duration = us(250);
+const CAPACITY: u32 = 4000;
+
+/// Clients that never hold back.
+struct Stream {
+    objects: Vec<ObjectKey>,
+    gateways: Vec<NodeId>,
+    rate: u32,
+}
+
+/// What became of a stream's calls.
+#[derive(Clone, Copy, Debug, Default)]
+struct Tally {
+    answered: u32,
+    refused: u32,
+    unavailable: u32,
+    slowest: Duration,
+}
+
+struct Bed {
+    sim: Sim,
+    owner: NodeId,
+    random: Rng,
+    /// Each with its tally and when it was sent.
+    open: BTreeMap<ClientId, (usize, Duration)>,
+    tallies: Vec<Tally>,
+}
+
+impl Bed {
+    fn new(world: &Topology) -> Self {
+        Self::of(Sim::in_world(Seed(7), world, 1))
+    }
+
+    fn of(sim: Sim) -> Self {
+        let (owner, random) = (sim.node("nyc1"), Rng::with_seed(7));
+        Self { sim, owner, random, open: BTreeMap::new(), tallies: Vec::new() }
+    }
+
+    /// To so many new objects that are pinned in the site, through every node but the owner.
+    fn stream(&mut self, site: &str, objects: usize, rate: u32) -> Stream {
+        let (sim, name) = (&mut self.sim, self.random.u32(..));
+        let keys = (0..objects).map(|nth| object_key("register", &format!("{name}-{nth}@{site}")));
+        let objects = Vec::from_iter(keys);
+        for object in &objects {
+            write(sim, sim.node(site), object, "put", json!({"value": 0}));
+            place(sim, object, pinned(true));
+        }
+        Stream { objects, gateways: sim.others(&[self.owner]), rate }
+    }
+
+    /// Returns the number of each stream's tally.
+    fn run<const N: usize>(&mut self, span: Duration, streams: [&Stream; N]) -> [usize; N] {
+        let free = CpuCosts::MEASURED.scaled(0.02);
+        self.sim.charge_for_cpu(CpuCosts { write: WRITE, ..free });
+        let first = self.tallies.len();
+        self.tallies.extend([Tally::default(); N]);
+        for tick in 0..span.as_millis() as u32 {
+            for (stream, tally) in streams.iter().zip(first..) {
+                for _ in stream.rate * tick / 1000..stream.rate * (tick + 1) / 1000 {
+                    let object = self.random.choice(&stream.objects).unwrap();
+                    let gateway = *self.random.choice(&stream.gateways).unwrap();
+                    let request = write_request(object, "put", json!({"value": tick}));
+                    let client = self.sim.begin_request(gateway, request);
+                    self.open.insert(client, (tally, self.sim.now()));
+                }
+            }
+            self.step();
+        }
+        std::array::from_fn(|nth| first + nth)
+    }
+
+    fn step(&mut self) {
+        self.sim.run_for(ms(1));
+        for (client, response) in self.sim.poll_all() {
+            let (tally, sent) = self.open.remove(&client).unwrap();
+            let tally = &mut self.tallies[tally];
+            match response.unwrap().answer {
+                Ok(_) => {
+                    tally.answered += 1;
+                    tally.slowest = tally.slowest.max(self.sim.now() - sent);
+                }
+                Err((Problem::Overloaded, _)) => tally.refused += 1,
+                Err(_) => tally.unavailable += 1,
+            }
+        }
+    }
+
+    fn tally(&mut self, number: usize) -> Tally {
+        while !self.open.is_empty() {
+            self.step();
+        }
+        self.tallies[number]
+    }
+
+    fn shed_by_owner(&self) -> u64 {
+        self.sim.core(self.owner).unwrap().context().counters.shed
+    }
+
+    #[track_caller]
+    fn assert_all_answered(&mut self) {
+        for number in 0..self.tallies.len() {
+            let tally = self.tally(number);
+            assert!(tally.refused + tally.unavailable == 0, "spell {number}: {tally:?}");
+        }
+    }
+}
+
+fn five_times_its_capacity(world: &Topology, objects: usize) {
+    let mut bed = Bed::new(world);
+    let mut flood = bed.stream("nyc1", objects, 5 * CAPACITY);
+    let mut bystanders = bed.stream("nyc2", 5, 100);
+    bystanders.gateways.truncate(4);
+    let elections = bed.sim.total(|counters| counters.elections);
+    let [onset, early] = bed.run(secs(1), [&flood, &bystanders]);
+    let shed_at_onset = bed.shed_by_owner();
+    let [standing, late] = bed.run(secs(2), [&flood, &bystanders]);
+    flood.rate = CAPACITY / 4;
+    bed.run(secs(1), [&flood]);
+    let [after] = bed.run(ms(500), [&flood]);
+
+    let [onset, standing, after] = [onset, standing, after].map(|it| bed.tally(it));
+    assert!(standing.answered > 2 * CAPACITY * 9 / 10, "{standing:?}");
+    assert!(standing.slowest < secs(1) && onset.unavailable == 0, "{onset:?}, {standing:?}");
+    let by_owner = bed.shed_by_owner() - shed_at_onset;
+    assert!(by_owner < u64::from(standing.refused) / 50, "the owner refused {by_owner} itself");
+    for tally in [early, late].map(|it| bed.tally(it)) {
+        assert!(tally.refused + tally.unavailable == 0 && tally.slowest < ms(50), "{tally:?}");
+    }
+    let furthest = world.sites.len() > 5;
+    assert!(after.refused == 0 && (furthest || after.slowest < ms(20)), "{after:?}");
+    assert_eq!(bed.sim.total(|counters| counters.elections), elections);
+    assert!(bed.sim.total(|counters| counters.retries) < 1000);
+}
+
+#[test]
+fn a_node_with_one_hot_object_answers_all_that_it_can_at_five_times_its_capacity() {
+    five_times_its_capacity(&metros(&[5]), 1);
+}
+
+#[test]
+fn so_does_one_with_ten_objects() {
+    five_times_its_capacity(&metros(&[5]), 10);
+}
+
+#[test]
+fn so_does_one_with_hundreds() {
+    five_times_its_capacity(&metros(&[5]), 600);
+}
+
+#[test]
+fn so_does_one_whose_gateways_are_all_over_the_world() {
+    five_times_its_capacity(&first_sites(60), 100);
+}
+
+#[test]
+fn an_object_that_is_offered_too_much_leaves_its_neighbours_their_calls() {
+    let mut bed = Bed::new(&metros(&[5]));
+    let (hot, neighbours) = (bed.stream("nyc1", 1, 5 * CAPACITY), bed.stream("nyc1", 40, 400));
+    bed.run(secs(1), [&hot, &neighbours]);
+    let [hot, neighbours] = bed.run(secs(2), [&hot, &neighbours]).map(|it| bed.tally(it));
+    assert!(hot.refused > hot.answered && hot.answered > 2 * CAPACITY * 3 / 4, "{hot:?}");
+    assert!(neighbours.answered == 800 && neighbours.slowest < ms(100), "{neighbours:?}");
+}
+
+#[test]
+fn a_nearly_full_node_refuses_nothing_through_pauses_and_slow_links() {
+    let mut bed = Bed::new(&first_sites(30));
+    let (load, owner) = (bed.stream("nyc1", 20, CAPACITY * 8 / 10), bed.owner);
+    bed.run(secs(1), [&load]);
+    for pause in [ms(50), ms(120)] {
+        bed.sim.pause(owner);
+        bed.run(pause, [&load]);
+        bed.sim.resume(owner);
+        bed.run(secs(1), [&load]);
+    }
+    assert!(bed.sim.total(|counters| counters.held) > 0, "no window was ever full");
+    for peer in [bed.sim.node("nyc2"), NodeId(20)] {
+        bed.sim.slow_link(owner, peer, ms(200));
+    }
+    bed.run(secs(1), [&load]);
+    bed.assert_all_answered();
+}
+
+#[test]
+fn nor_do_its_successors_when_it_is_lost() {
+    let mut bed = Bed::new(&metros(&[5]));
+    let load = bed.stream("nyc1", 20, CAPACITY * 7 / 10);
+    bed.run(secs(1), [&load]);
+    bed.sim.crash(bed.owner);
+    bed.run(secs(3), [&load]);
+    bed.assert_all_answered();
+}
+
+#[test]
+fn a_rush_from_every_continent_that_a_node_can_work_off_is_only_delayed() {
+    let mut bed = Bed::new(&first_sites(30));
+    let mut rush = bed.stream("nyc1", 1, 10);
+    bed.run(secs(1), [&rush]);
+    for (span, rate) in [(ms(150), 3 * CAPACITY), (secs(2), CAPACITY / 3)] {
+        rush.rate = rate;
+        bed.run(span, [&rush]);
+    }
+    bed.assert_all_answered();
+}
+
+#[test]
+fn slow_handlers_close_no_window_on_other_objects() {
+    let mut bed = Bed::new(&metros(&[5]));
+    let slow = bed.stream("nyc1", 30, 1000);
+    bed.sim.slow_down("put", ms(200));
+    let [slow] = bed.run(secs(2), [&slow]).map(|it| bed.tally(it));
+    assert!(slow.refused > 0 && bed.sim.total(|counters| counters.held) == 0, "{slow:?}");
+}
+
+#[test]
+fn before_an_upgrade_is_finished_no_shard_says_that_it_is_behind() {
+    let mut bed = Bed::of(Sim::before_finish_upgrade(Seed(7), &metros(&[5])));
+    let flood = bed.stream("nyc1", 10, 3 * CAPACITY);
+    let [flood] = bed.run(secs(2), [&flood]).map(|it| bed.tally(it));
+    assert!(flood.answered > CAPACITY && flood.unavailable == 0, "{flood:?}");
+    assert_eq!(bed.sim.total(|counters| counters.held), 0);
+}
