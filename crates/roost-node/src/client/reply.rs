@@ -20,6 +20,9 @@ use roost_sdk::edge;
 use roost_sdk::runtime::Failure;
 use serde::Serialize;
 
+/// Those of a call's reply, with the two that hyper adds.
+const USUAL_HEADERS: usize = 7;
+
 pub type Body = Either<Full<Bytes>, UnsyncBoxBody<Bytes, io::Error>>;
 pub type Response = http::Response<Body>;
 
@@ -72,6 +75,7 @@ pub fn without_body(mut response: Response) -> Response {
 
 fn typed(content_type: &'static str, body: Body) -> Response {
     let mut response = Response::new(body);
+    response.headers_mut().reserve(USUAL_HEADERS);
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
     response
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use http::{HeaderMap, HeaderName};
+use http::{HeaderMap, HeaderName, HeaderValue};
 use roost_core::request::{self, SendTime, is_fresh};
 use roost_core::time::{Era, Timestamp};
 
@@ -25,7 +25,11 @@ pub fn stamp_in(headers: &HeaderMap) -> Result<Option<Timestamp>, Problem> {
 /// Even a node that has no time sends the header, without which the clients of 0.2.0 stamp no frame.
 pub fn tell_time(node: &Handle, response: &mut Response) {
     let time = node.shared().clients.time.stamp().unwrap_or(UNKNOWN);
-    response.headers_mut().insert(&TIME, time.0.into());
+    let mut value = HeaderValue::from(time.0);
+    // This keeps it out of HTTP/2's table of headers, which would fill with times, and be searched
+    // through all of them for each reply.
+    value.set_sensitive(true);
+    response.headers_mut().insert(&TIME, value);
 }
 
 /// Refuses a stamp as a write's would be, so that a client need not send a large body to learn the time.
