@@ -26,9 +26,10 @@ use crate::tenant::Tenant;
 use crate::turns::Turns;
 use crate::watch::Watches;
 
-/// Cheap to clone, and usable from any thread.
+/// Usable from any thread. A node lasts as long as its process, so a clone counts no reference,
+/// for which all threads would write to one cache line.
 #[derive(Clone)]
-pub struct Handle(Arc<Shared>);
+pub struct Handle(&'static Shared);
 
 /// Its locks are held briefly, but for the core's, which no client's call takes.
 pub(crate) struct Shared {
@@ -65,7 +66,7 @@ impl Handle {
         let client_threads = Arc::new(ClientThreads::start(folder.settings.threads.client())?);
         let clients = Clients::new(&folder);
         clients.time.follow(&core.context().clock);
-        Ok(Self(Arc::new(Shared {
+        Ok(Self(Box::leak(Box::new(Shared {
             clients,
             drains: Default::default(),
             watches: Arc::new(Watches::new(Arc::clone(&inbox), Arc::clone(&client_threads))),
@@ -82,11 +83,11 @@ impl Handle {
             tenant: Tenant::default(),
             metrics: Metrics::default(),
             started: crate::clock::wall(),
-        })))
+        }))))
     }
 
     pub(crate) fn shared(&self) -> &Shared {
-        &self.0
+        self.0
     }
 
     pub fn folder(&self) -> &NodeFolder {
@@ -113,7 +114,7 @@ impl Handle {
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
-        Arc::clone(&self.0.folder.config().map)
+        Arc::clone(&self.0.folder.glance().map)
     }
 
     /// Calls an object with this node as the gateway. No token or limit is checked. The request is

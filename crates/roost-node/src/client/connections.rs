@@ -18,6 +18,8 @@ use roost_core::time::{Instant, Now, Timestamp};
 use tokio::sync::Notify;
 
 use super::budget::{Budget, Share};
+use super::in_flight::{InFlight, Slot};
+use super::threads::PerThread;
 use crate::clock;
 use crate::descriptors::Descriptors;
 
@@ -35,8 +37,8 @@ const STREAMS_PER_SEARCH: usize = 10_000;
 pub struct Connections {
     open: Arc<Mutex<Open>>,
     limit: usize,
-    streams: Budget,
-    streams_opened: AtomicUsize,
+    streams: InFlight,
+    streams_opened: PerThread<AtomicUsize>,
 }
 
 #[derive(Default)]
@@ -129,7 +131,7 @@ pub struct Offer(Arc<Activity>, Offered);
 /// One HTTP/2 stream, answered or not.
 pub struct Stream {
     place: Place,
-    _share: Share,
+    _slot: Slot,
 }
 
 impl Connections {
@@ -138,8 +140,8 @@ impl Connections {
         Self {
             open: Arc::default(),
             limit,
-            streams: Budget::new(MAX_STREAMS),
-            streams_opened: 0.into(),
+            streams: InFlight::new(MAX_STREAMS),
+            streams_opened: PerThread::default(),
         }
     }
 
@@ -176,13 +178,14 @@ impl Connections {
 
     /// `None` if the node has as many as it can hold.
     pub fn admit_stream(&self, place: &Place) -> Option<Stream> {
-        let is_due = self.streams_opened.fetch_add(1, Relaxed).is_multiple_of(STREAMS_PER_SEARCH);
+        let is_due =
+            self.streams_opened.here().fetch_add(1, Relaxed).is_multiple_of(STREAMS_PER_SEARCH);
         if is_due && self.streams.used() > MAX_STALLED_STREAMS {
             self.open.lock().close_most_stalled();
         }
-        let share = self.streams.take(1)?;
+        let slot = self.streams.take()?;
         place.0.activity.streams.fetch_add(1, Relaxed);
-        Some(Stream { place: place.clone(), _share: share })
+        Some(Stream { place: place.clone(), _slot: slot })
     }
 
     pub fn close_expired(&self, now: Instant) {

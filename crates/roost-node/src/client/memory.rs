@@ -51,8 +51,15 @@ const LITTLE_FOR_TENANT: usize = 16 << 20;
 const LITTLE_FOR_ADDRESS: usize = 4 << 20;
 const LITTLE_FOR_CONNECTION: usize = 1 << 20;
 
-#[derive(Clone, Default)]
-pub struct Memory(Arc<Usage>);
+/// A node has one, which lasts as long as it does. So a request's [`Account`] counts no reference.
+#[derive(Clone)]
+pub struct Memory(&'static Usage);
+
+impl Default for Memory {
+    fn default() -> Self {
+        Self(Box::leak(Box::default()))
+    }
+}
 
 #[derive(Default)]
 struct Usage {

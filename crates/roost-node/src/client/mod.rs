@@ -7,6 +7,7 @@ pub mod budget;
 pub mod call_log;
 pub mod connections;
 mod gate;
+mod in_flight;
 mod informed;
 mod memory;
 mod methods;
@@ -18,11 +19,13 @@ mod time;
 pub mod token;
 
 use self::gate::Gate;
+use self::threads::PerThread;
 use self::time::CoreTime;
 use crate::config::NodeFolder;
 pub use body::{content, parse};
 pub use budget::{Budget, Share};
 pub use connections::{Busy, Connections, Place};
+pub use in_flight::{InFlight, Slot};
 pub use memory::{Account, Charge, Memory, SMALL_BODY_BYTES};
 pub use methods::Methods;
 pub use reply::{Problem, Response, json, response, write_success};
@@ -37,8 +40,9 @@ pub struct Clients {
     pub gate: Gate,
     pub time: CoreTime,
     /// Calls that wait for their answer.
-    pub calls: Budget,
-    pub admission: admission::Admission,
+    pub calls: InFlight,
+    /// Each thread has a run queue of its own to judge by.
+    pub admission: PerThread<admission::Admission>,
     pub log: call_log::CallLog,
     /// Bytes that flooded connections have read and not yet parsed.
     pub read_ahead: Budget,
@@ -57,8 +61,8 @@ impl Clients {
             connections: Connections::new(limits.connections),
             gate: Gate::default(),
             time: CoreTime::default(),
-            calls: Budget::new(MAX_CALLS),
-            admission: admission::Admission::default(),
+            calls: InFlight::new(MAX_CALLS),
+            admission: PerThread::default(),
             log: call_log::CallLog::default(),
             read_ahead: Budget::new(MAX_READ_AHEAD_BYTES),
             memory: Memory::default(),

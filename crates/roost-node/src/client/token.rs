@@ -19,7 +19,7 @@ use crate::config::{ClusterConfig, DEFAULT_AUDIENCE, DEFAULT_TENANT, TokenKey, p
 const EARLY_BY: Duration = Duration::from_secs(60);
 const MAX_TOKEN_BYTES: usize = 8 << 10;
 const MAX_SUBJECT_BYTES: usize = 256;
-/// A signature costs more than the rest of a request, so this many bytes of tokens are remembered.
+/// A signature costs more than the rest of a request, so each thread remembers this many bytes of tokens.
 const REMEMBERED_BYTES: u64 = 16 << 20;
 
 /// Who a request comes from.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
 use roost_core::ids::NodeId;
 use rustls::pki_types::CertificateDer;
@@ -23,7 +24,9 @@ pub struct NodeFolder {
     pub settings: Settings,
     pub me: NodeId,
     path: PathBuf,
-    config: watch::Sender<Arc<ClusterConfig>>,
+    config: ArcSwap<ClusterConfig>,
+    /// Is given each `config` just after it has taken effect.
+    configs: watch::Sender<Arc<ClusterConfig>>,
     /// Never held while a file is read or written, since every new connection needs it.
     credentials: Mutex<Credentials>,
     /// Held while the configuration or the credentials change, so that changes take turns.
@@ -60,11 +63,13 @@ impl NodeFolder {
         let public = settings.https.as_ref().map(read_public).transpose()?;
         let credentials =
             Credentials::new(Identity::load(&path, Self::IDENTITY)?, public, &config, me)?;
+        let config = Arc::new(config);
         Ok(Self {
             settings,
             me,
             path,
-            config: watch::Sender::new(config.into()),
+            config: Arc::clone(&config).into(),
+            configs: watch::Sender::new(config),
             credentials: credentials.into(),
             changing: Mutex::default(),
             is_closed: AtomicBool::new(false),
@@ -73,11 +78,16 @@ impl NodeFolder {
     }
 
     pub fn config(&self) -> Arc<ClusterConfig> {
-        self.config.borrow().clone()
+        self.config.load_full()
+    }
+
+    /// The same, for a moment. It writes to no memory that threads share, so each request can ask.
+    pub fn glance(&self) -> Guard<Arc<ClusterConfig>> {
+        self.config.load()
     }
 
     pub fn configs(&self) -> watch::Receiver<Arc<ClusterConfig>> {
-        self.config.subscribe()
+        self.configs.subscribe()
     }
 
     /// Ask for each connection, since certificates and authorities are replaced while serving.
@@ -145,7 +155,8 @@ impl NodeFolder {
             credentials.tls = configure(identity, public.as_ref(), &new, self.me)?;
         }
         tracing::info!(changes = new.change_count(), "the configuration has changed");
-        self.config.send_replace(new.into());
+        self.config.store(new.into());
+        self.configs.send_replace(self.config());
         Ok(())
     }
 

@@ -41,10 +41,10 @@ pub async fn until_informed(node: &Handle, request: &Parts) -> Result<(), Proble
 pub fn identify(node: &Handle, request: &Parts) -> Result<Option<Grant>, Problem> {
     let gate = &node.shared().clients.gate;
     if node.is_open() {
-        return Ok(Some(gate.open.clone()));
+        return Ok(Some(gate.open.here().clone()));
     }
     let Some(token) = token_in(request) else { return Ok(None) };
-    gate.tokens.lock().grant(&node.folder().config(), token, clock::wall()).map(Some)
+    gate.tokens.here().lock().grant(&node.folder().glance(), token, clock::wall()).map(Some)
 }
 
 fn token_in(request: &Parts) -> Option<&str> {
@@ -77,7 +77,7 @@ pub fn charge(node: &Handle, identity: &Arc<Identity>) -> Result<(), Problem> {
     }
     let (gate, now) = (&node.shared().clients.gate, clock::instant());
     let rate = rate_of(node, identity);
-    if !gate.callers.lock().admit(identity, rate, now) {
+    if !gate.callers_like(identity).lock().admit(identity, rate, now) {
         let detail = format!("a caller may make {rate} requests a second");
         return Err(Problem::new(429, "rate_limited", detail));
     }
@@ -93,7 +93,7 @@ pub fn charge(node: &Handle, identity: &Arc<Identity>) -> Result<(), Problem> {
 /// Undoes one [`charge`].
 pub fn refund(node: &Handle, identity: &Arc<Identity>) {
     let gate = &node.shared().clients.gate;
-    gate.callers.lock().refund(identity, rate_of(node, identity));
+    gate.callers_like(identity).lock().refund(identity, rate_of(node, identity));
     if let Some(quota) = quota_of(node, identity) {
         gate.tenants.lock().refund(&identity.tenant, quota);
     }
@@ -108,7 +108,7 @@ fn rate_of(node: &Handle, identity: &Identity) -> u32 {
 }
 
 fn quota_of(node: &Handle, identity: &Identity) -> Option<u32> {
-    node.folder().config().tenants.get(&identity.tenant)?.requests_per_second
+    node.folder().glance().tenants.get(&identity.tenant)?.requests_per_second
 }
 
 /// Anyone may ask to join, and only the cluster's ledger can tell a good join token.

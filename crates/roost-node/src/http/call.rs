@@ -180,8 +180,8 @@ pub fn send(
     // not shed.
     let is_late =
         from.is_some_and(Place::is_late) && request.operation.payload_bytes() <= PORTION_BYTES;
-    let admitted = admission.admit(started, is_late, beside_it);
-    let share = admitted.and_then(|()| calls.take(1).ok_or(RetryAfter(1)));
+    let admitted = admission.here().admit(started, is_late, beside_it);
+    let share = admitted.and_then(|()| calls.take().ok_or(RetryAfter(1)));
     let held = (share.map_err(|wait| busy(node, &request, wait))?, from.map(Place::busy));
     let (node, traced) = (node.clone(), Traced::of(&request));
     Ok(node.request(request).map(move |response| {
@@ -200,7 +200,7 @@ pub fn send(
 }
 
 fn round_trip(node: &Handle, to: SiteId) -> Duration {
-    let map = node.map();
+    let map = &node.folder().glance().map;
     if map.has_site(to) { map.rtt(map.node(node.me()).site, to) } else { Duration::ZERO }
 }
 

@@ -201,7 +201,8 @@ fn reply(node: &Handle, ended: Ended) -> Response {
         body
     });
     let mut reply = body.map_or_else(Response::from, |body| response("application/json", body));
-    if let Some(Ok(owner)) = owner.map(|site| HeaderValue::from_str(&node.map().site(site).name)) {
+    let name_of = |site| HeaderValue::from_str(&node.folder().glance().map.site(site).name);
+    if let Some(Ok(owner)) = owner.map(name_of) {
         reply.headers_mut().insert(&OWNER, owner);
     }
     reply.headers_mut().insert(&SERVER_TIMING, timing);

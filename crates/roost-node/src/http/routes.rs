@@ -48,7 +48,7 @@ impl Exchange {
         let account = self.account();
         let body = self.upload.read(max_bytes, &account).await?;
         // A client can make its body take as long as it likes the key to last.
-        let config = self.node.folder().config();
+        let config = self.node.folder().glance();
         self.grant.iter().try_for_each(|grant| grant.check_not_withdrawn(&config))?;
         Ok(body)
     }

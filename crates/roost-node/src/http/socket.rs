@@ -270,7 +270,7 @@ impl Session {
     }
 
     fn check_token(&self) -> Result<(), Problem> {
-        self.grant.check(&self.node.folder().config(), clock::wall())
+        self.grant.check(&self.node.folder().glance(), clock::wall())
     }
 
     fn error(&self, id: Option<u64>, problem: &Problem) -> Message {
@@ -402,7 +402,8 @@ fn answer_frame(node: &Handle, id: u64, ended: Ended) -> Result<Bytes, Problem> 
     write_success(&mut frame, &result, version);
     if let Some(owner) = ended.owner {
         frame.extend_from_slice(b",\"owner\":");
-        serde_json::to_writer(&mut frame, &node.map().site(owner).name).expect("it is a string");
+        serde_json::to_writer(&mut frame, &node.folder().glance().map.site(owner).name)
+            .expect("it is a string");
     }
     frame.push(b'}');
     Ok(frame.into())

@@ -13,19 +13,19 @@ use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 
-use crate::client::{Budget, Busy, Place, Share};
+use crate::client::{Busy, InFlight, Place, Slot};
 
 pub struct Calls {
     /// Each gives the frame that answers it.
     waiting: FuturesUnordered<BoxFuture<'static, Bytes>>,
     /// Each still counts as a call in flight, which is all that bounds the small ones.
-    answered: VecDeque<(Bytes, Share, Busy)>,
-    in_flight: Budget,
+    answered: VecDeque<(Bytes, Slot, Busy)>,
+    in_flight: InFlight,
     place: Place,
 }
 
 impl Calls {
-    pub fn new(in_flight: Budget, place: Place) -> Self {
+    pub fn new(in_flight: InFlight, place: Place) -> Self {
         Self { waiting: FuturesUnordered::new(), answered: VecDeque::new(), in_flight, place }
     }
 
@@ -61,7 +61,7 @@ impl Calls {
 
     fn collect_answers(&mut self, cx: &mut Context<'_>) {
         while let Poll::Ready(Some(answer)) = self.waiting.poll_next_unpin(cx) {
-            self.answered.push_back((answer, self.in_flight.overdraw(1), self.place.busy()));
+            self.answered.push_back((answer, self.in_flight.overdraw(), self.place.busy()));
         }
     }
 }

@@ -139,14 +139,15 @@ fn clients(page: &mut Page, node: &Handle) {
     page.counter("roost_calls_refused_total", help, metrics.calls_refused.get());
 
     let statuses = STATUSES.iter().map(u16::to_string).chain(["other".into()]);
-    let responses = statuses.zip(&metrics.responses);
-    let responses = responses.map(|(status, total)| ([("status", status)], total.0.clone()));
+    let responses = statuses.zip(metrics.responses());
+    let responses =
+        responses.map(|(status, total)| ([("status", status)], ConstCounter::new(total)));
     page.family("roost_responses_total", "Replies by HTTP status.", responses);
-    let latencies = KINDS.into_iter().zip(&metrics.latencies);
-    let latencies = latencies.map(|(kind, took)| ([("kind", kind)], took.0.clone()));
+    let latencies = KINDS.into_iter().zip(metrics.latencies());
+    let latencies = latencies.map(|(kind, took)| ([("kind", kind)], took));
     page.family("roost_call_seconds", "Calls through this gateway.", latencies);
     let help = "What a sample of calls took beyond the round trip to their owners.";
-    page.add("roost_call_delay_seconds", help, metrics.delays.0.clone());
+    page.add("roost_call_delay_seconds", help, metrics.delays());
 }
 
 /// Classes and methods are identifiers in the tenant's code, so they need no escaping.

@@ -5,6 +5,7 @@
 //! of a round. A node with no client threads runs the same tasks on the driver's.
 
 mod answers;
+mod per_thread;
 
 use std::cell::Cell;
 use std::io;
@@ -14,6 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tokio::runtime;
 
 pub use self::answers::{Answers, Asker};
+pub use self::per_thread::PerThread;
 use crate::client::{Budget, Share};
 use crate::side_thread::{self, BLOCKING_THREADS};
 
