@@ -6,9 +6,10 @@
 //! `CLOCK_BOOTTIME` less all slewing so far, which is measured once a millisecond at most. So a
 //! reading usually costs one call.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicI64, AtomicU64};
 
+use parking_lot::Mutex;
 use rustix::time::ClockId;
 
 /// The fastest slew moves the clock by a tenth of this between two measurements.
@@ -17,30 +18,47 @@ const MEASURE_EVERY_NANOS: u64 = 1_000_000;
 /// A measurement that took longer was interrupted, and a change that is smaller is noise.
 const PRECISION_NANOS: u64 = 20_000;
 
-/// All in nanoseconds. Threads may race to measure: each result is as good as the other.
+/// All in nanoseconds. A reading that does not measure writes nothing, so threads do not slow each
+/// other. A measurement stores `floor`, `slew` and `measure_at` in that order, and a reading loads
+/// them in the reverse order.
 pub struct Monotonic {
+    /// No reading under an earlier `slew` was higher. A new measurement may take a little back,
+    /// and the clock then stands here for that long.
+    floor: AtomicU64,
     /// How far slewing has put `CLOCK_BOOTTIME` ahead.
     slew: AtomicI64,
-    /// On `CLOCK_BOOTTIME`.
+    /// On `CLOCK_BOOTTIME`. No reading is made from a time past this.
     measure_at: AtomicU64,
-    /// The highest reading, since a new measurement may take a little back.
-    latest: AtomicU64,
+    measuring: Mutex<()>,
 }
 
 impl Monotonic {
     pub const fn new() -> Self {
-        Self { slew: AtomicI64::new(0), measure_at: AtomicU64::new(0), latest: AtomicU64::new(0) }
+        Self {
+            floor: AtomicU64::new(0),
+            slew: AtomicI64::new(0),
+            measure_at: AtomicU64::new(0),
+            measuring: Mutex::new(()),
+        }
     }
 
     pub fn read(&self, mut kernel: impl FnMut(ClockId) -> u64) -> u64 {
         let mut boottime = kernel(ClockId::Boottime);
-        if boottime >= self.measure_at.load(Relaxed) {
-            self.measure_slew(&mut kernel);
-            boottime = kernel(ClockId::Boottime);
-            self.measure_at.store(boottime + MEASURE_EVERY_NANOS, Relaxed);
+        while boottime >= self.measure_at.load(Acquire) {
+            let _turn = self.measuring.lock();
+            let expired = self.measure_at.load(Relaxed);
+            if boottime >= expired {
+                self.floor.store(self.reading_at(expired), Release);
+                self.measure_slew(&mut kernel);
+                boottime = kernel(ClockId::Boottime);
+                self.measure_at.store(boottime + MEASURE_EVERY_NANOS, Release);
+            }
         }
-        let reading = boottime.saturating_sub_signed(self.slew.load(Relaxed));
-        self.latest.fetch_max(reading, Relaxed).max(reading)
+        self.reading_at(boottime)
+    }
+
+    fn reading_at(&self, boottime: u64) -> u64 {
+        boottime.saturating_sub_signed(self.slew.load(Acquire)).max(self.floor.load(Acquire))
     }
 
     /// What `CLOCK_BOOTTIME` will show at `reading`, unless it is slewed meanwhile.
@@ -62,7 +80,7 @@ impl Monotonic {
             }
         }
         if best.1.abs_diff(self.slew.load(Relaxed)) > PRECISION_NANOS {
-            self.slew.store(best.1, Relaxed);
+            self.slew.store(best.1, Release);
         }
     }
 }
