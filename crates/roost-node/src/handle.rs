@@ -121,10 +121,10 @@ impl Handle {
     /// on its way whether or not its response is awaited.
     pub fn request(&self, request: Request) -> impl Future<Output = Response> + Unpin + use<> {
         let (client, response) = Asker::on_this_thread();
-        if threads::this_thread().is_some() {
-            self.0.inbox.wait_for_room();
+        match threads::this_thread() {
+            Some(_) => self.0.inbox.push_request(request, client),
+            None => self.0.inbox.push(Event::Request(request, client)),
         }
-        self.0.inbox.push(Event::Request(request, client));
         response.unwrap_or_else(|_| Response::failed(Problem::Unavailable, Outcome::Unknown))
     }
 

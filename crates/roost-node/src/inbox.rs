@@ -9,7 +9,7 @@ use roost_core::request::Request;
 use roost_core::turn::FinishedTurn;
 use tokio::sync::oneshot;
 
-use crate::client::threads::Asker;
+use crate::client::threads::{Asker, PerThread};
 use crate::connection::Connection;
 
 pub enum Event {
@@ -27,13 +27,20 @@ pub enum Event {
     Stop,
 }
 
-/// A client thread waits while this many events do, so rounds stay short under any load.
+/// A client thread waits while this many of its requests do, so rounds stay short under any load.
 const ROOM: usize = 1024;
 
 /// Each sender is bounded, and every round empties it.
 #[derive(Default)]
 pub struct Inbox {
     state: Mutex<State>,
+    trays: PerThread<Tray>,
+}
+
+/// One client thread's requests. Only the driver shares its lock, once a round.
+#[derive(Default)]
+struct Tray {
+    requests: Mutex<Vec<Event>>,
     emptied: Condvar,
 }
 
@@ -56,10 +63,21 @@ impl Inbox {
         }
     }
 
-    /// Holds up the whole calling thread, which must not be the driver's. So its clients feel an
-    /// overloaded driver just as they would on its own thread: their sockets are not read.
-    pub fn wait_for_room(&self) {
-        self.emptied.wait_while(&mut self.state.lock(), |state| state.events.len() >= ROOM);
+    /// Called by a client thread, and holds up that whole thread while its tray is full. So its
+    /// clients feel an overloaded driver as they would on its own thread: their sockets are not read.
+    pub fn push_request(&self, request: Request, asker: Asker) {
+        self.push_to_tray(Event::Request(request, asker));
+    }
+
+    fn push_to_tray(&self, event: Event) {
+        let tray = self.trays.here();
+        let mut requests = tray.requests.lock();
+        tray.emptied.wait_while(&mut requests, |requests| requests.len() >= ROOM);
+        requests.push(event);
+        if requests.len() == 1 {
+            drop(requests);
+            self.push(Event::Wake);
+        }
     }
 
     /// Has the next event wake the driver, unless one has come already.
@@ -77,7 +95,14 @@ impl Inbox {
         let mut state = self.state.lock();
         std::mem::swap(&mut state.events, empty);
         state.driver = None;
-        self.emptied.notify_all();
+        drop(state);
+        // A request in a tray has been announced by an event, or is about to be.
+        if !empty.is_empty() {
+            for tray in self.trays.iter() {
+                empty.append(&mut tray.requests.lock());
+                tray.emptied.notify_one();
+            }
+        }
     }
 }
 
@@ -93,16 +118,16 @@ mod tests {
         thread::scope(|scope| {
             scope.spawn(|| {
                 for _ in 0..10 * ROOM {
-                    inbox.wait_for_room();
-                    inbox.push(Event::Wake);
+                    inbox.push_to_tray(Event::Faults);
                 }
             });
             while taken < 10 * ROOM {
-                while inbox.state.lock().events.len() < ROOM {
+                while inbox.trays.here().requests.lock().len() < ROOM {
                     thread::yield_now();
                 }
                 let mut round = Vec::new();
                 inbox.take(&mut round);
+                round.retain(|event| matches!(event, Event::Faults));
                 assert_eq!(round.len(), ROOM);
                 taken += round.len();
             }
