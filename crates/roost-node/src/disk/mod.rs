@@ -9,6 +9,10 @@
 mod admission;
 mod folder;
 mod label;
+mod log;
+mod log_job;
+mod ring;
+mod sectors;
 mod segments;
 mod space;
 mod store;
@@ -21,31 +25,34 @@ mod worker;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::task::Context;
 
 use bytes::Bytes;
 use roost_core::cluster::ClusterMap;
 use roost_core::codec::DISK_FORMAT;
-use roost_core::storage::{Append, Checkpoint, Damage, Disk, DiskEvent, DiskTask, Room};
+use roost_core::storage::{Checkpoint, Damage, Disk, DiskEvent, DiskTask};
 
 pub use self::admission::Claim;
 pub use self::folder::DiskError;
 use self::folder::Folder;
 use self::label::Label;
 pub use self::label::Owner;
+use self::log::Log;
 use self::segments::Segments;
 use self::space::DiskSpace;
 pub use self::store::{Effort, Store, Tidied};
 use self::store_job::{StoreJob, StoreTask};
 pub use self::usage::Usage;
 pub(crate) use self::usage::UsageMeter;
-use self::worker::{Job, Worker};
+use self::worker::Worker;
 
 pub(crate) const LOG_THREAD: &str = "roost-log";
 
-/// While the disk is short of room, it is measured this often even if nothing is logged.
-const MEASURE_EVERY: Duration = Duration::from_secs(1);
+fn trial(name: &str) -> bool {
+    static ON: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("ROOST_TRIAL").unwrap_or_default());
+    ON.contains(name)
+}
 
 /// Writes a founding disk into a folder that holds no data yet.
 pub fn found(path: &Path, claim: &Claim, preamble: Bytes) -> Result<(), DiskError> {
@@ -143,9 +150,8 @@ fn load<T>(
 
 /// The running disk. Dropping it waits for the tasks that were submitted.
 pub struct Disks {
-    log: Worker<LogTask>,
+    log: Log,
     background: Worker<StoreTask>,
-    fsyncs: Arc<AtomicU64>,
     format: u16,
 }
 
@@ -157,12 +163,27 @@ impl Disks {
         store: Store,
         on_event: Arc<dyn Fn(DiskEvent) + Send + Sync>,
     ) -> io::Result<Self> {
-        let fsyncs = Arc::new(AtomicU64::new(0));
         let job = StoreJob::new(folder.clone(), store, segments.trimmer(), on_event.clone());
-        let syncs = Syncs { folder, segments, count: fsyncs.clone(), on_event, room: Room::Ample };
-        let log = Worker::spawn(LOG_THREAD, syncs)?;
+        let log = Log::start(folder, segments, on_event)?;
         let background = Worker::spawn("roost-store", job)?;
-        Ok(Self { log, background, fsyncs, format: claim.format })
+        Ok(Self { log, background, format: claim.format })
+    }
+
+    /// From now on the caller's event loop writes most frames itself, where the kernel allows that.
+    /// It must heed [`Self::has_news`] and [`Self::take_event`]. Call it within that loop's runtime.
+    pub fn join_event_loop(mut self) -> Self {
+        self.log.use_ring();
+        self
+    }
+
+    /// Whether to call [`Self::take_event`]. If not, `cx` is woken when that changes.
+    pub fn has_news(&mut self, cx: &mut Context<'_>) -> bool {
+        self.log.has_news(cx)
+    }
+
+    /// The end of a write that the event loop began. Other events go to `on_event`.
+    pub fn take_event(&mut self) -> Option<DiskEvent> {
+        self.log.take_event()
     }
 
     /// Call it with the core's map before submitting the core's tasks. Once the upgrade is finished,
@@ -170,14 +191,14 @@ impl Disks {
     pub fn follow(&mut self, map: &ClusterMap) {
         if self.format < folder::format_for(map) {
             self.format = DISK_FORMAT;
-            self.log.send(LogTask::MarkUpgraded);
+            self.log.mark_upgraded();
         }
     }
 
     /// Never blocks.
-    pub fn submit(&self, task: DiskTask) {
+    pub fn submit(&mut self, task: DiskTask) {
         match task {
-            DiskTask::Append(append) => self.log.send(LogTask::Append(append)),
+            DiskTask::Append(append) => self.log.append(append),
             DiskTask::Checkpoint(checkpoint) => {
                 self.background.send(StoreTask::Checkpoint(checkpoint))
             }
@@ -187,55 +208,6 @@ impl Disks {
 
     /// Of the log, since the node started.
     pub fn fsyncs(&self) -> u64 {
-        self.fsyncs.load(Ordering::Relaxed)
-    }
-}
-
-enum LogTask {
-    Append(Append),
-    MarkUpgraded,
-}
-
-/// The work of the log's thread.
-struct Syncs {
-    folder: Arc<Folder>,
-    segments: Segments,
-    count: Arc<AtomicU64>,
-    on_event: Arc<dyn Fn(DiskEvent) + Send + Sync>,
-    /// As last reported.
-    room: Room,
-}
-
-impl Job for Syncs {
-    type Task = LogTask;
-
-    fn take(&mut self, task: LogTask) {
-        let LogTask::Append(append) = task else {
-            let marked =
-                self.folder.check_in_place().and_then(|()| self.folder.mark_format(DISK_FORMAT));
-            return marked.unwrap_or_else(|cause| self.folder.fail("mark the new format", cause));
-        };
-        self.segments
-            .write(&append)
-            .unwrap_or_else(|cause| self.folder.fail("sync the log", cause));
-        self.count.fetch_add(1, Ordering::Relaxed);
-        (self.on_event)(DiskEvent::Synced);
-    }
-
-    fn first_step_at(&self) -> Option<Instant> {
-        Some(Instant::now())
-    }
-
-    fn step(&mut self) -> Option<Instant> {
-        // If the disk cannot say, its next write will.
-        let room = DiskSpace::of(self.folder.path()).map_or(self.room, DiskSpace::room);
-        let was = std::mem::replace(&mut self.room, room);
-        if was == Room::Ample && room != was {
-            tracing::warn!("the disk is nearly full, so shards may refuse writes that add data");
-        }
-        if room != was {
-            (self.on_event)(DiskEvent::Room(room));
-        }
-        (room != Room::Ample).then(|| Instant::now() + MEASURE_EVERY)
+        self.log.syncs()
     }
 }

@@ -1,25 +1,30 @@
 //! The log's files. The core decides what goes where, and this makes it durable.
 //!
 //! Segments are reused, so each keeps the length that the present load needs, and no more.
+//! They are written by direct I/O where the file system has it, and always in whole sectors.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_core::storage::{Append, RecordSeq};
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl};
+use rustix::io::Errno;
 
 use super::folder::{SHRINK_BYTES, sync_folder};
 use super::label::Label;
+use super::sectors::{SECTOR_BYTES, Sectors};
 
 /// A sync that grows a file must also commit the file system's journal, and costs several times
 /// more. So files grow by this many zeros at once: few enough not to delay the sync that adds them.
-const GROWTH_BYTES: usize = 256 << 10;
-static ZEROS: [u8; GROWTH_BYTES] = [0; GROWTH_BYTES];
+const GROWTH_BYTES: u64 = 256 << 10;
+
+/// A segment is grown in the background once less than this is left of it.
+const GROW_AHEAD_BYTES: u64 = GROWTH_BYTES / 2;
 
 /// A segment keeps room for so many times what was logged between two trims. That outlasts the
 /// time between checkpoints, so a steady load never has to grow a segment again.
@@ -33,22 +38,29 @@ pub struct Segments {
     shared: Arc<Mutex<Shared>>,
 }
 
-/// What the log's thread tells the [`Trimmer`].
+/// What the log's thread shares with the [`Trimmer`] and [`Overwrites`]. Never held during I/O.
 #[derive(Default)]
 struct Shared {
     files: Vec<Arc<Segment>>,
+    /// How many of those the label counts.
+    counted: usize,
     /// Since the last trim.
     logged_bytes: u64,
 }
 
 struct Segment {
     file: File,
-    /// Held while the file's length or bytes change, but not while it syncs.
+    /// Held while the file's length changes, but not while it syncs.
+    resizing: Mutex<()>,
+    /// Never held during I/O, since the event loop takes it.
     fill: Mutex<Fill>,
 }
 
 struct Fill {
+    /// Zeros are only ever written beyond this, and the event loop's frames only before it.
     length: u64,
+    /// The log's thread has been asked to add to the length.
+    is_growing: bool,
     /// Nothing beyond this has been written since the segment was last begun anew.
     used: u64,
     /// The last record that was written to it. Those found at start count as the first of all,
@@ -66,18 +78,23 @@ impl Segments {
                 Err(error) if error.kind() == ErrorKind::NotFound => break,
                 file => file?,
             };
-            // A killed process may have left writes that can be read but are not yet durable.
+            // A write by `io_uring` can outlive a killed process, and could then land on a later
+            // frame. It keeps that process's handle open until it ends, and so this lock.
+            file.lock()?;
+            // A killed process may also have left writes that can be read but are not yet durable.
             file.sync_data()?;
             // After a failed sync, the cache may hold a frame that it will never write. What the
             // node builds on must come from the disk.
             fadvise(&file, 0, None, Advice::DontNeed)?;
             let mut bytes = Vec::new();
             file.read_to_end(&mut bytes)?;
+            fadvise(&file, 0, None, Advice::DontNeed)?;
             segments.add(file, bytes.len() as u64);
             contents.push(bytes.into());
         }
         segments.check_none_is_missing()?;
         sync_folder(&segments.folder)?;
+        segments.shared.lock().counted = segments.label.segments;
         Ok((segments, contents))
     }
 
@@ -95,7 +112,7 @@ impl Segments {
     }
 
     fn full_segments(&self) -> usize {
-        self.files.iter().take_while(|it| it.fill.lock().length >= GROWTH_BYTES as u64).count()
+        self.files.iter().take_while(|it| it.fill.lock().length >= GROWTH_BYTES).count()
     }
 
     /// Counts the segments that an earlier release has made.
@@ -110,37 +127,47 @@ impl Segments {
             return Ok(());
         }
         while self.files.len() < count {
-            self.add(File::create(self.next_path())?, 0);
+            let file = File::create(self.next_path())?;
+            file.lock()?;
+            self.add(file, 0);
             sync_folder(&self.folder)?;
         }
         for segment in &self.files[self.label.segments..count] {
-            let length = &mut segment.fill.lock().length;
-            if let Some(zeros) = ZEROS.get(*length as usize..) {
-                segment.file.write_all_at(zeros, *length)?;
-                *length = GROWTH_BYTES as u64;
-                sync(&segment.file)?;
-            }
+            segment.grow_to(GROWTH_BYTES)?;
+            segment.sync()?;
         }
         self.label.segments = count;
-        self.label.write(&self.folder)
+        self.label.write(&self.folder)?;
+        self.shared.lock().counted = count;
+        Ok(())
     }
 
     pub fn write(&mut self, append: &Append) -> io::Result<()> {
         self.count(append.segment + 1)?;
-        let Segment { file, fill } = &*self.files[append.segment];
-        let mut fill = fill.lock();
-        file.write_all_at(&append.bytes, append.offset)?;
-        let end = append.offset + append.bytes.len() as u64;
-        if end > fill.length {
-            fill.length = end.next_multiple_of(GROWTH_BYTES as u64);
-            file.write_all_at(&ZEROS[..(fill.length - end) as usize], end)?;
-        }
-        // The core writes at the start of a segment only when a checkpoint covers all that it held.
-        let used = if append.offset == 0 { 0 } else { fill.used };
-        (fill.used, fill.last) = (used.max(end), append.last);
+        let segment = &self.files[append.segment];
+        let (resizing, end) = (segment.resizing.lock(), end_of(append));
+        let mut fill = segment.fill.lock();
+        let logged = fill.take(append);
+        let padded_to = if end > fill.length { end.next_multiple_of(GROWTH_BYTES) } else { end };
+        fill.length = fill.length.max(padded_to);
         drop(fill);
-        self.shared.lock().logged_bytes += end.saturating_sub(used);
-        sync(file)
+        self.shared.lock().logged_bytes += logged;
+        segment.write(append.offset, &append.bytes, padded_to)?;
+        drop(resizing);
+        segment.sync()
+    }
+
+    /// Adds zeros ahead of the frames, so that those go on overwriting.
+    pub fn grow(&mut self, number: usize) -> io::Result<()> {
+        let segment = &self.files[number];
+        let used = segment.fill.lock().used;
+        segment.grow_to((used + GROW_AHEAD_BYTES).next_multiple_of(GROWTH_BYTES))?;
+        segment.fill.lock().is_growing = false;
+        sync_apart(&self.folder, number).map_err(sync_failure)
+    }
+
+    pub fn overwrites(&self) -> Overwrites {
+        Overwrites(self.shared.clone())
     }
 
     pub fn trimmer(&self) -> Trimmer {
@@ -148,8 +175,10 @@ impl Segments {
     }
 
     fn add(&mut self, file: File, length: u64) {
-        let fill = Mutex::new(Fill { length, used: length, last: RecordSeq::default() });
-        self.files.push(Arc::new(Segment { file, fill }));
+        // A file system that refuses this is written through the page cache.
+        let _ = set_direct(&file, !super::trial("cached"));
+        let fill = Fill { length, is_growing: false, used: length, last: RecordSeq::default() };
+        self.files.push(Arc::new(Segment { file, resizing: Mutex::new(()), fill: fill.into() }));
         self.shared.lock().files.clone_from(&self.files);
     }
 
@@ -158,13 +187,106 @@ impl Segments {
     }
 }
 
+impl Segment {
+    /// Writes `bytes` at `offset`, and zeros from there to `end`.
+    fn write(&self, offset: u64, bytes: &[u8], end: u64) -> io::Result<()> {
+        let length = (end - offset) as usize;
+        let mut buffer = Sectors::with_room_for(length);
+        let sectors = buffer.fill(bytes, length);
+        match self.file.write_all_at(sectors, offset) {
+            // Direct I/O on this disk needs larger sectors, or a short write has ended within one.
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::INVAL) => {
+                set_direct(&self.file, false)?;
+                self.file.write_all_at(sectors, offset)
+            }
+            written => written,
+        }
+    }
+
+    fn grow_to(&self, length: u64) -> io::Result<()> {
+        let _resizing = self.resizing.lock();
+        let found = self.fill.lock().length;
+        if found < length {
+            // A file that ends within a sector reads as zeros to the end of it.
+            self.write(found.next_multiple_of(SECTOR_BYTES as u64), &[], length)?;
+            self.fill.lock().length = length;
+        }
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data().map_err(sync_failure)
+    }
+}
+
+impl Fill {
+    /// Notes a frame before it is written. Returns how many more bytes are used.
+    fn take(&mut self, append: &Append) -> u64 {
+        // The core writes at the start of a segment only when a checkpoint covers all that it held.
+        let used = if append.offset == 0 { 0 } else { self.used };
+        (self.used, self.last) = (used.max(end_of(append)), append.last);
+        self.used - used
+    }
+}
+
+fn end_of(append: &Append) -> u64 {
+    assert!(append.offset.is_multiple_of(SECTOR_BYTES as u64), "a frame begins within a sector");
+    append.offset + append.bytes.len().next_multiple_of(SECTOR_BYTES) as u64
+}
+
+fn set_direct(file: &File, is_direct: bool) -> io::Result<()> {
+    let mut flags = fcntl_getfl(file)?;
+    flags.set(OFlags::DIRECT, is_direct);
+    Ok(fcntl_setfl(file, flags)?)
+}
+
+/// For a sync that may overlap a frame's. A failed write is reported once to each handle, so with
+/// the log's own it could take the error that the frame's sync must see.
+fn sync_apart(folder: &Path, number: usize) -> io::Result<()> {
+    File::open(folder.join(number.to_string()))?.sync_data()
+}
+
 /// A sync that finds no room loses only its frame, which is then a torn tail. Any other failure says
 /// that the disk cannot be trusted.
-fn sync(segment: &File) -> io::Result<()> {
-    segment.sync_data().map_err(|error| match error.kind() {
+pub(super) fn sync_failure(error: io::Error) -> io::Error {
+    match error.kind() {
         ErrorKind::StorageFull | ErrorKind::QuotaExceeded => error,
         _ => io::Error::new(ErrorKind::InvalidData, error),
-    })
+    }
+}
+
+/// Finds the event loop the frames that it can write itself. It never waits for the disk, and keeps
+/// every segment open.
+pub struct Overwrites(Arc<Mutex<Shared>>);
+
+/// Part of a segment that is neither trimmed nor zeroed until a checkpoint covers its frame.
+pub struct Place {
+    segment: Arc<Segment>,
+    /// Have the log's thread call [`Segments::grow`].
+    pub wants_growth: bool,
+}
+
+impl Overwrites {
+    /// `None` if the frame needs a new segment or a longer one.
+    pub fn reserve(&self, append: &Append) -> Option<Place> {
+        let mut shared = self.0.lock();
+        let segment = shared.files[..shared.counted].get(append.segment)?.clone();
+        let mut fill = segment.fill.lock();
+        if end_of(append) > fill.length {
+            return None;
+        }
+        shared.logged_bytes += fill.take(append);
+        let wants_growth = !fill.is_growing && fill.used + GROW_AHEAD_BYTES > fill.length;
+        fill.is_growing |= wants_growth;
+        drop(fill);
+        Some(Place { segment, wants_growth })
+    }
+}
+
+impl Place {
+    pub fn file(&self) -> &File {
+        &self.segment.file
+    }
 }
 
 /// Shortens segments from another thread than the log's. It never cuts off a record that a start
@@ -186,27 +308,28 @@ impl Trimmer {
         let mut shared = self.shared.lock();
         let (files, logged) = (shared.files.clone(), std::mem::take(&mut shared.logged_bytes));
         drop(shared);
-        let room = (logged * TRIMS_OF_ROOM).max(1).next_multiple_of(GROWTH_BYTES as u64);
+        let room = (logged * TRIMS_OF_ROOM).max(1).next_multiple_of(GROWTH_BYTES);
         for (number, segment) in files.iter().enumerate() {
             while self.free_slice(segment, room)? {
-                // Or else the log's next sync would wait while all the slices are discarded. A failed
-                // write is reported once to each handle, so this must not use the log's own.
-                File::open(self.folder.join(number.to_string()))?.sync_data()?;
+                // Or else the log's next sync would wait while all the slices are discarded.
+                sync_apart(&self.folder, number)?;
             }
         }
-        Ok(room == GROWTH_BYTES as u64)
+        Ok(room == GROWTH_BYTES)
     }
 
     fn free_slice(&self, segment: &Segment, room: u64) -> io::Result<bool> {
+        let _resizing = segment.resizing.lock();
         let mut fill = segment.fill.lock();
         let needed = if Some(fill.last) <= self.covered { 0 } else { fill.used };
         let kept = needed.max(room).max(fill.length.saturating_sub(SHRINK_BYTES));
-        let length = kept.next_multiple_of(GROWTH_BYTES as u64);
+        let length = kept.next_multiple_of(GROWTH_BYTES);
         if length >= fill.length {
             return Ok(false);
         }
-        segment.file.set_len(length)?;
         fill.length = length;
+        drop(fill);
+        segment.file.set_len(length)?;
         Ok(true)
     }
 }

@@ -74,7 +74,7 @@ impl Driver {
         Ok(Self {
             links: Links::new(node.clone()),
             node,
-            disks,
+            disks: disks.join_event_loop(),
             clock_file,
             alarm: Alarm::new()?,
             load: LoadMeter::default(),
@@ -119,7 +119,7 @@ impl Driver {
         if now < self.cadence.rests_until() {
             self.rest = Rest::Due { until: self.cadence.rests_until(), since: now };
             cx.waker().wake_by_ref();
-        } else if self.node.shared().inbox.poll_events(cx).is_ready() || self.links.has_news() {
+        } else if self.node.shared().inbox.poll_events(cx).is_ready() || self.links.has_news() || self.disks.has_news(cx) {
             // Entering the runtime after turns swallows the wake-ups that came during them.
             cx.waker().wake_by_ref();
         } else {
@@ -131,6 +131,7 @@ impl Driver {
     /// Returns whether the core has work. Often only a link has.
     fn gather(&mut self, cx: &mut Context<'_>) -> bool {
         self.node.shared().inbox.take(&mut self.events);
+        self.inputs.extend(self.disks.take_event().map(Input::Disk));
         self.links.receive(cx, &mut self.inputs);
         !self.events.is_empty() || !self.inputs.is_empty() || clock::instant() >= self.core_due
     }

@@ -1,0 +1,99 @@
+//! The work of the log's thread: all that the log needs and that may wait for the disk.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use roost_core::codec::DISK_FORMAT;
+use roost_core::storage::{Append, DiskEvent, Room};
+
+use super::folder::Folder;
+use super::segments::Segments;
+use super::space::DiskSpace;
+use super::worker::Job;
+
+/// How often the disk's room is measured while the node logs, or while the disk is short of it.
+pub(super) const MEASURE_EVERY: Duration = Duration::from_secs(1);
+
+pub(super) enum LogTask {
+    Append(Append),
+    /// Frames are nearing the end of this segment.
+    Grow(usize),
+    /// A frame that the event loop wrote has failed. To condemn the data takes a write.
+    Fail(io::Error),
+    MarkUpgraded,
+    Measure,
+}
+
+pub(super) struct LogJob {
+    folder: Arc<Folder>,
+    segments: Segments,
+    syncs: Arc<AtomicU64>,
+    on_event: Arc<dyn Fn(DiskEvent) + Send + Sync>,
+    /// As last reported.
+    room: Room,
+    measure_at: Option<Instant>,
+}
+
+impl LogJob {
+    pub fn new(
+        folder: Arc<Folder>,
+        segments: Segments,
+        syncs: Arc<AtomicU64>,
+        on_event: Arc<dyn Fn(DiskEvent) + Send + Sync>,
+    ) -> Self {
+        let measure_at = Some(Instant::now());
+        Self { folder, segments, syncs, on_event, room: Room::Ample, measure_at }
+    }
+
+    fn measure(&mut self) {
+        // If the disk cannot say, its next write will.
+        let room = DiskSpace::of(self.folder.path()).map_or(self.room, DiskSpace::room);
+        let was = std::mem::replace(&mut self.room, room);
+        if was == Room::Ample && room != was {
+            tracing::warn!("the disk is nearly full, so shards may refuse writes that add data");
+        }
+        if room != was {
+            (self.on_event)(DiskEvent::Room(room));
+        }
+        self.measure_at = (room != Room::Ample).then(|| Instant::now() + MEASURE_EVERY);
+    }
+}
+
+impl Job for LogJob {
+    type Task = LogTask;
+
+    fn take(&mut self, task: LogTask) {
+        let folder = &*self.folder;
+        let cannot_sync = |cause| folder.fail("sync the log", cause);
+        match task {
+            LogTask::Append(append) => {
+                self.segments.write(&append).unwrap_or_else(cannot_sync);
+                self.syncs.fetch_add(1, Ordering::Relaxed);
+                (self.on_event)(DiskEvent::Synced);
+            }
+            LogTask::Grow(segment) => {
+                let grown = folder.check_in_place().and_then(|()| self.segments.grow(segment));
+                grown.unwrap_or_else(cannot_sync);
+            }
+            LogTask::Fail(cause) => cannot_sync(cause),
+            LogTask::MarkUpgraded => {
+                let marked = folder.check_in_place().and_then(|()| folder.mark_format(DISK_FORMAT));
+                marked.unwrap_or_else(|cause| folder.fail("mark the new format", cause));
+            }
+            LogTask::Measure => self.measure(),
+        }
+    }
+
+    fn first_step_at(&self) -> Option<Instant> {
+        self.measure_at
+    }
+
+    fn step(&mut self) -> Option<Instant> {
+        if self.measure_at.is_some_and(|due| due <= Instant::now()) {
+            self.measure();
+        }
+        self.measure_at
+    }
+}
