@@ -75,19 +75,14 @@ async fn rig_to_fail(
     system_call: &str,
     error: Errno,
 ) -> PathBuf {
-    let library = cluster.dir().join("failing_disk.so");
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/failing_disk.c");
-    let compiled =
-        Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
-    assert!(compiled.unwrap().success());
     let switch = cluster.dir().join("switch");
     cluster.kill(victims).await;
     cluster.environment = vec![
-        ("LD_PRELOAD", library.display().to_string()),
         ("FAILING_CALL", system_call.to_owned()),
         ("FAILING_WITH", error.raw_os_error().to_string()),
         ("FAILING_WHILE", switch.display().to_string()),
     ];
+    cluster.preload(&["ring_as_calls.c", "failing_disk.c"]);
     cluster.start(victims);
     cluster.until_healthy(&NYC).await;
     switch

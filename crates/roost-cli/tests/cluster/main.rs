@@ -22,6 +22,7 @@ mod import_reruns;
 mod joining;
 mod known_bugs;
 mod legacy_keys;
+mod log_writes;
 mod long_errors;
 mod membership;
 mod named_nodes;

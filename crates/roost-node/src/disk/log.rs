@@ -13,7 +13,6 @@ use std::time::Instant;
 use roost_core::storage::{Append, DiskEvent};
 use rustix::io::Errno;
 
-use super::LOG_THREAD;
 use super::folder::Folder;
 use super::log_job::{LogJob, LogTask, MEASURE_EVERY};
 use super::ring::{MAX_WRITE_BYTES, Ring, Written};
@@ -62,7 +61,7 @@ impl Log {
             ring: None,
             in_ring: None,
             overwrites,
-            thread: Worker::spawn(LOG_THREAD, job)?,
+            thread: Worker::spawn("roost-log", job)?,
             must_queue: false,
             measured_at: Instant::now(),
             bytes_since_measured: 0,
@@ -71,9 +70,7 @@ impl Log {
     }
 
     pub fn use_ring(&mut self) {
-        if !super::trial("thread") {
         self.ring = Ring::new().inspect_err(say_ring_is_refused).ok();
-        }
     }
 
     pub fn mark_upgraded(&mut self) {
@@ -89,7 +86,7 @@ impl Log {
         }
         self.bytes_since_measured += bytes;
         let now = Instant::now();
-        if self.bytes_since_measured >= MEASURE_EVERY_BYTES || super::trial("statfs")
+        if self.bytes_since_measured >= MEASURE_EVERY_BYTES
             || now >= self.measured_at + MEASURE_EVERY
         {
             (self.measured_at, self.bytes_since_measured) = (now, 0);
@@ -104,7 +101,7 @@ impl Log {
         let Some(place) = self.overwrites.reserve(append) else { return false };
         let begin = |ring: Ring| ring.begin(place.file(), append.offset, &append.bytes);
         self.ring = self.ring.take().and_then(|it| begin(it).inspect_err(say_ring_is_refused).ok());
-        if place.wants_growth && !super::trial("nogrow") {
+        if place.wants_growth {
             self.thread.send(LogTask::Grow(append.segment));
         }
         self.ring.is_some()
@@ -117,7 +114,8 @@ impl Log {
     pub fn take_event(&mut self) -> Option<DiskEvent> {
         let outcome = self.ring.as_mut()?.take_outcome()?;
         let append = self.in_ring.take().expect("a write has ended that never began");
-        let is_refusal = |error| Errno::from_io_error(error).is_some_and(|it| REFUSALS.contains(&it));
+        let is_refusal =
+            |error| Errno::from_io_error(error).is_some_and(|it| REFUSALS.contains(&it));
         self.thread.send(match outcome {
             Ok(Written::All) => {
                 self.syncs.fetch_add(1, Ordering::Relaxed);

@@ -46,14 +46,6 @@ pub use self::usage::Usage;
 pub(crate) use self::usage::UsageMeter;
 use self::worker::Worker;
 
-pub(crate) const LOG_THREAD: &str = "roost-log";
-
-fn trial(name: &str) -> bool {
-    static ON: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("ROOST_TRIAL").unwrap_or_default());
-    ON.contains(name)
-}
-
 /// Writes a founding disk into a folder that holds no data yet.
 pub fn found(path: &Path, claim: &Claim, preamble: Bytes) -> Result<(), DiskError> {
     let folder = Folder::lock(path)?;

@@ -43,11 +43,14 @@ impl Ring {
         assert!(self.in_flight.is_none(), "only one write may be in flight");
         let sectors = self.buffer.fill(bytes, bytes.len().next_multiple_of(SECTOR_BYTES));
         let length = sectors.len();
-        let write = opcode::Write::new(types::Fd(file.as_raw_fd()), sectors.as_ptr(), length as u32)
-            .offset(offset)
-            .rw_flags(libc::RWF_DSYNC)
-            .build()
-            .flags(if super::trial("inline") { squeue::Flags::empty() } else { squeue::Flags::ASYNC });
+        // Without `ASYNC` the kernel first tries the write on this thread, and ext4 can then wait for
+        // its journal to update the file's time.
+        let write =
+            opcode::Write::new(types::Fd(file.as_raw_fd()), sectors.as_ptr(), length as u32)
+                .offset(offset)
+                .rw_flags(libc::RWF_DSYNC)
+                .build()
+                .flags(squeue::Flags::ASYNC);
         let queues = self.queues.get_mut();
         // SAFETY: `buffer` is filled only above, and freed only by `drop`. Both come after the
         // write's completion has been taken. The caller keeps the file open for as long.
@@ -94,7 +97,10 @@ impl Drop for Ring {
             let waited = self.queues.get_ref().submit_and_wait(1);
             if waited.is_err_and(|error| error.kind() != io::ErrorKind::Interrupted) {
                 // Nothing says any more when the kernel has done with it.
-                return std::mem::forget(std::mem::replace(&mut self.buffer, Sectors::with_room_for(0)));
+                return std::mem::forget(std::mem::replace(
+                    &mut self.buffer,
+                    Sectors::with_room_for(0),
+                ));
             }
         }
     }

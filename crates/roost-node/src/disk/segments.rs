@@ -176,7 +176,7 @@ impl Segments {
 
     fn add(&mut self, file: File, length: u64) {
         // A file system that refuses this is written through the page cache.
-        let _ = set_direct(&file, !super::trial("cached"));
+        let _ = set_direct(&file, true);
         let fill = Fill { length, is_growing: false, used: length, last: RecordSeq::default() };
         self.files.push(Arc::new(Segment { file, resizing: Mutex::new(()), fill: fill.into() }));
         self.shared.lock().files.clone_from(&self.files);

@@ -119,7 +119,10 @@ impl Driver {
         if now < self.cadence.rests_until() {
             self.rest = Rest::Due { until: self.cadence.rests_until(), since: now };
             cx.waker().wake_by_ref();
-        } else if self.node.shared().inbox.poll_events(cx).is_ready() || self.links.has_news() || self.disks.has_news(cx) {
+        } else if self.node.shared().inbox.poll_events(cx).is_ready()
+            || self.links.has_news()
+            || self.disks.has_news(cx)
+        {
             // Entering the runtime after turns swallows the wake-ups that came during them.
             cx.waker().wake_by_ref();
         } else {

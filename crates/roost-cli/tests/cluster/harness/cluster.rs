@@ -269,6 +269,21 @@ impl Cluster {
         }
     }
 
+    /// Has the nodes that start from now on load these C files of the tests' folder.
+    pub fn preload(&mut self, sources: &[&str]) {
+        let compile = |source: &&str| {
+            let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cluster").join(source);
+            let library = self.dir().join(source.file_name().unwrap()).with_extension("so");
+            let mut cc = Command::new("cc");
+            let compiled =
+                cc.args(["-shared", "-fPIC"]).arg(source).arg("-o").arg(&library).status();
+            assert!(compiled.unwrap().success());
+            library.display().to_string()
+        };
+        let libraries: Vec<_> = sources.iter().map(compile).collect();
+        self.environment.push(("LD_PRELOAD", libraries.join(" ")));
+    }
+
     /// Starts a node by any command.
     pub fn start_as(&mut self, name: &str, command: &mut Command) {
         let log = self.dir().join(name).join("node.log");

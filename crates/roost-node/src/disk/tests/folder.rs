@@ -87,7 +87,7 @@ fn a_crash_while_data_is_set_aside_loses_none_of_it() {
     let folder = tempdir().unwrap();
     let path = |name| folder.path().join(name);
     found(folder.path(), Bytes::new()).unwrap();
-    let (disks, _) = open(folder.path(), drop).unwrap();
+    let (mut disks, _) = open(folder.path(), drop).unwrap();
     disks.submit(DiskTask::Append(append(0, 0, "frame", 1)));
     drop(disks);
     condemn(folder.path(), "a bit flipped");
@@ -104,7 +104,7 @@ fn a_disk_that_lacks_a_file_is_set_aside() {
     for missing in logs.into_iter().chain(["store/label", "store/manifest", "store/tables/0"]) {
         let folder = tempdir().unwrap();
         found(folder.path(), Bytes::new()).unwrap();
-        let (disks, _) = open(folder.path(), drop).unwrap();
+        let (mut disks, _) = open(folder.path(), drop).unwrap();
         disks.submit(DiskTask::Append(append(1, 0, "frame", 1)));
         drop(disks);
 

@@ -14,7 +14,7 @@ use crate::disk::{self, Claim, DiskError, Owner};
 fn used_by(claim: &Claim) -> TempDir {
     let folder = tempdir().unwrap();
     disk::found(folder.path(), claim, Bytes::new()).unwrap();
-    let (disks, _) = disk::open(folder.path(), claim, drop, Ok).unwrap();
+    let (mut disks, _) = disk::open(folder.path(), claim, drop, Ok).unwrap();
     disks.submit(DiskTask::Append(append(1, 0, "frame", 1)));
     folder
 }
@@ -151,7 +151,7 @@ fn tables_that_an_older_manifest_lacks_are_set_aside_with_the_rest() {
     found(folder.path(), Bytes::new()).unwrap();
     let store = folder.path().join("store");
     let older = fs::read(store.join("manifest")).unwrap();
-    let (disks, _) = open(folder.path(), drop).unwrap();
+    let (mut disks, _) = open(folder.path(), drop).unwrap();
     disks.submit(DiskTask::Checkpoint(Checkpoint::founding("newer".into(), 1)));
     drop(disks);
     fs::write(store.join("manifest"), older).unwrap();

@@ -1,3 +1,4 @@
+mod event_loop;
 mod folder;
 mod labels;
 mod segments;

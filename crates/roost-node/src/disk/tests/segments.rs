@@ -1,7 +1,9 @@
 //! How long the log's segments stay.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
 use std::path::Path;
+use std::thread;
 
 use roost_core::storage::RecordSeq;
 use tempfile::{TempDir, tempdir};
@@ -62,6 +64,44 @@ fn a_reused_segment_loses_only_what_lies_beyond_its_new_records() {
     segments.write(&append(0, MIB, "in a spare sector", 13)).unwrap();
     while !trimmer.trim().unwrap() {}
     assert_eq!(lengths(folder.path()), [MIB + LEAST, LEAST]);
+}
+
+#[test]
+fn a_place_that_the_event_loop_took_is_neither_trimmed_nor_zeroed() {
+    let (folder, mut segments) = filled();
+    let (mut trimmer, overwrites) = (segments.trimmer(), segments.overwrites());
+    trimmer.on_checkpointed(RecordSeq(10));
+    let place = overwrites.reserve(&append(1, 5 * MIB - 4096, "last sector", 11)).unwrap();
+    assert!(place.wants_growth);
+    while !trimmer.trim().unwrap() {}
+    segments.grow(1).unwrap();
+    assert_eq!(lengths(folder.path()), [LEAST, 5 * MIB + LEAST]);
+    assert_eq!(fs::read(folder.path().join("1")).unwrap()[5 * MIB as usize - 1..][..2], [1, 0]);
+
+    assert!(overwrites.reserve(&append(0, LEAST, "beyond the trim", 12)).is_none());
+    assert!(overwrites.reserve(&append(2, 0, "in no segment", 12)).is_none());
+}
+
+#[test]
+fn a_start_waits_for_a_write_that_has_outlived_its_process() {
+    let (folder, segments) = filled();
+    let place = segments.overwrites().reserve(&append(1, 0, "late", 11)).unwrap();
+    drop(segments);
+    thread::scope(|scope| {
+        let start = scope.spawn(|| Segments::open(folder.path().to_owned(), label()).unwrap().1);
+        let is_locked = |name| File::open(folder.path().join(name)).unwrap().try_lock().is_err();
+        while !is_locked("0") && !start.is_finished() {
+            thread::yield_now();
+        }
+        File::options()
+            .write(true)
+            .open(folder.path().join("1"))
+            .unwrap()
+            .write_all(b"late")
+            .unwrap();
+        drop(place);
+        assert!(start.join().unwrap()[1].starts_with(b"late"));
+    });
 }
 
 #[test]

@@ -17,14 +17,17 @@ use crate::disk::{Store, load};
 fn appends_are_there_after_a_restart() {
     let folder = tempdir().unwrap();
     let (events, synced) = mpsc::channel();
-    let (disks, _) = open(folder.path(), move |event| events.send(event).unwrap()).unwrap();
-    for (segment, offset, bytes) in [(0, 0, "old old"), (1, 0, "two"), (0, 0, "one"), (1, 3, "!")] {
+    let (mut disks, _) = open(folder.path(), move |event| events.send(event).unwrap()).unwrap();
+    for (segment, offset, bytes) in
+        [(0, 0, "old old"), (1, 0, "two"), (0, 0, "one"), (1, 4096, "!")]
+    {
         disks.submit(DiskTask::Append(append(segment, offset, bytes, 1)));
         assert!(matches!(synced.recv(), Ok(DiskEvent::Synced)));
     }
     drop(disks);
     let (_, disk) = open(folder.path(), drop).unwrap();
-    assert!(disk.segments[0].starts_with(b"one old\0") && disk.segments[1].starts_with(b"two!\0"));
+    assert!(disk.segments[0].starts_with(b"one\0\0") && disk.segments[1].starts_with(b"two\0"));
+    assert!(disk.segments[1][4096..].starts_with(b"!\0"));
 }
 
 struct Reporter(mpsc::Sender<(u8, thread::ThreadId)>);
@@ -54,7 +57,7 @@ fn a_worker_takes_up_its_jobs_again_after_a_rest() {
 fn checkpoints_are_reported_at_once_and_merged_afterwards() {
     let folder = tempdir().unwrap();
     let (events, heard) = mpsc::channel();
-    let (disks, _) = open(folder.path(), move |event| events.send(event).unwrap()).unwrap();
+    let (mut disks, _) = open(folder.path(), move |event| events.send(event).unwrap()).unwrap();
     let mut checkpoint = |tag| {
         disks.submit(DiskTask::Checkpoint(Checkpoint::founding("preamble".into(), tag)));
         let Ok(DiskEvent::Checkpointed(view)) = heard.recv() else { panic!("a merge came first") };
