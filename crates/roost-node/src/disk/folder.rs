@@ -267,8 +267,12 @@ pub fn is_damage(error: &io::Error) -> bool {
     use ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
     // File systems report their own failed checks and checksums by the last two.
     let codes = [Errno::IO, Errno::UCLEAN, Errno::BADMSG];
-    matches!(error.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof)
-        || Errno::from_io_error(error).is_some_and(|code| codes.contains(&code))
+    match Errno::from_io_error(error) {
+        // By this a file system says that it lacks a call, such as the sync of a folder.
+        Some(Errno::INVAL) => false,
+        Some(code) if codes.contains(&code) => true,
+        _ => matches!(error.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof),
+    }
 }
 
 /// Makes the names in a folder durable.

@@ -113,3 +113,10 @@ fn a_disk_that_lacks_a_file_is_set_aside() {
         assert!(folder.path().join("set-aside/condemned").exists(), "without {missing}");
     }
 }
+
+#[test]
+fn a_file_system_that_cannot_sync_a_folder_is_not_damaged() {
+    use crate::disk::folder::{is_damage, sync_folder};
+
+    assert!(!is_damage(&sync_folder("/proc".as_ref()).unwrap_err()));
+}
