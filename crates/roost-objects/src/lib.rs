@@ -118,7 +118,7 @@ impl Owners {
                     record_log_age(&mut owner.txn, &owner.node.log_ages);
                 }
             }
-            ShardEvent::SteppedDown { shard, committed } => {
+            ShardEvent::SteppedDown { shard, committed, .. } => {
                 if let Some((_, mut state)) = self.leaders.remove(&shard) {
                     state.tasks.waiting_effects.abandon(&mut self.shared.effects, cx.now.instant);
                     let leader = shards.leader_hint(shard);

@@ -11,7 +11,7 @@ use roost_types::cluster::MapChange;
 use roost_types::ids::NodeId;
 use roost_types::time::Instant;
 
-use crate::host::Host;
+use crate::host::Hub;
 use crate::timing::REPAIR_GRACE;
 use crate::{Shards, roster};
 
@@ -43,24 +43,24 @@ impl Joining {
         if now - since < self.patience {
             return None;
         }
-        let host = &mut shards.host;
+        let hub = &mut shards.hub;
         let lost = Vec::from_iter(cx.map.node_ids().filter(|&node| roster::is_lost(&cx.map, node)));
-        let failing = cx.map.node_ids().filter(|&node| host.peers.keeps_failing(now, node));
+        let failing = cx.map.node_ids().filter(|&node| hub.peers.keeps_failing(now, node));
         let doubtful: Vec<_> = lost.iter().copied().chain(failing).collect();
         // Others may only be slow to answer their first ping, so it takes its time to settle for less.
         let is_desperate = now - since >= self.patience + REPAIR_GRACE;
-        let absent = passing_over(cx, host, doubtful)
-            .or_else(|| is_desperate.then(|| passing_over(cx, host, lost))?)?;
+        let absent = passing_over(cx, hub, doubtful)
+            .or_else(|| is_desperate.then(|| passing_over(cx, hub, lost))?)?;
         (self.since, self.patience) = (None, self.patience * 2);
         Some(MapChange::Refound { node: cx.me, absent })
     }
 }
 
 /// Adds to the `absent` nodes until all the founders that are left answer.
-fn passing_over(cx: &Context, host: &mut Host, mut absent: Vec<NodeId>) -> Option<Vec<NodeId>> {
+fn passing_over(cx: &Context, hub: &mut Hub, mut absent: Vec<NodeId>) -> Option<Vec<NodeId>> {
     for _ in 0..MOST_SILENT {
         let mut others = cx.map.running_founders(cx.me, &absent)?.into_iter().skip(1);
-        match others.find(|&node| !host.peers.answers(cx.now.instant, &mut host.outbox, node)) {
+        match others.find(|&node| !hub.step(|host| host.answers(cx.now.instant, node))) {
             Some(silent) => absent.push(silent),
             None => return Some(absent),
         }

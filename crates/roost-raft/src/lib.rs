@@ -21,7 +21,7 @@
 //! |---|---|
 //! | `timing`, `roster` | Timeouts and promises; what follows from the cluster map |
 //! | `log` | The log, and the rest of the persistent state |
-//! | `host` | What a node's shards share: the disk, the outbox, and what it knows of its peers |
+//! | `host` | A replica's view of its node and its outbox; the hub, which merges all outboxes |
 //! | `member` | What holds in every role: confirmation, clean stops and removal |
 //! | `election`, `catch_up` | Votes and timers; copies for members that the log cannot reach |
 //! | `replication` | Followers' progress, the lease, roll calls, and following a leader |
@@ -60,11 +60,13 @@ use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, NodeId, ShardId, Term};
 use roost_types::time::Instant;
 pub use roost_types::wire::raft::{CommitNews, Condition, EntryId, Holding, ShardMessage};
-use roost_types::wire::raft::{LogBase, LogPosition, Membership, PromiseLength, Rpc, SenderInfo};
+use roost_types::wire::raft::{
+    LogBase, LogPosition, Membership, PromiseLength, Rpc, SenderInfo, StopMessage,
+};
 
 use self::health::Health;
 pub use self::health::Unhealthy;
-use self::host::Host;
+use self::host::Hub;
 pub use self::host::{RaftOutputs, ShardEvent};
 pub use self::joining::Joining;
 use self::leader::Leadership;
@@ -86,7 +88,7 @@ pub struct Shards {
     unmapped: BTreeMap<ShardId, PersistentState>,
     /// What it holds of void shards, which is kept only so that checkpoints stay whole.
     void: Vec<PersistentState>,
-    host: Host,
+    hub: Hub,
     /// Shards with lower ids are never founded here: if this disk lacks one, it has lost it.
     known_shards: u32,
     heartbeat_at: Instant,
@@ -110,7 +112,7 @@ impl Shards {
             replicas: BTreeMap::new(),
             unmapped: restored.states,
             void: Vec::new(),
-            host: Host::new(cx.me, storage, now),
+            hub: Hub::new(cx.me, storage, now),
             known_shards: restored.known_shards.unwrap_or(0),
             heartbeat_at: now,
             heartbeats: 0,
@@ -157,28 +159,34 @@ impl Shards {
             cx.now = cx.clock.now();
         }
         self.check_pause(cx);
-        let host = &mut self.host;
-        host.peers.on_message(cx.now.instant, sender);
+        let hub = &mut self.hub;
+        hub.peers.on_message(cx.now.instant, sender);
         if message.ping {
-            host.outbox.answer_ping(from);
+            hub.batch.answer_ping(from);
         }
         for part in message.messages {
             let shard = part.shard;
             let takes_us_for_member =
                 matches!(part.body, Rpc::AppendEntries(_) | Rpc::RequestVote(_));
             if takes_us_for_member && shard.0 < self.known_shards && cx.map.is_live(shard) {
-                let blank = || Replica::new(cx, host, PersistentState::blank(shard));
+                let blank = || Replica::new(cx, &hub.view, PersistentState::blank(shard));
                 self.replicas.entry(shard).or_insert_with(blank);
             }
             if let Some(replica) = self.replicas.get_mut(&shard) {
-                replica.on_message(cx, host, sender, part);
+                // Noted first, since a leader that has answered a notice must already act on it.
+                if matches!(part.body, Rpc::Stop(StopMessage::Leaving)) {
+                    hub.peers.on_notice(sender);
+                }
+                hub.step(|host| replica.on_message(cx, host, sender, part));
             }
         }
     }
 
     pub fn on_disk(&mut self, cx: &mut Context, event: DiskEvent) {
-        self.host.storage.on_disk(cx.now.instant, event);
-        self.replicas.values_mut().for_each(|replica| replica.on_synced(cx, &mut self.host));
+        self.hub.storage.on_disk(cx.now.instant, event);
+        self.replicas
+            .values_mut()
+            .for_each(|replica| self.hub.step(|host| replica.on_synced(cx, host)));
     }
 
     /// `cx.map` has changed.
@@ -189,33 +197,35 @@ impl Shards {
 
     /// Hands over every shard that this node leads, and from now on avoids leading any.
     pub fn drain(&mut self, cx: &Context) {
-        self.host.draining = true;
+        self.hub.view.draining = true;
         self.heartbeat_at = cx.now.instant;
         self.replicas.values_mut().for_each(Replica::owe_ack);
     }
 
     /// Lets the node lead again.
     pub fn undrain(&mut self) {
-        self.host.draining = false;
+        self.hub.view.draining = false;
         self.replicas.values_mut().for_each(Replica::owe_ack);
     }
 
     /// For the simulator: leaders ask for promises of about this length, however busy they are.
     pub fn force_promises(&mut self, length: Option<Duration>) {
-        self.host.forced_promise = length.map(PromiseLength::of);
+        self.hub.view.forced_promise = length.map(PromiseLength::of);
     }
 
     /// Acts on timeouts. Called on every flush, so it is cheap when none is due.
     pub fn tick(&mut self, cx: &mut Context) {
         self.check_pause(cx);
-        if self.health.has_just_failed(cx, &self.host.storage) {
+        if self.health.has_just_failed(cx, &self.hub.storage) {
             self.replicas
                 .values_mut()
-                .for_each(|it| it.withdraw(cx, &mut self.host, "the node has failed"));
+                .for_each(|it| self.hub.step(|host| it.withdraw(cx, host, "the node has failed")));
         }
         self.advance_stop(cx);
         if self.health.fault().is_none() {
-            self.replicas.values_mut().for_each(|replica| replica.tick(cx, &mut self.host));
+            self.replicas
+                .values_mut()
+                .for_each(|replica| self.hub.step(|host| replica.tick(cx, host)));
         }
     }
 
@@ -230,31 +240,33 @@ impl Shards {
 
     /// Decides which leaders the [flush](Self::flush) that must follow skips.
     pub fn plan_flush(&mut self, cx: &Context) {
-        let (now, host) = (cx.now.instant, &self.host);
-        let is_due = self.heartbeat_at <= now || host.lazy_at.is_some_and(|at| at <= now);
+        let (now, hub) = (cx.now.instant, &self.hub);
+        let is_due = self.heartbeat_at <= now || hub.view.lazy_at.is_some_and(|at| at <= now);
         self.leaderships().for_each(|leadership| leadership.plan_flush(now, is_due));
     }
 
     /// Seals the open entries, sends them, and starts the group commit. Nothing else
     /// seals, so all writes to a shard between two flushes are in one atomic entry.
     pub fn flush(&mut self, cx: &mut Context) {
-        let (now, host) = (cx.now.instant, &mut self.host);
-        let lazy = host.lazy_at.take_if(|at| *at <= now).is_some();
+        let (now, hub) = (cx.now.instant, &mut self.hub);
+        let lazy = hub.view.lazy_at.take_if(|at| *at <= now).is_some();
         let heartbeat = self.heartbeat_at <= now;
         if heartbeat {
             (self.heartbeat_at, self.heartbeats) =
                 (now + HEARTBEAT, (self.heartbeats + 1) % HEARTBEATS_PER_BROADCAST);
         }
         let due = DueTimers { heartbeat, broadcast: heartbeat && self.heartbeats == 0, lazy };
-        self.replicas.values_mut().for_each(|replica| replica.flush(cx, host, due));
-        cx.clock.take_pings().into_iter().for_each(|node| host.outbox.ping(node));
-        host.outbox.flush(cx, &host.peers, host.storage.synced());
+        self.replicas
+            .values_mut()
+            .for_each(|replica| hub.step(|host| replica.flush(cx, host, due)));
+        cx.clock.take_pings().into_iter().for_each(|node| hub.batch.ping(node));
+        hub.flush_messages(cx);
         if self.stop.is_none() && self.health.fault().is_none() {
-            self.time_notes.note(cx, &mut host.storage);
+            self.time_notes.note(cx, &mut hub.storage);
         }
-        if host.storage.wants_checkpoint(now) {
+        if hub.storage.wants_checkpoint(now) {
             let states = self.replicas.values().map(|replica| &replica.member().state);
-            host.storage.checkpoint(
+            hub.storage.checkpoint(
                 cx.now.instant,
                 &mut cx.random,
                 preamble(
@@ -264,41 +276,41 @@ impl Shards {
                 ),
             );
             for replica in self.replicas.values_mut() {
-                carry_receipts_over(&mut self.stop, &mut host.storage, replica);
+                carry_receipts_over(&mut self.stop, &mut hub.storage, replica);
             }
         }
-        self.host.storage.flush(cx.now.instant);
+        self.hub.storage.flush(cx.now.instant);
         if heartbeat {
-            self.host.peers.review(cx);
+            self.hub.peers.review(cx);
             self.tell_clock_of_peers(cx);
-            cx.clock.witnesses().into_iter().for_each(|node| self.host.outbox.ping(node));
+            cx.clock.witnesses().into_iter().for_each(|node| self.hub.batch.ping(node));
             self.health.sample(cx, &self.replicas);
         }
     }
 
     pub fn wake_at(&self) -> Instant {
-        if !self.host.outbox.is_empty() {
+        if !self.hub.batch.is_empty() {
             return Instant::default();
         }
         let replicas = self.replicas.values().filter(|_| self.health.fault().is_none());
-        let storage = &self.host.storage;
-        let timers = [self.host.lazy_at, storage.sync_due_at(), storage.checkpoint_due_at()];
+        let storage = &self.hub.storage;
+        let timers = [self.hub.view.lazy_at, storage.sync_due_at(), storage.checkpoint_due_at()];
         let stop = self.stop.as_ref().and_then(Stop::wake_at);
         let timers = timers.into_iter().flatten().chain(stop).fold(self.heartbeat_at, Instant::min);
         replicas.map(Replica::wake_at).fold(timers, Instant::min)
     }
 
     pub fn outputs(&mut self) -> &mut RaftOutputs {
-        &mut self.host.outbox.outputs
+        &mut self.hub.batch.outputs
     }
 
     pub fn poll_event(&mut self) -> Option<ShardEvent> {
-        self.host.events.pop_front()
+        self.hub.events.pop_front()
     }
 
     /// `Some` from [`ShardEvent::Leading`] until [`ShardEvent::SteppedDown`].
     pub fn leader(&mut self, shard: ShardId) -> Option<Leader<'_>> {
-        self.replicas.get_mut(&shard)?.handle(&mut self.host)
+        self.replicas.get_mut(&shard)?.handle(self.hub.host())
     }
 
     /// Whether [`Self::leader`] would be `Some`.
@@ -333,7 +345,7 @@ impl Shards {
     /// Who leads, or is being handed the lead, as far as this node knows as a member. It may be
     /// this node, a few milliseconds before it [`leads`](Self::leads).
     pub fn leader_hint(&self, shard: ShardId) -> Option<NodeId> {
-        self.replicas.get(&shard)?.leader(self.host.me)
+        self.replicas.get(&shard)?.leader(self.hub.view.me)
     }
 
     /// The shards in which this node is a confirmed member with whole, if lagging, state.
@@ -359,11 +371,11 @@ impl Shards {
     }
 
     pub fn storage(&self) -> &Storage {
-        &self.host.storage
+        &self.hub.storage
     }
 
     pub fn storage_mut(&mut self) -> &mut Storage {
-        &mut self.host.storage
+        &mut self.hub.storage
     }
 
     /// Whether every shard that is anchored here can commit.
@@ -386,7 +398,7 @@ impl Shards {
         cx: &Context,
         mut stays: impl FnMut(NodeId) -> bool,
     ) -> bool {
-        let (now, host) = (cx.now.instant, &mut self.host);
+        let (now, hub) = (cx.now.instant, &mut self.hub);
         let mut can_spare = true;
         for replica in self.replicas.values().filter(|replica| replica.is_member()) {
             let membership = replica.member().state.log().membership();
@@ -400,7 +412,7 @@ impl Shards {
                 replica.follower().is_some_and(|it| it.has_current_copy(now, node))
             };
             let rest: Vec<_> = others
-                .filter(|&node| host.peers.answers(now, &mut host.outbox, node) && stays(node))
+                .filter(|&node| hub.step(|host| host.answers(now, node)) && stays(node))
                 .filter(is_current)
                 .collect();
             can_spare &=
@@ -411,17 +423,17 @@ impl Shards {
 
     /// Whether the node leads no shard, and is not about to.
     pub fn leads_nothing(&self) -> bool {
-        self.members().all(|replica| replica.leader(self.host.me) != Some(self.host.me))
+        self.members().all(|replica| replica.leader(self.hub.view.me) != Some(self.hub.view.me))
     }
 
     pub fn status(&self, cx: &Context) -> Status {
         Status {
             fault: self.health.fault().map(|fault| fault.to_string()),
-            draining: self.host.draining,
+            draining: self.hub.view.draining,
             limping: self.limps(),
             shards: self
                 .members()
-                .map(|replica| ShardStatus::of(cx, &self.host, replica))
+                .map(|replica| ShardStatus::of(cx, &self.hub.peers, replica))
                 .collect(),
         }
     }
@@ -458,20 +470,20 @@ impl Shards {
 
     /// Whether most of the node's leaders find that it keeps them waiting again and again.
     pub fn limps(&self) -> bool {
-        self.host.peers.is_limping()
+        self.hub.peers.is_limping()
     }
 
     /// Ends the node's part in its shards for good. It should run on until it [has
     /// stopped](Self::has_stopped).
     pub fn stop(&mut self, cx: &Context) {
         self.stop.get_or_insert(Stop::begin(cx.now.instant));
-        self.host.stopping = true;
+        self.hub.view.stopping = true;
         self.advance_stop(cx);
     }
 
     fn advance_stop(&mut self, cx: &Context) {
         if let Some(stop) = &mut self.stop {
-            stop.advance(cx, &mut self.host, &mut self.health, &mut self.replicas);
+            self.hub.step(|host| stop.advance(cx, host, &mut self.health, &mut self.replicas));
         }
     }
 
@@ -480,12 +492,12 @@ impl Shards {
     }
 
     pub fn has_stopped(&self) -> bool {
-        matches!(self.stop, Some(Stop::Logged(seq)) if seq <= self.host.storage.synced())
+        matches!(self.stop, Some(Stop::Logged(seq)) if seq <= self.hub.storage.synced())
     }
 
     /// Panics if any part has broken an invariant. Tests and the simulator call it.
     pub fn validate(&self) {
-        self.replicas.values().for_each(|replica| replica.validate(self.host.me));
+        self.replicas.values().for_each(|replica| replica.validate(self.hub.view.me));
     }
 
     fn leaderships(&mut self) -> impl Iterator<Item = &mut Leadership> {
@@ -496,23 +508,24 @@ impl Shards {
         self.replicas.values().filter(|replica| replica.is_member())
     }
 
-    /// Takes up the shards that the map now has, and lays down those that it has voided.
+    /// Starts a replica for each stored shard that is now in the map, and stops the replicas of shards
+    /// that the map has voided.
     fn resume_mapped(&mut self, cx: &Context) {
         for (shard, mut state) in self.unmapped.extract_if(.., |&shard, _| cx.map.has_shard(shard))
         {
-            state.drop_unsendable_entries(&mut self.host.storage);
-            self.replicas.insert(shard, Replica::new(cx, &self.host, state));
+            state.drop_unsendable_entries(&mut self.hub.storage);
+            self.replicas.insert(shard, Replica::new(cx, &self.hub.view, state));
         }
         for (_, mut replica) in self.replicas.extract_if(.., |&shard, _| !cx.map.is_live(shard)) {
-            replica.withdraw(cx, &mut self.host, "the shard is void");
+            self.hub.step(|host| replica.withdraw(cx, host, "the shard is void"));
             self.void.push(replica.into_state());
         }
     }
 
-    /// Takes up the shards that are new to this disk and name this node as a founder. A founder
-    /// starts with an empty log, and the shard comes to life by an ordinary recovery.
+    /// Starts a replica for each shard that is new to this disk and names this node as a founder.
+    /// It starts with an empty log, and the shard comes to life by an ordinary recovery.
     fn join_as_founder(&mut self, cx: &Context, may_found: bool) {
-        let storage = &mut self.host.storage;
+        let storage = &mut self.hub.storage;
         let mut states = Vec::new();
         for shard in cx.map.live_shards().filter(|shard| shard.0 >= self.known_shards) {
             let founders = &cx.map.shard(shard).founders;
@@ -529,7 +542,7 @@ impl Shards {
             storage.log(&Logged::<StateChange>::KnownShards(self.known_shards));
         }
         for state in states {
-            self.replicas.insert(state.shard, Replica::new(cx, &self.host, state));
+            self.replicas.insert(state.shard, Replica::new(cx, &self.hub.view, state));
         }
     }
 }

@@ -5,7 +5,7 @@ use roost_types::ids::{LogIndex, NodeId, ShardId, Term};
 use roost_types::wire::raft::{Holding, QUORUM, Trust};
 use serde::{Deserialize, Serialize};
 
-use crate::host::Host;
+use crate::host::Peers;
 use crate::replica::{Replica, Role};
 use crate::replication::FollowerProgress;
 use crate::roster;
@@ -106,7 +106,7 @@ pub enum ShardRole {
 }
 
 impl ShardStatus {
-    pub(super) fn of(cx: &Context, host: &Host, replica: &Replica) -> Self {
+    pub(super) fn of(cx: &Context, peers: &Peers, replica: &Replica) -> Self {
         let (now, member, state) = (cx.now.instant, replica.member(), &replica.member().state);
         let followers = |test: &dyn Fn(&FollowerProgress) -> bool| {
             let all = replica.leadership().into_iter().flat_map(|it| it.followers().iter());
@@ -120,7 +120,7 @@ impl ShardStatus {
         };
         // Members with no leader all call each other too often to seem silent.
         let is_missing = |&node: &NodeId| {
-            node != cx.me && host.peers.is_silent(now, node) && !roster::is_lost(&cx.map, node)
+            node != cx.me && peers.is_silent(now, node) && !roster::is_lost(&cx.map, node)
         };
         let mut status = Self {
             shard: state.shard,

@@ -63,7 +63,7 @@ impl Stop {
     pub fn advance(
         &mut self,
         cx: &Context,
-        host: &mut Host,
+        host: &mut Host<'_>,
         health: &mut Health,
         replicas: &mut BTreeMap<ShardId, Replica>,
     ) {
@@ -92,7 +92,7 @@ impl Stop {
             let mut last = RecordSeq::default();
             for (shard, receipts) in std::mem::take(receipts) {
                 let replica = replicas.get_mut(&shard).expect("replicas stay");
-                last = replica.log_receipts(&mut host.storage, receipts);
+                last = replica.log_receipts(host.storage, receipts);
             }
             *self = Self::Logged(last);
         }

@@ -6,9 +6,12 @@ use roost_types::Context;
 use roost_types::ids::NodeId;
 use roost_types::time::Instant;
 
-use crate::host::{Host, LONGEST_PAUSE};
+use crate::host::{Host, ReplicaOutput};
 use crate::member::Member;
-use crate::timing::{PRE_VOTE_AHEAD, RENEWAL_GAP, SLACK};
+use crate::timing::{PRE_VOTE_AHEAD, RENEWAL_GAP, SILENCE, SLACK};
+
+/// Between one shard's pre-votes, before jitter.
+const LONGEST_PAUSE: Duration = SILENCE.checked_div(2).unwrap();
 
 /// Added to the wait for a vote, since starting again costs a term. It covers a link that has
 /// turned slow.
@@ -84,12 +87,12 @@ impl ElectionTimer {
     }
 
     /// Counts a timeout and sets the next. Returns whether the member should try to be elected.
-    pub fn on_timeout(&mut self, cx: &mut Context, host: &mut Host, member: &Member) -> bool {
+    pub fn on_timeout(&mut self, cx: &mut Context, host: &mut Host<'_>, member: &Member) -> bool {
         self.attempts += 1;
-        let is_prompt = |voter| !host.pre_votes.is_late(cx.now.instant, voter);
+        let is_prompt = |voter| !host.peers.votes_late(cx.now.instant, voter);
         let has_prompt_quorum = member.state.log().membership().has_quorum(is_prompt);
         self.at = if self.attempts > LONE_ATTEMPTS || !has_prompt_quorum {
-            host.pre_votes.together_at(cx)
+            next_common_attempt(cx, host)
         } else {
             let pause = (member.exchange_time(cx) * (1 + self.attempts)).min(LONGEST_PAUSE);
             cx.now.instant + pause.mul_f32(1.0 + cx.random.f32())
@@ -98,4 +101,14 @@ impl ElectionTimer {
         let has_near_quorum = member.state.log().membership().has_quorum(is_near);
         (has_near_quorum && !host.avoids_leading()) || self.attempts >= RELUCTANT_ATTEMPTS
     }
+}
+
+/// When all the node's shards that are getting nowhere next ask for pre-votes.
+fn next_common_attempt(cx: &mut Context, host: &mut Host<'_>) -> Instant {
+    if cx.now.instant < host.view.pre_votes_at {
+        return host.view.pre_votes_at;
+    }
+    let at = cx.now.instant + LONGEST_PAUSE.mul_f32(1.0 + cx.random.f32());
+    host.outbox.push(ReplicaOutput::PreVotesAt(at));
+    at
 }

@@ -1,106 +1,30 @@
-//! Gathers a batch's [`RaftMessage`]s into one [`ShardMessage`] for each peer and priority.
-
-use std::collections::VecDeque;
+//! All that a replica asks of its node, apart from the disk.
 
 use roost_storage::RecordSeq;
-use roost_types::Context;
-use roost_types::ids::NodeId;
+use roost_types::ids::{LogIndex, NodeId, ShardId, Term};
 use roost_types::time::Instant;
-use roost_types::wire::Priority;
-use roost_types::wire::raft::{CommitNews, RaftMessage, SendStamp, ShardMessage};
+use roost_types::wire::raft::{CommitNews, RaftMessage};
 
-use super::peers::Peers;
-use crate::roster;
+use super::peers::Observation;
 
-/// A [`ShardMessage`] is closed once it is this large, or the backlog of many shards together
-/// could outgrow a link's frame.
-const MESSAGE_BYTES: u64 = 256 << 10;
-
-/// What a [flush](crate::Shards::flush) leaves for the node to send.
-#[derive(Default)]
-pub struct RaftOutputs {
-    /// For other members.
-    pub messages: Vec<(NodeId, ShardMessage)>,
-    /// For gateways.
-    pub commit_news: Vec<(NodeId, CommitNews)>,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ShardEvent {
+    /// This node leads, and has applied its term's first entry.
+    Leading { shard: ShardId, term: Term },
+    /// It no longer does. Entries of that term up to `committed` are known to be committed.
+    SteppedDown { shard: ShardId, term: Term, committed: LogIndex },
 }
 
-#[derive(Default)]
-pub struct RaftOutbox {
-    pub outputs: RaftOutputs,
-    /// What every message so far was stamped with, at the latest.
-    flushed_at: Instant,
-    /// A node has few peers, so this is searched from end to end.
-    outgoing: Vec<OpenMessage>,
-    /// Each waits for its record to be synced.
-    held: VecDeque<(RecordSeq, NodeId, RaftMessage)>,
-}
-
-struct OpenMessage {
-    to: NodeId,
-    priority: Priority,
-    ping: bool,
-    messages: Vec<RaftMessage>,
-    bytes: u64,
-}
-
-impl RaftOutbox {
-    pub fn send(&mut self, to: NodeId, message: RaftMessage) {
-        let outgoing = self.open(to, message.body.priority());
-        outgoing.bytes += message.body.load_bytes();
-        outgoing.messages.push(message);
-    }
-
-    pub fn send_once_synced(&mut self, seq: RecordSeq, to: NodeId, message: RaftMessage) {
-        self.held.push_back((seq, to, message));
-    }
-
-    pub fn ping(&mut self, to: NodeId) {
-        self.open(to, Priority::Lease).ping = true;
-    }
-
-    pub fn answer_ping(&mut self, to: NodeId) {
-        self.open(to, Priority::Lease);
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.outgoing.is_empty()
-    }
-
-    pub fn flushed_at(&self) -> Instant {
-        self.flushed_at
-    }
-
-    pub fn flush(&mut self, cx: &mut Context, peers: &Peers, synced: RecordSeq) {
-        while let Some((_, to, message)) = self.held.pop_front_if(|(seq, ..)| *seq <= synced) {
-            self.send(to, message);
-        }
-        self.flushed_at = cx.now.instant;
-        let from = SendStamp { incarnation: cx.incarnation, at: cx.now.instant };
-        for OpenMessage { to, ping, messages, .. } in self.outgoing.drain(..) {
-            if roster::is_present(&cx.map, to) {
-                let (echo, held) = peers.last_stamp(cx.now.instant, to).unzip();
-                let clock = cx.clock.report(held.unwrap_or_default());
-                let message = ShardMessage { from, echo, clock, ping, messages };
-                cx.counters.shard_messages += 1;
-                self.outputs.messages.push((to, message));
-            }
-        }
-    }
-
-    fn open(&mut self, to: NodeId, priority: Priority) -> &mut OpenMessage {
-        let fits =
-            |it: &OpenMessage| (it.to, it.priority) == (to, priority) && it.bytes < MESSAGE_BYTES;
-        let found = self.outgoing.iter().position(fits);
-        match found {
-            Some(position) => &mut self.outgoing[position],
-            None => self.outgoing.push_mut(OpenMessage {
-                to,
-                priority,
-                ping: false,
-                messages: Vec::new(),
-                bytes: 0,
-            }),
-        }
-    }
+/// The [hub](super::Hub) acts on a replica's outputs in their order. It is safe for it to be late.
+pub enum ReplicaOutput {
+    Send(NodeId, RaftMessage),
+    /// The message must not leave before this record is on disk.
+    SendOnceSynced(RecordSeq, NodeId, RaftMessage),
+    TellGateway(NodeId, CommitNews),
+    Observed(Instant, NodeId, Observation),
+    Event(ShardEvent),
+    /// Sets [`lazy_at`](super::HostView::lazy_at), unless another replica has.
+    LazyAt(Instant),
+    /// Sets [`pre_votes_at`](super::HostView::pre_votes_at).
+    PreVotesAt(Instant),
 }

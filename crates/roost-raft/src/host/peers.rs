@@ -8,9 +8,8 @@ use roost_types::ids::{Incarnation, NodeId};
 use roost_types::time::{Instant, Liveness};
 use roost_types::wire::raft::{SendStamp, SenderInfo};
 
-use super::lapses::{Lapses, is_majority};
 use super::outages::Outages;
-use super::outbox::RaftOutbox;
+use super::stalls::{StallScore, is_majority};
 use crate::roster;
 
 /// A node says nothing more of its disk once it is no member, so this must outlast another's copy.
@@ -20,6 +19,9 @@ const PING_INTERVAL: Duration = Duration::from_millis(600);
 
 /// A node is down after this long without an answer, and up after this long with no such gap.
 const PROBATION: Duration = Duration::from_secs(2);
+
+/// A late vote is held against its voter until another is on time, or for this long.
+const LATE_VOTE_REMEMBERED: Duration = Duration::from_secs(3);
 
 /// Assumed of a peer's disk until it has been timed.
 pub const TYPICAL_SYNC: Duration = Duration::from_micros(500);
@@ -35,6 +37,32 @@ pub enum Reachability {
     Down,
     /// Ask again shortly.
     Unknown,
+}
+
+/// What one replica has seen of a peer, or done to it.
+#[derive(Clone, Copy)]
+pub enum Observation {
+    /// As a leader, it has sent the peer something that should be answered at once.
+    Asked,
+    /// The peer took this long to acknowledge an entry, where its [latency](Peers::latency) was
+    /// `expected`.
+    Latency {
+        sample: Duration,
+        expected: Duration,
+    },
+    /// As a leader, it has heard nothing from the peer for this long.
+    Silent(Duration),
+    /// The peer says that its disk is nearly full.
+    ShortOfRoom,
+    /// The peer, as a leader, says whether this node limps.
+    Verdict {
+        limps: bool,
+    },
+    Voted {
+        is_late: bool,
+    },
+    /// The replica needs to know whether the peer is up, so it should be pinged.
+    Wanted,
 }
 
 #[derive(Default)]
@@ -61,7 +89,7 @@ struct Peer {
     latency: Option<Duration>,
     /// How far samples stray from `latency`, smoothed.
     jitter: Duration,
-    lapses: Lapses,
+    stalls: StallScore,
     outages: Outages,
     /// When it last said that its disk is nearly full.
     short_of_room_at: Option<Instant>,
@@ -71,13 +99,15 @@ struct Peer {
     verdict: Option<(bool, Instant)>,
     /// The last incarnation to say that it is about to stop.
     leaving: Option<Incarnation>,
+    /// Its last vote was late, which counts against it until then.
+    votes_late_until: Instant,
 }
 
 impl Peers {
     pub fn on_message(&mut self, now: Instant, sender: SenderInfo) {
         let peer = self.peers.entry(sender.node).or_default();
         if peer.stamp.is_some_and(|last| last.incarnation != sender.incarnation) {
-            peer.lapses.on_restart();
+            peer.stalls.on_restart();
             peer.outages.on_return(now);
         }
         peer.stamp = Some(SendStamp { incarnation: sender.incarnation, at: sender.sent });
@@ -91,7 +121,7 @@ impl Peers {
                 peer.outages.on_return(now);
             }
             peer.answering.hear(at);
-            peer.lapses.on_answer(now, at);
+            peer.stalls.on_answer(now, at);
         }
     }
 
@@ -104,16 +134,32 @@ impl Peers {
         incarnation.is_some() && self.peers.get(&node).is_some_and(|it| it.leaving == incarnation)
     }
 
-    /// A leader has said whether this node limps.
-    pub fn on_verdict(&mut self, now: Instant, leader: NodeId, limps: bool) {
-        self.peers.entry(leader).or_default().verdict = Some((limps, now));
-    }
-
-    /// This node, as a leader, has sent the node something that it should answer at once.
-    pub fn on_question(&mut self, now: Instant, node: NodeId) {
+    /// Notes what a replica saw `at` that moment. Calls `ping` if the node is now due one.
+    pub fn observe(&mut self, at: Instant, node: NodeId, seen: Observation, ping: impl FnOnce()) {
         let peer = self.peers.entry(node).or_default();
-        peer.asked_at = Some(now);
-        peer.lapses.on_question(now);
+        match seen {
+            Observation::Asked => {
+                peer.asked_at = Some(at);
+                peer.stalls.on_question(at);
+            }
+            Observation::Latency { sample, expected } => {
+                let usual = peer.latency.unwrap_or(expected);
+                // Once a slow link heals it is trusted again at once: the next member may be far away.
+                peer.latency = Some(((usual * 7 + sample) / 8).min(sample * 2));
+                peer.jitter = (peer.jitter * 7 + sample.abs_diff(usual)) / 8;
+            }
+            Observation::Silent(waited) => peer.missed = peer.missed.or(Some(at - waited)),
+            Observation::ShortOfRoom => peer.short_of_room_at = Some(at),
+            Observation::Verdict { limps } => peer.verdict = Some((limps, at)),
+            Observation::Voted { is_late } => {
+                peer.votes_late_until = if is_late { at + LATE_VOTE_REMEMBERED } else { at };
+            }
+            Observation::Wanted if peer.pinged.quiet_for(at) >= PING_INTERVAL => {
+                peer.pinged.hear(at);
+                ping();
+            }
+            Observation::Wanted => {}
+        }
     }
 
     /// Decides which peers limp, and whether this node does. Called at each heartbeat.
@@ -122,14 +168,14 @@ impl Peers {
         let is_recent = |at: Instant| now - at < PROBATION;
         let mut losses = Vec::new();
         for peer in self.peers.values_mut() {
-            let lost = peer.lapses.fade(now);
+            let lost = peer.stalls.fade(now);
             let is_judged = !peer.heard.is_silent(now) && peer.asked_at.is_some_and(is_recent);
             losses.extend(is_judged.then_some(lost));
         }
         losses.sort_unstable();
         let lower_median = losses.get(losses.len().saturating_sub(1) / 2);
         self.commonly_lost = lower_median.copied().unwrap_or_default();
-        self.peers.values_mut().for_each(|peer| peer.lapses.judge(self.commonly_lost));
+        self.peers.values_mut().for_each(|peer| peer.stalls.judge(self.commonly_lost));
 
         let verdicts = self.peers.values().filter_map(|peer| peer.verdict);
         let verdicts = verdicts.filter(|&(_, at)| is_recent(at)).map(|(limps, _)| limps);
@@ -144,12 +190,12 @@ impl Peers {
 
     /// Whether the node limps, by what this one has seen of it.
     pub fn limps(&self, node: NodeId) -> bool {
-        self.peers.get(&node).is_some_and(|peer| peer.lapses.limps())
+        self.peers.get(&node).is_some_and(|peer| peer.stalls.limps())
     }
 
-    /// Whether the node has just had a lapse, so that it is worth asking it more often.
+    /// Whether the node has just had a stall, so that it is worth asking it more often.
     pub fn is_watched(&self, cx: &Context, node: NodeId) -> bool {
-        let is_watched = |peer: &Peer| peer.lapses.is_watched(cx.now.instant);
+        let is_watched = |peer: &Peer| peer.stalls.is_watched(cx.now.instant);
         self.peers.get(&node).is_some_and(is_watched) && !cx.must_spare_network()
     }
 
@@ -173,23 +219,19 @@ impl Peers {
         self.peers.get(&node).is_none_or(|peer| peer.heard.is_silent(now))
     }
 
-    /// Notes that a leader has `waited` that long for the node. Returns how long this node has, in
-    /// any term or shard.
-    pub fn missed_for(&mut self, now: Instant, node: NodeId, waited: Duration) -> Duration {
-        waited.max(now - *self.peers.entry(node).or_default().missed.get_or_insert(now - waited))
+    /// How long this node, as a leader of any shard in any term, has waited in vain for the node.
+    pub fn missed_for(&self, now: Instant, node: NodeId) -> Duration {
+        let since = self.peers.get(&node).and_then(|peer| peer.missed);
+        since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    pub fn votes_late(&self, now: Instant, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| now < peer.votes_late_until)
     }
 
     pub fn latency(&self, cx: &Context, node: NodeId) -> Duration {
         let timed = self.peers.get(&node).and_then(|peer| peer.latency);
         timed.unwrap_or_else(|| roster::rtt(&cx.map, cx.me, node) + TYPICAL_SYNC)
-    }
-
-    pub fn observe_latency(&mut self, cx: &Context, node: NodeId, sample: Duration) {
-        let usual = self.latency(cx, node);
-        let peer = self.peers.entry(node).or_default();
-        // Once a slow link heals it is trusted again at once: the next member may be far away.
-        peer.latency = Some(((usual * 7 + sample) / 8).min(sample * 2));
-        peer.jitter = (peer.jitter * 7 + sample.abs_diff(usual)) / 8;
     }
 
     /// How long an entry may go unacknowledged by the node before that is out of the ordinary.
@@ -204,10 +246,6 @@ impl Peers {
         self.peers.get(&node).is_some_and(|peer| peer.outages.are_frequent(now))
     }
 
-    pub fn on_short_of_room(&mut self, now: Instant, node: NodeId) {
-        self.peers.entry(node).or_default().short_of_room_at = Some(now);
-    }
-
     pub fn is_short_of_room(&self, now: Instant, node: NodeId) -> bool {
         let short_at = self.peers.get(&node).and_then(|peer| peer.short_of_room_at);
         short_at.is_some_and(|at| now - at < SHORTAGE_REMEMBERED)
@@ -218,27 +256,26 @@ impl Peers {
         self.keeps_failing(now, node) || self.is_short_of_room(now, node)
     }
 
-    /// Whether the node has answered a recent ping. Unlike [`Self::reach`], it asks for no probation.
-    pub fn answers(&mut self, now: Instant, outbox: &mut RaftOutbox, node: NodeId) -> bool {
-        self.reach(now, outbox, node);
-        let Peer { answering, pinged, .. } = self.peers[&node];
-        answering.last() >= pinged.since() && answering.quiet_for(now) < 2 * PING_INTERVAL
+    pub(super) fn has_answered_ping(&self, now: Instant, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| {
+            peer.answering.last() >= Some(peer.pinged_since(now))
+                && peer.answering.quiet_for(now) < 2 * PING_INTERVAL
+        })
     }
 
-    /// Whether the node hears and answers. It is pinged for as long as somebody keeps asking.
-    pub fn reach(&mut self, now: Instant, outbox: &mut RaftOutbox, node: NodeId) -> Reachability {
-        let peer = self.peers.entry(node).or_default();
-        if peer.pinged.quiet_for(now) >= PING_INTERVAL {
-            peer.pinged.hear(now);
-            outbox.ping(node);
-        }
-        if peer.answering.is_steady(now) {
-            Reachability::Up
-        } else if peer.pinged.since().is_some_and(|first| now - first >= 2 * PROBATION) {
+    pub(super) fn reachability(&self, now: Instant, node: NodeId) -> Reachability {
+        match self.peers.get(&node) {
+            Some(peer) if peer.answering.is_steady(now) => Reachability::Up,
             // One that keeps coming and going must not keep a repair undecided.
-            Reachability::Down
-        } else {
-            Reachability::Unknown
+            Some(peer) if now - peer.pinged_since(now) >= 2 * PROBATION => Reachability::Down,
+            _ => Reachability::Unknown,
         }
+    }
+}
+
+impl Peer {
+    /// When the present run of pings began. If there is none, the caller's interest begins one now.
+    fn pinged_since(&self, now: Instant) -> Instant {
+        self.pinged.since().filter(|_| !self.pinged.is_silent(now)).unwrap_or(now)
     }
 }

@@ -50,10 +50,10 @@ impl<'a> Leader<'a> {
     pub(crate) fn of(
         leadership: &'a mut Leadership,
         member: &'a Member,
-        host: &'a mut Host,
+        host: Host<'a>,
     ) -> Option<Self> {
-        let Host { storage, peers, outbox, .. } = host;
-        let next_roll_call = RollCall(outbox.flushed_at());
+        let Host { storage, peers, view, .. } = host;
+        let next_roll_call = RollCall(view.flushed_at);
         leadership.lease.is_serving().then_some(Self {
             leadership,
             member,

@@ -81,7 +81,7 @@ impl Handover {
     /// leader, or else if an eligible member is ahead of it in the succession.
     pub fn begin(
         cx: &Context,
-        host: &Host,
+        host: &Host<'_>,
         member: &Member,
         followers: &Followers,
         siting: &Siting,
@@ -91,7 +91,7 @@ impl Handover {
         let eligible_since = |node| followers.get(node)?.eligible_since;
         let is_eligible = |&node: &NodeId| eligible_since(node).is_some();
         let next_eligible = || backoff.next_of(now, order.iter().filter(|node| is_eligible(node)));
-        let successor = if host.draining || !order.contains(&cx.me) {
+        let successor = if host.view.draining || !order.contains(&cx.me) {
             let is_able =
                 |&&node: &&NodeId| followers.get(node).is_some_and(|it| it.able_since.is_some());
             next_eligible().or_else(|| backoff.next_of(now, order.iter().filter(is_able)))
@@ -108,7 +108,7 @@ impl Handover {
         }?;
         backoff.on_try(now);
         // The log takes a commit to drain, which on slow disks is far longer than a round trip.
-        let ranked = followers.ranked(cx, &host.peers, member.state.log());
+        let ranked = followers.ranked(cx, host.peers, member.state.log());
         let commit_time = ranked.get(QUORUM - 2).map_or(Duration::ZERO, |it| it.0.min(SILENCE));
         Some(Self { successor, deadline: now + member.exchange_time(cx).max(commit_time) * 2 })
     }

@@ -23,7 +23,7 @@ use self::handover::Handover;
 pub use self::handover::HandoverBackoff;
 use self::siting::Siting;
 use crate::election::Mandate;
-use crate::host::{Host, ShardEvent};
+use crate::host::{Host, ReplicaOutput, ShardEvent};
 use crate::log::{PersistentState, StateChange};
 use crate::member::Member;
 use crate::membership::{Confinement, Repair, StandIns, direct_stand_ins};
@@ -77,7 +77,7 @@ impl Leadership {
     /// Appends the term's first entry. `promise` is what the last leader asked for.
     pub fn begin(
         cx: &mut Context,
-        host: &mut Host,
+        host: &mut Host<'_>,
         member: &mut Member,
         mandate: Mandate,
         promise: PromiseLength,
@@ -100,7 +100,7 @@ impl Leadership {
     }
 
     /// Frees the followers from their promises, and tells the owner if it knew that it led.
-    pub fn end(&self, host: &mut Host, member: &Member, StepDown { successor, why }: StepDown) {
+    pub fn end(&self, host: &mut Host<'_>, member: &Member, StepDown { successor, why }: StepDown) {
         let (shard, term) = (member.state.shard, member.state.term());
         tracing::info!(%shard, %term, why, "stepping down");
         for follower in self.followers.iter() {
@@ -108,20 +108,15 @@ impl Leadership {
         }
         if self.lease.is_serving() {
             host.storage.discard_staged(shard);
-            match host.events.iter().position(|&it| it == ShardEvent::Leading { shard, term }) {
-                Some(unseen) => drop(host.events.remove(unseen)),
-                None => {
-                    let committed = member.state.commit();
-                    host.events.push_back(ShardEvent::SteppedDown { shard, committed });
-                }
-            }
+            let event = ShardEvent::SteppedDown { shard, term, committed: member.state.commit() };
+            host.outbox.push(ReplicaOutput::Event(event));
         }
     }
 
     pub fn on_reply(
         &mut self,
         cx: &mut Context,
-        host: &mut Host,
+        host: &mut Host<'_>,
         member: &mut Member,
         from: SenderInfo,
         reply: AppendReply,
@@ -144,15 +139,15 @@ impl Leadership {
     pub fn on_reject(
         &mut self,
         cx: &mut Context,
-        host: &Host,
+        host: &Host<'_>,
         member: &Member,
         from: SenderInfo,
         reject: AppendReject,
     ) {
-        self.followers.on_reject(cx, &host.storage, &member.state, from.node, reject);
+        self.followers.on_reject(cx, host.storage, &member.state, from.node, reject);
     }
 
-    pub fn advance_commit(&mut self, cx: &Context, host: &mut Host, member: &mut Member) {
+    pub fn advance_commit(&mut self, cx: &Context, host: &mut Host<'_>, member: &mut Member) {
         let index = self.synced_by_enough(cx, member);
         if index >= self.first && index > member.state.commit() {
             let has_members = member.commit_through(cx, host, index);
@@ -193,7 +188,7 @@ impl Leadership {
     }
 
     /// Also starts to serve, once the lease is held, the rows are current and the time is known.
-    fn renew_lease(&mut self, cx: &Context, host: &mut Host, member: &Member) {
+    fn renew_lease(&mut self, cx: &Context, host: &mut Host<'_>, member: &Member) {
         if let Some(sent_at) = self.lease.renew(cx, member, &self.followers, self.recovery.as_ref())
         {
             self.roll_calls.on_quorum(sent_at);
@@ -203,30 +198,30 @@ impl Leadership {
             self.needs_broadcast = true;
             let (shard, term) = (member.state.shard, member.state.term());
             tracing::debug!(%shard, %term, "serving");
-            host.events.push_back(ShardEvent::Leading { shard, term });
+            host.outbox.push(ReplicaOutput::Event(ShardEvent::Leading { shard, term }));
         }
     }
 
     fn append(
         &mut self,
         cx: &Context,
-        host: &mut Host,
+        host: &mut Host<'_>,
         state: &mut PersistentState,
         payload: Payload,
     ) {
         assert!(self.open_bytes.is_none(), "the open entry has the next index");
-        let forecast = Forecast { cx, peers: &host.peers, followers: &self.followers, state };
+        let forecast = Forecast { cx, peers: host.peers, followers: &self.followers, state };
         let steered = self.shortcuts.on_append(&forecast);
-        let wanted = self.fanout.on_append(cx, &host.peers, &self.followers, state.log(), steered);
+        let wanted = self.fanout.on_append(cx, host.peers, &self.followers, state.log(), steered);
         let (after, commit) = (state.log().last_index(), state.commit());
         let entries = vec![LogEntry { term: state.term(), payload }];
-        state.record_by(&mut host.storage, StateChange::Entries { after, entries, commit }, wanted);
+        state.record_by(host.storage, StateChange::Entries { after, entries, commit }, wanted);
     }
 
     fn append_members(
         &mut self,
         cx: &Context,
-        host: &mut Host,
+        host: &mut Host<'_>,
         member: &mut Member,
         next: Membership,
     ) {
@@ -247,7 +242,7 @@ impl Leadership {
     pub fn flush(
         &mut self,
         cx: &mut Context,
-        host: &mut Host,
+        host: &mut Host<'_>,
         member: &mut Member,
         backoff: &mut HandoverBackoff,
         mut due: DueTimers,
@@ -293,7 +288,7 @@ impl Leadership {
     }
 
     /// A drained node must judge whether it can be spared, and only a leader knows who is caught up.
-    fn inform_drained(&self, now: Instant, host: &mut Host, member: &Member) {
+    fn inform_drained(&self, now: Instant, host: &mut Host<'_>, member: &Member) {
         let log = member.state.log();
         for drained in self.followers.iter().filter(|it| it.draining && !it.is_silent(now)) {
             let nodes = log.membership().nodes();
@@ -307,7 +302,7 @@ impl Leadership {
         self.lease.is_serving() && state.is_settled() && self.handover.is_none()
     }
 
-    fn review_members(&mut self, cx: &Context, host: &mut Host, member: &mut Member) {
+    fn review_members(&mut self, cx: &Context, host: &mut Host<'_>, member: &mut Member) {
         let may_replace = self.may_reconfigure(&member.state);
         let Self { followers, confinement, .. } = self;
         let repair = Repair::review(cx, host, &member.state, followers, confinement);
@@ -322,7 +317,7 @@ impl Leadership {
     fn replicate(
         &mut self,
         cx: &mut Context,
-        host: &mut Host,
+        host: &mut Host<'_>,
         member: &mut Member,
         due: DueTimers,
     ) {
@@ -333,7 +328,7 @@ impl Leadership {
 
         let (state, followers) = (&member.state, &self.followers);
         let eager =
-            self.fanout.recipients(cx, &host.peers, followers, state, self.handover.is_some());
+            self.fanout.recipients(cx, host.peers, followers, state, self.handover.is_some());
         let heartbeats = self.lease.plan_heartbeats(cx, host, followers, state.log(), due);
         let sender = AppendSender {
             member,
@@ -341,7 +336,7 @@ impl Leadership {
             due,
             eager,
             heartbeats,
-            roll_call: self.roll_calls.plan(cx, &host.peers, followers, state.log()),
+            roll_call: self.roll_calls.plan(cx, host.peers, followers, state.log()),
             stand_in_limit: StandIns { cx, state, followers }.limit(self.first),
             floor,
             needed,

@@ -17,7 +17,7 @@ use roost_types::wire::raft::{Holding, LogPosition, RaftMessage, Rpc, Trust};
 
 use self::confirmation::Confirmation;
 use self::emptied::EmptiedMark;
-use crate::host::Host;
+use crate::host::{Host, ReplicaOutput};
 use crate::log::{PersistentState, StateChange};
 use crate::roster;
 use crate::timing::SLACK;
@@ -60,9 +60,9 @@ impl Member {
     }
 
     /// Must come before it takes anything from a leader.
-    pub fn remember_if_empty(&mut self, cx: &Context, host: &mut Host) {
+    pub fn remember_if_empty(&mut self, cx: &Context, host: &mut Host<'_>) {
         if !self.is_confirmed() {
-            self.emptied.set_if_empty(cx, &mut host.storage, &mut self.state);
+            self.emptied.set_if_empty(cx, host.storage, &mut self.state);
         }
     }
 
@@ -93,16 +93,16 @@ impl Member {
         shard.is_some_and(|shard| shard.anchor != cx.me && cx.map.is_joining(shard.anchor))
     }
 
-    pub fn send(&self, host: &mut Host, to: NodeId, body: Rpc) {
-        host.outbox.send(to, self.message(body));
+    pub fn send(&self, host: &mut Host<'_>, to: NodeId, body: Rpc) {
+        host.outbox.push(ReplicaOutput::Send(to, self.message(body)));
     }
 
     /// Sends once the current term is on disk, so that a restart cannot vote in it again.
-    pub fn send_once_synced(&self, host: &mut Host, to: NodeId, body: Rpc) {
-        host.outbox.send_once_synced(self.term_record, to, self.message(body));
+    pub fn send_once_synced(&self, host: &mut Host<'_>, to: NodeId, body: Rpc) {
+        host.outbox.push(ReplicaOutput::SendOnceSynced(self.term_record, to, self.message(body)));
     }
 
-    pub fn is_term_synced(&self, host: &Host) -> bool {
+    pub fn is_term_synced(&self, host: &Host<'_>) -> bool {
         self.term_record <= host.storage.synced()
     }
 
@@ -110,13 +110,13 @@ impl Member {
         RaftMessage { shard: self.state.shard, term: self.state.term(), body }
     }
 
-    pub fn enter_term(&mut self, host: &mut Host, term: Term) {
+    pub fn enter_term(&mut self, host: &mut Host<'_>, term: Term) {
         assert!(term > self.state.term(), "shard {} would go back a term", self.state.shard);
-        self.term_record = self.state.record(&mut host.storage, StateChange::Term(term));
+        self.term_record = self.state.record(host.storage, StateChange::Term(term));
     }
 
     /// Returns whether more of the log is durable now.
-    pub fn on_synced(&mut self, cx: &Context, host: &mut Host) -> bool {
+    pub fn on_synced(&mut self, cx: &Context, host: &mut Host<'_>) -> bool {
         let was_durable = self.state.durable();
         self.state.on_synced(host.storage.synced());
         let has_advanced = self.state.durable() != was_durable;
@@ -127,15 +127,15 @@ impl Member {
     }
 
     /// Applies the log through `index`. Returns whether a membership was among the entries.
-    pub fn commit_through(&mut self, cx: &Context, host: &mut Host, index: LogIndex) -> bool {
-        let has_members = self.state.commit_through(&mut host.storage, index);
+    pub fn commit_through(&mut self, cx: &Context, host: &mut Host<'_>, index: LogIndex) -> bool {
+        let has_members = self.state.commit_through(host.storage, index);
         self.confirm_by_log(cx, host);
         has_members
     }
 
-    fn confirm_by_log(&mut self, cx: &Context, host: &mut Host) {
+    fn confirm_by_log(&mut self, cx: &Context, host: &mut Host<'_>) {
         if self.confirmation.is_proved_by_log(cx, &self.state)
-            && self.emptied.clear(&mut host.storage, &mut self.state)
+            && self.emptied.clear(host.storage, &mut self.state)
         {
             tracing::debug!(shard = %self.state.shard, "confirmed");
             self.confirmation = Confirmation::Confirmed;

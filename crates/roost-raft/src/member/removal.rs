@@ -17,7 +17,7 @@ use crate::log::StateChange;
 impl Member {
     /// Asks those who get no request for a pre-vote. An old disk may know none of today's members,
     /// but the map says who they are likely to be.
-    pub fn ask_members(&self, cx: &Context, host: &mut Host, is_pre_voting: bool) {
+    pub fn ask_members(&self, cx: &Context, host: &mut Host<'_>, is_pre_voting: bool) {
         let electorate = self.state.electorate();
         let mut nodes = electorate.clone();
         nodes.extend(cx.map.candidates(cx.map.shard(self.state.shard).anchor).take(MEMBERS));
@@ -29,7 +29,7 @@ impl Member {
 
     /// A node that is not settled counts on old members too, who may be gone. If it has the best
     /// log, nobody could win a recovery until it learns that the change has ended.
-    pub fn tell_of_members(&self, host: &mut Host, node: NodeId, is_settled: bool) {
+    pub fn tell_of_members(&self, host: &mut Host<'_>, node: NodeId, is_settled: bool) {
         let base = self.state.committed_base();
         let is_news = match self.state.holding() {
             Holding::Blank => false,
@@ -48,7 +48,7 @@ impl Member {
     pub fn learn_members(
         &mut self,
         cx: &Context,
-        host: &mut Host,
+        host: &mut Host<'_>,
         base: LogBase,
     ) -> Option<LogBase> {
         if self.state.holding() == Holding::Tombstone {
@@ -65,10 +65,9 @@ impl Member {
     }
 
     /// Drops the log and the rows, and leaves a tombstone.
-    pub fn retire(&mut self, host: &mut Host, base: LogBase) {
+    pub fn retire(&mut self, host: &mut Host<'_>, base: LogBase) {
         tracing::info!(shard = %self.state.shard, "no longer a member");
-        self.state
-            .record(&mut host.storage, StateChange::Reset { base, holding: Holding::Tombstone });
+        self.state.record(host.storage, StateChange::Reset { base, holding: Holding::Tombstone });
         self.confirmation = Confirmation::NONE;
     }
 }

@@ -16,7 +16,7 @@ use crate::host::Host;
 
 impl Member {
     /// Called only while it follows no leader.
-    pub fn offer_tail(&self, host: &mut Host, candidate: NodeId, theirs: LogPosition) {
+    pub fn offer_tail(&self, host: &mut Host<'_>, candidate: NodeId, theirs: LogPosition) {
         let log = self.state.log();
         let is_of_use = (log.base_index() <= theirs.index) && theirs < log.last();
         if self.state.holding() != Holding::LogOnly || !is_of_use {

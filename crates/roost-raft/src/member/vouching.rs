@@ -11,8 +11,8 @@ use crate::timing::PROMISE;
 
 impl Member {
     /// Warns the other members, any of which may lead by the time that this one falls silent.
-    pub fn give_notice(&self, host: &mut Host) {
-        let me = host.me;
+    pub fn give_notice(&self, host: &mut Host<'_>) {
+        let me = host.view.me;
         for node in self.state.log().membership().nodes().filter(|&node| node != me) {
             self.send(host, node, Rpc::Stop(StopMessage::Leaving));
         }
@@ -20,9 +20,9 @@ impl Member {
 
     /// Tells the other voters that this member is stopping. Returns false if they could not
     /// attest that.
-    pub fn announce_stop(&self, host: &mut Host) -> bool {
-        let Some(voters) = self.steady_voters(host.me) else { return false };
-        let me = host.me;
+    pub fn announce_stop(&self, host: &mut Host<'_>) -> bool {
+        let Some(voters) = self.steady_voters(host.view.me) else { return false };
+        let me = host.view.me;
         for &voter in voters.iter().filter(|&&voter| voter != me) {
             self.send(host, voter, Rpc::Stop(StopMessage::Stopping { voters: voters.to_vec() }));
         }
@@ -30,8 +30,8 @@ impl Member {
     }
 
     /// Called while it knows no leader. It first waits out what the stopped incarnation promised.
-    pub fn ask_for_vouchers(&self, cx: &Context, host: &mut Host) {
-        if !self.is_confirmed() && cx.now.instant >= host.started + PROMISE {
+    pub fn ask_for_vouchers(&self, cx: &Context, host: &mut Host<'_>) {
+        if !self.is_confirmed() && cx.now.instant >= host.view.started + PROMISE {
             for (&attester, &receipt) in self.state.receipts() {
                 self.send(host, attester, Rpc::Stop(StopMessage::Resuming(receipt)));
             }
@@ -48,13 +48,12 @@ impl Member {
     pub fn on_stop_message(
         &mut self,
         cx: &mut Context,
-        host: &mut Host,
+        host: &mut Host<'_>,
         from: SenderInfo,
         message: StopMessage,
     ) {
         let answer = match message {
             StopMessage::Leaving => {
-                host.peers.on_notice(from);
                 let (log, is_settled) = (self.state.log(), self.state.is_settled());
                 (is_settled && !log.membership().is_joint())
                     .then(|| StopMessage::Noted(from.incarnation, log.membership_index()))

@@ -41,7 +41,7 @@ impl StandIns<'_> {
     /// The stand-in that would make commits quickest, if any would be worth it.
     pub fn wanted(
         self,
-        host: &mut Host,
+        host: &mut Host<'_>,
         is_allowed: impl Fn(SiteId) -> bool,
     ) -> Option<Substitution> {
         if !ARE_IMITATED.get() {
@@ -65,7 +65,7 @@ impl StandIns<'_> {
         };
         let mut answers = |node| match followers.get(node) {
             Some(learner) => !is_missed(learner, now) && !learner.draining,
-            None => node != cx.me && host.peers.answers(now, &mut host.outbox, node),
+            None => node != cx.me && host.answers(now, node),
         };
         let mut choices = Vec::new();
         for missed in missed.iter().map(|it| it.node) {

@@ -17,7 +17,7 @@ use roost_types::ids::{LogIndex, NodeId, SiteId};
 use roost_types::wire::raft::Membership;
 
 use super::stand_in::{SilentMembers, StandIns, Substitution};
-use crate::host::{Host, Reachability};
+use crate::host::{Host, Observation, Reachability};
 use crate::log::PersistentState;
 use crate::replication::{FollowerProgress, Followers};
 use crate::roster;
@@ -74,7 +74,7 @@ pub struct Repair<'a> {
 impl<'a> Repair<'a> {
     pub fn review(
         cx: &'a Context,
-        host: &mut Host,
+        host: &mut Host<'_>,
         state: &'a PersistentState,
         followers: &'a Followers,
         confinement: &'a Confinement,
@@ -83,7 +83,9 @@ impl<'a> Repair<'a> {
         // Silence is counted across terms, or a shard whose leaders kept changing would never be repaired.
         let silent = followers.iter().filter(|it| it.is_silent(now));
         let overdue = silent.filter(|it| {
-            host.peers.missed_for(now, it.node, it.heard.quiet_for(now)) >= REPAIR_GRACE
+            let waited = it.heard.quiet_for(now);
+            host.observe(now, it.node, Observation::Silent(waited));
+            waited.max(host.peers.missed_for(now, it.node)) >= REPAIR_GRACE
         });
         let overdue = overdue.map(|it| it.node).collect();
         let stand_ins = StandIns { cx, state, followers };
@@ -93,7 +95,7 @@ impl<'a> Repair<'a> {
     }
 
     /// What the leader should append now, if anything.
-    pub fn next_membership(&self, host: &mut Host, may_replace: bool) -> Option<Membership> {
+    pub fn next_membership(&self, host: &mut Host<'_>, may_replace: bool) -> Option<Membership> {
         let may_replace = may_replace && self.confinement.as_of <= self.state.commit();
         self.confirmation().or_else(|| {
             let next = may_replace.then(|| self.replacement(host))??;
@@ -116,7 +118,7 @@ impl<'a> Repair<'a> {
     }
 
     /// The next step of a replacement. The last step must have committed.
-    fn replacement(&self, host: &mut Host) -> Option<Membership> {
+    fn replacement(&self, host: &mut Host<'_>) -> Option<Membership> {
         let Self { cx, state, followers, .. } = *self;
         let (log, current) = (state.log(), state.log().membership());
         if current.is_joint() {
@@ -167,7 +169,7 @@ impl<'a> Repair<'a> {
 
     /// Whether it has a quorum without the members that have stopped, or are about to. A change of
     /// voters that had none would only make the attesters forget them.
-    fn could_commit(&self, host: &Host, membership: &Membership) -> bool {
+    fn could_commit(&self, host: &Host<'_>, membership: &Membership) -> bool {
         let runs = |it: &FollowerProgress| {
             // To a new leader, one that has never answered is not yet silent.
             it.has_answered()
@@ -175,7 +177,7 @@ impl<'a> Repair<'a> {
                 && !self.state.attested.has_stopped(it.node, it.incarnation())
                 && !host.peers.has_given_notice(it.node, it.incarnation())
         };
-        membership.has_quorum(|node| self.followers.get(node).map_or(!host.stopping, runs))
+        membership.has_quorum(|node| self.followers.get(node).map_or(!host.view.stopping, runs))
     }
 
     fn has_failed(&self, voter: NodeId) -> bool {
@@ -184,7 +186,7 @@ impl<'a> Repair<'a> {
 
     /// The member that made way for a stand-in is `missed`. It returns by another rule, and must not
     /// keep other repairs undecided meanwhile.
-    fn plan(&self, host: &mut Host, missed: Option<NodeId>) -> RepairPlan {
+    fn plan(&self, host: &mut Host<'_>, missed: Option<NodeId>) -> RepairPlan {
         let (now, current) = (self.cx.now.instant, self.state.log().membership());
         if current.voters.iter().any(|&voter| roster::site(&self.cx.map, voter).is_none()) {
             return RepairPlan::Wait; // Our map is older than the log.
@@ -201,7 +203,7 @@ impl<'a> Repair<'a> {
         if let Some((incoming, outgoing)) = under_way
             && !host.peers.is_poor_spare(now, incoming)
         {
-            match host.peers.reach(now, &mut host.outbox, incoming) {
+            match host.reach(now, incoming) {
                 Reachability::Up => return RepairPlan::Swap { incoming, outgoing },
                 Reachability::Unknown => return RepairPlan::Wait,
                 Reachability::Down => {}
@@ -244,7 +246,7 @@ impl<'a> Repair<'a> {
     /// The plan that leads to the five nearest sites.
     fn towards_nearest(
         &self,
-        host: &mut Host,
+        host: &mut Host<'_>,
         missed: Option<NodeId>,
         choice: Choice,
     ) -> RepairPlan {
@@ -266,7 +268,7 @@ impl<'a> Repair<'a> {
                 Reachability::Down
             } else {
                 // It is pinged in any case, or nobody would learn that its time was put right.
-                let reach = host.peers.reach(now, &mut host.outbox, node);
+                let reach = host.reach(now, node);
                 if self.cx.clock.has_foreign_time(node) { Reachability::Down } else { reach }
             }
         };

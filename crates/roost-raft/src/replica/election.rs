@@ -12,14 +12,14 @@ use roost_types::wire::raft::{
 
 use super::{Replica, Role};
 use crate::election::{Campaign, vote_time};
-use crate::host::Host;
+use crate::host::{Host, Observation};
 use crate::leader::{Leadership, StepDown};
 use crate::member::Member;
 use crate::roster;
 use crate::timing::{DISK_TIMEOUT, PRE_VOTE_AHEAD, SLACK};
 
 impl Replica {
-    pub(super) fn on_timeout(&mut self, cx: &mut Context, host: &mut Host) {
+    pub(super) fn on_timeout(&mut self, cx: &mut Context, host: &mut Host<'_>) {
         self.member.ask_for_vouchers(cx, host);
         if self.member.state.holding() == Holding::Tombstone {
             self.role = Role::LEADERLESS;
@@ -65,21 +65,21 @@ impl Replica {
     }
 
     /// Its own vote counts from now on. The others' disks may be as slow as its own, and busy too.
-    pub(super) fn on_term_synced(&mut self, cx: &mut Context, host: &mut Host, took: Duration) {
+    pub(super) fn on_term_synced(&mut self, cx: &mut Context, host: &mut Host<'_>, took: Duration) {
         if self.takes_part_in_vote() {
             self.timer.set(self.timer.at() + 2 * took.min(DISK_TIMEOUT));
             self.count_votes(cx, host);
         }
     }
 
-    fn stand(&mut self, cx: &mut Context, host: &mut Host, backers: Vec<NodeId>) {
+    fn stand(&mut self, cx: &mut Context, host: &mut Host<'_>, backers: Vec<NodeId>) {
         self.campaign(cx, host, VoteRound::Vote);
         if let Role::Campaigning(campaign) = &mut self.role {
             campaign.await_backers(cx, backers);
         }
     }
 
-    fn campaign(&mut self, cx: &mut Context, host: &mut Host, round: VoteRound) {
+    fn campaign(&mut self, cx: &mut Context, host: &mut Host<'_>, round: VoteRound) {
         if round == VoteRound::Vote {
             let term = self.member.state.term().next();
             self.enter_term(cx, host, term);
@@ -113,7 +113,7 @@ impl Replica {
     }
 
     /// The request or the vote may have been lost. One that has voted refuses, which ends the wait.
-    fn remind_backers(&self, host: &mut Host) {
+    fn remind_backers(&self, host: &mut Host<'_>) {
         let Role::Campaigning(campaign) = &self.role else { return };
         for backer in campaign.backers() {
             self.member.send(host, backer, Rpc::RequestVote(self.request_vote(VoteRound::Vote)));
@@ -123,7 +123,7 @@ impl Replica {
     pub(super) fn on_request_vote(
         &mut self,
         cx: &Context,
-        host: &mut Host,
+        host: &mut Host<'_>,
         from: SenderInfo,
         is_current: bool,
         request: RequestVote,
@@ -163,7 +163,7 @@ impl Replica {
     fn grant_pre_vote(
         &mut self,
         cx: &Context,
-        host: &Host,
+        host: &Host<'_>,
         candidate: NodeId,
         request: &RequestVote,
     ) -> bool {
@@ -175,7 +175,7 @@ impl Replica {
         let wins_tie = is_recovery && is_ahead && member.can_stand(cx) && !host.avoids_leading();
         let is_better = request.last > last || (request.last == last && !wins_tie);
         let granted = is_better && !member.is_before_landmark(cx, request.last);
-        let is_late = host.pre_votes.is_late(now, candidate);
+        let is_late = host.peers.votes_late(now, candidate);
         if granted && (request.confirmed || !member.is_confirmed()) {
             self.timer.set(self.timer.at().max(now + member.exchange_time(cx)));
             if request.last == last && !is_ahead && self.is_pre_voting() {
@@ -201,7 +201,7 @@ impl Replica {
     }
 
     /// The promise has ended, so it backs the best of the candidates that it had to refuse.
-    pub(super) fn answer_early_pre_votes(&mut self, cx: &mut Context, host: &mut Host) {
+    pub(super) fn answer_early_pre_votes(&mut self, cx: &mut Context, host: &mut Host<'_>) {
         let now = cx.now.instant;
         match self.early.take_best(cx, &self.member, self.is_pre_voting()) {
             _ if self.is_bound_at(now) => {}
@@ -222,7 +222,7 @@ impl Replica {
     pub(super) fn on_vote_reply(
         &mut self,
         cx: &mut Context,
-        host: &mut Host,
+        host: &mut Host<'_>,
         from: SenderInfo,
         is_current: bool,
         reply: VoteReply,
@@ -237,14 +237,15 @@ impl Replica {
         // A deferred reply says nothing of the link, but the refusal before it did.
         if !reply.is_deferred {
             let is_late = |asked| now - asked > vote_time(cx, &self.member) * 3 / 2;
-            host.pre_votes.on_vote_reply(now, from.node, from.sent_after.is_some_and(is_late));
+            let is_late = from.sent_after.is_some_and(is_late);
+            host.observe(now, from.node, Observation::Voted { is_late });
         }
         let Role::Campaigning(campaign) = &mut self.role else { return };
         let is_ours = reply.round == campaign.round() && reply.candidate == cx.incarnation;
         let counts = match reply.round {
             VoteRound::Vote => is_current,
             // The vote would come as late, after the candidate had given up, and only cost a term.
-            VoteRound::PreVote => !host.pre_votes.is_late(now, from.node),
+            VoteRound::PreVote => !host.peers.votes_late(now, from.node),
         };
         if is_ours && counts {
             campaign.on_answered(from.node);
@@ -256,7 +257,7 @@ impl Replica {
     }
 
     /// Goes on from the pre-vote to the vote, or takes the lead, if enough have been granted.
-    fn count_votes(&mut self, cx: &mut Context, host: &mut Host) {
+    fn count_votes(&mut self, cx: &mut Context, host: &mut Host<'_>) {
         let Role::Campaigning(campaign) = &self.role else { return };
         let Some(mandate) = campaign.mandate(cx, &self.member) else { return };
         match campaign.round() {
@@ -281,7 +282,7 @@ impl Replica {
     pub(super) fn on_release(
         &mut self,
         cx: &mut Context,
-        host: &mut Host,
+        host: &mut Host<'_>,
         leader: NodeId,
         term: Term,
         successor: Option<NodeId>,
@@ -294,7 +295,7 @@ impl Replica {
         }
         let successor = successor.filter(|&node| roster::is_present(&cx.map, node));
         let can_take_over =
-            self.member.is_confirmed() && self.member.can_stand(cx) && !host.draining;
+            self.member.is_confirmed() && self.member.can_stand(cx) && !host.view.draining;
         if successor == Some(cx.me) && can_take_over && term == own_term {
             self.stand(cx, host, vec![leader]);
         } else {
@@ -303,7 +304,7 @@ impl Replica {
     }
 
     /// If it leads: gives up the lead and the lease for the rest of the term.
-    pub(super) fn step_down(&mut self, cx: &Context, host: &mut Host, step: StepDown) {
+    pub(super) fn step_down(&mut self, cx: &Context, host: &mut Host<'_>, step: StepDown) {
         if let Role::Leading(leadership) = &self.role {
             leadership.end(host, &self.member, step);
             self.voter.on_release(self.member.state.term());
@@ -323,14 +324,14 @@ impl Replica {
     }
 
     /// Takes the entries that a stand-in has and this candidate lacks, and then tries again.
-    pub(super) fn on_tail(&mut self, cx: &Context, host: &mut Host, tail: LogTail) {
+    pub(super) fn on_tail(&mut self, cx: &Context, host: &mut Host<'_>, tail: LogTail) {
         let agreed = self.member.agreement_with(&tail).filter(|_| self.is_pre_voting());
         let Some(agreed) = agreed else { return };
         if agreed < self.member.state.log().last_index() {
             // This term's leader may have been told of the entries that go, and would never ask again.
             self.enter_term(cx, host, self.member.state.term().next());
         }
-        self.member.state.merge(&mut host.storage, tail.prev.index, tail.entries);
+        self.member.state.merge(host.storage, tail.prev.index, tail.entries);
         if self.member.state.log().last() == tail.last {
             self.timer.set(cx.now.instant);
         }

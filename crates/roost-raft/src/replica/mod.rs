@@ -13,7 +13,7 @@ use roost_types::time::Instant;
 use roost_types::wire::raft::{AppendEntries, Holding, RaftMessage, Rpc, SenderInfo, VoteRound};
 
 use crate::election::{Campaign, EarlyPreVotes, ElectionTimer, Voter};
-use crate::host::Host;
+use crate::host::{Host, HostView, Observation};
 use crate::leader::{HandoverBackoff, Leader, Leadership, StepDown};
 use crate::log::{PersistentState, StateChange, StopReceipts};
 use crate::member::Member;
@@ -48,13 +48,13 @@ impl Role {
 }
 
 impl Replica {
-    pub fn new(cx: &Context, host: &Host, state: PersistentState) -> Self {
+    pub fn new(cx: &Context, view: &HostView, state: PersistentState) -> Self {
         let (member, mut timer) = (Member::new(state), ElectionTimer::default());
-        timer.await_turn(cx, &member, cx.now.instant.max(host.started + PROMISE), None);
+        timer.await_turn(cx, &member, cx.now.instant.max(view.started + PROMISE), None);
         Self {
             member,
             role: Role::LEADERLESS,
-            voter: Voter::new(host.started),
+            voter: Voter::new(view.started),
             timer,
             early: EarlyPreVotes::default(),
             syncs_term_since: None,
@@ -66,7 +66,7 @@ impl Replica {
     pub fn on_message(
         &mut self,
         cx: &mut Context,
-        host: &mut Host,
+        host: &mut Host<'_>,
         from: SenderInfo,
         RaftMessage { term, body, .. }: RaftMessage,
     ) {
@@ -90,7 +90,7 @@ impl Replica {
                 leadership.on_reject(cx, host, member, from, reject);
             }
             (Rpc::ShortOfRoom, Role::Leading(leadership)) if is_current => {
-                host.peers.on_short_of_room(cx.now.instant, from.node);
+                host.observe(cx.now.instant, from.node, Observation::ShortOfRoom);
                 leadership.on_short_of_room(from.node);
             }
             (Rpc::Report { index, gateway }, Role::Following(follower)) if is_current => {
@@ -130,7 +130,7 @@ impl Replica {
     fn on_append(
         &mut self,
         cx: &Context,
-        host: &mut Host,
+        host: &mut Host<'_>,
         from: SenderInfo,
         append: AppendEntries,
     ) {
@@ -151,7 +151,7 @@ impl Replica {
         }
     }
 
-    fn enter_term(&mut self, cx: &Context, host: &mut Host, term: Term) {
+    fn enter_term(&mut self, cx: &Context, host: &mut Host<'_>, term: Term) {
         match &self.role {
             Role::Leading(_) => {
                 self.step_down(cx, host, StepDown::because("a later term has begun"))
@@ -166,7 +166,7 @@ impl Replica {
         self.early.forget();
     }
 
-    pub fn on_synced(&mut self, cx: &Context, host: &mut Host) {
+    pub fn on_synced(&mut self, cx: &Context, host: &mut Host<'_>) {
         if self.member.on_synced(cx, host)
             && let Role::Leading(leadership) = &mut self.role
         {
@@ -175,7 +175,7 @@ impl Replica {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context, host: &mut Host) {
+    pub fn tick(&mut self, cx: &mut Context, host: &mut Host<'_>) {
         let now = cx.now.instant;
         if let Some(since) = self.syncs_term_since.take_if(|_| self.member.is_term_synced(host)) {
             self.on_term_synced(cx, host, now - since);
@@ -196,7 +196,7 @@ impl Replica {
     }
 
     /// Ends the batch.
-    pub fn flush(&mut self, cx: &mut Context, host: &mut Host, due: DueTimers) {
+    pub fn flush(&mut self, cx: &mut Context, host: &mut Host<'_>, due: DueTimers) {
         match &mut self.role {
             Role::Leading(leadership) => {
                 let backoff = &mut self.handover_backoff;
@@ -217,7 +217,7 @@ impl Replica {
     }
 
     /// Gives up whatever role it has.
-    pub fn withdraw(&mut self, cx: &Context, host: &mut Host, why: &'static str) {
+    pub fn withdraw(&mut self, cx: &Context, host: &mut Host<'_>, why: &'static str) {
         self.step_down(cx, host, StepDown::because(why));
         self.role = Role::LEADERLESS;
     }
@@ -234,7 +234,7 @@ impl Replica {
     }
 
     /// `Some` while it serves.
-    pub fn handle<'a>(&'a mut self, host: &'a mut Host) -> Option<Leader<'a>> {
+    pub fn handle<'a>(&'a mut self, host: Host<'a>) -> Option<Leader<'a>> {
         let Role::Leading(leadership) = &mut self.role else { return None };
         Leader::of(leadership, &self.member, host)
     }

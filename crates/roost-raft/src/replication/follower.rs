@@ -13,7 +13,7 @@ use roost_types::wire::raft::{
 
 use super::shortcut::OwedReports;
 use crate::catch_up::{PieceOutcome, start_copy, take_piece};
-use crate::host::Host;
+use crate::host::{Host, Observation};
 use crate::log::{PersistentState, StateChange};
 use crate::member::Member;
 use crate::timing::{LONGEST_LAG, SILENCE};
@@ -71,13 +71,13 @@ impl Follower {
     pub fn on_append(
         &mut self,
         cx: &Context,
-        host: &mut Host,
+        host: &mut Host<'_>,
         member: &mut Member,
         from: SenderInfo,
         append: AppendEntries,
     ) {
-        host.peers.on_verdict(cx.now.instant, from.node, append.limps);
-        let (state, storage) = (&mut member.state, &mut host.storage);
+        host.observe(cx.now.instant, from.node, Observation::Verdict { limps: append.limps });
+        let (state, storage) = (&mut member.state, &mut *host.storage);
         match append.kind {
             AppendKind::Heartbeat => self.owe_ack(),
             AppendKind::Commit => {}
@@ -116,7 +116,7 @@ impl Follower {
 
     fn on_entries(
         &mut self,
-        host: &mut Host,
+        host: &mut Host<'_>,
         member: &mut Member,
         from: SenderInfo,
         prev: LogPosition,
@@ -139,7 +139,7 @@ impl Follower {
         if end <= state.durable() {
             self.owe_ack(); // The leader would not ask if it had our last one.
         }
-        member.state.merge(&mut host.storage, prev.index, entries);
+        member.state.merge(host.storage, prev.index, entries);
         self.verified = self.verified.max(end);
     }
 
@@ -173,7 +173,7 @@ impl Follower {
 
     /// Sends one ack for the whole batch, if it has anything to say. Gateways that wait are told
     /// the same, if the ack would count.
-    pub fn flush(&mut self, cx: &mut Context, host: &mut Host, member: &Member) {
+    pub fn flush(&mut self, cx: &mut Context, host: &mut Host<'_>, member: &Member) {
         let (state, confirmed) = (&member.state, member.is_confirmed());
         let synced = self.verified.min(state.durable());
         if state.takes_entries() && (confirmed || Bug::UnconfirmedReport.is_planted()) {
@@ -190,7 +190,8 @@ impl Follower {
         let news = (has, self.missed.filter(|_| host.storage.takes_copies()), confirmed);
         if self.acked.as_ref() != Some(&news) {
             let (has, missed, _) = self.acked.insert(news).clone();
-            let (grant, draining, limping) = (self.grant, host.draining, host.peers.is_limping());
+            let (grant, draining, limping) =
+                (self.grant, host.view.draining, host.peers.is_limping());
             let reply = AppendReply { grant, confirmed, draining, limping, has, missed };
             member.send(host, self.leader, Rpc::AppendReply(reply));
             if host.storage.room() != Room::Ample {

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use super::progress::FollowerProgress;
 use crate::catch_up::CopySender;
-use crate::host::{Host, Peers};
+use crate::host::{Host, Observation, Peers};
 use crate::log::{Log, PersistentState};
 
 /// A leader keeps this part of [a backlog](roost_storage::copier::Limits::backlog_bytes) of applied log for
@@ -55,7 +55,7 @@ impl Followers {
     pub fn on_reply(
         &mut self,
         cx: &mut Context,
-        host: &mut Host,
+        host: &mut Host<'_>,
         state: &mut PersistentState,
         from: SenderInfo,
         reply: &AppendReply,
@@ -71,10 +71,11 @@ impl Followers {
             && state.log().contains(cursor.applied)
         {
             // An earlier leader committed it, and the rows that go on from it must be no older.
-            state.commit_through(&mut host.storage, cursor.applied.index);
+            state.commit_through(host.storage, cursor.applied.index);
         }
-        if let Some(latency) = follower.on_reply(cx, state, &host.storage, from, reply) {
-            host.peers.observe_latency(cx, from.node, latency);
+        if let Some(sample) = follower.on_reply(cx, state, host.storage, from, reply) {
+            let expected = host.peers.latency(cx, from.node);
+            host.observe(cx.now.instant, from.node, Observation::Latency { sample, expected });
         }
         Some(is_news)
     }

@@ -161,7 +161,7 @@ impl Lease {
     pub fn plan_heartbeats(
         &mut self,
         cx: &Context,
-        host: &Host,
+        host: &Host<'_>,
         followers: &Followers,
         log: &Log,
         due: DueTimers,
@@ -176,7 +176,7 @@ impl Lease {
             DueTimers { heartbeat: true, .. } => {
                 let left = self.until - cx.now.instant;
                 let was_renewed = left > promise.lease().saturating_sub(HEARTBEAT * 3 / 2);
-                let fastest = followers.fastest(cx, &host.peers, log).filter(|_| was_renewed);
+                let fastest = followers.fastest(cx, host.peers, log).filter(|_| was_renewed);
                 fastest.map_or(Recipients::Everyone, Recipients::Two)
             }
             _ => Recipients::Nobody,
@@ -185,10 +185,10 @@ impl Lease {
     }
 
     /// Sets the length that messages ask for, and the time of the next renewal if one is needed.
-    fn review_length(&mut self, cx: &Context, host: &Host, followers: &Followers, log: &Log) {
+    fn review_length(&mut self, cx: &Context, host: &Host<'_>, followers: &Followers, log: &Log) {
         let now = cx.now.instant;
         let length =
-            host.forced_promise.or_else(|| self.short_promise(cx, &host.peers, followers, log));
+            host.view.forced_promise.or_else(|| self.short_promise(cx, host.peers, followers, log));
         let short = length.filter(|&length| length < PromiseLength::LONGEST);
         if short.or(self.short).is_some() {
             self.short_until = now + PromiseLength::LONGEST.duration();

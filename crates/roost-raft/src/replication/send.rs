@@ -11,7 +11,7 @@ use super::lease::Heartbeats;
 use super::progress::FollowerProgress;
 use super::roll_call::Asking;
 use crate::catch_up::CopySender;
-use crate::host::Host;
+use crate::host::{Host, Observation, ReplicaOutput};
 use crate::member::Member;
 use crate::timing::{LAZY_DELAY, REPAIR_GRACE};
 
@@ -43,7 +43,7 @@ pub struct AppendSender<'a> {
 }
 
 impl AppendSender<'_> {
-    pub fn replicate(&self, cx: &mut Context, host: &mut Host, followers: &mut Followers) {
+    pub fn replicate(&self, cx: &mut Context, host: &mut Host<'_>, followers: &mut Followers) {
         let (now, state, log) = (self.now, &self.member.state, self.member.state.log());
         for follower in followers.iter_mut() {
             if std::mem::take(&mut follower.needs_base) {
@@ -72,19 +72,20 @@ impl AppendSender<'_> {
             let is_idle = now - follower.told_at >= LAZY_DELAY / 2;
             let is_called = self.roll_call.is_some_and(|asking| asking.includes(now, follower));
             let is_heard_again = follower.told_unheard && follower.is_heard(now);
-            if is_called || is_heard_again || self.heartbeats.include(cx, &host.peers, follower) {
+            if is_called || is_heard_again || self.heartbeats.include(cx, host.peers, follower) {
                 self.send(host, follower, AppendKind::Heartbeat);
             } else if self.due.lazy && is_listening && is_idle && lacks_commit(follower) {
                 self.send(host, follower, AppendKind::Commit);
             }
-            if is_listening && (lacks_commit(follower) || follower.sent < log.last_index()) {
-                host.lazy_at.get_or_insert(now + LAZY_DELAY);
+            let is_behind = lacks_commit(follower) || follower.sent < log.last_index();
+            if is_listening && is_behind && host.view.lazy_at.is_none() {
+                host.outbox.push(ReplicaOutput::LazyAt(now + LAZY_DELAY));
             }
         }
     }
 
     /// Sends as much of the log as the follower's window allows.
-    fn send_entries(&self, host: &mut Host, follower: &mut FollowerProgress) {
+    fn send_entries(&self, host: &mut Host<'_>, follower: &mut FollowerProgress) {
         let log = self.member.state.log();
         let limit = if follower.is_log_only() { self.stand_in_limit } else { log.last_index() };
         while follower.sent < limit && follower.is_open(self.now, log) {
@@ -95,26 +96,26 @@ impl AppendSender<'_> {
         }
     }
 
-    fn send_pieces(&self, cx: &mut Context, host: &mut Host, follower: &mut FollowerProgress) {
+    fn send_pieces(&self, cx: &mut Context, host: &mut Host<'_>, follower: &mut FollowerProgress) {
         let state = &self.member.state;
         follower.copy.take_if(|copy| copy.is_left_behind(state.log()));
         if follower.heard.quiet_for(self.now) >= REPAIR_GRACE {
             follower.copy.iter_mut().for_each(CopySender::pause);
         }
         while let Some(copy) = &mut follower.copy
-            && let Some((pass, piece)) = copy.poll(cx, state, &host.storage)
+            && let Some((pass, piece)) = copy.poll(cx, state, host.storage)
         {
             self.send(host, follower, AppendKind::Copy(pass, Box::new(piece)));
         }
     }
 
-    fn send(&self, host: &mut Host, follower: &mut FollowerProgress, kind: AppendKind) {
+    fn send(&self, host: &mut Host<'_>, follower: &mut FollowerProgress, kind: AppendKind) {
         let state = &self.member.state;
         (follower.told_commit, follower.told_at) = (state.commit(), self.now);
         follower.told_unheard = !follower.is_heard(self.now);
         if kind.is_question() {
             follower.asked_at = self.now;
-            host.peers.on_question(self.now, follower.node);
+            host.observe(self.now, follower.node, Observation::Asked);
         }
         let append = AppendEntries {
             promise: self.heartbeats.promise,

@@ -20,7 +20,7 @@ use smallvec::SmallVec;
 use super::fanout::{Fanout, Recipients};
 use super::followers::{Followers, Pair};
 use super::progress::FollowerProgress;
-use crate::host::{Host, Peers, TYPICAL_SYNC};
+use crate::host::{Host, Peers, ReplicaOutput, TYPICAL_SYNC};
 use crate::log::{Log, PersistentState};
 use crate::member::Member;
 use crate::roster;
@@ -192,7 +192,7 @@ impl Shortcuts {
     pub fn flush(
         &mut self,
         cx: &mut Context,
-        host: &mut Host,
+        host: &mut Host<'_>,
         member: &Member,
         followers: &Followers,
         recipients: Recipients,
@@ -203,7 +203,7 @@ impl Shortcuts {
             let Shortcut { index, gateway, reporters, .. } = *shortcut;
             if shortcut.asked.is_empty() && index > state.durable() {
                 // The provisional reply should arrive no later than the reports.
-                let forecast = Forecast { cx, peers: &host.peers, followers, state };
+                let forecast = Forecast { cx, peers: host.peers, followers, state };
                 let spare =
                     forecast.by_shortcut(reporters, gateway) - forecast.one_way(cx.me, gateway);
                 host.storage.hurry(cx.now.instant + spare);
@@ -219,7 +219,12 @@ impl Shortcuts {
     }
 
     /// A gateway awaits the news if too few of those who were asked to report have the entry.
-    fn announce_commit(&mut self, host: &mut Host, state: &PersistentState, followers: &Followers) {
+    fn announce_commit(
+        &mut self,
+        host: &mut Host<'_>,
+        state: &PersistentState,
+        followers: &Followers,
+    ) {
         let entry = EntryId { shard: state.shard, term: state.term(), index: state.commit() };
         let mut gateways = SmallVec::<[(NodeId, bool); 8]>::new();
         while let Some(done) = self.sealed.pop_front_if(|it| it.index <= entry.index) {
@@ -234,7 +239,7 @@ impl Shortcuts {
         }
         for (gateway, is_awaited) in gateways {
             let news = CommitNews::Committed { entry, is_awaited };
-            host.outbox.outputs.commit_news.push((gateway, news));
+            host.outbox.push(ReplicaOutput::TellGateway(gateway, news));
         }
     }
 
@@ -265,13 +270,13 @@ impl OwedReports {
     }
 
     /// Sends one report to each gateway that waits for no more than `synced`.
-    pub fn send(&mut self, cx: &Context, host: &mut Host, synced: EntryId) {
+    pub fn send(&mut self, cx: &Context, host: &mut Host<'_>, synced: EntryId) {
         let mut told = SmallVec::<[NodeId; 8]>::new();
         for (gateway, _) in self.0.extract_if(.., |(_, index)| *index <= synced.index) {
             if !told.contains(&gateway) {
                 told.push(gateway);
                 let news = CommitNews::Synced { entry: synced, member: cx.me };
-                host.outbox.outputs.commit_news.push((gateway, news));
+                host.outbox.push(ReplicaOutput::TellGateway(gateway, news));
             }
         }
     }

@@ -88,7 +88,7 @@ impl Rig {
             }
         };
         while let Some(event) = process.shards.poll_event() {
-            if let ShardEvent::SteppedDown { shard: SHARD, committed } = event {
+            if let ShardEvent::SteppedDown { shard: SHARD, committed, .. } = event {
                 settle(&mut process.pending, committed);
                 process.pending.clear();
             }

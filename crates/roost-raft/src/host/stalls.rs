@@ -3,7 +3,7 @@
 //! A limping node answers, but keeps others waiting: it is paused, starved of CPU, cut off or
 //! restarted, again and again. It cannot judge that itself, since from inside a cut looks like
 //! everybody else's failure, and a restart forgets. But every node follows several leaders, who ask
-//! it something all the time. So each of them counts the [`Lapses`] in its answers and tells it
+//! it something all the time. So each of them keeps a [`StallScore`] of its answers and tells it
 //! their verdict, and it limps if most say so, unless it knows that it is only overworked.
 //!
 //! Safety does not depend on any of this.
@@ -14,15 +14,15 @@ use std::time::Duration;
 use roost_types::time::Instant;
 
 /// Anything shorter is jitter, or a sync.
-const SHORTEST_LAPSE: Duration = Duration::from_millis(15);
-/// A lapse counts for this at most, and a restart for this much. So two are never enough to limp.
-const LONGEST_LAPSE: Duration = Duration::from_millis(500);
+const SHORTEST_STALL: Duration = Duration::from_millis(15);
+/// A stall counts for this at most, and a restart for this much. So two are never enough to limp.
+const LONGEST_STALL: Duration = Duration::from_millis(500);
 /// Of the time that a peer has lost.
 const HALF_LIFE: Duration = Duration::from_secs(5);
 
 /// A peer limps once it has lost this much more than its fellows: a seventh of its time, if steadily.
 const LIMPS_ABOVE: Duration = Duration::from_millis(1100);
-/// It is well again below this, which takes 7 s or more without a lapse.
+/// It is well again below this, which takes 7 s or more without a stall.
 const WELL_BELOW: Duration = Duration::from_millis(400);
 /// What it has lost beyond its fellows is forgotten above this, so that it takes under 10 s.
 const MOST_REMEMBERED: Duration = Duration::from_millis(1350);
@@ -30,7 +30,7 @@ const MOST_REMEMBERED: Duration = Duration::from_millis(1350);
 const RELAPSE_WITHIN: Duration = Duration::from_secs(30);
 const RELAPSES_ABOVE: Duration = Duration::from_millis(700);
 
-/// After a lapse a peer is asked often for this long, since rare heartbeats miss most of the next.
+/// After a stall a peer is asked often for this long, since rare heartbeats miss most of the next.
 const WATCHED_FOR: Duration = Duration::from_secs(3);
 
 /// Questions closer together than this are timed as one.
@@ -40,15 +40,15 @@ const MAX_UNANSWERED: usize = 128;
 
 /// How much time one peer has lately cost this node.
 ///
-/// A lapse is by how much an answer took longer than the one before. So a link that turns slow is
-/// one lapse, however long it stays so, and distance is none.
+/// A stall is by how much an answer took longer than the one before. So a link that turns slow is
+/// one stall, however long it stays so, and distance is none.
 #[derive(Default)]
-pub struct Lapses {
+pub struct StallScore {
     /// When questions were sent, oldest first.
     unanswered: VecDeque<Instant>,
     /// What the latest question that has been answered took.
     last_delay: Option<Duration>,
-    /// The sum of its lapses, each fading. As of `reviewed_at`, but for the lapses since.
+    /// The sum of its stalls, each fading. As of `reviewed_at`, but for the stalls since.
     lost: Duration,
     reviewed_at: Instant,
     watched_until: Instant,
@@ -56,7 +56,7 @@ pub struct Lapses {
     on_probation_until: Instant,
 }
 
-impl Lapses {
+impl StallScore {
     pub fn on_question(&mut self, now: Instant) {
         let is_distinct = self.unanswered.back().is_none_or(|&last| now - last >= RESOLUTION);
         if is_distinct && self.unanswered.len() < MAX_UNANSWERED {
@@ -69,17 +69,17 @@ impl Lapses {
         let Some(&oldest) = self.unanswered.front().filter(|&&at| at <= echoed) else { return };
         while self.unanswered.pop_front_if(|at| *at <= echoed).is_some() {}
         let usual = self.last_delay.replace(now - echoed);
-        let lapse = usual.map_or(Duration::ZERO, |usual| (now - oldest).saturating_sub(usual));
-        if lapse >= SHORTEST_LAPSE {
-            self.lost += lapse.min(LONGEST_LAPSE);
+        let stall = usual.map_or(Duration::ZERO, |usual| (now - oldest).saturating_sub(usual));
+        if stall >= SHORTEST_STALL {
+            self.lost += stall.min(LONGEST_STALL);
             self.watched_until = now + WATCHED_FOR;
         }
     }
 
-    /// A restart counts as one lapse, however many questions went unanswered.
+    /// A restart counts as one stall, however many questions went unanswered.
     pub fn on_restart(&mut self) {
         self.unanswered.clear();
-        self.lost += LONGEST_LAPSE;
+        self.lost += LONGEST_STALL;
     }
 
     /// Lets what it has lost fade, and returns that.
@@ -137,21 +137,22 @@ mod tests {
     /// Asks every 20 ms for a minute. `answered` says when each answer comes, all in milliseconds.
     /// Returns the seconds from the first at which the peer limps to the last.
     fn limps_during(answered: impl Fn(u64) -> u64) -> Option<Range<u64>> {
-        let (mut lapses, mut in_flight, mut limping) = (Lapses::default(), VecDeque::new(), None);
+        let (mut stalls, mut in_flight, mut limping) =
+            (StallScore::default(), VecDeque::new(), None);
         for millis in 0..60_000 {
             let now = Instant(0) + ms(millis);
             if millis % 20 == 0 {
-                lapses.on_question(now);
+                stalls.on_question(now);
                 in_flight.push_back((answered(millis), now));
             }
             while let Some((_, echoed)) = in_flight.pop_front_if(|(at, _)| *at <= millis) {
-                lapses.on_answer(now, echoed);
+                stalls.on_answer(now, echoed);
             }
             if millis % 200 == 0 {
-                lapses.fade(now);
-                lapses.judge(Duration::ZERO);
+                stalls.fade(now);
+                stalls.judge(Duration::ZERO);
             }
-            if lapses.limps() {
+            if stalls.limps() {
                 limping.get_or_insert(millis / 1000..0).end = millis / 1000;
             }
         }
@@ -170,7 +171,7 @@ mod tests {
     }
 
     #[test]
-    fn many_short_lapses_count_as_few_long_ones() {
+    fn many_short_stalls_count_as_few_long_ones() {
         assert!(limps_during(|at| woken(at, 80, 100)).is_some_and(|during| during.start <= 2));
     }
 
@@ -183,12 +184,12 @@ mod tests {
 
     #[test]
     fn what_every_peer_loses_is_held_against_none() {
-        let mut lapses = Lapses::default();
-        (0..4).for_each(|_| lapses.on_restart());
-        lapses.judge(ms(1500));
-        assert!(!lapses.limps());
-        lapses.judge(ms(100));
-        assert!(lapses.limps());
+        let mut stalls = StallScore::default();
+        (0..4).for_each(|_| stalls.on_restart());
+        stalls.judge(ms(1500));
+        assert!(!stalls.limps());
+        stalls.judge(ms(100));
+        assert!(stalls.limps());
     }
 
     #[test]
