@@ -10,7 +10,8 @@
 //! - [`roost_transport`]: paths, retransmission and failure detection between two nodes.
 //! - [`owner`]: what a shard's leader does with it: objects, the directory and moves.
 //!
-//! This crate adds the gateway ([`route`]) and the read replicas ([`snapshot`]). It re-exports what
+//! This crate adds the gateway ([`route`]), the read replicas ([`snapshot`]) and the [`runner`]s,
+//! which let the shards that a node leads run on other threads. It re-exports what
 //! a driver needs of the layers below, so a driver depends on it alone.
 
 pub mod cadence;
@@ -19,6 +20,7 @@ mod knobs;
 mod node;
 mod outbox;
 pub mod route;
+pub mod runner;
 pub mod snapshot;
 pub mod turn;
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roost_objects::Owners;
+use roost_objects::OwnerOutputs;
 use roost_raft::{Joining, ReadBarrier, Shards};
 use roost_sdk::runtime::Classes;
 use roost_storage::{Damage, Disk};
@@ -10,6 +10,7 @@ use roost_types::Context;
 use roost_types::background::Scheduler;
 use roost_types::cluster::{ClusterMap, MapChange};
 use roost_types::ids::{ClusterId, Incarnation, NodeId, ShardId};
+use roost_types::request::{Delivery, Problem, Verdict};
 use roost_types::time::{ClockSetting, Instant, Now};
 use roost_types::wire::{Address, Message, PeerMessage};
 
@@ -17,8 +18,11 @@ use crate::io::{Input, Output};
 use crate::knobs::Knobs;
 use crate::outbox::Outbox;
 use crate::route::Router;
+use crate::runner::{AllOwners, OwnerMail, Parcel, Ports, Report, Runner, RunnerId, SharedRunner};
 use crate::snapshot::Snapshots;
 use crate::turn::{FinishedTurn, Ticket, Turn};
+
+const OWN_RUNNER: RunnerId = RunnerId(0);
 
 pub struct Start {
     pub cluster: ClusterId,
@@ -40,11 +44,17 @@ pub struct Start {
 ///    log entry for each shard, one packet for each peer and one sync.
 /// 4. Rest for as long as the [cadence](crate::cadence) says. Then wait for an input, or until
 ///    [`wake_at`](Self::wake_at).
+///
+/// Those steps also step the node's one [runner](crate::runner). A driver that has
+/// [taken the runners](Self::take_runners) steps them itself, and carries their
+/// [parcels](Self::take_parcels) to them after steps 1 and 3.
 pub struct Node {
     cx: Context,
     out: Outbox,
     shards: Shards,
-    owners: Owners,
+    runners: Ports,
+    /// The only runner, unless the driver has taken it.
+    own_runner: Option<SharedRunner>,
     snapshots: Snapshots,
     router: Router,
     /// Flips with each turn, so that neither owners nor read replicas starve the other.
@@ -57,9 +67,12 @@ impl Node {
         let Start { cluster, me, incarnation, map, classes, disk, now } = start;
         let mut cx = Context::new(me, incarnation, now, map, classes);
         cx.cluster = cluster;
+        let (mut shards, mut runners) = (Shards::open(&mut cx, disk)?, Ports::default());
+        runners.add(&mut cx, &mut shards);
         Ok(Self {
-            shards: Shards::open(&mut cx, disk)?,
-            owners: Owners::default(),
+            shards,
+            own_runner: Some(Arc::clone(runners.runner(OWN_RUNNER))),
+            runners,
             snapshots: Snapshots::default(),
             router: Router::new(&mut cx),
             snapshots_go_first: false,
@@ -68,9 +81,25 @@ impl Node {
         })
     }
 
+    /// Gives the driver `count` runners to step, before any input. With none, the node steps its own.
+    pub fn take_runners(&mut self, count: usize) -> Vec<SharedRunner> {
+        if count > 0 {
+            assert!(self.own_runner.take().is_some(), "the runners are taken once");
+            (1..count).for_each(|_| self.runners.add(&mut self.cx, &mut self.shards));
+        }
+        self.runners.ids().take(count).map(|id| Arc::clone(self.runners.runner(id))).collect()
+    }
+
+    /// What has come for the runners that the driver has taken. They are numbered in that order.
+    pub fn take_parcels(&mut self) -> impl Iterator<Item = (RunnerId, Parcel)> {
+        let Self { cx, shards, runners, own_runner, .. } = self;
+        let taken = runners.ids().filter(|_| own_runner.is_none());
+        taken.filter_map(|id| Some((id, runners.take_parcel(cx, shards, id)?)))
+    }
+
     /// Runs no more than this many effects at once, where each takes one of few sockets.
     pub fn limit_effects(&mut self, at_once: usize) {
-        self.owners.limit_effects(at_once);
+        self.runners.shared.limit_effects(at_once);
     }
 
     /// Gives the node, before any input, what the last process under this boot knew of the time.
@@ -80,7 +109,7 @@ impl Node {
     }
 
     pub fn handle(&mut self, now: Now, input: Input) {
-        let Self { cx, out, shards, owners, snapshots, router, .. } = self;
+        let Self { cx, out, shards, runners, snapshots, router, .. } = self;
         cx.advance(now);
         match input {
             Input::Request(client, request) => {
@@ -103,13 +132,26 @@ impl Node {
                     shards.on_message(cx, from, message);
                 }
             }
+            Input::Report(report) => self.on_report(report),
             Input::LinkDown(peer) => router.on_link_down(cx, peer),
             Input::Disk(event) => {
                 shards.on_disk(cx, event);
                 out.pass_on(shards.storage_mut().drain_tasks().map(Output::Disk));
             }
-            Input::EffectDone(ticket, result) => owners.on_effect_done(cx, shards, ticket, result),
-            Input::Backup(shard, order) => owners.on_backup_order(cx, shards, shard, order),
+            Input::EffectDone(ticket, result) => {
+                if runners.shared.on_effect_done(&ticket) {
+                    shards.wake_all_runners();
+                }
+                // With no leader here it is dropped, and the next leader runs the effect again.
+                if let Some(runner) = shards.runner_of(ticket.shard) {
+                    runners.post(runner, OwnerMail::EffectDone(ticket, result));
+                }
+            }
+            Input::Backup(shard, order) => {
+                if let Some(runner) = shards.runner_of(shard) {
+                    runners.post(runner, OwnerMail::Backup(shard, order));
+                }
+            }
             Input::Map(map) if map.version > cx.map.version => {
                 cx.map = map;
                 shards.on_map(cx);
@@ -124,9 +166,17 @@ impl Node {
                 shards.undrain();
                 router.undrain();
             }
-            Input::Load(load) => owners.on_load(cx, load),
+            Input::Load(load) => {
+                let mut outputs = OwnerOutputs::default();
+                runners.shared.on_load(cx, &mut outputs, load);
+                collect(outputs, out);
+            }
             Input::HeldUp(hold_up) => cx.overwork.note(cx.now.instant, hold_up),
-            Input::Deployed(agreement) => owners.on_deployed(agreement),
+            Input::Deployed(agreement) => {
+                runners
+                    .ids()
+                    .for_each(|id| runners.post(id, OwnerMail::Deployed(agreement.clone())));
+            }
             Input::AcceptTime(by_ms) => {
                 cx.clock.accept_jump(by_ms);
                 cx.now = cx.clock.now();
@@ -137,18 +187,17 @@ impl Node {
 
     pub fn next_turn(&mut self, now: Now) -> Option<Turn> {
         self.cx.advance(now);
+        self.serve_own_runner(now);
         self.snapshots_go_first = !self.snapshots_go_first;
         if self.snapshots_go_first {
-            self.next_snapshot_turn().or_else(|| self.next_owner_turn())
+            self.next_snapshot_turn().or_else(|| self.next_owner_turn(now))
         } else {
-            self.next_owner_turn().or_else(|| self.next_snapshot_turn())
+            self.next_owner_turn(now).or_else(|| self.next_snapshot_turn())
         }
     }
 
-    fn next_owner_turn(&mut self) -> Option<Turn> {
-        let turn = self.owners.next_turn(&mut self.cx, &mut self.shards);
-        collect(&mut self.owners, &mut self.out);
-        Some(Turn(turn?.map_ticket(Ticket::Owner)))
+    fn next_owner_turn(&self, now: Now) -> Option<Turn> {
+        self.own_runner.as_ref()?.lock().next_turn(now)
     }
 
     fn next_snapshot_turn(&mut self) -> Option<Turn> {
@@ -156,22 +205,30 @@ impl Node {
         Some(Turn(snapshots.next_turn(cx, out, shards, router)?.map_ticket(Ticket::Snapshot)))
     }
 
+    /// A turn of a runner that the driver has taken is posted to that runner.
     pub fn finish_turn(&mut self, now: Now, turn: FinishedTurn) {
-        let Self { cx, out, shards, owners, snapshots, .. } = self;
+        let Self { cx, out, runners, own_runner, snapshots, .. } = self;
         cx.advance(now);
-        cx.counters.turns += 1;
-        match turn.ticket {
-            Ticket::Owner(ticket) => owners.finish_turn(cx, shards, ticket, turn.result),
-            Ticket::Snapshot(ticket) => snapshots.finish_turn(cx, out, ticket, turn.result),
+        match (turn.ticket, own_runner) {
+            (Ticket::Snapshot(ticket), _) => {
+                cx.counters.turns += 1;
+                snapshots.finish_turn(cx, out, ticket, turn.result);
+            }
+            (ticket @ Ticket::Owner(..), Some(runner)) => {
+                runner.lock().finish_turn(now, FinishedTurn { ticket, ..turn });
+            }
+            (ticket @ Ticket::Owner(runner, _), None) => {
+                runners.post(runner, OwnerMail::Turn(Box::new(FinishedTurn { ticket, ..turn })));
+            }
         }
-        collect(owners, out);
     }
 
     /// Does whatever is due, ends the batch and appends its outputs to `outputs`.
     pub fn flush(&mut self, now: Now, outputs: &mut Vec<Output>) {
         self.catch_up(now);
         self.shards.plan_flush(&self.cx);
-        self.owners.seal(&mut self.cx, &mut self.shards);
+        self.step_own_runner(now, Runner::seal);
+        self.settle();
         self.shards.flush(&mut self.cx);
         let Self { out, shards, router, .. } = self;
         for (gateway, news) in shards.outputs().commit_news.drain(..) {
@@ -202,22 +259,58 @@ impl Node {
         self.shards.tick(&mut self.cx);
         self.router.tick(&mut self.cx, &mut self.out, &self.shards);
         self.settle();
-        self.owners.flush(&mut self.cx, &mut self.shards);
-        collect(&mut self.owners, &mut self.out);
+        self.step_own_runner(now, |runner| runner.catch_up(now));
+        let mut outputs = OwnerOutputs::default();
+        self.runners.shared.flush(&self.cx, &self.shards, &mut outputs);
+        collect(outputs, &mut self.out);
         self.snapshots.flush(&mut self.cx, &mut self.out, &mut self.shards, &mut self.router);
         self.settle();
     }
 
+    /// Gives the node's own runner its mail, if it has any, and hears what it has to say.
+    fn serve_own_runner(&mut self, now: Now) {
+        if self.own_runner.is_some() && self.runners.has_mail(&self.shards, OWN_RUNNER) {
+            self.step_own_runner(now, |_| {});
+            self.settle();
+        }
+    }
+
+    fn step_own_runner(&mut self, now: Now, step: impl FnOnce(&mut Runner)) {
+        let Some(runner) = &self.own_runner else { return };
+        let mut runner = runner.lock();
+        if let Some(parcel) = self.runners.take_parcel(&self.cx, &mut self.shards, OWN_RUNNER) {
+            runner.handle(now, parcel);
+        }
+        step(&mut runner);
+        let report = runner.report();
+        drop(runner);
+        self.on_report(report);
+    }
+
+    fn on_report(&mut self, report: Box<Report>) {
+        self.runners.on_report(&report);
+        self.cx.counters.add(&report.counters);
+        self.cx.clock.on_news(report.clock);
+        self.shards.on_report(&mut self.cx, report.raft);
+        collect(report.outputs, &mut self.out);
+    }
+
     /// When to go round again if no input comes. In the past if there is work now.
     pub fn wake_at(&self) -> Instant {
-        let others =
-            [self.owners.wake_at(&self.cx), self.snapshots.wake_at(), self.router.wake_at()];
+        let has_mail = self.runners.ids().any(|id| self.runners.has_mail(&self.shards, id));
+        let others = [
+            has_mail.then(Instant::default),
+            self.own_runner.as_ref().and_then(|runner| runner.lock().wake_at()),
+            self.runners.shared.wake_at(),
+            self.snapshots.wake_at(),
+            self.router.wake_at(),
+        ];
         others.into_iter().flatten().fold(self.shards.wake_at(), Instant::min)
     }
 
     /// For a read of the shard's committed rows that the driver makes itself.
     pub fn begin_read(&mut self, shard: ShardId) -> Option<ReadBarrier> {
-        Some(self.shards.leader(shard)?.read_barrier(self.cx.now.instant))
+        self.shards.begin_read(&self.cx, shard)
     }
 
     /// Whether its shards would serve without it, as far as it can see. The answer is no until it
@@ -252,8 +345,8 @@ impl Node {
         &self.shards
     }
 
-    pub fn owners(&self) -> &Owners {
-        &self.owners
+    pub fn owners(&self) -> AllOwners<'_> {
+        AllOwners(&self.runners)
     }
 
     pub fn snapshots(&self) -> &Snapshots {
@@ -266,21 +359,20 @@ impl Node {
 
     /// Passes changes of leadership and local messages between the parts until none is left.
     fn settle(&mut self) {
-        let Self { cx, out, shards, owners, snapshots, router, .. } = self;
-        while let Some(event) = shards.poll_event() {
-            owners.on_shard_event(cx, shards, event);
-        }
-        collect(owners, out);
+        let Self { cx, out, shards, runners, snapshots, router, .. } = self;
+        shards.lend_new_leaders(cx);
         while let Some((to, message)) = router.next_local_message(cx, out, shards) {
             match (to, message) {
                 (Address::Shard(shard), Message::Delivery(delivery)) => {
                     snapshots.on_delivery(cx, shards, shard, &delivery);
-                    owners.on_delivery(cx, shards, shard, delivery);
-                    collect(owners, out);
+                    deliver(cx, out, runners, (shards, shard), delivery);
                 }
                 (Address::Shard(shard), Message::Shard(message)) => {
-                    owners.on_message(cx, shards, shard, message);
-                    collect(owners, out);
+                    // Whatever matters among these is sent again until it is answered.
+                    if let Some(runner) = shards.runner_of(shard).filter(|&it| runners.has_room(it))
+                    {
+                        runners.post(runner, OwnerMail::Message(shard, message));
+                    }
                 }
                 (_, Message::Reply(reply)) => router.on_reply(cx, out, shards, reply),
                 (_, Message::Provisional(condition, reply)) => {
@@ -291,7 +383,7 @@ impl Node {
                     router.learn(cx, &object, Some(location))
                 }
                 (_, Message::Residents(message)) => router.on_residents(cx, out, shards, message),
-                (_, Message::Load(report)) => owners.on_load_report(cx, report),
+                (_, Message::Load(report)) => runners.shared.on_load_report(cx, report),
                 (_, Message::Behind(shard)) => router.on_behind(cx, shard),
                 (_, Message::Link(report)) => {
                     cx.distances.on_report(&cx.map, cx.now.instant, report)
@@ -308,9 +400,30 @@ impl Node {
     }
 }
 
-/// Called after each step of the owners, so that messages leave in the order in which they were
-/// made.
-fn collect(owners: &mut Owners, out: &mut Outbox) {
-    owners.outputs.drain_messages().for_each(|(to, message)| out.post(to, message));
-    out.pass_on(owners.outputs.effects.drain(..).map(Output::RunEffect));
+fn deliver(
+    cx: &mut Context,
+    out: &mut Outbox,
+    runners: &mut Ports,
+    (shards, shard): (&Shards, ShardId),
+    delivery: Delivery,
+) {
+    let verdict = match shards.runner_of(shard) {
+        Some(runner) if runners.has_room(runner) => {
+            return runners.post(runner, OwnerMail::Delivery(shard, (delivery, cx.now.instant)));
+        }
+        Some(_) => {
+            cx.counters.shed += 1;
+            if cx.map.wire_6_in_force() {
+                out.post(Address::Node(delivery.reply_to.gateway), Message::Behind(shard));
+            }
+            Verdict::Declined(Problem::Overloaded)
+        }
+        None => Verdict::NotLeader { shard, leader: shards.leader_hint(shard) },
+    };
+    out.post_verdict(delivery.reply_to, verdict);
+}
+
+fn collect(mut outputs: OwnerOutputs, out: &mut Outbox) {
+    outputs.drain_messages().for_each(|(to, message)| out.post(to, message));
+    out.pass_on(outputs.effects.into_iter().map(Output::RunEffect));
 }

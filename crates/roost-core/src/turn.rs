@@ -4,6 +4,7 @@
 //! from another thread, so leases are kept and other objects are served.
 
 use roost_objects::OwnerTicket;
+use roost_raft::RunnerId;
 use roost_sdk::runtime::{Call, Caller, Classes, Completion, Failure, Invocation};
 use roost_types::ids::{ObjectKey, Version};
 use roost_types::request::Problem;
@@ -16,7 +17,7 @@ pub struct Turn(pub(crate) PreparedTurn<Ticket>);
 
 /// Who asked for a turn, and what they need to finish it.
 pub(crate) enum Ticket {
-    Owner(OwnerTicket),
+    Owner(RunnerId, OwnerTicket),
     Snapshot(SnapshotTicket),
 }
 
@@ -57,7 +58,7 @@ impl Turn {
     /// Of the request that caused it. A turn on a copy has none, since it may answer many.
     pub fn trace(&self) -> Option<&TraceId> {
         match &self.0.ticket {
-            Ticket::Owner(ticket) => ticket.trace(),
+            Ticket::Owner(_, ticket) => ticket.trace(),
             Ticket::Snapshot(_) => None,
         }
     }
@@ -88,9 +89,16 @@ impl Turn {
     }
 }
 
+impl FinishedTurn {
+    /// The runner that began it, unless the node did.
+    pub fn runner(&self) -> Option<RunnerId> {
+        if let Ticket::Owner(runner, _) = self.ticket { Some(runner) } else { None }
+    }
+}
+
 impl Ticket {
     fn is_for_task(&self) -> bool {
-        matches!(self, Self::Owner(ticket) if ticket.is_for_task())
+        matches!(self, Self::Owner(_, ticket) if ticket.is_for_task())
     }
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use roost_types::ids::NodeId;
 use roost_types::request::{Delivery, Location, Problem, ReplyTo, Verdict};
+use roost_types::time::Instant;
 
 use super::backup::Barred;
 use super::channel::has_received;
@@ -17,10 +18,10 @@ const MAX_FORWARDS: u8 = 4;
 
 impl Owner<'_> {
     /// Admits a request that is new to this shard, unless it is a write that must wait for a cut.
-    pub fn on_delivery(&mut self, delivery: Delivery) {
+    pub fn on_delivery(&mut self, delivery: Delivery, arrived: Instant) {
         let barrier = &mut self.state.cuts.barrier;
         if !barrier.is_up() || !delivery.request.operation.writes() {
-            self.admit(delivery);
+            self.admit_since(delivery, arrived);
         } else if barrier.is_full() {
             self.shed(delivery.reply_to, Excess::OfAll);
         } else {
@@ -38,6 +39,10 @@ impl Owner<'_> {
     }
 
     pub fn admit(&mut self, delivery: Delivery) {
+        self.admit_since(delivery, self.txn.cx.now.instant);
+    }
+
+    fn admit_since(&mut self, delivery: Delivery, arrived: Instant) {
         let now = self.txn.cx.now.instant;
         if self.migrations().holds_requests(&delivery.request.object) {
             if let Err((reply_to, excess)) = self.state.input.hold_early(delivery, now) {
@@ -50,7 +55,7 @@ impl Owner<'_> {
                 // Behind a handler that hangs, nothing else would empty the queue.
                 owner.shed_late_requests(object, Some(&delivery));
                 let is_throttled = owner.state.migrations.throttles(&delivery.request);
-                owner.state.input.enqueue(&mut object.waiting, delivery, is_throttled, now)
+                owner.state.input.enqueue(&mut object.waiting, delivery, is_throttled, arrived)
             }),
             _ if delivery.via.is_some_and(|via| !has_received(&self.txn, via)) => {
                 self.state.input.hold_early(delivery, now)

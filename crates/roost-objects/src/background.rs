@@ -57,8 +57,9 @@ impl Owner<'_> {
             self.state.log_full = true;
             return;
         }
-        let (places, now) = (&mut self.node.effects, self.txn.cx.now.instant);
-        if let Some(((key, id), task)) = self.state.tasks.waiting_effects.pop(places, now) {
+        let now = self.txn.cx.now.instant;
+        let next = self.state.tasks.waiting_effects.pop(&mut self.node.effects.lock(), now);
+        if let Some(((key, id), task)) = next {
             self.with_object(&key, |owner, it| owner.tasks().run_waiting_effect(it, id, task));
         }
     }

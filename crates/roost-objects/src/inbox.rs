@@ -9,7 +9,7 @@ use roost_types::request::Via;
 
 use super::backup::Barred;
 use super::channel::has_received;
-use super::directory::{on_located, on_retire, on_slot};
+use super::directory::{list_resident, on_located, on_retire, on_slot};
 use super::gates::HeldOutput;
 use super::leader::{LeaderState, Lookup, Owner};
 use super::messages::{
@@ -109,7 +109,7 @@ impl Owner<'_> {
         let object = self.instantiate(&key, header, Life::Here);
         self.with(object, |owner, object| {
             owner.tasks().adopt_failed_work(object);
-            owner.node.bulletins.list_resident(&mut owner.txn, object, !is_newborn);
+            list_resident(&mut owner.txn, &owner.node.bulletins, object, !is_newborn);
             owner.save(object, patch);
         });
     }

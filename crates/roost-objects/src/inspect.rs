@@ -209,7 +209,12 @@ impl Owner<'_> {
                 copied_bytes: it.copied_bytes,
                 slows_writes: it.is_slowing(),
             }),
-            move_given_up: self.node.budget.abort_reason(&object.key).map(|why| why.to_string()),
+            move_given_up: self
+                .node
+                .budget
+                .lock()
+                .abort_reason(&object.key)
+                .map(|why| why.to_string()),
             moves: past_moves.into_iter().map(|past_move| self.move_report(past_move)).collect(),
         }
     }

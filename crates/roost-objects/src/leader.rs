@@ -16,17 +16,18 @@ use roost_types::time::{Instant, Now, Timestamp};
 
 use super::backup::Cuts;
 use super::channel::Channels;
-use super::dedup::{Attempts, LogAges};
-use super::directory::{Bulletins, Standing, StraySlots, send_slot};
+use super::dedup::Attempts;
+use super::directory::{Standing, StraySlots, send_slot};
 use super::gates::{InputGate, Lag, OutputGate, disown};
 use super::growth::RemovalAllowance;
 use super::messages::EffectTicket;
-use super::migration::{MigrationBudget, MigrationState, Migrations};
+use super::migration::{MigrationState, Migrations};
+use super::node_shared::NodeShared;
 use super::object::{
     Agreement, Alarms, LastLeap, Life, LifespanSweep, Object, Objects, RunQueue, save,
 };
 use super::rows::{ALARMS, Header, Presence};
-use super::tasks::{EffectPlaces, FailedCounts, TaskState, Tasks};
+use super::tasks::{FailedCounts, TaskState, Tasks};
 use super::txn::{OwnerOutputs, Txn};
 
 /// Chores such as evicting idle objects have no timer, and are done by a flush this often at least,
@@ -203,26 +204,20 @@ pub(super) enum Lookup {
     Unknown,
 }
 
-/// What the leaders of one node share.
-#[derive(Default)]
-pub(super) struct NodeShared {
-    pub budget: MigrationBudget,
-    pub bulletins: Bulletins,
-    pub log_ages: LogAges,
-    pub effects: EffectPlaces,
-    /// On this build's spans, once every node has had them.
-    pub lifespans: Option<Agreement>,
-}
-
 /// A leader at work on one input. It routes between the parts, none of which can reach it.
 pub(super) struct Owner<'a> {
     pub txn: Txn<'a>,
     pub state: &'a mut LeaderState,
-    pub node: &'a mut NodeShared,
+    pub node: &'a NodeShared,
 }
 
 impl<'t> Owner<'t> {
-    pub fn new(mut txn: Txn<'t>, state: &'t mut LeaderState, node: &'t mut NodeShared) -> Self {
+    pub fn new(
+        mut txn: Txn<'t>,
+        state: &'t mut LeaderState,
+        node: &'t NodeShared,
+        agreed: Option<&Agreement>,
+    ) -> Self {
         state.flushed = None;
         // This comes before all else, since a turn may be the first to see a clock that was set
         // back.
@@ -230,27 +225,20 @@ impl<'t> Owner<'t> {
             state.alarms.rewind();
         }
         state.last_leap.review(&mut txn);
-        state.lifespans.review(&mut txn, node.lifespans.as_ref());
+        state.lifespans.review(&mut txn, agreed);
         Self { txn, state, node }
     }
 
     pub fn tasks(&mut self) -> Tasks<'_, 't> {
         let LeaderState { tasks: state, alarms, channels, output, .. } = self.state;
-        Tasks {
-            state,
-            txn: &mut self.txn,
-            alarms,
-            channels,
-            output,
-            places: &mut self.node.effects,
-        }
+        Tasks { state, txn: &mut self.txn, alarms, channels, output, places: &self.node.effects }
     }
 
     pub fn migrations(&mut self) -> Migrations<'_, 't> {
         let LeaderState { migrations: state, alarms, attempts, channels, output, .. } = self.state;
         Migrations {
             state,
-            budget: &mut self.node.budget,
+            budget: &self.node.budget,
             txn: &mut self.txn,
             alarms,
             attempts,

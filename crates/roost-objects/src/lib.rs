@@ -37,6 +37,7 @@ mod leader;
 mod lifetime;
 mod messages;
 mod migration;
+mod node_shared;
 mod object;
 mod overdue;
 pub mod placement;
@@ -50,10 +51,12 @@ mod txn;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use roost_raft::{ShardEvent, Shards};
+use roost_raft::{LedShards, ShardEvent};
 use roost_sdk::runtime::Failure;
+use roost_storage::Storage;
 use roost_types::ids::ShardId;
 use roost_types::request::Delivery;
 use roost_types::time::Instant;
@@ -64,11 +67,12 @@ pub use self::directory::{Standing, directory_entry, locate, predates_restore, r
 use self::gates::disown;
 pub use self::gates::{LargeBodies, is_large};
 pub use self::inspect::{HotObject, Inspection};
-use self::leader::{LeaderState, NodeShared, Owner};
+use self::leader::{LeaderState, Owner};
 pub use self::messages::{
     DirectoryMessage, EffectTicket, FailedOrder, LocationChange, OwnerMessage,
 };
 use self::migration::publish_confinement;
+pub use self::node_shared::NodeShared;
 use self::object::RunQueue;
 pub use self::object::{Agreement, Lifespans, RESERVATION_LIFETIME};
 pub use self::overdue::{first_due, has_overdue_work};
@@ -76,6 +80,7 @@ pub use self::rows::{
     DATA_PREFIX, Floor, HEADER_ROW, Header, KEY, KEY_GENERATION, Presence, TenantRows,
 };
 pub use self::stored_json::stored_json;
+use self::tasks::EffectPlaces;
 pub use self::tasks::{
     EFFECT_BACKLOG, EFFECT_TIMEOUT, EFFECTS_AT_ONCE, EffectLoad, FailedCounts, FailedPage,
     FailedReport, objects_with_failed_work,
@@ -83,7 +88,6 @@ pub use self::tasks::{
 pub use self::turns::OwnerTicket;
 pub use self::txn::{EffectRun, OwnerOutputs};
 use self::txn::{Txn, TxnState};
-use crate::placement::{Load, LoadReport};
 
 /// While requests never pause, one turn in this many is offered to background work first.
 const BACKGROUND_FIRST_EVERY: u64 = 8;
@@ -91,11 +95,13 @@ const BACKGROUND_FIRST_EVERY: u64 = 8;
 /// Bounds the time that one flush spends on effects that wait.
 const EFFECTS_PER_FLUSH: usize = 128;
 
-/// The shards that a node leads.
+/// The shards that one thread of a node leads.
 #[derive(Default)]
 pub struct Owners {
     leaders: BTreeMap<ShardId, (TxnState, LeaderState)>,
-    shared: NodeShared,
+    shared: Arc<NodeShared>,
+    /// On this build's spans, once every node has had them.
+    lifespans: Option<Agreement>,
     pub outputs: OwnerOutputs,
     /// For each queue, the shard that had its last turn. The next goes to the one after it.
     last_served: [ShardId; RunQueue::ALL.len()],
@@ -104,7 +110,11 @@ pub struct Owners {
 }
 
 impl Owners {
-    pub fn on_shard_event(&mut self, cx: &mut Context, shards: &mut Shards, event: ShardEvent) {
+    pub fn new(shared: Arc<NodeShared>) -> Self {
+        Self { shared, ..Self::default() }
+    }
+
+    pub fn on_shard_event(&mut self, cx: &mut Context, shards: &mut LedShards, event: ShardEvent) {
         match event {
             ShardEvent::Leading { shard, term } => {
                 if let Some(log) = shards.leader(shard).filter(|log| log.term() == term) {
@@ -120,7 +130,11 @@ impl Owners {
             }
             ShardEvent::SteppedDown { shard, committed, .. } => {
                 if let Some((_, mut state)) = self.leaders.remove(&shard) {
-                    state.tasks.waiting_effects.abandon(&mut self.shared.effects, cx.now.instant);
+                    let mut places = self.shared.effects.lock();
+                    state.tasks.waiting_effects.abandon(&mut places, cx.now.instant);
+                    places.note_first_wait(shard, None);
+                    drop(places);
+                    self.shared.budget.lock().recount_transfers(shard, 0);
                     let leader = shards.leader_hint(shard);
                     state.end(&mut self.outputs, cx.now.instant, shard, committed, leader);
                 }
@@ -128,28 +142,30 @@ impl Owners {
         }
     }
 
+    /// If the shard has stepped down meanwhile, the node is left to find its next leader.
     pub fn on_delivery(
         &mut self,
         cx: &mut Context,
-        shards: &mut Shards,
+        shards: &mut LedShards,
         shard: ShardId,
-        delivery: Delivery,
+        (delivery, arrived): (Delivery, Instant),
     ) {
         match self.owner(cx, shards, shard) {
-            Some(mut owner) => owner.on_delivery(delivery),
-            None => disown(&mut self.outputs, shard, shards.leader_hint(shard), delivery.reply_to),
+            Some(mut owner) => owner.on_delivery(delivery, arrived),
+            None => self.outputs.forward(shard, delivery),
         }
     }
 
     pub fn on_message(
         &mut self,
         cx: &mut Context,
-        shards: &mut Shards,
+        shards: &mut LedShards,
         shard: ShardId,
         message: OwnerMessage,
     ) {
-        if let Some(mut owner) = self.owner(cx, shards, shard) {
-            owner.on_message(message);
+        match self.owner(cx, shards, shard) {
+            Some(mut owner) => owner.on_message(message),
+            None => self.outputs.tell_leader(shard, message),
         }
     }
 
@@ -157,11 +173,10 @@ impl Owners {
     pub fn on_effect_done(
         &mut self,
         cx: &mut Context,
-        shards: &mut Shards,
+        shards: &mut LedShards,
         ticket: EffectTicket,
         result: Result<Bytes, Failure>,
     ) {
-        self.shared.effects.free(&(ticket.object.clone(), ticket.id), ticket.run);
         if let Some(mut owner) = self.owner(cx, shards, ticket.shard) {
             owner.on_effect_done(ticket, result);
         }
@@ -170,7 +185,7 @@ impl Owners {
     pub fn on_backup_order(
         &mut self,
         cx: &mut Context,
-        shards: &mut Shards,
+        shards: &mut LedShards,
         shard: ShardId,
         order: backup::Order,
     ) {
@@ -179,40 +194,21 @@ impl Owners {
         }
     }
 
-    pub fn limit_effects(&mut self, at_once: usize) {
-        self.shared.effects.limit = Some(at_once);
-    }
-
     /// Every node runs a build with these spans, which are this build's.
     pub fn on_deployed(&mut self, agreement: Agreement) {
-        self.shared.lifespans = Some(agreement);
+        self.lifespans = Some(agreement);
     }
 
-    /// `None` unless this node leads the shard.
-    pub fn cut_status(&self, shards: &Shards, shard: ShardId) -> Option<backup::CutStatus> {
-        let (_, state) = self.leaders.get(&shard).filter(|_| shards.leads(shard))?;
-        Some(backup::CutStatus::of(&shards.storage().shard_view(shard), &state.cuts))
-    }
-
-    pub fn on_load(&mut self, cx: &mut Context, load: Load) {
-        let report = self.shared.budget.loads.on_measured(cx.now.instant, cx.me, load);
-        let Some(report) = report else { return };
-        let (map, here) = (cx.map.clone(), cx.site());
-        for &site in map.site(here).nearest.iter().take_while(|&&site| map.is_nearby(here, site)) {
-            for &node in &map.site(site).nodes {
-                self.outputs.tell_load(node, report);
-            }
-        }
-    }
-
-    pub fn on_load_report(&mut self, cx: &Context, report: LoadReport) {
-        self.shared.budget.loads.on_report(cx.now.instant, report);
+    /// `None` unless it leads the shard.
+    pub fn cut_status(&self, storage: &Storage, shard: ShardId) -> Option<backup::CutStatus> {
+        let (_, state) = self.leaders.get(&shard)?;
+        Some(backup::CutStatus::of(&storage.shard_view(shard), &state.cuts))
     }
 
     pub fn next_turn(
         &mut self,
         cx: &mut Context,
-        shards: &mut Shards,
+        shards: &mut LedShards,
     ) -> Option<PreparedTurn<OwnerTicket>> {
         self.offers += 1;
         let mut queues = RunQueue::ALL;
@@ -226,7 +222,7 @@ impl Owners {
         &mut self,
         queue: RunQueue,
         cx: &mut Context,
-        shards: &mut Shards,
+        shards: &mut LedShards,
     ) -> Option<PreparedTurn<OwnerTicket>> {
         for _ in 0..self.leaders.len() {
             if queue.job().is_some_and(|job| !cx.scheduler.allows(job, cx.now.instant)) {
@@ -249,7 +245,7 @@ impl Owners {
     pub fn finish_turn(
         &mut self,
         cx: &mut Context,
-        shards: &mut Shards,
+        shards: &mut LedShards,
         ticket: OwnerTicket,
         result: TurnResult,
     ) {
@@ -265,10 +261,10 @@ impl Owners {
     }
 
     /// Opens the output gates as far as is safe, and does whatever is due.
-    pub fn flush(&mut self, cx: &mut Context, shards: &mut Shards) {
-        self.shared.log_ages.tick(cx.now.instant, shards);
-        let transfers = self.states().map(|(_, it)| it.migrations.keys().len()).sum();
-        self.shared.budget.recount_transfers(transfers);
+    pub fn flush(&mut self, cx: &mut Context, shards: &mut LedShards) {
+        let mut budget = self.shared.budget.lock();
+        self.states().for_each(|(id, it)| budget.recount_transfers(id, it.migrations.keys().len()));
+        drop(budget);
         self.run_waiting_effects(cx, shards);
         for (&shard, (txn, state)) in &mut self.leaders {
             if let Some(log) = shards.leader(shard)
@@ -276,32 +272,39 @@ impl Owners {
                 && state.needs_flush(cx, &log)
             {
                 let txn = Txn::new(cx, &mut self.outputs, shard, txn, log);
-                Owner::new(txn, state, &mut self.shared).flush();
+                Owner::new(txn, state, &self.shared, self.lifespans.as_ref()).flush();
             }
         }
-        self.shared.bulletins.flush(cx, &mut self.outputs);
+        self.note_first_waits(&mut self.shared.effects.lock());
     }
 
-    fn run_waiting_effects(&mut self, cx: &mut Context, shards: &mut Shards) {
-        self.shared.effects.free_lapsed(cx.now.instant);
+    fn run_waiting_effects(&mut self, cx: &mut Context, shards: &mut LedShards) {
+        let Some(shared) = self.next_to_run_an_effect().map(|_| Arc::clone(&self.shared)) else {
+            return self.shared.effects.lock().free_lapsed(cx.now.instant);
+        };
+        shared.effects.lock().free_lapsed(cx.now.instant);
         for _ in 0..EFFECTS_PER_FLUSH {
-            let next =
-                self.next_to_run_an_effect().filter(|_| self.shared.effects.has_free_place());
-            let Some(mut owner) = next.and_then(|shard| self.owner(cx, shards, shard)) else {
-                break;
-            };
+            self.note_first_waits(&mut shared.effects.lock());
+            let Some(first @ (_, shard)) = self.next_to_run_an_effect() else { break };
+            let claim = EffectPlaces::claim(&shared.effects, |it| it.has_place_for(first));
+            let Some((_claim, mut owner)) = claim.zip(self.owner(cx, shards, shard)) else { break };
             owner.run_next_effect();
         }
     }
 
-    /// The shard whose effect has waited longest.
-    fn next_to_run_an_effect(&self) -> Option<ShardId> {
-        let waits = self.states().filter_map(|(shard, it)| Some((it.effect_waits_since()?, shard)));
-        waits.min().map(|(_, shard)| shard)
+    /// The places go to the effects that have waited longest, whichever threads lead their shards.
+    fn note_first_waits(&self, places: &mut EffectPlaces) {
+        self.states()
+            .for_each(|(shard, it)| places.note_first_wait(shard, it.effect_waits_since()));
+    }
+
+    /// The shard whose effect has waited longest, and since when.
+    fn next_to_run_an_effect(&self) -> Option<(Instant, ShardId)> {
+        self.states().filter_map(|(shard, it)| Some((it.effect_waits_since()?, shard))).min()
     }
 
     /// Completes each entry that is about to be sealed. Nothing may run between this and that.
-    pub fn seal(&mut self, cx: &mut Context, shards: &mut Shards) {
+    pub fn seal(&mut self, cx: &mut Context, shards: &mut LedShards) {
         for (&shard, (txn, state)) in &mut self.leaders {
             if let Some(log) = shards.leader(shard) {
                 state.attempts.seal(&mut Txn::new(cx, &mut self.outputs, shard, txn, log));
@@ -311,9 +314,8 @@ impl Owners {
 
     pub fn wake_at(&self, cx: &Context) -> Option<Instant> {
         let leaders = self.states().filter_map(|(_, state)| state.wake_at(cx));
-        let place = self.shared.effects.next_place_at(cx.now.instant);
-        let effect = self.next_to_run_an_effect().and(place);
-        leaders.chain(self.shared.bulletins.wake_at()).chain(effect).min()
+        let place_at = |first| self.shared.effects.lock().next_place_at(cx.now.instant, first);
+        leaders.chain(self.next_to_run_an_effect().and_then(place_at)).min()
     }
 
     /// The objects with the most turns in the last second, busiest first.
@@ -325,24 +327,27 @@ impl Owners {
         self.states().map(|(_, state)| state.tasks.failed_work()).sum()
     }
 
-    pub fn effects(&self, now: Instant) -> EffectLoad {
-        self.shared.effects.load(now)
-    }
-
     /// How many objects are in memory.
     pub fn live_objects(&self) -> usize {
         self.states().map(|(_, state)| state.objects().len()).sum()
     }
 
     /// Panics if an invariant of any part is broken. For the simulator, between batches.
-    pub fn validate(&self, shards: &Shards) {
-        self.shared.bulletins.validate();
-        self.shared.log_ages.validate();
-        self.shared.effects.validate(self.states().map(|(_, it)| &it.tasks.waiting_effects));
+    pub fn validate(&self, shards: &mut LedShards) {
         for (&shard, (txn, state)) in &self.leaders {
             txn.validate(state.migrations.keys());
-            state.validate(|space| shards.storage().latest(shard, space));
+            if let Some(log) = shards.leader(shard).filter(|log| log.term() == state.term) {
+                state.validate(|space| log.space(space));
+            }
         }
+    }
+
+    /// As [`Self::validate`], for what `all` the owners of a node share.
+    pub fn validate_shared<'a>(shared: &NodeShared, all: impl Iterator<Item = &'a Self>) {
+        shared.bulletins.lock().validate();
+        shared.log_ages.lock().validate();
+        let states = all.flat_map(Self::states);
+        shared.effects.lock().validate(states.map(|(_, it)| &it.tasks.waiting_effects));
     }
 
     fn states(&self) -> impl Iterator<Item = (ShardId, &LeaderState)> {
@@ -352,12 +357,12 @@ impl Owners {
     fn owner<'a>(
         &'a mut self,
         cx: &'a mut Context,
-        shards: &'a mut Shards,
+        shards: &'a mut LedShards,
         shard: ShardId,
     ) -> Option<Owner<'a>> {
         let (txn, state) = self.leaders.get_mut(&shard)?;
         let log = shards.leader(shard).filter(|log| log.term() == state.term)?;
         let txn = Txn::new(cx, &mut self.outputs, shard, txn, log);
-        Some(Owner::new(txn, state, &mut self.shared))
+        Some(Owner::new(txn, state, &self.shared, self.lifespans.as_ref()))
     }
 }

@@ -12,7 +12,7 @@ use roost_types::time::{Instant, Timestamp};
 
 use super::backup::is_bare_claim;
 use super::dedup::{KeyRow, recall_key, record_key};
-use super::directory::predates_restore;
+use super::directory::{predates_restore, relist_resident};
 use super::gates::{Excess, HeldOutput, HeldReply};
 use super::leader::Owner;
 use super::migration::{BirthHints, site_on_time};
@@ -261,7 +261,7 @@ impl Owner<'_> {
             self.migrations().return_to_lane(object);
         }
         if delivery.forwards > 0 && object.life == Life::Here {
-            self.node.bulletins.relist_resident(&mut self.txn, object, hints.origin);
+            relist_resident(&mut self.txn, &self.node.bulletins, object, hints.origin);
         }
         let (cx, location) = (&self.txn.cx, object.location(self.txn.shard));
         let verdict = match request.operation {

@@ -9,6 +9,7 @@ use roost_types::Context;
 use roost_types::ids::ShardId;
 use roost_types::time::Instant;
 
+use crate::lending::Loan;
 use crate::member::Member;
 use crate::replica::Replica;
 use crate::replication::Follower;
@@ -45,6 +46,13 @@ pub enum Fault {
     Fenced,
     #[error("it is stopping")]
     Stopping,
+}
+
+/// All of a node's replicas.
+#[derive(Clone, Copy)]
+pub struct Replicas<'a> {
+    pub own: &'a BTreeMap<ShardId, Replica>,
+    pub lent: &'a BTreeMap<ShardId, Loan>,
 }
 
 #[derive(Default)]
@@ -100,17 +108,14 @@ impl Health {
         was_well && fault.is_some()
     }
 
-    pub fn is_confirmed(&self, cx: &Context, replicas: &BTreeMap<ShardId, Replica>) -> bool {
+    pub fn is_confirmed(&self, cx: &Context, replicas: Replicas<'_>) -> bool {
         self.fault.is_none()
             && cx.now.instant >= self.knows_shards_at
             && counted(cx, replicas).all(|replica| replica.member().is_readable())
+            && counted_loans(cx, replicas).all(|loan| loan.last_summary().is_readable)
     }
 
-    pub fn check(
-        &self,
-        cx: &Context,
-        replicas: &BTreeMap<ShardId, Replica>,
-    ) -> Result<(), Unhealthy> {
+    pub fn check(&self, cx: &Context, replicas: Replicas<'_>) -> Result<(), Unhealthy> {
         if let Some(fault) = self.fault {
             Err(Unhealthy::Failed(fault))
         } else if !self.is_confirmed(cx, replicas) {
@@ -126,19 +131,25 @@ impl Health {
     }
 
     /// Called at each heartbeat.
-    pub fn sample(&mut self, cx: &Context, replicas: &BTreeMap<ShardId, Replica>) {
+    pub fn sample(&mut self, cx: &Context, replicas: Replicas<'_>) {
         if check_shards(cx, replicas).is_ok() {
             self.shards_well_at = Some(cx.now.instant);
         }
     }
 }
 
-fn check_shards(cx: &Context, replicas: &BTreeMap<ShardId, Replica>) -> Result<(), Unhealthy> {
+fn check_shards(cx: &Context, replicas: Replicas<'_>) -> Result<(), Unhealthy> {
+    let now = cx.now.instant;
+    let commits = |loan: &Loan| loan.summary().is_some_and(|it| it.can_commit(now));
     if counted(cx, replicas).filter_map(Replica::follower).any(Follower::is_mute) {
         Err(Unhealthy::Mute)
-    } else if !counted(cx, replicas).all(|replica| replica.is_caught_up(cx.now.instant)) {
+    } else if !counted(cx, replicas).all(|replica| replica.is_caught_up(now))
+        || !counted_loans(cx, replicas).all(|loan| loan.last_summary().is_readable)
+    {
         Err(Unhealthy::CatchingUp)
-    } else if !counted(cx, replicas).all(|replica| replica.is_served(cx.now.instant)) {
+    } else if !counted(cx, replicas).all(|replica| replica.is_served(now))
+        || !counted_loans(cx, replicas).all(commits)
+    {
         Err(Unhealthy::ShardStopped)
     } else {
         Ok(())
@@ -148,10 +159,12 @@ fn check_shards(cx: &Context, replicas: &BTreeMap<ShardId, Replica>) -> Result<(
 /// The shards that count towards the node's health. One that waits for another node to join does
 /// not, or a node that is added and never started would make its neighbours look ill. Nor does one
 /// in which it stands in for a sibling, whose clients have nowhere else to go in the site.
-fn counted<'a>(
-    cx: &Context,
-    replicas: &'a BTreeMap<ShardId, Replica>,
-) -> impl Iterator<Item = &'a Replica> {
+fn counted<'a>(cx: &Context, replicas: Replicas<'a>) -> impl Iterator<Item = &'a Replica> {
     let counts = |it: &Member| !it.awaits_its_anchor(cx) && !it.stands_in();
-    replicas.values().filter(move |replica| replica.is_member() && counts(replica.member()))
+    replicas.own.values().filter(move |replica| replica.is_member() && counts(replica.member()))
+}
+
+fn counted_loans<'a>(cx: &Context, replicas: Replicas<'a>) -> impl Iterator<Item = &'a Loan> {
+    let counted = replicas.lent.iter().filter(|&(&shard, _)| !roster::awaits_anchor(cx, shard));
+    counted.map(|(_, loan)| loan)
 }

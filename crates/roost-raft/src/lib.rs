@@ -28,6 +28,7 @@
 //! | `membership` | Repair and stand-ins |
 //! | `leader` | One term of leading: commits and handovers |
 //! | `replica` | Changes of role |
+//! | `lending` | Leaders that serve, which run on threads of their own |
 //! | `health`, `stop`, `status`, `timekeeping` | The node as a whole |
 
 mod catch_up;
@@ -36,6 +37,7 @@ mod health;
 mod host;
 mod joining;
 mod leader;
+mod lending;
 mod log;
 mod member;
 mod membership;
@@ -61,16 +63,18 @@ use roost_types::ids::{LogIndex, NodeId, ShardId, Term};
 use roost_types::time::Instant;
 pub use roost_types::wire::raft::{CommitNews, Condition, EntryId, Holding, ShardMessage};
 use roost_types::wire::raft::{
-    LogBase, LogPosition, Membership, PromiseLength, Rpc, SenderInfo, StopMessage,
+    LogBase, LogPosition, Membership, PromiseLength, RaftMessage, Rpc, SenderInfo, StopMessage,
 };
 
-use self::health::Health;
 pub use self::health::Unhealthy;
+use self::health::{Health, Replicas};
 use self::host::Hub;
 pub use self::host::{RaftOutputs, ShardEvent};
 pub use self::joining::Joining;
 use self::leader::Leadership;
 pub use self::leader::{Leader, ReadBarrier};
+use self::lending::{Borrower, LeaderSummary, Loan};
+pub use self::lending::{LedShards, RaftParcel, RaftReport, RunnerId};
 pub use self::log::founding_preamble;
 use self::log::{Logged, PersistentState, StateChange, preamble, restore};
 use self::replica::Replica;
@@ -82,7 +86,12 @@ use self::timekeeping::TimeNotes;
 use self::timing::{HEARTBEAT, HEARTBEATS_PER_BROADCAST, SILENCE};
 
 pub struct Shards {
+    /// All but those that are lent.
     replicas: BTreeMap<ShardId, Replica>,
+    loans: BTreeMap<ShardId, Loan>,
+    runners: Vec<Borrower>,
+    /// A runner's lock was not to be had, so none is tried again before this.
+    try_locks_at: Instant,
     /// What the disk holds of shards that the map lacks. An old map is no fault of the disk, so they
     /// wait for news from a peer.
     unmapped: BTreeMap<ShardId, PersistentState>,
@@ -94,6 +103,8 @@ pub struct Shards {
     heartbeat_at: Instant,
     /// Heartbeats since the last broadcast.
     heartbeats: u32,
+    /// The timers that the coming flush acts on.
+    due: DueTimers,
     /// The last pause of the monotonic clock that has been acted on.
     paused_at: Option<Instant>,
     time_notes: TimeNotes,
@@ -110,12 +121,16 @@ impl Shards {
         let restored = restore(&mut storage, replay)?;
         let mut shards = Self {
             replicas: BTreeMap::new(),
+            loans: BTreeMap::new(),
+            runners: Vec::new(),
+            try_locks_at: now,
             unmapped: restored.states,
             void: Vec::new(),
             hub: Hub::new(cx.me, storage, now),
             known_shards: restored.known_shards.unwrap_or(0),
             heartbeat_at: now,
             heartbeats: 0,
+            due: DueTimers::default(),
             paused_at: None,
             time_notes: TimeNotes { last: restored.time },
             clock_knows_map: None,
@@ -159,30 +174,36 @@ impl Shards {
             cx.now = cx.clock.now();
         }
         self.check_pause(cx);
-        let hub = &mut self.hub;
-        hub.peers.on_message(cx.now.instant, sender);
+        self.hub.peers.on_message(cx.now.instant, sender);
         if message.ping {
-            hub.batch.answer_ping(from);
+            self.hub.batch.answer_ping(from);
         }
-        for part in message.messages {
-            let shard = part.shard;
-            let takes_us_for_member =
-                matches!(part.body, Rpc::AppendEntries(_) | Rpc::RequestVote(_));
-            if takes_us_for_member && shard.0 < self.known_shards && cx.map.is_live(shard) {
-                let blank = || Replica::new(cx, &hub.view, PersistentState::blank(shard));
-                self.replicas.entry(shard).or_insert_with(blank);
-            }
-            if let Some(replica) = self.replicas.get_mut(&shard) {
-                // Noted first, since a leader that has answered a notice must already act on it.
-                if matches!(part.body, Rpc::Stop(StopMessage::Leaving)) {
-                    hub.peers.on_notice(sender);
-                }
-                hub.step(|host| replica.on_message(cx, host, sender, part));
-            }
+        message.messages.into_iter().for_each(|part| self.on_part(cx, sender, part));
+    }
+
+    fn on_part(&mut self, cx: &mut Context, sender: SenderInfo, part: RaftMessage) {
+        let shard = part.shard;
+        // Noted first, since a leader that has answered a notice must already act on it.
+        if matches!(part.body, Rpc::Stop(StopMessage::Leaving)) && self.has_replica(shard) {
+            self.hub.peers.on_notice(sender);
+        }
+        let Some(part) = self.post(sender, part) else { return };
+        let hub = &mut self.hub;
+        let takes_us_for_member = matches!(part.body, Rpc::AppendEntries(_) | Rpc::RequestVote(_));
+        if takes_us_for_member && shard.0 < self.known_shards && cx.map.is_live(shard) {
+            let blank = || Replica::new(cx, &hub.view, PersistentState::blank(shard));
+            self.replicas.entry(shard).or_insert_with(blank);
+        }
+        if let Some(replica) = self.replicas.get_mut(&shard) {
+            hub.step(|host| replica.on_message(cx, host, sender, part));
         }
     }
 
     pub fn on_disk(&mut self, cx: &mut Context, event: DiskEvent) {
+        match event {
+            DiskEvent::Synced => self.wake_runners(DueTimers::default(), |it| it.awaits_sync),
+            _ => self.wake_all_runners(),
+        }
         self.hub.storage.on_disk(cx.now.instant, event);
         self.replicas
             .values_mut()
@@ -191,8 +212,13 @@ impl Shards {
 
     /// `cx.map` has changed.
     pub fn on_map(&mut self, cx: &mut Context) {
-        self.resume_mapped(cx);
+        if self.loans.keys().all(|&shard| cx.map.is_live(shard)) {
+            self.resume_mapped(cx);
+        } else {
+            self.gathered(cx, |shards| shards.resume_mapped(cx));
+        }
         self.join_as_founder(cx, true);
+        self.wake_all_runners();
     }
 
     /// Hands over every shard that this node leads, and from now on avoids leading any.
@@ -221,6 +247,7 @@ impl Shards {
                 .values_mut()
                 .for_each(|it| self.hub.step(|host| it.withdraw(cx, host, "the node has failed")));
         }
+        self.recall_leaders(cx);
         self.advance_stop(cx);
         if self.health.fault().is_none() {
             self.replicas
@@ -235,27 +262,32 @@ impl Shards {
             self.paused_at = cx.clock.paused_at();
             self.heartbeat_at = cx.now.instant + Duration::from_micros(1);
             self.leaderships().for_each(Leadership::forfeit_lease);
+            self.forfeit_lent_leases();
         }
     }
 
-    /// Decides which leaders the [flush](Self::flush) that must follow skips.
+    /// Decides which of the node's timers the [flush](Self::flush) that must follow acts on, and
+    /// tells the runners of them.
     pub fn plan_flush(&mut self, cx: &Context) {
-        let (now, hub) = (cx.now.instant, &self.hub);
-        let is_due = self.heartbeat_at <= now || hub.view.lazy_at.is_some_and(|at| at <= now);
-        self.leaderships().for_each(|leadership| leadership.plan_flush(now, is_due));
-    }
-
-    /// Seals the open entries, sends them, and starts the group commit. Nothing else
-    /// seals, so all writes to a shard between two flushes are in one atomic entry.
-    pub fn flush(&mut self, cx: &mut Context) {
-        let (now, hub) = (cx.now.instant, &mut self.hub);
-        let lazy = hub.view.lazy_at.take_if(|at| *at <= now).is_some();
+        let now = cx.now.instant;
+        let lazy = self.hub.view.lazy_at.take_if(|at| *at <= now).is_some();
         let heartbeat = self.heartbeat_at <= now;
         if heartbeat {
             (self.heartbeat_at, self.heartbeats) =
                 (now + HEARTBEAT, (self.heartbeats + 1) % HEARTBEATS_PER_BROADCAST);
         }
         let due = DueTimers { heartbeat, broadcast: heartbeat && self.heartbeats == 0, lazy };
+        self.due = due;
+        if due.any() {
+            self.wake_runners(due, |_| true);
+        }
+    }
+
+    /// Stamps and sends what every replica has had to say, and starts the group commit.
+    pub fn flush(&mut self, cx: &mut Context) {
+        let (now, due) = (cx.now.instant, std::mem::take(&mut self.due));
+        self.leaderships().for_each(|leadership| leadership.plan_flush(now, due.any()));
+        let hub = &mut self.hub;
         self.replicas
             .values_mut()
             .for_each(|replica| hub.step(|host| replica.flush(cx, host, due)));
@@ -265,26 +297,25 @@ impl Shards {
             self.time_notes.note(cx, &mut hub.storage);
         }
         if hub.storage.wants_checkpoint(now) {
-            let states = self.replicas.values().map(|replica| &replica.member().state);
-            hub.storage.checkpoint(
-                cx.now.instant,
-                &mut cx.random,
-                preamble(
-                    self.known_shards,
-                    states.chain(self.unmapped.values()).chain(&self.void),
-                    self.time_notes.last,
-                ),
-            );
-            for replica in self.replicas.values_mut() {
-                carry_receipts_over(&mut self.stop, &mut hub.storage, replica);
-            }
+            self.try_gathered(cx, Self::checkpoint);
         }
         self.hub.storage.flush(cx.now.instant);
-        if heartbeat {
+        if due.heartbeat {
             self.hub.peers.review(cx);
             self.tell_clock_of_peers(cx);
             cx.clock.witnesses().into_iter().for_each(|node| self.hub.batch.ping(node));
-            self.health.sample(cx, &self.replicas);
+            self.health.sample(cx, Replicas { own: &self.replicas, lent: &self.loans });
+        }
+    }
+
+    /// Its preamble sums up every record that has been logged, so no runner may be in a step.
+    fn checkpoint(&mut self, cx: &mut Context) {
+        let states = self.replicas.values().map(|replica| &replica.member().state);
+        let states = states.chain(self.unmapped.values()).chain(&self.void);
+        let preamble = preamble(self.known_shards, states, self.time_notes.last);
+        self.hub.storage.checkpoint(cx.now.instant, &mut cx.random, preamble);
+        for replica in self.replicas.values_mut() {
+            carry_receipts_over(&mut self.stop, &mut self.hub.storage, replica);
         }
     }
 
@@ -294,7 +325,8 @@ impl Shards {
         }
         let replicas = self.replicas.values().filter(|_| self.health.fault().is_none());
         let storage = &self.hub.storage;
-        let timers = [self.hub.view.lazy_at, storage.sync_due_at(), storage.checkpoint_due_at()];
+        let checkpoint = storage.checkpoint_due_at().map(|due| due.max(self.try_locks_at));
+        let timers = [self.hub.view.lazy_at, storage.sync_due_at(), checkpoint];
         let stop = self.stop.as_ref().and_then(Stop::wake_at);
         let timers = timers.into_iter().flatten().chain(stop).fold(self.heartbeat_at, Instant::min);
         replicas.map(Replica::wake_at).fold(timers, Instant::min)
@@ -304,70 +336,89 @@ impl Shards {
         &mut self.hub.batch.outputs
     }
 
-    pub fn poll_event(&mut self) -> Option<ShardEvent> {
+    /// For a node with no runners.
+    #[cfg(test)]
+    fn poll_event(&mut self) -> Option<ShardEvent> {
         self.hub.events.pop_front()
     }
 
-    /// `Some` from [`ShardEvent::Leading`] until [`ShardEvent::SteppedDown`].
-    pub fn leader(&mut self, shard: ShardId) -> Option<Leader<'_>> {
+    /// `Some` if the replica serves and is not lent.
+    fn leader(&mut self, shard: ShardId) -> Option<Leader<'_>> {
         self.replicas.get_mut(&shard)?.handle(self.hub.host())
     }
 
-    /// Whether [`Self::leader`] would be `Some`.
+    /// From [`ShardEvent::Leading`] until the node hears that the replica has stepped down.
     pub fn leads(&self, shard: ShardId) -> bool {
-        self.replicas
-            .get(&shard)
-            .and_then(Replica::leadership)
-            .is_some_and(|it| it.lease().is_serving())
+        self.summary(shard).is_some() || self.replicas.get(&shard).is_some_and(Replica::is_serving)
     }
 
     /// Whether this node leads and, if its clock has run on, no other can have been elected by `now`.
     pub fn holds_lease(&self, shard: ShardId, now: Instant) -> bool {
-        let leadership = self.replicas.get(&shard).and_then(Replica::leadership);
-        leadership.is_some_and(|leadership| leadership.lease().is_held(now))
+        let leadership = || self.replicas.get(&shard).and_then(Replica::leadership);
+        self.summary(shard).is_some_and(|it| it.holds_lease(now))
+            || leadership().is_some_and(|it| it.lease().is_held(now))
+    }
+
+    /// For a read of the committed rows of a shard that this node leads.
+    pub fn begin_read(&mut self, cx: &Context, shard: ShardId) -> Option<ReadBarrier> {
+        let begin = |shards: &mut Self| Some(shards.leader(shard)?.read_barrier(cx.now.instant));
+        let barrier = self.gathered(cx, begin);
+        self.wake_all_runners();
+        barrier
     }
 
     /// `None` if this node no longer leads in the barrier's term.
     pub fn has_passed(&self, shard: ShardId, barrier: ReadBarrier) -> Option<bool> {
-        let replica = self.replicas.get(&shard)?;
-        barrier.is_passed(replica.leadership()?, replica.member())
+        self.read_all(|all| {
+            let replica = all.iter().find(|it| it.member().state.shard == shard)?;
+            barrier.is_passed(replica.leadership()?, replica.member())
+        })
     }
 
-    /// If this node holds the lease: the latest moment at which its committed rows were sure to have
-    /// every write that had been answered. It is `now` unless an entry with a shortcut is in flight.
+    /// If this node holds the lease: the latest moment at which its rows, as of the entry that it has
+    /// [`committed`](Self::committed), were sure to have every write that had been answered. It is
+    /// `now` unless an entry with a shortcut is in flight.
     pub fn current_at(&self, shard: ShardId, now: Instant) -> Option<Instant> {
-        let replica = self.replicas.get(&shard)?;
-        let leadership = replica.leadership().filter(|it| it.lease().is_held(now))?;
-        let at = leadership.ahead_of_gateways_at(now, replica.member().state.commit());
+        let at = self.summary(shard).filter(|it| it.holds_lease(now))?.ahead_of_gateways_at(now);
         Some(if Bug::UndatedProof.is_planted() { now } else { at })
+    }
+
+    /// Of a shard that this node leads.
+    pub fn committed(&self, shard: ShardId) -> Option<LogIndex> {
+        self.summary(shard).map(|it| it.commit)
     }
 
     /// Who leads, or is being handed the lead, as far as this node knows as a member. It may be
     /// this node, a few milliseconds before it [`leads`](Self::leads).
     pub fn leader_hint(&self, shard: ShardId) -> Option<NodeId> {
-        self.replicas.get(&shard)?.leader(self.hub.view.me)
+        let me = self.hub.view.me;
+        self.summary(shard).map(|_| me).or_else(|| self.replicas.get(&shard)?.leader(me))
     }
 
     /// The shards in which this node is a confirmed member with whole, if lagging, state.
     pub fn readable(&self) -> impl Iterator<Item = ShardId> {
-        self.replicas
-            .values()
-            .map(Replica::member)
-            .filter(|it| it.is_readable())
-            .map(|it| it.state.shard)
+        let lent = self.loans.iter().filter(|(_, loan)| loan.last_summary().is_readable);
+        let own = self.replicas.iter().filter(|(_, replica)| replica.member().is_readable());
+        lent.map(|(&shard, _)| shard).chain(own.map(|(&shard, _)| shard))
     }
 
-    /// The entry as of which the committed rows stand, if the shard is readable here.
+    /// If the shard is readable here, its committed rows stand as of this entry. Those of a shard
+    /// that the node leads may have gone further.
     pub fn applied(&self, shard: ShardId) -> Option<LogIndex> {
+        if let Some(summary) = self.loans.get(&shard).map(Loan::last_summary) {
+            return summary.is_readable.then_some(summary.commit);
+        }
         let replica = self.replicas.get(&shard).filter(|replica| replica.member().is_readable())?;
         Some(replica.member().state.commit())
     }
 
     /// The term in which the [applied](Self::applied) entry was made.
     pub fn applied_term(&self, shard: ShardId) -> Option<Term> {
-        let position =
-            self.replicas.get(&shard)?.member().state.log().position(self.applied(shard)?)?;
-        Some(position.term)
+        let applied = self.applied(shard)?;
+        match self.loans.get(&shard) {
+            Some(loan) => loan.last_summary().commit_term,
+            None => Some(self.replicas[&shard].member().state.log().position(applied)?.term),
+        }
     }
 
     pub fn storage(&self) -> &Storage {
@@ -387,13 +438,18 @@ impl Shards {
 
     /// Whether this node is a member of the shard, and its leader, here or elsewhere, can commit.
     pub fn is_served(&self, shard: ShardId, now: Instant) -> bool {
-        self.replicas.get(&shard).is_some_and(|replica| replica.is_served(now))
+        self.summary(shard).is_some_and(|it| it.can_commit(now))
+            || self.replicas.get(&shard).is_some_and(|replica| replica.is_served(now))
     }
 
     /// Whether each shard in which this node votes serves, and has a quorum of other voters that
     /// answer, are caught up, and that `stays` accepts. They are pinged for as long as somebody keeps
     /// asking. Only a drained node is told who is caught up.
-    pub fn can_spare_this_node(
+    pub fn can_spare_this_node(&mut self, cx: &Context, stays: impl FnMut(NodeId) -> bool) -> bool {
+        self.gathered(cx, |shards| shards.can_spare_its_replicas(cx, stays))
+    }
+
+    fn can_spare_its_replicas(
         &mut self,
         cx: &Context,
         mut stays: impl FnMut(NodeId) -> bool,
@@ -423,7 +479,8 @@ impl Shards {
 
     /// Whether the node leads no shard, and is not about to.
     pub fn leads_nothing(&self) -> bool {
-        self.members().all(|replica| replica.leader(self.hub.view.me) != Some(self.hub.view.me))
+        let me = self.hub.view.me;
+        self.loans.is_empty() && self.members().all(|replica| replica.leader(me) != Some(me))
     }
 
     pub fn status(&self, cx: &Context) -> Status {
@@ -431,20 +488,22 @@ impl Shards {
             fault: self.health.fault().map(|fault| fault.to_string()),
             draining: self.hub.view.draining,
             limping: self.limps(),
-            shards: self
-                .members()
-                .map(|replica| ShardStatus::of(cx, &self.hub.peers, replica))
-                .collect(),
+            shards: self.read_all(|all| {
+                let members = all.iter().filter(|replica| replica.is_member());
+                members.map(|replica| ShardStatus::of(cx, &self.hub.peers, replica)).collect()
+            }),
         }
     }
 
     /// How far each shard has committed, and under which members, for every shard in which this
     /// node is confirmed or from which it has been removed.
-    pub fn committed_bases(&self) -> impl Iterator<Item = (ShardId, LogBase)> {
-        let members = self.replicas.values().map(Replica::member);
-        let sure =
-            members.filter(|it| it.is_confirmed() || it.state.holding() == Holding::Tombstone);
-        sure.map(|it| (it.state.shard, it.state.committed_base()))
+    pub fn committed_bases(&self) -> Vec<(ShardId, LogBase)> {
+        self.read_all(|all| {
+            let members = all.iter().map(|replica| replica.member());
+            let sure =
+                members.filter(|it| it.is_confirmed() || it.state.holding() == Holding::Tombstone);
+            sure.map(|it| (it.state.shard, it.state.committed_base())).collect()
+        })
     }
 
     /// The shards of which this node holds the log, but not all the rows.
@@ -455,12 +514,12 @@ impl Shards {
 
     /// Whether the node's votes and acks count in all its shards. Its disk is then known to be good.
     pub fn is_confirmed(&self, cx: &Context) -> bool {
-        self.unmapped.is_empty() && self.health.is_confirmed(cx, &self.replicas)
+        self.unmapped.is_empty() && self.health.is_confirmed(cx, self.all())
     }
 
     /// `Ok` while the node is confirmed and caught up in all its shards, and they can commit.
     pub fn check_health(&self, cx: &Context) -> Result<(), Unhealthy> {
-        self.health.check(cx, &self.replicas)?;
+        self.health.check(cx, self.all())?;
         self.unmapped.is_empty().then_some(()).ok_or(Unhealthy::CatchingUp)
     }
 
@@ -482,8 +541,11 @@ impl Shards {
     }
 
     fn advance_stop(&mut self, cx: &Context) {
-        if let Some(stop) = &mut self.stop {
-            self.hub.step(|host| stop.advance(cx, host, &mut self.health, &mut self.replicas));
+        if self.stop.is_some() {
+            self.gathered(cx, |Self { stop, hub, health, replicas, .. }| {
+                stop.iter_mut()
+                    .for_each(|it| hub.step(|host| it.advance(cx, host, health, replicas)));
+            });
         }
     }
 
@@ -497,13 +559,41 @@ impl Shards {
 
     /// Panics if any part has broken an invariant. Tests and the simulator call it.
     pub fn validate(&self) {
-        self.replicas.values().for_each(|replica| replica.validate(self.hub.view.me));
+        self.read_all(|all| {
+            assert_eq!(
+                all.len(),
+                self.replicas.len() + self.loans.len(),
+                "each loan has a replica"
+            );
+            all.iter().for_each(|replica| replica.validate(self.hub.view.me));
+        });
+    }
+
+    /// `Some` while the shard is lent and has not been recalled.
+    fn summary(&self, shard: ShardId) -> Option<&LeaderSummary> {
+        self.loans.get(&shard)?.summary()
+    }
+
+    fn has_replica(&self, shard: ShardId) -> bool {
+        self.replicas.contains_key(&shard) || self.loans.contains_key(&shard)
+    }
+
+    fn all(&self) -> Replicas<'_> {
+        Replicas { own: &self.replicas, lent: &self.loans }
+    }
+
+    /// Of every shard that the node is a member of.
+    fn memberships(&self) -> impl Iterator<Item = (ShardId, &Membership)> {
+        let own = self.members().map(|it| &it.member().state);
+        let lent = self.loans.iter().map(|(&shard, it)| (shard, &*it.last_summary().membership));
+        own.map(|state| (state.shard, &**state.log().membership())).chain(lent)
     }
 
     fn leaderships(&mut self) -> impl Iterator<Item = &mut Leadership> {
         self.replicas.values_mut().filter_map(Replica::leadership_mut)
     }
 
+    /// But for those that are lent.
     fn members(&self) -> impl Iterator<Item = &Replica> {
         self.replicas.values().filter(|replica| replica.is_member())
     }

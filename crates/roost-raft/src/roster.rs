@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use roost_types::Context;
 use roost_types::cluster::{ClusterMap, NodeState};
 use roost_types::ids::{NodeId, ShardId, SiteId};
 use roost_types::wire::raft::LogPosition;
@@ -79,4 +80,10 @@ fn ordinal(map: &ClusterMap, shard: ShardId) -> usize {
     let in_site = map.site(map.shard_site(shard)).shards.iter();
     let mut siblings = in_site.filter(|&&other| map.shard(other).anchor == anchor);
     siblings.position(|&other| other == shard).unwrap_or(shard.0 as usize)
+}
+
+/// Whether the shard is of another node that has been added, and cannot begin until that node runs.
+pub fn awaits_anchor(cx: &Context, shard: ShardId) -> bool {
+    let shard = cx.map.shards.get(shard.0 as usize);
+    shard.is_some_and(|shard| shard.anchor != cx.me && cx.map.is_joining(shard.anchor))
 }

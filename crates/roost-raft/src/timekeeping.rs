@@ -40,7 +40,7 @@ impl TimeNotes {
 impl Shards {
     /// The members of this node's shards whose time is foreign.
     pub fn members_with_foreign_times(&self, cx: &Context) -> BTreeSet<NodeId> {
-        let members = self.members().flat_map(|it| it.member().state.log().membership().nodes());
+        let members = self.memberships().flat_map(|(_, membership)| membership.nodes());
         members.filter(|&node| cx.clock.has_foreign_time(node)).collect()
     }
 
@@ -48,8 +48,8 @@ impl Shards {
         let (map, me) = (&*cx.map, cx.me);
         // Until a new node is enlisted, its shards must not pass one founder's time to another.
         let counts = |shard| map.is_joining(me) || !map.may_void(map.shard(shard).anchor);
-        let states = self.members().map(|it| &it.member().state).filter(|it| counts(it.shard));
-        cx.clock.set_shards(states.flat_map(|it| it.log().membership().sides()));
+        let memberships = self.memberships().filter(|&(shard, _)| counts(shard));
+        cx.clock.set_shards(memberships.flat_map(|(_, membership)| membership.sides()));
         cx.clock.set_joining(map.is_joining(me));
         cx.clock.set_lost(|node| !roster::is_present(map, node));
         if self.clock_knows_map.replace(map.version) != Some(map.version) {

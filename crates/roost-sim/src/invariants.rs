@@ -80,7 +80,7 @@ impl Sim {
         for node in self.nodes().filter_map(|id| self.core(id)) {
             node.shards().validate();
             if patrol.is_multiple_of(1 + node.owners().live_objects() / VALIDATED_PER_PATROL) {
-                node.owners().validate(node.shards());
+                node.owners().validate();
                 node.router().validate();
                 node.snapshots().validate();
             }

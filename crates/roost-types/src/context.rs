@@ -1,4 +1,7 @@
-//! What every layer of a node shares. It holds no outputs: each layer keeps its own.
+//! What the layers on one thread of a node share. It holds no outputs: each layer keeps its own.
+//!
+//! A thread that leads shards has a [fork](Context::fork) of the node's, which it keeps up to date
+//! with [`NodeView`]s.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,12 +9,12 @@ use std::time::Duration;
 use roost_sdk::runtime::Classes;
 
 use crate::Counters;
-use crate::background::Scheduler;
+use crate::background::{Limits, Scheduler};
 use crate::cluster::{ClusterMap, Distances};
 use crate::collections::Set;
 use crate::ids::{ClusterId, Incarnation, NodeId, SiteId};
 use crate::overwork::Overwork;
-use crate::time::{ClusterClock, Instant, Now};
+use crate::time::{ClusterClock, CopyMark, Instant, Now};
 
 const SPARE_NETWORK_FOR: Duration = Duration::from_secs(5);
 
@@ -40,6 +43,19 @@ pub struct Context {
     pub longest_chain: u32,
 }
 
+/// The parts of a node's [`Context`] that change, as they were at one moment.
+pub struct NodeView {
+    map: Arc<ClusterMap>,
+    /// Left out while the last copy is good.
+    clock: Option<Box<ClusterClock>>,
+    limits: Limits,
+    congested_at: Option<Instant>,
+    distances: Distances,
+    overwork: Overwork,
+    far_round: Set<NodeId>,
+    longest_chain: u32,
+}
+
 impl Context {
     pub fn new(
         me: NodeId,
@@ -65,6 +81,44 @@ impl Context {
             far_round: Set::default(),
             longest_chain: LONGEST_CHAIN,
         }
+    }
+
+    /// For another thread, with random numbers and counters of its own. The scheduler stays one.
+    pub fn fork(&mut self) -> Self {
+        let (map, classes) = (Arc::clone(&self.map), Arc::clone(&self.classes));
+        Self {
+            cluster: self.cluster,
+            clock: self.clock.clone(),
+            random: self.random.fork(),
+            scheduler: self.scheduler.clone(),
+            ..Self::new(self.me, self.incarnation, self.now, map, classes)
+        }
+    }
+
+    /// For the fork whose copy of the clock bears the mark.
+    pub fn view(&self, clock: &mut CopyMark) -> NodeView {
+        NodeView {
+            map: Arc::clone(&self.map),
+            clock: self.clock.copy_after(clock),
+            limits: self.scheduler.limits,
+            congested_at: self.congested_at,
+            distances: self.distances.clone(),
+            overwork: self.overwork.clone(),
+            far_round: self.far_round.clone(),
+            longest_chain: self.longest_chain,
+        }
+    }
+
+    /// On a fork, which must then [advance](Self::advance) to a reading that is later than the view.
+    pub fn follow(&mut self, view: NodeView) {
+        view.clock.into_iter().for_each(|clock| self.clock.replace_with(*clock));
+        self.map = view.map;
+        self.scheduler.limits = view.limits;
+        self.congested_at = view.congested_at;
+        self.distances = view.distances;
+        self.overwork = view.overwork;
+        self.far_round = view.far_round;
+        self.longest_chain = view.longest_chain;
     }
 
     /// Takes a new reading of the machine's clocks.

@@ -10,6 +10,10 @@ macro_rules! counters {
         }
 
         impl Counters {
+            pub fn add(&mut self, more: &Self) {
+                $(self.$name += more.$name;)*
+            }
+
             /// The name, the help and the total of each.
             pub fn describe(&self) -> Vec<(&'static str, &'static str, u64)> {
                 vec![$((stringify!($name), concat!($($help),+).trim(), self.$name)),*]

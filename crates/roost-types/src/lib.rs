@@ -22,7 +22,7 @@ pub mod trace;
 mod turn;
 pub mod wire;
 
-pub use context::Context;
+pub use context::{Context, NodeView};
 pub use counters::Counters;
 pub use overwork::HoldUp;
 pub use turn::{PreparedTurn, TurnResult};

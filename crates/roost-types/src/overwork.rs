@@ -34,7 +34,7 @@ impl HoldUp {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Overwork {
     /// Fading sums over the hold-ups, and the most work in one of them. As of `noted_at`.
     worked: Duration,

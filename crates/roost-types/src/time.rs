@@ -14,7 +14,9 @@ use std::time::Duration;
 pub use backoff::{RetryTimer, backoff};
 pub use clock_quorum::MAX_STEERING;
 pub use clock_report::{ClockReport, TimeNote};
-pub use cluster_clock::{ClockSetting, ClusterClock, LONGEST_UNMEASURED_OUTAGE};
+pub use cluster_clock::{
+    ClockNews, ClockSetting, ClusterClock, CopyMark, LONGEST_UNMEASURED_OUTAGE,
+};
 pub use era::Era;
 pub use instant::{Instant, Now};
 pub use liveness::Liveness;

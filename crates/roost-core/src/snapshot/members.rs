@@ -86,14 +86,14 @@ impl Members {
     pub fn on_question(
         cx: &Context,
         out: &mut Outbox,
-        shards: &mut Shards,
+        shards: &Shards,
         shard: ShardId,
         from: NodeId,
         stamp: Stamp,
     ) {
         let proof = Echo { stamp, heard_at: cx.now.instant }.proof(own_proof(cx, shards, shard));
-        if let Some(leader) = shards.leader(shard).filter(|_| !proof.fresh_for.is_zero()) {
-            let message = SnapshotMessage::Committed { shard, index: leader.committed(), proof };
+        if let Some(index) = shards.committed(shard).filter(|_| !proof.fresh_for.is_zero()) {
+            let message = SnapshotMessage::Committed { shard, index, proof };
             out.post(Address::Node(from), Message::Snapshot(message));
         }
     }

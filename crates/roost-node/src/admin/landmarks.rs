@@ -16,7 +16,7 @@ pub(super) async fn note_changes_of_voters(node: Handle) {
     let mut noted = BTreeMap::new();
     loop {
         tokio::time::sleep(PERIOD).await;
-        let bases: Vec<_> = node.shared().core.lock().shards().committed_bases().collect();
+        let bases: Vec<_> = node.shared().core.lock().shards().committed_bases();
         let map = node.map();
         let changed = bases.into_iter().filter(|(shard, base)| {
             base.membership.voters != *noted.get(shard).unwrap_or(&map.shard(*shard).founders)

@@ -32,7 +32,8 @@ pub fn check_ready(node: &Handle) -> Result<(), Problem> {
     }
     let core = shared.core.lock();
     let (shards, now) = (core.shards(), core.context().now.instant);
-    let is_in_touch = || shards.committed_bases().any(|(shard, _)| shards.is_served(shard, now));
+    let is_in_touch =
+        || shards.committed_bases().into_iter().any(|(shard, _)| shards.is_served(shard, now));
     match shards.check_health(core.context()) {
         Err(Unhealthy::ShardStopped | Unhealthy::CatchingUp) if is_in_touch() => Ok(()),
         health => health.map_err(as_problem),

@@ -7,6 +7,7 @@ use std::cmp::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use roost_sdk::fingerprint::{fingerprint, rounded_fingerprint};
 use roost_sdk::runtime::{Caller, Rows};
 use roost_storage::Patch;
@@ -239,21 +240,21 @@ pub fn import_key(
 }
 
 /// Stores what this node knows of the log's age, for later leaders that have only just started.
-pub fn record_log_age(txn: &mut Txn<'_>, log_ages: &LogAges) {
-    let old = log_ages.old_through(txn.shard, txn.cx.now.instant);
+pub fn record_log_age(txn: &mut Txn<'_>, log_ages: &Mutex<LogAges>) {
+    let old = log_ages.lock().old_through(txn.shard, txn.cx.now.instant);
     if let Some(old) = old.filter(|_| old > txn.read::<LogIndex>(&OLD_THROUGH, b"")) {
         txn.put(&OLD_THROUGH, Bytes::new(), &old);
     }
 }
 
 /// Drops the generation that has expired, or takes a step towards that.
-pub fn expire_keys(txn: &mut Txn<'_>, log_ages: &LogAges, object: &mut Object) {
+pub fn expire_keys(txn: &mut Txn<'_>, log_ages: &Mutex<LogAges>, object: &mut Object) {
     let now = txn.cx.now;
     let (id, expires) = object.header.keys.first_to_expire().expect("it has keys");
     assert!(expires <= now.wall, "the keys of {:?} were to be dropped early", object.key);
     // The time of day may have jumped since the keys were stamped.
     let committed = object.header.keys.committed_before(id).expect("it was just found");
-    let unsure = log_ages.wait(txn.shard, committed, now.instant);
+    let unsure = log_ages.lock().wait(txn.shard, committed, now.instant);
     if !unsure.is_zero() && txn.read(&OLD_THROUGH, b"") <= Some(committed) {
         object.legacy_keys_read = None;
         return object.header.keys.postpone(id, now.wall + unsure + MARGIN);

@@ -15,7 +15,9 @@ use roost_types::request::Location;
 use roost_types::time::Timestamp;
 
 pub use self::locate::locate;
-pub use self::residents::{Bulletins, announce_retirement, residents_page, unlist_resident};
+pub use self::residents::{
+    Bulletins, announce_retirement, list_resident, relist_resident, residents_page, unlist_resident,
+};
 pub use self::slots::{SlotTraffic, StraySlots, on_slot, send_slot};
 use crate::channel::Channels;
 use crate::dedup::Attempts;

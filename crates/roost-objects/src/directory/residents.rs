@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use roost_raft::Shards;
 use roost_types::Context;
 use roost_types::cluster::Slot;
@@ -87,40 +88,50 @@ impl Bulletins {
         let changes = self.unsent.remove(&to).expect("it has a turn");
         out.tell_residents(to, DirectoryMessage::Bulletin(changes));
     }
+}
 
-    /// Lists an object that has come here, and tells the neighbours and every region.
-    ///
-    /// Members find it in their replicas, so they are told only if it `has_moved`: their hints may
-    /// still point to where it was. For that reason even a move to its registrar is news.
-    pub fn list_resident(&mut self, txn: &mut Txn<'_>, object: &Object, has_moved: bool) {
-        if !is_its_registrar(txn, &object.key) {
-            txn.put(&RESIDENTS, resident_row(object.key.stable_hash()), &());
-        } else if !has_moved {
-            return;
-        }
-        let change = change(txn, &object.key, Some(object.header.move_number));
-        let (map, member_sites) = (&txn.cx.map, txn.log().member_sites(txn.cx));
-        for site in map.neighbourhood(txn.site()) {
-            let counterpart = map.counterpart(map.shard(txn.shard).anchor, site);
-            let member = counterpart.filter(|_| !has_moved && member_sites.contains(&site));
-            for &node in map.site(site).nodes.iter().filter(|&&node| Some(node) != member) {
-                self.add(node, change);
-            }
-        }
-        publish(txn, change, None);
+/// Lists an object that has come here, and tells the neighbours and every region.
+///
+/// Members find it in their replicas, so they are told only if it `has_moved`: their hints may
+/// still point to where it was. For that reason even a move to its registrar is news.
+pub fn list_resident(
+    txn: &mut Txn<'_>,
+    bulletins: &Mutex<Bulletins>,
+    object: &Object,
+    has_moved: bool,
+) {
+    if !is_its_registrar(txn, &object.key) {
+        txn.put(&RESIDENTS, resident_row(object.key.stable_hash()), &());
+    } else if !has_moved {
+        return;
     }
+    let change = change(txn, &object.key, Some(object.header.move_number));
+    let (map, member_sites) = (&txn.cx.map, txn.log().member_sites(txn.cx));
+    for site in map.neighbourhood(txn.site()) {
+        let counterpart = map.counterpart(map.shard(txn.shard).anchor, site);
+        let member = counterpart.filter(|_| !has_moved && member_sites.contains(&site));
+        for &node in map.site(site).nodes.iter().filter(|&&node| Some(node) != member) {
+            bulletins.lock().add(node, change);
+        }
+    }
+    publish(txn, change, None);
+}
 
-    /// Another shard has passed on a request from `origin`, whose region may lack the hint.
-    pub fn relist_resident(&mut self, txn: &mut Txn<'_>, object: &Object, origin: Option<SiteId>) {
-        if is_its_registrar(txn, &object.key) {
-            return;
-        }
-        if !is_listed(txn, &object.key) {
-            // It may be older than the list, or its slot may have left it since it came.
-            self.list_resident(txn, object, false);
-        } else if let Some(region) = origin.map(|site| txn.cx.map.site(site).region) {
-            publish(txn, change(txn, &object.key, Some(object.header.move_number)), Some(region));
-        }
+/// Another shard has passed on a request from `origin`, whose region may lack the hint.
+pub fn relist_resident(
+    txn: &mut Txn<'_>,
+    bulletins: &Mutex<Bulletins>,
+    object: &Object,
+    origin: Option<SiteId>,
+) {
+    if is_its_registrar(txn, &object.key) {
+        return;
+    }
+    if !is_listed(txn, &object.key) {
+        // It may be older than the list, or its slot may have left it since it came.
+        list_resident(txn, bulletins, object, false);
+    } else if let Some(region) = origin.map(|site| txn.cx.map.site(site).region) {
+        publish(txn, change(txn, &object.key, Some(object.header.move_number)), Some(region));
     }
 }
 

@@ -69,7 +69,7 @@ impl MailItem {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EffectTicket {
-    pub(crate) shard: ShardId,
+    pub shard: ShardId,
     pub object: ObjectKey,
     /// Its key, which unlike its id is not reused after the object is deleted.
     pub(crate) key: String,

@@ -72,7 +72,7 @@ impl Migrations<'_, '_> {
         if self.depart_if_small(object, &destination) {
             return true;
         }
-        let has_room = self.budget.has_room_for_transfer();
+        let has_room = self.budget.lock().has_room_for_transfer();
         if has_room {
             self.begin_transfer(object, destination);
         }
@@ -118,7 +118,8 @@ impl Migrations<'_, '_> {
     /// Takes one from the node's allowance, if it can. A reservation turns a read into two commits,
     /// which a full network could not spare.
     fn may_reserve(&mut self) -> bool {
-        !self.txn.cx.must_spare_network() && self.budget.allows_reservation(self.txn.cx.now.instant)
+        !self.txn.cx.must_spare_network()
+            && self.budget.lock().allows_reservation(self.txn.cx.now.instant)
     }
 
     /// The hinted site, or else the one that the id names, or else the caller's. `None` if a person

@@ -1,9 +1,9 @@
 //! Limits on the moves and reservations of all the shards that one node leads.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use roost_types::ids::ObjectKey;
+use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::time::Instant;
 
 use super::precopy::AbortReason;
@@ -18,7 +18,7 @@ const REBALANCE_PACE: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct MigrationBudget {
-    transfers: usize,
+    transfers: BTreeMap<ShardId, usize>,
     /// The last few objects whose latest move was given up, oldest first.
     aborts: VecDeque<(ObjectKey, AbortReason)>,
     rebalance_at: Instant,
@@ -27,12 +27,12 @@ pub struct MigrationBudget {
 }
 
 impl MigrationBudget {
-    pub fn count_transfer(&mut self) {
-        self.transfers += 1;
+    pub fn count_transfer(&mut self, shard: ShardId) {
+        *self.transfers.entry(shard).or_default() += 1;
     }
 
     pub fn has_room_for_transfer(&self) -> bool {
-        self.transfers < MAX_TRANSFERS
+        self.transfers.values().sum::<usize>() < MAX_TRANSFERS
     }
 
     pub fn may_rebalance(&self, now: Instant) -> bool {
@@ -58,7 +58,10 @@ impl MigrationBudget {
         self.aborts.iter().find(|(object, _)| object == key).map(|&(_, why)| why)
     }
 
-    pub fn recount_transfers(&mut self, transfers: usize) {
-        self.transfers = transfers;
+    pub fn recount_transfers(&mut self, shard: ShardId, transfers: usize) {
+        match transfers {
+            0 => self.transfers.remove(&shard),
+            _ => self.transfers.insert(shard, transfers),
+        };
     }
 }

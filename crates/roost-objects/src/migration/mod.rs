@@ -20,6 +20,7 @@ mod times;
 
 use std::collections::BTreeMap;
 
+use parking_lot::Mutex;
 use roost_storage::{Patch, Space, SpaceView};
 use roost_types::ids::{LogIndex, ObjectKey, ShardId, SiteId};
 use roost_types::request::{Delivery, Operation, Request};
@@ -114,7 +115,7 @@ impl MigrationState {
 /// A shard's migrations, with all that they may touch.
 pub struct Migrations<'a, 't> {
     pub state: &'a mut MigrationState,
-    pub budget: &'a mut MigrationBudget,
+    pub budget: &'a Mutex<MigrationBudget>,
     pub txn: &'a mut Txn<'t>,
     pub alarms: &'a mut Alarms,
     pub attempts: &'a mut Attempts,

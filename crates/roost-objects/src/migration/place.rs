@@ -58,7 +58,8 @@ impl Migrations<'_, '_> {
         let neighbour_in =
             |site| map.lane_node(site, &object.key).filter(|_| map.is_nearby(here, site));
         let surcharge = |site| {
-            neighbour_in(site).map_or(0.0, |it| self.budget.loads.surcharge(instant, it, turns))
+            neighbour_in(site)
+                .map_or(0.0, |it| self.budget.lock().loads.surcharge(instant, it, turns))
         };
         let hysteresis = header.hysteresis;
         let situation =
@@ -68,7 +69,7 @@ impl Migrations<'_, '_> {
                 let shard = shard_for(site).expect("the site was allowed");
                 let destination = Destination::new(shard, MoveReason::Demand(evidence), header);
                 if let Some(neighbour) = neighbour_in(site) {
-                    self.budget.loads.book(instant, neighbour, turns);
+                    self.budget.lock().loads.book(instant, neighbour, turns);
                 }
                 let may_go = self.may_go_uninvited(shard, origin, delivery);
                 if !(self.channels.is_stalled(shard)
@@ -112,14 +113,14 @@ impl Migrations<'_, '_> {
     /// used, so idle ones cost nothing.
     pub fn return_to_lane(&mut self, object: &Object) {
         let (map, now) = (&self.txn.cx.map, self.txn.cx.now);
-        if object.life != Life::Here || !self.budget.may_rebalance(now.instant) {
+        if object.life != Life::Here || !self.budget.lock().may_rebalance(now.instant) {
             return;
         }
         let site = if object.header.pinned { self.founding_site() } else { self.txn.site() };
         let home = shard_in(map, site, &object.key, &object.header.confined_to);
         let anchor = map.shard(self.txn.shard).anchor;
         let Some(home) = home.filter(|&home| map.shard(home).anchor != anchor) else { return };
-        self.budget.count_rebalance(now.instant);
+        self.budget.lock().count_rebalance(now.instant);
         if self.may_move(object) && !self.channels.is_stalled(home) {
             self.begin_transfer(
                 object,
@@ -159,7 +160,7 @@ impl Migrations<'_, '_> {
     }
 
     pub(super) fn may_move(&self, object: &Object) -> bool {
-        self.budget.has_room_for_transfer()
+        self.budget.lock().has_room_for_transfer()
             && !self.state.transfers.contains_key(&object.key)
             && !self.txn.cx.clock.is_late()
     }

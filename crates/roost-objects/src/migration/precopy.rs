@@ -146,7 +146,7 @@ impl Migrations<'_, '_> {
     ) -> &mut Transfer {
         self.txn.put(&TRANSFERS, key.as_bytes().clone(), &(destination.shard, id));
         self.txn.state.start_capture(key.into());
-        self.budget.count_transfer();
+        self.budget.lock().count_transfer(self.txn.shard);
         let now = self.txn.cx.now.instant;
         let transfer = Transfer {
             copier: Copier::new(now, self.txn.resend_timeout(destination.shard) * 2),
@@ -199,7 +199,7 @@ impl Migrations<'_, '_> {
         why: AbortReason,
     ) {
         self.txn.cx.counters.moves_aborted += 1;
-        self.budget.note_outcome(&object, Some(why));
+        self.budget.lock().note_outcome(&object, Some(why));
         self.close_transfer(&object);
         self.channels.send_record(self.txn, target, &ChannelRecord::Abort { object, transfer });
     }
@@ -279,7 +279,7 @@ impl Migrations<'_, '_> {
     pub fn cut_over(&mut self, object: &mut Object, transfer: Transfer) -> Vec<Delivery> {
         let remainder = changes(self.txn.state, &object.key).take_all();
         self.close_transfer(&object.key);
-        self.budget.note_outcome(&object.key, None);
+        self.budget.lock().note_outcome(&object.key, None);
         let orders = self.orders_met_at(&transfer.destination, transfer.orders);
         self.depart(object, transfer.destination, Some(transfer.id), remainder);
         orders

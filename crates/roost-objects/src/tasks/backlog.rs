@@ -22,7 +22,7 @@ impl Tasks<'_, '_> {
     pub fn has_room_for_request(&self, object: &Object, changes: &Changes) -> bool {
         let is_mail_full = !changes.messages.is_empty() && self.channels.is_full();
         // A message counts too, since the effect of a request often comes a few messages later.
-        let is_node_full = adds_work(changes) && self.places.is_backlog_full();
+        let is_node_full = adds_work(changes) && self.places.lock().is_backlog_full();
         !is_mail_full && !is_node_full && self.has_room(object, changes, BACKLOG_FOR_REQUESTS)
     }
 

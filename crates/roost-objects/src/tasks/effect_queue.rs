@@ -5,11 +5,12 @@
 //! as many effects under any backlog as it does with none. Nothing here is needed to take over: an
 //! effect that waits keeps a task, by which whoever owns its object then finds it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use roost_types::collections::Map;
-use roost_types::ids::ObjectKey;
+use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::time::Instant;
 
 use crate::rows::TaskId;
@@ -59,7 +60,20 @@ pub struct EffectPlaces {
     first_lapse: Option<Instant>,
     /// The sum over the node's [`EffectQueue`]s.
     waiting: usize,
+    /// For each shard that could start an effect now, since when its first has waited.
+    first_waits: BTreeMap<ShardId, Instant>,
+    /// How many [`PlaceClaim`]s there are.
+    claimed: usize,
     last_full: Option<Instant>,
+}
+
+/// Keeps a free place from other threads while a run is logged.
+pub struct PlaceClaim<'a>(&'a Mutex<EffectPlaces>);
+
+impl Drop for PlaceClaim<'_> {
+    fn drop(&mut self) {
+        self.0.lock().claimed -= 1;
+    }
 }
 
 struct Place {
@@ -68,8 +82,34 @@ struct Place {
 }
 
 impl EffectPlaces {
-    pub fn has_free_place(&self) -> bool {
-        self.taken.len() < self.at_once()
+    pub fn claim(places: &Mutex<Self>, may: impl FnOnce(&Self) -> bool) -> Option<PlaceClaim<'_>> {
+        let mut locked = places.lock();
+        may(&locked).then(|| {
+            locked.claimed += 1;
+            PlaceClaim(places)
+        })
+    }
+
+    fn free_places(&self) -> usize {
+        self.at_once().saturating_sub(self.taken.len() + self.claimed)
+    }
+
+    /// With `None`, the shard has no effect that it could start.
+    pub fn note_first_wait(&mut self, shard: ShardId, since: Option<Instant>) {
+        match since {
+            Some(since) => self.first_waits.insert(shard, since),
+            None => self.first_waits.remove(&shard),
+        };
+    }
+
+    /// Whether a place is left for the shard, once each that has waited longer has had one.
+    pub fn has_place_for(&self, (since, shard): (Instant, ShardId)) -> bool {
+        let longer = self.first_waits.iter().filter(|&(&other, &at)| (at, other) < (since, shard));
+        longer.filter(|&(&other, _)| other != shard).count() < self.free_places()
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        self.waiting > 0
     }
 
     fn at_once(&self) -> usize {
@@ -78,7 +118,7 @@ impl EffectPlaces {
 
     /// Whether an effect that has just come due may run without passing another.
     pub fn is_open(&self) -> bool {
-        self.has_free_place() && self.waiting == 0
+        self.free_places() > 0 && self.waiting == 0
     }
 
     pub fn is_backlog_full(&self) -> bool {
@@ -112,8 +152,8 @@ impl EffectPlaces {
     }
 
     /// When a waiting effect may have a place, even if no result comes.
-    pub fn next_place_at(&self, now: Instant) -> Option<Instant> {
-        if self.has_free_place() { Some(now) } else { self.first_lapse }
+    pub fn next_place_at(&self, now: Instant, first: (Instant, ShardId)) -> Option<Instant> {
+        if self.has_place_for(first) { Some(now) } else { self.first_lapse }
     }
 
     /// How long until the task of an effect that has to wait comes due again.

@@ -16,6 +16,7 @@ use roost_types::trace;
 use roost_types::trace::TraceId;
 use serde::{Deserialize, Serialize};
 
+use super::EffectPlaces;
 use super::Tasks;
 use super::effect_queue::EFFECT_TIMEOUT;
 use super::failed::FailedWork;
@@ -87,14 +88,16 @@ impl Tasks<'_, '_> {
             return;
         };
         let (effect, now) = ((object.key.clone(), id), self.txn.cx.now.instant);
-        if let Some(left) = self.places.time_left(now, &effect, record.runs) {
+        let left = self.places.lock().time_left(now, &effect, record.runs);
+        if let Some(left) = left {
             // Its error would not count if a later run had begun.
             self.plan_next_run(object, id, &mut record, left + Duration::from_millis(1));
-        } else if self.places.is_open() {
+        } else if let Some(_claim) = EffectPlaces::claim(self.places, EffectPlaces::is_open) {
             self.run_effect(object, id, record);
         } else {
-            self.plan_next_run(object, id, &mut record, self.places.recheck_after());
-            self.state.waiting_effects.push(self.places, now, effect, record.task);
+            let wait = self.places.lock().recheck_after();
+            self.plan_next_run(object, id, &mut record, wait);
+            self.state.waiting_effects.push(&mut self.places.lock(), now, effect, record.task);
         }
     }
 
@@ -129,7 +132,7 @@ impl Tasks<'_, '_> {
         let answered = self.failed_work(object, id).map_or(0, |work| work.history.tries);
         let wait = EFFECT_TIMEOUT + backoff(record.runs.saturating_sub(answered));
         let index = self.plan_next_run(object, id, &mut record, wait);
-        self.places.take(self.txn.cx.now.instant, (object.key.clone(), id), record.runs);
+        self.places.lock().take(self.txn.cx.now.instant, (object.key.clone(), id), record.runs);
         let EffectRecord { effect: Effect { name, args, then, .. }, key, runs: run, trace, .. } =
             record;
         let ticket = EffectTicket {

@@ -20,6 +20,7 @@ mod queue;
 mod search;
 mod spinning;
 
+use parking_lot::Mutex;
 use roost_raft::Leader;
 use roost_storage::{Patch, Space, SpaceView};
 use roost_types::ids::LogIndex;
@@ -86,7 +87,7 @@ pub struct Tasks<'a, 't> {
     pub alarms: &'a mut Alarms,
     pub channels: &'a mut Channels,
     pub output: &'a mut OutputGate,
-    pub places: &'a mut EffectPlaces,
+    pub places: &'a Mutex<EffectPlaces>,
 }
 
 impl Tasks<'_, '_> {

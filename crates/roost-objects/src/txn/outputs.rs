@@ -19,6 +19,16 @@ pub struct OwnerOutputs {
 }
 
 impl OwnerOutputs {
+    pub fn is_empty(&self) -> bool {
+        self.messages.is_empty() && self.effects.is_empty()
+    }
+
+    /// Leaves room for as many again.
+    pub fn take(&mut self) -> Self {
+        let messages = Vec::with_capacity(self.messages.len());
+        std::mem::replace(self, Self { messages, effects: Vec::new() })
+    }
+
     pub fn drain_messages(&mut self) -> impl Iterator<Item = (Address, Message)> {
         self.messages.drain(..)
     }

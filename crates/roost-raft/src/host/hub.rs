@@ -43,7 +43,9 @@ impl Hub {
     pub fn step<T>(&mut self, step: impl FnOnce(&mut Host<'_>) -> T) -> T {
         let result = step(&mut self.host());
         if !self.outbox.is_empty() {
-            self.empty_outbox();
+            let mut outbox = std::mem::take(&mut self.outbox);
+            self.act_on(outbox.drain(..));
+            self.outbox = outbox;
         }
         result
     }
@@ -53,9 +55,9 @@ impl Hub {
         Host { view, peers, storage, outbox }
     }
 
-    fn empty_outbox(&mut self) {
-        let Self { view, peers, batch, events, outbox, .. } = self;
-        for output in outbox.drain(..) {
+    pub fn act_on(&mut self, outputs: impl IntoIterator<Item = ReplicaOutput>) {
+        let Self { view, peers, batch, events, .. } = self;
+        for output in outputs {
             match output {
                 ReplicaOutput::Send(to, message) => batch.send(to, message),
                 ReplicaOutput::SendOnceSynced(seq, to, message) => {

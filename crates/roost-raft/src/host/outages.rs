@@ -11,7 +11,7 @@ const MEMORY: Duration = Duration::from_secs(300);
 /// Returns that are closer together are one: a restart shows as a new incarnation, and then as an answer.
 const SAME_RETURN: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Outages {
     count: u32,
     last_return: Instant,

@@ -65,7 +65,7 @@ pub enum Observation {
     Wanted,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Peers {
     peers: Map<NodeId, Peer>,
     /// The time that most peers have lately cost this node, as of the last review.
@@ -74,7 +74,7 @@ pub struct Peers {
     is_limping: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Peer {
     /// Of its last message.
     stamp: Option<SendStamp>,

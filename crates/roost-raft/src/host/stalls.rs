@@ -42,7 +42,7 @@ const MAX_UNANSWERED: usize = 128;
 ///
 /// A stall is by how much an answer took longer than the one before. So a link that turns slow is
 /// one stall, however long it stays so, and distance is none.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct StallScore {
     /// When questions were sent, oldest first.
     unanswered: VecDeque<Instant>,

@@ -87,10 +87,8 @@ impl Member {
         SLACK + rtts.max().unwrap_or_default()
     }
 
-    /// Whether the shard is of a node that has been added, and cannot begin until that node runs.
     pub fn awaits_its_anchor(&self, cx: &Context) -> bool {
-        let shard = cx.map.shards.get(self.state.shard.0 as usize);
-        shard.is_some_and(|shard| shard.anchor != cx.me && cx.map.is_joining(shard.anchor))
+        roster::awaits_anchor(cx, self.state.shard)
     }
 
     pub fn send(&self, host: &mut Host<'_>, to: NodeId, body: Rpc) {

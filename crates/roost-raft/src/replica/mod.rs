@@ -281,6 +281,11 @@ impl Replica {
         }
     }
 
+    /// From [`Leading`](crate::ShardEvent::Leading) until it steps down.
+    pub fn is_serving(&self) -> bool {
+        self.leadership().is_some_and(|it| it.lease().is_serving())
+    }
+
     pub fn is_member(&self) -> bool {
         self.member.state.holding() != Holding::Tombstone || self.follower().is_some()
     }

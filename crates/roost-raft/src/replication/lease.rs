@@ -102,6 +102,14 @@ impl Lease {
         self.is_serving && (now < self.until || Bug::UncheckedLease.is_planted())
     }
 
+    pub fn held_until(&self) -> Instant {
+        self.until
+    }
+
+    pub fn supported_until(&self) -> Instant {
+        self.deadline
+    }
+
     /// Whether enough members have answered lately for the leader to stay.
     pub fn is_supported(&self, now: Instant) -> bool {
         now < self.deadline

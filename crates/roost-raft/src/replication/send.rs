@@ -1,5 +1,7 @@
 //! Sends each follower what it is due in one flush: entries, pieces of a copy, or a heartbeat.
 
+use std::ops::BitOr;
+
 use roost_types::Context;
 use roost_types::ids::LogIndex;
 use roost_types::time::Instant;
@@ -16,13 +18,31 @@ use crate::member::Member;
 use crate::timing::{LAZY_DELAY, REPAIR_GRACE};
 
 /// The node's timers that are due in this flush.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct DueTimers {
     pub heartbeat: bool,
     /// The heartbeat goes to all followers.
     pub broadcast: bool,
     /// Followers that the commits did not need get what they lack.
     pub lazy: bool,
+}
+
+impl DueTimers {
+    pub fn any(self) -> bool {
+        self.heartbeat || self.lazy
+    }
+}
+
+impl BitOr for DueTimers {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self {
+            heartbeat: self.heartbeat || other.heartbeat,
+            broadcast: self.broadcast || other.broadcast,
+            lazy: self.lazy || other.lazy,
+        }
+    }
 }
 
 /// What a leader has decided for one flush.

@@ -1,6 +1,6 @@
 //! Schedules all the work that no caller waits for, so that it never holds requests up for long.
 //!
-//! Together, the [`Job`]s get half of the core's thread, in slices of about a millisecond. Those
+//! Together, the [`Job`]s get half of one thread's time, in slices of about a millisecond. Those
 //! that are busy share that equally, so a flood of one kind slows the others and stops none.
 //!
 //! The scheduler holds no work. Whoever has some asks whether it [`allows`](Scheduler::allows) the
@@ -9,6 +9,9 @@
 
 mod limits;
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 pub use self::limits::Limits;
@@ -52,21 +55,22 @@ impl Job {
     }
 }
 
-#[derive(Default)]
+/// Its clones share one budget, so a node's threads can each have one.
+#[derive(Clone, Default)]
 pub struct Scheduler {
     pub limits: Limits,
     /// For each job, when all that it has spent or booked will have been earned.
-    paid_at: [Instant; Job::ALL.len()],
+    paid_at: Arc<[AtomicU64; Job::ALL.len()]>,
 }
 
 impl Scheduler {
     pub fn allows(&self, job: Job, now: Instant) -> bool {
-        self.paid_at[job as usize] <= now
+        self.paid_at(job) <= now
     }
 
     /// When the job has a whole slice again. To wake any sooner would cost a batch for each step.
     pub fn ready_at(&self, job: Job) -> Instant {
-        self.paid_at[job as usize] + job.burst()
+        self.paid_at(job) + job.burst()
     }
 
     /// A step has taken this much of the thread's time.
@@ -76,16 +80,23 @@ impl Scheduler {
 
     /// Takes the job's next `span` of budget, and says when that begins.
     pub fn book(&mut self, job: Job, now: Instant, span: Duration) -> Instant {
-        let paid_at = &mut self.paid_at[job as usize];
-        let begins = (*paid_at).max(now - job.burst());
-        *paid_at = begins + span;
-        begins
+        let begins = |paid_at: Instant| paid_at.max(now - job.burst());
+        begins(self.update(job, |paid_at| begins(paid_at) + span))
     }
 
     /// A step for which `booked` was taken has turned out to need `needed`.
     pub fn settle(&mut self, job: Job, now: Instant, booked: Duration, needed: Duration) {
         let needed = needed * self.sharers(job, now);
-        self.paid_at[job as usize] = self.paid_at[job as usize] + needed - booked;
+        self.update(job, |paid_at| paid_at + needed - booked);
+    }
+
+    fn paid_at(&self, job: Job) -> Instant {
+        Instant(self.paid_at[job as usize].load(Relaxed))
+    }
+
+    /// Returns the value from before.
+    fn update(&self, job: Job, change: impl Fn(Instant) -> Instant) -> Instant {
+        Instant(self.paid_at[job as usize].update(Relaxed, Relaxed, |it| change(Instant(it)).0))
     }
 
     /// The job, and the others that are busy.

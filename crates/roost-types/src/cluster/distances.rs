@@ -27,13 +27,14 @@ pub struct LinkReport {
     pub rtt: Option<Duration>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Distances {
     /// One at most for each end of each link. Nearly always empty.
     slow: Vec<SlowLink>,
     changes: u64,
 }
 
+#[derive(Clone)]
 struct SlowLink {
     nodes: [NodeId; 2],
     sites: [SiteId; 2],

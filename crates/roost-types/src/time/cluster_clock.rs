@@ -11,6 +11,7 @@
 //! jump: what it would expire cannot be brought back. An accepted jump back is a *setback*. Setbacks
 //! are counted, and a time from before one proves nothing.
 
+mod copies;
 mod fellows;
 mod keeping;
 mod restarting;
@@ -20,6 +21,7 @@ mod strangers;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+pub use self::copies::{ClockNews, CopyMark};
 pub use self::restarting::ClockSetting;
 pub use self::starting::LONGEST_UNMEASURED_OUTAGE;
 use self::starting::{Starter, Starting};
@@ -48,6 +50,7 @@ const REVIEW_EVERY: Duration = Duration::from_millis(50);
 /// Far less than the margin between a lease and the promises that it rests on.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
 
+#[derive(Clone)]
 pub struct ClusterClock {
     me: NodeId,
     /// The voters of each shard that this node is in.
@@ -86,6 +89,8 @@ pub struct ClusterClock {
     leapt_to: Option<Timestamp>,
     paused_at: Option<Instant>,
     era: Era,
+    /// Rises whenever its [copies](Self::copy_after) must be replaced at once.
+    revision: u64,
 }
 
 impl ClusterClock {
@@ -114,6 +119,7 @@ impl ClusterClock {
             leapt_to: None,
             paused_at: None,
             era: Era::default(),
+            revision: 0,
         }
     }
 
@@ -255,6 +261,7 @@ impl ClusterClock {
     pub fn learn_era(&mut self, era: Era) {
         if era > self.era {
             self.era = era;
+            self.revision += 1;
             self.ask_contacts();
         }
     }
@@ -263,6 +270,7 @@ impl ClusterClock {
     pub fn advance(&mut self, machine: Now) {
         let before = std::mem::replace(&mut self.machine, machine);
         let jump = offset_of(machine) - offset_of(before);
+        let followed_wall = self.follows_wall;
         // A process that was frozen for long must not take any jump for drift.
         let drift = millis((machine.instant - before.instant).min(READING_LIFE) / STEERING_RATE);
         if jump.abs() > TOLERANCE_MS + drift {
@@ -276,11 +284,13 @@ impl ClusterClock {
         } else if self.follows_wall {
             self.offset_ms = offset_of(machine);
         }
+        self.revision += u64::from(self.follows_wall != followed_wall);
     }
 
     /// What was read before may be later by now than it seems.
     fn suspect_pause(&mut self) {
         self.paused_at = Some(self.machine.instant);
+        self.revision += 1;
         self.readings.clear();
     }
 
@@ -364,6 +374,7 @@ impl ClusterClock {
 
     fn review(&mut self) {
         let now = self.machine.instant;
+        self.revision += 1;
         self.readings.retain(|_, reading| now - reading.received < READING_LIFE);
         self.defer_to_founders();
         self.find_time();
@@ -377,6 +388,7 @@ impl ClusterClock {
         if self.keeps_time() && step_ms.abs() > MAX_STEERING_MS {
             self.leapt_to = (step_ms > 0).then(|| timestamp(time_ms));
         }
+        self.revision += 1;
         self.offset_ms += step_ms;
         self.vouched_offsets = Range::at(self.offset_ms);
         self.follows_wall = self.skew_ms() == 0;

@@ -80,6 +80,8 @@ impl ClusterClock {
 
     /// Keeps a reading whether or not it counts for this node's time.
     pub(super) fn remember(&mut self, peer: NodeId, reading: Reading) {
+        let is_news = self.lately_heard(peer).is_none() || self.requests.contains_key(&peer);
+        self.revision += u64::from(is_news);
         self.last_heard.insert(peer, reading);
         if reading.time_at(reading.received).is_some() {
             self.requests.remove(&peer);
@@ -120,7 +122,7 @@ impl ClusterClock {
         })
     }
 
-    fn ask(&mut self, node: NodeId) {
+    pub(super) fn ask(&mut self, node: NodeId) {
         let now = self.machine.instant;
         let open = self.requests.get(&node).filter(|it| now - it.last_asked < READING_LIFE);
         if open.is_none_or(|it| now - it.last_asked >= ASK_EVERY) {

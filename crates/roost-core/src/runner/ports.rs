@@ -1,0 +1,81 @@
+//! The node's end of the post to each of its runners.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roost_objects::NodeShared;
+use roost_raft::{RunnerId, Shards};
+use roost_types::Context;
+use roost_types::time::CopyMark;
+
+use super::post::{OwnerMail, Parcel, Report};
+use super::{Runner, SharedRunner};
+
+/// A runner takes all its mail in each round, and queues or sheds the calls itself. So only one that
+/// is held up has this much waiting.
+const MOST_UNREAD: usize = 16 << 10;
+
+#[derive(Default)]
+pub struct Ports {
+    pub shared: Arc<NodeShared>,
+    ports: Vec<Port>,
+}
+
+struct Port {
+    runner: SharedRunner,
+    /// For the next parcel.
+    mail: Vec<OwnerMail>,
+    /// That, and the mail in parcels which no report has accounted for.
+    unread: usize,
+    clock: CopyMark,
+}
+
+impl Ports {
+    pub fn add(&mut self, cx: &mut Context, shards: &mut Shards) {
+        let runner = Runner::new(shards.add_runner(), cx, Arc::clone(&self.shared));
+        let (runner, clock) = (Arc::new(Mutex::new(runner)), CopyMark::default());
+        self.ports.push(Port { runner, mail: Vec::new(), unread: 0, clock });
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = RunnerId> + use<> {
+        (0..self.ports.len()).map(RunnerId)
+    }
+
+    pub fn runner(&self, id: RunnerId) -> &SharedRunner {
+        &self.ports[id.0].runner
+    }
+
+    /// Whether it may be posted something that can be refused or sent again.
+    pub fn has_room(&self, id: RunnerId) -> bool {
+        self.ports[id.0].unread < MOST_UNREAD
+    }
+
+    pub fn post(&mut self, to: RunnerId, mail: OwnerMail) {
+        let port = &mut self.ports[to.0];
+        port.mail.push(mail);
+        port.unread += 1;
+    }
+
+    pub fn has_mail(&self, shards: &Shards, id: RunnerId) -> bool {
+        !self.ports[id.0].mail.is_empty() || shards.has_mail_for(id)
+    }
+
+    pub fn take_parcel(
+        &mut self,
+        cx: &Context,
+        shards: &mut Shards,
+        to: RunnerId,
+    ) -> Option<Parcel> {
+        if !self.has_mail(shards, to) {
+            return None;
+        }
+        let Port { mail, clock, .. } = &mut self.ports[to.0];
+        let room = mail.len();
+        let mail = std::mem::replace(mail, Vec::with_capacity(room));
+        Some(Parcel { view: cx.view(clock), raft: shards.take_parcel(to), mail })
+    }
+
+    pub fn on_report(&mut self, report: &Report) {
+        self.ports[report.from.0].unread -= report.mail_taken;
+    }
+}

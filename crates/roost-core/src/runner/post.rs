@@ -1,0 +1,46 @@
+//! All that passes between a node and one of its runners.
+
+use bytes::Bytes;
+use roost_objects::{Agreement, EffectTicket, OwnerMessage, OwnerOutputs, backup};
+use roost_raft::{RaftParcel, RaftReport, RunnerId};
+use roost_sdk::runtime::Failure;
+use roost_types::ids::ShardId;
+use roost_types::request::Delivery;
+use roost_types::time::{ClockNews, Instant};
+use roost_types::{Counters, NodeView};
+
+use crate::turn::FinishedTurn;
+
+/// What has come for a runner's shards, with the node's state as it was after the last of it came.
+pub struct Parcel {
+    pub(super) view: NodeView,
+    pub(super) raft: RaftParcel,
+    pub(super) mail: Vec<OwnerMail>,
+}
+
+pub(crate) enum OwnerMail {
+    /// With when the node had it, so that its wait in the post counts as time in the queue.
+    Delivery(ShardId, (Delivery, Instant)),
+    Message(ShardId, OwnerMessage),
+    EffectDone(EffectTicket, Result<Bytes, Failure>),
+    Backup(ShardId, backup::Order),
+    Deployed(Agreement),
+    Turn(Box<FinishedTurn>),
+}
+
+/// What a runner wants sent, with the state of its shards as it was after the last of that was made.
+pub struct Report {
+    pub(crate) from: RunnerId,
+    pub(crate) raft: RaftReport,
+    pub(crate) outputs: OwnerOutputs,
+    pub(crate) counters: Counters,
+    pub(crate) clock: ClockNews,
+    pub(crate) mail_taken: usize,
+}
+
+impl Report {
+    /// Whether it has anything for the node to send.
+    pub fn has_outputs(&self) -> bool {
+        self.raft.has_outputs() || !self.outputs.is_empty()
+    }
+}
