@@ -50,11 +50,6 @@ impl Turn {
         self.0.version
     }
 
-    /// Whether a busy driver does well to [run it elsewhere](PreparedTurn::is_cold).
-    pub fn is_cold(&self) -> bool {
-        self.0.is_cold
-    }
-
     /// Of the request that caused it. A turn on a copy has none, since it may answer many.
     pub fn trace(&self) -> Option<&TraceId> {
         match &self.0.ticket {

@@ -1,17 +1,18 @@
-//! Chooses the thread for each turn, and keeps slow handlers out of the node's way.
+//! Runs turns, and keeps slow handlers out of the node's way.
 //!
-//! Turns run on the driver. Once that is full, those that will wait for the store go to a *helper*.
+//! Each thread that runs turns has a [`Seat`], and one *watchdog* looks at them all.
 //!
 //! A thread that a turn holds up is replaced. That alone says nothing of the method, since the thread
 //! may have been paused or starved. One that does it again is [set aside](Aside): its turns go to a few
 //! threads of its own until none has been slow for a second. So each method can stall the node twice,
 //! for two ticks of the watchdog, and tie up few threads, however many objects it hangs on.
 
-use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex};
 use roost_core::request::Problem;
 use roost_core::time::Instant;
 use roost_core::turn::{FinishedTurn, Handler, Turn};
@@ -33,8 +34,6 @@ const SURELY_SLOW: Duration = Duration::from_millis(200);
 /// A tick that took longer shows that the process stood still, which is no handler's fault.
 const LONGEST_TICK: Duration = Duration::from_millis(100);
 const MAX_HELD: usize = 4096;
-/// With more waiting, the helper is further behind than the driver.
-const MAX_COLD: usize = 256;
 const LOG_EVERY: Duration = Duration::from_secs(10);
 
 /// A class and one of its methods.
@@ -43,7 +42,7 @@ pub type Method = (&'static str, &'static str);
 #[expect(clippy::large_enum_variant, reason = "nearly every one is the large variant")]
 pub enum Ran {
     Here(FinishedTurn),
-    /// It will reach the driver through its inbox.
+    /// It will be [handed back](hand_back) from another thread.
     Aside,
     /// As `Aside`, and another thread has taken this one's place.
     Replaced,
@@ -53,16 +52,12 @@ pub enum Ran {
 pub struct Turns {
     state: Mutex<State>,
     watchdog: Condvar,
-    helper: Condvar,
 }
 
 #[derive(Default)]
 struct State {
-    /// By [`Runner`].
-    watched: [Watched; 2],
-    /// For the helper, which starts on first use.
-    cold: VecDeque<(Method, Turn)>,
-    has_helper: bool,
+    /// By [`Seat`].
+    watched: Vec<Watched>,
     /// Each method that has ever held up a thread.
     aside: HashMap<Method, Aside>,
     /// How many turns have begun, on any thread.
@@ -75,17 +70,13 @@ struct State {
     stopped: bool,
 }
 
-/// The threads that the watchdog replaces if a turn holds them up.
+/// The place of a thread that the watchdog replaces if a turn holds it up.
 #[derive(Clone, Copy)]
-enum Runner {
-    Driver,
-    Helper,
-}
+pub struct Seat(usize);
 
-#[derive(Default)]
 struct Watched {
-    /// The id of the last turn that it, or one that it replaced, has begun.
-    begun: u64,
+    name: &'static str,
+    work: Arc<dyn Fn(Seat) + Send + Sync>,
     running: Option<(Method, Running)>,
 }
 
@@ -105,8 +96,20 @@ struct Slow {
 }
 
 impl Turns {
-    /// Called by the driver.
-    pub fn run(&self, node: &Handle, turn: Turn, now: Instant) -> Ran {
+    /// Starts a thread that may run turns. It must return from `work` once it has been
+    /// [replaced](Ran::Replaced), since another thread has then begun `work` anew.
+    pub fn start_thread(
+        &self,
+        name: &'static str,
+        work: impl Fn(Seat) + Send + Sync + 'static,
+    ) -> io::Result<()> {
+        let watched = &mut self.state.lock().watched;
+        let seat = Seat(watched.len());
+        watched.push_mut(Watched { name, work: Arc::new(work), running: None }).start(seat)
+    }
+
+    /// The caller must hold no lock.
+    pub fn run(&self, node: &Handle, seat: Seat, turn: Turn, now: Instant) -> Ran {
         let Some(method) = method_of(node, &turn) else {
             return Ran::Here(turn.run(&InCluster(node)));
         };
@@ -123,46 +126,6 @@ impl Turns {
             return Ran::Aside;
         }
         self.wake_watchdog(&mut state);
-        let is_full = node.shared().client_threads.count() > 2;
-        if is_full && turn.is_cold() && state.cold.len() < MAX_COLD && state.start_helper(node) {
-            state.cold.push_back((method, turn));
-            return Ran::Aside;
-        }
-        self.run_watched(state, Runner::Driver, node, (method, turn), now)
-    }
-
-    /// Called by the driver after a round's turns, so that the helper wakes once for all of them.
-    pub fn wake_helper(&self) {
-        self.helper.notify_one();
-    }
-
-    fn wake_watchdog(&self, state: &mut State) {
-        if std::mem::take(&mut state.watchdog_asleep) {
-            self.watchdog.notify_one();
-        }
-    }
-
-    fn help(&self, node: &Handle) {
-        loop {
-            let mut state = self.state.lock();
-            self.helper.wait_while(&mut state, |state| state.cold.is_empty() && !state.stopped);
-            let Some(next) = state.cold.pop_front() else { return };
-            match self.run_watched(state, Runner::Helper, node, next, clock::instant()) {
-                Ran::Here(finished) => node.shared().inbox.push(Event::Turn(finished)),
-                Ran::Aside => {}
-                Ran::Replaced => return,
-            }
-        }
-    }
-
-    fn run_watched(
-        &self,
-        mut state: MutexGuard<'_, State>,
-        runner: Runner,
-        node: &Handle,
-        (method, turn): (Method, Turn),
-        now: Instant,
-    ) -> Ran {
         match state.aside.get_mut(&method) {
             Some(aside) if aside.still_hangs(&turn) => return Ran::Here(turn.split().0.abandon()),
             Some(aside) if aside.is_in_force() => {
@@ -176,7 +139,7 @@ impl Turns {
         state.begun += 1;
         let id = state.begun;
         let (running, handler) = Running::begin(id, turn);
-        state.watched[runner as usize] = Watched { begun: id, running: Some((method, running)) };
+        state.watched[seat.0].running = Some((method, running));
         drop(state);
 
         let stopwatch = Stopwatch::start(now);
@@ -184,7 +147,7 @@ impl Turns {
 
         let slow_for = stopwatch.at_least(SLOW, clock::instant());
         let mut state = self.state.lock();
-        let running = state.watched[runner as usize].running.take_if(|(_, it)| it.id == id);
+        let running = state.watched[seat.0].running.take_if(|(_, it)| it.id == id);
         if let Some((_, running)) = running {
             if let Some(took) = slow_for {
                 state.slow.entry(method).or_default().note(method, &running, took);
@@ -196,6 +159,12 @@ impl Turns {
             self.work_aside(node, method);
         }
         Ran::Replaced
+    }
+
+    fn wake_watchdog(&self, state: &mut State) {
+        if std::mem::take(&mut state.watchdog_asleep) {
+            self.watchdog.notify_one();
+        }
     }
 
     /// Runs the turns that waited for the node's build to be admitted.
@@ -246,41 +215,32 @@ impl Turns {
         }
         drop(state);
         if let Some(turn) = ended.turn {
-            node.shared().inbox.push(Event::Turn(turn.finish(result)));
+            hand_back(node, turn.finish(result));
         }
         !ended.is_overdue
     }
 
-    /// Called by the watchdog. Returns true once the driver is stuck in a turn and must be
-    /// replaced, and false once the node has stopped.
-    pub fn wait_for_hang(&self, node: &Handle) -> bool {
+    /// Makes the calling thread the watchdog, until the node stops or a thread cannot be replaced.
+    pub fn watch(&self, node: &Handle) -> io::Result<()> {
         let mut state = self.state.lock();
         while !state.stopped {
-            let (begun, slept) = (state.begun(), clock::instant());
+            let (begun, slept) = (state.begun, clock::instant());
             self.watchdog.wait_for(&mut state, WATCHDOG_TICK);
             state.end_late_turns(node, (clock::instant() - slept).min(LONGEST_TICK));
             if state.stopped {
                 break;
             }
-            state.has_helper &= !state.set_aside_if_stuck(Runner::Helper, begun);
-            if !state.cold.is_empty() && state.start_helper(node) {
-                self.wake_helper();
-            }
-            if state.set_aside_if_stuck(Runner::Driver, begun) {
-                return true;
-            }
-            let is_idle = state.aside.values().all(Aside::is_idle);
-            if state.begun() == begun && state.cold.is_empty() && is_idle {
+            state.replace_stuck_threads(begun)?;
+            if state.begun == begun && state.aside.values().all(Aside::is_idle) {
                 state.watchdog_asleep = true;
                 self.watchdog.wait(&mut state);
             }
         }
-        false
+        Ok(())
     }
 
     pub fn stop(&self) {
         self.state.lock().stopped = true;
-        self.wake_helper();
         self.watchdog.notify_one();
     }
 
@@ -296,31 +256,19 @@ impl Turns {
 }
 
 impl State {
-    fn begun(&self) -> [u64; 2] {
-        self.watched.each_ref().map(|watched| watched.begun)
-    }
-
-    /// Returns whether there is one now.
-    fn start_helper(&mut self, node: &Handle) -> bool {
-        if !self.has_helper {
-            let node = node.clone();
-            let help = move || exit_on_panic(|| node.shared().turns.help(&node));
-            self.has_helper = side_thread::spawn("helper", help).is_ok();
+    /// A thread that is still in a turn that had `begun` a tick ago joins that method's threads.
+    fn replace_stuck_threads(&mut self, begun: u64) -> io::Result<()> {
+        for (seat, watched) in self.watched.iter_mut().enumerate() {
+            if let Some((method, running)) = watched.running.take_if(|(_, it)| it.id <= begun) {
+                self.aside.entry(method).or_default().adopt(running);
+                watched.start(Seat(seat))?;
+            }
         }
-        self.has_helper
-    }
-
-    /// If the runner is still in the turn that it was in a tick ago, its thread joins that method's.
-    fn set_aside_if_stuck(&mut self, runner: Runner, begun_before: [u64; 2]) -> bool {
-        let Watched { begun, running } = &mut self.watched[runner as usize];
-        let stuck = running.take_if(|_| *begun == begun_before[runner as usize]);
-        let Some((method, running)) = stuck else { return false };
-        self.aside.entry(method).or_default().adopt(running);
-        true
+        Ok(())
     }
 
     fn end_late_turns(&mut self, node: &Handle, elapsed: Duration) {
-        let finish = |turn| node.shared().inbox.push(Event::Turn(turn));
+        let finish = |turn| hand_back(node, turn);
         for (&(class, method), aside) in &mut self.aside {
             if node.shared().blocks.has_any() {
                 aside.end_blocked(|work| reason_to_block(node, work), finish);
@@ -341,6 +289,13 @@ impl State {
     }
 }
 
+impl Watched {
+    fn start(&self, seat: Seat) -> io::Result<()> {
+        let work = Arc::clone(&self.work);
+        side_thread::spawn(self.name, move || exit_on_panic(|| work(seat)))
+    }
+}
+
 impl Slow {
     fn note(&mut self, (class, method): Method, turn: &Running, at_least: Duration) {
         let (Running { object, trace, .. }, now) = (turn, clock::instant());
@@ -351,6 +306,11 @@ impl Slow {
             tracing::warn!(class, method, ?object, ?at_least, "a handler is slow");
         }
     }
+}
+
+/// Ends a turn that did not end on the thread that began it.
+fn hand_back(node: &Handle, turn: FinishedTurn) {
+    node.shared().inbox.push(Event::Turn(turn));
 }
 
 /// If no thread can be had, the turns wait for one that exists, and the watchdog tries again.

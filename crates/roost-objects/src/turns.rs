@@ -171,8 +171,6 @@ impl Owner<'_> {
         object.rate.count(self.txn.cx.now.instant);
         let time = object.time(self.txn.cx.now.wall);
         let rows = self.txn.space(&object.space);
-        // A queue would move by only one turn for each trip to the other thread.
-        let is_alone = matches!(cause, TurnCause::Request(_)) && object.waiting.len() == 0;
         let ticket = OwnerTicket {
             shard: self.txn.shard,
             term: self.state.term,
@@ -190,7 +188,6 @@ impl Owner<'_> {
             time,
             version: object.header.version,
             schema: object.header.schema,
-            is_cold: is_alone && rows.is_cold(),
             rows: Arc::new(TurnRows {
                 rows: TenantRows(rows),
                 cluster: self.txn.cx.cluster,

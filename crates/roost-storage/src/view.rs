@@ -31,12 +31,6 @@ impl SpaceView {
         self
     }
 
-    /// Whether the space has had few writes since the last checkpoint, and none is uncommitted. Reads
-    /// will then mostly reach the store.
-    pub fn is_cold(&self) -> bool {
-        matches!(self.layers, [None, None | Some(Layer::Packed(_)), _])
-    }
-
     fn cursor(&self, depth: usize, span: Span, direction: Direction, paging: Paging) -> Cursor<'_> {
         let beneath = move |span| self.cursor(depth + 1, span, direction, paging);
         match (self.layers.get(depth), &self.store) {

@@ -19,26 +19,13 @@ pub struct PreparedTurn<T> {
     pub version: Version,
     pub schema: Option<u32>,
     pub rows: Arc<dyn Rows>,
-    /// It will probably wait for the store, and nothing waits for it but its caller. So it is
-    /// worth running on another thread.
-    pub is_cold: bool,
     /// Goes back with the result to the layer that asked for the turn.
     pub ticket: T,
 }
 
 impl<T> PreparedTurn<T> {
     pub fn map_ticket<U>(self, convert: impl FnOnce(T) -> U) -> PreparedTurn<U> {
-        let Self { object, call, caller, time, version, schema, rows, is_cold, ticket } = self;
-        PreparedTurn {
-            object,
-            call,
-            caller,
-            time,
-            version,
-            schema,
-            rows,
-            is_cold,
-            ticket: convert(ticket),
-        }
+        let Self { object, call, caller, time, version, schema, rows, ticket } = self;
+        PreparedTurn { object, call, caller, time, version, schema, rows, ticket: convert(ticket) }
     }
 }

@@ -96,8 +96,8 @@ impl Turns {
         self.running.push(Running { ticket, asker, question, version, origin, since });
         let ticket = SnapshotTicket(ticket);
         // While it is out, other reads of the object go to the owner.
-        let (time, is_cold) = (cx.now.wall, false);
-        PreparedTurn { object, call, caller, time, version, schema, rows, is_cold, ticket }
+        let time = cx.now.wall;
+        PreparedTurn { object, call, caller, time, version, schema, rows, ticket }
     }
 
     pub fn finish(&mut self, ticket: SnapshotTicket) -> Running {

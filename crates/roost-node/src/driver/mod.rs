@@ -24,7 +24,7 @@ use crate::clock::{self, Alarm, SettingFile};
 use crate::disk::Disks;
 use crate::inbox::Event;
 use crate::link::Links;
-use crate::turns::Ran;
+use crate::turns::{Ran, Seat};
 use crate::{Handle, effects};
 use hold_ups::HoldUps;
 use load::LoadMeter;
@@ -212,14 +212,14 @@ impl Driver {
 
 /// Runs one round's turns, starting with `first`. `backlog` says since when turns have been left
 /// waiting. Returns false if one took so long that another thread drives the node now.
-fn run_turns(node: &Handle, first: Turn, backlog: &mut Option<Instant>) -> bool {
+fn run_turns(node: &Handle, seat: Seat, first: Turn, backlog: &mut Option<Instant>) -> bool {
     let shared = node.shared();
     let mut started = clock::instant();
     let waited = backlog.take().map_or(Duration::ZERO, |since| started - since);
     let round_ends = started + waited.clamp(MIN_TURNS, MAX_TURNS);
     let mut next = Some(first);
     while let Some(turn) = next {
-        let finished = match shared.turns.run(node, turn, started) {
+        let finished = match shared.turns.run(node, seat, turn, started) {
             Ran::Here(finished) => Some(finished),
             Ran::Aside => None,
             Ran::Replaced => return false,
@@ -232,7 +232,6 @@ fn run_turns(node: &Handle, first: Turn, backlog: &mut Option<Instant>) -> bool 
         next = (now.instant < round_ends).then(|| core.next_turn(now)).flatten();
         started = now.instant;
     }
-    shared.turns.wake_helper();
     *backlog = Some(started).filter(|&now| now >= round_ends);
     true
 }

@@ -15,7 +15,7 @@ use tokio::task::coop::unconstrained;
 
 use super::{Driver, Pause, rest, run_turns};
 use crate::Handle;
-use crate::side_thread::exit_on_panic;
+use crate::turns::Seat;
 
 /// How long a stopping node waits for its disk, which may have hung.
 const DISK_CLOSES_WITHIN: Duration = Duration::from_secs(2);
@@ -30,16 +30,10 @@ struct Engine {
 /// Drives the node until it stops. The calling thread becomes the watchdog.
 pub fn drive(runtime: Runtime, driver: Driver) -> io::Result<()> {
     let node = driver.node.clone();
-    let engine = Arc::new(Engine { runtime, node, driver: Mutex::new(Some(driver)) });
-    loop {
-        let driven = Arc::clone(&engine);
-        thread::Builder::new()
-            .name("driver".into())
-            .spawn(move || exit_on_panic(|| driven.run()))?;
-        if !engine.node.shared().turns.wait_for_hang(&engine.node) {
-            break;
-        }
-    }
+    let engine = Arc::new(Engine { runtime, node: node.clone(), driver: Mutex::new(Some(driver)) });
+    let (turns, driven) = (&node.shared().turns, Arc::clone(&engine));
+    turns.start_thread("driver", move |seat| driven.run(seat))?;
+    turns.watch(&node)?;
     let (closed, on_closed) = std::sync::mpsc::channel::<()>();
     thread::Builder::new().spawn(move || drop((engine.driver.lock().take(), closed)))?;
     let _ = on_closed.recv_timeout(DISK_CLOSES_WITHIN);
@@ -47,7 +41,7 @@ pub fn drive(runtime: Runtime, driver: Driver) -> io::Result<()> {
 }
 
 impl Engine {
-    fn run(&self) {
+    fn run(&self, seat: Seat) {
         rest::sleep_precisely();
         let mut backlog = None;
         loop {
@@ -58,7 +52,7 @@ impl Engine {
             let Pause::Turn(turn) = self.runtime.block_on(unconstrained(batches)) else {
                 return self.node.shared().turns.stop();
             };
-            if !run_turns(&self.node, turn, &mut backlog) {
+            if !run_turns(&self.node, seat, turn, &mut backlog) {
                 return;
             }
         }

@@ -53,7 +53,7 @@ async fn calls_on_every_thread_apply_once_and_watchers_on_every_thread_see_them(
 }
 
 #[tokio::test]
-async fn a_handler_that_hangs_on_the_helper_holds_up_no_other_cold_object() {
+async fn a_handler_that_hangs_holds_up_no_other_cold_object() {
     let cluster = launch().await;
     let owner = cluster.client(0);
     owner.add("c@a", 0).await;
@@ -69,9 +69,8 @@ async fn a_handler_that_hangs_on_the_helper_holds_up_no_other_cold_object() {
     assert_eq!(tokio::join!(hang, bystanders).0, 503);
 }
 
-/// An object's first write goes to the helper if it comes alone, and the others arrive meanwhile.
 #[tokio::test]
-async fn writes_that_race_a_turn_on_the_helper_each_apply_once() {
+async fn writes_that_race_an_objects_first_turn_each_apply_once() {
     let cluster = launch().await;
     let owner = cluster.client(0);
     owner.add("c@a", 0).await;
