@@ -269,7 +269,7 @@ impl Node {
 
     /// Gives the node's own runner its mail, if it has any, and hears what it has to say.
     fn serve_own_runner(&mut self, now: Now) {
-        if self.own_runner.is_some() && self.runners.has_mail(&self.shards, OWN_RUNNER) {
+        if self.own_runner.is_some() && self.runners.has_mail(&self.cx, &self.shards, OWN_RUNNER) {
             self.step_own_runner(now, |_| {});
             self.settle();
         }
@@ -297,7 +297,8 @@ impl Node {
 
     /// When to go round again if no input comes. In the past if there is work now.
     pub fn wake_at(&self) -> Instant {
-        let has_mail = self.runners.ids().any(|id| self.runners.has_mail(&self.shards, id));
+        let has_mail =
+            self.runners.ids().any(|id| self.runners.has_mail(&self.cx, &self.shards, id));
         let others = [
             has_mail.then(Instant::default),
             self.own_runner.as_ref().and_then(|runner| runner.lock().wake_at()),

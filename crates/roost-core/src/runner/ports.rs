@@ -56,8 +56,9 @@ impl Ports {
         port.unread += 1;
     }
 
-    pub fn has_mail(&self, shards: &Shards, id: RunnerId) -> bool {
-        !self.ports[id.0].mail.is_empty() || shards.has_mail_for(id)
+    pub fn has_mail(&self, cx: &Context, shards: &Shards, id: RunnerId) -> bool {
+        let Port { mail, clock, .. } = &self.ports[id.0];
+        !mail.is_empty() || shards.has_mail_for(id) || cx.clock.has_jumped_since(*clock)
     }
 
     pub fn take_parcel(
@@ -66,7 +67,7 @@ impl Ports {
         shards: &mut Shards,
         to: RunnerId,
     ) -> Option<Parcel> {
-        if !self.has_mail(shards, to) {
+        if !self.has_mail(cx, shards, to) {
             return None;
         }
         let Port { mail, clock, .. } = &mut self.ports[to.0];

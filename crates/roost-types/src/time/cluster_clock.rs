@@ -89,8 +89,10 @@ pub struct ClusterClock {
     leapt_to: Option<Timestamp>,
     paused_at: Option<Instant>,
     era: Era,
-    /// Rises whenever its [copies](Self::copy_after) must be replaced at once.
+    /// Rises whenever its [copies](Self::copy_after) are outdated.
     revision: u64,
+    /// How often the time has been set by more than steering would.
+    jumps: u64,
 }
 
 impl ClusterClock {
@@ -120,6 +122,7 @@ impl ClusterClock {
             paused_at: None,
             era: Era::default(),
             revision: 0,
+            jumps: 0,
         }
     }
 
@@ -389,6 +392,7 @@ impl ClusterClock {
             self.leapt_to = (step_ms > 0).then(|| timestamp(time_ms));
         }
         self.revision += 1;
+        self.jumps += u64::from(step_ms.abs() > millis(MAX_STEP));
         self.offset_ms += step_ms;
         self.vouched_offsets = Range::at(self.offset_ms);
         self.follows_wall = self.skew_ms() == 0;

@@ -9,7 +9,11 @@ use crate::time::{Era, Instant};
 
 /// Which state of the clock a copy was made from.
 #[derive(Clone, Copy, Default)]
-pub struct CopyMark(Option<(u64, Instant)>);
+pub struct CopyMark {
+    revision: u64,
+    jumps: u64,
+    made_at: Option<Instant>,
+}
 
 /// What a copy has to tell the node's clock.
 pub struct ClockNews {
@@ -21,12 +25,17 @@ impl ClusterClock {
     /// A new copy, unless the `last` is still good.
     pub fn copy_after(&self, last: &mut CopyMark) -> Option<Box<Self>> {
         let now = self.machine.instant;
-        if last.0.is_some_and(|(revision, at)| revision == self.revision && now - at < REVIEW_EVERY)
+        if last.revision == self.revision && last.made_at.is_some_and(|at| now - at < REVIEW_EVERY)
         {
             return None;
         }
-        *last = CopyMark(Some((self.revision, now)));
+        *last = CopyMark { revision: self.revision, jumps: self.jumps, made_at: Some(now) };
         Some(Box::new(Self { pings: Vec::new(), ..self.clone() }))
+    }
+
+    /// Whether the copy is so far out that a thread should be woken for a new one.
+    pub fn has_jumped_since(&self, last: CopyMark) -> bool {
+        self.jumps != last.jumps
     }
 
     /// On a copy: takes the place of it, but for what the node's clock may have yet to learn.
