@@ -14,8 +14,6 @@ use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::request::{Answer, Request, Response};
 pub use roost_types::wire::{Address, PeerMessage, Priority};
 
-use crate::runner::Report;
-
 /// The driver's name for a client's request or watch. Its two highest bits are never both set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
@@ -40,8 +38,6 @@ pub enum Input {
     Watch(ClientId, Watch),
     Unwatch(ClientId),
     Peer(NodeId, PeerMessage),
-    /// From a [runner](crate::runner) that the driver steps.
-    Report(Box<Report>),
     /// The connection to this node broke or was refused. A hint only: silence has no such sign.
     LinkDown(NodeId),
     Disk(DiskEvent),

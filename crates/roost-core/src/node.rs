@@ -132,7 +132,6 @@ impl Node {
                     shards.on_message(cx, from, message);
                 }
             }
-            Input::Report(report) => self.on_report(report),
             Input::LinkDown(peer) => router.on_link_down(cx, peer),
             Input::Disk(event) => {
                 shards.on_disk(cx, event);
@@ -182,6 +181,13 @@ impl Node {
                 cx.now = cx.clock.now();
             }
         }
+        self.settle();
+    }
+
+    /// As [`Self::handle`], for a report from a runner that the driver has taken.
+    pub fn on_report(&mut self, now: Now, report: Box<Report>) {
+        self.cx.advance(now);
+        self.take_in(report);
         self.settle();
     }
 
@@ -284,10 +290,10 @@ impl Node {
         step(&mut runner);
         let report = runner.report();
         drop(runner);
-        self.on_report(report);
+        self.take_in(report);
     }
 
-    fn on_report(&mut self, report: Box<Report>) {
+    fn take_in(&mut self, report: Box<Report>) {
         self.runners.on_report(&report);
         self.cx.counters.add(&report.counters);
         self.cx.clock.on_news(report.clock);

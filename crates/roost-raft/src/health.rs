@@ -112,7 +112,7 @@ impl Health {
         self.fault.is_none()
             && cx.now.instant >= self.knows_shards_at
             && counted(cx, replicas).all(|replica| replica.member().is_readable())
-            && counted_loans(cx, replicas).all(|loan| loan.last_summary().is_readable)
+            && counted_loans(cx, replicas).all(|loan| loan.summary.is_readable)
     }
 
     pub fn check(&self, cx: &Context, replicas: Replicas<'_>) -> Result<(), Unhealthy> {
@@ -140,11 +140,11 @@ impl Health {
 
 fn check_shards(cx: &Context, replicas: Replicas<'_>) -> Result<(), Unhealthy> {
     let now = cx.now.instant;
-    let commits = |loan: &Loan| loan.summary().is_some_and(|it| it.can_commit(now));
+    let commits = |loan: &Loan| loan.leading().is_some_and(|it| it.can_commit(now));
     if counted(cx, replicas).filter_map(Replica::follower).any(Follower::is_mute) {
         Err(Unhealthy::Mute)
     } else if !counted(cx, replicas).all(|replica| replica.is_caught_up(now))
-        || !counted_loans(cx, replicas).all(|loan| loan.last_summary().is_readable)
+        || !counted_loans(cx, replicas).all(|loan| loan.summary.is_readable)
     {
         Err(Unhealthy::CatchingUp)
     } else if !counted(cx, replicas).all(|replica| replica.is_served(now))

@@ -29,7 +29,7 @@
 //! | `leader` | One term of leading: commits and handovers |
 //! | `replica` | Changes of role |
 //! | `lending` | Leaders that serve, which run on threads of their own |
-//! | `health`, `stop`, `status`, `timekeeping` | The node as a whole |
+//! | `health`, `lender`, `stop`, `status`, `timekeeping` | The node as a whole |
 
 mod catch_up;
 mod election;
@@ -37,6 +37,7 @@ mod health;
 mod host;
 mod joining;
 mod leader;
+mod lender;
 mod lending;
 mod log;
 mod member;
@@ -397,7 +398,7 @@ impl Shards {
 
     /// The shards in which this node is a confirmed member with whole, if lagging, state.
     pub fn readable(&self) -> impl Iterator<Item = ShardId> {
-        let lent = self.loans.iter().filter(|(_, loan)| loan.last_summary().is_readable);
+        let lent = self.loans.iter().filter(|(_, loan)| loan.summary.is_readable);
         let own = self.replicas.iter().filter(|(_, replica)| replica.member().is_readable());
         lent.map(|(&shard, _)| shard).chain(own.map(|(&shard, _)| shard))
     }
@@ -405,7 +406,7 @@ impl Shards {
     /// If the shard is readable here, its committed rows stand as of this entry. Those of a shard
     /// that the node leads may have gone further.
     pub fn applied(&self, shard: ShardId) -> Option<LogIndex> {
-        if let Some(summary) = self.loans.get(&shard).map(Loan::last_summary) {
+        if let Some(summary) = self.loans.get(&shard).map(|loan| &loan.summary) {
             return summary.is_readable.then_some(summary.commit);
         }
         let replica = self.replicas.get(&shard).filter(|replica| replica.member().is_readable())?;
@@ -416,7 +417,7 @@ impl Shards {
     pub fn applied_term(&self, shard: ShardId) -> Option<Term> {
         let applied = self.applied(shard)?;
         match self.loans.get(&shard) {
-            Some(loan) => loan.last_summary().commit_term,
+            Some(loan) => loan.summary.commit_term,
             None => Some(self.replicas[&shard].member().state.log().position(applied)?.term),
         }
     }
@@ -571,7 +572,7 @@ impl Shards {
 
     /// `Some` while the shard is lent and has not been recalled.
     fn summary(&self, shard: ShardId) -> Option<&LeaderSummary> {
-        self.loans.get(&shard)?.summary()
+        self.loans.get(&shard)?.leading()
     }
 
     fn has_replica(&self, shard: ShardId) -> bool {
@@ -585,7 +586,7 @@ impl Shards {
     /// Of every shard that the node is a member of.
     fn memberships(&self) -> impl Iterator<Item = (ShardId, &Membership)> {
         let own = self.members().map(|it| &it.member().state);
-        let lent = self.loans.iter().map(|(&shard, it)| (shard, &*it.last_summary().membership));
+        let lent = self.loans.iter().map(|(&shard, it)| (shard, &*it.summary.membership));
         own.map(|state| (state.shard, &**state.log().membership())).chain(lent)
     }
 

@@ -76,8 +76,6 @@ impl Invariants {
 impl Sim {
     pub(crate) fn assert_invariants(&mut self) {
         self.assert_gateways_answer_in_time();
-        // First, since a leader that lacks rows also upsets the checks of its objects.
-        self.assert_stand_ins_are_backed();
         let patrol = self.now.div_duration_f64(PATROL_PERIOD) as usize;
         for node in self.nodes().filter_map(|id| self.core(id)) {
             node.shards().validate();
@@ -88,6 +86,7 @@ impl Sim {
             }
         }
         self.assert_logs_agree();
+        self.assert_stand_ins_are_backed();
         let leases: Vec<_> = self.leases().collect();
         (0..self.invariants.followed.len()).for_each(|at| self.assert_one_holder(at, &leases));
     }

@@ -35,8 +35,7 @@ pub type SharedRunner = Arc<Mutex<Runner>>;
 /// 1. Take the parcels that wait, then read the clock, and [`handle`](Self::handle) each.
 /// 2. Run some turns, each between [`next_turn`](Self::next_turn) and
 ///    [`finish_turn`](Self::finish_turn).
-/// 3. [`flush`](Self::flush), and give the report to the node as an
-///    [input](crate::io::Input::Report).
+/// 3. [`flush`](Self::flush), and give the report to [the node](crate::Node::on_report).
 /// 4. Wait for a parcel, or until [`wake_at`](Self::wake_at).
 pub struct Runner {
     id: RunnerId,

@@ -416,6 +416,7 @@ impl Leadership {
 
     pub fn validate(&self, me: NodeId, state: &PersistentState) {
         assert_eq!(state.log().last().term, state.term(), "a leader's log ends in its own term");
+        assert!(state.is_whole(), "it leads without all the rows");
         let has_committed = state.commit() >= self.first;
         assert!(has_committed || !self.lease.is_serving(), "it serves rows that may be stale");
         assert!(!has_committed || self.recovery.is_none(), "a recovery ends with its entry");

@@ -19,7 +19,7 @@ use crate::replication::DueTimers;
 /// is released.
 pub struct LedShards {
     /// The node adds and removes these under the lock.
-    pub(super) replicas: BTreeMap<ShardId, Replica>,
+    pub(crate) replicas: BTreeMap<ShardId, Replica>,
     /// The terms that the runner has been told of by post, and has not seen end. It steps no other
     /// replica, since its view of the node may be too old for that one.
     terms: BTreeMap<ShardId, Term>,
@@ -39,7 +39,7 @@ pub struct LedShards {
 }
 
 impl LedShards {
-    pub(super) fn new(view: HostView, storage: Storage) -> Self {
+    pub(crate) fn new(view: HostView, storage: Storage) -> Self {
         let (replicas, terms, ended, peers, outbox, events, returned, due) = Default::default();
         let (synced, paused_at) = Default::default();
         Self {

@@ -15,10 +15,10 @@ pub struct RunnerId(pub usize);
 
 /// From the node to a runner.
 pub struct RaftParcel {
-    pub(super) view: HostView,
-    pub(super) peers: Peers,
-    pub(super) due: DueTimers,
-    pub(super) mail: Vec<RaftMail>,
+    pub(crate) view: HostView,
+    pub(crate) peers: Peers,
+    pub(crate) due: DueTimers,
+    pub(crate) mail: Vec<RaftMail>,
 }
 
 pub enum RaftMail {
@@ -30,13 +30,13 @@ pub enum RaftMail {
 /// From a runner to the node.
 pub struct RaftReport {
     /// With no summary, the replica has stepped down and waits to be taken back.
-    pub(super) summaries: Vec<(ShardId, Term, Option<LeaderSummary>)>,
-    pub(super) outputs: Vec<ReplicaOutput>,
+    pub(crate) summaries: Vec<(ShardId, Term, Option<LeaderSummary>)>,
+    pub(crate) outputs: Vec<ReplicaOutput>,
     /// These came for replicas that had stepped down.
-    pub(super) returned: Vec<(SenderInfo, RaftMessage)>,
+    pub(crate) returned: Vec<(SenderInfo, RaftMessage)>,
     /// The last sync and the last pause of the clock that the summaries allow for.
-    pub(super) synced: RecordSeq,
-    pub(super) paused_at: Option<Instant>,
+    pub(crate) synced: RecordSeq,
+    pub(crate) paused_at: Option<Instant>,
 }
 
 impl RaftReport {

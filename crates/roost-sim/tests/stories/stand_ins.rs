@@ -554,7 +554,7 @@ stories! {
     a_write_that_a_stand_in_helped_to_commit_survives_two_more_losses:
         the_next_two_losses, WithheldTail, "it is lost";
     a_stand_in_never_leads:
-        the_loss_of_the_leader, LeaderWithoutRows, "whole members";
+        the_loss_of_the_leader, LeaderWithoutRows, "leads without all the rows";
     the_log_is_kept_from_where_three_whole_members_have_it:
         a_distant_member_that_lags, UnbackedLog, "whole members";
     a_stand_in_counts_only_while_three_whole_members_answer:
