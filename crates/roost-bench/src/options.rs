@@ -44,7 +44,7 @@ pub(crate) struct Options {
     /// Threads that send requests [default: enough for the rate]
     #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
-    /// Connections to each node [default: one for each 2,500 requests/s, and 12 at most]
+    /// Connections to each node [default: from 1 to 24, by the rate]
     #[arg(long, value_parser = value_parser!(u16).range(1..))]
     pub connections: Option<u16>,
     /// Print no progress

@@ -1,12 +1,14 @@
 //! Carries out a plan in three phases: set the objects up, load them, and read them back.
 
 mod caller;
+mod dealer;
 mod fleet;
 mod padding;
 mod schedule;
 mod senders;
 #[cfg(test)]
 mod tests;
+mod worker;
 
 use std::pin::pin;
 use std::sync::Arc;
