@@ -16,3 +16,9 @@ Waiting only while the backer still answers was set aside: it falls silent after
 **Tests.** `a_silent_backer_is_awaited_long_only_while_no_quorum_has_answered`. The part about rivals has none: three stories of 24 to 120 runs each, one of which resumed all survivors at once, never met the split.
 
 **What is left,** by the same tester. With syncs of 500 ms under writes a failover takes 5 to 5.5 s, and by a detour of 220 ms 5.2 to 5.6 s. d031bd6 took over 20 s in both.
+
+## A voter that had missed the request
+
+Found as seed 7300002342 at e58659d4, the one failure of 4,000. A leader died, a backer's disk hung, and the candidate's request to the fifth member was lost on a cut link just before a detour was found.
+The candidate asked again only its backers, so it waited the whole 4 s for a vote that the fifth would have given. It now asks every voter that has not answered.
+`a_candidate_asks_again_for_every_vote_that_it_lacks` fails without that.

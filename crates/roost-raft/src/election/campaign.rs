@@ -57,9 +57,8 @@ impl Campaign {
         self.backers = others.map(|node| (node, cx.now.instant)).collect();
     }
 
-    /// Those that have yet to vote.
-    pub fn backers(&self) -> impl Iterator<Item = NodeId> {
-        self.backers.keys().copied()
+    pub fn awaits_vote_of(&self, voter: NodeId) -> bool {
+        self.round == VoteRound::Vote && !self.answered.contains(&voter)
     }
 
     pub fn on_answered(&mut self, voter: NodeId) {

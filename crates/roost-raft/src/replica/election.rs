@@ -26,7 +26,7 @@ impl Replica {
             return self.timer.set(Instant(u64::MAX));
         }
         if self.awaits_disks(cx) {
-            self.remind_backers(host);
+            self.remind_voters(cx, host);
             return self.timer.set(cx.now.instant + vote_time(cx, &self.member));
         }
         let is_willing = self.timer.on_timeout(cx, host, &self.member);
@@ -113,10 +113,11 @@ impl Replica {
     }
 
     /// The request or the vote may have been lost. One that has voted refuses, which ends the wait.
-    fn remind_backers(&self, host: &mut Host<'_>) {
+    fn remind_voters(&self, cx: &Context, host: &mut Host<'_>) {
         let Role::Campaigning(campaign) = &self.role else { return };
-        for backer in campaign.backers() {
-            self.member.send(host, backer, Rpc::RequestVote(self.request_vote(VoteRound::Vote)));
+        let electorate = self.member.state.electorate().into_iter();
+        for voter in electorate.filter(|&it| it != cx.me && campaign.awaits_vote_of(it)) {
+            self.member.send(host, voter, Rpc::RequestVote(self.request_vote(VoteRound::Vote)));
         }
     }
 

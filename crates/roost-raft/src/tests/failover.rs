@@ -173,3 +173,20 @@ fn an_anchor_that_keeps_failing_waits_longer_for_its_shards_each_time() {
     });
     assert!(waits.is_sorted() && waits[3] > waits[0] * 3, "{waits:?}");
 }
+
+/// The third vote could come from a backer whose disk hangs, or from a member that missed the request.
+#[test]
+fn a_candidate_asks_again_for_every_vote_that_it_lacks() {
+    let mut rig = Rig::serving(5, 1, 1);
+    rig.write_for(ms(100));
+    let term = rig.status(1).unwrap().term;
+    rig.crash(0);
+    rig.cuts.insert((1, 2));
+    rig.machine(3).is_disk_hung = true;
+    rig.creep_until(ms(1500), |rig| rig.status(4).unwrap().term > term);
+    rig.run_for(ms(10));
+    assert!(!rig.has_leader() && rig.status(1).unwrap().term > term);
+
+    rig.cuts.clear();
+    rig.run_until(ms(1000), has_new_leader);
+}
