@@ -7,6 +7,7 @@
 pub mod audit;
 mod chart;
 mod claim;
+mod front;
 mod guard;
 pub(crate) mod label;
 mod lapses;

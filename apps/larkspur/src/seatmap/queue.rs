@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use roost_sdk::{Caller, Cell, Class, Outcome, State, Table, Turn, class, data};
 
+use super::front::{BLOCK_BUYERS, Front};
 use super::roll::{Heard, Page, Roll, Search};
 use crate::page::DEFAULT_PAGE;
 
@@ -20,6 +21,10 @@ pub struct Queue {
     pub(super) roll: Cell<Option<Roll>>,
     /// The reverse of `positions`, which only a roll needs.
     pub(super) by_position: Table<u64, String>,
+    /// The front is at least here. `None` while `fronts` is not kept.
+    pub(super) least_front: Cell<Option<Front>>,
+    /// For each block of buyers, the front as it was when it last moved among them.
+    pub(super) fronts: Table<u64, Front>,
 }
 
 #[data]
@@ -57,6 +62,10 @@ impl Queue {
         if self.roll.get().is_some() {
             self.by_position.insert(&position, &buyer);
         }
+        // Marks should begin before a crowd watches, and need not cost each join a read.
+        if position.is_multiple_of(BLOCK_BUYERS) {
+            self.mark_front(turn, self.front());
+        }
         if position == admitted {
             self.schedule_door(turn);
         }
@@ -93,10 +102,12 @@ impl Queue {
             turn.postpone();
             return 0;
         }
+        let before = self.front();
         let admitted = self.progress.update(|progress| {
             progress.admitted += count;
             progress.admitted
         });
+        self.mark_front(turn, before);
         self.send_news(turn);
         admitted
     }
@@ -105,17 +116,18 @@ impl Queue {
     #[roost(user = buyer)]
     pub fn position(&self, buyer: String) -> Option<Place> {
         let position = self.positions.get(&buyer)?;
-        let admitted = position < self.progress().admitted;
-        let admitting = !admitted && position < self.progress.get().admitted;
-        Some(Place { position, admitted, admitting })
+        let Front { called, shown } = self.front_near(position);
+        Some(Place {
+            position,
+            admitted: position < shown,
+            admitting: (shown..called).contains(&position),
+        })
     }
 
     /// The same for every buyer, so a crowd can share one watch of it.
     #[roost(users)]
     pub fn progress(&self) -> Progress {
-        let Progress { joined, admitted } = self.progress.get();
-        let shown = self.roll.get().map_or(admitted, |roll| roll.shown);
-        Progress { joined, admitted: admitted.min(shown) }
+        Progress { joined: self.progress.get().joined, admitted: self.front().shown }
     }
 
     /// The positions of the buyers whose names sort after `after`, 10,000 by default.

@@ -163,7 +163,9 @@ impl Queue {
                 return turn.set_timer("resend", turn.now() + RETRY_AFTER, Self::CALL.guard_hall());
             }
         }
+        let before = self.front();
         self.roll.set(&Some(roll));
+        self.mark_front(turn, before);
         self.send_news(turn);
     }
 }

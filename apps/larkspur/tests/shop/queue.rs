@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use larkspur::queue::{Place, Queue};
+use larkspur::seatmap::SeatMap;
 use roost_sdk::Class;
 use roost_sdk::http::Request;
 use roost_sdk::testing::World;
@@ -75,4 +76,27 @@ fn repeat_finishes_an_opening_that_stopped_after_the_hall() {
     let world = hall_of(3);
     open_sale(&world);
     assert_eq!(admitted_of_three_in_a_second(&world), 2);
+}
+
+#[test]
+fn each_place_agrees_with_the_progress_after_steps_of_any_length() {
+    const BUYERS: u64 = 17_000;
+    let world = World::new(larkspur::app());
+    world.call(HALL, SeatMap::CALL.create(3)).unwrap();
+    for buyer in 0..BUYERS {
+        world.call(HALL, Queue::CALL.join(&buyer.to_string())).unwrap();
+    }
+    for count in [1, 62, 1, 0, 1, 130, 16_500, 1, 64, 1000] {
+        let called = world.call(HALL, Queue::CALL.admit(count)).unwrap();
+        for wait in [Duration::ZERO, Duration::from_secs(1)] {
+            world.advance(wait);
+            let shown = world.call(HALL, Queue::CALL.progress()).unwrap().admitted;
+            let near = [shown, called].into_iter().flat_map(|it| it.saturating_sub(70)..it + 70);
+            for position in near.chain((0..BUYERS).step_by(61)).filter(|&it| it < BUYERS) {
+                let (admitted, admitting) = (position < shown, (shown..called).contains(&position));
+                let place = world.call(HALL, Queue::CALL.position(&position.to_string())).unwrap();
+                assert_eq!(place, Some(Place { position, admitted, admitting }));
+            }
+        }
+    }
 }
