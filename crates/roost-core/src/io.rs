@@ -1,17 +1,20 @@
 //! Everything that passes between a node and its driver.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 pub use roost_objects::EffectRun;
 use roost_objects::placement::Load;
 pub use roost_objects::{Agreement, Lifespans};
 use roost_objects::{EffectTicket, backup};
-use roost_sdk::runtime::{Call, Caller, Failure};
+use roost_sdk::runtime::{Call, Caller, Failure, Rows};
 use roost_storage::{DiskEvent, DiskTask};
 use roost_types::cluster::ClusterMap;
-use roost_types::ids::{NodeId, ObjectKey, ShardId};
-use roost_types::request::{Answer, Request, Response};
+use roost_types::ids::{MoveNumber, NodeId, ObjectKey, ShardId, Version};
+use roost_types::request::{Operation, Request, Response};
+use roost_types::time::Instant;
+use roost_types::wire::snapshot::Delta;
 pub use roost_types::wire::{Address, PeerMessage, Priority};
 
 /// The driver's name for a client's request or watch. Its two highest bits are never both set.
@@ -26,7 +29,7 @@ impl ClientId {
         Self(Self::FIRST_POLL + number)
     }
 
-    pub(crate) fn is_poll(self) -> bool {
+    pub fn is_poll(self) -> bool {
         self.0 >= Self::FIRST_POLL
     }
 }
@@ -34,9 +37,12 @@ impl ClientId {
 pub enum Input {
     /// Gets exactly one [`Output::Respond`], within 5 s.
     Request(ClientId, Request),
-    /// Gets an [`Output::Update`] now and after changes, until it is ended.
-    Watch(ClientId, Watch),
-    Unwatch(ClientId),
+    /// As a request, for a watch's read that only the owner may answer.
+    Poll(ClientId, Request),
+    /// The object is watched. It gets an [`Output::Served`] now, after each change of its copy, and
+    /// about once a second whatever happens.
+    Follow(ObjectKey),
+    Unfollow(ObjectKey),
     Peer(NodeId, PeerMessage),
     /// The connection to this node broke or was refused. A hint only: silence has no such sign.
     LinkDown(NodeId),
@@ -67,10 +73,8 @@ pub enum Input {
 
 pub enum Output {
     Respond(ClientId, Response),
-    /// Versions only rise within a watch.
-    Update(ClientId, Answer),
-    /// The watch's last answer has not been proved current in time, or has been again.
-    Stalled(ClientId, bool),
+    /// For the [watches](crate::watch), as is the response to a poll.
+    Served(Box<Served>),
     /// May be lost, delayed, repeated or reordered, but reaches one start of the peer at most.
     Send(NodeId, PeerMessage),
     Disk(DiskTask),
@@ -83,4 +87,33 @@ pub struct Watch {
     pub object: ObjectKey,
     pub call: Call,
     pub caller: Caller,
+}
+
+impl Watch {
+    pub(crate) fn into_read(self, min_version: Version) -> Request {
+        let Self { object, call, caller } = self;
+        Request::new(object, Operation::SnapshotRead { call, min_version }, caller)
+    }
+}
+
+/// How the node's copy of a watched object stands.
+pub struct Served {
+    pub(crate) object: ObjectKey,
+    /// Where the object is thought to be, and how far that is.
+    pub(crate) shard: ShardId,
+    pub(crate) round_trip: Duration,
+    /// The object's registrar has promised to say when it is born.
+    pub(crate) awaits_birth: bool,
+    /// Only if it is fresh, and will hear of the next change.
+    pub(crate) copy: Option<ServedCopy>,
+    /// Those that the copy has taken since the last of these. They leave a gap if it was filled again.
+    pub(crate) deltas: Vec<Arc<Delta>>,
+}
+
+pub(crate) struct ServedCopy {
+    pub version: Version,
+    pub schema: Option<u32>,
+    pub moves: MoveNumber,
+    pub rows: Arc<dyn Rows>,
+    pub fresh_until: Instant,
 }

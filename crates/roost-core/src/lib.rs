@@ -10,8 +10,8 @@
 //! - [`roost_transport`]: paths, retransmission and failure detection between two nodes.
 //! - [`owner`]: what a shard's leader does with it: objects, the directory and moves.
 //!
-//! This crate adds the gateway ([`route`]), the read replicas ([`snapshot`]) and the [`runner`]s,
-//! which let the shards that a node leads run on other threads. It re-exports what
+//! This crate adds the gateway ([`route`]), the read replicas ([`snapshot`]), [`watch`]es and the
+//! [`runner`]s, which let the shards that a node leads run on other threads. It re-exports what
 //! a driver needs of the layers below, so a driver depends on it alone.
 
 pub mod cadence;
@@ -23,6 +23,7 @@ pub mod route;
 pub mod runner;
 pub mod snapshot;
 pub mod turn;
+pub mod watch;
 
 pub use roost_objects::{self as owner, placement};
 pub use roost_raft as shard;

@@ -117,10 +117,9 @@ impl Node {
                     router.on_request(cx, out, shards, client, request);
                 }
             }
-            Input::Watch(client, watch) => {
-                snapshots.on_watch(cx, out, shards, router, client, watch)
-            }
-            Input::Unwatch(client) => snapshots.on_unwatch(client),
+            Input::Poll(id, request) => router.on_request(cx, out, shards, id, request),
+            Input::Follow(object) => snapshots.follow(cx, out, shards, router, &object),
+            Input::Unfollow(object) => snapshots.unfollow(&object),
             Input::Peer(from, PeerMessage::Shard(message)) => {
                 if let Some(sent) = message.polled_at(cx.incarnation) {
                     router.on_round_trip(cx, from, sent);
@@ -220,6 +219,7 @@ impl Node {
                 cx.counters.turns += 1;
                 snapshots.finish_turn(cx, out, ticket, turn.result);
             }
+            (Ticket::Watch(_), _) => unreachable!("the node runs no watch"),
             (ticket @ Ticket::Owner(..), Some(runner)) => {
                 runner.lock().finish_turn(now, FinishedTurn { ticket, ..turn });
             }
@@ -255,7 +255,7 @@ impl Node {
     }
 
     fn hand_over(&mut self, outputs: &mut Vec<Output>) {
-        self.snapshots.end_batch(&self.cx, &mut self.out, &mut self.shards);
+        self.snapshots.end_batch(&mut self.shards);
         self.out.hand_over(outputs);
         outputs.extend(self.router.drain_outgoing().map(|(to, message)| Output::Send(to, message)));
     }

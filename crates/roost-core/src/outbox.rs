@@ -5,17 +5,15 @@
 use std::collections::VecDeque;
 
 use roost_storage::DiskTask;
-use roost_types::request::{Answer, ReplyTo, Response, Verdict};
+use roost_types::request::{ReplyTo, Response, Verdict};
 use roost_types::wire::{Address, Message};
 
-use crate::io::{ClientId, Output};
+use crate::io::{ClientId, Output, Served};
 
 #[derive(Default)]
 pub struct Outbox {
     /// For the router, which also delivers within this node.
     messages: VecDeque<(Address, Message)>,
-    /// For the watches.
-    polled: Vec<(ClientId, Response)>,
     for_driver: Vec<Output>,
 }
 
@@ -30,19 +28,11 @@ impl Outbox {
     }
 
     pub fn respond(&mut self, client: ClientId, response: Response) {
-        if client.is_poll() {
-            self.polled.push((client, response));
-        } else {
-            self.for_driver.push(Output::Respond(client, response));
-        }
+        self.for_driver.push(Output::Respond(client, response));
     }
 
-    pub fn update(&mut self, client: ClientId, answer: Answer) {
-        self.for_driver.push(Output::Update(client, answer));
-    }
-
-    pub fn set_stalled(&mut self, client: ClientId, is_stalled: bool) {
-        self.for_driver.push(Output::Stalled(client, is_stalled));
+    pub fn serve(&mut self, served: Served) {
+        self.for_driver.push(Output::Served(Box::new(served)));
     }
 
     /// Has another thread free it, since that would hold requests up.
@@ -57,10 +47,6 @@ impl Outbox {
 
     pub fn next_message(&mut self) -> Option<(Address, Message)> {
         self.messages.pop_front()
-    }
-
-    pub fn take_polled(&mut self) -> Vec<(ClientId, Response)> {
-        std::mem::take(&mut self.polled)
     }
 
     pub fn hand_over(&mut self, outputs: &mut Vec<Output>) {

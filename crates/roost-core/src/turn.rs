@@ -19,6 +19,8 @@ pub struct Turn(pub(crate) PreparedTurn<Ticket>);
 pub(crate) enum Ticket {
     Owner(RunnerId, OwnerTicket),
     Snapshot(SnapshotTicket),
+    /// The number of a [watch's](crate::watch) run.
+    Watch(u64),
 }
 
 pub struct FinishedTurn {
@@ -54,7 +56,7 @@ impl Turn {
     pub fn trace(&self) -> Option<&TraceId> {
         match &self.0.ticket {
             Ticket::Owner(_, ticket) => ticket.trace(),
-            Ticket::Snapshot(_) => None,
+            Ticket::Snapshot(_) | Ticket::Watch(_) => None,
         }
     }
 
@@ -85,6 +87,11 @@ impl Turn {
 }
 
 impl FinishedTurn {
+    /// Whether it goes back to the [watches](crate::watch), and not to the node.
+    pub fn is_for_watch(&self) -> bool {
+        matches!(self.ticket, Ticket::Watch(_))
+    }
+
     /// The runner that began it, unless the node did.
     pub fn runner(&self) -> Option<RunnerId> {
         if let Ticket::Owner(runner, _) = self.ticket { Some(runner) } else { None }
@@ -129,7 +136,9 @@ impl OpenTurn {
     pub fn finish(self, result: Result<Completion, Failure>) -> FinishedTurn {
         let result = match (&self.0, result) {
             // A snapshot read may be retried, since another build has what this one lacks.
-            (Ticket::Snapshot(_), Err(Failure::NoSuchMethod)) => Err(Problem::Unavailable),
+            (Ticket::Snapshot(_) | Ticket::Watch(_), Err(Failure::NoSuchMethod)) => {
+                Err(Problem::Unavailable)
+            }
             (_, result) => Ok(result),
         };
         FinishedTurn { ticket: self.0, result }

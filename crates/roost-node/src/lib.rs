@@ -40,6 +40,7 @@ mod stopwatch;
 mod tenant;
 mod turns;
 mod watch;
+mod watch_thread;
 
 pub use build::describe_build;
 pub use connection::WireVersions;

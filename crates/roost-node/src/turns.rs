@@ -16,6 +16,7 @@ use parking_lot::{Condvar, Mutex};
 use roost_core::request::Problem;
 use roost_core::time::Instant;
 use roost_core::turn::{FinishedTurn, Handler, Turn};
+use roost_core::watch::WatchInput;
 use roost_sdk::runtime::{Classes, Completion, Failure};
 
 use crate::aside::{Aside, Running};
@@ -310,7 +311,10 @@ impl Slow {
 
 /// Ends a turn that did not end on the thread that began it.
 fn hand_back(node: &Handle, turn: FinishedTurn) {
-    node.shared().inbox.push(Event::Turn(turn));
+    match turn.is_for_watch() {
+        true => node.shared().watches.mailbox.push(WatchInput::Finished(turn.into())),
+        false => node.shared().inbox.push(Event::Turn(turn)),
+    }
 }
 
 /// If no thread can be had, the turns wait for one that exists, and the watchdog tries again.

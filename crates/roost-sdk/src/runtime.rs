@@ -173,7 +173,7 @@ pub struct Invocation<'a> {
     pub caller: &'a Caller,
     /// Never earlier than the object's last write. Read-only methods do not see it.
     pub time: Timestamp,
-    /// Of `rows`.
+    /// Of `rows`. Read-only methods do not see it, so a watch need not run at each one.
     pub version: u64,
     /// The schema that `rows` follow, or `None` for an empty object. Older rows are migrated
     /// first, so even a read-only method may return changes. Newer rows fail the turn.

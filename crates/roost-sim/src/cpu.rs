@@ -99,7 +99,7 @@ impl Work {
         for output in outputs {
             match output {
                 Output::Send(peer, _) if !peers.contains(peer) => peers.push(*peer),
-                Output::Respond(..) | Output::Update(..) => self.requests += 1,
+                Output::Respond(..) => self.requests += 1,
                 Output::Disk(DiskTask::Append(_)) => self.syncs += 1,
                 _ => {}
             }

@@ -85,6 +85,7 @@ impl Sim {
                 node.snapshots().validate();
             }
         }
+        self.validate_watches();
         self.assert_logs_agree();
         self.assert_stand_ins_are_backed();
         let leases: Vec<_> = self.leases().collect();

@@ -13,6 +13,7 @@ use roost_core::io::{Agreement, Input, Lifespans, Output, PeerMessage};
 use roost_core::storage::{Disk, DiskTask, MemoryDisk};
 use roost_core::time::{Instant, Now};
 use roost_core::turn::FinishedTurn;
+use roost_core::watch::{WatchInput, Watches};
 use roost_core::{Node, Start, codec};
 use roost_sdk::runtime::Classes;
 
@@ -60,8 +61,10 @@ pub struct Machine {
 
 pub struct Process {
     pub node: Node,
+    /// They have a thread of their own, so their work takes the node no time.
+    pub watches: Watches,
     /// The build that it started with.
-    classes: Arc<dyn Classes>,
+    pub classes: Arc<dyn Classes>,
     pub flaw: Option<Flaw>,
     pub paused: bool,
     /// No clock has shown it a pause, so it may be wrong about its leases and the time.
@@ -93,6 +96,7 @@ pub enum Arrival {
         bytes: Bytes,
     },
     SlowTurn(Box<FinishedTurn>),
+    Watch(Box<WatchInput>),
 }
 
 impl From<Input> for Arrival {
@@ -109,6 +113,7 @@ impl Process {
             match arrival {
                 Arrival::Input(input) => self.node.handle(now, *input),
                 Arrival::SlowTurn(turn) => self.node.finish_turn(now, *turn),
+                Arrival::Watch(input) => self.watches.handle(now.instant, &*self.classes, *input),
                 Arrival::Packet { from, bytes, .. } => {
                     let messages: Vec<PeerMessage> = codec::decode(&bytes).expect("as encoded");
                     for message in messages {
@@ -200,6 +205,7 @@ impl Sim {
         self.time_errors.on_start(self.now, id, node.context().clock.keeps_time());
         machine.process = Some(Process {
             node,
+            watches: Watches::default(),
             classes: self.classes.clone(),
             flaw: None,
             paused: false,
@@ -388,12 +394,14 @@ impl Sim {
     }
 
     fn act_on(&mut self, id: NodeId, outputs: Vec<Output>) {
-        let mut messages = Vec::new();
+        let (mut messages, mut for_watches) = (Vec::new(), Vec::new());
         for output in outputs {
             match output {
+                Output::Respond(poll, response) if poll.is_poll() => {
+                    for_watches.push(WatchInput::Polled(poll, response.into()));
+                }
+                Output::Served(served) => for_watches.push(WatchInput::Served(served)),
                 Output::Respond(client, response) => self.on_response(client, response),
-                Output::Update(client, answer) => self.on_update(client, &answer),
-                Output::Stalled(client, is_stalled) => self.on_stalled(client, is_stalled),
                 Output::Send(to, message) => messages.push((to, message)),
                 Output::Disk(task) => self.start_writing(id, task),
                 Output::RunEffect(run) => self.run_effect(id, run),
@@ -411,6 +419,7 @@ impl Sim {
             );
             self.send(id, batch[0].0, bytes);
         }
+        self.step_watches(id, for_watches);
     }
 
     fn start_writing(&mut self, id: NodeId, task: DiskTask) {

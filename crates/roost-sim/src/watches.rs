@@ -1,19 +1,27 @@
-//! Clients' watches. Each event goes into the history, and versions must rise. One may come again
-//! only with another answer, which the history allows only if a story has deployed another build.
+//! Clients' watches, and the driver of each node's.
+//!
+//! Each answer goes into the history, and so does each later version at which a watch is said to hold
+//! without being run. So the model reads every one of those afresh. Versions must rise. One may come
+//! again only with another answer, which the history allows only if a story has deployed another build.
 
 use roost_check::{Call, Mode, Outcome, Reply};
-use roost_core::ids::{NodeId, Version};
-use roost_core::io::{ClientId, Input, Watch};
+use roost_core::ids::{NodeId, ObjectKey, Version};
+use roost_core::io::{ClientId, Watch};
 use roost_core::request::Answer;
+use roost_core::watch::{WatchInput, WatchOutput};
 use roost_sdk::runtime::Caller;
 
-use crate::{Ask, Object, Sim};
+use crate::dice::{ms, us};
+use crate::flaws::Build;
+use crate::machine::Arrival;
+use crate::{Ask, Event, Object, Sim};
 
 pub struct Watching {
     pub gateway: NodeId,
     ask: Ask,
     latest: Option<(Version, Outcome)>,
     is_stalled: bool,
+    is_settled: bool,
 }
 
 impl Sim {
@@ -23,17 +31,20 @@ impl Sim {
         let ask = Ask { mode: Mode::Watch, ..Ask::new(object, call) };
         let call = ask.runtime_call().expect("a method");
         if self.is_up(gateway) {
-            self.watches.insert(client, Watching { gateway, ask, latest: None, is_stalled: false });
+            self.watches.insert(
+                client,
+                Watching { gateway, ask, latest: None, is_stalled: false, is_settled: false },
+            );
             let caller = Caller::Server(String::new());
             let watch = Watch { object: object.key.clone(), call, caller };
-            self.deliver(gateway, Input::Watch(client, watch).into());
+            self.deliver(gateway, Arrival::Watch(WatchInput::Watch(client, watch).into()));
         }
         client
     }
 
     pub fn unwatch(&mut self, client: ClientId) {
         if let Some(watching) = self.watches.remove(&client) {
-            self.deliver(watching.gateway, Input::Unwatch(client).into());
+            self.deliver(watching.gateway, Arrival::Watch(WatchInput::Unwatch(client).into()));
         }
     }
 
@@ -50,15 +61,89 @@ impl Sim {
         self.watches.get(&client).is_some_and(|watching| watching.is_stalled)
     }
 
-    pub(crate) fn on_stalled(&mut self, client: ClientId, is_stalled: bool) {
-        self.watches.entry(client).and_modify(|watching| watching.is_stalled = is_stalled);
+    /// The latest version that a live watch can report.
+    pub fn watched_version(&self, client: ClientId) -> Option<Version> {
+        self.watches.get(&client)?.latest.as_ref().map(|(version, _)| *version)
+    }
+
+    /// How often the node's present process has run a watched method.
+    pub fn watch_runs(&self, id: NodeId) -> u64 {
+        self.machines[id.0 as usize].process.as_ref().map_or(0, |it| it.watches.runs())
+    }
+
+    pub(crate) fn validate_watches(&self) {
+        let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        processes.for_each(|process| process.watches.validate());
+    }
+
+    pub(crate) fn step_watches(&mut self, id: NodeId, inputs: Vec<WatchInput>) {
+        let machine = &mut self.machines[id.0 as usize];
+        let (now, life) = (machine.clock.read(self.now), Some(machine.life));
+        let Some(process) = &mut machine.process else { return };
+        let build = Build { classes: &*process.classes, flaw: process.flaw };
+        for input in inputs {
+            process.watches.handle(now.instant, &*process.classes, input);
+        }
+        while let Some(turn) = process.watches.next_turn(now) {
+            let mut takes = self.slow_methods.get(&turn.call().method).copied();
+            let turn = match self.blocked_methods.get(&id) == Some(&&*turn.call().method) {
+                true => turn.split().0.block("it is blocked".into()),
+                false => turn.run(&build),
+            };
+            if self.dice.chance(self.hazards.slow_turn) {
+                takes = Some(self.dice.span(us(100)..ms(2500)));
+            }
+            if let Some(span) = takes {
+                let arrival = Arrival::Watch(WatchInput::Finished(turn.into()).into());
+                self.events.plan(self.now + span, Event::Arrive { to: id, life, arrival });
+            } else {
+                process.watches.finish_turn(now.instant, turn);
+            }
+        }
+        let mut outputs = Vec::new();
+        process.watches.flush(now.instant, &mut outputs);
+        outputs.into_iter().for_each(|output| self.on_watch_output(id, output));
+    }
+
+    fn on_watch_output(&mut self, id: NodeId, output: WatchOutput) {
+        match output {
+            WatchOutput::Update(client, answer) => self.on_update(client, &answer),
+            WatchOutput::Settled(client, is) => {
+                self.watches.entry(client).and_modify(|watching| watching.is_settled = is);
+            }
+            WatchOutput::Advanced(object, version) => self.on_advanced(id, &object, version),
+            WatchOutput::Stalled(client, is) => {
+                self.watches.entry(client).and_modify(|watching| watching.is_stalled = is);
+            }
+            WatchOutput::ToNode(input) => {
+                self.process(id)
+                    .expect("it has just stepped")
+                    .inbox
+                    .push_back(Arrival::Input(input));
+            }
+        }
+    }
+
+    fn on_advanced(&mut self, id: NodeId, object: &ObjectKey, version: Version) {
+        for Watching { gateway, ask, latest, is_settled, .. } in self.watches.values_mut() {
+            if *is_settled
+                && (*gateway, &ask.object.key) == (id, object)
+                && let Some((held_at, Outcome::Answered { version: shown, .. })) = latest
+            {
+                assert!(*held_at < version, "a watch went back");
+                (*held_at, *shown) = (version, version.0);
+                self.tally.note("versions that a watch passed without a run");
+                let outcome = latest.clone().expect("it has just been changed").1;
+                self.clients.record(ask, self.now, self.now, outcome);
+            }
+        }
     }
 
     pub(crate) fn live_watches(&self) -> Vec<(ClientId, Ask)> {
         self.watches.iter().map(|(client, it)| (*client, it.ask.clone())).collect()
     }
 
-    pub(crate) fn on_update(&mut self, client: ClientId, answer: &Answer) {
+    fn on_update(&mut self, client: ClientId, answer: &Answer) {
         let Some(watching) = self.watches.get_mut(&client) else { return };
         let (ask, outcome) = (watching.ask.clone(), watching.ask.outcome_of(answer));
         let before = watching.latest.replace((answer.version, outcome.clone()));

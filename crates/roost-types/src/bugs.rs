@@ -71,6 +71,8 @@ pub enum Bug {
     ForgottenEmptyDisk,
     /// A fence excuses its node from the recovery of a membership that had passed by then.
     IgnoredLandmark,
+    /// A watch is not run again when a row that it read is removed.
+    UnwatchedRemoval,
 }
 
 #[cfg(debug_assertions)]

@@ -12,7 +12,7 @@ use roost_types::{Context, PreparedTurn, TurnResult};
 
 use super::Snapshots;
 use super::reads::{Read, Reader};
-use super::turns::{Asker, ServableState, SnapshotTicket, can_run};
+use super::turns::{ServableState, SnapshotTicket, can_run};
 use crate::io::Watch;
 use crate::outbox::Outbox;
 use crate::route::Router;
@@ -39,7 +39,7 @@ impl Snapshots {
                 _ if self.turns.is_running(object) => Some(read),
                 Some(state) if state.version >= read.min_version => {
                     let Some(answer) = self.turns.remembered(&read.question, state.version) else {
-                        let asker = Asker::Reader(read.reader, read.arrived);
+                        let asker = (read.reader, read.arrived);
                         return Some(self.turns.start(cx, asker, read.question, state));
                     };
                     respond(cx, out, read.reader, answer, state.origin, Timing::default());
@@ -174,16 +174,12 @@ impl Snapshots {
         let answer = result
             .map(|result| Answer { result: result.map(|it| it.result), version: turn.version });
         match (turn.asker, answer) {
-            (Some(Asker::Reader(reader, _)), Ok(answer)) => {
+            (Some((reader, _)), Ok(answer)) => {
                 self.turns.remember(turn.question, &answer);
                 let timing = Timing { turn: took, ..Timing::default() };
                 respond(cx, out, reader, answer, turn.origin, timing);
             }
-            (Some(Asker::Reader(reader, _)), Err(problem)) => decline(out, reader, problem),
-            (Some(Asker::Watcher(client)), answer) => {
-                let (watch, answer) = ((client, &turn.question), answer.ok().map(|it| (it, took)));
-                self.watches.finish_turn(cx, out, &mut self.subscriptions, watch, answer);
-            }
+            (Some((reader, _)), Err(problem)) => decline(out, reader, problem),
             (None, _) => {}
         }
     }

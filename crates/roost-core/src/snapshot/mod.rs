@@ -1,4 +1,4 @@
-//! Copies that answer reads away from the owner, and the watches that they feed.
+//! Copies that answer reads away from the owner, and feed [watches](crate::watch).
 //!
 //! A snapshot read gets a committed version that was the newest less than two seconds before, and
 //! none older than it asked for. It is answered on the node that got it if that node has a copy of
@@ -13,7 +13,6 @@
 mod answering;
 mod bundles;
 mod copy;
-mod currency;
 mod cursor;
 mod demand;
 mod feed;
@@ -23,7 +22,6 @@ mod members;
 mod outflow;
 mod outline;
 mod pace;
-mod polls;
 mod publisher;
 mod reads;
 mod ready;
@@ -32,13 +30,12 @@ mod source;
 mod subscription;
 mod subscriptions;
 mod turns;
-mod watches;
 
 use std::time::Duration;
 
 use roost_raft::Shards;
 use roost_types::cluster::Regions;
-use roost_types::ids::{ObjectKey, ShardId, Version};
+use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::request::{Delivery, Operation, Problem, Request};
 use roost_types::time::Instant;
 use roost_types::wire::Address;
@@ -47,6 +44,7 @@ use roost_types::{Context, PreparedTurn};
 
 use self::answering::{decline, leave_to_owner};
 use self::bundles::Bundles;
+pub(crate) use self::freshness::FRESH_FOR;
 use self::freshness::proof_ends;
 use self::members::Members;
 use self::publisher::Publisher;
@@ -55,7 +53,6 @@ use self::sharing::LastSeen;
 use self::subscriptions::{NodeParts, Subscriptions};
 pub(crate) use self::turns::SnapshotTicket;
 use self::turns::Turns;
-use self::watches::Watches;
 use crate::io::{ClientId, Watch};
 use crate::outbox::Outbox;
 use crate::route::Router;
@@ -66,9 +63,6 @@ const JUST_ASKED: Duration = Duration::from_millis(600);
 #[derive(Default)]
 pub struct Snapshots {
     reads: Reads,
-    watches: Watches,
-    /// Flips at each turn, so that reads and watches cannot starve each other.
-    watches_go_first: bool,
     turns: Turns,
     members: Members,
     regions: Regions,
@@ -140,26 +134,22 @@ impl Snapshots {
         self.publisher.on_request(cx, &self.regions, object, gateway.site);
     }
 
-    pub fn on_watch(
+    pub fn follow(
         &mut self,
         cx: &Context,
         out: &mut Outbox,
         shards: &Shards,
         router: &mut Router,
-        client: ClientId,
-        watch: Watch,
+        object: &ObjectKey,
     ) {
-        let location = router.locate(cx, shards, &watch.object);
-        let subscription = self.subscriptions.open(cx.now.instant, &watch.object, location);
-        subscription.watchers.insert(client);
-        self.watches.add(cx, out, subscription, client, watch);
+        let location = router.locate(cx, shards, object);
+        let subscription = self.subscriptions.open(cx.now.instant, object, location);
+        subscription.is_watched = true;
+        subscription.tell_watches(cx, out);
     }
 
-    pub fn on_unwatch(&mut self, client: ClientId) {
-        let watch = self.watches.remove(client);
-        if let Some(subscription) = watch.and_then(|watch| self.subscriptions.get(&watch.object)) {
-            subscription.watchers.remove(&client);
-        }
+    pub fn unfollow(&mut self, object: &ObjectKey) {
+        self.subscriptions.get(object).into_iter().for_each(|it| it.is_watched = false);
     }
 
     pub fn on_message(
@@ -178,7 +168,7 @@ impl Snapshots {
                 self.subscriptions.on_subscribe(cx, out, *request)
             }
             (_, SnapshotMessage::News { object, news }) => {
-                self.subscriptions.on_news(cx, out, &mut self.watches, &object, news);
+                self.subscriptions.on_news(cx, out, &object, news);
                 self.reads.release(&object);
             }
             (_, SnapshotMessage::Read(read)) => self.on_regional_read(cx, *read),
@@ -222,7 +212,7 @@ impl Snapshots {
                 }
                 StreamMessage::Batch(batch) => {
                     batch.entries.iter().for_each(|entry| self.reads.release(&entry.object));
-                    self.subscriptions.on_batch(cx, out, &mut self.watches, batch);
+                    self.subscriptions.on_batch(cx, out, batch);
                 }
             }
         }
@@ -236,16 +226,7 @@ impl Snapshots {
         router: &mut Router,
     ) -> Option<PreparedTurn<SnapshotTicket>> {
         self.regions.follow(&cx.map);
-        self.watches_go_first = !self.watches_go_first;
-        if self.watches_go_first {
-            self.next_watch_turn(cx).or_else(|| self.next_read_turn(cx, out, shards, router))
-        } else {
-            self.next_read_turn(cx, out, shards, router).or_else(|| self.next_watch_turn(cx))
-        }
-    }
-
-    fn next_watch_turn(&mut self, cx: &Context) -> Option<PreparedTurn<SnapshotTicket>> {
-        self.watches.next_turn(cx, &mut self.subscriptions, &mut self.turns)
+        self.next_read_turn(cx, out, shards, router)
     }
 
     /// Does whatever is due.
@@ -277,23 +258,16 @@ impl Snapshots {
         self.publisher.flush(cx, out, shards, &mut self.bundles);
         let mut parts =
             NodeParts { shards, router, regions: &self.regions, bundles: &mut self.bundles };
-        self.subscriptions.flush(cx, out, &mut parts, &mut self.watches);
+        self.subscriptions.flush(cx, out, &mut parts);
         self.bundles.flush(cx, out);
-        self.watches.start_polls(cx, out, &mut self.subscriptions, (shards, router));
     }
 
-    /// Called after all else in a batch, since anything before may commit or respond.
-    pub fn end_batch(&mut self, cx: &Context, out: &mut Outbox, shards: &mut Shards) {
+    /// Called after all else in a batch, since anything before may commit.
+    pub fn end_batch(&mut self, shards: &mut Shards) {
         self.publisher.note_changes(shards);
-        for (poll, response) in out.take_polled() {
-            self.watches.on_polled(cx, out, &mut self.subscriptions, poll, response);
-        }
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        if self.watches.has_work() {
-            return Some(Instant::default());
-        }
         let timers = [
             self.reads.wake_at(),
             self.turns.wake_at(),
@@ -310,7 +284,6 @@ impl Snapshots {
     /// If its parts disagree.
     pub fn validate(&self) {
         self.reads.validate();
-        self.watches.validate();
         self.subscriptions.validate();
         self.publisher.validate();
         self.bundles.validate();
@@ -319,13 +292,5 @@ impl Snapshots {
     pub fn stats(&self) -> SnapshotStats {
         let (whole_copies, bytes) = self.subscriptions.stats();
         SnapshotStats { whole_copies, bytes, subscribers: self.publisher.holders() }
-    }
-}
-
-impl Watch {
-    fn into_read(self, min_version: Version) -> Request {
-        let Self { object, call, caller } = self;
-        let operation = Operation::SnapshotRead { call, min_version };
-        Request::new(object, operation, caller)
     }
 }

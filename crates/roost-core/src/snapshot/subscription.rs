@@ -1,20 +1,20 @@
 //! A node's interest in one object: its copy, where that comes from, and whom it feeds in turn.
 
-use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use roost_types::Context;
 use roost_types::cluster::Slot;
 use roost_types::ids::{ObjectKey, ShardId, SiteId, Version};
-use roost_types::request::{Location, ProcessId};
+use roost_types::request::Location;
 use roost_types::time::Instant;
-use roost_types::wire::snapshot::{InventoryItem, News, Update, may_hold};
+use roost_types::wire::snapshot::{Delta, InventoryItem, News, Update, may_hold};
 
 use super::copy::LocalCopy;
 use super::demand::{ReadDemand, SHARED_BYTES, push_interval};
 use super::feed::{Feed, Offer};
 use super::freshness::unless_paused;
-use crate::io::ClientId;
+use crate::io::{Served, ServedCopy};
 use crate::outbox::Outbox;
 
 /// A stale copy is kept this long, so that it can go on from its version after a failover.
@@ -37,11 +37,9 @@ pub struct Subscription {
     pub object: ObjectKey,
     pub copy: Option<LocalCopy>,
     pub demand: ReadDemand,
-    pub watchers: BTreeSet<ClientId>,
-    /// The highest that a poll of its watches has found.
-    pub polled_version: Version,
-    /// Who answered the latest of those polls, if it said.
-    pub polled_process: Option<ProcessId>,
+    pub is_watched: bool,
+    /// What the copy has taken since its watches were last told.
+    untold: Vec<Arc<Delta>>,
     /// Those for whom this node is the holder.
     pub feed: Feed,
     /// The shard whose stream feeds it. With `None`, a holder does.
@@ -78,9 +76,8 @@ impl Subscription {
             object,
             copy: None,
             demand: ReadDemand::new(now),
-            watchers: BTreeSet::new(),
-            polled_version: Version::default(),
-            polled_process: None,
+            is_watched: false,
+            untold: Vec::new(),
             feed: Feed::default(),
             stream: None,
             is_named: false,
@@ -99,7 +96,7 @@ impl Subscription {
     }
 
     pub fn is_wanted(&self) -> bool {
-        self.demand.is_read() || !self.watchers.is_empty() || !self.feed.is_empty()
+        self.demand.is_read() || self.is_watched || !self.feed.is_empty()
     }
 
     /// A subscription with no copy is kept if it refuses a shared object, or the leader would send
@@ -238,6 +235,24 @@ impl Subscription {
         (self.current_version(), self.awaits_birth)
     }
 
+    pub fn tell_watches(&mut self, cx: &Context, out: &mut Outbox) {
+        let deltas = std::mem::take(&mut self.untold);
+        if !self.is_watched {
+            return;
+        }
+        let copy = self.live_copy(cx).map(|LocalCopy { head, rows, fresh_until, .. }| ServedCopy {
+            version: head.version,
+            schema: head.schema,
+            moves: head.location.move_number,
+            rows: rows.clone(),
+            fresh_until: *fresh_until,
+        });
+        let (object, shard, awaits_birth) =
+            (self.object.clone(), self.shard(cx), self.awaits_birth);
+        let round_trip = cx.map.rtt(cx.site(), cx.map.shard_site(shard));
+        out.serve(Served { object, shard, round_trip, awaits_birth, copy, deltas });
+    }
+
     /// Returns false if an earlier update went missing.
     fn take_update(&mut self, cx: &Context, update: Update) -> bool {
         // A holder's copy may be from before a move that this node has heard of.
@@ -256,6 +271,7 @@ impl Subscription {
         for delta in update.deltas.iter().filter(|delta| copy.take_delta(delta)) {
             self.demand.changed_bytes.add(delta.bytes);
             self.feed.record(cx.now.instant, delta);
+            self.untold.extend(self.is_watched.then(|| delta.clone()));
         }
         if starts_afresh && copy.head.version < update.head.version {
             copy.restart(update.head.clone());
@@ -271,7 +287,7 @@ impl Subscription {
 
     /// What its readers, watchers and subscribers pay for.
     fn demanded_bytes(&self) -> usize {
-        self.demand.budget_bytes(!self.watchers.is_empty()).saturating_add(self.feed.budget_bytes())
+        self.demand.budget_bytes(self.is_watched).saturating_add(self.feed.budget_bytes())
     }
 
     fn budget_bytes(&self) -> usize {

@@ -29,7 +29,6 @@ use super::inflow::{DueRenewal, Inflows};
 use super::pace::UpkeepPace;
 use super::sharing::Interest;
 use super::subscription::Subscription;
-use super::watches::Watches;
 use crate::outbox::Outbox;
 use crate::route::Router;
 
@@ -123,30 +122,17 @@ impl Subscriptions {
     }
 
     /// From a holder.
-    pub fn on_news(
-        &mut self,
-        cx: &Context,
-        out: &mut Outbox,
-        watches: &mut Watches,
-        object: &ObjectKey,
-        news: News,
-    ) {
+    pub fn on_news(&mut self, cx: &Context, out: &mut Outbox, object: &ObjectKey, news: News) {
         if self.get(object).is_some_and(|subscription| subscription.stream.is_none()) {
-            self.take_news(cx, out, watches, object, news);
+            self.take_news(cx, out, object, news);
         }
     }
 
-    pub fn on_batch(
-        &mut self,
-        cx: &Context,
-        out: &mut Outbox,
-        watches: &mut Watches,
-        batch: StreamBatch,
-    ) {
+    pub fn on_batch(&mut self, cx: &Context, out: &mut Outbox, batch: StreamBatch) {
         let (StreamBatch { shard, entries, seal, .. }, now) = (batch, cx.now.instant);
         let Some(inflow) = self.inflows.get(shard) else { return };
         let is_redundant = entries.is_empty() && inflow.was_just_proved(now);
-        entries.into_iter().for_each(|entry| self.on_entry(cx, out, watches, shard, entry));
+        entries.into_iter().for_each(|entry| self.on_entry(cx, out, shard, entry));
         match seal {
             Seal::Nothing => {}
             Seal::SendInventory => self.inflows.update(shard, |it| it.send_inventory(now)),
@@ -158,14 +144,7 @@ impl Subscriptions {
         }
     }
 
-    fn on_entry(
-        &mut self,
-        cx: &Context,
-        out: &mut Outbox,
-        watches: &mut Watches,
-        shard: ShardId,
-        entry: ObjectNews,
-    ) {
+    fn on_entry(&mut self, cx: &Context, out: &mut Outbox, shard: ShardId, entry: ObjectNews) {
         let (ObjectNews { object, news, is_shared }, now) = (entry, cx.now.instant);
         let known = self.by_object.get(&object);
         if known.is_none_or(|subscription| subscription.stream != Some(shard)) {
@@ -180,7 +159,7 @@ impl Subscriptions {
             self.attach(now, &object, Some(shard));
         }
         self.get(&object).expect("it is in the stream").is_shared = is_shared;
-        self.take_news(cx, out, watches, &object, news);
+        self.take_news(cx, out, &object, news);
     }
 
     /// Extends the freshness of the stream's current copies, if their digest matches the leader's.
@@ -206,22 +185,14 @@ impl Subscriptions {
         true
     }
 
-    fn take_news(
-        &mut self,
-        cx: &Context,
-        out: &mut Outbox,
-        watches: &mut Watches,
-        object: &ObjectKey,
-        news: News,
-    ) {
-        let is_urgent =
-            self.change(cx, out, watches, object, |cx, out, subscription, room_bytes| {
-                let is_urgent = subscription.on_news(cx, out, news);
-                if subscription.held_bytes() > room_bytes {
-                    subscription.review(cx, out, room_bytes);
-                }
-                is_urgent
-            });
+    fn take_news(&mut self, cx: &Context, out: &mut Outbox, object: &ObjectKey, news: News) {
+        let is_urgent = self.change(cx, out, object, |cx, out, subscription, room_bytes| {
+            let is_urgent = subscription.on_news(cx, out, news);
+            if subscription.held_bytes() > room_bytes {
+                subscription.review(cx, out, room_bytes);
+            }
+            is_urgent
+        });
         if is_urgent {
             self.urgent.insert(object.clone());
         }
@@ -233,7 +204,6 @@ impl Subscriptions {
         &mut self,
         cx: &Context,
         out: &mut Outbox,
-        watches: &mut Watches,
         object: &ObjectKey,
         change: impl FnOnce(&Context, &mut Outbox, &mut Subscription, usize) -> T,
     ) -> T {
@@ -243,7 +213,7 @@ impl Subscriptions {
         let served = subscription.served();
         let result = change(cx, out, subscription, room_bytes);
         if subscription.served() != served {
-            watches.review(cx, out, subscription);
+            subscription.tell_watches(cx, out);
             if !subscription.feed.is_empty() {
                 let offer = subscription.offer(cx);
                 subscription.feed.push(cx, out, object, &offer);
@@ -285,20 +255,14 @@ impl Subscriptions {
         }
     }
 
-    pub fn flush(
-        &mut self,
-        cx: &mut Context,
-        out: &mut Outbox,
-        parts: &mut NodeParts,
-        watches: &mut Watches,
-    ) {
+    pub fn flush(&mut self, cx: &mut Context, out: &mut Outbox, parts: &mut NodeParts) {
         let now = cx.now.instant;
         while self.review_pace.allows(now)
             && let Some(&(due, _)) = self.reviews.first()
             && let Some(object) = pop_due(&mut self.reviews, now)
         {
             self.review_pace.charge(now, due, RENEWAL_COST);
-            self.review_named(cx, out, parts, watches, object);
+            self.review_named(cx, out, parts, object);
         }
         while self.urgent_pace.allows(now)
             && let Some(object) = self.urgent.pop_first()
@@ -312,7 +276,7 @@ impl Subscriptions {
         {
             let members = self.inflows.get(due.shard).map_or(0, |it| it.members.len());
             self.stream_pace.charge(now, at, MEMBER_COST * members as u32);
-            self.renew_stream(cx, out, parts, watches, &due);
+            self.renew_stream(cx, out, parts, &due);
         }
         while let Some(object) = self.pages.begin_turn(now, &mut cx.scheduler) {
             let cost = self.by_object.get_mut(&object).and_then(|subscription| {
@@ -328,25 +292,24 @@ impl Subscriptions {
         cx: &Context,
         out: &mut Outbox,
         parts: &mut NodeParts,
-        watches: &mut Watches,
         object: ObjectKey,
     ) {
         let stream = self.by_object[&object].stream;
-        self.change(cx, out, watches, &object, |cx, out, subscription, room_bytes| {
+        self.change(cx, out, &object, |cx, out, subscription, room_bytes| {
             subscription.review(cx, out, room_bytes);
             subscription.is_named = subscription.is_wanted();
         });
-        let Some(named) = self.by_object.get(&object).filter(|it| it.is_named) else {
+        let Some(named) = self.by_object.get_mut(&object).filter(|it| it.is_named) else {
             stream.inspect(|&shard| self.inflows.update(shard, |it| it.hurry(cx.now.instant)));
             return;
         };
         let (shard, is_live) = (named.shard(cx), named.live_copy(cx).is_some());
-        let must_poll = !named.watchers.is_empty() && !named.awaits_birth && !is_live;
+        let must_poll = named.is_watched && !named.awaits_birth && !is_live;
         let next = match named.is_direct {
             true if is_live => next_beat(cx, REVIEW_DIRECT_EVERY, shard.0.into()),
             is_direct => next_renewal(cx, shard, must_poll && !is_direct),
         };
-        watches.review(cx, out, named);
+        named.tell_watches(cx, out);
         self.reviews.insert((next, object.clone()));
         self.renew(cx, out, parts, &object);
     }
@@ -379,14 +342,13 @@ impl Subscriptions {
         cx: &Context,
         out: &mut Outbox,
         parts: &mut NodeParts,
-        watches: &mut Watches,
         due: &DueRenewal,
     ) {
         let &DueRenewal { shard, is_inventory, is_urgent, is_overdue } = due;
         let members = self.inflows.get(shard).map(|inflow| inflow.members.clone());
         let mut items = Vec::new();
         for object in members.unwrap_or_default() {
-            self.change(cx, out, watches, &object, |cx, out, subscription, room_bytes| {
+            self.change(cx, out, &object, |cx, out, subscription, room_bytes| {
                 subscription.is_lost |= is_overdue;
                 if !subscription.is_named && (is_overdue || !is_urgent) {
                     subscription.review(cx, out, room_bytes);

@@ -1,4 +1,4 @@
-//! Running read-only methods on a committed state, for reads and watches alike.
+//! Running read-only methods on a committed state, for snapshot reads.
 //!
 //! A call's answer depends only on the version, so it is cached, and a popular call runs once for
 //! each version.
@@ -16,7 +16,7 @@ use roost_types::{Context, PreparedTurn};
 
 use super::copy::LocalCopy;
 use super::reads::Reader;
-use crate::io::{ClientId, Watch};
+use crate::io::Watch;
 
 /// Remembered answers are all forgotten when they pass this size.
 const MAX_ANSWERS_BYTES: usize = 2 << 20;
@@ -44,17 +44,10 @@ impl From<&LocalCopy> for ServableState {
     }
 }
 
-#[derive(Clone, Copy)]
-pub enum Asker {
-    /// And when its read arrived.
-    Reader(Reader, Instant),
-    Watcher(ClientId),
-}
-
 pub struct Running {
     ticket: u64,
-    /// `None` once a reader has been given up on.
-    pub asker: Option<Asker>,
+    /// And when its read arrived. `None` once it has been given up on.
+    pub asker: Option<(Reader, Instant)>,
     pub question: Watch,
     pub version: Version,
     pub origin: Origin,
@@ -85,7 +78,7 @@ impl Turns {
     pub fn start(
         &mut self,
         cx: &Context,
-        asker: Asker,
+        asker: (Reader, Instant),
         question: Watch,
         state: ServableState,
     ) -> PreparedTurn<SnapshotTicket> {
@@ -119,7 +112,7 @@ impl Turns {
     /// A reader who has waited too long for a handler, and is now the caller's to answer.
     pub fn give_up(&mut self, now: Instant) -> Option<Reader> {
         self.running.iter_mut().find_map(|running| match running.asker {
-            Some(Asker::Reader(reader, arrived)) if now - arrived >= GIVE_UP_AFTER => {
+            Some((reader, arrived)) if now - arrived >= GIVE_UP_AFTER => {
                 running.asker = None;
                 Some(reader)
             }
@@ -128,11 +121,7 @@ impl Turns {
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        let deadlines = self.running.iter().filter_map(|running| match running.asker {
-            Some(Asker::Reader(_, arrived)) => Some(arrived + GIVE_UP_AFTER),
-            _ => None,
-        });
-        deadlines.min()
+        self.running.iter().filter_map(|running| Some(running.asker?.1 + GIVE_UP_AFTER)).min()
     }
 }
 

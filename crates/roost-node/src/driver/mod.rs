@@ -18,6 +18,7 @@ use roost_core::cadence::{Cadence, commit_rtt};
 use roost_core::io::{ClientId, Input, Output};
 use roost_core::time::{Instant, Now};
 use roost_core::turn::Turn;
+use roost_core::watch::WatchInput;
 
 use crate::client::threads::{Answers, Asker};
 use crate::clock::{self, Alarm, SettingFile};
@@ -190,21 +191,23 @@ impl Driver {
         self.clock_file.follow(core.context().clock.setting());
         clock::follow(core.context().clock.latest());
         self.node.shared().clients.time.follow(&core.context().clock);
+        let watches = &self.node.shared().watches.mailbox;
         for output in self.outputs.drain(..) {
             match output {
                 Output::Send(peer, message) => self.links.send(now.instant, peer, &message),
                 Output::Disk(task) => self.disks.submit(task),
+                Output::Respond(poll, response) if poll.is_poll() => {
+                    watches.push(WatchInput::Polled(poll, response.into()));
+                }
                 Output::Respond(client, response) => {
                     if let Some(asker) = self.clients.remove(&client) {
                         self.answers.add(asker, response);
                     }
                 }
-                Output::Update(watch, answer) => self.node.shared().watches.publish(watch, answer),
-                Output::Stalled(watch, is) => self.node.shared().watches.set_stalled(watch, is),
+                Output::Served(served) => watches.push(WatchInput::Served(served)),
                 Output::RunEffect(effect) => effects::run_effect(&self.node, effect),
             }
         }
-        self.node.shared().watches.on_round();
         self.answers.deliver(&self.node.shared().client_threads);
         self.node.shared().metrics.fsyncs.set(self.disks.fsyncs());
     }

@@ -14,8 +14,8 @@ use tokio::runtime::Runtime;
 use tokio::task::coop::unconstrained;
 
 use super::{Driver, Pause, rest, run_turns};
-use crate::Handle;
 use crate::turns::Seat;
+use crate::{Handle, watch_thread};
 
 /// How long a stopping node waits for its disk, which may have hung.
 const DISK_CLOSES_WITHIN: Duration = Duration::from_secs(2);
@@ -33,6 +33,7 @@ pub fn drive(runtime: Runtime, driver: Driver) -> io::Result<()> {
     let engine = Arc::new(Engine { runtime, node: node.clone(), driver: Mutex::new(Some(driver)) });
     let (turns, driven) = (&node.shared().turns, Arc::clone(&engine));
     turns.start_thread("driver", move |seat| driven.run(seat))?;
+    watch_thread::start(&node)?;
     turns.watch(&node)?;
     let (closed, on_closed) = std::sync::mpsc::channel::<()>();
     thread::Builder::new().spawn(move || drop((engine.driver.lock().take(), closed)))?;

@@ -23,7 +23,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
 use super::accept::{self, Wanted};
 use super::routes::Exchange;
-use super::watching::Watching;
+use super::watching::{REPORT_EVERY, Watching};
 use crate::client::connections::Offered;
 use crate::client::token::Grant;
 use crate::client::{Place, Problem, Response, reply};
@@ -32,8 +32,6 @@ use crate::{Handle, clock};
 
 /// Keeps proxies from closing a quiet stream, and shows the kernel a client that has vanished.
 const KEEPALIVE_EVERY: Duration = Duration::from_secs(15);
-/// A dead path sends nothing, so a client can tell it from a quiet object only by missing these.
-const HEARTBEAT_EVERY: Duration = Duration::from_secs(3);
 const CONTENT_TYPE: &str = "text/event-stream";
 
 pub fn are_wanted(headers: &HeaderMap) -> bool {
@@ -69,12 +67,23 @@ pub async fn watch(
     let (is_stalled, wishes) = (watching.is_stalled(), &exchange.head.headers);
     let has_heartbeats =
         are_wanted_by_a_browser(wishes) || accept::wanted(wishes) == Wanted::EventsWithHeartbeats;
-    let mut ticks = if has_heartbeats { every(HEARTBEAT_EVERY) } else { keepalives() };
+    // A dead path sends nothing, so a client can tell it from a quiet object only by missing heartbeats.
+    let mut ticks = every(REPORT_EVERY);
     // Only a heartbeat shows that the first answer is fresh, or that a resumed watch missed nothing.
     if has_heartbeats && !is_stalled {
         ticks.reset_immediately();
     }
-    let events = Events { node, grant, place, watching, has_heartbeats, asked_at, ticks, stopping };
+    let events = Events {
+        node,
+        grant,
+        place,
+        watching,
+        has_heartbeats,
+        asked_at,
+        ticks,
+        ticked: 0,
+        stopping,
+    };
     let reader = (exchange.head.version == http::Version::HTTP_2).then(|| exchange.place.clone());
     let first = is_stalled.then(|| events.status());
     let events = stream::iter(first).chain(stream::unfold(events, Events::next).flatten());
@@ -112,7 +121,17 @@ pub fn keepalives() -> Interval {
 }
 
 fn every(period: Duration) -> Interval {
-    let mut ticks = interval_at(Instant::now() + period, period);
+    every_from(Instant::now() + period, period)
+}
+
+/// The reports of a socket's watches fall on one beat, so that they share a write.
+pub fn reports_of_socket(opened_at: Instant) -> Interval {
+    let beats = opened_at.elapsed().div_duration_f64(REPORT_EVERY) as u32 + 1;
+    every_from(opened_at + REPORT_EVERY * beats, REPORT_EVERY)
+}
+
+fn every_from(first: Instant, period: Duration) -> Interval {
+    let mut ticks = interval_at(first, period);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     ticks
 }
@@ -125,6 +144,7 @@ struct Events {
     has_heartbeats: bool,
     asked_at: Instant,
     ticks: Interval,
+    ticked: u32,
     stopping: watch::Receiver<bool>,
 }
 
@@ -134,15 +154,22 @@ impl Events {
             biased;
             () = self.stopping.wait_for(|&stopping| stopping).map(drop) => return None,
             // A heartbeat vouches for all that came before it, so it must not overtake any news.
-            _ = self.ticks.tick() => (self.watching.next().now_or_never(), true),
+            _ = self.ticks.tick() => (self.watching.report(), true),
             news = self.watching.next() => (Some(news), false),
         };
+        self.ticked += u32::from(is_tick);
+        let owes_keepalive = is_tick && REPORT_EVERY * self.ticked >= KEEPALIVE_EVERY;
+        if owes_keepalive {
+            self.ticked = 0;
+        }
+        let keepalive =
+            (owes_keepalive && !self.has_heartbeats).then_some(Bytes::from_static(b":\n\n"));
         let chunks = match news {
             Some(News::Update(update)) => {
                 let heartbeat = (is_tick && self.has_heartbeats).then(|| self.status());
-                [Some(update.event(&self.place)), heartbeat]
+                [Some(update.event(&self.place)), heartbeat.or(keepalive)]
             }
-            None if !self.has_heartbeats => [Some(Bytes::from_static(b":\n\n")), None],
+            None if !self.has_heartbeats => [keepalive, None],
             Some(News::Stalled | News::Current) | None => [Some(self.status()), None],
         };
         self.grant.check(&self.node.folder().config(), clock::wall()).ok()?;

@@ -23,7 +23,7 @@ use roost_sdk::runtime::Call;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::sync::watch;
-use tokio::time::Interval;
+use tokio::time::{Instant, Interval};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
@@ -74,6 +74,7 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
             place: place.clone(),
             updates: SelectAll::new(),
             watches: HashMap::default(),
+            opened_at: Instant::now(),
             unsent: Bytes::new(),
         };
         loop {
@@ -142,6 +143,7 @@ struct Session {
     calls: Calls,
     updates: SelectAll<BoxStream<'static, WatchFrame>>,
     watches: HashMap<u64, AbortHandle>,
+    opened_at: Instant,
     /// The rest of the message that is being sent. No other message may come between its fragments.
     unsent: Bytes,
 }
@@ -374,11 +376,11 @@ impl Session {
         }
         let (id, after) = (command.id, watching::floor(command.after, command.min_version));
         let (node, grant, busy) = (self.node.clone(), self.grant.clone(), self.place.busy());
-        let place = self.place.clone();
+        let (place, opened_at) = (self.place.clone(), self.opened_at);
         let start =
             async move { Watching::start(&node, &grant, &place, object, call, after).await };
         let frames = start.map(move |started| match started {
-            Ok(watching) => watch_frames(id, watching, busy),
+            Ok(watching) => watch_frames(id, watching, events::reports_of_socket(opened_at), busy),
             Err(problem) => stream::iter([WatchFrame::Failed(id, problem)]).boxed(),
         });
         let (frames, cancel) = stream::abortable(frames.flatten_stream());
@@ -415,15 +417,26 @@ fn fragment(part: Bytes, kind: Data, is_last: bool) -> Message {
 
 /// A watch that waits for a later version may have sent nothing yet when it stalls or fails. Its
 /// client cannot tell that from a watch that did not start, so it ends too.
-fn watch_frames(id: u64, watching: Watching, busy: Busy) -> BoxStream<'static, WatchFrame> {
+fn watch_frames(
+    id: u64,
+    watching: Watching,
+    reports: Interval,
+    busy: Busy,
+) -> BoxStream<'static, WatchFrame> {
     let unavailable = || Problem::from(request::Problem::Unavailable);
     if watching.is_stalled() {
         return stream::iter([WatchFrame::Failed(id, unavailable())]).boxed();
     }
-    let frames = stream::unfold(Some((watching, busy, true)), move |state| async move {
-        let (mut watching, busy, is_first) = state?;
+    let frames = stream::unfold(Some((watching, reports, busy, true)), move |state| async move {
+        let (mut watching, mut reports, busy, is_first) = state?;
         let frame = loop {
-            break match watching.next().await {
+            let news = tokio::select! {
+                biased;
+                news = watching.next() => Some(news),
+                _ = reports.tick() => watching.report(),
+            };
+            let Some(news) = news else { continue };
+            break match news {
                 News::Update(update) => match update.fault().filter(|_| is_first) {
                     Some(problem) => WatchFrame::Failed(id, problem.clone()),
                     None => update_frame(id, &update, busy.place()),
@@ -435,7 +448,7 @@ fn watch_frames(id: u64, watching: Watching, busy: Busy) -> BoxStream<'static, W
             };
         };
         let goes_on = !matches!(frame, WatchFrame::Failed(..));
-        Some((frame, goes_on.then_some((watching, busy, false))))
+        Some((frame, goes_on.then_some((watching, reports, busy, false))))
     });
     frames.boxed()
 }

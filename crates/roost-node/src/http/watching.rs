@@ -15,11 +15,11 @@ use crate::client::{Place, Problem};
 use crate::watch::{News, Watcher};
 
 const STARTS_WITHIN: Duration = Duration::from_secs(4);
+/// How often a watch reports a newer version of the same answer, at most.
+pub const REPORT_EVERY: Duration = Duration::from_secs(3);
 
 pub struct Watching {
     watcher: Watcher,
-    /// Only versions above this are news.
-    seen: Option<Version>,
     _permit: WatchPermit,
 }
 
@@ -42,7 +42,7 @@ impl Watching {
         let caller = Caller::Server(String::new());
         let mut watcher =
             Watcher::new(&node.shared().watches, place.number(), Watch { object, call, caller });
-        let first = tokio::time::timeout(STARTS_WITHIN, watcher.next(None)).await;
+        let first = tokio::time::timeout(STARTS_WITHIN, watcher.next()).await;
         match &first {
             Ok(News::Update(update)) if let Some(problem) = update.fault() => {
                 return Err(problem.clone());
@@ -51,8 +51,8 @@ impl Watching {
             Ok(_) => {}
             Err(_) => watcher.assume_stalled(),
         }
-        watcher.forget_update();
-        Ok(Self { watcher, seen, _permit: permit })
+        watcher.start_after(seen);
+        Ok(Self { watcher, _permit: permit })
     }
 
     /// As of the last news. A watch starts stalled if its object gave no first answer in time.
@@ -62,11 +62,12 @@ impl Watching {
 
     /// Loses nothing if it is cancelled.
     pub async fn next(&mut self) -> News {
-        let news = self.watcher.next(self.seen).await;
-        if let News::Update(update) = &news {
-            self.seen = Some(update.version);
-        }
-        news
+        self.watcher.next().await
+    }
+
+    /// For every [`REPORT_EVERY`], since an answer that stays the same is news at no other time.
+    pub fn report(&mut self) -> Option<News> {
+        self.watcher.report()
     }
 }
 

@@ -135,6 +135,8 @@ fn clients(page: &mut Page, node: &Handle) {
     page.gauge("roost_connections", "Open client connections.", shared.clients.connections.count());
     page.gauge("roost_watches", "Distinct things watched.", watches);
     page.gauge("roost_watchers", "Clients that watch.", watchers);
+    let runs = shared.watches.runs.load(std::sync::atomic::Ordering::Relaxed);
+    page.counter("roost_watch_runs_total", "Runs of watched methods on this node's copies.", runs);
     let help = "Calls that this node refused for its own overload.";
     page.counter("roost_calls_refused_total", help, metrics.calls_refused.get());
 

@@ -1,6 +1,6 @@
-//! Stalls every watch while the driver stands still, as it does in a read of a hung disk.
+//! Stalls every watch while the driver or the watches' thread stands still, as on a hung disk.
 //!
-//! The core says when a watch is stalled, but only while it runs. Clients on other threads would
+//! The core says when a watch is stalled, but only while both run. Clients on other threads would
 //! go on getting pongs and heartbeats, and take the silence for no change.
 
 use std::sync::Weak;
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::Watches;
 
-/// While it has a watch, the core wants a round more often than this.
+/// While anything is watched, there is a round at least every third tick.
 const TICK: Duration = Duration::from_millis(500);
 /// Ticks are counted, so that a pause of the whole process raises no alarm here.
 const STUCK_TICKS: u32 = 4;
@@ -32,7 +32,7 @@ pub fn run(watches: &Weak<Watches>) {
         let is_stuck = idle_ticks >= STUCK_TICKS;
         if is_stuck != was_stuck {
             for (feed, _) in state.feeds.values() {
-                feed.change(|status| status.lacks_driver = is_stuck);
+                feed.change(&mut feed.status.lock(), |status| status.lacks_driver = is_stuck);
             }
         }
     }
@@ -43,8 +43,9 @@ mod tests {
     use std::sync::Arc;
 
     use roost_core::ids::{ObjectKey, Version};
-    use roost_core::io::Watch;
+    use roost_core::io::{ClientId, Watch};
     use roost_core::request::Answer;
+    use roost_core::watch::WatchOutput;
     use roost_sdk::runtime::{Call, Caller};
     use tokio::time::timeout;
 
@@ -59,10 +60,12 @@ mod tests {
         let object = ObjectKey::new("t", "hall", "h").unwrap();
         let call = Call { method: "counts".to_owned(), args: "{}".into() };
         let mut watcher = Watcher::new(&watches, 0, Watch { object, call, caller: Caller::Itself });
-        watches.publish(watcher.feed.id, Answer { result: Ok("1".into()), version: Version(1) });
+        let answer = Answer { result: Ok("1".into()), version: Version(1) };
+        watches.act_on(WatchOutput::Update(ClientId(1), answer));
+        watcher.start_after(Some(Version(1)));
 
         let at_last = Duration::from_secs(60);
-        let mut next = async || timeout(at_last, watcher.next(Some(Version(1)))).await.unwrap();
+        let mut next = async || timeout(at_last, watcher.next()).await.unwrap();
         assert!(matches!(next().await, News::Stalled));
         watches.on_round();
         assert!(matches!(next().await, News::Current));

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use roost_core::ids::Version;
 
 use super::Update;
 use crate::client::{Budget, Share};
@@ -50,8 +51,23 @@ impl UpdateMemory {
         Some(Latest { _share: self.latest.take(new.bytes())?, update: Arc::new(new) })
     }
 
+    /// The latest update under `version`. That may take a few digits more than its share.
+    pub fn restate(&self, latest: &mut Latest, version: Version) -> Arc<Update> {
+        if latest.update.version != version {
+            let new = Arc::new(latest.update.at(version));
+            self.supersede(std::mem::replace(&mut latest.update, new));
+        }
+        Arc::clone(&latest.update)
+    }
+
     pub fn release(&self, latest: Option<Latest>) {
-        let Some(Latest { update, .. }) = latest.filter(|it| it.update.is_large()) else { return };
+        latest.into_iter().for_each(|latest| self.supersede(latest.update));
+    }
+
+    fn supersede(&self, update: Arc<Update>) {
+        if !update.is_large() {
+            return;
+        }
         let Superseded { updates, bytes } = &mut *self.superseded.lock();
         *bytes += update.bytes();
         updates.push_back((Arc::downgrade(&update), update.bytes()));
@@ -74,7 +90,6 @@ impl UpdateMemory {
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
-    use roost_core::ids::Version;
     use roost_core::request::Answer;
 
     use super::*;

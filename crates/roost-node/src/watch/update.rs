@@ -1,5 +1,6 @@
 //! What a watched method answered at one version, encoded once for all its watchers.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,14 +12,17 @@ use roost_core::request::Answer;
 use crate::client::{Place, Problem, SMALL_BODY_BYTES, write_success};
 
 const END_OF_EVENT: &[u8] = b"\n\n";
+const RESULT_NAME: &str = "\"result\":";
+/// The most that an event takes beside its result.
+const FRAMING_BYTES: usize = 80;
 
 pub struct Update {
     pub version: Version,
     pub(super) digest: u64,
     /// As a server-sent event.
     event: Bytes,
-    /// Where the members of its success body begin. They end with the body's closing brace.
-    members_from: Result<usize, Problem>,
+    /// Where the result is in `event`.
+    result: Result<Range<usize>, Problem>,
     readers: Mutex<Readers>,
 }
 
@@ -35,29 +39,56 @@ struct Loan(Arc<Update>, u64);
 impl Update {
     pub fn new(answer: Answer) -> Self {
         let (version, digest) = (answer.version, answer.digest());
-        let mut event = format!("id: {version}\n").into_bytes();
-        let members_from = Problem::check_answer(answer).map(|(result, version)| {
-            event.reserve_exact(result.len() + 64);
-            event.extend(b"data: {");
-            let from = event.len();
-            write_success(&mut event, &result, version);
-            // JSON may keep a client's line breaks between its tokens, and one would end the field.
-            for byte in &mut event[from..] {
-                *byte = if matches!(*byte, b'\r' | b'\n') { b' ' } else { *byte };
-            }
-            event.push(b'}');
-            from
-        });
-        if let Err(problem) = &members_from {
-            event.extend(format!("event: problem\ndata: {}", problem.to_json()).bytes());
+        let result = Problem::check_answer(answer).map(|(result, _)| result);
+        Self::encode(result.as_deref(), version, digest)
+    }
+
+    /// The same answer under another version.
+    pub(super) fn at(&self, version: Version) -> Self {
+        Self::encode(self.result(), version, self.digest)
+    }
+
+    fn encode(result: Result<&[u8], &Problem>, version: Version, digest: u64) -> Self {
+        let mut event = Vec::with_capacity(result.map_or(0, <[u8]>::len) + FRAMING_BYTES);
+        for part in ["id: ", itoa::Buffer::new().format(version.0), "\n"] {
+            event.extend(part.as_bytes());
         }
+        let result = match result {
+            Ok(result) => {
+                event.extend(b"data: {");
+                let from = event.len() + RESULT_NAME.len();
+                write_success(&mut event, result, version);
+                // JSON may keep a client's line breaks between its tokens, and one would end the field.
+                for byte in &mut event[from..] {
+                    *byte = if matches!(*byte, b'\r' | b'\n') { b' ' } else { *byte };
+                }
+                event.push(b'}');
+                Ok(from..from + result.len())
+            }
+            Err(problem) => {
+                let mut problem = problem.clone();
+                problem.version = Some(version);
+                event.extend(format!("event: problem\ndata: {}", problem.to_json()).bytes());
+                Err(problem)
+            }
+        };
         event.extend(END_OF_EVENT);
-        Self { version, digest, event: event.into(), members_from, readers: Mutex::default() }
+        Self { version, digest, event: event.into(), result, readers: Mutex::default() }
+    }
+
+    fn result(&self) -> Result<&[u8], &Problem> {
+        self.result.as_ref().map(|span| &self.event[span.clone()])
+    }
+
+    /// Byte for byte, apart from the version.
+    pub(super) fn says_the_same_as(&self, other: &Self) -> bool {
+        // The digest of a problem covers all of it.
+        self.digest == other.digest && self.result().ok() == other.result().ok()
     }
 
     /// Its error, unless that is the method's own refusal.
     pub fn fault(&self) -> Option<&Problem> {
-        self.members_from.as_ref().err().filter(|problem| problem.status != 409)
+        self.result.as_ref().err().filter(|problem| problem.status != 409)
     }
 
     /// As a server-sent event, for the connection `to`.
@@ -73,7 +104,7 @@ impl Update {
 
     /// A success body without its opening brace, for the connection `to`.
     pub fn rest_of_body(self: &Arc<Self>, to: &Place) -> Result<Bytes, &Problem> {
-        let from = *self.members_from.as_ref()?;
+        let from = self.result.as_ref()?.start - RESULT_NAME.len();
         Ok(self.event(to).slice(from..self.bytes() - END_OF_EVENT.len()))
     }
 

@@ -30,6 +30,7 @@ mod tokens;
 mod traces;
 mod trusted_keys;
 mod unbegun_runs;
+mod unchanged_answers;
 mod watch_starts;
 mod watches;
 

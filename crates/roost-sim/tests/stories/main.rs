@@ -80,6 +80,7 @@ mod tasks;
 mod timed_shop;
 mod trusted_keys;
 mod upgrades;
+mod watched_rows;
 mod watches;
 mod windows;
 mod wrong_clocks;

@@ -4,8 +4,8 @@
 //! own. Within a lane objects take turns, and none has more than half of the lane's window.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
-use roost_types::Context;
 use roost_types::collections::Map;
 use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::time::Instant;
@@ -66,6 +66,7 @@ struct Lane {
     weight: usize,
     /// How much wider its window is than the least.
     growth: usize,
+    round_trip: Duration,
 }
 
 /// One object's polls in a lane. If some wait, it is in line or has some in flight.
@@ -77,9 +78,16 @@ struct Share {
 }
 
 impl Polls {
-    pub fn push(&mut self, lane: LaneId, object: &ObjectKey, client: ClientId) {
+    pub fn push(
+        &mut self,
+        lane: LaneId,
+        round_trip: Duration,
+        object: &ObjectKey,
+        client: ClientId,
+    ) {
         self.open.insert(lane);
         let lane = self.lanes.entry(lane).or_default();
+        lane.round_trip = round_trip;
         lane.shares.entry(object.clone()).or_default().waiting.push_back(client);
         lane.line_up(object);
     }
@@ -107,12 +115,11 @@ impl Polls {
         }
     }
 
-    pub fn finish(&mut self, cx: &Context, id: ClientId, is_answered: bool) -> Poll {
+    pub fn finish(&mut self, id: ClientId, is_answered: bool) -> Poll {
         let poll = self.in_flight.remove(&id).expect("a poll gets one response");
         let (object, weight) = (&poll.question.object, weight(&poll.question));
         let lane = self.lanes.get_mut(&poll.lane).expect("lanes are kept");
-        let round_trip = cx.map.rtt(cx.site(), cx.map.shard_site(poll.lane.shard));
-        let widest = WIDEST_NEARBY + WIDER_PER_MS * round_trip.as_millis() as usize;
+        let widest = WIDEST_NEARBY + WIDER_PER_MS * lane.round_trip.as_millis() as usize;
         lane.growth = match is_answered {
             true => (lane.growth + 1).min(widest - LEAST_WINDOW),
             false => lane.growth / 2,
@@ -125,10 +132,6 @@ impl Polls {
             self.open.insert(poll.lane);
         }
         poll
-    }
-
-    pub fn has_work(&self) -> bool {
-        !self.open.is_empty()
     }
 
     /// Returns the watches whose polls wait or are in flight.

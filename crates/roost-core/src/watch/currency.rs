@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use roost_types::time::Instant;
 
-use super::freshness::FRESH_FOR;
+use crate::snapshot::FRESH_FOR;
 
 /// How long a watch outlasts its proof, which covers a failover. With the proof's own time and the
 /// wait for the next review, an answer is called stalled before it is 5 s old.

@@ -1,0 +1,135 @@
+//! One watch: what it was last sent, and how it gets its next answer.
+
+use std::time::Duration;
+
+use roost_sdk::runtime::Classes;
+use roost_types::ids::Version;
+use roost_types::request::{Answer, ProcessId};
+use roost_types::time::Instant;
+
+use super::WatchOutput;
+use super::currency::Currency;
+use super::reads::ReadSet;
+use crate::io::{ClientId, ServedCopy, Watch};
+
+pub struct Watcher {
+    pub client: ClientId,
+    pub watch: Watch,
+    /// The method's name and its class's schema, if this build has the method.
+    pub local: Option<(&'static str, u32)>,
+    pub sent: Option<SentAnswer>,
+    /// Not kept up while it is settled.
+    pub currency: Currency,
+    /// What the driver was last told. It may have used the id before, so it is always told once.
+    is_stalled: Option<bool>,
+    pub state: WatchState,
+    /// Its poll waits or is in flight.
+    pub is_polling: bool,
+    /// Of its last poll.
+    pub has_failed: bool,
+    /// How long its method last ran.
+    pub took: Duration,
+}
+
+#[derive(Clone, Copy)]
+pub struct SentAnswer {
+    /// The latest at which the answer is known to hold, unless the watch is settled.
+    pub version: Version,
+    digest: u64,
+    pub source: AnswerSource,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum AnswerSource {
+    ThisNode,
+    /// With `None` the owner did not name its process, as under wire version 5.
+    Owner(Option<ProcessId>),
+}
+
+pub enum WatchState {
+    Idle,
+    /// Changes that come meanwhile are merged.
+    InLine,
+    Running,
+    /// Its answer holds at the copy's version, and will until one of these rows changes. So the
+    /// copy's proof is its own, and nothing visits it.
+    Settled(ReadSet),
+}
+
+impl Watcher {
+    pub fn new(now: Instant, classes: &dyn Classes, client: ClientId, watch: Watch) -> Self {
+        let local = classes.class(watch.object.class()).and_then(|class| {
+            let method = class.method(&watch.call.method).filter(|method| method.read_only)?;
+            Some((method.name, class.schema))
+        });
+        Self {
+            client,
+            watch,
+            local,
+            sent: None,
+            currency: Currency::new(now),
+            is_stalled: None,
+            state: WatchState::Idle,
+            is_polling: false,
+            has_failed: false,
+            took: Duration::ZERO,
+        }
+    }
+
+    /// During an upgrade only the owner may know the rows' schema. And a first answer passes for
+    /// fresh, so it needs a proof that still holds.
+    pub fn may_use(&self, now: Instant, copy: &ServedCopy) -> bool {
+        self.local.is_some_and(|(_, schema)| copy.schema <= Some(schema))
+            && (self.sent.is_some() || now < copy.fresh_until)
+    }
+
+    pub fn has(&self, version: Version) -> bool {
+        self.sent.is_some_and(|sent| sent.version >= version)
+    }
+
+    pub fn is_past(&self, version: Version) -> bool {
+        self.sent.is_some_and(|sent| sent.version > version)
+    }
+
+    /// Whether its answer stands for as long as `process` reports no newer version.
+    pub fn is_vouched_for_by(&self, process: Option<ProcessId>) -> bool {
+        self.sent.is_none_or(|sent| match sent.source {
+            AnswerSource::ThisNode => true,
+            AnswerSource::Owner(answered) => process.is_some() && answered == process,
+        })
+    }
+
+    /// Returns whether the answer was news: of a later version, or another for the same one.
+    pub fn send(
+        &mut self,
+        out: &mut Vec<WatchOutput>,
+        answer: Answer,
+        source: AnswerSource,
+    ) -> bool {
+        if self.is_past(answer.version) {
+            return false;
+        }
+        let (version, digest) = (answer.version, answer.digest());
+        let before = self.sent.replace(SentAnswer { version, digest, source });
+        let is_news = before.is_none_or(|it| (it.version, it.digest) != (version, digest));
+        if is_news {
+            out.push(WatchOutput::Update(self.client, answer));
+        }
+        is_news
+    }
+
+    /// A first answer is not late for being of a newer version than none.
+    pub fn fall_behind(&mut self, now: Instant) {
+        if self.sent.is_some() {
+            self.currency.doubt(now);
+        }
+    }
+
+    pub fn report(&mut self, now: Instant, out: &mut Vec<WatchOutput>) {
+        let is_stalled = self.currency.is_stalled(now);
+        let is_known = is_stalled || self.sent.is_some();
+        if is_known && self.is_stalled.replace(is_stalled) != Some(is_stalled) {
+            out.push(WatchOutput::Stalled(self.client, is_stalled));
+        }
+    }
+}

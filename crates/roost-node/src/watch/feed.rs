@@ -1,0 +1,160 @@
+//! What all the watchers of one thing share: its latest answer, and up to which version that holds.
+//!
+//! Only another answer wakes them. A new version of the same one is there for those who look.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::task::Waker;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roost_core::ids::Version;
+use roost_core::io::{ClientId, Watch};
+use roost_core::request::Answer;
+use roost_core::watch::WatchInput;
+
+use super::fan_out::{Parked, Seat};
+use super::memory::Latest;
+use super::{Update, Watches};
+
+/// An update that found no room is asked for again after one to two times this.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(3);
+
+pub struct Feed {
+    pub watches: Arc<Watches>,
+    pub id: ClientId,
+    pub watch: Arc<Watch>,
+    pub progress: Arc<Progress>,
+    pub status: Mutex<Status>,
+}
+
+#[derive(Default)]
+pub struct Status {
+    /// `None` while `lacks_room`.
+    pub latest: Option<Latest>,
+    /// How many different answers there have been in a row.
+    pub changes: u64,
+    /// The latest answer holds up to this version, and up to its object's while `is_settled`.
+    holds_at: Version,
+    is_settled: bool,
+    is_unproved: bool,
+    pub lacks_room: bool,
+    pub lacks_driver: bool,
+    /// How many stalls have begun.
+    pub stalls: u64,
+    pub parked: Parked,
+}
+
+/// The version of the node's copy of one object.
+#[derive(Default)]
+pub struct Progress {
+    version: AtomicU64,
+    /// The watchers that any later version may be news to. Is locked after a feed's status.
+    eager: Mutex<Parked>,
+}
+
+impl Feed {
+    pub fn new(
+        watches: Arc<Watches>,
+        id: ClientId,
+        watch: Arc<Watch>,
+        progress: Arc<Progress>,
+    ) -> Self {
+        Self { watches, id, watch, progress, status: Mutex::default() }
+    }
+
+    pub fn publish(self: &Arc<Self>, answer: Answer) {
+        let (update, memory) = (Update::new(answer), &self.watches.memory);
+        let status = &mut *self.status.lock();
+        (status.holds_at, status.is_settled) = (update.version, false);
+        if status.latest.as_ref().is_some_and(|latest| latest.update.says_the_same_as(&update)) {
+            return self.progress.wake_eager(&self.watches);
+        }
+        self.change(status, |status| {
+            status.changes += 1;
+            status.latest = memory.replace(status.latest.take(), update);
+            let lacked_room = std::mem::replace(&mut status.lacks_room, status.latest.is_none());
+            if status.lacks_room && !lacked_room {
+                self.watches.threads.spawn_on(0, Arc::clone(self).ask_until_room());
+            }
+        });
+    }
+
+    /// A watch settles at the version of its last update, or one that it has held at since.
+    pub fn set_settled(&self, is_settled: bool) {
+        let status = &mut *self.status.lock();
+        (status.holds_at, status.is_settled) = (self.version(status), is_settled);
+    }
+
+    pub fn set_unproved(&self, is_unproved: bool) {
+        let status = &mut *self.status.lock();
+        if status.is_unproved != is_unproved {
+            self.change(status, |status| status.is_unproved = is_unproved);
+        }
+    }
+
+    /// Has the watchers look again afterwards.
+    pub fn change(&self, status: &mut Status, change: impl FnOnce(&mut Status)) {
+        let was_stalled = status.is_stalled();
+        change(status);
+        status.stalls += u64::from(status.is_stalled() && !was_stalled);
+        let bytes = status.latest.as_ref().map_or(0, |latest| latest.update.bytes());
+        self.watches.fan_out.wake(&self.watches.threads, &mut status.parked, bytes);
+    }
+
+    /// The latest at which the latest answer is known to hold.
+    pub fn version(&self, status: &Status) -> Version {
+        let of_copy = status.is_settled.then(|| self.progress.version());
+        status.holds_at.max(of_copy.unwrap_or_default())
+    }
+
+    /// The core sends each version once, so only a new watch brings one that was dropped.
+    async fn ask_until_room(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(ASK_AGAIN_AFTER.mul_f64(1.0 + fastrand::f64())).await;
+            let (state, status) = (self.watches.state.lock(), self.status.lock());
+            if !state.feeds.contains_key(&self.id) || !status.lacks_room {
+                return;
+            }
+            // A new watch would only begin the wait for an answer again.
+            if !status.is_unproved {
+                self.watches.mailbox.push(WatchInput::Unwatch(self.id));
+                self.watches.mailbox.push(WatchInput::Watch(self.id, Watch::clone(&self.watch)));
+            }
+        }
+    }
+}
+
+impl Status {
+    pub fn is_stalled(&self) -> bool {
+        self.is_unproved || self.lacks_room || self.lacks_driver
+    }
+}
+
+impl Progress {
+    pub fn version(&self) -> Version {
+        Version(self.version.load(Acquire))
+    }
+
+    pub fn advance(&self, watches: &Watches, version: Version) {
+        self.version.store(version.0, Release);
+        self.wake_eager(watches);
+    }
+
+    /// Wakes the watcher once the version is another than `seen`, or any feed's has risen.
+    pub fn park(&self, seat: &Seat, waker: &Waker, seen: Version) {
+        self.eager.lock().insert(seat, waker);
+        if self.version() != seen {
+            waker.wake_by_ref();
+        }
+    }
+
+    pub fn unpark(&self, seat: &Seat) {
+        self.eager.lock().remove(seat);
+    }
+
+    fn wake_eager(&self, watches: &Watches) {
+        watches.fan_out.wake(&watches.threads, &mut self.eager.lock(), 0);
+    }
+}

@@ -1,0 +1,135 @@
+//! One client's place at a feed: what it has been shown, and so what is news to it.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use roost_core::ids::Version;
+use roost_core::io::Watch;
+
+use super::fan_out::Seat;
+use super::feed::{Feed, Status};
+use super::{Update, Watches};
+
+pub enum News {
+    Update(Arc<Update>),
+    /// This node cannot prove the last answer current, or has no room for a new one. It goes on trying.
+    Stalled,
+    /// The stall is over, and the watcher has missed nothing.
+    Current,
+}
+
+pub struct Watcher {
+    feed: Arc<Feed>,
+    seat: Seat,
+    view: View,
+}
+
+#[derive(Default)]
+struct View {
+    /// Only versions above this are news.
+    seen: Option<Version>,
+    shown: Option<Shown>,
+    /// It has been shown nothing since it began or stalled, so the same answer is news to it too.
+    is_eager: bool,
+    stalls_told: u64,
+    /// The last news was of a stall.
+    is_stalled: bool,
+}
+
+/// Of the last update that a watcher was given.
+#[derive(Clone, Copy)]
+struct Shown {
+    changes: u64,
+    digest: u64,
+}
+
+impl Watcher {
+    /// `connection` is the number of its client's.
+    pub fn new(watches: &Arc<Watches>, connection: u64, watch: Watch) -> Self {
+        let (feed, number) = watches.join(watch);
+        let view = View { is_eager: true, ..View::default() };
+        Self { feed, seat: Seat::new(connection, number), view }
+    }
+
+    /// The latest update, once that is another answer. Or word that a stall has begun or ended.
+    pub fn next(&mut self) -> impl Future<Output = News> {
+        poll_fn(move |cx| self.poll_next(cx))
+    }
+
+    /// What [`Self::next`] has ready, or else the same answer if it has reached a later version.
+    pub fn report(&mut self) -> Option<News> {
+        self.view.take_news(&self.feed, &mut self.feed.status.lock(), true)
+    }
+
+    /// Forgets what it has been shown. Its next update is the first with a version above `seen`.
+    pub fn start_after(&mut self, seen: Option<Version>) {
+        self.view = View { seen, shown: None, is_eager: true, ..self.view };
+    }
+
+    /// For a watcher that has given up waiting for its first answer.
+    pub fn assume_stalled(&mut self) {
+        self.view.is_stalled = true;
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.view.is_stalled
+    }
+
+    pub fn lacks_room(&self) -> bool {
+        self.feed.status.lock().lacks_room
+    }
+
+    fn poll_next(&mut self, cx: &Context<'_>) -> Poll<News> {
+        let Self { feed, seat, view } = self;
+        let (status, progress) = (&mut *feed.status.lock(), feed.progress.version());
+        if let Some(news) = view.take_news(feed, status, view.is_eager) {
+            return Poll::Ready(news);
+        }
+        status.parked.insert(seat, cx.waker());
+        if view.is_eager && status.latest.is_some() && !status.is_stalled() {
+            feed.progress.park(seat, cx.waker(), progress);
+        }
+        Poll::Pending
+    }
+}
+
+impl View {
+    fn take_news(&mut self, feed: &Feed, status: &mut Status, wants_version: bool) -> Option<News> {
+        if status.is_stalled() {
+            (std::mem::replace(&mut self.stalls_told, status.stalls) < status.stalls)
+                .then_some(())?;
+            (self.is_stalled, self.is_eager) = (true, true);
+            return Some(News::Stalled);
+        }
+        let (version, changes) = (feed.version(status), status.changes);
+        let latest = status.latest.as_mut()?;
+        let digest = latest.update.digest;
+        let is_news = match self.shown {
+            // Only another build answers otherwise at the same version.
+            Some(shown) if Some(version) == self.seen => shown.digest != digest,
+            shown if wants_version || shown.is_none_or(|it| it.changes != changes) => {
+                Some(version) > self.seen
+            }
+            _ => false,
+        };
+        let was_stalled = std::mem::take(&mut self.is_stalled);
+        if !is_news {
+            return was_stalled.then_some(News::Current);
+        }
+        (self.seen, self.shown) = (Some(version), Some(Shown { changes, digest }));
+        self.is_eager = false;
+        Some(News::Update(feed.watches.memory.restate(latest, version)))
+    }
+}
+
+impl Drop for Watcher {
+    fn drop(&mut self) {
+        self.feed.status.lock().parked.remove(&self.seat);
+        self.feed.progress.unpark(&self.seat);
+        self.feed.watches.leave(&self.feed);
+    }
+}
+
+#[cfg(test)]
+mod tests;

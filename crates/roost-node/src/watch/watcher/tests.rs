@@ -1,0 +1,104 @@
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use roost_core::ids::ObjectKey;
+use roost_core::io::ClientId;
+use roost_core::request::Answer;
+use roost_core::watch::WatchOutput::{self, Advanced, Settled, Stalled};
+use roost_sdk::runtime::{Call, Caller};
+
+use super::*;
+use crate::client::threads::ClientThreads;
+
+/// That of the first thing to be watched.
+const ID: ClientId = ClientId(1);
+
+fn hall() -> ObjectKey {
+    ObjectKey::new("t", "hall", "h").unwrap()
+}
+
+fn answer(result: &str, version: u64) -> WatchOutput {
+    let result = Ok(result.to_owned().into());
+    WatchOutput::Update(ID, Answer { result, version: Version(version) })
+}
+
+fn watcher_of(watches: &Arc<Watches>) -> Watcher {
+    let call = Call { method: "counts".to_owned(), args: "{}".into() };
+    Watcher::new(watches, 0, Watch { object: hall(), call, caller: Caller::Itself })
+}
+
+/// With a watcher that has been shown `result` at version 1, and is settled.
+fn watches_showing(result: &str) -> (Arc<Watches>, Watcher) {
+    let threads = Arc::new(ClientThreads::start(0).unwrap());
+    let watches = Arc::new(Watches::new(Arc::default(), threads));
+    let mut watcher = watcher_of(&watches);
+    tell(&watches, [Advanced(hall(), Version(1)), answer(result, 1), Settled(ID, true)]);
+    assert_eq!(ready(&mut watcher), Some(1));
+    (watches, watcher)
+}
+
+fn tell(watches: &Watches, outputs: impl IntoIterator<Item = WatchOutput>) {
+    outputs.into_iter().for_each(|output| watches.act_on(output));
+}
+
+fn version_of(news: News) -> u64 {
+    let News::Update(update) = news else { panic!("it is no update") };
+    update.version.0
+}
+
+fn ready(watcher: &mut Watcher) -> Option<u64> {
+    watcher.next().now_or_never().map(version_of)
+}
+
+#[tokio::test]
+async fn the_same_answer_waits_for_a_report_and_another_does_not() {
+    let (watches, mut watcher) = watches_showing("7");
+    assert!(watcher.report().is_none());
+    tell(&watches, [Advanced(hall(), Version(2))]);
+    tell(&watches, [Settled(ID, false), Advanced(hall(), Version(3)), answer("7", 3)]);
+    assert_eq!(ready(&mut watcher), None);
+    assert_eq!(watcher.report().map(version_of), Some(3));
+    assert!(watcher.report().is_none());
+    tell(&watches, [answer("8", 4)]);
+    assert_eq!(ready(&mut watcher), Some(4));
+}
+
+#[tokio::test]
+async fn an_answer_that_waits_to_be_run_again_reports_only_the_version_that_it_held_at() {
+    let (watches, mut watcher) = watches_showing("7");
+    tell(
+        &watches,
+        [Advanced(hall(), Version(2)), Settled(ID, false), Advanced(hall(), Version(3))],
+    );
+    assert_eq!(watcher.report().map(version_of), Some(2));
+    assert_eq!(ready(&mut watcher_of(&watches)), Some(2));
+}
+
+#[tokio::test]
+async fn a_newcomer_and_the_end_of_a_stall_get_the_latest_version_at_once() {
+    let (watches, mut watcher) = watches_showing("7");
+    tell(&watches, [Advanced(hall(), Version(2))]);
+    assert_eq!(ready(&mut watcher_of(&watches)), Some(2));
+    tell(&watches, [Stalled(ID, true)]);
+    assert!(matches!(watcher.next().now_or_never(), Some(News::Stalled)));
+    tell(&watches, [Stalled(ID, false)]);
+    assert_eq!(ready(&mut watcher), Some(2));
+}
+
+#[tokio::test]
+async fn one_who_waits_for_a_version_is_woken_though_the_answer_stays_the_same() {
+    let passed = vec![Advanced(hall(), Version(2))];
+    let run_again = vec![Settled(ID, false), answer("7", 2)];
+    for outputs in [passed, run_again] {
+        let (watches, mut watcher) = watches_showing("7");
+        watcher.start_after(Some(Version(1)));
+        assert_eq!(ready(&mut watcher), None);
+        let waiting = tokio::spawn(async move { version_of(watcher.next().await) });
+        tokio::task::yield_now().await;
+        tell(&watches, outputs);
+        assert_eq!(
+            tokio::time::timeout(Duration::from_secs(60), waiting).await.unwrap().unwrap(),
+            2
+        );
+    }
+}
