@@ -14,6 +14,7 @@ use rustix::time::{
     ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
     timerfd_create, timerfd_settime,
 };
+use serde::{Deserialize, Serialize};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
@@ -65,6 +66,23 @@ pub fn unshifted_wall() -> Timestamp {
 /// Makes this process see a wall clock that is `offset_ms` ahead of the machine's.
 pub fn shift_wall(offset_ms: i64) {
     WALL_OFFSET_MS.store(offset_ms, Relaxed);
+}
+
+/// A moment that every process on this machine reads alike, which an [`Instant`] is not.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct MachineTime(u64);
+
+/// Both ways read the clocks in the order that errs on the late side.
+impl MachineTime {
+    pub fn of(moment: Instant) -> Self {
+        let now = instant().0;
+        Self(nanos(ClockId::Boottime).saturating_add(moment.0).saturating_sub(now))
+    }
+
+    pub fn instant(self) -> Instant {
+        let now = nanos(ClockId::Boottime);
+        Instant(instant().0.saturating_add(self.0).saturating_sub(now))
+    }
 }
 
 /// Names this boot of this machine.

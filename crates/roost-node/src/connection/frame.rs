@@ -8,6 +8,8 @@ use roost_core::time::Instant;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::clock::MachineTime;
+
 pub const HEADER_BYTES: usize = 4;
 
 /// `M` is a reference on the way out.
@@ -18,6 +20,9 @@ pub enum Frame<M = PeerMessage> {
     News(Bytes),
     Ping(Instant),
     Pong(Instant),
+    /// The messages after it have not arrived before this time. From wire version 6 on, and only
+    /// on an emulated link within one machine.
+    Arrival(MachineTime),
     #[cfg(feature = "next-release")]
     Dated(M, Instant),
     #[cfg(feature = "next-release")]

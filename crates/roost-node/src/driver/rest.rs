@@ -58,7 +58,7 @@ impl Rest {
 
 fn sleep(until: Instant, links: &mut Links) {
     loop {
-        let (links_due, now) = (links.transmit(), clock::instant());
+        let (links_due, now) = (links.write_due(), clock::instant());
         if until <= now {
             return;
         }

@@ -9,6 +9,7 @@ mod fault_sync;
 #[cfg(test)]
 mod golden;
 mod handshake;
+mod in_transit;
 #[cfg(feature = "next-release")]
 mod next_release;
 mod outbox;
@@ -37,6 +38,7 @@ use crate::{Handle, clock};
 pub use early_news::tell_neighbours;
 pub use fault_sync::{reload_faults_after_pauses, save_faults};
 pub use handshake::accept;
+use in_transit::{InTransit, LEAD};
 use outbox::Outbox;
 use peer::Link;
 use redial::Redials;
@@ -60,6 +62,7 @@ pub struct Links {
     touched: Vec<NodeId>,
     /// When to look again at links that hold messages back. It may be in vain by then.
     timers: BTreeSet<(Instant, NodeId)>,
+    in_transit: InTransit<PeerMessage>,
     /// The links whose sockets are ready.
     ready: Arc<ReadyLinks>,
     /// Peers to report as down in the next batch.
@@ -103,6 +106,7 @@ impl Links {
             links: HashMap::default(),
             touched: Vec::new(),
             timers: BTreeSet::new(),
+            in_transit: InTransit::default(),
             ready: Arc::default(),
             down: Vec::new(),
             queued_bytes: 0,
@@ -128,13 +132,19 @@ impl Links {
             frames.drain(..).for_each(|frame| self.on_frame(peer, frame, inputs));
             self.frames = frames;
         }
+        let now = clock::instant();
+        while let Some((_, peer, message)) = self.in_transit.pop(now) {
+            self.on_message(peer, message, inputs);
+        }
+        self.down.iter().for_each(|&peer| self.in_transit.lose_all_from(peer));
         let known = |&peer: &NodeId| self.config.map.has_node(peer);
         inputs.extend(self.down.drain(..).filter(known).map(Input::LinkDown));
     }
 
     /// Whether [`Self::receive`] has work.
     pub fn has_news(&self) -> bool {
-        !self.down.is_empty() || !self.ready.peers.lock().is_empty()
+        let has_arrived = self.in_transit.next_arrival().is_some_and(|at| at <= clock::instant());
+        has_arrived || !self.down.is_empty() || !self.ready.peers.lock().is_empty()
     }
 
     fn read(&mut self, peer: NodeId) {
@@ -161,10 +171,13 @@ impl Links {
         #[cfg(feature = "next-release")]
         let frame = next_release::receive(link, frame);
         match frame {
-            Frame::Message(message) => {
-                if !link.path.loses_received && self.config.map.has_node(peer) {
-                    inputs.push(Input::Peer(peer, message));
-                }
+            Frame::Message(message) => match link.arrival {
+                Some(arrival) => self.in_transit.push(arrival, peer, message),
+                None => self.on_message(peer, message, inputs),
+            },
+            // The bound matters only if the peer's clock is not this one after all.
+            Frame::Arrival(at) => {
+                link.arrival = Some(at.instant().min(clock::instant() + LEAD * 2))
             }
             Frame::News(news) if self.node.shared().blocks.hear(&news) => {}
             Frame::News(news) => {
@@ -175,6 +188,13 @@ impl Links {
             Frame::Pong(sent) => link.on_pong(clock::instant() - sent),
             #[cfg(feature = "next-release")]
             Frame::Dated(..) | Frame::Echo(_) => {}
+        }
+    }
+
+    fn on_message(&self, peer: NodeId, message: PeerMessage, inputs: &mut Vec<Input>) {
+        let is_heard = self.links.get(&peer).is_some_and(|link| !link.path.loses_received);
+        if is_heard && self.config.map.has_node(peer) {
+            inputs.push(Input::Peer(peer, message));
         }
     }
 
@@ -289,8 +309,14 @@ impl Links {
         }
     }
 
-    /// Writes all that is due, dials where there is no connection, and says when to call again.
+    /// Writes all that is due, and says when there is next something to write or to receive.
     pub fn transmit(&mut self) -> Instant {
+        let due = self.write_due();
+        self.in_transit.next_arrival().map_or(due, |arrival| arrival.min(due))
+    }
+
+    /// Writes all that is due, dials where there is no connection, and says when to call again.
+    pub fn write_due(&mut self) -> Instant {
         let now = clock::instant();
         if now >= self.next_sweep {
             self.close_idle(now);
@@ -325,7 +351,7 @@ impl Links {
             let healed = Arc::clone(&self.redials.healed);
             tokio::spawn(handshake::dial(self.node.clone(), peer, link.keeps_leases, healed));
         }
-        let due = if link.open().is_some() { link.due() } else { link.dial_at };
+        let due = if link.open().is_some() { link.due(&self.config) } else { link.dial_at };
         self.timers.extend(due.map(|due| (due, peer)));
     }
 

@@ -51,12 +51,12 @@ impl Outbox {
         Some(bytes)
     }
 
-    /// The most urgent chunk that has waited for `delay`.
-    pub fn pop(&mut self, now: Instant, delay: Duration) -> Option<Vec<u8>> {
+    /// The most urgent chunk that has waited for `delay` by `now`, and when it was sent.
+    pub fn pop(&mut self, now: Instant, delay: Duration) -> Option<(Instant, Vec<u8>)> {
         self.0.iter_mut().find_map(|queue| {
-            let (_, chunk) = queue.chunks.pop_front_if(|(sent, _)| *sent + delay <= now)?;
+            let (sent, chunk) = queue.chunks.pop_front_if(|(sent, _)| *sent + delay <= now)?;
             queue.bytes -= chunk.len();
-            Some(chunk)
+            Some((sent, chunk))
         })
     }
 
@@ -78,7 +78,7 @@ mod tests {
 
     fn pop_text(outbox: &mut Outbox, now: Instant, delay: Duration) -> Vec<String> {
         let mut texts = Vec::new();
-        while let Some(chunk) = outbox.pop(now, delay) {
+        while let Some((_, chunk)) = outbox.pop(now, delay) {
             frame::Decoder::default().feed(&chunk, &mut texts).unwrap();
         }
         texts

@@ -7,8 +7,10 @@ use std::time::Duration;
 use fastrand::Rng;
 use roost_core::time::Instant;
 
+use super::in_transit::LEAD;
 use super::outbox::Outbox;
 use crate::blocks::Blocks;
+use crate::clock::{self, MachineTime};
 use crate::config::ClusterConfig;
 use crate::connection::Connection;
 use crate::connection::frame::{self, Frame};
@@ -37,6 +39,8 @@ pub struct Link {
     pub failures: u32,
     /// It has carried heartbeats or votes.
     pub keeps_leases: bool,
+    /// When the messages that are being read arrive, if the peer says so.
+    pub arrival: Option<Instant>,
     /// Frames that skip the queues and the emulator.
     control: Vec<u8>,
     rtts: VecDeque<Duration>,
@@ -57,6 +61,7 @@ impl Link {
             dial_at: Some(now),
             failures: 0,
             keeps_leases: false,
+            arrival: None,
             control: Vec::new(),
             rtts: VecDeque::new(),
             pinged: Instant(0),
@@ -129,10 +134,21 @@ impl Link {
         self.path.rtt.saturating_sub(real) / 2
     }
 
+    /// How long before its arrival a packet is written. That needs a clock which both ends share.
+    fn lead(&self, config: &ClusterConfig) -> Duration {
+        let shares_clock = self.open().is_some_and(|connection| connection.same_machine);
+        let is_emulated = !self.path.rtt.is_zero();
+        if shares_clock && is_emulated && config.map.wire_6_in_force() {
+            LEAD
+        } else {
+            Duration::ZERO
+        }
+    }
+
     /// When the open connection next has something to write, if the socket is taking any.
-    pub fn due(&self) -> Option<Instant> {
+    pub fn due(&self, config: &ClusterConfig) -> Option<Instant> {
         self.open().filter(|connection| !connection.is_blocked())?;
-        Some(self.outbox.oldest()? + self.delay())
+        Some(self.outbox.oldest()? + self.delay() - self.lead(config))
     }
 
     /// Writes what is due, in one piece if the socket takes it, and counts the writes.
@@ -143,7 +159,7 @@ impl Link {
         blocks: &Blocks,
         buffer: &mut Vec<u8>,
     ) -> std::io::Result<u64> {
-        let delay = self.delay();
+        let (delay, lead) = (self.delay(), self.lead(config));
         let Some(connection) = self.connections.iter_mut().find(|it| it.is_open()) else {
             return Ok(0);
         };
@@ -161,8 +177,13 @@ impl Link {
         }
         buffer.append(&mut self.control);
         while buffer.len() < WRITE_BYTES
-            && let Some(chunk) = self.outbox.pop(now, delay)
+            && let Some((sent, chunk)) = self.outbox.pop(now + lead, delay)
         {
+            if !lead.is_zero() {
+                // A packet that could leave at once does so only now, as a real one would.
+                let sent = if delay <= lead { sent.max(clock::instant()) } else { sent };
+                frame::encode(&Frame::<()>::Arrival(MachineTime::of(sent + delay)), buffer);
+            }
             buffer.extend(chunk);
         }
         if buffer.is_empty() {
