@@ -38,6 +38,7 @@ pub fn demo(dir: &Path) -> Result<bool> {
     let cores = std::thread::available_parallelism()?.get() as u32;
     let options = Options {
         line: false,
+        trace: false,
         connections: None,
         target: Target::dev(dir),
         rate: Some(MAX_RATE.min(RATE_PER_CORE * cores)),

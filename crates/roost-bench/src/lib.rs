@@ -18,6 +18,7 @@ pub mod rehearsal;
 mod report;
 mod run;
 mod threads;
+mod trace;
 mod workloads;
 mod world;
 

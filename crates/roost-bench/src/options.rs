@@ -29,6 +29,9 @@ pub(crate) struct Options {
     /// Print the main figures in one line, and the whole report only if the run fails
     #[arg(long, conflicts_with = "json")]
     pub line: bool,
+    /// Have the nodes record where writes' time goes, hop by hop, which costs them a little
+    #[arg(long)]
+    pub trace: bool,
     /// Also write every request and its answer to this file, as lines of JSON
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,

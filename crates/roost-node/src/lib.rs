@@ -38,6 +38,7 @@ mod side_thread;
 mod startup;
 mod stopwatch;
 mod tenant;
+mod trace;
 mod turns;
 mod watch;
 mod watch_thread;

@@ -40,6 +40,10 @@ impl Latencies {
         }
     }
 
+    pub fn add_many(&mut self, micros: u64, count: u64) {
+        self.micros.record_n(micros, count).expect("the histogram grows");
+    }
+
     pub fn count(&self) -> u64 {
         self.micros.len() + self.unanswered
     }

@@ -34,6 +34,7 @@ use crate::options::Options;
 use crate::plan::{Brief, Plan, Workload};
 use crate::report::{Account, Observed, Report, Setting};
 use crate::run::{Run, SampleLog, Stage, Troubles, Window};
+use crate::trace::{self, Trace};
 use crate::world::World;
 
 /// Time for every generator to hear when the load starts.
@@ -170,13 +171,20 @@ impl Generator<'_> {
             }));
         let beside = async {
             let usage = async { if leads { costs::of_cluster(stage).await } else { None } };
-            let (scripts, usage, cpu) = tokio::join!(scripts, usage, costs::of_generator(stage));
-            scripts.into_iter().collect::<Result<()>>().map(|()| (usage, cpu))
+            let trace = async {
+                if !(leads && self.options.trace) {
+                    return Ok(Trace::new());
+                }
+                trace::record(stage).await.inspect_err(|_| stage.live().interrupt())
+            };
+            let (scripts, usage, trace, cpu) =
+                tokio::join!(scripts, usage, trace, costs::of_generator(stage));
+            scripts.into_iter().collect::<Result<()>>().and(trace).map(|trace| (usage, trace, cpu))
         };
-        let (usage, cpu) =
+        let (usage, trace, cpu) =
             self.alongside(|| senders.send(Pace::OpenLoop { end: window.end }, jobs), beside)?;
         self.read_back = read_back;
-        Ok((Observed { window, start_unix, usage, events: stage.take_events() }, cpu))
+        Ok((Observed { window, start_unix, usage, trace, events: stage.take_events() }, cpu))
     }
 
     /// Runs `send` on another thread and `beside` on this one. If `send` fails, `beside` is asked

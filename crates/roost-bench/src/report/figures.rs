@@ -75,12 +75,12 @@ impl Figures {
 }
 
 /// A variant's name in the JSON, with spaces.
-fn words(variant: &impl Serialize) -> Result<String, fmt::Error> {
+pub fn words(variant: &impl Serialize) -> Result<String, fmt::Error> {
     let name = serde_json::to_string(variant).map_err(|_| fmt::Error)?;
     Ok(name.trim_matches('"').replace('_', " "))
 }
 
-fn row(f: &mut Formatter<'_>, name: &str, summary: &Summary) -> fmt::Result {
+pub fn row(f: &mut Formatter<'_>, name: &str, summary: &Summary) -> fmt::Result {
     match summary {
         Summary { count: 0, .. } => Ok(()),
         Summary { count, p50_ms, p90_ms, p99_ms, p999_ms, max_ms, .. } => {

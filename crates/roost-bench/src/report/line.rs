@@ -3,6 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 
 use super::Report;
+use super::figures::words;
 use crate::analysis::Kind;
 
 /// A kind of thread that is never busier than this is left out.
@@ -40,6 +41,10 @@ impl Display for Line<'_> {
             for (name, kind) in kinds.filter(|(_, kind)| kind.busiest >= IDLE_SHARE) {
                 write!(f, " {name} {:.0}/{:.0}%", kind.cores * 100.0, kind.busiest * 100.0)?;
             }
+        }
+        for (nth, (step, it)) in self.0.trace.iter().enumerate() {
+            let gap = if nth == 0 { " |" } else { "," };
+            write!(f, "{gap} {} {:.2}/{:.2}", words(step)?, it.p50_ms, it.p99_ms)?;
         }
         writeln!(f, " | {}", if *passed { "right" } else { "FAILED" })
     }

@@ -2,6 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use super::figures::{row, words};
 use super::{Costs, Report, Setting};
 
 const VIOLATIONS_SHOWN: usize = 10;
@@ -28,6 +29,15 @@ impl Report {
             self.setting.slow_links_aimed
         )?;
         self.events.iter().try_for_each(|it| writeln!(f, "{:8.2} s  {}", it.second, it.what))
+    }
+
+    fn write_trace(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        if self.trace.is_empty() {
+            return Ok(());
+        }
+        writeln!(f, "\ninside the nodes, in the columns of the first table")?;
+        self.trace.iter().try_for_each(|(step, times)| row(f, &words(step)?, times))?;
+        writeln!(f)
     }
 
     fn write_costs(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -95,6 +105,7 @@ impl Display for Report {
         self.write_setting(f)?;
         self.figures.fmt(f)?;
         self.findings.iter().try_for_each(|(name, value)| writeln!(f, "{name}: {value:.3}"))?;
+        self.write_trace(f)?;
         self.write_costs(f)?;
         self.write_verdict(f)
     }

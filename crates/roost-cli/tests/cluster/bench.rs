@@ -29,6 +29,16 @@ async fn two_generators_make_one_checked_run_with_the_traffic_of_one() {
 }
 
 #[tokio::test]
+async fn a_trace_shows_every_step_of_a_write() {
+    let cluster = Cluster::dev().await;
+    let report = bench(&cluster, "on-sale --rate 400 --seconds 3 --slow-links 0 --trace").await;
+    let steps = report["trace"].as_object().unwrap();
+    assert_eq!(steps.len(), 9, "{steps:?}");
+    // No two of its sites are nearer than this.
+    assert!(steps["to_owner_and_back"]["p50_ms"].as_f64() > Some(1.0), "{steps:?}");
+}
+
+#[tokio::test]
 async fn the_on_sale_gives_no_wrong_answer_under_seeded_faults() {
     let cluster = Cluster::dev().await;
     let report = bench(&cluster, "chaos --rate 200 --seconds 12 --seed 1").await;

@@ -97,6 +97,10 @@ pub(crate) async fn serve(
         "/v1/admin/activity" if methods.take(Method::GET) => {
             json(&activity::Activity::sample(node).await)
         }
+        "/v1/admin/trace" if methods.take(Method::GET) => {
+            let busy = || Problem::new(409, "tracing", "another trace is being recorded");
+            json(&crate::trace::record().await.ok_or_else(busy)?)
+        }
         "/v1/admin/list" if methods.take(Method::POST) => {
             json(&catalog::list(node, parse(body)?).await?)
         }

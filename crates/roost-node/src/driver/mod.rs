@@ -26,7 +26,7 @@ use crate::disk::Disks;
 use crate::inbox::Event;
 use crate::link::Links;
 use crate::turns::{Ran, Seat};
-use crate::{Handle, effects};
+use crate::{Handle, effects, trace};
 use hold_ups::HoldUps;
 use load::LoadMeter;
 use rest::Rest;
@@ -143,6 +143,7 @@ impl Driver {
     fn begin_round(&mut self, core: &mut Node) -> Option<Pause> {
         let (now, mut events) = (clock::now(), std::mem::take(&mut self.events));
         for input in self.inputs.drain(..) {
+            trace::on_input(&input);
             core.handle(now, input);
         }
         for event in events.drain(..) {
@@ -162,7 +163,9 @@ impl Driver {
                 self.has_request = true;
                 self.next_client += 1;
                 self.clients.insert(ClientId(self.next_client), client);
-                core.handle(now, Input::Request(ClientId(self.next_client), request));
+                let input = Input::Request(ClientId(self.next_client), request);
+                trace::on_input(&input);
+                core.handle(now, input);
             }
             Event::Turn(turn) => core.finish_turn(now, turn),
             Event::Accepted(connection) => self.links.on_connected(*connection),
@@ -193,6 +196,7 @@ impl Driver {
         self.node.shared().clients.time.follow(&core.context().clock);
         let watches = &self.node.shared().watches.mailbox;
         for output in self.outputs.drain(..) {
+            trace::on_output(&output);
             match output {
                 Output::Send(peer, message) => self.links.send(now.instant, peer, &message),
                 Output::Disk(task) => self.disks.submit(task),

@@ -34,7 +34,7 @@ use crate::config::ClusterConfig;
 use crate::connection::Connection;
 use crate::connection::frame::Frame;
 use crate::faults::{Faults, Path};
-use crate::{Handle, clock};
+use crate::{Handle, clock, trace};
 pub use early_news::tell_neighbours;
 pub use fault_sync::{reload_faults_after_pauses, save_faults};
 pub use handshake::accept;
@@ -133,7 +133,8 @@ impl Links {
             self.frames = frames;
         }
         let now = clock::instant();
-        while let Some((_, peer, message)) = self.in_transit.pop(now) {
+        while let Some((arrival, peer, message)) = self.in_transit.pop(now) {
+            trace::on_taken(arrival, &message);
             self.on_message(peer, message, inputs);
         }
         self.down.iter().for_each(|&peer| self.in_transit.lose_all_from(peer));

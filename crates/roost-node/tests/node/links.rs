@@ -38,6 +38,14 @@ async fn a_write_waits_out_the_emulated_distance_and_any_slow_links() {
 }
 
 #[tokio::test]
+async fn packets_that_are_written_at_once_still_take_their_distance() {
+    let cluster = Cluster::plan(Mode::Dev, 9.0).launch().await;
+    for _ in 0..50 {
+        assert!(time_a_write(&cluster).await >= Duration::from_millis(9));
+    }
+}
+
+#[tokio::test]
 async fn a_node_that_was_down_for_a_partition_and_for_its_end_learns_of_both() {
     let mut cluster = Cluster::start().await;
     cluster.client(0).add("c@a", 1).await;
