@@ -165,6 +165,7 @@ impl Node {
                 router.undrain();
             }
             Input::Load(load) => {
+                router.on_load(cx, out, shards, load);
                 let mut outputs = OwnerOutputs::default();
                 runners.shared.on_load(cx, &mut outputs, load);
                 collect(outputs, out);
@@ -392,6 +393,7 @@ impl Node {
                 (_, Message::Residents(message)) => router.on_residents(cx, out, shards, message),
                 (_, Message::Load(report)) => runners.shared.on_load_report(cx, report),
                 (_, Message::Behind(shard)) => router.on_behind(cx, shard),
+                (_, Message::Balance(report)) => router.on_balance(cx, report),
                 (_, Message::Link(report)) => {
                     cx.distances.on_report(&cx.map, cx.now.instant, report)
                 }

@@ -14,6 +14,7 @@ use crate::cluster::{ClusterMap, Distances};
 use crate::collections::Set;
 use crate::ids::{ClusterId, Incarnation, NodeId, SiteId};
 use crate::overwork::Overwork;
+use crate::spreading::Spreading;
 use crate::time::{ClusterClock, CopyMark, Instant, Now};
 
 const SPARE_NETWORK_FOR: Duration = Duration::from_secs(5);
@@ -37,6 +38,7 @@ pub struct Context {
     pub congested_at: Option<Instant>,
     pub distances: Distances,
     pub overwork: Overwork,
+    pub spreading: Spreading,
     /// The peers that only a long detour reaches, in either direction.
     pub far_round: Set<NodeId>,
     /// After this many turns, timers that set each other for now hold up no delete.
@@ -52,6 +54,7 @@ pub struct NodeView {
     congested_at: Option<Instant>,
     distances: Distances,
     overwork: Overwork,
+    spreading: Spreading,
     far_round: Set<NodeId>,
     longest_chain: u32,
 }
@@ -78,6 +81,7 @@ impl Context {
             congested_at: None,
             distances: Distances::default(),
             overwork: Overwork::default(),
+            spreading: Spreading::default(),
             far_round: Set::default(),
             longest_chain: LONGEST_CHAIN,
         }
@@ -104,6 +108,7 @@ impl Context {
             congested_at: self.congested_at,
             distances: self.distances.clone(),
             overwork: self.overwork.clone(),
+            spreading: self.spreading.clone(),
             far_round: self.far_round.clone(),
             longest_chain: self.longest_chain,
         }
@@ -117,6 +122,7 @@ impl Context {
         self.congested_at = view.congested_at;
         self.distances = view.distances;
         self.overwork = view.overwork;
+        self.spreading = view.spreading;
         self.far_round = view.far_round;
         self.longest_chain = view.longest_chain;
     }

@@ -43,6 +43,8 @@ counters! {
     pub moves_aborted: u64,
     /// Objects whose time was found ahead of the cluster's, and now runs slow until it is true.
     pub objects_ahead: u64,
+    /// Shards that this node handed to a neighbour because it was full.
+    pub shards_spread: u64,
     /// Directory slots sent or received.
     pub slot_moves: u64,
     /// Requests declined for overload.

@@ -19,6 +19,7 @@ use roost_types::wire::packet::Datagram;
 use roost_types::wire::raft::ShardMessage;
 use roost_types::wire::{Address, Message};
 
+use super::balance::Balance;
 use super::drain::DrainState;
 use super::lanes::{goes_by, ways};
 use super::leaders::Leaders;
@@ -47,6 +48,7 @@ pub(super) enum Inbound {
 
 pub(super) struct Dispatcher {
     pub links: Links,
+    pub balance: Balance,
     leaders: Leaders,
     unrouted: VecDeque<Envelope>,
     arrivals: VecDeque<Inbound>,
@@ -64,6 +66,7 @@ impl Dispatcher {
     pub fn new(cx: &mut Context) -> Self {
         Self {
             links: Links::new(cx),
+            balance: Balance::default(),
             leaders: Leaders::default(),
             unrouted: VecDeque::new(),
             arrivals: VecDeque::new(),
@@ -108,6 +111,9 @@ impl Dispatcher {
                 continue;
             }
             let (to, message) = out.next_message()?;
+            if matches!(message, Message::Behind(_)) {
+                self.balance.on_behind();
+            }
             if is_here(cx, shards, to) {
                 return Some(Inbound::Message(to, message));
             }

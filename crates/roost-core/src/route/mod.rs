@@ -10,9 +10,11 @@
 //! - The `commit_gate` holds a provisional reply until its entry is committed.
 //! - The `dispatcher` carries a message to a node or to a shard's leader, and a request at most
 //!   once.
+//! - The `balance` has a full node hand shards to its neighbours.
 //! - [`roost_transport`] carries those between two nodes, and goes round a slow link.
 
 mod backlog;
+mod balance;
 mod commit_gate;
 mod directory;
 mod dispatcher;
@@ -27,6 +29,7 @@ mod request_table;
 mod throttle;
 mod windows;
 
+use roost_objects::placement::Load;
 use roost_raft::Shards;
 pub use roost_transport::{LinkHealth, LinkState};
 use roost_types::Context;
@@ -37,7 +40,7 @@ use roost_types::time::Instant;
 use roost_types::wire::packet::Datagram;
 use roost_types::wire::raft::{CommitNews, Condition, ShardMessage};
 use roost_types::wire::residents::DirectoryMessage;
-use roost_types::wire::{Address, Message, PeerMessage};
+use roost_types::wire::{Address, BalanceReport, Message, PeerMessage};
 
 use crate::io::ClientId;
 use crate::outbox::Outbox;
@@ -91,6 +94,14 @@ impl Router {
 
     pub fn on_behind(&mut self, cx: &Context, shard: ShardId) {
         self.gateway.windows.on_behind(cx.now.instant, shard);
+    }
+
+    pub fn on_load(&mut self, cx: &mut Context, out: &mut Outbox, shards: &Shards, load: Load) {
+        self.dispatcher.balance.on_load(cx, out, shards, load);
+    }
+
+    pub fn on_balance(&mut self, cx: &Context, report: BalanceReport) {
+        self.dispatcher.balance.on_report(cx, report);
     }
 
     pub fn on_provisional(
@@ -196,7 +207,12 @@ impl Router {
         let Self { gateway, dispatcher, .. } = self;
         loop {
             match dispatcher.next_arrival(cx, out, shards)? {
-                Inbound::Message(to, message) => return Some((to, message)),
+                Inbound::Message(to, message) => {
+                    if let (Address::Shard(shard), Message::Delivery(delivery)) = (to, &message) {
+                        dispatcher.balance.on_delivery(shard, delivery.request.operation.writes());
+                    }
+                    return Some((to, message));
+                }
                 Inbound::LeaderFound { shard, is_new } => {
                     gateway.on_leader_found(cx, shard, is_new);
                 }

@@ -77,8 +77,8 @@ impl HandoverBackoff {
 }
 
 impl Handover {
-    /// Begins one if this node must go or limps, if slow links make another member the better
-    /// leader, or else if an eligible member is ahead of it in the succession.
+    /// Begins one if this node must go or limps, if it is full or slow links make another member the
+    /// better leader, or else if an eligible member is ahead of it in the succession and has room.
     pub fn begin(
         cx: &Context,
         host: &Host<'_>,
@@ -90,6 +90,8 @@ impl Handover {
         let (now, order) = (cx.now.instant, member.succession(cx));
         let eligible_since = |node| followers.get(node)?.eligible_since;
         let is_eligible = |&node: &NodeId| eligible_since(node).is_some();
+        let has_room = |&node: &NodeId| cx.spreading.has_room(member.state.shard, node);
+        let should_take = |&node: &NodeId| cx.spreading.should_take(member.state.shard, node);
         let next_eligible = || backoff.next_of(now, order.iter().filter(|node| is_eligible(node)));
         let successor = if host.view.draining || !order.contains(&cx.me) {
             let is_able =
@@ -97,14 +99,18 @@ impl Handover {
             next_eligible().or_else(|| backoff.next_of(now, order.iter().filter(is_able)))
         } else if host.peers.is_limping() {
             next_eligible().filter(|_| backoff.allows_urgent(now))
+        } else if let Some(&taker) = order.iter().find(|it| should_take(it) && is_eligible(it)) {
+            backoff.allows_urgent(now).then_some(taker)
         } else if let Some(best) =
             siting.best_placed(cx, order.iter().filter(|&it| *it == cx.me || is_eligible(it)))
         {
-            Some(best).filter(|best| is_eligible(best) && backoff.allows_urgent(now))
+            Some(best)
+                .filter(|best| is_eligible(best) && has_room(best) && backoff.allows_urgent(now))
         } else {
             let mut ahead = order.iter().take_while(|&&node| node != cx.me);
+            let has_room = ahead.clone().all(has_room);
             let (first, since) = ahead.find_map(|&node| Some((node, eligible_since(node)?)))?;
-            backoff.allows(now, since).then_some(first)
+            (has_room && backoff.allows(now, since)).then_some(first)
         }?;
         backoff.on_try(now);
         // The log takes a commit to drain, which on slow disks is far longer than a round trip.

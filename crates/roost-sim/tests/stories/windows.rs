@@ -5,14 +5,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
-use roost_core::cluster::Topology;
+use roost_core::cluster::{Slot, Topology};
 use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::io::ClientId;
-use roost_core::request::Problem;
-use roost_sim::{CpuCosts, Seed, Sim, first_sites, metros, ms, object_key, secs, us};
+use roost_core::request::{Operation, Problem};
+use roost_sim::{
+    CpuCosts, Seed, Sim, first_sites, metros, ms, object_key, plain_request, secs, us,
+};
 use serde_json::json;
 
-use crate::raw::{pinned, place, write, write_request};
+use crate::raw::{answer, pinned, write, write_request};
 
 /// Only writes cost much, so the owner is full at a little under 4,000 a second and no gateway is.
 const WRITE: Duration = us(250);
@@ -55,12 +57,29 @@ impl Bed {
 
     /// To so many new objects that are pinned in the site, through every node but the owner.
     fn stream(&mut self, site: &str, objects: usize, rate: u32) -> Stream {
-        let (sim, name) = (&mut self.sim, self.random.u32(..));
-        let keys = (0..objects).map(|nth| object_key("register", &format!("{name}-{nth}@{site}")));
-        let objects = Vec::from_iter(keys);
+        let keys = Vec::from_iter(self.keys(site).take(objects));
+        self.stream_to(site, keys, rate)
+    }
+
+    /// The same, all in one shard of the owner, which therefore has nothing to hand to a neighbour.
+    fn narrow_stream(&mut self, objects: usize, rate: u32) -> Stream {
+        let (keys, map) = (self.keys("nyc1"), self.sim.map());
+        let shard = map.site(self.sim.site("nyc1")).shards[0];
+        let keys = keys.filter(|key| map.registrar(Slot::of(key)) == shard).take(objects);
+        self.stream_to("nyc1", Vec::from_iter(keys), rate)
+    }
+
+    fn keys(&mut self, site: &str) -> impl Iterator<Item = ObjectKey> + use<> {
+        let (name, site) = (self.random.u32(..), site.to_owned());
+        (0..).map(move |nth| object_key("register", &format!("{name}-{nth}@{site}")))
+    }
+
+    fn stream_to(&mut self, site: &str, objects: Vec<ObjectKey>, rate: u32) -> Stream {
+        let sim = &mut self.sim;
         for object in &objects {
             write(sim, sim.node(site), object, "put", json!({"value": 0}));
-            place(sim, object, pinned(true));
+            let pin = plain_request(object, Operation::Place(pinned(true)));
+            answer(sim, sim.node(site), pin).result.unwrap();
         }
         Stream { objects, gateways: sim.others(&[self.owner]), rate }
     }
@@ -124,7 +143,7 @@ impl Bed {
 
 fn five_times_its_capacity(world: &Topology, objects: usize) {
     let mut bed = Bed::new(world);
-    let mut flood = bed.stream("nyc1", objects, 5 * CAPACITY);
+    let mut flood = bed.narrow_stream(objects, 5 * CAPACITY);
     let mut bystanders = bed.stream("nyc2", 5, 100);
     bystanders.gateways.truncate(4);
     let elections = bed.sim.total(|counters| counters.elections);
@@ -172,7 +191,7 @@ fn so_does_one_whose_gateways_are_all_over_the_world() {
 #[test]
 fn an_object_that_is_offered_too_much_leaves_its_neighbours_their_calls() {
     let mut bed = Bed::new(&metros(&[5]));
-    let (hot, neighbours) = (bed.stream("nyc1", 1, 5 * CAPACITY), bed.stream("nyc1", 40, 400));
+    let (hot, neighbours) = (bed.narrow_stream(1, 5 * CAPACITY), bed.narrow_stream(40, 400));
     bed.run(secs(1), [&hot, &neighbours]);
     let [hot, neighbours] = bed.run(secs(2), [&hot, &neighbours]).map(|it| bed.tally(it));
     assert!(hot.refused > hot.answered && hot.answered > 2 * CAPACITY * 3 / 4, "{hot:?}");
@@ -236,4 +255,56 @@ fn before_an_upgrade_is_finished_no_shard_says_that_it_is_behind() {
     let [flood] = bed.run(secs(2), [&flood]).map(|it| bed.tally(it));
     assert!(flood.answered > CAPACITY && flood.unavailable == 0, "{flood:?}");
     assert_eq!(bed.sim.total(|counters| counters.held), 0);
+}
+
+impl Bed {
+    fn leaders(&self, stream: &Stream) -> Vec<NodeId> {
+        let mut leaders = Vec::from_iter(stream.objects.iter().filter_map(|it| self.sim.owner(it)));
+        leaders.sort_unstable();
+        leaders.dedup();
+        leaders
+    }
+
+    fn elections(&self) -> u64 {
+        self.sim.total(|counters| counters.elections)
+    }
+}
+
+#[test]
+fn a_full_node_hands_shards_to_its_neighbours_and_gets_them_back_only_once_it_has_room() {
+    let mut bed = Bed::new(&metros(&[5, 5]));
+    let mut load = bed.stream("nyc1", 100, 2 * CAPACITY);
+    load.gateways.truncate(4);
+    bed.run(secs(4), [&load]);
+    let (elections, leaders) = (bed.elections(), bed.leaders(&load));
+    let [spread] = bed.run(secs(20), [&load]);
+    assert_eq!((bed.elections(), bed.leaders(&load)), (elections, leaders.clone()));
+    assert!(leaders.iter().all(|&it| bed.sim.map().site_of(it).name.starts_with("nyc")));
+
+    load.rate = CAPACITY / 4;
+    bed.run(secs(4), [&load]);
+    assert_eq!(bed.leaders(&load), [bed.owner]);
+    let spread = bed.tally(spread);
+    assert!(spread.refused == 0 && spread.slowest < ms(100), "{spread:?}");
+    assert_eq!(bed.sim.total(|counters| counters.moves), 0);
+}
+
+#[test]
+fn the_shard_of_an_object_that_would_fill_any_node_stays_and_the_others_go() {
+    let mut bed = Bed::new(&metros(&[5]));
+    let (hot, others) = (bed.stream("nyc1", 1, 2 * CAPACITY), bed.stream("nyc1", 40, 800));
+    bed.run(secs(5), [&hot, &others]);
+    let elections = bed.elections();
+    bed.run(secs(5), [&hot, &others]);
+    assert_eq!((bed.leaders(&hot), bed.elections()), (vec![bed.owner], elections));
+    assert!(bed.leaders(&others).len() > 1);
+}
+
+#[test]
+fn no_shard_leaves_for_another_metro_or_for_a_neighbour_that_is_full_too() {
+    let mut bed = Bed::new(&metros(&[3, 5]));
+    let loads = ["nyc1", "nyc2", "nyc3"].map(|site| bed.stream(site, 40, 3 * CAPACITY / 2));
+    let elections = bed.elections();
+    bed.run(secs(4), loads.each_ref());
+    assert_eq!(bed.elections(), elections);
 }

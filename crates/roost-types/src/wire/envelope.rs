@@ -76,7 +76,13 @@ impl Envelope {
             Content::Message(Message::Snapshot(message)) => message.is_expendable(),
             Content::Message(Message::CommitNews(news)) => !news.is_awaited(),
             Content::Message(message) => {
-                matches!(message, Message::Residents(_) | Message::Load(_) | Message::Behind(_))
+                matches!(
+                    message,
+                    Message::Residents(_)
+                        | Message::Load(_)
+                        | Message::Behind(_)
+                        | Message::Balance(_)
+                )
             }
             Content::Lookup(_) => false,
         }

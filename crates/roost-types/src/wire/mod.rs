@@ -63,6 +63,8 @@ pub enum Message {
     Link(LinkReport),
     /// To a gateway whose calls wait because the shard has too many. From wire version 6 on.
     Behind(ShardId),
+    /// From wire version 6 on.
+    Balance(BalanceReport),
 }
 
 impl Message {
@@ -76,6 +78,7 @@ impl Message {
             | Self::Load(_)
             | Self::Link(_)
             | Self::Behind(_)
+            | Self::Balance(_)
             | Self::Residents(_) => Priority::Request,
             Self::Shard(message) => message.priority(),
             Self::Snapshot(message) => message.priority(),
@@ -92,4 +95,24 @@ impl Message {
 pub struct LoadReport {
     pub node: NodeId,
     pub wait: Duration,
+}
+
+/// Between nearby nodes, while one of them is strained or has given shards away.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct BalanceReport {
+    pub node: NodeId,
+    /// That of the shards which it leads, as so many reads a second.
+    pub work: u32,
+    pub strain: Strain,
+    /// It should be handed no shard with this much work or more.
+    pub room: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Strain {
+    Calm,
+    /// It keeps up, in long rounds.
+    Slow,
+    /// A shard has more calls than it can take.
+    Behind,
 }

@@ -1,0 +1,177 @@
+//! Has a full node give whole shards to neighbours that have time, and take them back once it has.
+//!
+//! A member that is handed the lead has the rows already, so nothing is copied. Three things keep a
+//! shard from going to and fro:
+//!
+//! - It goes only if its new leader will then have clearly less work than the old one has now. So the
+//!   shard that fills a node by itself stays, and its neighbours go.
+//! - One goes at a time, and the next waits until that has been measured.
+//! - The node remembers how much work filled it, and tells its neighbours how much room it has.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use roost_objects::placement::Load;
+use roost_raft::Shards;
+use roost_types::cluster::NodeState;
+use roost_types::ids::{NodeId, ShardId};
+use roost_types::time::Instant;
+use roost_types::wire::{Address, BalanceReport, Message, Strain};
+use roost_types::{Context, Spreading};
+
+use crate::outbox::Outbox;
+
+const REVIEW_EVERY: Duration = Duration::from_millis(200);
+const REPORT_LASTS: Duration = Duration::from_secs(2);
+/// A write costs an owner about as much as this many reads.
+const WORK_OF_A_WRITE: u32 = 3;
+/// A write waits for several rounds, so with these it cannot end in 10 ms.
+const LONG_ROUNDS: Duration = Duration::from_millis(3);
+/// A handover holds calls up, so it is not worth it for a burst or a pause.
+const ACTS_WHEN_BEHIND_FOR: Duration = Duration::from_millis(600);
+const ACTS_WHEN_SLOW_FOR: Duration = Duration::from_secs(2);
+/// The most work that a taker may end with, as a share of the giver's.
+const CLEARLY_LESS: f32 = 0.8;
+/// A shard with a smaller share would relieve its node of too little.
+const LEAST_SHARE: f32 = 0.03;
+/// Shards return only up to this share of the work that filled the node.
+const REFILLED_TO: f32 = 0.6;
+/// That work may have been dearer than today's, or shared the node with something else.
+const FILLING_WORK_KEPT: Duration = Duration::from_mins(5);
+
+#[derive(Default)]
+pub(super) struct Balance {
+    /// What each shard has been brought since the last review.
+    brought: Vec<(ShardId, u32)>,
+    reviewed: Instant,
+    was_behind: bool,
+    /// For each shard that it leads, a second, smoothed.
+    work: BTreeMap<ShardId, f32>,
+    /// Since when every review has found it so, or since it last gave a shard away.
+    strained: Option<Instant>,
+    /// The shard that it is trying to give away.
+    offered: Option<ShardId>,
+    /// Its work when it last gave one away, and when that was.
+    filled_by: Option<(f32, Instant)>,
+    neighbours: BTreeMap<NodeId, (BalanceReport, Instant)>,
+}
+
+impl Balance {
+    pub fn on_delivery(&mut self, shard: ShardId, writes: bool) {
+        let work = if writes { WORK_OF_A_WRITE } else { 1 };
+        match self.brought.iter_mut().find(|it| it.0 == shard) {
+            Some((_, brought)) => *brought = brought.saturating_add(work),
+            None => self.brought.push((shard, work)),
+        }
+    }
+
+    /// One of this node's shards has told a gateway so.
+    pub fn on_behind(&mut self) {
+        self.was_behind = true;
+    }
+
+    pub fn on_report(&mut self, cx: &Context, report: BalanceReport) {
+        if cx.map.has_node(report.node) {
+            self.neighbours.insert(report.node, (report, cx.now.instant));
+        }
+    }
+
+    pub fn on_load(&mut self, cx: &mut Context, out: &mut Outbox, shards: &Shards, load: Load) {
+        let now = cx.now.instant;
+        if now - self.reviewed < REVIEW_EVERY || !cx.map.wire_6_in_force() {
+            return;
+        }
+        if self.offered.take_if(|&mut shard| !shards.leads(shard)).is_some() {
+            cx.counters.shards_spread += 1;
+            (self.filled_by, self.strained) = (Some((self.total(), now)), None);
+        }
+        self.measure(now, shards);
+        self.filled_by.take_if(|(_, at)| now - *at >= FILLING_WORK_KEPT);
+        self.neighbours.retain(|_, (_, at)| now - *at < REPORT_LASTS);
+        let strain = match std::mem::take(&mut self.was_behind) {
+            true => Strain::Behind,
+            false if load.round.mul_f32(load.busy) >= LONG_ROUNDS => Strain::Slow,
+            false => Strain::Calm,
+        };
+        self.strained = (strain > Strain::Calm).then(|| self.strained.unwrap_or(now));
+        let patience =
+            if strain == Strain::Behind { ACTS_WHEN_BEHIND_FOR } else { ACTS_WHEN_SLOW_FOR };
+        let must_act = self.strained.is_some_and(|since| now - since >= patience);
+        let takers = if must_act { self.takers(strain) } else { Vec::new() };
+        self.offered = takers.first().map(|&(shard, _)| shard);
+        cx.spreading = Spreading { takers, barred: self.barred() };
+        self.report(cx, out, shards, strain);
+    }
+
+    fn measure(&mut self, now: Instant, shards: &Shards) {
+        let span = (now - std::mem::replace(&mut self.reviewed, now)).as_secs_f32();
+        for &(shard, brought) in &self.brought {
+            self.work.entry(shard).or_insert(brought as f32 / span);
+        }
+        self.work.retain(|&shard, work| {
+            let brought = self.brought.iter().find(|it| it.0 == shard).map_or(0, |it| it.1);
+            *work = work.midpoint(brought as f32 / span);
+            shards.leads(shard)
+        });
+        self.brought.clear();
+    }
+
+    fn total(&self) -> f32 {
+        self.work.values().sum()
+    }
+
+    /// Of the shards that some neighbour could take, the one that evens the two out best.
+    fn takers(&self, strain: Strain) -> Vec<(ShardId, NodeId)> {
+        let total = self.total();
+        let reports = || self.neighbours.values().map(|it| it.0).filter(|it| it.strain < strain);
+        let fits = |report: BalanceReport, work: f32| {
+            work > LEAST_SHARE * total
+                && report.work as f32 + work <= CLEARLY_LESS * total
+                && has_room(report, work)
+        };
+        let peaks = self.work.iter().flat_map(|(&shard, &work)| {
+            let peak = move |it: BalanceReport| (it.work as f32 + work).max(total - work);
+            reports().filter(move |&it| fits(it, work)).map(move |it| (peak(it), shard, work))
+        });
+        let Some((_, shard, work)) = peaks.min_by(|a, b| a.0.total_cmp(&b.0)) else {
+            return Vec::new();
+        };
+        reports().filter(|&it| fits(it, work)).map(|it| (shard, it.node)).collect()
+    }
+
+    fn barred(&self) -> Vec<(ShardId, NodeId)> {
+        let barred = self.neighbours.values().flat_map(|&(report, _)| {
+            let too_large = self.work.iter().filter(move |&(_, &work)| !has_room(report, work));
+            too_large.map(move |(&shard, _)| (shard, report.node))
+        });
+        barred.collect()
+    }
+
+    /// Nothing is said while nobody nearby is strained or has shards away.
+    fn report(&self, cx: &Context, out: &mut Outbox, shards: &Shards, strain: Strain) {
+        let (map, here, total) = (&cx.map, cx.site(), self.total());
+        let anchored = map.site(here).shards.iter().filter(|&&it| map.shard(it).anchor == cx.me);
+        let away = anchored.filter(|&&shard| !shards.leads(shard)).count();
+        // Each of them may return at the same moment.
+        let room = self.filled_by.filter(|_| away > 0).map(|(filling, at)| {
+            let is_measured = cx.now.instant - at >= REPORT_LASTS && strain == Strain::Calm;
+            if is_measured { ((REFILLED_TO * filling - total) / away as f32) as u32 } else { 0 }
+        });
+        let report = BalanceReport { node: cx.me, work: total as u32, strain, room };
+        let sites = map.site(here).nearest.iter().take_while(|&&site| map.is_nearby(here, site));
+        let nearby = [here].into_iter().chain(sites.copied()).flat_map(|it| &map.site(it).nodes);
+        for &node in nearby.filter(|&&it| it != cx.me && map.node(it).state != NodeState::Gone) {
+            let is_asking = |(it, _): &(BalanceReport, _)| it.strain > Strain::Calm;
+            if strain > Strain::Calm
+                || room.is_some()
+                || self.neighbours.get(&node).is_some_and(is_asking)
+            {
+                out.post(Address::Node(node), Message::Balance(report));
+            }
+        }
+    }
+}
+
+fn has_room(report: BalanceReport, work: f32) -> bool {
+    report.room.is_none_or(|room| work < room as f32)
+}

@@ -1,0 +1,24 @@
+//! Where the load on a node and its neighbours says that its shards should be led.
+//!
+//! It only chooses among members that could lead anyway, so safety does not depend on it.
+
+use crate::ids::{NodeId, ShardId};
+
+/// Both lists are empty unless a node nearby has lately been full.
+#[derive(Clone, Debug, Default)]
+pub struct Spreading {
+    /// The one shard that should go now, with each node that could take it.
+    pub takers: Vec<(ShardId, NodeId)>,
+    /// Shards, each with a node that it would fill again.
+    pub barred: Vec<(ShardId, NodeId)>,
+}
+
+impl Spreading {
+    pub fn should_take(&self, shard: ShardId, node: NodeId) -> bool {
+        self.takers.contains(&(shard, node))
+    }
+
+    pub fn has_room(&self, shard: ShardId, node: NodeId) -> bool {
+        !self.barred.contains(&(shard, node))
+    }
+}
