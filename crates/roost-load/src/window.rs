@@ -14,9 +14,13 @@ use std::time::Duration;
 const QUEUE: Duration = Duration::from_millis(50);
 /// How much fuller than its size a window may be with calls that are given priority.
 const HEADROOM: f64 = 1.25;
+/// Answers come in batches, so one count of them says little of their rate.
+const SMOOTHED_OVER: u32 = 4;
 
 pub struct Window<T> {
     size: f64,
+    /// Up to [`SMOOTHED_OVER`].
+    reviews: u32,
     /// What has been answered since `counted`, and the sums of those calls' times.
     answers: u32,
     latency: Duration,
@@ -31,7 +35,7 @@ impl<T: Copy + Sub<Output = Duration>> Window<T> {
     pub fn new(now: T, in_flight: u32) -> Self {
         let (latency, queued, round_trip) = Default::default();
         let size = f64::from(in_flight).max(1.0);
-        Self { size, answers: 0, latency, queued, counted: now, round_trip }
+        Self { size, reviews: 0, answers: 0, latency, queued, counted: now, round_trip }
     }
 
     pub fn has_room(&self, in_flight: u32) -> bool {
@@ -62,8 +66,10 @@ impl<T: Copy + Sub<Output = Duration>> Window<T> {
         let due = f64::from(self.answers) * (self.round_trip + QUEUE).div_duration_f64(span);
         // It lets a sender with no share begin, and evens the shares out.
         let spare = (due.sqrt() / 2.0).max(1.0);
-        self.size = self.size.midpoint(due + spare);
-        if self.queued < QUEUE / 4 * self.answers {
+        self.reviews = (self.reviews + 1).min(SMOOTHED_OVER);
+        self.size += (due + spare - self.size) / f64::from(self.reviews);
+        // A few quick answers may only have passed the queue.
+        if self.queued < QUEUE / 4 * self.answers && self.answers >= in_flight / 2 {
             // Otherwise a far sender would take many round trips to use the room.
             self.size = self.size.max(2.0 * f64::from(in_flight));
         }
