@@ -12,8 +12,6 @@ use std::time::Duration;
 
 /// The queue that is aimed at. It fills whole batches, and is half of what a shedder allows.
 const QUEUE: Duration = Duration::from_millis(50);
-/// How much fuller than its size a window may be with calls that are given priority.
-const HEADROOM: f64 = 1.25;
 /// Answers come in batches, so one count of them says little of their rate.
 const SMOOTHED_OVER: u32 = 4;
 
@@ -40,10 +38,6 @@ impl<T: Copy + Sub<Output = Duration>> Window<T> {
 
     pub fn has_room(&self, in_flight: u32) -> bool {
         f64::from(in_flight + 1) <= self.size
-    }
-
-    pub fn has_headroom(&self, in_flight: u32) -> bool {
-        f64::from(in_flight + 1) <= HEADROOM * self.size.floor()
     }
 
     /// The call spent `queued` of its `latency` in queues that fewer calls would shorten.

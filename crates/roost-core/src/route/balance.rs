@@ -158,8 +158,7 @@ impl Balance {
             if is_measured { ((REFILLED_TO * filling - total) / away as f32) as u32 } else { 0 }
         });
         let report = BalanceReport { node: cx.me, work: total as u32, strain, room };
-        let sites = map.site(here).nearest.iter().take_while(|&&site| map.is_nearby(here, site));
-        let nearby = [here].into_iter().chain(sites.copied()).flat_map(|it| &map.site(it).nodes);
+        let nearby = map.neighbourhood(here).flat_map(|site| &map.site(site).nodes);
         for &node in nearby.filter(|&&it| it != cx.me && map.node(it).state != NodeState::Gone) {
             let is_asking = |(it, _): &(BalanceReport, _)| it.strain > Strain::Calm;
             if strain > Strain::Calm

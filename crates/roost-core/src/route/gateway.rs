@@ -329,10 +329,13 @@ impl Gateway {
         let location = locate(&mut self.locations, cx, shards, dispatcher, &pending);
         let shard = location.map_or_else(registrar, |at| at.shard);
         pending.shard = shard;
-        if pending.is_untried() && pending.stage != Stage::Held && self.windows.must_hold(&pending)
+        if pending.is_untried()
+            && pending.stage != Stage::Held
+            && !self.windows.admits(&mut pending)
         {
             return self.hold(cx, out, id, pending);
         }
+        let object = &pending.request.object;
         let may_try_holder = location.is_none()
             && pending.tried_holder.is_none_or(|it| !dispatcher.is_responsive(cx, it));
         pending.holder =

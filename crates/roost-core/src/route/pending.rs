@@ -35,6 +35,8 @@ pub(super) struct PendingRequest {
     pub shard: ShardId,
     /// The shard in whose window it has a place, and when its last try was sent.
     pub in_flight: Option<(ShardId, Instant)>,
+    /// It took that place ahead of held calls.
+    pub is_passing: bool,
     /// The holder that the last try went by. Then `shard` is the registrar, and only a guess.
     pub holder: Option<NodeId>,
     /// The last holder that any try went by. Its hint may have been wrong, so later tries go to the
@@ -87,6 +89,7 @@ impl PendingRequest {
             grace: None,
             shard: ShardId::default(),
             in_flight: None,
+            is_passing: false,
             holder: None,
             tried_holder: None,
             setbacks: 0,

@@ -20,12 +20,16 @@ use super::pending::PendingRequest;
 const LIFTED_AFTER: Duration = Duration::from_millis(400);
 /// Or by the time alone. A shard that is silent may be further behind than ever.
 const LIFTED_IN_SILENCE_AFTER: Duration = Duration::from_secs(2);
+/// Calls that pass the held ones may take one of so many places.
+const PLACES_PER_PASSING_CALL: u32 = 4;
 const SHED_EVERY: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub(super) struct Windows {
     /// No count is zero.
     in_flight: Map<ShardId, u32>,
+    /// Those of them that passed a full window.
+    passing: Map<ShardId, u32>,
     limits: BTreeMap<ShardId, Limit>,
 }
 
@@ -69,16 +73,20 @@ impl Windows {
         self.limits.contains_key(&shard)
     }
 
-    /// An object with no held calls may use the window's headroom, so that a hot neighbour, which
-    /// takes each place as it comes free, does not delay it.
-    pub fn must_hold(&self, pending: &PendingRequest) -> bool {
-        self.limits.get(&pending.shard).is_some_and(|limit| {
-            !(limit.is_lifted || limit.window.has_headroom(count(&self.in_flight, pending.shard)))
-                || limit.held.has_line(&pending.request.object.stable_hash())
-        })
+    /// Whether a new call may be sent. One whose object has no held calls may pass a full window, so
+    /// that a hot neighbour, which takes each place as it comes free, does not delay it.
+    pub fn admits(&self, pending: &mut PendingRequest) -> bool {
+        let Some(limit) = self.limits.get(&pending.shard) else { return true };
+        if limit.held.is_empty() && limit.has_room(&self.in_flight, pending.shard) {
+            return true;
+        }
+        let passing = count(&self.passing, pending.shard) + 1;
+        pending.is_passing = limit.window.has_room(passing * PLACES_PER_PASSING_CALL - 1)
+            && !limit.held.has_line(&pending.request.object.stable_hash());
+        pending.is_passing
     }
 
-    /// For a call that [must be held](Self::must_hold).
+    /// For a call that is not [admitted](Self::admits).
     pub fn hold(&mut self, now: Instant, id: u64, pending: PendingRequest) {
         let limit = self.limits.get_mut(&pending.shard).expect("only a limit can be full");
         if limit.held.is_empty() {
@@ -95,14 +103,16 @@ impl Windows {
         self.leave(pending);
         pending.in_flight = Some((pending.shard, now));
         *self.in_flight.entry(pending.shard).or_default() += 1;
+        if pending.is_passing {
+            *self.passing.entry(pending.shard).or_default() += 1;
+        }
     }
 
     pub fn leave(&mut self, pending: &mut PendingRequest) {
         let Some((shard, _)) = pending.in_flight.take() else { return };
-        let count = self.in_flight.get_mut(&shard).expect("it was counted as it entered");
-        *count -= 1;
-        if *count == 0 {
-            self.in_flight.remove(&shard);
+        uncount(&mut self.in_flight, shard);
+        if std::mem::take(&mut pending.is_passing) {
+            uncount(&mut self.passing, shard);
         }
     }
 
@@ -156,6 +166,7 @@ impl Windows {
             *in_flight.entry(shard).or_default() += 1;
         }
         assert!(in_flight == self.in_flight, "a call that has ended holds a place in its window");
+        assert!(self.passing.iter().all(|(&shard, &it)| it <= count(&in_flight, shard)));
         let lines = self.limits.values().flat_map(|it| it.held.lines()).flat_map(FairLines::lines);
         lines.flatten().map(|held| held.pending.bytes()).sum()
     }
@@ -169,4 +180,12 @@ impl Limit {
 
 fn count(in_flight: &Map<ShardId, u32>, shard: ShardId) -> u32 {
     in_flight.get(&shard).copied().unwrap_or_default()
+}
+
+fn uncount(counts: &mut Map<ShardId, u32>, shard: ShardId) {
+    let count = counts.get_mut(&shard).expect("it was counted as it entered");
+    *count -= 1;
+    if *count == 0 {
+        counts.remove(&shard);
+    }
 }

@@ -195,8 +195,7 @@ fn an_object_that_is_offered_too_much_leaves_its_neighbours_their_calls() {
     bed.run(secs(1), [&hot, &neighbours]);
     let [hot, neighbours] = bed.run(secs(2), [&hot, &neighbours]).map(|it| bed.tally(it));
     assert!(hot.refused > hot.answered && hot.answered > 2 * CAPACITY * 3 / 4, "{hot:?}");
-    // A round of this node takes 16 ms, and a write that meets no queue takes up to six.
-    assert!(neighbours.answered == 800 && neighbours.slowest < ms(130), "{neighbours:?}");
+    assert!(neighbours.answered == 800 && neighbours.slowest < ms(100), "{neighbours:?}");
 }
 
 #[test]
