@@ -98,17 +98,19 @@ fn start(
     let crashes = crashes.listen()?;
     startup::finish();
     let serving = node.clone();
+    let told_to_stop = tokio::spawn(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+            () = admin::until_ready_to_restart(&serving, crashes) => {}
+        }
+        tracing::info!("stopping");
+    });
+    let served = http::serve(&node, clients, async { drop(told_to_stop.await) })?;
+    let stopping = node.clone();
     tokio::spawn(async move {
-        let told_to_stop = async {
-            tokio::select! {
-                _ = terminate.recv() => {}
-                _ = interrupt.recv() => {}
-                () = admin::until_ready_to_restart(&serving, crashes) => {}
-            }
-            tracing::info!("stopping");
-        };
-        http::serve(&serving, clients, told_to_stop).await;
-        stop_cleanly(&serving).await;
+        served.await;
+        stop_cleanly(&stopping).await;
     });
     admin::start(&node);
     Driver::new(node, disks, clock_file)

@@ -275,6 +275,15 @@ impl Place {
         Busy(self.clone())
     }
 
+    /// Awaits the turn of a connection that has yet to make a request. The wait is the node's doing,
+    /// so it is added to the time that the client has for that.
+    pub async fn wait_in_line(&self, turn: impl Future<Output = ()>) {
+        let expires = &self.0.activity.expires;
+        let left = Instant(expires.swap(u64::MAX, Relaxed)) - clock::instant();
+        turn.await;
+        expires.store((clock::instant() + left).0, Relaxed);
+    }
+
     pub fn offer(&self, offered: Offered) -> Offer {
         let offers = &self.0.activity.offers[offered as usize];
         if offers.count.load(Relaxed) == 0 {
@@ -404,6 +413,16 @@ mod tests {
         assert!(!is_lost(deaf));
         connections.close_expired(clock::instant() + TAKES_SOMETHING_WITHIN);
         assert_eq!(places.each_ref().map(is_lost), [true, false, false]);
+    }
+
+    #[test]
+    fn a_connection_does_not_expire_while_it_waits_in_line_and_does_afterwards() {
+        let connections = Connections::new(10);
+        let [waiting, through] = [(); 2].map(|()| connections.admit().unwrap());
+        assert!(waiting.wait_in_line(std::future::pending()).now_or_never().is_none());
+        assert!(through.wait_in_line(async {}).now_or_never().is_some());
+        connections.close_expired(clock::instant() + FIRST_REQUEST_WITHIN);
+        assert_eq!([&waiting, &through].map(is_lost), [false, true]);
     }
 
     #[test]

@@ -13,6 +13,7 @@ mod layout;
 mod old_shapes;
 mod settings;
 mod threads;
+mod tickets;
 mod tls;
 mod token_key;
 

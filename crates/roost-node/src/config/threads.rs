@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// More than this would only wait for the core.
 pub const MAX_CLIENT_THREADS: usize = 8;
+/// So many sign for about 10,000 clients a second with RSA, which is as many as client threads take in.
+const MAX_HANDSHAKE_THREADS: usize = 8;
 
 /// `[threads]` in `node.toml`. A count that is not given follows from the cores.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +27,12 @@ impl Threads {
             1 => 0,
             cores => (cores.saturating_mul(3) / 8).clamp(1, MAX_CLIENT_THREADS),
         })
+    }
+
+    /// Those that make TLS handshakes with clients. They leave half of the cores, and half of a
+    /// container's quota, to the clients who are connected.
+    pub fn handshake(&self) -> usize {
+        (self.cores() / 2).clamp(1, MAX_HANDSHAKE_THREADS)
     }
 
     /// The standard library heeds both the affinity mask and a container's quota.

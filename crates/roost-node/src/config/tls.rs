@@ -14,6 +14,7 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
+use super::tickets::Tickets;
 use super::{ClusterConfig, Identity};
 
 pub struct Tls {
@@ -54,10 +55,12 @@ impl Tls {
 
 fn https_server(identity: &Identity) -> Result<Arc<ServerConfig>> {
     let (chain, key) = parse(identity)?;
+    let tickets = Tickets::new(&chain, &key)?;
     let mut config = ServerConfig::builder_with_provider(provider())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(chain, key)?;
+    config.ticketer = Arc::new(tickets);
     config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     Ok(config.into())
 }

@@ -50,6 +50,10 @@ impl<S: AsyncRead + Unpin> Intake<S> {
         Self { socket, place, memory, ahead, shedder, handed_bytes: 0, pause: None }
     }
 
+    pub fn get_mut(&mut self) -> &mut S {
+        &mut self.socket
+    }
+
     fn read_ahead(&mut self, cx: &mut Context<'_>) -> io::Result<()> {
         let mut space = [std::mem::MaybeUninit::uninit(); PORTION_BYTES];
         while self.ahead.len() < MAX_PORTIONS_AHEAD

@@ -8,9 +8,11 @@ mod access;
 mod call;
 mod closing;
 mod cors;
+mod door;
 mod download;
 mod edge;
 mod events;
+mod handshakes;
 mod health;
 mod intake;
 mod objects;
@@ -25,4 +27,4 @@ mod stamps;
 mod upload;
 mod watching;
 
-pub(crate) use server::serve;
+pub(crate) use door::serve;

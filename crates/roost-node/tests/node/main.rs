@@ -9,6 +9,7 @@ mod dropped_headers;
 mod edge_answers;
 mod effect_backlogs;
 mod expiry;
+mod handshakes;
 mod heartbeats;
 mod http;
 mod late_copies;

@@ -6,6 +6,7 @@
 
 mod answers;
 mod per_thread;
+mod turnstile;
 
 use std::cell::Cell;
 use std::io;
@@ -16,8 +17,12 @@ use tokio::runtime;
 
 pub use self::answers::{Answers, Asker};
 pub use self::per_thread::PerThread;
+pub use self::turnstile::Turnstile;
 use crate::client::{Budget, Share};
 use crate::side_thread::{self, BLOCKING_THREADS};
+
+/// Their set-up and the check of their tokens take a thread about a third of a millisecond.
+const NEWCOMERS_AT_ONCE: usize = 3;
 
 thread_local! {
     static THIS_THREAD: Cell<Option<usize>> = const { Cell::new(None) };
@@ -39,6 +44,7 @@ pub struct ClientThreads {
 struct Thread {
     runtime: runtime::Handle,
     connections: Budget,
+    newcomers: Turnstile,
 }
 
 impl ClientThreads {
@@ -48,7 +54,11 @@ impl ClientThreads {
             0 => vec![runtime::Handle::current()],
             _ => (0..count).map(start_thread).collect::<io::Result<_>>()?,
         };
-        let thread = |runtime| Thread { runtime, connections: Budget::new(usize::MAX) };
+        let thread = |runtime| Thread {
+            runtime,
+            connections: Budget::new(usize::MAX),
+            newcomers: Turnstile::new(NEWCOMERS_AT_ONCE),
+        };
         Ok(Self {
             threads: runtimes.into_iter().map(thread).collect(),
             count,
@@ -64,6 +74,15 @@ impl ClientThreads {
     /// Thread 0 always exists, since it is the driver's if there is no other.
     pub fn spawn_on(&self, thread: usize, task: impl Future<Output = ()> + Send + 'static) {
         self.threads[thread].runtime.spawn(task);
+    }
+
+    pub fn runtime(&self, thread: usize) -> &runtime::Handle {
+        &self.threads[thread].runtime
+    }
+
+    /// What a connection passes before the thread first reads from it.
+    pub fn newcomers(&self, thread: usize) -> &Turnstile {
+        &self.threads[thread].newcomers
     }
 
     /// The thread for a new connection, which counts as that thread's until the share is dropped.

@@ -1,0 +1,172 @@
+//! Accepts clients' connections, takes each to the thread that will serve it, and closes idle ones.
+//!
+//! A TLS connection goes to a handshake thread first. Then every connection waits at its client
+//! thread's turnstile, since its first request also has a token to check. So in a storm of new
+//! clients the wait is theirs, and comes before any request that could be refused as late.
+
+use std::io;
+use std::os::fd::AsFd;
+use std::pin::pin;
+use std::time::Duration;
+
+use hyper_util::server::graceful::GracefulShutdown;
+use roost_core::request::is_long_pause;
+use roost_core::time::Now;
+use rustix::net::sockopt::set_tcp_user_timeout;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use super::handshakes::HandshakeThread;
+use super::intake::Intake;
+use super::server::Client;
+use crate::client::Clients;
+use crate::client::connections::TAKES_SOMETHING_WITHIN;
+use crate::{Handle, clock, net};
+
+const SWEEP_EVERY: Duration = Duration::from_secs(5);
+const NOTE_AWAKE_EVERY: Duration = Duration::from_secs(1);
+/// How long a stopping node gives the requests that it has accepted.
+const FINISH_WITHIN: Duration = Duration::from_secs(2);
+
+/// Serves until `stop`, and then until its requests are answered, which ends the returned future.
+pub fn serve<Stop: Future<Output = ()> + Send + 'static>(
+    node: &Handle,
+    listener: TcpListener,
+    stop: Stop,
+) -> io::Result<impl Future<Output = ()> + use<Stop>> {
+    let folder = node.folder();
+    let count = if folder.tls().https.is_some() { folder.settings.threads.handshake() } else { 0 };
+    let handshakes: Vec<_> =
+        (0..count).map(|_| HandshakeThread::start()).collect::<io::Result<_>>()?;
+    // Not the driver's if there is any other, since a crowd takes it a long time.
+    let runtime = match handshakes.first() {
+        Some(thread) => thread.runtime.clone(),
+        None => node.shared().client_threads.runtime(0).clone(),
+    };
+    let listener = {
+        let _inside = runtime.enter();
+        TcpListener::from_std(listener.into_std()?)?
+    };
+    let door = Door { node: node.clone(), handshakes, graceful: GracefulShutdown::new() };
+    let served = runtime.spawn(door.keep(listener, stop));
+    Ok(async { drop(served.await) })
+}
+
+struct Door {
+    node: Handle,
+    /// Empty if the node serves plain HTTP.
+    handshakes: Vec<HandshakeThread>,
+    graceful: GracefulShutdown,
+}
+
+impl Door {
+    async fn keep(self, listener: TcpListener, stop: impl Future<Output = ()>) {
+        let clients = &self.node.shared().clients;
+        let (mut stop, mut sweeps) = (pin!(stop), interval(SWEEP_EVERY));
+        sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut awake_at, mut notes) = (clients.time.now(), interval(NOTE_AWAKE_EVERY));
+        notes.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        clients.connections.note_awake(awake_at);
+        loop {
+            tokio::select! {
+                // A connection that breaks this early is just dropped.
+                socket = net::accept(&listener) => drop(self.admit(socket)),
+                _ = sweeps.tick() => clients.connections.close_expired(clock::instant()),
+                _ = notes.tick() => awake_at = note_awake(clients, &listener, awake_at),
+                () = &mut stop => break,
+            }
+        }
+        drop(listener);
+        clients.stopping.send_replace(true);
+        let finished = async {
+            self.graceful.shutdown().await;
+            // hyper does not track upgraded WebSockets, so wait for them to close themselves.
+            clients.stopping.closed().await;
+        };
+        let _ = timeout(FINISH_WITHIN, finished).await;
+    }
+
+    fn admit(&self, socket: TcpStream) -> io::Result<()> {
+        let Some(place) = self.node.shared().clients.connections.admit() else { return Ok(()) };
+        socket.set_nodelay(true)?;
+        place.set_address(socket.peer_addr()?.ip());
+        // The kernel drops a client that leaves its socket unread.
+        set_tcp_user_timeout(&socket, TAKES_SOMETHING_WITHIN.as_millis() as u32)?;
+        let (socket, number) = (socket.into_std()?, place.number() as usize);
+        let client = Client { node: self.node.clone(), place, stopping: self.graceful.watcher() };
+        match self.node.folder().tls().https.clone() {
+            Some(tls) => {
+                let turn =
+                    number.checked_rem(self.handshakes.len()).ok_or(io::ErrorKind::Unsupported)?;
+                let thread = &self.handshakes[turn];
+                thread.runtime.spawn(secure(client, socket, tls.into(), thread.clone()));
+            }
+            None => seat(client, |client| Ok(intake(client, TcpStream::from_std(socket)?))),
+        }
+        Ok(())
+    }
+}
+
+fn intake(client: &Client, socket: TcpStream) -> Intake<TcpStream> {
+    Intake::new(socket, client.place.clone(), client.node.shared().clients.read_ahead.clone())
+}
+
+async fn secure(
+    client: Client,
+    socket: std::net::TcpStream,
+    tls: TlsAcceptor,
+    thread: HandshakeThread,
+) -> io::Result<()> {
+    let socket = intake(&client, TcpStream::from_std(socket)?);
+    let mut stream = tokio::select! {
+        biased;
+        () = client.place.lost() => return Ok(()),
+        stream = thread.shake_hands(tls, socket, &client.place) => stream?,
+    };
+    seat(client, |_| {
+        // A socket is watched by the runtime that made it, and cannot be taken out of its TLS stream.
+        let socket = stream.get_mut().0.get_mut();
+        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        Ok(stream)
+    });
+    Ok(())
+}
+
+/// Gives the connection to a client thread, on which `open` is called.
+fn seat<Io>(client: Client, open: impl FnOnce(&Client) -> io::Result<Io> + Send + 'static)
+where
+    Io: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+{
+    let node = client.node.clone();
+    let (thread, share) = node.shared().client_threads.choose();
+    client.place.keep(share);
+    node.shared().client_threads.spawn_on(thread, async move {
+        let Ok(io) = open(&client) else { return };
+        let place = client.place.clone();
+        let conversation = async {
+            let threads = &client.node.shared().client_threads;
+            place.wait_in_line(threads.newcomers(thread).pass()).await;
+            client.speak(io).await;
+        };
+        tokio::select! { biased; () = conversation => {}, () = place.lost() => {} }
+    });
+}
+
+/// After a long pause, any connection may hold a write whose client has had its answer elsewhere, and
+/// whose key is forgotten. So all of them go, with those that are yet to be accepted.
+fn note_awake(clients: &Clients, listener: &TcpListener, last: Now) -> Now {
+    let now = clients.time.now();
+    if is_long_pause(last, now, clients.time.paused_at()) {
+        clients.connections.close_all_after_pause();
+        if let Err(why) = net::refuse_waiting(listener) {
+            // Until that works, no connection counts as new.
+            tracing::warn!(%why, "cannot close the connections that wait");
+            return last;
+        }
+        tracing::warn!("closed all clients' connections, since the node has been paused");
+    }
+    clients.connections.note_awake(now);
+    now
+}
