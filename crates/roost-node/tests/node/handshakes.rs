@@ -72,6 +72,7 @@ impl Shop {
         link.write_all(b"GET /v1/time HTTP/1.1\r\nHost: shop\r\nConnection: close\r\n\r\n")
             .await
             .unwrap();
+        link.flush().await.unwrap();
         let mut reply = String::new();
         link.read_to_string(&mut reply).await.unwrap();
         assert!(reply.starts_with("HTTP/1.1 200"), "{reply}");
