@@ -6,13 +6,13 @@ use roost_objects::OwnerOutputs;
 use roost_raft::{Joining, ReadBarrier, Shards};
 use roost_sdk::runtime::Classes;
 use roost_storage::{Damage, Disk};
-use roost_types::Context;
 use roost_types::background::Scheduler;
 use roost_types::cluster::{ClusterMap, MapChange};
 use roost_types::ids::{ClusterId, Incarnation, NodeId, ShardId};
 use roost_types::request::{Delivery, Problem, Verdict};
 use roost_types::time::{ClockSetting, Instant, Now};
 use roost_types::wire::{Address, Message, PeerMessage};
+use roost_types::{Context, Counters};
 
 use crate::io::{Input, Output};
 use crate::knobs::Knobs;
@@ -70,10 +70,10 @@ impl Node {
         let (mut shards, mut runners) = (Shards::open(&mut cx, disk)?, Ports::default());
         runners.add(&mut cx, &mut shards);
         Ok(Self {
+            snapshots: Snapshots::new(&cx, &shards),
             shards,
             own_runner: Some(Arc::clone(runners.runner(OWN_RUNNER))),
             runners,
-            snapshots: Snapshots::default(),
             router: Router::new(&mut cx),
             snapshots_go_first: false,
             out: Outbox::default(),
@@ -257,6 +257,7 @@ impl Node {
 
     fn hand_over(&mut self, outputs: &mut Vec<Output>) {
         self.snapshots.end_batch(&mut self.shards);
+        self.snapshots.publish_time(&self.cx);
         self.out.hand_over(outputs);
         outputs.extend(self.router.drain_outgoing().map(|(to, message)| Output::Send(to, message)));
     }
@@ -343,6 +344,12 @@ impl Node {
             longest_chain: &mut self.cx.longest_chain,
             shards: &mut self.shards,
         }
+    }
+
+    /// Up to date with the reads that client threads have answered.
+    pub fn counters(&mut self) -> &Counters {
+        self.snapshots.count_local_reads(&mut self.cx, &self.shards);
+        &self.cx.counters
     }
 
     pub fn context(&self) -> &Context {

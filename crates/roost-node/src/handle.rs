@@ -9,7 +9,8 @@ use roost_core::Node;
 use roost_core::cluster::ClusterMap;
 use roost_core::ids::NodeId;
 use roost_core::io::Input;
-use roost_core::request::{Outcome, Problem, Request, Response};
+use roost_core::request::{Operation, Outcome, Problem, Request, Response};
+use roost_core::snapshot::PublishedViews;
 use roost_core::time::Timestamp;
 use roost_sdk::App;
 use tokio::sync::oneshot;
@@ -22,6 +23,7 @@ use crate::config::NodeFolder;
 use crate::counters::Metrics;
 use crate::faults::FaultsInForce;
 use crate::inbox::{Event, Inbox};
+use crate::local_reads::LocalReads;
 use crate::tenant::Tenant;
 use crate::turns::Turns;
 use crate::watch::Watches;
@@ -39,6 +41,7 @@ pub(crate) struct Shared {
     pub blocks: Blocks,
     is_open: bool,
     pub core: Mutex<Node>,
+    pub views: Arc<PublishedViews>,
     pub inbox: Arc<Inbox>,
     pub turns: Turns,
     pub watches: Arc<Watches>,
@@ -47,6 +50,7 @@ pub(crate) struct Shared {
     /// The numbers that runs of `roost drain` drew for themselves.
     pub drains: Mutex<BTreeSet<u64>>,
     pub client_threads: Arc<ClientThreads>,
+    local_reads: Arc<LocalReads>,
     pub tenant: Tenant,
     pub metrics: Metrics,
     pub started: Timestamp,
@@ -63,7 +67,8 @@ impl Handle {
         faults: FaultsInForce,
     ) -> std::io::Result<Self> {
         let is_open = folder.config().mode.is_open();
-        let client_threads = Arc::new(ClientThreads::start(folder.settings.threads.client())?);
+        let (client_threads, runtimes) = ClientThreads::new(folder.settings.threads.client())?;
+        let client_threads = Arc::new(client_threads);
         let clients = Clients::new(&folder);
         clients.time.follow(&core.context().clock);
         Ok(Self(Box::leak(Box::new(Shared {
@@ -71,11 +76,13 @@ impl Handle {
             drains: Default::default(),
             watches: Arc::new(Watches::new(Arc::clone(&inbox), Arc::clone(&client_threads))),
             client_threads,
+            local_reads: LocalReads::start(runtimes)?,
             folder,
             app,
             build,
             blocks,
             is_open,
+            views: Arc::clone(core.snapshots().views()),
             core: Mutex::new(core),
             inbox,
             turns: Turns::default(),
@@ -121,11 +128,21 @@ impl Handle {
     /// on its way whether or not its response is awaited.
     pub fn request(&self, request: Request) -> impl Future<Output = Response> + Unpin + use<> {
         let (client, response) = Asker::on_this_thread();
+        match (threads::this_thread(), &request.operation) {
+            // All that a client thread sends has been authorised, so callers may share answers there.
+            (Some(thread), Operation::SnapshotRead { .. }) => {
+                self.0.local_reads.add(thread, self, request, client)
+            }
+            _ => self.hand_to_core(request, client),
+        }
+        response.unwrap_or_else(|_| Response::failed(Problem::Unavailable, Outcome::Unknown))
+    }
+
+    pub(crate) fn hand_to_core(&self, request: Request, client: Asker) {
         match threads::this_thread() {
             Some(_) => self.0.inbox.push_request(request, client),
             None => self.0.inbox.push(Event::Request(request, client)),
         }
-        response.unwrap_or_else(|_| Response::failed(Problem::Unavailable, Outcome::Unknown))
     }
 
     /// Hands the core an input in its next batch.

@@ -27,9 +27,9 @@ use crate::side_thread::exit_on_panic;
 use crate::stopwatch::Stopwatch;
 use crate::{Handle, clock, crash, side_thread};
 
-const WATCHDOG_TICK: Duration = Duration::from_millis(20);
+pub const WATCHDOG_TICK: Duration = Duration::from_millis(20);
 /// A turn that runs or blocks for this long is counted and logged.
-const SLOW: Duration = Duration::from_millis(10);
+pub const SLOW: Duration = Duration::from_millis(10);
 /// One that has yet to end counts after this, since nobody can tell how long it has waited for a core.
 const SURELY_SLOW: Duration = Duration::from_millis(200);
 /// A tick that took longer shows that the process stood still, which is no handler's fault.
@@ -245,6 +245,10 @@ impl Turns {
         self.watchdog.notify_one();
     }
 
+    pub fn is_set_aside(&self, method: Method) -> bool {
+        self.state.lock().aside.get(&method).is_some_and(Aside::is_in_force)
+    }
+
     pub fn slow_methods(&self) -> Vec<SlowMethod> {
         let state = self.state.lock();
         let describe = |(&method, slow): (&Method, &Slow)| {
@@ -336,6 +340,10 @@ fn reason_to_block(node: &Handle, work: &MethodCall<'_>) -> Option<String> {
 }
 
 fn method_of(node: &Handle, turn: &Turn) -> Option<Method> {
-    let class = node.app().class(turn.object().class())?;
-    Some((class.name, class.method(&turn.call().method)?.name))
+    method_named(node, turn.object().class(), &turn.call().method)
+}
+
+pub fn method_named(node: &Handle, class: &str, method: &str) -> Option<Method> {
+    let class = node.app().class(class)?;
+    Some((class.name, class.method(method)?.name))
 }

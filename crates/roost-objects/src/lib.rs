@@ -78,6 +78,7 @@ pub use self::object::{Agreement, Lifespans, RESERVATION_LIFETIME};
 pub use self::overdue::{first_due, has_overdue_work};
 pub use self::rows::{
     DATA_PREFIX, Floor, HEADER_ROW, Header, KEY, KEY_GENERATION, Presence, TenantRows,
+    VERSION_FLOOR,
 };
 pub use self::stored_json::stored_json;
 use self::tasks::EffectPlaces;

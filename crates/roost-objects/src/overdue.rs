@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use roost_sdk::runtime::Rows;
+use roost_sdk::runtime::{Classes, Rows};
 use roost_types::Context;
 use roost_types::ids::ObjectKey;
 use roost_types::time::Timestamp;
@@ -22,42 +22,42 @@ pub fn first_due(
     space: &impl Rows,
 ) -> Option<Timestamp> {
     let task = header.next_task.map(|task| header.convergence.cluster_time(task.due));
-    task.into_iter().chain(armed_expiry(cx, (object, header), space)).min()
+    task.into_iter().chain(armed_expiry(&*cx.classes, (object, header), space)).min()
 }
 
 /// Whether a timer or the expiry has been due for `span` and has yet to run. Messages that wait do not
 /// count: nobody is promised when they arrive, and a busy object always has some.
 pub fn has_overdue_work(
-    cx: &Context,
+    (classes, now): (&dyn Classes, Timestamp),
     (object, header): (&ObjectKey, &Header),
     space: &impl Rows,
     span: Duration,
 ) -> bool {
-    let is_past = |at: Timestamp| at + span <= cx.now.wall;
+    let is_past = |at: Timestamp| at + span <= now;
     let is_due = |task: TaskId| is_past(header.convergence.cluster_time(task.due));
     let has_due_timer = || {
         let timers = space.under(TIMER, None, TIMERS_SEARCHED);
         timers.len() == TIMERS_SEARCHED || timers.iter().any(|(_, task)| is_due(decode(task)))
     };
-    armed_expiry(cx, (object, header), space).is_some_and(is_past)
+    armed_expiry(classes, (object, header), space).is_some_and(is_past)
         || (header.next_task.is_some_and(is_due) && has_due_timer())
 }
 
 /// The owner may keep an object past this build's span, and then its alarm is later too.
 fn armed_expiry(
-    cx: &Context,
+    classes: &dyn Classes,
     (object, header): (&ObjectKey, &Header),
     space: &impl Rows,
 ) -> Option<Timestamp> {
-    Some(expiry(cx, (object, header), space)?.max(header.alarm?))
+    Some(expiry(classes, (object, header), space)?.max(header.alarm?))
 }
 
 /// By this build's span.
 pub(crate) fn expiry(
-    cx: &Context,
+    classes: &dyn Classes,
     (object, header): (&ObjectKey, &Header),
     space: &impl Rows,
 ) -> Option<Timestamp> {
-    let span = cx.classes.class(object.class())?.expire_after?;
+    let span = classes.class(object.class())?.expire_after?;
     header.expires_at(LastWrite::of(header, space).at, span)
 }

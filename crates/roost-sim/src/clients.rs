@@ -151,7 +151,10 @@ impl Sim {
         let may_fail = self.clients.may_fail_at.as_ref().is_none_or(|it| it.contains(&gateway));
         let waiting = Waiting { gateway, sent: self.now, excused, may_fail, ask };
         self.clients.waiting.insert(client, waiting);
-        self.deliver(gateway, Input::Request(client, request).into());
+        let arrival = Input::Request(client, request).into();
+        self.unless_read_locally(gateway, arrival)
+            .into_iter()
+            .for_each(|it| self.deliver(gateway, it));
         client
     }
 

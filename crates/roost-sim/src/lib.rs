@@ -37,6 +37,7 @@ mod flood;
 mod inspect;
 mod invariants;
 mod link;
+mod local_reads;
 mod machine;
 mod membership;
 mod nemesis;

@@ -10,6 +10,7 @@ use roost_core::cluster::{ClusterMap, NodeState};
 use roost_core::codec::MAX_FRAME_BYTES;
 use roost_core::ids::{ClusterId, Incarnation, NodeId};
 use roost_core::io::{Agreement, Input, Lifespans, Output, PeerMessage};
+use roost_core::snapshot::LocalReader;
 use roost_core::storage::{Disk, DiskTask, MemoryDisk};
 use roost_core::time::{Instant, Now};
 use roost_core::turn::FinishedTurn;
@@ -65,6 +66,7 @@ pub struct Process {
     pub watches: Watches,
     /// The build that it started with.
     pub classes: Arc<dyn Classes>,
+    pub reader: LocalReader,
     pub flaw: Option<Flaw>,
     pub paused: bool,
     /// No clock has shown it a pause, so it may be wrong about its leases and the time.
@@ -204,6 +206,7 @@ impl Sim {
         setting.into_iter().for_each(|setting| node.carry_on_time(setting));
         self.time_errors.on_start(self.now, id, node.context().clock.keeps_time());
         machine.process = Some(Process {
+            reader: LocalReader::new(node.snapshots().views().clone()),
             node,
             watches: Watches::default(),
             classes: self.classes.clone(),

@@ -24,6 +24,7 @@ mod log;
 mod memory;
 mod packed;
 mod pins;
+mod proofs;
 mod reads;
 mod schedule;
 mod shard_rows;
@@ -58,6 +59,7 @@ use self::generation::Generation;
 use self::log::{NodeLog, SharedLog};
 pub use self::memory::{MemoryDisk, MemoryStore, SharedRows};
 pub use self::pins::PINS;
+pub use self::proofs::{ProvedRows, RowsProof};
 pub use self::reads::OpenReads;
 use self::shard_rows::ShardRows;
 pub use self::store::{StoreView, first_stride, space_prefix};
@@ -262,6 +264,25 @@ impl Storage {
 
     pub fn committed(&self, shard: ShardId, space: &Space) -> SpaceView {
         self.read(shard, |view| view.space(space))
+    }
+
+    /// The member says that its rows are whole and as of this entry, or with `None` that they may not
+    /// be read. Entries that it applies from then on count without another call.
+    pub fn set_applied(&self, shard: ShardId, index: Option<LogIndex>) {
+        self.change(shard, |rows| rows.committed().proofs.applied = index);
+    }
+
+    pub fn prove(&self, shard: ShardId, now: Instant, proof: RowsProof) {
+        self.change(shard, |rows| rows.committed().proofs.add(now, proof));
+    }
+
+    /// Committed rows, if any proof covers them.
+    pub fn proved(&self, shard: ShardId, space: &Space) -> Option<ProvedRows> {
+        self.find(shard, |rows| {
+            let committed = rows.committed();
+            let RowsProof { until, leader, .. } = committed.proofs.best()?;
+            Some(ProvedRows { rows: committed.view.space(space), until, leader })
+        })?
     }
 
     pub fn shard_view(&self, shard: ShardId) -> ShardView {

@@ -12,6 +12,7 @@ use super::arena::Arena;
 use super::generation::Generation;
 use super::layer::Layer;
 use super::pins::Pins;
+use super::proofs::ShardProofs;
 use super::staging::Staging;
 use super::tracker::{Touched, TrackedSpaces};
 use super::{PINS, ShardView, Space, SpaceView, StoreView, WriteSet};
@@ -25,6 +26,7 @@ pub(super) struct ShardRows {
 
 pub(super) struct Committed {
     pub view: ShardView,
+    pub proofs: ShardProofs,
     pub pins: Pins,
     pub tracked: TrackedSpaces,
     /// Holds the bytes of the changes in the view's current generation.
@@ -33,8 +35,9 @@ pub(super) struct Committed {
 
 impl ShardRows {
     pub fn new(shard: ShardId, store: &StoreView) -> Self {
-        let (pins, tracked, arena) = Default::default();
-        let committed = Committed { view: ShardView::stored(shard, store), pins, tracked, arena };
+        let (proofs, pins, tracked, arena) = Default::default();
+        let committed =
+            Committed { view: ShardView::stored(shard, store), proofs, pins, tracked, arena };
         Self { staging: Mutex::default(), committed: Mutex::new(committed) }
     }
 
@@ -54,7 +57,7 @@ impl ShardRows {
 
     /// Returns about how many bytes of memory that took.
     pub fn apply(&self, index: LogIndex, writes: &WriteSet, touched: &Touched) -> usize {
-        let memory_bytes = self.committed().apply(writes, touched);
+        let memory_bytes = self.committed().apply(index, writes, touched);
         // Until this is done, the staged rows only repeat the committed ones.
         self.staging().retire(index, writes);
         memory_bytes
@@ -63,7 +66,7 @@ impl ShardRows {
     /// As [`Self::apply`], but leaves no view pinned.
     pub fn install(&self, index: LogIndex, rows: &WriteSet, touched: &Touched) -> usize {
         let mut committed = self.committed();
-        let memory_bytes = committed.apply(rows, touched);
+        let memory_bytes = committed.apply(index, rows, touched);
         committed.pins = Pins::default();
         drop(committed);
         self.staging().retire(index, rows);
@@ -73,7 +76,8 @@ impl ShardRows {
     /// Returns what is to be freed.
     pub fn clear(&self, touched: &Touched) -> impl Send + use<> {
         let mut staging = self.staging();
-        let Committed { view, pins, tracked, .. } = &mut *self.committed();
+        let Committed { view, proofs, pins, tracked, .. } = &mut *self.committed();
+        *proofs = ShardProofs::default();
         tracked.on_shard_cleared(view.shard, touched);
         let changes = std::mem::replace(&mut view.current, Arc::new(Generation::cleared()));
         (std::mem::take(&mut *staging), changes, std::mem::take(pins))
@@ -88,8 +92,9 @@ impl ShardRows {
 }
 
 impl Committed {
-    fn apply(&mut self, writes: &WriteSet, touched: &Touched) -> usize {
-        let Self { view, pins, tracked, arena } = self;
+    fn apply(&mut self, index: LogIndex, writes: &WriteSet, touched: &Touched) -> usize {
+        let Self { view, proofs, pins, tracked, arena } = self;
+        proofs.applied = proofs.applied.and(Some(index));
         let mut memory_bytes = 0;
         for (space, edits) in writes.spaces() {
             if space == PINS.0 {

@@ -28,6 +28,10 @@ pub enum Bug {
     ForgottenKeys,
     /// A copy answers snapshot reads however old its proof is.
     UncheckedFreshness,
+    /// Client threads are given a copy's new proof apart from its rows, and keep the old ones.
+    ProofApartFromRows,
+    /// A client thread trusts proofs without looking for a pause of its machine.
+    UncheckedPauseOfReader,
     /// A holder takes a stream's proof for its copies, though it has missed a batch.
     UncheckedDigest,
     /// A shard that a hint leads to in vain takes the id for unborn, without asking its registrar.

@@ -4,13 +4,15 @@ use std::time::Duration;
 
 use roost_raft::Shards;
 use roost_types::cluster::Slot;
-use roost_types::ids::{NodeId, ObjectKey};
+use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::request::{Answer, Location, Outcome, Problem, Response, Timing};
 use roost_types::wire::snapshot::{Origin, RegionalAnswer, RegionalRead, SnapshotMessage};
 use roost_types::wire::{Address, Message};
 use roost_types::{Context, PreparedTurn, TurnResult};
 
 use super::Snapshots;
+use super::freshness::Moment;
+use super::members::Members;
 use super::reads::{Read, Reader};
 use super::turns::{ServableState, SnapshotTicket, can_run};
 use crate::io::Watch;
@@ -32,7 +34,8 @@ impl Snapshots {
     ) -> Option<PreparedTurn<SnapshotTicket>> {
         while let Some(read) = self.reads.ready.pop(cx.now.instant) {
             let object = &read.question.object;
-            let may_run = |state: &ServableState| can_run(cx, &read.question, state.schema);
+            let call = &read.question.call;
+            let may_run = |state: &ServableState| can_run(&*cx.classes, object, call, state.schema);
             let (state, holder) = self.find(cx, shards, router, &read);
             let location = state.as_ref().map(|state| state.origin.location);
             let unanswered = match state.filter(may_run) {
@@ -70,8 +73,8 @@ impl Snapshots {
         None
     }
 
-    /// The state that this node may serve, or else the holder to ask. Counts the read as demand for
-    /// a copy, unless the node's own shards can answer it.
+    /// The state that this node may serve, or else the holder to ask. Counts the read as demand, and
+    /// publishes what client threads need to answer the next one.
     fn find(
         &mut self,
         cx: &Context,
@@ -79,33 +82,82 @@ impl Snapshots {
         router: &mut Router,
         read: &Read,
     ) -> (Option<ServableState>, Option<NodeId>) {
-        let object = &read.question.object;
-        let subscription = self.subscriptions.get(object);
+        let (object, is_for_client) =
+            (&read.question.object, matches!(read.reader, Reader::Client(_)));
+        let mut subscription = self.subscriptions.get(object);
         let is_holder = subscription.as_ref().is_some_and(|it| it.is_shared);
-        let copy = subscription.and_then(|it| it.usable_copy(cx).map(ServableState::from));
+        let copy = subscription.as_ref().and_then(|it| it.usable_copy(cx).map(ServableState::from));
+        if let Some(read_here) = subscription.as_mut().filter(|_| is_for_client && copy.is_some()) {
+            read_here.publish_from_now_on(cx, &self.views);
+        }
         let location = match &copy {
             Some(state) => Some(state.origin.location),
             None => router.locate(cx, shards, object),
         };
-        let member_of = location.map(|at| at.shard).filter(|&it| shards.applied(it).is_some());
-        if let Some(shard) = member_of {
-            if shards.leads(shard) {
-                self.own_reads.push((shard, object.clone()));
-            }
-            return (self.members.state(cx, shards, router, shard, object).or(copy), None);
+        if let Some(shard) = own_shard(shards, location) {
+            self.count_member_read(cx, shards, shard, object);
+            Members::prove_if_led(cx, shards, shard);
+            let mut state = self.views.in_shard(Moment::of(cx), shard, object);
+            self.views.set_hint(object, state.as_ref().map(|_| shard));
+            state
+                .iter_mut()
+                .for_each(|it| it.origin.owner = router.leading_site(cx, shards, shard));
+            return (state.or(copy), None);
         }
+        self.views.set_hint(object, None);
         let holder = match read.reader {
             Reader::Gateway(..) => Some(cx.me),
             Reader::Client(_) if copy.is_some() => is_holder.then_some(cx.me),
             Reader::Client(_) => self.nearer_holder(cx, router, object, location),
         };
         if read.wait_until.is_none() {
-            self.subscriptions.on_read(cx.now.instant, object, location);
-            if holder == Some(cx.me) {
-                self.subscriptions.on_regional_read(cx, &self.regions, object);
-            }
+            self.count_copy_read(cx, object, location, holder == Some(cx.me));
         }
         (copy, holder.filter(|&holder| holder != cx.me))
+    }
+
+    /// Counts the reads that client threads have answered since the last call.
+    pub fn count_local_reads(&mut self, cx: &mut Context, shards: &Shards) {
+        let answered = std::mem::take(&mut *self.views.answered.lock());
+        cx.counters.snapshot_reads_local += answered.len() as u64;
+        cx.counters.snapshot_reads_on_client_threads += answered.len() as u64;
+        self.regions.follow(&cx.map);
+        for (object, location) in answered {
+            match own_shard(shards, Some(location)) {
+                Some(shard) => self.count_member_read(cx, shards, shard, &object),
+                None => {
+                    let is_holder = self.subscriptions.get(&object).is_some_and(|it| it.is_shared);
+                    self.count_copy_read(cx, &object, Some(location), is_holder);
+                }
+            }
+        }
+    }
+
+    /// A read that the node's own shards can answer is no demand for a copy.
+    fn count_member_read(
+        &mut self,
+        cx: &Context,
+        shards: &Shards,
+        shard: ShardId,
+        object: &ObjectKey,
+    ) {
+        self.members.on_read(cx.now.instant, shards, shard, object);
+        if shards.leads(shard) {
+            self.own_reads.push((shard, object.clone()));
+        }
+    }
+
+    fn count_copy_read(
+        &mut self,
+        cx: &Context,
+        object: &ObjectKey,
+        location: Option<Location>,
+        is_holder: bool,
+    ) {
+        self.subscriptions.on_read(cx.now.instant, object, location);
+        if is_holder {
+            self.subscriptions.on_regional_read(cx, &self.regions, object);
+        }
     }
 
     /// The object's holder, unless the owner is known to be about as near.
@@ -183,6 +235,11 @@ impl Snapshots {
             (None, _) => {}
         }
     }
+}
+
+/// The object's shard, if this node can read that itself.
+fn own_shard(shards: &Shards, location: Option<Location>) -> Option<ShardId> {
+    location.map(|at| at.shard).filter(|&shard| shards.applied(shard).is_some())
 }
 
 pub fn leave_to_owner(

@@ -13,7 +13,7 @@ use roost_raft::Shards;
 use roost_types::Context;
 use roost_types::bugs::Bug;
 use roost_types::ids::ShardId;
-use roost_types::time::Instant;
+use roost_types::time::{Instant, Now};
 use roost_types::wire::snapshot::{Proof, Stamp};
 
 /// How long a proof lasts. On clocks that run 10% slow, that is still under two seconds.
@@ -65,14 +65,37 @@ pub fn own_proof(cx: &Context, shards: &Shards, shard: ShardId) -> Instant {
     current_at.map_or(Instant::default(), |at| unless_paused(cx, at + FRESH_FOR))
 }
 
+/// The time by which a thread judges proofs.
+#[derive(Clone, Copy)]
+pub struct Moment {
+    pub(super) now: Now,
+    /// When the monotonic clock was last suspected of having stood still.
+    pub(super) paused_at: Option<Instant>,
+}
+
+impl Moment {
+    pub(super) fn of(cx: &Context) -> Self {
+        Self { now: cx.now, paused_at: cx.clock.paused_at() }
+    }
+
+    /// Whether a proof with this end still holds.
+    pub(super) fn is_before(self, until: Instant) -> bool {
+        self.now.instant < self.end_of(until) || Bug::UncheckedFreshness.is_planted()
+    }
+
+    fn end_of(self, until: Instant) -> Instant {
+        let is_timed = self.paused_at.is_none_or(|paused| until > paused + FRESH_FOR);
+        if is_timed { until } else { Instant::default() }
+    }
+}
+
 pub fn is_fresh(cx: &Context, until: Instant) -> bool {
-    cx.now.instant < unless_paused(cx, until) || Bug::UncheckedFreshness.is_planted()
+    Moment::of(cx).is_before(until)
 }
 
 /// When a proof ends. One that may be from before the clock stood still has ended already.
 pub fn unless_paused(cx: &Context, until: Instant) -> Instant {
-    let is_timed = cx.clock.paused_at().is_none_or(|paused| until > paused + FRESH_FOR);
-    if is_timed { until } else { Instant::default() }
+    Moment::of(cx).end_of(until)
 }
 
 /// All that a node renews with one owner falls on one beat, and shares packets.

@@ -1,27 +1,22 @@
 //! Reads from the shards that this node is a member of, which need no copy.
 //!
-//! One proof covers a whole shard. A follower asks for the next only while it is being read, so an
-//! idle shard costs nothing.
+//! One proof covers a whole shard. A member gets the next only while it is being read, so an idle
+//! shard costs nothing.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
-use roost_objects::{Presence, TenantRows, has_overdue_work, predates_restore};
 use roost_raft::Shards;
-use roost_storage::Space;
+use roost_storage::RowsProof;
 use roost_types::Context;
 use roost_types::collections::Map;
-use roost_types::ids::{LogIndex, NodeId, ObjectKey, ShardId};
-use roost_types::request::Location;
+use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::time::Instant;
-use roost_types::wire::snapshot::{Origin, SnapshotMessage, Stamp};
+use roost_types::wire::snapshot::{SnapshotMessage, Stamp};
 use roost_types::wire::{Address, Message};
 
-use super::freshness::{Echo, FRESH_FOR, is_fresh, next_renewal, own_proof, stamp_now};
-use super::turns::ServableState;
+use super::freshness::{Echo, next_renewal, own_proof, stamp_now};
 use crate::outbox::Outbox;
-use crate::route::Router;
 
 /// Proofs are renewed for this long after a read.
 const KEEP_WARM: Duration = Duration::from_secs(5);
@@ -31,56 +26,33 @@ const MAX_REPORTED: usize = 128;
 
 #[derive(Default)]
 pub struct Members {
-    warm: Map<ShardId, FollowerProofs>,
+    warm: Map<ShardId, ReadShard>,
 }
 
 #[derive(Default)]
-struct FollowerProofs {
+struct ReadShard {
     read_at: Instant,
     renew_at: Instant,
     /// Since the last renewal. The leader sees no other sign that these are used here.
     read: BTreeSet<ObjectKey>,
-    /// A member that has applied the index may answer until the instant. The older proofs serve
-    /// while it has yet to apply the newest.
-    proofs: Vec<(LogIndex, Instant)>,
 }
 
 impl Members {
-    /// The object's committed state, if it is in `shard` and this member is provably fresh.
-    pub fn state(
-        &mut self,
-        cx: &Context,
-        shards: &Shards,
-        router: &Router,
-        shard: ShardId,
-        object: &ObjectKey,
-    ) -> Option<ServableState> {
-        let applied = shards.applied(shard)?;
-        let is_proved = if shards.leads(shard) {
-            cx.now.instant < own_proof(cx, shards, shard)
-        } else {
-            let warm = self.warm.entry(shard).or_default();
-            warm.read_at = cx.now.instant;
-            if warm.read.len() < MAX_REPORTED {
-                warm.read.insert(object.clone());
-            }
-            warm.proofs.iter().any(|&(index, until)| index <= applied && is_fresh(cx, until))
-        };
-        let committed = |space: &Space| shards.storage().committed(shard, space);
-        let rows = is_proved.then(|| committed(&object.into()))?;
-        let Presence::Here(header) = Presence::of(&rows) else { return None };
-        if has_overdue_work(cx, (object, &header), &rows, FRESH_FOR) {
-            return None;
+    /// Keeps the shard's proofs coming.
+    pub fn on_read(&mut self, now: Instant, shards: &Shards, shard: ShardId, object: &ObjectKey) {
+        let warm = self.warm.entry(shard).or_default();
+        warm.read_at = now;
+        if warm.read.len() < MAX_REPORTED && !shards.leads(shard) {
+            warm.read.insert(object.clone());
         }
-        (!header.importing && !predates_restore(&header, committed)).then(|| ServableState {
-            version: header.version,
-            schema: header.schema,
-            origin: Origin {
-                owner: router.leading_site(cx, shards, shard),
-                location: Location { shard, move_number: header.move_number, via: None },
-            },
-            rows: Arc::new(TenantRows(rows)),
-        })
+    }
+
+    /// A leader needs to ask nobody.
+    pub fn prove_if_led(cx: &Context, shards: &Shards, shard: ShardId) {
+        let (now, until) = (cx.now.instant, own_proof(cx, shards, shard));
+        if let Some(index) = shards.applied(shard).filter(|_| now < until) {
+            shards.storage().prove(shard, now, RowsProof { index, until, leader: Some(cx.site()) });
+        }
     }
 
     pub fn on_question(
@@ -98,22 +70,25 @@ impl Members {
         }
     }
 
-    pub fn on_answer(&mut self, cx: &Context, shard: ShardId, index: LogIndex, until: Instant) {
-        if let Some(warm) = self.warm.get_mut(&shard) {
-            warm.proofs.retain(|&(_, until)| cx.now.instant < until);
-            warm.proofs.push((index, until));
+    pub fn on_answer(&self, cx: &Context, shards: &Shards, shard: ShardId, proof: RowsProof) {
+        if self.warm.contains_key(&shard) {
+            shards.storage().prove(shard, cx.now.instant, proof);
         }
     }
 
-    pub fn flush(&mut self, cx: &Context, out: &mut Outbox) {
+    pub fn flush(&mut self, cx: &Context, out: &mut Outbox, shards: &Shards) {
         let now = cx.now.instant;
         self.warm.retain(|&shard, warm| {
             let is_warm = now - warm.read_at < KEEP_WARM;
             if is_warm && warm.renew_at <= now {
                 warm.renew_at = next_renewal(cx, shard, false);
                 let (stamp, read) = (stamp_now(cx), Vec::from_iter(std::mem::take(&mut warm.read)));
-                let message = SnapshotMessage::AskCommitted { from: cx.me, stamp, read };
-                out.post(Address::Shard(shard), Message::Snapshot(message));
+                if shards.leads(shard) {
+                    Self::prove_if_led(cx, shards, shard);
+                } else {
+                    let message = SnapshotMessage::AskCommitted { from: cx.me, stamp, read };
+                    out.post(Address::Shard(shard), Message::Snapshot(message));
+                }
             }
             is_warm
         });

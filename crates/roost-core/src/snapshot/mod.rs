@@ -6,11 +6,15 @@
 //! region. If neither can prove itself fresh the router takes it to the owner, so nothing here has
 //! to work for a read to succeed.
 //!
+//! Most reads never reach the core: the thread that got one answers it, by a [`LocalReader`], from the
+//! [`PublishedViews`].
+//!
 //! A leader's `publisher` sends each holder one stream of changes for each shard. Its ends are an
 //! `outflow` and an `inflow`, and a region's streams share packets in `bundles`. A holder's `feed`
 //! passes single objects on to the nodes that watch them or read them often.
 
 mod answering;
+mod answers;
 mod bundles;
 mod copy;
 mod cursor;
@@ -18,10 +22,12 @@ mod demand;
 mod feed;
 mod freshness;
 mod inflow;
+mod local;
 mod members;
 mod outflow;
 mod outline;
 mod pace;
+mod published;
 mod publisher;
 mod reads;
 mod ready;
@@ -31,9 +37,11 @@ mod subscription;
 mod subscriptions;
 mod turns;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use roost_raft::Shards;
+use roost_storage::RowsProof;
 use roost_types::cluster::Regions;
 use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::request::{Delivery, Operation, Problem, Request};
@@ -45,8 +53,11 @@ use roost_types::{Context, PreparedTurn};
 use self::answering::{decline, leave_to_owner};
 use self::bundles::Bundles;
 pub(crate) use self::freshness::FRESH_FOR;
+pub use self::freshness::Moment;
 use self::freshness::proof_ends;
+pub use self::local::{Handled, LocalReader};
 use self::members::Members;
+pub use self::published::PublishedViews;
 use self::publisher::Publisher;
 use self::reads::{Read, Reader, Reads};
 use self::sharing::LastSeen;
@@ -60,8 +71,8 @@ use crate::route::Router;
 /// A request that went to the owner this lately may be what put a session ahead of a copy.
 const JUST_ASKED: Duration = Duration::from_millis(600);
 
-#[derive(Default)]
 pub struct Snapshots {
+    views: Arc<PublishedViews>,
     reads: Reads,
     turns: Turns,
     members: Members,
@@ -86,6 +97,31 @@ pub struct SnapshotStats {
 }
 
 impl Snapshots {
+    pub fn new(cx: &Context, shards: &Shards) -> Self {
+        Self {
+            views: Arc::new(PublishedViews::new(cx, shards.storage())),
+            reads: Reads::default(),
+            turns: Turns::default(),
+            members: Members::default(),
+            regions: Regions::default(),
+            subscriptions: Subscriptions::default(),
+            publisher: Publisher::default(),
+            bundles: Bundles::default(),
+            asked_owner_at: LastSeen::default(),
+            own_reads: Vec::new(),
+        }
+    }
+
+    pub fn views(&self) -> &Arc<PublishedViews> {
+        &self.views
+    }
+
+    /// Shows client threads the node's time. It must follow any sign of a pause before they are given
+    /// anything that the core has done since.
+    pub fn publish_time(&self, cx: &Context) {
+        *self.views.clock.lock() = cx.clock.reading();
+    }
+
     /// Takes a snapshot read, and hands back any other request.
     pub fn on_request(
         &mut self,
@@ -190,7 +226,11 @@ impl Snapshots {
                 SnapshotMessage::AskCommitted { .. } | SnapshotMessage::Shared(_),
             ) => {}
             (_, SnapshotMessage::Committed { shard, index, proof }) => {
-                self.members.on_answer(cx, shard, index, proof_ends(cx, proof));
+                let leader =
+                    cx.map.has_shard(shard).then(|| router.leading_site(cx, shards, shard));
+                let proof =
+                    RowsProof { index, until: proof_ends(cx, proof), leader: leader.flatten() };
+                self.members.on_answer(cx, shards, shard, proof);
             }
         }
     }
@@ -250,7 +290,8 @@ impl Snapshots {
         while let Some(read) = self.reads.take_unanswered(now) {
             leave_to_owner(cx, out, shards, router, read, None);
         }
-        self.members.flush(cx, out);
+        self.count_local_reads(cx, shards);
+        self.members.flush(cx, out, shards);
         for (shard, object) in self.own_reads.drain(..) {
             self.publisher.on_use(cx, shards, &self.regions, (shard, &object), cx.site());
         }

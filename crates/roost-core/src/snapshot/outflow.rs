@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use roost_objects::TenantRows;
 use roost_raft::Shards;
-use roost_storage::Space;
 use roost_storage::copier::Page;
 use roost_types::Context;
 use roost_types::ids::{NodeId, ObjectKey, SiteId};
@@ -379,8 +378,8 @@ impl Outflow {
         object: &ObjectKey,
         streamed: &mut StreamedObject,
     ) -> bool {
-        let (shard, now) = (sources.shard, cx.now.instant);
-        let source = sources.current(cx, shards, object);
+        let (now, wants_rows) = (cx.now.instant, draft.spare_bytes > 0 && self.may_page(streamed));
+        let (source, rows) = sources.current_and_rows(cx, shards, object, wants_rows);
         source.used_at = now;
         let is_unopened = streamed.is_unopened();
         if streamed.is_shared && source.head.is_ok() && !self.still_shares(now, source, object) {
@@ -412,10 +411,8 @@ impl Outflow {
                     draft.proof,
                     |start| {
                         let limit = if is_paced { self.credit_bytes } else { usize::MAX };
-                        let page = may_page.then(|| {
-                            let rows = shards.storage().committed(shard, &Space::from(object));
-                            Page::read(&TenantRows(rows), start, draft.spare_bytes.min(limit))
-                        })?;
+                        let rows = TenantRows(rows.filter(|_| may_page)?);
+                        let page = Page::read(&rows, start, draft.spare_bytes.min(limit));
                         draft.spare_bytes = draft.spare_bytes.saturating_sub(page.cost);
                         self.credit_bytes = self.credit_bytes.saturating_sub(page.cost);
                         Some(Arc::new(page))

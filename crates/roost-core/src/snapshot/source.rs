@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use roost_objects::{DATA_PREFIX, Header, Standing, first_due, has_overdue_work, predates_restore};
 use roost_raft::Shards;
-use roost_storage::{Space, SpaceView};
+use roost_storage::{Patch, Space, SpaceView};
 use roost_types::Context;
 use roost_types::background::{OBJECT_COST, ROW_COST};
 use roost_types::collections::Map;
@@ -75,6 +75,18 @@ impl PublishedObjects {
         shards: &mut Shards,
         object: &ObjectKey,
     ) -> &mut PublishedObject {
+        self.current_and_rows(cx, shards, object, false).0
+    }
+
+    /// Also gives the rows as of its head, if they are wanted. Any that were looked up later might be of
+    /// a later version, since the shard's thread goes on applying.
+    pub fn current_and_rows(
+        &mut self,
+        cx: &Context,
+        shards: &mut Shards,
+        object: &ObjectKey,
+        wants_rows: bool,
+    ) -> (&mut PublishedObject, Option<SpaceView>) {
         let shard = self.shard;
         let source = self.by_object.entry(object.clone()).or_insert_with(|| {
             shards.storage().tracker().track(shard, Space::from(object), DATA_PREFIX);
@@ -85,11 +97,15 @@ impl PublishedObjects {
         source.is_stale |= source.stale_at.is_some_and(|at| at <= cx.now.wall);
         let must_read = source.is_stale || !is_settled;
         self.cost += if must_read { OBJECT_COST } else { ROW_COST * 2 };
-        if must_read && source.read(cx, shards, shard, object) {
+        if !must_read && !wants_rows {
+            return (source, None);
+        }
+        let (changes, rows) = shards.storage().tracker().take_changes(shard, &Space::from(object));
+        if source.read(cx, shards, (shard, object), changes, &rows) {
             self.last_revision += 1;
             source.revision = self.last_revision;
         }
-        source
+        (source, Some(rows))
     }
 
     /// What the calls of [`Self::current`] have cost since this was last called.
@@ -150,22 +166,22 @@ impl PublishedObject {
         std::mem::replace(&mut self.shared_until, now + SHARED_FOR) <= now
     }
 
-    /// Brings `head` and the history up to the committed rows. Returns whether that is news.
+    /// Brings `head` and the history up to `rows`, in which `changes` end. Returns whether that is news.
     fn read(
         &mut self,
         cx: &Context,
-        shards: &mut Shards,
-        shard: ShardId,
-        object: &ObjectKey,
+        shards: &Shards,
+        (shard, object): (ShardId, &ObjectKey),
+        changes: Patch,
+        rows: &SpaceView,
     ) -> bool {
         self.is_stale = false;
-        let (changes, rows) = shards.storage().tracker().take_changes(shard, &Space::from(object));
-        let header = committed_header(cx, shards, (shard, object), &rows);
+        let header = committed_header(cx, shards, (shard, object), rows);
         let at = header.as_ref().ok().map(|header| (header.version, header.move_number));
-        let due = header.as_ref().ok().and_then(|header| first_due(cx, (object, header), &rows));
+        let due = header.as_ref().ok().and_then(|header| first_due(cx, (object, header), rows));
         self.stale_at = due.map(|due| due + OVERDUE_AFTER);
         // The history goes on while a timer is overdue, so that copies can go on from where they were.
-        let head = header.and_then(|header| head_of(cx, (shard, object), header, &rows));
+        let head = header.and_then(|header| head_of(cx, (shard, object), header, rows));
         match (std::mem::replace(&mut self.tracked_from, at), at) {
             (before, now) if before == now => {}
             (Some((from, stay)), Some((to, same_stay))) if stay == same_stay => {
@@ -216,7 +232,7 @@ fn head_of(
     header: Header,
     rows: &SpaceView,
 ) -> Result<Head, News> {
-    if has_overdue_work(cx, (object, &header), rows, OVERDUE_AFTER) {
+    if has_overdue_work((&*cx.classes, cx.now.wall), (object, &header), rows, OVERDUE_AFTER) {
         return Err(News::Waiting);
     }
     let Header { version, move_number, schema, confined_to, .. } = header;

@@ -14,6 +14,7 @@ use super::copy::LocalCopy;
 use super::demand::{ReadDemand, SHARED_BYTES, push_interval};
 use super::feed::{Feed, Offer};
 use super::freshness::unless_paused;
+use super::published::{PublishedCopy, PublishedViews};
 use crate::io::{Served, ServedCopy};
 use crate::outbox::Outbox;
 
@@ -36,6 +37,8 @@ const LARGE_COPY_BYTES: usize = 64 << 10;
 pub struct Subscription {
     pub object: ObjectKey,
     pub copy: Option<LocalCopy>,
+    /// Once a client of this node has read the copy, and for as long as that stays whole.
+    published: Option<PublishedCopy>,
     pub demand: ReadDemand,
     pub is_watched: bool,
     /// What the copy has taken since its watches were last told.
@@ -75,6 +78,7 @@ impl Subscription {
         Self {
             object,
             copy: None,
+            published: None,
             demand: ReadDemand::new(now),
             is_watched: false,
             untold: Vec::new(),
@@ -115,6 +119,24 @@ impl Subscription {
 
     pub fn usable_copy(&self, cx: &Context) -> Option<&LocalCopy> {
         self.copy.as_ref().filter(|copy| copy.may_answer(cx))
+    }
+
+    pub fn publish_from_now_on(&mut self, cx: &Context, views: &Arc<PublishedViews>) {
+        if self.published.is_none() {
+            self.published = Some(PublishedCopy::new(views, &self.object));
+            self.publish(cx);
+        }
+    }
+
+    /// Shows client threads the copy as it is now. They read an earlier one under its own proof until then.
+    pub fn publish(&mut self, cx: &Context) {
+        let Some(published) = &self.published else { return };
+        // Threads that read it have no map, and this node's may lack the owner's site as yet.
+        match self.copy.as_ref().filter(|copy| copy.is_whole() && cx.map.has_site(copy.head.owner))
+        {
+            Some(copy) => published.set(copy),
+            None => self.published = None,
+        }
     }
 
     /// A usable copy that will also hear of the next change.
@@ -295,6 +317,7 @@ impl Subscription {
     }
 
     pub fn drop_copy(&mut self, out: &mut Outbox) {
+        self.published = None;
         if let Some(large) = self.copy.take().filter(|copy| copy.bytes > LARGE_COPY_BYTES) {
             out.discard(large);
         }

@@ -180,6 +180,7 @@ impl Subscriptions {
             let is_current = subscription.current_version().is_some();
             if let Some(copy) = subscription.copy.as_mut().filter(|_| is_current) {
                 copy.fresh_until = copy.fresh_until.max(until);
+                subscription.publish(cx);
             }
         }
         true
@@ -188,6 +189,7 @@ impl Subscriptions {
     fn take_news(&mut self, cx: &Context, out: &mut Outbox, object: &ObjectKey, news: News) {
         let is_urgent = self.change(cx, out, object, |cx, out, subscription, room_bytes| {
             let is_urgent = subscription.on_news(cx, out, news);
+            subscription.publish(cx);
             if subscription.held_bytes() > room_bytes {
                 subscription.review(cx, out, room_bytes);
             }

@@ -1,31 +1,25 @@
 //! Running read-only methods on a committed state, for snapshot reads.
-//!
-//! A call's answer depends only on the version, so it is cached, and a popular call runs once for
-//! each version.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_sdk::runtime::Rows;
-use roost_types::collections::Map;
+use roost_sdk::runtime::{Call, Classes, Rows};
 use roost_types::ids::{ObjectKey, Version};
 use roost_types::request::Answer;
 use roost_types::time::Instant;
 use roost_types::wire::snapshot::Origin;
 use roost_types::{Context, PreparedTurn};
 
+use super::answers::AnswerCache;
 use super::copy::LocalCopy;
 use super::reads::Reader;
 use crate::io::Watch;
-
-/// Remembered answers are all forgotten when they pass this size.
-const MAX_ANSWERS_BYTES: usize = 2 << 20;
-const ANSWER_OVERHEAD_BYTES: usize = 400;
 
 /// A client whose handler still runs this long after its read arrived is told to try again.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
 
 /// A committed version of an object that is fresh enough to serve.
+#[derive(Clone)]
 pub struct ServableState {
     pub version: Version,
     pub schema: Option<u32>,
@@ -61,13 +55,12 @@ pub struct Turns {
     /// More than one only while handlers are slow.
     running: Vec<Running>,
     started: u64,
-    answers: Map<Watch, Answer>,
-    answers_bytes: usize,
+    answers: AnswerCache,
 }
 
 impl Turns {
     pub fn remembered(&self, question: &Watch, version: Version) -> Option<Answer> {
-        self.answers.get(question).filter(|answer| answer.version == version).cloned()
+        self.answers.get((&question.object, &question.call, &question.caller), version)
     }
 
     /// No read gets a turn while one of its object runs, so a handler that hangs ties up few threads.
@@ -99,14 +92,7 @@ impl Turns {
     }
 
     pub fn remember(&mut self, question: Watch, answer: &Answer) {
-        let Ok(result) = &answer.result else { return };
-        self.answers_bytes += result.len() + question.call.args.len() + ANSWER_OVERHEAD_BYTES;
-        if self.answers_bytes > MAX_ANSWERS_BYTES {
-            self.answers.clear();
-            self.answers_bytes = 0;
-        } else {
-            self.answers.insert(question, answer.clone());
-        }
+        self.answers.insert((&question.object, &question.call, &question.caller), answer);
     }
 
     /// A reader who has waited too long for a handler, and is now the caller's to answer.
@@ -126,9 +112,14 @@ impl Turns {
 }
 
 /// Whether this build can answer from rows of that schema. During an upgrade, only the owner may.
-pub fn can_run(cx: &Context, question: &Watch, schema: Option<u32>) -> bool {
-    cx.classes.class(question.object.class()).is_some_and(|class| {
+pub fn can_run(
+    classes: &dyn Classes,
+    object: &ObjectKey,
+    call: &Call,
+    schema: Option<u32>,
+) -> bool {
+    classes.class(object.class()).is_some_and(|class| {
         schema <= Some(class.schema)
-            && class.method(&question.call.method).is_some_and(|method| method.read_only)
+            && class.method(&call.method).is_some_and(|method| method.read_only)
     })
 }

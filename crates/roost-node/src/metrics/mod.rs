@@ -50,7 +50,7 @@ fn process(page: &mut Page, node: &Handle) {
 
 fn core(page: &mut Page, node: &Handle) {
     let (counters, copies, hints) = node.with_node(|core| {
-        (core.context().counters.clone(), core.snapshots().stats(), core.router().hints())
+        (core.counters().clone(), core.snapshots().stats(), core.router().hints())
     });
     for (name, help, total) in counters.describe() {
         page.counter(&format!("roost_{name}_total"), help, total);

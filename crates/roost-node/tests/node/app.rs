@@ -110,6 +110,11 @@ impl Counter {
         self.total.set(&millis);
     }
 
+    pub fn ponder(&self, millis: u64) -> u64 {
+        sleep(Duration::from_millis(millis));
+        self.total.get()
+    }
+
     pub fn tell_to_stall(&mut self, turn: &mut Turn<Self>, id: String, millis: u64) {
         turn.send(&id, Self::CALL.stall(millis));
     }

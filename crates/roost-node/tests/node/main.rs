@@ -14,6 +14,7 @@ mod heartbeats;
 mod http;
 mod late_copies;
 mod links;
+mod local_reads;
 mod memory_shares;
 mod overdue_turns;
 mod padded_keys;

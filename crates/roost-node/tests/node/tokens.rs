@@ -118,6 +118,12 @@ async fn a_user_reaches_only_what_is_opened_and_only_as_themselves() {
     let token = ours.sign("user", "ann", "default", 600);
     let ann = bearing(&cluster.client(0), &token);
     assert_eq!(ann.read("c@a/greet?name=ann").await.result(), "hello ann");
+    // Another's answers are then in every client thread's cache.
+    let server = bearing(&cluster.client(0), &ours.sign("server", "shop", "default", 600));
+    server.add("c@a", 0).await;
+    for call in ["c@a/greet?name=bob", "c@a/note"].repeat(6) {
+        server.with("roost-read", "snapshot").read(call).await.result();
+    }
     for way in
         [ann.clone(), ann.with("roost-read", "snapshot"), ann.with("accept", "text/event-stream")]
     {

@@ -244,5 +244,6 @@ fn has_late_alarm(txn: &Txn<'_>, key: &ObjectKey) -> bool {
     }
     let rows = txn.space(&key.into());
     let Presence::Here(header) = Presence::of(&rows) else { return false };
-    expiry(txn.cx, (key, &header), &rows).is_some_and(|at| header.alarm.is_none_or(|it| it > at))
+    expiry(&*txn.cx.classes, (key, &header), &rows)
+        .is_some_and(|at| header.alarm.is_none_or(|it| it > at))
 }

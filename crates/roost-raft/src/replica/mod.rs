@@ -207,6 +207,8 @@ impl Replica {
             Role::Following(follower) => follower.flush(cx, host, &self.member),
             Role::Waiting { .. } | Role::Campaigning(_) => {}
         }
+        let applied = self.member.is_readable().then(|| self.member.state.commit());
+        host.storage.set_applied(self.member.state.shard, applied);
     }
 
     pub fn wake_at(&self) -> Instant {

@@ -187,6 +187,42 @@ fn a_snapshot_of_any_age() {
     });
 }
 
+#[test]
+fn a_proof_that_is_published_apart_from_its_rows() {
+    catches(Bug::ProofApartFromRows, "Fresh broken", |sim, register, owner| {
+        let (reader, read) = (sim.node("lon1"), Ask::new(register, Call::Get).snapshot());
+        for step in 0..60 {
+            if step == 20 {
+                put(sim, owner, register, 2);
+            }
+            sim.ask(reader, read.clone());
+            sim.run_for(ms(100));
+        }
+    });
+}
+
+/// A follower's machine stands still, and its wall clock is put right as it resumes. A read is the
+/// first thing that it gets.
+#[test]
+fn a_client_thread_that_overlooks_a_pause() {
+    catches(Bug::UncheckedPauseOfReader, "Fresh broken", |sim, register, owner| {
+        let (reader, read) = (sim.node("nyc3"), Ask::new(register, Call::Get).snapshot());
+        for _ in 0..10 {
+            sim.ask(reader, read.clone());
+            sim.run_for(ms(50));
+        }
+        sim.isolate(&[reader]);
+        sim.run_for(ms(50));
+        sim.pause_machine(reader, |sim| {
+            put(sim, owner, register, 2);
+            sim.run_for(secs(3));
+            sim.begin(reader, read.clone());
+        });
+        sim.resume(reader);
+        sim.run_for(secs(1));
+    });
+}
+
 /// The push of a far write is lost between two beats, whose proofs arrive.
 #[test]
 fn a_proof_for_a_copy_that_missed_a_batch() {

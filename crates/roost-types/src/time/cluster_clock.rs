@@ -14,6 +14,7 @@
 mod copies;
 mod fellows;
 mod keeping;
+mod reading;
 mod restarting;
 mod starting;
 mod strangers;
@@ -22,6 +23,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub use self::copies::{ClockNews, CopyMark};
+pub use self::reading::ClockReading;
+use self::reading::wall_jump_ms;
 pub use self::restarting::ClockSetting;
 pub use self::starting::LONGEST_UNMEASURED_OUTAGE;
 use self::starting::{Starter, Starting};
@@ -272,11 +275,8 @@ impl ClusterClock {
     /// Takes a new reading of the machine's clocks.
     pub fn advance(&mut self, machine: Now) {
         let before = std::mem::replace(&mut self.machine, machine);
-        let jump = offset_of(machine) - offset_of(before);
         let followed_wall = self.follows_wall;
-        // A process that was frozen for long must not take any jump for drift.
-        let drift = millis((machine.instant - before.instant).min(READING_LIFE) / STEERING_RATE);
-        if jump.abs() > TOLERANCE_MS + drift {
+        if let Some(jump) = wall_jump_ms(before, machine) {
             self.follows_wall = false;
             // After a pause, a hypervisor or its agent often sets the wall clock alone.
             if jump > 0 {

@@ -312,6 +312,26 @@ async fn a_watch_and_a_route_that_crash_on_every_node_at_once_restart_them_in_tu
 }
 
 #[tokio::test]
+async fn a_snapshot_read_that_crashes_a_client_thread_is_named_and_blocked() {
+    let cluster = founded_with("crashing").await;
+    let (started, client) = (start_times(&cluster).await, cluster.client("nyc1-0"));
+    let trap = client.object("trap", "a@nyc1");
+    let look = async |how: &str| trap.snapshot::<()>("look", &json!({"how": how})).await;
+    spring(&client, "a@nyc1", "").await.unwrap();
+    until("a client thread answers", async || {
+        look("none").await.unwrap();
+        let answered = cluster.metric("nyc1-0", "roost_snapshot_reads_on_client_threads_total");
+        (answered.await > 0.0).then_some(())
+    })
+    .await;
+
+    assert_blocked(look("overflow").await);
+    look("none").await.unwrap();
+    until_recovered(&cluster, &started).await;
+    assert_blocked(look("overflow").await);
+}
+
+#[tokio::test]
 async fn a_node_that_its_shards_cannot_spare_serves_on_after_a_crash() {
     let mut cluster = founded_with("crashing").await;
     let (started, client) = (start_times(&cluster).await, cluster.client("nyc1-0"));

@@ -21,7 +21,7 @@ impl Asker {
         (Self { sender, thread: this_thread() }, response)
     }
 
-    fn answer(self, response: Response) {
+    pub fn answer(self, response: Response) {
         // It may have gone.
         let _ = self.sender.send(response);
     }

@@ -1,7 +1,7 @@
 //! The threads that serve clients' connections. Their number is fixed when the node starts.
 //!
 //! A connection stays on one thread, which does all of its work: socket, TLS, HTTP, tokens and JSON.
-//! That thread leaves requests in the driver's inbox, and is woken at most once for all the answers
+//! That thread answers most snapshot reads itself. It leaves other requests in the driver's inbox, and is woken at most once for all the answers
 //! of a round. A node with no client threads runs the same tasks on the driver's.
 
 mod answers;
@@ -13,13 +13,13 @@ use std::io;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tokio::runtime;
+use tokio::runtime::{self, Runtime};
 
 pub use self::answers::{Answers, Asker};
 pub use self::per_thread::PerThread;
 pub use self::turnstile::Turnstile;
 use crate::client::{Budget, Share};
-use crate::side_thread::{self, BLOCKING_THREADS};
+use crate::side_thread::BLOCKING_THREADS;
 
 /// Their set-up and the check of their tokens take a thread about a third of a millisecond.
 const NEWCOMERS_AT_ONCE: usize = 3;
@@ -31,6 +31,11 @@ thread_local! {
 /// Which of the client threads the caller is on, if any.
 pub fn this_thread() -> Option<usize> {
     THIS_THREAD.get()
+}
+
+/// The calling thread runs that client thread's runtime from now on.
+pub fn become_thread(number: usize) {
+    THIS_THREAD.set(Some(number));
 }
 
 pub struct ClientThreads {
@@ -48,22 +53,33 @@ struct Thread {
 }
 
 impl ClientThreads {
-    /// Called inside the driver's runtime.
-    pub fn start(count: usize) -> io::Result<Self> {
+    /// Called inside the driver's runtime. Each of the returned runtimes is to be given a thread.
+    pub fn new(count: usize) -> io::Result<(Self, Vec<Runtime>)> {
+        let own: Vec<_> = (0..count).map(|_| new_runtime()).collect::<io::Result<_>>()?;
         let runtimes = match count {
             0 => vec![runtime::Handle::current()],
-            _ => (0..count).map(start_thread).collect::<io::Result<_>>()?,
+            _ => own.iter().map(|runtime| runtime.handle().clone()).collect(),
         };
         let thread = |runtime| Thread {
             runtime,
             connections: Budget::new(usize::MAX),
             newcomers: Turnstile::new(NEWCOMERS_AT_ONCE),
         };
-        Ok(Self {
-            threads: runtimes.into_iter().map(thread).collect(),
-            count,
-            last_chosen: 0.into(),
-        })
+        let threads = runtimes.into_iter().map(thread).collect();
+        Ok((Self { threads, count, last_chosen: 0.into() }, own))
+    }
+
+    /// With threads that only run tasks.
+    #[cfg(test)]
+    pub fn start(count: usize) -> io::Result<Self> {
+        let (threads, runtimes) = Self::new(count)?;
+        for (number, runtime) in runtimes.into_iter().enumerate() {
+            crate::side_thread::spawn("client", move || {
+                become_thread(number);
+                runtime.block_on(std::future::pending())
+            })?;
+        }
+        Ok(threads)
     }
 
     /// Zero if the driver's thread serves clients.
@@ -98,14 +114,10 @@ impl ClientThreads {
     }
 }
 
-fn start_thread(thread: usize) -> io::Result<runtime::Handle> {
+fn new_runtime() -> io::Result<Runtime> {
     let mut builder = runtime::Builder::new_current_thread();
     // Answers are woken from the driver's thread, and must not wait behind new requests.
-    builder.enable_all().global_queue_interval(2).max_blocking_threads(BLOCKING_THREADS);
-    let runtime = side_thread::start("client", &mut builder)?;
-    // The first task that it runs.
-    runtime.spawn(async move { THIS_THREAD.set(Some(thread)) });
-    Ok(runtime)
+    builder.enable_all().global_queue_interval(2).max_blocking_threads(BLOCKING_THREADS).build()
 }
 
 #[cfg(test)]

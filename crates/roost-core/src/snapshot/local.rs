@@ -1,0 +1,90 @@
+//! Answers a snapshot read on the thread that received it, from what the core has published.
+//!
+//! It is only a short cut. A read that it cannot answer at once goes to the core, which waits, asks
+//! others or refuses as need be, and publishes what the next read will need.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roost_sdk::runtime::{Caller, Completion, Failure, Invocation};
+use roost_types::bugs::Bug;
+use roost_types::ids::ObjectKey;
+use roost_types::request::{Answer, Location, Operation, Request, Response, Timing};
+use roost_types::time::Now;
+
+use super::answers::AnswerCache;
+use super::freshness::Moment;
+use super::published::PublishedViews;
+use super::turns::can_run;
+
+/// Answers are shared by all callers, under this one's name.
+const ANY_CALLER: Caller = Caller::Server(String::new());
+
+/// Each thread has its own.
+pub struct LocalReader {
+    views: Arc<PublishedViews>,
+    cache: AnswerCache,
+    answered: Vec<(ObjectKey, Location)>,
+}
+
+/// What a handler gave, and how long it took.
+pub type Handled = (Result<Completion, Failure>, Duration);
+
+impl LocalReader {
+    pub fn new(views: Arc<PublishedViews>) -> Self {
+        Self { views, cache: AnswerCache::default(), answered: Vec::new() }
+    }
+
+    /// The time for reads that have arrived already. `machine` reads the machine's clocks. With `None`,
+    /// all of those reads go to the core.
+    pub fn begin_batch(&self, machine: impl FnOnce() -> Now) -> Option<Moment> {
+        let (clock, machine) = (*self.views.clock.lock(), machine());
+        let now = clock.at(machine).or(Bug::UncheckedPauseOfReader.is_planted().then_some(machine));
+        Some(Moment { now: now?, paused_at: clock.paused_at })
+    }
+
+    /// `None` leaves the request to the core, and so may `run`, which calls the handler.
+    ///
+    /// The caller must have been authorised, since it may be given an answer that was made for another.
+    pub fn answer(
+        &mut self,
+        moment: Moment,
+        Request { object, operation, caller, .. }: &Request,
+        run: impl FnOnce(Invocation<'_>) -> Option<Handled>,
+    ) -> Option<Response> {
+        let Operation::SnapshotRead { call, min_version } = operation else { return None };
+        let state = self.views.find(moment, object).filter(|state| {
+            state.version >= *min_version
+                && can_run(&*self.views.classes, object, call, state.schema)
+        })?;
+        let (question, version, mut timing) =
+            ((object, call, &ANY_CALLER), state.version, Timing::default());
+        let answer = match self.cache.get(question, version) {
+            Some(answer) => answer,
+            None => {
+                let (class, id, time) = (object.class(), object.id(), moment.now.wall);
+                let (schema, rows) = (state.schema, state.rows);
+                let invocation =
+                    Invocation { class, id, call, caller, time, version: version.0, schema, rows };
+                let (result, took) = run(invocation)?;
+                // Another build may have what this one lacks.
+                if matches!(result, Err(Failure::NoSuchMethod)) {
+                    return None;
+                }
+                timing.turn = took;
+                let answer = Answer { result: result.map(|it| it.result), version };
+                self.cache.insert(question, &answer);
+                answer
+            }
+        };
+        self.answered.push((object.clone(), state.origin.location));
+        Some(Response { answer: Ok(answer), owner: state.origin.owner, read_by: None, timing })
+    }
+
+    /// Tells the core what was read, which keeps those shards' proofs and those copies coming.
+    pub fn end_batch(&mut self) {
+        if !self.answered.is_empty() {
+            self.views.answered.lock().append(&mut self.answered);
+        }
+    }
+}

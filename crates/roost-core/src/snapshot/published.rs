@@ -1,0 +1,149 @@
+//! What the core shows to the threads that answer snapshot reads without it.
+//!
+//! Rows are always published together with the end of their proof: a shard's in storage, and a copy's
+//! here. So if the core stops, what it has published ends within the promised two seconds. Nothing else
+//! is locked under these locks.
+
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::{Mutex, RwLock};
+use roost_objects::{Presence, TenantRows, VERSION_FLOOR, has_overdue_work, predates_restore};
+use roost_sdk::runtime::Classes;
+use roost_storage::{ProvedRows, Space, Storage};
+use roost_types::Context;
+use roost_types::bugs::Bug;
+use roost_types::collections::Map;
+use roost_types::ids::{ObjectKey, ShardId};
+use roost_types::request::Location;
+use roost_types::time::{ClockReading, Instant};
+use roost_types::wire::snapshot::Origin;
+
+use super::copy::LocalCopy;
+use super::freshness::{FRESH_FOR, Moment};
+use super::turns::ServableState;
+
+/// A hint that another has pushed out sends one read to the core, which gives it again.
+const HINT_SLOTS: usize = 1 << 18;
+/// The low bits of a slot are its shard's number plus one, and the rest are of its object's hash.
+const SHARD_MASK: u32 = (1 << 22) - 1;
+
+pub struct PublishedViews {
+    pub(super) storage: Storage,
+    pub(super) classes: Arc<dyn Classes>,
+    pub(super) clock: Mutex<ClockReading>,
+    /// In which of the node's shards the core last found each object that was read.
+    hints: OnceLock<Box<[AtomicU32]>>,
+    /// Those that have been read on this node, each with the end of its proof.
+    copies: RwLock<Map<ObjectKey, (ServableState, Instant)>>,
+    /// The reads that the core has yet to count as demand. They cannot pile up, since each needs a proof
+    /// that the core renews.
+    pub(super) answered: Mutex<Vec<(ObjectKey, Location)>>,
+}
+
+impl PublishedViews {
+    pub(super) fn new(cx: &Context, storage: &Storage) -> Self {
+        let (hints, copies, answered) = Default::default();
+        let (classes, clock) = (cx.classes.clone(), Mutex::new(cx.clock.reading()));
+        Self { storage: storage.clone(), classes, clock, hints, copies, answered }
+    }
+
+    /// The object's state, from wherever the core last answered a read of it, if that is still fresh.
+    pub(super) fn find(&self, moment: Moment, object: &ObjectKey) -> Option<ServableState> {
+        let in_shard = self.hint(object).and_then(|shard| self.in_shard(moment, shard, object));
+        in_shard.or_else(|| {
+            let copies = self.copies.read();
+            let (state, until) = copies.get(object)?;
+            moment.is_before(*until).then(|| state.clone())
+        })
+    }
+
+    /// The object's committed state, if it is in `shard` and this member is provably fresh.
+    pub(super) fn in_shard(
+        &self,
+        moment: Moment,
+        shard: ShardId,
+        object: &ObjectKey,
+    ) -> Option<ServableState> {
+        let proved = |space: &Space| {
+            self.storage.proved(shard, space).filter(|proved| moment.is_before(proved.until))
+        };
+        let ProvedRows { rows, leader, .. } = proved(&object.into())?;
+        let Presence::Here(header) = Presence::of(&rows) else { return None };
+        let classes_and_time = (&*self.classes, moment.now.wall);
+        if header.importing
+            || has_overdue_work(classes_and_time, (object, &header), &rows, FRESH_FOR)
+        {
+            return None;
+        }
+        // The floor only rises, so it may be read later than the header, but from whole rows alone.
+        let floor = header.schema.is_none().then(|| proved(&VERSION_FLOOR));
+        if floor
+            .is_some_and(|it| it.is_none_or(|it| predates_restore(&header, |_| it.rows.clone())))
+        {
+            return None;
+        }
+        let location = Location { shard, move_number: header.move_number, via: None };
+        Some(ServableState {
+            version: header.version,
+            schema: header.schema,
+            origin: Origin { owner: leader, location },
+            rows: Arc::new(TenantRows(rows)),
+        })
+    }
+
+    fn hint(&self, object: &ObjectKey) -> Option<ShardId> {
+        let (slot, tag) = hint_place(object);
+        let hint = self.hints.get()?[slot].load(Relaxed);
+        (hint & SHARD_MASK).checked_sub(1).filter(|_| hint & !SHARD_MASK == tag).map(ShardId)
+    }
+
+    /// A wrong hint costs a lookup, and never gives a wrong answer.
+    pub(super) fn set_hint(&self, object: &ObjectKey, shard: Option<ShardId>) {
+        if self.hint(object) != shard {
+            let (slot, tag) = hint_place(object);
+            let hints = self.hints.get_or_init(|| (0..HINT_SLOTS).map(|_| 0.into()).collect());
+            hints[slot].store(shard.map_or(0, |it| tag | (it.0 + 1) & SHARD_MASK), Relaxed);
+        }
+    }
+}
+
+fn hint_place(object: &ObjectKey) -> (usize, u32) {
+    // The low bits pick an object's shard.
+    let hash = object.stable_hash();
+    ((hash >> 16) as usize % HINT_SLOTS, (hash >> 32) as u32 & !SHARD_MASK)
+}
+
+/// Keeps one copy published until it is dropped.
+pub(super) struct PublishedCopy {
+    views: Arc<PublishedViews>,
+    object: ObjectKey,
+}
+
+impl PublishedCopy {
+    pub fn new(views: &Arc<PublishedViews>, object: &ObjectKey) -> Self {
+        Self { views: views.clone(), object: object.clone() }
+    }
+
+    /// The copy must be whole.
+    pub fn set(&self, copy: &LocalCopy) {
+        let mut entry = (ServableState::from(copy), copy.fresh_until);
+        let mut copies = self.views.copies.write();
+        if Bug::ProofApartFromRows.is_planted()
+            && let Some((old, _)) = copies.get(&self.object)
+        {
+            entry.0 = old.clone();
+        }
+        let old = copies.insert(self.object.clone(), entry);
+        // Freeing rows would keep readers waiting.
+        drop(copies);
+        drop(old);
+    }
+}
+
+impl Drop for PublishedCopy {
+    fn drop(&mut self) {
+        let _rows = self.views.copies.write().remove(&self.object);
+    }
+}

@@ -1,0 +1,219 @@
+//! Snapshot reads that a client thread answers itself, with no hand-off to the core.
+//!
+//! A read calls the tenant's code and the store, and either may never return. So the thread steps out of
+//! its runtime to answer a batch, and if one read holds it up, a watchdog starts another thread on the
+//! same runtime. Its other clients lose two ticks at most. Whatever is not answered quickly goes to the
+//! core, which shares its time fairly, sets slow methods aside and refuses what waits too long.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+use std::{io, thread};
+
+use parking_lot::{Mutex, MutexGuard};
+use roost_core::request::{Request, Response};
+use roost_core::snapshot::{LocalReader, Moment};
+use roost_sdk::runtime::{Classes, Invocation};
+use tokio::runtime::Runtime;
+
+use crate::blocks::MethodCall;
+use crate::client::threads::{Asker, become_thread};
+use crate::in_cluster::InCluster;
+use crate::side_thread::{self, exit_on_panic};
+use crate::slow_reads::SlowReads;
+use crate::stopwatch::Stopwatch;
+use crate::turns::{SLOW, WATCHDOG_TICK};
+use crate::{Handle, clock, crash};
+
+/// The rest of a batch goes to the core after this, so that costly reads cannot keep the thread from
+/// its sockets.
+const LONGEST_BATCH: Duration = Duration::from_millis(2);
+
+pub struct LocalReads {
+    threads: Box<[ClientThread]>,
+    slow: SlowReads,
+    watchdog: OnceLock<thread::Thread>,
+    /// The watchdog ticks only while reads come, so an idle node pays nothing for it.
+    watchdog_asleep: AtomicBool,
+}
+
+struct ClientThread {
+    runtime: Runtime,
+    queue: Mutex<Queue>,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: VecDeque<Read>,
+    /// The first of those is being answered.
+    is_running: bool,
+    /// Each with its response, or with `None` if it is for the core.
+    ended: Vec<(Read, Option<Response>)>,
+    /// How many have begun.
+    begun: u64,
+    /// How many threads have been replaced. One that finds this changed must end.
+    replaced: u64,
+    /// Of the runtime's main future, while that waits for reads.
+    waker: Option<Waker>,
+}
+
+struct Read {
+    node: Handle,
+    /// Shared, so that the core can be given it while a thread is stuck in it.
+    request: Arc<Request>,
+    asker: Asker,
+}
+
+impl LocalReads {
+    /// Starts a thread on each runtime. They last as long as the process.
+    pub fn start(runtimes: Vec<Runtime>) -> io::Result<Arc<Self>> {
+        let thread = |runtime| ClientThread { runtime, queue: Mutex::default() };
+        let threads = runtimes.into_iter().map(thread).collect();
+        let (slow, watchdog, watchdog_asleep) = Default::default();
+        let reads = Arc::new(Self { threads, slow, watchdog, watchdog_asleep });
+        if !reads.threads.is_empty() {
+            let watched = Arc::clone(&reads);
+            let builder = thread::Builder::new().name("read-watchdog".into());
+            let watchdog = builder.spawn(move || exit_on_panic(|| watched.watch()))?;
+            reads.watchdog.get_or_init(|| watchdog.thread().clone());
+        }
+        (0..reads.threads.len()).try_for_each(|number| reads.spawn(number))?;
+        Ok(reads)
+    }
+
+    /// Called by a task of that client thread.
+    pub fn add(&self, number: usize, node: &Handle, request: Request, asker: Asker) {
+        let mut queue = self.threads[number].queue.lock();
+        queue.waiting.push_back(Read { node: node.clone(), request: Arc::new(request), asker });
+        queue.waker.take().into_iter().for_each(Waker::wake);
+    }
+
+    fn spawn(self: &Arc<Self>, number: usize) -> io::Result<()> {
+        let reads = Arc::clone(self);
+        side_thread::spawn("client", move || exit_on_panic(|| reads.serve(number)))
+    }
+
+    fn serve(&self, number: usize) {
+        become_thread(number);
+        let ClientThread { runtime, queue } = &self.threads[number];
+        let (replaced, mut reader) = (queue.lock().replaced, None);
+        loop {
+            let node = runtime.block_on(poll_fn(|cx| poll_for_reads(cx, queue)));
+            let reader =
+                reader.get_or_insert_with(|| LocalReader::new(node.shared().views.clone()));
+            let keeps_place = self.answer_batch(&node, reader, queue.lock(), replaced);
+            reader.end_batch();
+            if !keeps_place {
+                return;
+            }
+        }
+    }
+
+    /// Returns false if another thread has taken this one's place.
+    fn answer_batch(
+        &self,
+        node: &Handle,
+        reader: &mut LocalReader,
+        mut queue: MutexGuard<'_, Queue>,
+        replaced: u64,
+    ) -> bool {
+        if self.watchdog_asleep.load(SeqCst) && self.watchdog_asleep.swap(false, SeqCst) {
+            self.watchdog.get().expect("it starts before any client thread").unpark();
+        }
+        let (moment, mut now) = (reader.begin_batch(clock::now), clock::instant());
+        let batch_ends = now + LONGEST_BATCH;
+        while let Some(moment) = moment.filter(|_| now < batch_ends)
+            && let Some(request) = queue.waiting.front().map(|read| Arc::clone(&read.request))
+        {
+            (queue.is_running, queue.begun) = (true, queue.begun + 1);
+            let (response, is_slow) = MutexGuard::unlocked(&mut queue, || {
+                let stopwatch = Stopwatch::start(now);
+                let may_run = self.slow.allows(node, &request, now);
+                let response = may_run.then(|| answer(node, reader, moment, &request)).flatten();
+                now = clock::instant();
+                (response, stopwatch.at_least(SLOW, now).is_some())
+            });
+            if is_slow {
+                self.slow.on_slow(node, &request, now);
+            }
+            if queue.replaced != replaced {
+                self.slow.on_returned(node, &request);
+                return false;
+            }
+            let read = queue.waiting.pop_front().expect("only a replacement takes it");
+            queue.is_running = false;
+            queue.ended.push((read, response));
+        }
+        queue.leave_to_core();
+        true
+    }
+
+    fn watch(self: &Arc<Self>) {
+        let mut begun_before = vec![0; self.threads.len()];
+        loop {
+            thread::sleep(WATCHDOG_TICK);
+            // A batch that begins after its queue has been looked at sees this, and wakes the watchdog.
+            self.watchdog_asleep.store(true, SeqCst);
+            let mut is_idle = true;
+            for (number, begun_before) in begun_before.iter_mut().enumerate() {
+                let mut queue = self.threads[number].queue.lock();
+                let has_moved_on = std::mem::replace(begun_before, queue.begun) != queue.begun;
+                is_idle &= !has_moved_on && !queue.is_running;
+                // If no thread can be had, the next tick tries again.
+                if queue.is_running && !has_moved_on && self.spawn(number).is_ok() {
+                    let Read { node, request, .. } = &queue.waiting[0];
+                    self.slow.on_stuck(node, request);
+                    (queue.is_running, queue.replaced) = (false, queue.replaced + 1);
+                    queue.leave_to_core();
+                }
+            }
+            if is_idle {
+                thread::park();
+            }
+            self.watchdog_asleep.store(false, SeqCst);
+        }
+    }
+}
+
+impl Queue {
+    fn leave_to_core(&mut self) {
+        self.ended.extend(self.waiting.drain(..).map(|read| (read, None)));
+    }
+}
+
+/// Passes on the last batch, and waits for the next. Inside the runtime, waking a task takes no system call.
+fn poll_for_reads(cx: &mut Context<'_>, queue: &Mutex<Queue>) -> Poll<Handle> {
+    let ended = std::mem::take(&mut queue.lock().ended);
+    for (Read { node, request, asker }, response) in ended {
+        match response {
+            Some(response) => asker.answer(response),
+            None => node.hand_to_core(Arc::unwrap_or_clone(request), asker),
+        }
+    }
+    let mut queue = queue.lock();
+    let node = queue.waiting.front().map(|read| read.node.clone());
+    queue.waker = node.is_none().then(|| cx.waker().clone());
+    node.map_or(Poll::Pending, Poll::Ready)
+}
+
+/// The core holds a read while the node's build is not admitted, and refuses one that is blocked.
+fn answer(
+    node: &Handle,
+    reader: &mut LocalReader,
+    moment: Moment,
+    request: &Request,
+) -> Option<Response> {
+    let work = MethodCall(&request.object, request.operation.call()?, &request.caller);
+    if !node.shared().build.is_admitted() || node.shared().blocks.find(&work).is_some() {
+        return None;
+    }
+    reader.answer(moment, request, |invocation: Invocation<'_>| {
+        let started = clock::instant();
+        let result = crash::during(&work, || InCluster(node).invoke(invocation));
+        Some((result, clock::instant() - started))
+    })
+}
