@@ -6,6 +6,7 @@
 
 import { WebSocket } from "#websocket";
 import { type Answer, type Problem, RoostError, unanswered } from "./answer.js";
+import { type Edits, LastResult } from "./difference.js";
 import { readJson } from "./json.js";
 import { Moment } from "./moment.js";
 
@@ -19,7 +20,7 @@ export interface Listener {
   onContact(contact: Contact, at: Moment): void;
 }
 
-type Frame = { id: number } & (Answer | { error: Problem });
+type Frame = { id: number } & (Answer | { edits: Edits[]; version: number } | { error: Problem });
 
 /** Watches are numbered from 1. */
 const PING_ID = 0;
@@ -36,7 +37,7 @@ export class Socket {
   readonly gateway: string;
   readonly #socket: InstanceType<typeof WebSocket>;
   readonly #onClosed: (isGatewayAtFault: boolean) => void;
-  readonly #watches = new Map<number, { frame: string; listener: Listener }>();
+  readonly #watches = new Map<number, { frame: string; listener: Listener; last: LastResult }>();
   readonly #ticker = setInterval(() => this.#tick(), 1000);
   #lastId = PING_ID;
   /** Ticks are counted, so that a page whose timers were held up keeps its socket. */
@@ -56,6 +57,7 @@ export class Socket {
     onClosed: (isGatewayAtFault: boolean) => void,
   ) {
     const url = new URL(`${gateway.replace(/^http/, "ws")}/v1/socket`);
+    url.searchParams.set("differences", "on");
     if (token !== undefined) url.searchParams.set("access_token", token);
     this.gateway = gateway;
     this.#onClosed = onClosed;
@@ -79,7 +81,7 @@ export class Socket {
   /** `frame` is the members less the `id`. Returns what ends the watch; the last closes the socket. */
   watch(frame: string, listener: Listener): () => void {
     const id = ++this.#lastId;
-    this.#watches.set(id, { frame, listener });
+    this.#watches.set(id, { frame, listener, last: new LastResult() });
     this.#send(id, frame);
     // Only the next ping can vouch for this watch.
     if (this.#contact !== undefined && this.#contact !== "late")
@@ -117,10 +119,19 @@ export class Socket {
     this.#silentSeconds = 0;
     try {
       const frame = readJson(text) as Frame;
-      const listener = this.#watches.get(frame.id)?.listener;
       if (frame.id === PING_ID) this.#onPong();
-      else if ("error" in frame) listener?.onError(new RoostError(frame.error));
-      else listener?.onAnswer({ result: frame.result, version: frame.version });
+      const watch = this.#watches.get(frame.id);
+      if (watch === undefined) return;
+      const { listener, last } = watch;
+      if ("error" in frame) {
+        listener.onError(new RoostError(frame.error));
+      } else if ("edits" in frame) {
+        const result = readJson(last.onDifference(frame.edits));
+        listener.onAnswer({ result, version: frame.version });
+      } else {
+        last.onWhole(text);
+        listener.onAnswer({ result: frame.result, version: frame.version });
+      }
     } catch {
       this.break();
     }

@@ -56,6 +56,32 @@ test("a watch takes a new build's answer for the version that it has", async (t)
   assert.equal((await next).value?.result, 52);
 });
 
+test("a watch asks for differences, and applies them to its socket's last result", async (t) => {
+  const gateway = await fakeGateway(t, answer(null, 5));
+  const stop = new AbortController();
+  t.after(() => stop.abort());
+  const watch = logAt(gateway).watch("length", {}, { signal: stop.signal });
+  await watch.next();
+
+  const [whole, opened] = [watch.next(), once(gateway.sockets, "connection")];
+  const { socket, id } = await nextWatch(gateway.sockets);
+  assert.equal((await opened)[1].url, "/v1/socket?differences=on");
+  socket.send(`{"id":${id},"result":{"é":"..","version":18446744073709551615},"version":6}`);
+  await whole;
+  const edits = [
+    [7, -1, "💺"],
+    [11, -1, "h", 31, -1, "4"],
+  ];
+  const result = { é: "💺h", version: 18446744073709551614n };
+  for (const [version, steps] of [edits, []].entries()) {
+    socket.send(JSON.stringify({ id, edits: steps, version: 7 + version }));
+    assert.deepEqual((await watch.next()).value, { result, version: 7 + version });
+  }
+
+  socket.send(JSON.stringify({ id, edits: [[1000]], version: 9 }));
+  await once(socket, "close");
+});
+
 test("a watch does not repeat a version whose answer has only changed its order", async (t) => {
   const gateway = await fakeGateway(t, answer({ a: [1, 2], b: 3 }, 5));
   const stop = new AbortController();

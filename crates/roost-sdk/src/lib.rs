@@ -9,6 +9,8 @@ mod call;
 mod class;
 #[doc(hidden)]
 pub mod decimal;
+#[doc(hidden)]
+pub mod difference;
 pub mod edge;
 mod effect;
 pub mod failed;

@@ -6,6 +6,7 @@ use bytes::{Buf, BytesMut};
 use serde::Deserialize;
 use tokio::time::{Instant, sleep_until};
 
+use super::differences::LastBody;
 use super::http::Endpoint;
 use super::proof::{Heartbeats, PROVE_EVERY, Proofs};
 use super::response::Response;
@@ -19,6 +20,7 @@ pub(crate) struct Events {
     parser: Parser,
     heard: Instant,
     heartbeats: Heartbeats,
+    last: LastBody,
 }
 
 #[derive(Deserialize)]
@@ -34,7 +36,13 @@ impl Events {
             return Err(Error::stalled());
         }
         let heartbeats = Heartbeats::new(response.asked_at);
-        Ok(Self { response, parser: Parser::default(), heard: Instant::now(), heartbeats })
+        Ok(Self {
+            response,
+            parser: Parser::default(),
+            heard: Instant::now(),
+            heartbeats,
+            last: LastBody::default(),
+        })
     }
 
     pub fn proofs(&self) -> Proofs {
@@ -50,7 +58,13 @@ impl Events {
             }
             match event {
                 Some(Event { kind: Kind::Message, data }) => {
-                    return Ok(RawReply { body: data.into(), owner: None });
+                    return Ok(RawReply { body: self.last.on_whole(data.into()), owner: None });
+                }
+                Some(Event { kind: Kind::Difference, data }) => {
+                    let body = self.last.on_difference(&data);
+                    let body =
+                        body.ok_or_else(|| Error::lost(gateway, "a difference does not fit"))?;
+                    return Ok(RawReply { body, owner: None });
                 }
                 Some(Event { kind: Kind::Current, data }) => {
                     let Heartbeat { elapsed_ms } =
@@ -96,6 +110,7 @@ struct Event {
 enum Kind {
     #[default]
     Message,
+    Difference,
     Current,
     Stalled,
     Problem,
@@ -122,6 +137,7 @@ impl Parser {
             } else if let Some(name) = line.strip_prefix(b"event:") {
                 self.event.kind = match name.trim_ascii_start() {
                     b"message" => Kind::Message,
+                    b"difference" => Kind::Difference,
                     b"current" => Kind::Current,
                     b"stalled" => Kind::Stalled,
                     _ => Kind::Problem,

@@ -184,9 +184,9 @@ impl Http {
                 let head = with_changing(head, &MIN_VERSION, min_version);
                 head.header(&READ, HeaderValue::from_static("snapshot"))
             }
-            Mode::Watch => {
-                self.head(method, gateway, &path).header(ACCEPT, "text/event-stream; heartbeats=on")
-            }
+            Mode::Watch => self
+                .head(method, gateway, &path)
+                .header(ACCEPT, "text/event-stream; heartbeats=on; differences=on"),
         };
         request(head, body)
     }

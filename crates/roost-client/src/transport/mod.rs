@@ -1,6 +1,7 @@
 //! Single attempts at one gateway, over HTTP or a WebSocket. Nothing here retries.
 
 mod cluster_time;
+mod differences;
 pub mod events;
 pub mod http;
 mod http2;

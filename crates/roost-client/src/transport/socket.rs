@@ -9,6 +9,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use futures_util::{SinkExt, StreamExt};
 use http::header::AUTHORIZATION;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio::sync::{mpsc, watch};
@@ -20,6 +21,7 @@ use tokio_tungstenite::tungstenite::protocol::{CloseFrame, WebSocketConfig};
 use tokio_tungstenite::tungstenite::{self, Message};
 
 use super::cluster_time::{ClusterTime, Correction};
+use super::differences::LastBody;
 use super::http::{Endpoint, Http, KEEP_ALIVE};
 use super::line::{Connection, Line};
 use super::metered::Metered;
@@ -76,6 +78,7 @@ pub(crate) struct Waiter {
     answers: watch::Sender<Latest>,
     /// Only a watch has them.
     proofs: Option<watch::Sender<Moment>>,
+    last: LastBody,
 }
 
 impl Waiter {
@@ -153,7 +156,7 @@ impl SocketSlot {
         let (answers, latest) = watch::channel(None);
         let is_watch = matches!(call.mode, Mode::Watch);
         let (prover, proofs) = is_watch.then(|| watch::channel(Moment::now())).unzip();
-        let waiter = Waiter { answers, proofs: prover };
+        let waiter = Waiter { answers, proofs: prover, last: LastBody::default() };
         commands.send(Command::Send { id, frame, waiter }).ok()?;
         Some(Answers { id, latest, commands, proofs })
     }
@@ -194,7 +197,7 @@ async fn connect(http: &Http, endpoint: &Endpoint) -> Result<(Stream, Option<u64
         Error::unreachable(gateway, error, Outcome::NotApplied)
     };
     let transport = Metered::new(http.connect_for_socket(gateway).await?, endpoint.trickle.clone());
-    let url = format!("{}/v1/socket", gateway.replacen("http", "ws", 1));
+    let url = format!("{}/v1/socket?differences=on", gateway.replacen("http", "ws", 1));
     let mut request = url.into_client_request().map_err(|error| not_sent(&error))?;
     request.headers_mut().extend(http.authorization.clone().map(|token| (AUTHORIZATION, token)));
     let config = Some(WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES));
@@ -311,14 +314,20 @@ fn every(period: Duration) -> Interval {
 
 /// Returns the frame's id.
 fn deliver(waiters: &mut HashMap<u64, Waiter>, time: &ClusterTime, body: Bytes) -> Option<u64> {
-    let AnswerFrame { id, error } = serde_json::from_slice(&body).ok()?;
+    let AnswerFrame { id, error, edits } = serde_json::from_slice(&body).ok()?;
     if error.as_ref().is_some_and(|problem| problem.status == Problem::STALE_STAMP)
         && let Ok(StaleFrame { error }) = serde_json::from_slice(&body)
     {
         time.correct(error);
     }
     // An answer that nobody awaits belongs to a request that was cancelled.
-    if let Some(waiter) = waiters.get(&id) {
+    if let Some(waiter) = waiters.get_mut(&id) {
+        // Here, since answers are merged from now on.
+        let body = match edits {
+            Some(IgnoredAny) => waiter.last.on_difference(&body)?,
+            None if error.is_none() && waiter.is_watch() => waiter.last.on_whole(body),
+            None => body,
+        };
         let answer = error.map_or(Ok(RawReply { body, owner: None }), |problem| {
             let wait = problem.retry_after.unwrap_or(RETRY_AFTER);
             let retry_after = (problem.retryable && !waiter.is_watch()).then_some(wait);
@@ -337,6 +346,7 @@ fn deliver(waiters: &mut HashMap<u64, Waiter>, time: &ClusterTime, body: Bytes) 
 struct AnswerFrame {
     id: u64,
     error: Option<Problem>,
+    edits: Option<IgnoredAny>,
 }
 
 #[derive(Deserialize)]

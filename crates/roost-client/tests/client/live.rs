@@ -157,7 +157,10 @@ impl Live {
         };
         let parts = match request.method() {
             _ if is_watch => {
-                assert_eq!(request.headers()["accept"], "text/event-stream; heartbeats=on");
+                assert_eq!(
+                    request.headers()["accept"],
+                    "text/event-stream; heartbeats=on; differences=on"
+                );
                 stream::select(self.watch().map(event), self.heartbeats(Instant::now())).boxed()
             }
             method => stream::iter([success(self.call(method == Method::POST)).1]).boxed(),

@@ -5,7 +5,9 @@ use http::header::ACCEPT;
 use mediatype::names::Q;
 use mediatype::{MediaType, MediaTypeList, Name, ReadParams, media_type};
 
+const EVENTS: MediaType<'_> = media_type!(TEXT / EVENT_STREAM);
 const HEARTBEATS: Name<'_> = Name::new_unchecked("heartbeats");
+const DIFFERENCES: Name<'_> = Name::new_unchecked("differences");
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Wanted {
@@ -16,21 +18,25 @@ pub enum Wanted {
 
 /// A stream never ends, so no wildcard asks for one. It must be named, and not ranked below JSON.
 pub fn wanted(headers: &HeaderMap) -> Wanted {
-    let named = |kind: MediaType<'_>| {
-        let lines = headers.get_all(ACCEPT).iter().filter_map(|line| line.to_str().ok());
-        lines.flat_map(MediaTypeList::new).flatten().find(|it| it.essence() == kind)
-    };
-    let Some(events) = named(media_type!(TEXT / EVENT_STREAM)) else { return Wanted::OneAnswer };
-    let json = named(media_type!(APPLICATION / JSON));
+    let Some(events) = named(headers, EVENTS) else { return Wanted::OneAnswer };
+    let json = named(headers, media_type!(APPLICATION / JSON));
     if weight(&events) == 0.0 || json.is_some_and(|json| weight(&json) > weight(&events)) {
         return Wanted::OneAnswer;
     }
-    match events.get_param(HEARTBEATS) {
-        Some(value) if value.unquoted_str().eq_ignore_ascii_case("on") => {
-            Wanted::EventsWithHeartbeats
-        }
-        _ => Wanted::Events,
-    }
+    if is_on(&events, HEARTBEATS) { Wanted::EventsWithHeartbeats } else { Wanted::Events }
+}
+
+pub fn wants_differences(headers: &HeaderMap) -> bool {
+    named(headers, EVENTS).is_some_and(|events| is_on(&events, DIFFERENCES))
+}
+
+fn named<'a>(headers: &'a HeaderMap, kind: MediaType<'_>) -> Option<MediaType<'a>> {
+    let lines = headers.get_all(ACCEPT).iter().filter_map(|line| line.to_str().ok());
+    lines.flat_map(MediaTypeList::new).flatten().find(|it| it.essence() == kind)
+}
+
+fn is_on(kind: &MediaType<'_>, name: Name<'_>) -> bool {
+    kind.get_param(name).is_some_and(|value| value.unquoted_str().eq_ignore_ascii_case("on"))
 }
 
 fn weight(kind: &MediaType<'_>) -> f32 {

@@ -63,6 +63,7 @@ pub async fn watch(
     let (node, place, busy) =
         (exchange.node.clone(), exchange.place.clone(), exchange.place.busy());
     let watching = Watching::start(&node, &grant, &place, object, call, after).await?;
+    let watching = watching.with_differences(accept::wants_differences(&exchange.head.headers));
     let stopping = node.shared().clients.stopping.subscribe();
     let (is_stalled, wishes) = (watching.is_stalled(), &exchange.head.headers);
     let has_heartbeats =
@@ -164,12 +165,11 @@ impl Events {
         }
         let keepalive =
             (owes_keepalive && !self.has_heartbeats).then_some(Bytes::from_static(b":\n\n"));
+        let then = if is_tick && self.has_heartbeats { Some(self.status()) } else { keepalive };
         let chunks = match news {
-            Some(News::Update(update)) => {
-                let heartbeat = (is_tick && self.has_heartbeats).then(|| self.status());
-                [Some(update.event(&self.place)), heartbeat.or(keepalive)]
-            }
-            None if !self.has_heartbeats => [keepalive, None],
+            Some(News::Update(update)) => [Some(update.event(&self.place)), then],
+            Some(News::Difference(difference)) => [Some(difference.event().into()), then],
+            None if !self.has_heartbeats => [then, None],
             Some(News::Stalled | News::Current) | None => [Some(self.status()), None],
         };
         self.grant.check(&self.node.folder().config(), clock::wall()).ok()?;

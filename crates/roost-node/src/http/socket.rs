@@ -61,6 +61,9 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
         upgrade.ok_or_else(|| Problem::new(400, "not_a_websocket", "it needs HTTP/1.1"))?;
     let (node, place) = (exchange.node.clone(), exchange.place.clone());
     let account = exchange.account();
+    // Not in each watch's frame, since an earlier release refuses members that it does not know.
+    let query = exchange.head.uri.query().unwrap_or_default();
+    let takes_differences = query.split('&').any(|it| it == "differences=on");
     let conversation = async move {
         let io = Meter::new(TokioIo::new(upgrade.await.ok()?), account.open_charge());
         let mut socket = socket_over(io).await;
@@ -75,6 +78,7 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
             updates: SelectAll::new(),
             watches: HashMap::default(),
             opened_at: Instant::now(),
+            takes_differences,
             unsent: Bytes::new(),
         };
         loop {
@@ -144,6 +148,7 @@ struct Session {
     updates: SelectAll<BoxStream<'static, WatchFrame>>,
     watches: HashMap<u64, AbortHandle>,
     opened_at: Instant,
+    takes_differences: bool,
     /// The rest of the message that is being sent. No other message may come between its fragments.
     unsent: Bytes,
 }
@@ -377,10 +382,16 @@ impl Session {
         let (id, after) = (command.id, watching::floor(command.after, command.min_version));
         let (node, grant, busy) = (self.node.clone(), self.grant.clone(), self.place.busy());
         let (place, opened_at) = (self.place.clone(), self.opened_at);
+        let takes_differences = self.takes_differences;
         let start =
             async move { Watching::start(&node, &grant, &place, object, call, after).await };
         let frames = start.map(move |started| match started {
-            Ok(watching) => watch_frames(id, watching, events::reports_of_socket(opened_at), busy),
+            Ok(watching) => watch_frames(
+                id,
+                watching.with_differences(takes_differences),
+                events::reports_of_socket(opened_at),
+                busy,
+            ),
             Err(problem) => stream::iter([WatchFrame::Failed(id, problem)]).boxed(),
         });
         let (frames, cancel) = stream::abortable(frames.flatten_stream());
@@ -441,6 +452,10 @@ fn watch_frames(
                     Some(problem) => WatchFrame::Failed(id, problem.clone()),
                     None => update_frame(id, &update, busy.place()),
                 },
+                News::Difference(difference) => {
+                    let first = format!("{{\"id\":{id},");
+                    WatchFrame::Update([first.as_bytes(), &difference.rest_of_body].concat().into())
+                }
                 News::Stalled if is_first => WatchFrame::Failed(id, unavailable()),
                 News::Stalled => WatchFrame::Update(error_frame(Some(id), &unavailable())),
                 // Clients take any frame that is not an error for a new version.

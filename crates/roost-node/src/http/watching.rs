@@ -55,6 +55,13 @@ impl Watching {
         Ok(Self { watcher, _permit: permit })
     }
 
+    pub fn with_differences(mut self, are_wanted: bool) -> Self {
+        if are_wanted {
+            self.watcher.ask_for_differences();
+        }
+        self
+    }
+
     /// As of the last news. A watch starts stalled if its object gave no first answer in time.
     pub fn is_stalled(&self) -> bool {
         self.watcher.is_stalled()

@@ -14,6 +14,7 @@ use roost_core::io::{ClientId, Watch};
 use roost_core::request::Answer;
 use roost_core::watch::WatchInput;
 
+use super::differences::{Differences, step_between};
 use super::fan_out::{Parked, Seat};
 use super::memory::Latest;
 use super::{Update, Watches};
@@ -35,6 +36,8 @@ pub struct Status {
     pub latest: Option<Latest>,
     /// How many different answers there have been in a row.
     pub changes: u64,
+    /// Kept from when a watcher first asks for them.
+    pub differences: Option<Differences>,
     /// The latest answer holds up to this version, and up to its object's while `is_settled`.
     holds_at: Version,
     is_settled: bool,
@@ -66,13 +69,24 @@ impl Feed {
 
     pub fn publish(self: &Arc<Self>, answer: Answer) {
         let (update, memory) = (Update::new(answer), &self.watches.memory);
+        let (old, keeps_steps) = {
+            let status = self.status.lock();
+            (status.latest.as_ref().map(|it| Arc::clone(&it.update)), status.differences.is_some())
+        };
+        // Only this thread changes the answer, and watchers need not wait while it is compared.
+        let is_same = old.as_ref().is_some_and(|old| old.says_the_same_as(&update));
+        let step =
+            old.filter(|_| keeps_steps && !is_same).and_then(|it| step_between(&it, &update));
         let status = &mut *self.status.lock();
         (status.holds_at, status.is_settled) = (update.version, false);
-        if status.latest.as_ref().is_some_and(|latest| latest.update.says_the_same_as(&update)) {
+        if is_same {
             return self.progress.wake_eager(&self.watches);
         }
         self.change(status, |status| {
             status.changes += 1;
+            if let Some(differences) = &mut status.differences {
+                differences.record(step, &update);
+            }
             status.latest = memory.replace(status.latest.take(), update);
             let lacked_room = std::mem::replace(&mut status.lacks_room, status.latest.is_none());
             if status.lacks_room && !lacked_room {

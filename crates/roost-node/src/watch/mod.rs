@@ -8,6 +8,7 @@
 //! update does not grow with its watchers: `fan_out` wakes them. What updates may take of the node's
 //! memory is in `memory`.
 
+mod differences;
 mod fan_out;
 mod feed;
 mod guard;

@@ -76,7 +76,7 @@ impl Update {
         Self { version, digest, event: event.into(), result, readers: Mutex::default() }
     }
 
-    fn result(&self) -> Result<&[u8], &Problem> {
+    pub(super) fn result(&self) -> Result<&[u8], &Problem> {
         self.result.as_ref().map(|span| &self.event[span.clone()])
     }
 

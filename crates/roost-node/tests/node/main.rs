@@ -5,6 +5,7 @@ mod arguments;
 mod certificates;
 mod client;
 mod cluster;
+mod differences;
 mod dropped_headers;
 mod edge_answers;
 mod effect_backlogs;

@@ -21,8 +21,14 @@ pub struct Events {
 
 impl Events {
     pub async fn open(client: &Client, call: &str) -> Self {
-        let (client, path) =
-            (client.with("accept", "text/event-stream"), format!("/v1/objects/counter/{call}"));
+        Self::accepting(client, call, "").await
+    }
+
+    pub async fn accepting(client: &Client, call: &str, parameters: &str) -> Self {
+        let (client, path) = (
+            client.with("accept", format!("text/event-stream{parameters}")),
+            format!("/v1/objects/counter/{call}"),
+        );
         let response = client.open("GET", &path, Bytes::new()).await;
         assert_eq!(response.headers()["content-type"], "text/event-stream");
         let (head, body) = response.into_parts();

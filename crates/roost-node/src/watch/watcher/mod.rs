@@ -7,12 +7,15 @@ use std::task::{Context, Poll};
 use roost_core::ids::Version;
 use roost_core::io::Watch;
 
+use super::differences::Difference;
 use super::fan_out::Seat;
 use super::feed::{Feed, Status};
 use super::{Update, Watches};
 
 pub enum News {
     Update(Arc<Update>),
+    /// Only for a watcher that has asked, and never as its first news.
+    Difference(Difference),
     /// This node cannot prove the last answer current, or has no room for a new one. It goes on trying.
     Stalled,
     /// The stall is over, and the watcher has missed nothing.
@@ -32,6 +35,7 @@ struct View {
     shown: Option<Shown>,
     /// It has been shown nothing since it began or stalled, so the same answer is news to it too.
     is_eager: bool,
+    takes_differences: bool,
     stalls_told: u64,
     /// The last news was of a stall.
     is_stalled: bool,
@@ -65,6 +69,11 @@ impl Watcher {
     /// Forgets what it has been shown. Its next update is the first with a version above `seen`.
     pub fn start_after(&mut self, seen: Option<Version>) {
         self.view = View { seen, shown: None, is_eager: true, ..self.view };
+    }
+
+    pub fn ask_for_differences(&mut self) {
+        self.view.takes_differences = true;
+        self.feed.status.lock().differences.get_or_insert_default();
     }
 
     /// For a watcher that has given up waiting for its first answer.
@@ -117,9 +126,15 @@ impl View {
         if !is_news {
             return was_stalled.then_some(News::Current);
         }
-        (self.seen, self.shown) = (Some(version), Some(Shown { changes, digest }));
-        self.is_eager = false;
-        Some(News::Update(feed.watches.memory.restate(latest, version)))
+        let before = self.shown.replace(Shown { changes, digest });
+        (self.seen, self.is_eager) = (Some(version), false);
+        let difference = before.filter(|_| self.takes_differences).and_then(|before| {
+            status.differences.as_ref()?.since(changes - before.changes, &latest.update, version)
+        });
+        Some(match difference {
+            Some(difference) => News::Difference(difference),
+            None => News::Update(feed.watches.memory.restate(latest, version)),
+        })
     }
 }
 

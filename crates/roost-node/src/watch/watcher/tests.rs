@@ -5,7 +5,7 @@ use roost_core::ids::ObjectKey;
 use roost_core::io::ClientId;
 use roost_core::request::Answer;
 use roost_core::watch::WatchOutput::{self, Advanced, Settled, Stalled};
-use roost_sdk::runtime::{Call, Caller};
+use roost_sdk::runtime::{Call, Caller, Failure};
 
 use super::*;
 use crate::client::threads::ClientThreads;
@@ -101,4 +101,32 @@ async fn one_who_waits_for_a_version_is_woken_though_the_answer_stays_the_same()
             2
         );
     }
+}
+
+#[tokio::test]
+async fn one_who_asks_gets_the_edits_that_it_missed_while_they_are_shorter_than_the_result() {
+    let chart = |held: usize| format!("\"{}{}\"", "h".repeat(held), ".".repeat(200 - held));
+    let (watches, mut watcher) = watches_showing(&chart(0));
+    let mut plain = watcher_of(&watches);
+    assert_eq!(ready(&mut plain), Some(1));
+    watcher.ask_for_differences();
+    let mut edits_after = |outputs: Vec<WatchOutput>| {
+        tell(&watches, outputs);
+        match watcher.report().unwrap() {
+            News::Difference(it) => String::from_utf8(it.rest_of_body).ok(),
+            _ => None,
+        }
+    };
+    let edits = edits_after(vec![Advanced(hall(), Version(2))]);
+    assert_eq!(edits.unwrap(), r#""edits":[],"version":2}"#);
+    let edits = edits_after(vec![answer(&chart(1), 3), answer(&chart(2), 4)]);
+    assert_eq!(edits.unwrap(), r#""edits":[[1,-1,"h"],[2,-1,"h"]],"version":4}"#);
+    assert_eq!(edits_after((5..20).map(|it| answer(&chart(it), it as u64)).collect()), None);
+    assert!(edits_after(vec![answer(&chart(20), 20)]).is_some());
+
+    let refusal = Answer { result: Err(Failure::refused("no", "no")), version: Version(21) };
+    assert_eq!(edits_after(vec![WatchOutput::Update(ID, refusal)]), None);
+    assert_eq!(edits_after(vec![answer(&chart(21), 22)]), None);
+    tell(&watches, [answer(&chart(22), 23)]);
+    assert_eq!(ready(&mut plain), Some(23));
 }
