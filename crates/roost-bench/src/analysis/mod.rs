@@ -94,6 +94,7 @@ impl Analysis<'_> {
         history_file.map(|mut file| file.flush()).transpose()?;
         let figures = tally.figures();
         let evidence = Evidence { figures: &figures, usage: self.usage };
+        check.violations.extend(study.iter().flat_map(|study| study.violations()).cloned());
         let findings = study.map(|study| study.conclude(&evidence)).unwrap_or_default();
         Ok(Outcome { figures, findings, check })
     }

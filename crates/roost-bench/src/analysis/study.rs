@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use roost_check::Violation;
+
 use super::{Figures, History};
 use crate::costs::Usage;
 
@@ -21,5 +23,10 @@ pub trait Study: Send {
 
     fn conclude(&self, _: &Evidence<'_>) -> Findings {
         Findings::new()
+    }
+
+    /// The wrong answers among those that only it has seen.
+    fn violations(&self) -> &[Violation] {
+        &[]
     }
 }

@@ -3,6 +3,7 @@
 mod aimed;
 mod audience;
 mod background;
+mod buyers;
 mod chaos;
 mod crowd;
 mod demand;

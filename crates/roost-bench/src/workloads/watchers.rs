@@ -5,8 +5,8 @@ use fastrand::Rng;
 use foldhash::HashMap;
 use roost_check::{Call, Class, Mode};
 
-use super::Audience;
 use super::register::Registers;
+use super::{Audience, buyers};
 use crate::analysis::{Evidence, Findings, History, Latencies, Study};
 use crate::faults::{Losses, Move, Moves};
 use crate::job::{Job, Object, Sample};
@@ -29,6 +29,11 @@ const BYTES_PER_REQUEST: f64 = 8_000.0;
 pub struct Watchers {
     #[arg(long, default_value_t = 50_000, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     watchers: u32,
+    /// Share the watches among this many WebSockets at one node. Each watches the counts, the chart, a
+    /// cart and places in line
+    #[arg(long, conflicts_with_all = ["value_bytes", "move_at", "lose_at"])]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=250_000))]
+    buyers: Option<u32>,
     /// Have them all watch through the object's own site, not through every site
     #[arg(long)]
     in_one_site: bool,
@@ -49,8 +54,21 @@ pub struct Watchers {
 impl Workload for Watchers {
     fn plan(&self, brief: &mut Brief<'_>) -> Result<Plan> {
         ensure!(brief.warmup > 0.0, "the watchers arrive during the warm-up, so there must be one");
+        let home = brief.world.map.homes(&mut brief.rng)[0];
+        let plan = match self.buyers {
+            Some(buyers) => buyers::plan(brief, home, buyers, self.watchers)?,
+            None => self.plan_for_one_object(brief, home)?,
+        };
+        Ok(match self.neighbour_rate {
+            Some(rate) => plan.with_stream(Registers::bystanders(&[home], rate.into())),
+            None => plan,
+        })
+    }
+}
+
+impl Watchers {
+    fn plan_for_one_object(&self, brief: &Brief<'_>, home: Site) -> Result<Plan> {
         let (world, map) = (brief.world, &brief.world.map);
-        let home = map.homes(&mut brief.rng)[0];
         let (class, read) = match self.value_bytes {
             None => (Class::SeatMap, Call::Counts),
             Some(_) => (Class::Register, Call::Get),
@@ -77,9 +95,6 @@ impl Workload for Watchers {
             hidden_rate: count as f64 * rate * event_cost,
             ..Plan::of(changes).with_stream(arrivals).with_script(Moves::pin_at_home([hall]))
         };
-        if let Some(rate) = self.neighbour_rate {
-            plan = plan.with_stream(Registers::bystanders(&[home], rate.into()));
-        }
         if let Some(second) = self.move_at {
             let to = map.overseas(home)[0];
             plan = plan.with_script(Moves::Pinned(vec![Move { second, object: hall, to }]));

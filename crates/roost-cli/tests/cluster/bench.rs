@@ -59,6 +59,19 @@ async fn the_workloads_of_background_work_give_no_wrong_answer() {
 }
 
 #[tokio::test]
+async fn buyers_see_every_change_rightly_and_their_chart_takes_a_twentieth_of_its_bytes() {
+    let cluster = Cluster::dev().await;
+    let command = "watchers --buyers 20 --watchers 400 --rate 20 --seconds 3";
+    let findings = &bench(&cluster, command).await["findings"];
+    assert_eq!(findings["watches"], 400.0);
+    for kind in ["a cart", "a place", "the chart", "the counts"] {
+        assert!(findings[format!("ms until a change of {kind} is seen, worst")].is_number());
+    }
+    let of_chart = |what| findings[format!("{what} a second for each buyer's chart")].as_f64();
+    assert!(of_chart("kB").unwrap() / of_chart("updates").unwrap() < 10.0 / 20.0, "{findings}");
+}
+
+#[tokio::test]
 async fn every_watcher_sees_every_change_through_a_move() {
     let cluster = Cluster::dev().await;
     let report = bench(&cluster, "watchers --watchers 40 --rate 5 --seconds 3 --move-at 1").await;
