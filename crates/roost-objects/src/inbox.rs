@@ -39,6 +39,9 @@ impl Owner<'_> {
             }
             OwnerPayload::WhoHas { objects, mark } => self.tasks().on_who_has(from, &objects, mark),
             OwnerPayload::Has { objects, mark } => self.tasks().on_has(from, objects, mark),
+            OwnerPayload::Swamped { object, pause } => {
+                self.state.tasks.swamped.note(self.txn.cx.now.instant, object, pause)
+            }
         }
     }
 

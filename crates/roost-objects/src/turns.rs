@@ -291,6 +291,9 @@ impl Owner<'_> {
                 Ok(done) => done,
                 Err(failure) => return self.tasks().on_task_failed(object, due, failure),
             };
+        if let Task::Message { from, .. } = &due.task {
+            self.tasks().slow_sender_of_effects(object, from, &changes);
+        }
         let step = self.tasks().chain_step(object, (due.id, &due.task), time, &mut changes);
         self.tasks().end_task(object, due.id, &due.task);
         object.header.time = object.header.time.max(time);

@@ -41,6 +41,16 @@ impl Effect for Charge {
     type Output = ();
 }
 
+#[data]
+pub struct Notify {
+    pub token: u64,
+}
+
+impl Effect for Notify {
+    const NAME: &'static str = "notify";
+    type Output = ();
+}
+
 /// Some alarms fail for this long, so that they are undone and tried again.
 const SNOOZE: Duration = Duration::from_millis(300);
 
@@ -67,6 +77,16 @@ impl Diarist {
     pub fn charge(&mut self, turn: &mut Turn<Self>, token: u64) {
         self.diary.push(&Note::Charged { token });
         turn.run_then(Charge { token }, Self::CALL.settled(token));
+    }
+
+    /// Has another diarist run the effect.
+    pub fn charge_at(&mut self, turn: &mut Turn<Self>, token: u64, to: String) {
+        turn.send(&to, Self::CALL.charge(token));
+    }
+
+    /// Runs an effect of another name.
+    pub fn notify(&mut self, turn: &mut Turn<Self>, token: u64) {
+        turn.run(Notify { token });
     }
 
     pub fn charge_after(&mut self, turn: &mut Turn<Self>, token: u64, after_ms: u64) {

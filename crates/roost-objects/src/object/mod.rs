@@ -8,6 +8,7 @@ mod call_share;
 mod clock_survey;
 mod leap;
 mod lifespans;
+mod mail_queue;
 mod precedence;
 mod rate;
 mod receipts;
@@ -29,6 +30,7 @@ use self::call_share::CallShare;
 pub use self::leap::LastLeap;
 use self::lifespans::Rollout;
 pub use self::lifespans::{Agreement, LifespanSweep, Lifespans};
+use self::mail_queue::MailQueue;
 pub use self::precedence::Precedence;
 use self::rate::TurnRate;
 pub use self::receipts::{receipts, store_retired_receipts};
@@ -94,6 +96,7 @@ pub struct Object {
     pub chains: Vec<Chain>,
     pub precedence: Precedence,
     pub call_share: CallShare,
+    pub mail: MailQueue,
     /// The end of the last long run of timers. A wait for those is no sign of overload.
     pub held_until: Instant,
     pub demand: Demand,

@@ -107,6 +107,7 @@ impl Objects {
             chains: Vec::new(),
             precedence: Precedence::default(),
             call_share: CallShare::default(),
+            mail: Default::default(),
             held_until: Instant::default(),
             demand: Demand::default(),
             rate: TurnRate::default(),

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use roost_types::collections::Map;
 use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::time::Instant;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::rows::TaskId;
 
@@ -19,6 +20,10 @@ use crate::rows::TaskId;
 pub const EFFECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub const EFFECTS_AT_ONCE: usize = 1024;
+
+/// One effect whose server hangs takes all of those places. So there is a *spare* place for every
+/// this many, and an effect may pass the queue into one while few of its name run.
+const PLACES_PER_SPARE: usize = 8;
 
 /// With this many waiting, the node refuses requests that could lead to more. The last of them
 /// begins within eight times [`EFFECT_TIMEOUT`], however slow the others are.
@@ -56,6 +61,8 @@ pub struct EffectPlaces {
     /// If the node can afford fewer than [`EFFECTS_AT_ONCE`]. The backlog shrinks with it.
     pub limit: Option<usize>,
     taken: Map<EffectId, Place>,
+    /// How many of those each name has. None has zero.
+    by_name: Map<u64, usize>,
     /// No place lapses before this.
     first_lapse: Option<Instant>,
     /// The sum over the node's [`EffectQueue`]s.
@@ -65,6 +72,16 @@ pub struct EffectPlaces {
     /// How many [`PlaceClaim`]s there are.
     claimed: usize,
     last_full: Option<Instant>,
+}
+
+impl Place {
+    fn vacate(self, by_name: &mut Map<u64, usize>) {
+        let count = by_name.get_mut(&self.name).expect("it was counted as it was taken");
+        *count -= 1;
+        if *count == 0 {
+            by_name.remove(&self.name);
+        }
+    }
 }
 
 /// Keeps a free place from other threads while a run is logged.
@@ -78,6 +95,8 @@ impl Drop for PlaceClaim<'_> {
 
 struct Place {
     run: u32,
+    /// The hash of its effect's name.
+    name: u64,
     lapses: Instant,
 }
 
@@ -121,13 +140,23 @@ impl EffectPlaces {
         self.free_places() > 0 && self.waiting == 0
     }
 
+    /// One name may take half of them.
+    pub fn has_spare_for(&self, name: &str) -> bool {
+        let spares = self.at_once() / PLACES_PER_SPARE;
+        self.taken.len() + self.claimed < self.at_once() + spares
+            && self.by_name.get(&xxh3_64(name.as_bytes())).map_or(0, |&it| it) < spares / 2
+    }
+
     pub fn is_backlog_full(&self) -> bool {
         self.waiting >= EFFECT_BACKLOG / EFFECTS_AT_ONCE * self.at_once()
     }
 
-    pub fn take(&mut self, now: Instant, effect: EffectId, run: u32) {
-        let lapses = now + PLACE_KEPT;
-        self.taken.insert(effect, Place { run, lapses });
+    pub fn take(&mut self, now: Instant, effect: EffectId, name: &str, run: u32) {
+        let (lapses, name) = (now + PLACE_KEPT, xxh3_64(name.as_bytes()));
+        *self.by_name.entry(name).or_default() += 1;
+        if let Some(earlier) = self.taken.insert(effect, Place { run, name, lapses }) {
+            earlier.vacate(&mut self.by_name);
+        }
         self.first_lapse.get_or_insert(lapses);
     }
 
@@ -138,15 +167,19 @@ impl EffectPlaces {
     }
 
     pub fn free(&mut self, effect: &EffectId, run: u32) {
-        if self.taken.get(effect).is_some_and(|place| place.run == run) {
-            self.taken.remove(effect);
+        if self.taken.get(effect).is_some_and(|place| place.run == run)
+            && let Some(place) = self.taken.remove(effect)
+        {
+            place.vacate(&mut self.by_name);
         }
     }
 
     /// Frees the places of runs that were never committed, or that the driver has dropped.
     pub fn free_lapsed(&mut self, now: Instant) {
         if self.first_lapse.is_some_and(|at| at <= now) {
-            self.taken.retain(|_, place| place.lapses > now);
+            for (_, place) in self.taken.extract_if(|_, place| place.lapses <= now) {
+                place.vacate(&mut self.by_name);
+            }
             self.first_lapse = self.taken.values().map(|place| place.lapses).min();
         }
     }
@@ -168,7 +201,8 @@ impl EffectPlaces {
     }
 
     pub fn validate<'q>(&self, queues: impl Iterator<Item = &'q EffectQueue>) {
-        assert!(self.taken.len() <= EFFECTS_AT_ONCE);
+        assert!(self.taken.len() <= EFFECTS_AT_ONCE + EFFECTS_AT_ONCE / PLACES_PER_SPARE);
+        assert_eq!(self.by_name.values().sum::<usize>(), self.taken.len());
         assert_eq!(self.waiting, queues.map(|queue| queue.order.len()).sum::<usize>());
     }
 

@@ -92,7 +92,9 @@ impl Tasks<'_, '_> {
         if let Some(left) = left {
             // Its error would not count if a later run had begun.
             self.plan_next_run(object, id, &mut record, left + Duration::from_millis(1));
-        } else if let Some(_claim) = EffectPlaces::claim(self.places, EffectPlaces::is_open) {
+        } else if let Some(_claim) = EffectPlaces::claim(self.places, |it| {
+            it.is_open() || it.has_spare_for(&record.effect.name)
+        }) {
             self.run_effect(object, id, record);
         } else {
             let wait = self.places.lock().recheck_after();
@@ -132,7 +134,12 @@ impl Tasks<'_, '_> {
         let answered = self.failed_work(object, id).map_or(0, |work| work.history.tries);
         let wait = EFFECT_TIMEOUT + backoff(record.runs.saturating_sub(answered));
         let index = self.plan_next_run(object, id, &mut record, wait);
-        self.places.lock().take(self.txn.cx.now.instant, (object.key.clone(), id), record.runs);
+        self.places.lock().take(
+            self.txn.cx.now.instant,
+            (object.key.clone(), id),
+            &record.effect.name,
+            record.runs,
+        );
         let EffectRecord { effect: Effect { name, args, then, .. }, key, runs: run, trace, .. } =
             record;
         let ticket = EffectTicket {

@@ -160,6 +160,10 @@ impl Tasks<'_, '_> {
                 }
             };
             self.schedule_now(object, &task, lineage);
+            if matches!(task, Task::Message { .. }) {
+                object.mail.on_arrival();
+            }
         }
+        self.slow_sender_if_swamped(object, sender.shard);
     }
 }

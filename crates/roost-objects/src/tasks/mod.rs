@@ -19,6 +19,7 @@ mod passing;
 mod queue;
 mod search;
 mod spinning;
+mod swamped;
 
 use parking_lot::Mutex;
 use roost_raft::Leader;
@@ -40,6 +41,7 @@ pub use self::failed_orders::{FailedPage, FailedReport};
 use self::held_mail::MailReview;
 pub use self::mail::unsent_prefix;
 pub use self::queue::{DueTask, Task, decode_task};
+use self::swamped::Swamped;
 use crate::channel::Channels;
 use crate::gates::OutputGate;
 use crate::object::{Alarms, Object, save};
@@ -52,6 +54,7 @@ pub struct TaskState {
     failed: FailedIndex,
     pub addressing: Addressing,
     held_mail: MailReview,
+    pub swamped: Swamped,
 }
 
 impl TaskState {
@@ -61,6 +64,7 @@ impl TaskState {
             failed: FailedIndex::load(log),
             addressing: Addressing::load(log, now),
             held_mail: MailReview::due(now),
+            swamped: Swamped::default(),
         }
     }
 

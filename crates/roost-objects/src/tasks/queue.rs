@@ -260,6 +260,9 @@ impl Tasks<'_, '_> {
     /// Does the object's next task, or returns it if that takes a handler.
     pub fn start_task(&mut self, object: &mut Object) -> Option<(Call, Caller, DueTask)> {
         let (id, task, lineage) = self.next_task(object)?;
+        if matches!(task, Task::Message { .. }) {
+            object.mail.on_front(self.txn.cx.now.instant);
+        }
         if self.drop_if_cancelled(object, id, &task)
             || self.queue_if_blocked(object, id, &task, lineage)
         {

@@ -145,3 +145,42 @@ fn known_bug_timers_keep_a_backlog_of_effects_within_twice_its_limit() {
     let outgrows = sim.run_until(secs(60), |sim| load(sim, node).waiting > 2 * EFFECT_BACKLOG);
     assert!(!outgrows, "KNOWN BUG: {:?}", load(&sim, node));
 }
+
+/// Writes to a thousand diarists of the site, 2,000 a second. Returns how many were accepted.
+fn flood(sim: &mut Sim, site: &str, method: &str, tokens: Range<usize>) -> usize {
+    let (node, mut calls) = (sim.node(site), Vec::new());
+    for tokens in Vec::from_iter(tokens).chunks(50) {
+        for token in tokens {
+            let diarist = diarist_key(&format!("{}@{site}", token % 1000));
+            let args = match method {
+                "charge_at" => json!({"token": token, "to": format!("till{}@nyc1", token % 4)}),
+                _ => json!({"token": token}),
+            };
+            calls.push(sim.begin_request(node, write_request(&diarist, method, args)));
+        }
+        sim.run_for(ms(25));
+    }
+    calls.into_iter().filter(|&it| sim.wait_for(it).unwrap().answer.is_ok()).count()
+}
+
+#[test]
+fn an_effect_whose_server_hangs_holds_up_no_effect_of_another_name() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+    let node = sim.node("nyc1");
+    sim.set_hazards(Hazards { effect_time: Some(BANK_TAKES), ..Hazards::default() });
+    flood(&mut sim, "nyc1", "charge", 0..EFFECTS_AT_ONCE + EFFECT_BACKLOG + 100);
+    let before = load(&sim, node);
+    assert!(before.is_overloaded && before.running == EFFECTS_AT_ONCE, "{before:?}");
+
+    write(&mut sim, node, &diarist_key("other@nyc1"), "notify", json!({"token": 0}));
+    sim.run_for(ms(20));
+    assert_eq!(load(&sim, node), EffectLoad { running: EFFECTS_AT_ONCE + 1, ..before });
+}
+
+#[test]
+fn messages_from_another_node_keep_a_backlog_of_effects_near_its_limit() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+    sim.set_hazards(Hazards { effect_time: Some(BANK_TAKES), ..Hazards::default() });
+    let accepted = flood(&mut sim, "nyc2", "charge_at", 0..2 * EFFECT_BACKLOG);
+    assert!((EFFECT_BACKLOG..EFFECT_BACKLOG * 3 / 2).contains(&accepted), "{accepted}");
+}

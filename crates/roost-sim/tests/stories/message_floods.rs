@@ -56,3 +56,42 @@ fn calls_that_pass_messages_pass_no_timer_and_every_message_is_still_handled() {
     let diary = sim.diary(caller, hall).unwrap();
     assert_eq!(diary.iter().filter(|it| matches!(it, Note::Received { .. })).count(), 300);
 }
+
+// For 15 s, one caller's objects send it twice as many messages as it can handle.
+#[test]
+fn an_object_with_more_messages_than_it_can_handle_slows_their_senders() {
+    let (mut sim, hall) = (cluster(&[5], 1), "hall@nyc1");
+    let greedy = sim.node("nyc2");
+    sim.slow_down("receive", ms(20));
+    let mut sends = Vec::new();
+    for number in 0..1500 {
+        let order = format!("{number}@nyc2");
+        sends.push(sim.begin_task(greedy, &order, Task::Send { to: hall.to_owned() }));
+        sim.run_for(ms(10));
+    }
+    let accepted = sends.into_iter().filter(|&it| sim.wait_for(it).unwrap().answer.is_ok()).count();
+    sim.run_for(secs(5));
+    let handled = sim.diary(greedy, hall).expect("it answers calls").len();
+    assert!(handled >= accepted, "{handled} of {accepted} were handled 5 s later");
+    assert!(accepted > 15 * 50, "it ran dry: only {accepted} were accepted");
+}
+
+#[test]
+fn a_swamped_receiver_costs_its_senders_no_message_to_another() {
+    let (mut sim, greedy) = (cluster(&[5], 1), "sender@nyc2");
+    let node = sim.node("nyc2");
+    sim.slow_down("receive", ms(20));
+    let (mut floods, mut others) = (Vec::new(), Vec::new());
+    for number in 0..1000 {
+        let to = |to: &str| Task::Send { to: to.to_owned() };
+        floods.push(sim.begin_task(node, &format!("{number}@nyc2"), to("hall@nyc1")));
+        if number % 20 == 0 {
+            others.push(sim.begin_task(node, greedy, to("other@nyc1")));
+        }
+        sim.run_for(ms(4));
+    }
+    let mut refused = |calls: Vec<_>| {
+        calls.into_iter().filter(|&it| sim.wait_for(it).unwrap().answer.is_err()).count()
+    };
+    assert!(refused(floods) > 500 && refused(others) == 0);
+}

@@ -1,5 +1,7 @@
 //! What one shard's leader says to another's.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +28,7 @@ impl OwnerMessage {
             | OwnerPayload::Received(_)
             | OwnerPayload::Progress { .. }
             | OwnerPayload::WhoHas { .. }
+            | OwnerPayload::Swamped { .. }
             | OwnerPayload::Has { .. } => Priority::Request,
         }
     }
@@ -62,6 +65,11 @@ pub enum OwnerPayload {
     Has {
         objects: Vec<(ObjectKey, Option<ShardId>)>,
         mark: MailMark,
+    },
+    /// For so long, no request should send the object a message. From wire version 6 on.
+    Swamped {
+        object: ObjectKey,
+        pause: Duration,
     },
 }
 

@@ -6,32 +6,12 @@ use roost_core::cluster::Noise;
 use roost_core::request::Operation;
 use roost_sdk::runtime;
 use roost_sim::{
-    CpuCosts, NetworkFaults, Seed, Sim, Strangers, Task, first_sites, metros, ms, plain_request,
-    secs, us,
+    CpuCosts, NetworkFaults, Seed, Sim, Strangers, first_sites, metros, ms, plain_request, secs, us,
 };
 use serde_json::json;
 
-use super::setup::{cluster, put_off_checkpoints, register_in};
+use super::setup::{put_off_checkpoints, register_in};
 use crate::raw::write_request;
-
-// For 15 s, one caller's objects send it twice as many messages as it can handle.
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_an_object_with_more_messages_than_it_can_handle_slows_their_senders() {
-    let (mut sim, hall) = (cluster(&[5], 1), "hall@nyc1");
-    let greedy = sim.node("nyc2");
-    sim.slow_down("receive", ms(20));
-    let mut sends = Vec::new();
-    for number in 0..1500 {
-        let order = format!("{number}@nyc2");
-        sends.push(sim.begin_task(greedy, &order, Task::Send { to: hall.to_owned() }));
-        sim.run_for(ms(10));
-    }
-    let accepted = sends.into_iter().filter(|&it| sim.wait_for(it).unwrap().answer.is_ok()).count();
-    sim.run_for(secs(5));
-    let handled = sim.diary(greedy, hall).expect("it answers calls").len();
-    assert!(handled >= accepted, "KNOWN BUG: {handled} of {accepted} were handled 5 s later");
-}
 
 // Each node can send 200 packets a second, enough while idle, and gets 90 requests a second.
 #[test]
