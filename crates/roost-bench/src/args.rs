@@ -3,7 +3,7 @@
 use clap::{Args, Subcommand};
 use roost_client::Target;
 
-use crate::options::Options;
+use crate::options::{MintToken, Options};
 use crate::plan::Workload;
 use crate::workloads::{
     Aimed, Chaos, Demand, Drift, FarReads, HotObject, Idle, KeyExpiry, LargeObject, Limp,
@@ -60,6 +60,11 @@ impl BenchArgs {
     /// The cluster to load, for a caller that knows more of it than the command line said.
     pub fn target_mut(&mut self) -> &mut Target {
         &mut self.parts().2.target
+    }
+
+    /// Gives each of the `--buyers` a token of its own.
+    pub fn mint_tokens_by(&mut self, mint: MintToken) {
+        self.parts().2.mint_token = Some(mint);
     }
 
     pub(crate) fn parts(&mut self) -> (&'static str, &dyn Workload, &mut Options) {

@@ -27,6 +27,7 @@ use std::process::ExitCode;
 pub use args::BenchArgs;
 pub use demo::demo;
 pub use job::Job;
+pub use options::MintToken;
 pub use workloads::OnSale;
 
 /// Runs `roost bench` and prints its report. Fails unless every answer was right.

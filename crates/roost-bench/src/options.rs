@@ -6,6 +6,9 @@ use std::path::PathBuf;
 use clap::{Args, value_parser};
 use roost_client::{Protocol, Target};
 
+/// Makes a server's token for a subject.
+pub type MintToken = Box<dyn Fn(&str) -> anyhow::Result<String> + Send + Sync>;
+
 #[derive(Args)]
 pub(crate) struct Options {
     #[command(flatten)]
@@ -50,6 +53,13 @@ pub(crate) struct Options {
     /// Connections to each node [default: from 1 to 24, by the rate]
     #[arg(long, value_parser = value_parser!(u16).range(1..))]
     pub connections: Option<u16>,
+    /// Send as this many buyers at each node, who have a connection and a token each
+    #[arg(long, value_name = "N", conflicts_with_all = ["connections", "by_lane"])]
+    #[arg(value_parser = value_parser!(u16).range(1..))]
+    pub buyers: Option<u16>,
+    /// Without it, buyers share the target's token.
+    #[arg(skip)]
+    pub mint_token: Option<MintToken>,
     /// Print no progress
     #[arg(long)]
     pub quiet: bool,

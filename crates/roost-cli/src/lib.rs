@@ -140,6 +140,9 @@ fn run(command: Command, app: App) -> Result<ExitCode> {
         Command::Status(args) => block_on(status::run(args)),
         Command::Bench(mut args) => {
             remote::complete(args.target_mut())?;
+            if let Some(mint) = remote::minter_of_server_tokens(args.target_mut())? {
+                args.mint_tokens_by(mint);
+            }
             return roost_bench::run(args);
         }
         Command::Fault(args) => block_on(fault::run(args)),

@@ -42,11 +42,16 @@ impl Dealer {
         self.spans = self.by_site.iter().map(span).collect();
     }
 
-    /// Gives each of a site's clients as many, and keeps a client on one thread. Returns the thread
-    /// and the client.
-    pub fn deal_evenly(&mut self, site: usize, clients: usize) -> (usize, usize) {
-        let client = self.count(site) % clients;
-        ((site * clients + client) % self.threads, client)
+    /// Gives as many to each of the first `present` of a site's clients, and keeps a client on one
+    /// thread. Returns the thread and the client.
+    pub fn deal_evenly(
+        &mut self,
+        site: usize,
+        present: usize,
+        clients: usize,
+    ) -> (usize, Option<usize>) {
+        let client = self.count(site) % present;
+        ((site * clients + client) % self.threads, Some(client))
     }
 
     fn count(&mut self, site: usize) -> usize {

@@ -92,7 +92,13 @@ impl Generator<'_> {
         let (run, sample_log) = (self.run.clone(), SampleLog::new()?);
         let senders = Senders::new(self.options, &run, &sample_log, &plan);
         let (bulk, threads) = (
-            Senders { patience: BULK_PATIENCE, retries: true, holds_back: true, ..senders },
+            Senders {
+                patience: BULK_PATIENCE,
+                retries: true,
+                holds_back: true,
+                mint_token: None,
+                ..senders
+            },
             senders.threads,
         );
 
@@ -182,7 +188,7 @@ impl Generator<'_> {
             scripts.into_iter().collect::<Result<()>>().and(trace).map(|trace| (usage, trace, cpu))
         };
         let (usage, trace, cpu) =
-            self.alongside(|| senders.send(Pace::OpenLoop { end: window.end }, jobs), beside)?;
+            self.alongside(|| senders.send(Pace::OpenLoop(window), jobs), beside)?;
         self.read_back = read_back;
         Ok((Observed { window, start_unix, usage, trace, events: stage.take_events() }, cpu))
     }

@@ -13,9 +13,9 @@ use tokio::task::coop::unconstrained;
 use super::dealer::Dealer;
 use super::worker::{Order, TICK, Worker};
 use crate::job::Job;
-use crate::options::Options;
+use crate::options::{MintToken, Options};
 use crate::plan::Plan;
-use crate::run::{Recorder, Run, SampleLog};
+use crate::run::{Recorder, Run, SampleLog, Window};
 
 /// A rate at which a thread has time to spare, and so sends on time.
 const RATE_PER_THREAD: f64 = 10_000.0;
@@ -26,8 +26,8 @@ const BATCHES_AHEAD: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Pace {
-    /// Each request at its time, whatever became of earlier ones, until `end`.
-    OpenLoop { end: Micros },
+    /// Each request at its time, whatever became of earlier ones, until the window ends.
+    OpenLoop(Window),
     /// As fast as the cluster answers.
     Bulk,
 }
@@ -38,6 +38,9 @@ pub struct Senders<'a> {
     pub sample_log: &'a SampleLog,
     pub threads: usize,
     pub clients_per_site: usize,
+    /// If there are any, each of them in turn sends a request of the load.
+    pub buyers_per_site: Option<usize>,
+    pub mint_token: Option<&'a MintToken>,
     pub protocol: Protocol,
     pub patience: Duration,
     pub retries: bool,
@@ -73,6 +76,8 @@ impl<'a> Senders<'a> {
             sample_log,
             threads,
             clients_per_site: clients.next_multiple_of(nodes_per_site),
+            buyers_per_site: options.buyers.map(|buyers| usize::from(buyers) * nodes_per_site),
+            mint_token: options.mint_token.as_ref().filter(|_| options.buyers.is_some()),
             by_lane: options.by_lane.as_deref(),
             protocol: options.protocol,
             patience: plan.patience,
@@ -109,14 +114,18 @@ impl<'a> Senders<'a> {
             pairs.try_for_each(|(to, batch)| to.blocking_send(std::mem::take(batch)).ok())
         };
         let mut dealer = Dealer::new(self.run.share.iter().flatten().count(), self.threads);
-        let mut batch_ends = 0;
+        let (mut batch_ends, began) = (0, self.run.clock.now());
         for (due, job) in jobs {
             let Some(rank) = self.run.share[job.site] else { continue };
-            let (worker, nth) = if pace == Pace::Bulk || job.mode == Mode::Watch {
-                let (worker, nth) = dealer.deal_evenly(rank, self.clients_per_site);
-                (worker, Some(nth))
-            } else {
-                (dealer.deal_by_site(rank, due.div_ceil(TICK)), None)
+            let (worker, nth) = match (pace, self.buyers_per_site) {
+                (Pace::OpenLoop(window), Some(buyers)) => {
+                    let present = (buyers as f64 * share_present(due, began, window)).ceil();
+                    dealer.deal_evenly(rank, (present as usize).max(1), buyers)
+                }
+                (Pace::OpenLoop(_), None) if job.mode != Mode::Watch => {
+                    (dealer.deal_by_site(rank, due.div_ceil(TICK)), None)
+                }
+                _ => dealer.deal_evenly(rank, self.clients_per_site, self.clients_per_site),
             };
             if due > batch_ends || batches[worker].len() >= BATCH_JOBS {
                 flush(&mut batches)?;
@@ -142,6 +151,12 @@ impl<'a> Senders<'a> {
             }
         }))
     }
+}
+
+/// Buyers connect over the first two thirds of the warm-up, so that no handshake is measured.
+fn share_present(due: Micros, began: Micros, window: Window) -> f64 {
+    let arriving = window.start.saturating_sub(began).max(1) as f64 * 2.0 / 3.0;
+    (due.saturating_sub(began) as f64 / arriving).min(1.0)
 }
 
 /// Enough for a node at this rate to use all its client threads, and to load them evenly.

@@ -102,8 +102,8 @@ impl<'a> Worker<'a> {
         }
         let calls = std::mem::take(&mut self.open.calls);
         self.open.run_during(calls.count()).await;
-        if let (Pace::OpenLoop { end }, false) = (pace, self.open.watches.is_empty()) {
-            let rest = self.senders.run.clock.until(end) + WATCH_GRACE;
+        if let (Pace::OpenLoop(window), false) = (pace, self.open.watches.is_empty()) {
+            let rest = self.senders.run.clock.until(window.end) + WATCH_GRACE;
             self.open.run_during(tokio::time::sleep(rest)).await;
         }
         Ok(())
@@ -163,7 +163,10 @@ impl<'a> Worker<'a> {
             }
             None => run.world.client_in(site, nth),
         };
-        let client = client.protocol(protocol).patience(patience);
+        let mut client = client.protocol(protocol).patience(patience);
+        if let Some(mint) = self.senders.mint_token {
+            client = client.token(mint(&format!("buyer-{site}-{nth}"))?);
+        }
         let client = if holds_back { client } else { client.without_holding_back() };
         let caller = Rc::new(Caller {
             run: run.clone(),

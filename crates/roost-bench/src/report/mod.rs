@@ -68,6 +68,8 @@ pub struct Setting {
     nodes: usize,
     protocol: String,
     by_lane: bool,
+    /// At each node, with a connection each.
+    buyers: Option<u16>,
     measured_seconds: u32,
     asked_rate: f64,
     /// Whether the rate is at least the customer's peak for this many nodes.
@@ -115,6 +117,7 @@ impl Setting {
             nodes,
             protocol: format!("{:?}", options.protocol).to_lowercase(),
             by_lane: options.by_lane.is_some(),
+            buyers: options.buyers,
             measured_seconds: options.seconds,
             asked_rate,
             peak: asked_rate >= PEAK_RATE_PER_NODE * nodes as f64,

@@ -12,11 +12,13 @@ impl Report {
         let Setting { workload, seed, sites, nodes, protocol, measured_seconds, .. } =
             &self.setting;
         let lanes = if self.setting.by_lane { ", by lane" } else { "" };
+        let buyers = self.setting.buyers.map(|it| format!(", {it} buyers at each node"));
+        let buyers = buyers.unwrap_or_default();
         let load = if self.setting.peak { "peak" } else { "below peak" };
         let rough = if self.setting.rough { "rough " } else { "" };
         writeln!(
             f,
-            "{rough}{workload}, seed {seed}: {nodes} nodes in {sites} sites, {protocol}{lanes}"
+            "{rough}{workload}, seed {seed}: {nodes} nodes in {sites} sites, {protocol}{lanes}{buyers}"
         )?;
         writeln!(
             f,

@@ -47,7 +47,7 @@ fn unix_now() -> f64 {
 }
 
 /// The part of a run that is measured.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Window {
     pub start: Micros,
     pub end: Micros,

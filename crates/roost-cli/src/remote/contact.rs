@@ -95,6 +95,15 @@ fn complete_for(target: &mut Target, tenant: &str) -> Result<()> {
     Ok(())
 }
 
+/// `None` unless the target's folder has the operator's keys.
+pub fn minter_of_server_tokens(target: &Target) -> Result<Option<roost_bench::MintToken>> {
+    let operator = target.dir.as_deref().map(Operator::of).filter(Operator::exists);
+    let Some(signer) = operator.map(|it| it.token_signer()).transpose()? else { return Ok(None) };
+    let mint =
+        move |subject: &str| signer.mint(Role::Server, DEFAULT_TENANT, subject, OWN_TOKEN_LIFE);
+    Ok(Some(Box::new(mint)))
+}
+
 /// One attempt.
 pub async fn call<R: DeserializeOwned>(
     client: Builder,

@@ -17,7 +17,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
-pub use self::contact::{DEFAULT_DIR, any_gateway, call, complete};
+pub use self::contact::{DEFAULT_DIR, any_gateway, call, complete, minter_of_server_tokens};
 pub use self::gateways::Gateways;
 pub use self::known_blocks::KnownBlocks;
 pub use self::targeted::Targeted;
