@@ -129,3 +129,8 @@ and 14 s with the release. After [the work on sustained load](sustained-load.md)
 where the release answered in 0.3 to 15 s. The nodes of one small metro shed up to 1.8 million calls each. Five nodes were judged to limp, and there were 180 elections, which the
 release cannot have. We suspect that handing a full node's shards to its full neighbours deepens the overload, but did not run with that switched off. At 100,000 requests/s
 every call was answered, with 312 elections that we take for handovers round slow links.
+
+## The question for five machines, with the generator that sends in rounds
+
+One machine cannot show what a generator costs beside a node whose packets cross a real network, where it took up to 80 µs a request and was late from
+25,000 a site. Does one generator beside each site now keep up to 50,000, and what do 7224fecd and the bare hops and syncs take there, in turn?
