@@ -17,7 +17,7 @@ use roost_core::time::Instant;
 use roost_core::wire::Message;
 use roost_core::wire::envelope::Content;
 use roost_core::wire::packet::DatagramBody;
-use roost_core::wire::raft::{AppendEntries, AppendKind, CommitNews, Rpc, ShardMessage};
+use roost_core::wire::raft::{AppendEntries, AppendKind, CommitNews, Rpc};
 use serde::Serialize;
 
 use crate::clock;
@@ -204,7 +204,7 @@ impl Recording {
                 _ => {}
             }
         }
-        for message in between_members(message).iter().flat_map(|it| &it.messages) {
+        for message in message.between_members().iter().flat_map(|it| &it.messages) {
             if let Rpc::AppendEntries(AppendEntries { kind, .. }) = &message.body
                 && let AppendKind::Entries { prev, entries } = kind
             {
@@ -234,14 +234,4 @@ fn routed(message: &PeerMessage) -> impl Iterator<Item = &Message> {
         Content::Message(message) => Some(message),
         Content::Lookup(_) => None,
     })
-}
-
-fn between_members(message: &PeerMessage) -> Option<&ShardMessage> {
-    match message {
-        PeerMessage::Shard(message) => Some(message),
-        PeerMessage::Route(datagram) => match &datagram.body {
-            DatagramBody::Shard(message) => Some(message),
-            _ => None,
-        },
-    }
 }

@@ -6,9 +6,10 @@
 use std::ops::AddAssign;
 use std::time::Duration;
 
-use roost_core::io::Output;
+use roost_core::io::{Output, PeerMessage};
 use roost_core::placement::Load;
 use roost_core::storage::DiskTask;
+use roost_core::wire::raft::{AppendKind, Payload, Rpc};
 
 use crate::dice::{ms, us};
 
@@ -26,21 +27,34 @@ pub struct CpuCosts {
     pub request: Duration,
     /// What it adds to a request, charged to the owner.
     pub write: Duration,
+    /// The same for a turn that changes nothing: a read or a refusal.
+    pub read: Duration,
+    /// Logging and applying a row of another node's write.
+    pub followed_row: Duration,
     /// On the log's thread, so it delays nothing else.
     pub sync: Duration,
 }
 
 impl CpuCosts {
     /// By `scripts/fit-cpu-costs`, on a virtual machine with Zen 3 cores.
-    pub const MEASURED: Self =
-        Self { wake_up: us(75), packet: us(21), request: us(37), write: us(6), sync: us(125) };
+    /// That fit counts reads and followed rows among the other costs. Stories' limits rest on it.
+    pub const MEASURED: Self = Self {
+        wake_up: us(75),
+        packet: us(21),
+        request: us(37),
+        write: us(6),
+        read: Duration::ZERO,
+        followed_row: Duration::ZERO,
+        sync: us(125),
+    };
 
     /// The same work on a machine that takes `factor` times as long.
     pub fn scaled(self, factor: f64) -> Self {
-        let [wake_up, packet, request, write, sync] =
-            [self.wake_up, self.packet, self.request, self.write, self.sync]
-                .map(|cost| cost.mul_f64(factor));
-        Self { wake_up, packet, request, write, sync }
+        let Self { wake_up, packet, request, write, read, followed_row, sync } = self;
+        let [wake_up, packet, request, write, read, followed_row, sync] =
+            [wake_up, packet, request, write, read, followed_row, sync]
+                .map(|it| it.mul_f64(factor));
+        Self { wake_up, packet, request, write, read, followed_row, sync }
     }
 
     /// How long the driving thread is busy.
@@ -51,6 +65,8 @@ impl CpuCosts {
             (self.packet, packets),
             (self.request, work.requests),
             (self.write, work.writes),
+            (self.read, work.reads),
+            (self.followed_row, work.followed_rows),
         ];
         parts.into_iter().map(|(cost, count)| cost.mul_f64(count as f64)).sum()
     }
@@ -89,10 +105,25 @@ pub struct Work {
     pub packets_received: u64,
     pub requests: u64,
     pub writes: u64,
+    pub reads: u64,
+    pub followed_rows: u64,
     pub syncs: u64,
 }
 
 impl Work {
+    /// Counts the rows that a message brings to a follower.
+    pub(crate) fn count_rows(&mut self, message: &PeerMessage) {
+        for message in message.between_members().iter().flat_map(|it| &it.messages) {
+            let Rpc::AppendEntries(append) = &message.body else { continue };
+            let AppendKind::Entries { entries, .. } = &append.kind else { continue };
+            for entry in entries {
+                let Payload::Writes(writes) = &entry.payload else { continue };
+                let rows: usize = writes.spaces().map(|(_, edits)| edits.count()).sum();
+                self.followed_rows += rows as u64;
+            }
+        }
+    }
+
     /// Counts what one step's outputs call for.
     pub(crate) fn count(&mut self, outputs: &[Output]) {
         let mut peers = Vec::new();
@@ -115,6 +146,8 @@ impl AddAssign for Work {
         self.packets_received += more.packets_received;
         self.requests += more.requests;
         self.writes += more.writes;
+        self.reads += more.reads;
+        self.followed_rows += more.followed_rows;
         self.syncs += more.syncs;
     }
 }

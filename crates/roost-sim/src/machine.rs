@@ -109,7 +109,7 @@ impl From<Input> for Arrival {
 
 impl Process {
     /// Hands the node all that has arrived, and says whether anything had.
-    fn take_in(&mut self, now: Now) -> bool {
+    fn take_in(&mut self, now: Now, work: &mut Work) -> bool {
         let had_input = !self.inbox.is_empty();
         for arrival in self.inbox.drain(..) {
             match arrival {
@@ -120,6 +120,7 @@ impl Process {
                     let messages: Vec<PeerMessage> = codec::decode(&bytes).expect("as encoded");
                     for message in messages {
                         tracing::trace!("from n{from}: {message:?}");
+                        work.count_rows(&message);
                         self.node.handle(now, Input::Peer(from, message));
                     }
                 }
@@ -310,7 +311,7 @@ impl Sim {
             Work { wake_ups: 1, packets_received: packets.count() as u64, ..Work::default() };
         let counters = &process.node.context().counters;
         let (writes_before, turns_before) = (counters.writes, counters.turns);
-        let had_input = process.take_in(now);
+        let had_input = process.take_in(now, &mut work);
         let worked = self.run_turns(id, now) || had_input;
 
         let Some(process) = &mut self.machines[id.0 as usize].process else { return };
@@ -331,11 +332,13 @@ impl Sim {
         }
         let longest_us = if is_held { 2000 } else { 100 };
         work.writes = process.node.context().counters.writes - writes_before;
+        let turns = process.node.context().counters.turns - turns_before;
+        work.reads = turns.saturating_sub(work.writes);
         work.count(&outputs);
         self.work += work;
         let took = self.cpu_costs.map(|costs| costs.of_driver(&work));
         process.busy_until = self.now + took.unwrap_or_else(|| us(self.dice.u64(10..longest_us)));
-        let calls = work.requests + process.node.context().counters.turns - turns_before;
+        let calls = work.requests + turns;
         let load = took.and_then(|took| process.meter.on_round(self.now, took, calls));
         process.inbox.extend(load.map(|load| Input::Load(load).into()));
         let hold_up = took.and_then(|took| roost_core::HoldUp::of(took, Duration::ZERO));

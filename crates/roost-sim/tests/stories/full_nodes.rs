@@ -9,8 +9,15 @@ use roost_core::ids::NodeId;
 use roost_sim::{Ask, Call, Class, CpuCosts, Object, Seed, Sim, ms, secs, us};
 
 /// A node is full at 2,000 writes a second.
-const COSTS: CpuCosts =
-    CpuCosts { wake_up: us(75), packet: us(21), request: us(10), write: us(500), sync: us(125) };
+const COSTS: CpuCosts = CpuCosts {
+    wake_up: us(75),
+    packet: us(21),
+    request: us(10),
+    write: us(500),
+    read: us(0),
+    followed_row: us(0),
+    sync: us(125),
+};
 
 struct Metro {
     sim: Sim,

@@ -38,6 +38,17 @@ pub enum PeerMessage {
 }
 
 impl PeerMessage {
+    /// What it carries from one member of a shard to another, directly or by a relay.
+    pub fn between_members(&self) -> Option<&ShardMessage> {
+        match self {
+            Self::Shard(message) => Some(message),
+            Self::Route(datagram) => match &datagram.body {
+                packet::DatagramBody::Shard(message) => Some(message),
+                _ => None,
+            },
+        }
+    }
+
     pub fn priority(&self) -> Priority {
         match self {
             Self::Shard(message) => message.priority(),
