@@ -62,7 +62,7 @@ impl BenchArgs {
         &mut self.parts().2.target
     }
 
-    /// Gives each of the `--buyers` a token of its own.
+    /// Gives each of the `--browsers` a token of its own.
     pub fn mint_tokens_by(&mut self, mint: MintToken) {
         self.parts().2.mint_token = Some(mint);
     }

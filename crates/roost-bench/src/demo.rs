@@ -37,7 +37,7 @@ const SOLD: &str = "seats sold";
 pub fn demo(dir: &Path) -> Result<bool> {
     let cores = std::thread::available_parallelism()?.get() as u32;
     let options = Options {
-        buyers: None,
+        browsers: None,
         mint_token: None,
         line: false,
         trace: false,

@@ -56,7 +56,7 @@ pub(crate) struct Options {
     /// Send as this many buyers at each node, who have a connection and a token each
     #[arg(long, value_name = "N", conflicts_with_all = ["connections", "by_lane"])]
     #[arg(value_parser = value_parser!(u16).range(1..))]
-    pub buyers: Option<u16>,
+    pub browsers: Option<u16>,
     /// Without it, buyers share the target's token.
     #[arg(skip)]
     pub mint_token: Option<MintToken>,

@@ -117,7 +117,7 @@ impl Setting {
             nodes,
             protocol: format!("{:?}", options.protocol).to_lowercase(),
             by_lane: options.by_lane.is_some(),
-            buyers: options.buyers,
+            buyers: options.browsers,
             measured_seconds: options.seconds,
             asked_rate,
             peak: asked_rate >= PEAK_RATE_PER_NODE * nodes as f64,

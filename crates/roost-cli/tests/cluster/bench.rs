@@ -1,6 +1,9 @@
 //! `roost bench` on real clusters. These runs are too small and short to say anything of speed.
 
+use std::time::Duration;
+
 use serde_json::Value;
+use tokio::time::timeout;
 
 use crate::harness::{Cluster, Ran, roost};
 
@@ -26,6 +29,22 @@ async fn two_generators_make_one_checked_run_with_the_traffic_of_one() {
     assert!(alone["requests"].as_u64() > Some(300));
     assert_eq!(together["requests"], alone["requests"]);
     assert_eq!(together["check"], alone["check"]);
+}
+
+#[tokio::test]
+async fn buyers_with_a_connection_and_a_token_each_get_right_answers() {
+    let cluster = Cluster::production().await;
+    let load = "on-sale --rate 500 --objects 100 --seconds 3 --slow-links 0 --browsers 40";
+    let node = &cluster.names()[0];
+    let most = async {
+        while cluster.metric(node, "roost_connections").await < 40.0 {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let (report, connected) =
+        tokio::join!(bench(&cluster, load), timeout(Duration::from_secs(60), most));
+    assert_eq!(report["passed"], true);
+    connected.expect("each buyer has a connection");
 }
 
 #[tokio::test]

@@ -75,6 +75,21 @@ fn a_thread_that_is_charged_for_its_work_can_be_full() {
 }
 
 #[test]
+fn reads_and_the_rows_that_followers_take_are_work_too() {
+    let (mut sim, object) = with_object();
+    let gateway = sim.node("nyc2");
+    let (work, _) = write(&mut sim, &object, &[gateway], 100, ms(10));
+    assert!(work.followed_rows >= 4 * 100 && work.reads < 10, "{work:?}");
+
+    for _ in 0..100 {
+        sim.begin(gateway, Ask::new(&object, Call::Get));
+        sim.run_for(ms(10));
+    }
+    let work = sim.take_work();
+    assert!(work.reads >= 100 && work.followed_rows < 100, "{work:?}");
+}
+
+#[test]
 fn writes_that_cannot_leave_yet_share_an_entry() {
     let (mut sim, object) = with_object();
     let gateway = sim.node("nyc1");
