@@ -1,7 +1,8 @@
-//! Checks the commit in three hops exhaustively, within small bounds.
+//! Checks the commit and the owner read in three hops exhaustively, within small bounds.
 //!
 //! With all its rules the protocol keeps every promise. Without any one of them it breaks one.
 
+mod read;
 mod shard;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
@@ -11,9 +12,13 @@ use crate::shard::{Node, Payload, Provisional, QUORUM, Shard, Step};
 const DURABLE: &str = "an answered write is synced in three sites, less any disks rolled back";
 const INHERITED: &str = "every later leader has an answered write";
 const LINEARIZABLE: &str = "an owner read sees an answered write";
+const CURRENT: &str =
+    "a read that the gateway answers has seen each write that was answered before";
 const FRESH: &str = "a proof covers every write that was answered before its date";
 const EARLY: &str = "the gateway answers before the leader has committed";
 const DEPOSED: &str = "the gateway answers, and the next leader serves";
+const READ: &str = "the gateway answers a read, unless none is made";
+const STALE: &str = "a deposed leader offers a stale read, unless none is made";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Rule {
@@ -41,6 +46,8 @@ enum Rule {
     ReadsSeeUncommitted,
     /// A proof is dated from the making of the oldest uncommitted entry.
     ProofsAreBackdated,
+    /// For a read, a member answers a message that was sent after it.
+    PresentAfterTheRead,
 }
 
 #[derive(Clone, Copy)]
@@ -51,16 +58,28 @@ struct Bounds {
     /// If not, an entry is synced as it arrives.
     has_slow_disks: bool,
     changes_members: bool,
+    /// An owner read follows the answer.
+    reads: bool,
 }
 
-const LEAST: Bounds =
-    Bounds { terms: 2, writes: 1, restarts: 0, has_slow_disks: false, changes_members: false };
+const LEAST: Bounds = Bounds {
+    terms: 2,
+    writes: 1,
+    restarts: 0,
+    has_slow_disks: false,
+    changes_members: false,
+    reads: false,
+};
 /// Leaders are deposed at any moment, and go on unawares.
 const ELECTIONS: Bounds = Bounds { terms: 3, writes: 2, ..LEAST };
 const CRASHES: Bounds = Bounds { restarts: 1, has_slow_disks: true, ..LEAST };
 /// Enough restarts to need a recovery, up to two of them with old disks.
 const RECOVERIES: Bounds = Bounds { restarts: 3, ..LEAST };
 const MEMBERS: Bounds = Bounds { changes_members: true, ..LEAST };
+
+const fn with_read(bounds: Bounds) -> Bounds {
+    Bounds { reads: true, ..bounds }
+}
 
 #[derive(Clone, Copy)]
 struct Protocol {
@@ -88,6 +107,7 @@ impl Model for Protocol {
                 shard.writes + u8::from(shard.provisional.is_none()) < self.bounds.writes
             }
             Step::Restart { .. } => shard.restarts < self.bounds.restarts,
+            Step::Read { .. } => self.bounds.reads,
             _ => true,
         });
     }
@@ -101,7 +121,8 @@ impl Model for Protocol {
 
     fn within_boundary(&self, shard: &Shard) -> bool {
         let old_disks = shard.nodes.iter().filter(|node| node.is_old).count();
-        old_disks <= 2
+        // A read that is not stale now never will be.
+        old_disks <= 2 && shard.read.is_none_or(|read| read.is_stale || shard.latest_term == 1)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -136,6 +157,15 @@ impl Model for Protocol {
                 };
                 let mut provers = shard.leaseholders(model.broken);
                 answer(shard).is_none_or(|it| provers.all(|node| is_true(node, it)))
+            }),
+            Property::always(CURRENT, |_, shard: &Shard| {
+                shard.read.is_none_or(|read| !(read.is_answered && read.is_stale))
+            }),
+            Property::sometimes(READ, |model: &Self, shard: &Shard| {
+                !model.bounds.reads || shard.read.is_some_and(|read| read.is_answered)
+            }),
+            Property::sometimes(STALE, |model: &Self, shard: &Shard| {
+                !model.bounds.reads || shard.read.is_some_and(|it| it.is_stale && it.voters != 0)
             }),
             Property::sometimes(EARLY, |_, shard| {
                 answer(shard).is_some_and(|it| {
@@ -188,6 +218,21 @@ fn an_answer_holds_while_members_change() {
 }
 
 #[test]
+fn a_read_is_current_though_its_leader_was_deposed_unawares() {
+    assert_safe(with_read(ELECTIONS));
+}
+
+#[test]
+fn a_read_is_current_through_old_disks_and_recoveries() {
+    assert_safe(with_read(RECOVERIES));
+}
+
+#[test]
+fn a_read_is_current_while_members_change() {
+    assert_safe(with_read(MEMBERS));
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn an_answer_holds_through_two_restarts_among_three_leaders() {
     assert_safe(Bounds { restarts: 2, ..ELECTIONS });
@@ -220,6 +265,12 @@ fn every_rule_is_needed() {
         (Rule::Lease, ELECTIONS, LINEARIZABLE),
         (Rule::ReadsSeeUncommitted, ELECTIONS, LINEARIZABLE),
         (Rule::ProofsAreBackdated, ELECTIONS, FRESH),
+        (Rule::PresentAfterTheRead, with_read(LEAST), CURRENT),
+        (Rule::Three, with_read(LEAST), CURRENT),
+        (Rule::SameTerm, with_read(LEAST), CURRENT),
+        (Rule::Confirmed, with_read(CRASHES), CURRENT),
+        (Rule::Voters, with_read(MEMBERS), CURRENT),
+        (Rule::NotWhileJoint, with_read(MEMBERS), CURRENT),
     ] {
         let checker = Protocol { bounds, broken: Some(rule) }.checker();
         let checker =

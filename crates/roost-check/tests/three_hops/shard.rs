@@ -5,13 +5,14 @@
 //! late one could only make it answer later. An election, a confirmation and a recovery are one step
 //! each: the simulator tests their rounds.
 
+use crate::read::Read;
 use crate::{Bounds, Rule};
 
 /// The five founders, and a spare that may replace the last of them.
 pub const NODES: usize = 6;
 const SPARE: usize = 5;
-const FOUNDERS: Nodes = 0b01_1111;
-const SUCCESSORS: Nodes = 0b10_1111;
+pub const FOUNDERS: Nodes = 0b01_1111;
+pub const SUCCESSORS: Nodes = 0b10_1111;
 pub const QUORUM: u32 = 3;
 
 /// A bit for each node.
@@ -49,6 +50,8 @@ pub struct Node {
     pub is_old: bool,
     /// How many of its reports the gateway has counted. It outlasts a restart.
     reports: u8,
+    /// It has told the gateway that it is in the read's term. That outlasts a restart too.
+    pub was_present: bool,
 }
 
 /// The one answer whose fate is followed.
@@ -66,6 +69,7 @@ pub struct Shard {
     pub provisional: Option<Provisional>,
     /// The gateway has answered its client.
     pub is_answered: bool,
+    pub read: Option<Read>,
     pub latest_term: Term,
     pub writes: u8,
     pub restarts: u8,
@@ -84,6 +88,14 @@ pub enum Step {
     },
     /// The leader sends the answer to the gateway.
     Offer {
+        leader: usize,
+    },
+    /// A client asks for an owner read, and the leader runs it.
+    Read {
+        leader: usize,
+    },
+    /// The leader sends that read's answer to the gateway.
+    OfferRead {
         leader: usize,
     },
     Replicate {
@@ -181,11 +193,13 @@ impl Shard {
             confirmed: true,
             is_old: false,
             reports: 0,
+            was_present: false,
         };
         Self {
             nodes: std::array::from_fn(node),
             provisional: None,
             is_answered: false,
+            read: None,
             latest_term: 1,
             writes: 0,
             restarts: 0,
@@ -253,6 +267,11 @@ impl Shard {
         let is_unsent = self.provisional.is_some_and(|it| it.term == node.term && it.voters == 0);
         let is_plain = voters == former || broken == Some(Rule::NotWhileJoint);
         steps.extend((is_unsent && is_plain).then_some(Step::Offer { leader }));
+
+        // Until a write has been answered, no read can be stale.
+        steps.extend((self.is_answered && self.read.is_none()).then_some(Step::Read { leader }));
+        let is_unsent = self.read.is_some_and(|it| it.term == node.term && it.voters == 0);
+        steps.extend((is_unsent && is_plain).then_some(Step::OfferRead { leader }));
     }
 
     fn steps_of_candidate(&self, candidate: usize, steps: &mut Vec<Step>) {
@@ -282,6 +301,16 @@ impl Shard {
                 let voters = self.nodes[leader].sides()[0];
                 self.provisional = self.provisional.map(|it| Provisional { voters, ..it });
             }
+            Step::Read { leader } => {
+                let node = &self.nodes[leader];
+                let is_stale =
+                    self.provisional.is_some_and(|it| node.term_at(it.index) != Some(it.term));
+                self.read = Some(Read::begin(node.term, is_stale, &mut self.nodes, broken));
+            }
+            Step::OfferRead { leader } => {
+                let voters = self.nodes[leader].sides()[0];
+                self.read = self.read.map(|it| Read { voters, ..it });
+            }
             Step::Replicate { leader, to, through } => {
                 let Node { term, log, .. } = self.nodes[leader].clone();
                 self.nodes[to].merge(term, &log[..through.into()]);
@@ -309,8 +338,11 @@ impl Shard {
         if !bounds.has_slow_disks {
             self.nodes.iter_mut().for_each(|node| node.synced = node.last_index());
         }
-        self.report(broken);
-        self.is_answered |= self.may_answer(broken);
+        // Where reads are checked, writes keep their rules.
+        let broken_for_writes = broken.filter(|_| !bounds.reads);
+        self.report(broken_for_writes);
+        self.is_answered |= self.may_answer(broken_for_writes);
+        self.read.iter_mut().for_each(|read| read.hear(&mut self.nodes, broken));
     }
 
     fn append(&mut self, leader: usize, payload: Payload) {
@@ -377,6 +409,9 @@ impl Shard {
     pub fn normalize(&mut self, with_spare: bool) {
         if self.is_answered {
             self.nodes.iter_mut().for_each(|node| node.reports = 0);
+        }
+        if self.read.is_some_and(|read| read.is_answered) {
+            self.nodes.iter_mut().for_each(|node| node.was_present = false);
         }
         let alike = if with_spare { SPARE - 1 } else { SPARE };
         self.nodes[..alike].sort_unstable();
