@@ -391,7 +391,10 @@ impl Node {
                 }
                 (_, Message::Reply(reply)) => router.on_reply(cx, out, shards, reply),
                 (_, Message::Provisional(condition, reply)) => {
-                    router.on_provisional(cx, out, shards, condition, reply);
+                    router.on_provisional(cx, out, shards, (condition, None), reply);
+                }
+                (_, Message::ProvisionalRead(condition, call, reply)) => {
+                    router.on_provisional(cx, out, shards, (condition, Some(call)), reply);
                 }
                 (_, Message::CommitNews(news)) => router.on_commit_news(cx, out, shards, news),
                 (_, Message::Located(object, location)) => {

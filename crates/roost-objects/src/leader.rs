@@ -361,6 +361,7 @@ impl<'t> Owner<'t> {
         state.channels.flush(txn, epoch);
         state.objects.evict_idle_objects(txn);
         let seen = LogState { has_room: !state.log_full, ..LogState::of(txn.log()) };
+        state.output.take_read_shortcuts(|gateway| txn.try_read_shortcut(gateway));
         state.output.call_roll(|| txn.call_roll());
         state.output.pass_called(seen.unanswered);
         state.output.take_shortcuts(|index, gateway| txn.try_shortcut(index, gateway));
@@ -368,8 +369,8 @@ impl<'t> Owner<'t> {
         let (out, log) = txn.outputs_and_log();
         let condition = |index, gateway| log.condition(me, index, gateway);
         let sent =
-            state.output.send_provisional(out, now, seen.synced.max(seen.committed), condition);
-        state.output.release(out, now, sender, seen.committed);
+            state.output.send_provisional(out, now, seen.synced.max(seen.committed), condition)
+                + state.output.release(out, now, sender, seen.committed);
         txn.cx.counters.provisional_replies += sent;
         state.flushed = Some((now, seen));
     }

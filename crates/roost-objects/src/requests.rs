@@ -287,7 +287,14 @@ impl Owner<'_> {
         let to = serving.delivery.reply_to;
         self.state.output.hold(
             index,
-            HeldOutput::Reply(HeldReply { to, verdict, logged, timing, since: Some(now) }),
+            HeldOutput::Reply(HeldReply {
+                to,
+                verdict,
+                logged,
+                timing,
+                since: Some(now),
+                read_shortcut: None,
+            }),
         );
     }
 }

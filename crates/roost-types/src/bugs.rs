@@ -51,6 +51,10 @@ pub enum Bug {
     TwoReports,
     /// A gateway counts what members say of an index, whatever their term.
     ReportsOfAnyTerm,
+    /// A gateway lets a read pass on what members said before it was made.
+    EarlierPresence,
+    /// A gateway lets a read pass before the entry that it has seen is committed.
+    UncommittedRead,
     /// A leader proves its committed rows fresh, though a gateway may know of later ones.
     UndatedProof,
     /// A stand-in's copy of an entry passes for a whole member's, so the log before it is dropped.

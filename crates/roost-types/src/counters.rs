@@ -59,7 +59,7 @@ counters! {
     pub entries: u64,
     /// Commits that were late enough for all four followers to be asked.
     pub late_commits: u64,
-    /// Replies that this node sent as provisional ones, for their gateways to see committed.
+    /// Replies that this node sent as provisional ones, for their gateways to hear from the followers.
     pub provisional_replies: u64,
     /// Copies of a shard's rows to a member that were begun from the start.
     pub copies_begun: u64,

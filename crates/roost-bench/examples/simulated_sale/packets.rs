@@ -5,13 +5,16 @@ use roost_core::io::PeerMessage;
 use roost_sim::Packet;
 
 /// Each with the mark that it leaves in a message's debug form.
-const KINDS: [(&str, &str); 14] = [
+const KINDS: [(&str, &str); 17] = [
     ("relayed", "path: Relay("),
     ("entries", "kind: Entries"),
     ("followers' acks", "body: AppendReply("),
     ("requests", "Message(Delivery("),
     ("replies", "Message(Reply("),
     ("provisional replies", "Message(Provisional("),
+    ("provisional reads", "Message(ProvisionalRead("),
+    ("presence to gateways", "CommitNews(Present"),
+    ("roll calls to gateways", "CommitNews(QuorumPresent"),
     ("reports to gateways", "CommitNews(Synced"),
     ("commits to gateways", "CommitNews(Committed"),
     ("snapshot feeds", "Message(Snapshot("),

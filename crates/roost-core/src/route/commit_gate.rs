@@ -4,6 +4,9 @@
 //! which has synced the entry in the term in which it was made. It is the leader's own rule. If
 //! neither is heard, the reply is dropped, and the request is sent again like any whose reply was
 //! lost. Messages may come in any order, twice, or not at all.
+//!
+//! A reply that logged nothing first waits for its roll call, likewise: its leader and two other
+//! voters must have been in its term after it was made.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -34,6 +37,12 @@ struct TermProgress {
     synced: SmallVec<[(NodeId, LogIndex); MEMBERS]>,
     /// Sorted by index.
     held: VecDeque<ProvisionalReply>,
+    /// The latest of the leader's stamps for which a quorum was present, by the leader's word.
+    quorum_present: Instant,
+    /// The same for each follower, by its own.
+    present: SmallVec<[(NodeId, Instant); MEMBERS]>,
+    /// Each with the stamp that those must be later than, and sorted by that.
+    reads: VecDeque<(Instant, ProvisionalReply)>,
     heard_at: Instant,
 }
 
@@ -44,29 +53,48 @@ struct ProvisionalReply {
 }
 
 impl CommitGate {
-    /// Returns the replies that may now go to their clients.
+    /// Returns the replies that may now go to their clients. One that logged nothing has a `call`.
     pub fn on_provisional(
         &mut self,
         now: Instant,
         condition: Condition,
+        call: Option<Instant>,
         reply: Reply,
     ) -> impl Iterator<Item = Reply> {
         let entry = condition.entry;
         let progress = self.progress(now, entry.shard, entry.term);
         progress.on_synced(condition.leader, entry.index);
-        let place = progress.held.partition_point(|it| it.condition.entry.index <= entry.index);
-        progress.held.insert(place, ProvisionalReply { condition, reply, since: now });
+        let held = ProvisionalReply { condition, reply, since: now };
+        match call {
+            Some(call) => progress
+                .reads
+                .insert(progress.reads.partition_point(|it| it.0 <= call), (call, held)),
+            None => progress.hold(held),
+        }
         std::iter::from_fn(move || progress.release(now))
     }
 
     /// Returns the replies that may now go to their clients.
     pub fn on_news(&mut self, now: Instant, news: CommitNews) -> impl Iterator<Item = Reply> {
-        let (CommitNews::Synced { entry, .. } | CommitNews::Committed { entry, .. }) = news;
-        let progress = self.progress(now, entry.shard, entry.term);
+        let (shard, term) = match news {
+            CommitNews::Synced { entry, .. } | CommitNews::Committed { entry, .. } => {
+                (entry.shard, entry.term)
+            }
+            CommitNews::Present { presence, .. } | CommitNews::QuorumPresent { presence, .. } => {
+                (presence.shard, presence.term)
+            }
+        };
+        let progress = self.progress(now, shard, term);
         match news {
-            CommitNews::Synced { member, .. } => progress.on_synced(member, entry.index),
-            CommitNews::Committed { .. } => {
+            CommitNews::Synced { entry, member } => progress.on_synced(member, entry.index),
+            CommitNews::Committed { entry, .. } => {
                 progress.committed = progress.committed.max(entry.index);
+            }
+            CommitNews::Present { presence, member } => {
+                raise(&mut progress.present, member, presence.asked_at)
+            }
+            CommitNews::QuorumPresent { presence, .. } => {
+                progress.quorum_present = progress.quorum_present.max(presence.asked_at);
             }
         }
         std::iter::from_fn(move || progress.release(now))
@@ -85,6 +113,7 @@ impl CommitGate {
             assert!(progress.held.iter().is_sorted_by_key(|held| held.condition.entry.index));
             let first = progress.held.front();
             assert!(first.is_none_or(|it| !progress.is_met(&it.condition)), "a reply is overdue");
+            assert!(progress.reads.iter().is_sorted_by_key(|(call, _)| call));
         }
     }
 
@@ -98,10 +127,21 @@ impl CommitGate {
 
 impl TermProgress {
     fn on_synced(&mut self, member: NodeId, index: LogIndex) {
-        match self.synced.iter_mut().find(|(known, _)| *known == member) {
-            Some((_, through)) => *through = index.max(*through),
-            None => self.synced.push((member, index)),
-        }
+        raise(&mut self.synced, member, index);
+    }
+
+    fn hold(&mut self, reply: ProvisionalReply) {
+        let index = reply.condition.entry.index;
+        self.held.insert(self.held.partition_point(|it| it.condition.entry.index <= index), reply);
+    }
+
+    fn is_answered(&self, call: Instant, Condition { leader, voters, .. }: &Condition) -> bool {
+        let call = if Bug::EarlierPresence.is_planted() { Instant::default() } else { call };
+        let is_present = |voter: &&NodeId| {
+            *voter == leader
+                || self.present.iter().any(|(member, at)| member == *voter && call < *at)
+        };
+        call < self.quorum_present || voters.iter().filter(is_present).count() >= QUORUM
     }
 
     fn is_met(&self, Condition { entry, voters, .. }: &Condition) -> bool {
@@ -112,10 +152,33 @@ impl TermProgress {
     }
 
     fn release(&mut self, now: Instant) -> Option<Reply> {
+        while self
+            .reads
+            .front()
+            .is_some_and(|(call, read)| self.is_answered(*call, &read.condition))
+        {
+            let (_, read) = self.reads.pop_front()?;
+            if self.is_met(&read.condition) || Bug::UncommittedRead.is_planted() {
+                return Some(read.into_reply(now));
+            }
+            self.hold(read);
+        }
         self.held.front().filter(|held| self.is_met(&held.condition))?;
-        let ProvisionalReply { mut reply, since, .. } = self.held.pop_front()?;
-        reply.timing.commit += now - since;
-        Some(reply)
+        Some(self.held.pop_front()?.into_reply(now))
+    }
+}
+
+impl ProvisionalReply {
+    fn into_reply(mut self, now: Instant) -> Reply {
+        self.reply.timing.commit += now - self.since;
+        self.reply
+    }
+}
+
+fn raise<T: Copy + Ord>(known: &mut SmallVec<[(NodeId, T); MEMBERS]>, member: NodeId, to: T) {
+    match known.iter_mut().find(|(other, _)| *other == member) {
+        Some((_, value)) => *value = to.max(*value),
+        None => known.push((member, to)),
     }
 }
 
@@ -123,7 +186,7 @@ impl TermProgress {
 mod tests {
     use super::*;
     use roost_types::request::{Timing, Verdict};
-    use roost_types::wire::raft::EntryId;
+    use roost_types::wire::raft::{EntryId, TermPresence};
 
     const NOW: Instant = Instant(0);
     const NONE: [u64; 0] = [];
@@ -134,10 +197,16 @@ mod tests {
 
     /// Node 0 leads nodes 1 to 4. The reply's try is named for its entry's index.
     fn provisional(gate: &mut CommitGate, entry: EntryId) -> Vec<u64> {
+        offer(gate, entry, None)
+    }
+
+    fn offer(gate: &mut CommitGate, entry: EntryId, call: Option<u64>) -> Vec<u64> {
         let condition = Condition { entry, leader: NodeId(0), voters: [0, 1, 2, 3, 4].map(NodeId) };
         let (try_id, verdict) = (entry.index.0, Verdict::Elsewhere(None));
         let reply = Reply { try_id, verdict, timing: Timing::default() };
-        gate.on_provisional(NOW, condition, reply).map(|reply| reply.try_id).collect()
+        gate.on_provisional(NOW, condition, call.map(Instant), reply)
+            .map(|reply| reply.try_id)
+            .collect()
     }
 
     fn synced(gate: &mut CommitGate, member: u32, entry: EntryId) -> Vec<u64> {
@@ -201,6 +270,40 @@ mod tests {
         assert_eq!(committed(gate, entry(1, 8)), [7]);
         assert_eq!(committed(gate, entry(1, 2)), NONE);
         assert_eq!(provisional(gate, entry(1, 8)), [8]);
+    }
+
+    fn presence(term: u64, asked_at: u64) -> TermPresence {
+        TermPresence { shard: ShardId(0), term: Term(term), asked_at: Instant(asked_at) }
+    }
+
+    fn present(gate: &mut CommitGate, member: u32, presence: TermPresence) -> Vec<u64> {
+        let news = CommitNews::Present { presence, member: NodeId(member) };
+        gate.on_news(NOW, news).map(|reply| reply.try_id).collect()
+    }
+
+    #[test]
+    fn a_read_passes_once_two_other_voters_of_its_term_were_present_after_it() {
+        let gate = &mut CommitGate::default();
+        assert_eq!(present(gate, 1, presence(2, 51)), NONE);
+        assert_eq!(offer(gate, entry(2, 0), Some(50)), NONE);
+        for (member, term, asked_at) in
+            [(1, 2, 52), (1, 2, 9), (0, 2, 51), (5, 2, 51), (2, 2, 50), (2, 1, 51), (2, 3, 51)]
+        {
+            assert_eq!(present(gate, member, presence(term, asked_at)), NONE);
+        }
+        assert_eq!(present(gate, 2, presence(2, 51)), [0]);
+        assert_eq!(offer(gate, entry(2, 0), Some(51)), NONE);
+        assert_eq!(offer(gate, entry(2, 0), Some(49)), [0]);
+    }
+
+    #[test]
+    fn a_read_that_has_seen_an_entry_needs_both_its_commit_and_its_roll_call() {
+        let gate = &mut CommitGate::default();
+        [7, 8].into_iter().for_each(|index| drop(offer(gate, entry(1, index), Some(50))));
+        assert_eq!(committed(gate, entry(1, 7)), NONE);
+        let news = CommitNews::QuorumPresent { presence: presence(1, 51), is_awaited: true };
+        assert_eq!(gate.on_news(NOW, news).map(|reply| reply.try_id).collect::<Vec<_>>(), [7]);
+        assert_eq!(committed(gate, entry(1, 8)), [8]);
     }
 
     #[test]

@@ -109,10 +109,10 @@ impl Router {
         cx: &mut Context,
         out: &mut Outbox,
         shards: &Shards,
-        condition: Condition,
+        (condition, call): (Condition, Option<Instant>),
         reply: Reply,
     ) {
-        for reply in self.commit_gate.on_provisional(cx.now.instant, condition, reply) {
+        for reply in self.commit_gate.on_provisional(cx.now.instant, condition, call, reply) {
             self.gateway.on_reply(cx, out, shards, &mut self.dispatcher, reply);
         }
     }

@@ -4,6 +4,7 @@
 //! the leader steps down, each held request is told exactly what is known of it.
 //!
 //! A reply with a shortcut leaves sooner, as a provisional one, and its gateway holds it instead.
+//! There is one shortcut for the wait for an entry, and one for the wait for a roll call.
 
 use std::collections::VecDeque;
 
@@ -34,16 +35,31 @@ pub struct HeldReply {
     pub logged: bool,
     pub timing: Timing,
     pub since: Option<Instant>,
+    /// Its gateway waits for this roll call, by this condition unless it has one for an entry.
+    pub read_shortcut: Option<(RollCall, Condition)>,
 }
 
 impl HeldReply {
-    fn into_reply(self, now: Instant) -> Reply {
+    /// Returns whether the reply is a provisional one.
+    fn send(
+        self,
+        out: &mut OwnerOutputs,
+        now: Instant,
+        unanswered: RollCall,
+        entry: Option<Condition>,
+    ) -> bool {
         let commit = self.since.map(|since| now - since).unwrap_or_default();
-        Reply {
-            try_id: self.to.try_id,
-            verdict: self.verdict,
-            timing: Timing { commit, ..self.timing },
+        let ReplyTo { gateway, try_id } = self.to;
+        let reply =
+            Reply { try_id, verdict: self.verdict, timing: Timing { commit, ..self.timing } };
+        let read_shortcut = self.read_shortcut.filter(|&(call, _)| call >= unanswered);
+        match read_shortcut {
+            Some((call, no_entry)) => {
+                out.reply_before_roll_call(gateway, reply, call, entry.unwrap_or(no_entry))
+            }
+            None => out.reply(gateway, reply, entry),
         }
+        read_shortcut.is_some() || entry.is_some()
     }
 }
 
@@ -51,14 +67,26 @@ impl HeldOutput {
     /// A verdict that no turn produced, such as where the object went.
     pub fn hint(to: ReplyTo, verdict: Verdict) -> Self {
         let timing = Timing::default();
-        Self::Reply(HeldReply { to, verdict, logged: false, timing, since: None })
+        Self::Reply(HeldReply {
+            to,
+            verdict,
+            logged: false,
+            timing,
+            since: None,
+            read_shortcut: None,
+        })
     }
 
-    fn send(self, out: &mut OwnerOutputs, now: Instant, (from, epoch): (ShardId, Epoch)) {
+    /// Returns whether it is a provisional reply.
+    fn send(
+        self,
+        out: &mut OwnerOutputs,
+        now: Instant,
+        unanswered: RollCall,
+        (from, epoch): (ShardId, Epoch),
+    ) -> bool {
         match self {
-            Self::Reply(held) => {
-                out.reply(held.to.gateway, held.into_reply(now), None);
-            }
+            Self::Reply(held) => return held.send(out, now, unanswered, None),
             Self::Provisional(_) => {}
             Self::Forward(shard, delivery) => out.forward(shard, *delivery),
             Self::Message(to, body) => {
@@ -69,6 +97,7 @@ impl HeldOutput {
             }
             Self::Effect(run) => out.effects.push(run),
         }
+        false
     }
 }
 
@@ -80,7 +109,12 @@ pub struct OutputGate {
     uncalled: Vec<(LogIndex, HeldReply)>,
     /// The same, until it is answered. Sorted by roll call.
     called: VecDeque<(RollCall, LogIndex, HeldReply)>,
-    /// Logged answers, until the next flush decides which way they go.
+    /// Tries whose gateways wait for a roll call. They need a verdict only if the leader steps down
+    /// before it is answered. Sorted by roll call.
+    called_at_gateways: VecDeque<(RollCall, ReplyTo)>,
+    /// Every roll call before this one has been answered.
+    unanswered: RollCall,
+    /// Answers that need no roll call here, until the next flush decides which way they go.
     new_answers: Vec<(LogIndex, HeldReply)>,
     /// Replies with a shortcut, until the leader has synced their entry. Sorted by index.
     unsynced: VecDeque<(LogIndex, HeldReply)>,
@@ -98,6 +132,22 @@ impl OutputGate {
         }
     }
 
+    /// Asks for a shortcut for the roll call of each new answer that logged nothing. Comes before
+    /// [`Self::call_roll`] and [`Self::take_shortcuts`].
+    pub fn take_read_shortcuts(
+        &mut self,
+        mut try_shortcut: impl FnMut(NodeId) -> Option<(RollCall, Condition)>,
+    ) {
+        let takes_shortcut = |(_, reply): &mut (LogIndex, HeldReply)| {
+            if matches!(reply.verdict, Verdict::Answered { .. } | Verdict::ReadBy { .. }) {
+                reply.read_shortcut = try_shortcut(reply.to.gateway);
+            }
+            self.called_at_gateways.extend(reply.read_shortcut.map(|(call, _)| (call, reply.to)));
+            reply.read_shortcut.is_some()
+        };
+        self.new_answers.extend(self.uncalled.extract_if(.., takes_shortcut));
+    }
+
     /// Calls the roll if any new reply needs that.
     pub fn call_roll(&mut self, call_roll: impl FnOnce() -> RollCall) {
         if !self.uncalled.is_empty() {
@@ -109,6 +159,8 @@ impl OutputGate {
     /// Replies whose roll call is before `unanswered` now wait only for their entry. Comes before
     /// [`Self::release`].
     pub fn pass_called(&mut self, unanswered: RollCall) {
+        self.unanswered = unanswered;
+        while self.called_at_gateways.pop_front_if(|it| it.0 < unanswered).is_some() {}
         while let Some((_, until, reply)) = self.called.pop_front_if(|it| it.0 < unanswered) {
             insert(&mut self.held, until, HeldOutput::Reply(reply));
         }
@@ -140,9 +192,7 @@ impl OutputGate {
             let to = held.to;
             match condition(index, to.gateway) {
                 Some(condition) => {
-                    sent += 1;
-                    let reply = held.into_reply(now);
-                    out.reply(to.gateway, reply, Some(condition));
+                    sent += u64::from(held.send(out, now, self.unanswered, Some(condition)));
                     insert(&mut self.held, index, HeldOutput::Provisional(to));
                 }
                 None => insert(&mut self.held, index, HeldOutput::Reply(held)),
@@ -152,17 +202,19 @@ impl OutputGate {
     }
 
     /// `sender` is the shard and its epoch now. A cut lies before the whole open entry, so it also
-    /// precedes the messages that were held when it was made.
+    /// precedes the messages that were held when it was made. Returns how many replies were provisional.
     pub fn release(
         &mut self,
         out: &mut OwnerOutputs,
         now: Instant,
         sender: (ShardId, Epoch),
         committed: LogIndex,
-    ) {
+    ) -> u64 {
+        let mut provisional = 0;
         while let Some((_, held)) = self.held.pop_front_if(|(index, _)| *index <= committed) {
-            held.send(out, now, sender);
+            provisional += u64::from(held.send(out, now, self.unanswered, sender));
         }
+        provisional
     }
 
     pub fn validate(&self) {
@@ -193,6 +245,9 @@ impl OutputGate {
         let called = self.called.into_iter().map(|(.., reply)| reply);
         for reply in called.chain(self.uncalled.into_iter().map(|(_, reply)| reply)) {
             disown(out, shard, leader, reply.to);
+        }
+        for (_, to) in self.called_at_gateways {
+            disown(out, shard, leader, to);
         }
         for (_, held) in self.held {
             match held {
@@ -244,7 +299,8 @@ mod tests {
         let verdict = Verdict::Answered { answer, recorded: logged, location: None };
         let (to, timing) = (ReplyTo { gateway: NodeId(1), try_id: 0 }, Timing::default());
         let mut gate = OutputGate::default();
-        gate.hold(ENTRY, HeldOutput::Reply(HeldReply { to, verdict, logged, timing, since: None }));
+        let reply = HeldReply { to, verdict, logged, timing, since: None, read_shortcut: None };
+        gate.hold(ENTRY, HeldOutput::Reply(reply));
         gate.take_shortcuts(|_, _| true);
         (gate, OwnerOutputs::default())
     }
@@ -257,6 +313,8 @@ mod tests {
     fn sent(out: &mut OwnerOutputs) -> Vec<&'static str> {
         let kind = |(_, message)| match message {
             Message::Provisional(..) => "provisional",
+            Message::ProvisionalRead(it, ..) if it.entry.index == ENTRY => "read for entry",
+            Message::ProvisionalRead(..) => "read",
             Message::Reply(Reply { verdict: Verdict::Answered { .. }, .. }) => "answer",
             Message::Reply(Reply { verdict: Verdict::Unknown { .. }, .. }) => "unknown",
             Message::Reply(Reply { verdict: Verdict::NotLeader { .. }, .. }) => "not leader",
@@ -288,6 +346,44 @@ mod tests {
             gate.send_provisional(&mut out, NOW, ENTRY, condition);
             gate.release(&mut out, NOW, SENDER, committed);
             assert_eq!(sent(&mut out), released);
+        }
+    }
+
+    /// A gate that holds one answer which logged nothing, and whose gateway waits for roll call 5.
+    fn gate_with_read(has_entry_shortcut: bool) -> (OutputGate, OwnerOutputs) {
+        let (mut gate, out) = gate_with_answer(false);
+        gate.take_read_shortcuts(|gateway| {
+            Some(RollCall(Instant(5))).zip(condition(LogIndex(0), gateway))
+        });
+        gate.take_shortcuts(|_, _| has_entry_shortcut);
+        (gate, out)
+    }
+
+    #[test]
+    fn a_read_with_a_shortcut_names_all_that_it_still_waits_for() {
+        for (has_entry_shortcut, unanswered, committed, messages) in [
+            (true, 5, BEFORE, &["read for entry"][..]),
+            (true, 6, BEFORE, &["provisional"]),
+            (false, 5, BEFORE, &[]),
+            (false, 5, ENTRY, &["read"]),
+            (false, 6, ENTRY, &["answer"]),
+        ] {
+            let (mut gate, mut out) = gate_with_read(has_entry_shortcut);
+            gate.pass_called(RollCall(Instant(unanswered)));
+            gate.send_provisional(&mut out, NOW, ENTRY, condition);
+            gate.release(&mut out, NOW, SENDER, committed);
+            assert_eq!(sent(&mut out), messages);
+        }
+    }
+
+    #[test]
+    fn a_leader_that_steps_down_disowns_the_reads_that_gateways_still_hold() {
+        for (unanswered, messages) in [(5, &["read", "not leader"][..]), (6, &["read"])] {
+            let (mut gate, mut out) = gate_with_read(false);
+            gate.release(&mut out, NOW, SENDER, ENTRY);
+            gate.pass_called(RollCall(Instant(unanswered)));
+            gate.close(&mut out, NOW, SENDER, ENTRY, None);
+            assert_eq!(sent(&mut out), messages);
         }
     }
 

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_raft::{Leader, RollCall};
+use roost_raft::{Condition, Leader, RollCall};
 use roost_storage::{Patch, Space, SpaceView};
 use roost_types::Context;
 use roost_types::cluster::Slot;
@@ -178,6 +178,10 @@ impl<'a> Txn<'a> {
 
     pub fn try_shortcut(&mut self, index: LogIndex, gateway: NodeId) -> bool {
         self.log.try_shortcut(self.cx, index, gateway)
+    }
+
+    pub fn try_read_shortcut(&mut self, gateway: NodeId) -> Option<(RollCall, Condition)> {
+        self.log.try_read_shortcut(self.cx, gateway)
     }
 
     pub fn call_roll(&mut self) -> RollCall {

@@ -1,6 +1,7 @@
 //! What a node's leaders have to send.
 
 use bytes::Bytes;
+use roost_raft::RollCall;
 use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::request::{Delivery, Location, Reply, ReplyTo, Verdict};
 use roost_types::trace::TraceId;
@@ -40,6 +41,18 @@ impl OwnerOutputs {
             None => Message::Reply(reply),
         };
         self.messages.push((Address::Node(gateway), message));
+    }
+
+    /// The gateway also holds it until a quorum has answered the roll call.
+    pub(crate) fn reply_before_roll_call(
+        &mut self,
+        gateway: NodeId,
+        reply: Reply,
+        call: RollCall,
+        condition: Condition,
+    ) {
+        self.messages
+            .push((Address::Node(gateway), Message::ProvisionalRead(condition, call.0, reply)));
     }
 
     /// Tells a gateway what became of one try of its request.

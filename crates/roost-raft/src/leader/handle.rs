@@ -13,7 +13,7 @@ use super::Leadership;
 use crate::host::{Host, Peers};
 use crate::member::Member;
 use crate::membership::Confinement;
-use crate::replication::{FollowerProgress, Forecast, RollCall};
+use crate::replication::{FollowerProgress, Forecast, RollCall, gateway_condition};
 use crate::roster;
 
 /// The most that may be written and not yet committed, give or take a turn.
@@ -127,8 +127,31 @@ impl<'a> Leader<'a> {
     /// Once this has been answered, no other leader had been elected by now.
     pub fn call_roll(&mut self, now: Instant) -> RollCall {
         self.leadership.wake();
-        self.leadership.roll_calls.begin(self.next_roll_call, now);
+        self.leadership.roll_calls.begin(self.next_roll_call, now, None);
         self.next_roll_call
+    }
+
+    /// Calls the roll, and has followers answer it to the gateway too, if that would save time. The
+    /// condition asks for no entry.
+    pub fn try_read_shortcut(
+        &mut self,
+        cx: &Context,
+        gateway: NodeId,
+    ) -> Option<(RollCall, Condition)> {
+        if !cx.map.wire_6_in_force() || cx.must_spare_network() {
+            return None;
+        }
+        let condition = gateway_condition(cx.me, self.member, LogIndex::default())?;
+        let Leadership { read_shortcuts, roll_calls, followers, .. } = self.leadership;
+        let call = self.next_roll_call;
+        if !read_shortcuts.has(call, gateway) {
+            let forecast = Forecast { cx, peers: self.peers, followers, state: &self.member.state };
+            let reporters = forecast.reporters_for_read(gateway)?;
+            read_shortcuts.add(call, gateway, reporters);
+            roll_calls.begin(call, cx.now.instant, Some(reporters));
+            self.leadership.wake();
+        }
+        Some((call, condition))
     }
 
     pub fn read_barrier(&mut self, now: Instant) -> ReadBarrier {

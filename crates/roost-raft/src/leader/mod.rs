@@ -28,8 +28,8 @@ use crate::log::{PersistentState, StateChange};
 use crate::member::Member;
 use crate::membership::{Confinement, Repair, StandIns, direct_stand_ins};
 use crate::replication::{
-    AppendSender, DueTimers, Fanout, FollowerProgress, Followers, Forecast, Lease, RollCalls,
-    Shortcuts, WriteThrottle,
+    AppendSender, DueTimers, Fanout, FollowerProgress, Followers, Forecast, Lease, ReadShortcuts,
+    RollCalls, Shortcuts, WriteThrottle,
 };
 use crate::timing::LONGEST_LAG;
 
@@ -57,6 +57,7 @@ pub struct Leadership {
     shortcuts: Shortcuts,
     lease: Lease,
     roll_calls: RollCalls,
+    read_shortcuts: ReadShortcuts,
     throttle: WriteThrottle,
     confinement: Confinement,
     handover: Option<Handover>,
@@ -330,13 +331,18 @@ impl Leadership {
         let eager =
             self.fanout.recipients(cx, host.peers, followers, state, self.handover.is_some());
         let heartbeats = self.lease.plan_heartbeats(cx, host, followers, state.log(), due);
+        self.read_shortcuts.announce(host, member, followers, self.roll_calls.first_unanswered());
+        let mut roll_call = self.roll_calls.plan(cx, host.peers, followers, state.log());
+        if let Some(asking) = &mut roll_call {
+            self.read_shortcuts.ask(host, member, followers, asking);
+        }
         let sender = AppendSender {
             member,
             now: cx.now.instant,
             due,
             eager,
             heartbeats,
-            roll_call: self.roll_calls.plan(cx, host.peers, followers, state.log()),
+            roll_call,
             stand_in_limit: StandIns { cx, state, followers }.limit(self.first),
             floor,
             needed,

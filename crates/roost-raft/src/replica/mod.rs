@@ -96,6 +96,9 @@ impl Replica {
             (Rpc::Report { index, gateway }, Role::Following(follower)) if is_current => {
                 follower.owe_report(index, gateway);
             }
+            (Rpc::ReportPresence { gateway }, Role::Following(_)) if is_current => {
+                Follower::report_presence(host, member, from, gateway);
+            }
             (Rpc::CurrentCopies(nodes), Role::Following(follower)) if is_current => {
                 follower.on_current_copies(cx.now.instant, nodes);
             }
@@ -122,7 +125,8 @@ impl Replica {
                 }
             }
             // These are late, or for a role that it no longer has.
-            (Rpc::AppendReply(_) | Rpc::AppendReject(_) | Rpc::Report { .. }, _) => {}
+            (Rpc::AppendReply(_) | Rpc::AppendReject(_), _) => {}
+            (Rpc::Report { .. } | Rpc::ReportPresence { .. }, _) => {}
             (Rpc::Members(_) | Rpc::Outdated | Rpc::CurrentCopies(_) | Rpc::ShortOfRoom, _) => {}
         }
     }

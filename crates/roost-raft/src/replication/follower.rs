@@ -7,13 +7,14 @@ use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, NodeId};
 use roost_types::time::Instant;
 use roost_types::wire::raft::{
-    AppendEntries, AppendKind, AppendReject, AppendReply, EntryId, FollowerHas, Holding,
-    LeaseGrant, LogEntry, LogPosition, Piece, PromiseLength, Rpc, SenderInfo,
+    AppendEntries, AppendKind, AppendReject, AppendReply, CommitNews, EntryId, FollowerHas,
+    Holding, LeaseGrant, LogEntry, LogPosition, Piece, PromiseLength, Rpc, SenderInfo,
+    TermPresence,
 };
 
 use super::shortcut::OwedReports;
 use crate::catch_up::{PieceOutcome, start_copy, take_piece};
-use crate::host::{Host, Observation};
+use crate::host::{Host, Observation, ReplicaOutput};
 use crate::log::{PersistentState, StateChange};
 use crate::member::Member;
 use crate::timing::{LONGEST_LAG, SILENCE};
@@ -169,6 +170,21 @@ impl Follower {
 
     pub fn owe_report(&mut self, index: LogIndex, gateway: NodeId) {
         self.owed.add(index, gateway);
+    }
+
+    /// Needs no sync, and no promise: it says only that the member has entered no later term.
+    pub fn report_presence(
+        host: &mut Host<'_>,
+        member: &Member,
+        from: SenderInfo,
+        gateway: NodeId,
+    ) {
+        if member.is_confirmed() || Bug::UnconfirmedReport.is_planted() {
+            let (shard, term) = (member.state.shard, member.state.term());
+            let presence = TermPresence { shard, term, asked_at: from.sent };
+            let news = CommitNews::Present { presence, member: host.view.me };
+            host.outbox.push(ReplicaOutput::TellGateway(gateway, news));
+        }
     }
 
     /// Sends one ack for the whole batch, if it has anything to say. Gateways that wait are told

@@ -6,15 +6,19 @@
 //!
 //! All reads between two flushes share one roll call. It goes to the two fastest followers, and to
 //! all if they are late. Entries count as one too, so a shard that is being written sends no more.
+//! If every read has a [shortcut](super::read_shortcut), it goes to those who report instead.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use roost_types::Context;
+use roost_types::cluster::MEMBERS;
+use roost_types::ids::NodeId;
 use roost_types::time::Instant;
+use smallvec::SmallVec;
 
 use super::fanout::Recipients;
-use super::followers::Followers;
+use super::followers::{Followers, Pair};
 use super::progress::FollowerProgress;
 use crate::host::Peers;
 use crate::log::Log;
@@ -25,40 +29,62 @@ pub struct RollCall(pub Instant);
 
 #[derive(Default)]
 pub struct RollCalls {
-    /// Each with when it was asked for, oldest first.
-    unanswered: VecDeque<(RollCall, Instant)>,
+    /// Oldest first.
+    unanswered: VecDeque<Unanswered>,
     /// A quorum has answered a message that was sent at this moment.
     answered: Instant,
     wake_at: Option<Instant>,
 }
 
-/// Who is to be asked in one flush.
 #[derive(Clone, Copy)]
+struct Unanswered {
+    call: RollCall,
+    since: Instant,
+    /// Two who report to a gateway, unless somebody waits for the leader to hear.
+    steered_to: Option<Pair>,
+}
+
+/// Who is to be asked in one flush.
 pub struct Asking {
     call: RollCall,
     recipients: Recipients,
+    reporters: SmallVec<[NodeId; MEMBERS]>,
 }
 
 impl Asking {
+    pub fn is_for_everyone(&self) -> bool {
+        matches!(self.recipients, Recipients::Everyone)
+    }
+
+    pub fn add(&mut self, reporter: NodeId) {
+        if !self.reporters.contains(&reporter) {
+            self.reporters.push(reporter);
+        }
+    }
+
     /// Regular heartbeats find out when a silent follower is back.
-    pub fn includes(self, now: Instant, follower: &FollowerProgress) -> bool {
-        self.recipients.includes(follower.node)
+    pub fn includes(&self, now: Instant, follower: &FollowerProgress) -> bool {
+        (self.recipients.includes(follower.node) || self.reporters.contains(&follower.node))
             && follower.asked_at <= self.call.0
             && !follower.is_silent(now)
     }
 }
 
 impl RollCalls {
-    pub fn begin(&mut self, call: RollCall, now: Instant) {
-        if self.unanswered.back().is_none_or(|&(last, _)| last < call) {
-            self.unanswered.push_back((call, now));
-            self.wake_at = Some(now);
+    /// `reporters` is `None` if the answer is needed here.
+    pub fn begin(&mut self, call: RollCall, now: Instant, reporters: Option<Pair>) {
+        match self.unanswered.back_mut().filter(|last| last.call >= call) {
+            Some(last) => last.steered_to = last.steered_to.filter(|_| reporters.is_some()),
+            None => {
+                self.unanswered.push_back(Unanswered { call, since: now, steered_to: reporters })
+            }
         }
+        self.wake_at = Some(now);
     }
 
     pub fn on_quorum(&mut self, sent_at: Instant) {
         self.answered = self.answered.max(sent_at);
-        while self.unanswered.pop_front_if(|(call, _)| call.0 < sent_at).is_some() {}
+        while self.unanswered.pop_front_if(|it| it.call.0 < sent_at).is_some() {}
     }
 
     /// Every roll call before this one has been answered.
@@ -75,22 +101,26 @@ impl RollCalls {
         log: &Log,
     ) -> Option<Asking> {
         self.wake_at = None;
-        let (&(_, since), &(call, _)) = self.unanswered.front().zip(self.unanswered.back())?;
-        let now = cx.now.instant;
+        let (&oldest, &newest) = self.unanswered.front().zip(self.unanswered.back())?;
+        let (now, call) = (cx.now.instant, newest.call);
         if now <= call.0 {
             // The answer could not be told from one to the last flush's messages.
             self.wake_at = Some(call.0 + Duration::from_nanos(1));
             return None;
         }
-        let recipients = followers.fastest(cx, peers, log).and_then(|pair @ [.., slower]| {
+        let recipients = followers.fastest(cx, peers, log).and_then(|fastest| {
+            let pair = Recipients::Two(newest.steered_to.unwrap_or(fastest));
             // On a full network every answer is late, and asking more would only fill it further.
             if cx.must_spare_network() {
-                return Some(Recipients::Two(pair));
+                return Some(pair);
             }
-            self.wake_at = Some(since + peers.ack_timeout(cx, slower)).filter(|&late| now < late);
-            self.wake_at.map(|_| Recipients::Two(pair))
+            let timeouts = oldest.steered_to.unwrap_or(fastest).map(|it| peers.ack_timeout(cx, it));
+            let late_at = oldest.since + timeouts.into_iter().max()?;
+            self.wake_at = Some(late_at).filter(|&late_at| now < late_at);
+            self.wake_at.map(|_| pair)
         });
-        Some(Asking { call, recipients: recipients.unwrap_or(Recipients::Everyone) })
+        let recipients = recipients.unwrap_or(Recipients::Everyone);
+        Some(Asking { call, recipients, reporters: SmallVec::new() })
     }
 
     pub fn wake_at(&self) -> Option<Instant> {

@@ -90,7 +90,8 @@ impl AppendSender<'_> {
             let is_listening = !follower.is_silent(now) && follower.takes_entries();
             // While entries flow, the next one brings the commit index.
             let is_idle = now - follower.told_at >= LAZY_DELAY / 2;
-            let is_called = self.roll_call.is_some_and(|asking| asking.includes(now, follower));
+            let is_called =
+                self.roll_call.as_ref().is_some_and(|asking| asking.includes(now, follower));
             let is_heard_again = follower.told_unheard && follower.is_heard(now);
             if is_called || is_heard_again || self.heartbeats.include(cx, host.peers, follower) {
                 self.send(host, follower, AppendKind::Heartbeat);

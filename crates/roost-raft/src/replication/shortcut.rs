@@ -14,7 +14,7 @@ use std::time::Duration;
 use roost_types::Context;
 use roost_types::cluster::MEMBERS;
 use roost_types::ids::{LogIndex, NodeId};
-use roost_types::wire::raft::{CommitNews, Condition, EntryId, Rpc};
+use roost_types::wire::raft::{CommitNews, Condition, EntryId, QUORUM, Rpc};
 use smallvec::SmallVec;
 
 use super::fanout::{Fanout, Recipients};
@@ -75,6 +75,27 @@ impl Forecast<'_> {
         self.commit(pair) + self.one_way(self.cx.me, gateway)
     }
 
+    fn is_near(&self, gateway: NodeId) -> bool {
+        gateway != self.cx.me && roster::rtt(&self.cx.map, self.cx.me, gateway) <= FAR
+    }
+
+    /// The two followers through which the gateway would hear soonest of a roll call's answer, if
+    /// that is sooner than through the leader. The latencies include a sync, which cancels out.
+    pub fn reporters_for_read(&self, gateway: NodeId) -> Option<Pair> {
+        let Self { cx, peers, followers, state } = *self;
+        if !self.is_near(gateway) {
+            return None;
+        }
+        let mut able = followers.ranked(cx, peers, state.log());
+        let by_leader = able.get(QUORUM - 2)?.0 + self.one_way(cx.me, gateway);
+        for (time, node) in &mut able {
+            *time = time.saturating_sub(self.one_way(*node, cx.me)) + self.one_way(*node, gateway);
+        }
+        able.sort_unstable();
+        let best @ [.., (by_shortcut, _)] = *able.first_chunk::<{ QUORUM - 1 }>()?;
+        (by_shortcut + LEAST_GAIN <= by_leader).then(|| best.map(|(_, node)| node))
+    }
+
     fn by_shortcut(&self, pair: Pair, gateway: NodeId) -> Duration {
         let synced =
             |node| self.peers.latency(self.cx, node).saturating_sub(self.one_way(node, self.cx.me));
@@ -114,8 +135,10 @@ impl Shortcuts {
         gateway: NodeId,
     ) -> bool {
         let Forecast { cx, peers, followers, state } = *forecast;
-        let is_near = || gateway != cx.me && roster::rtt(&cx.map, cx.me, gateway) <= FAR;
-        if index <= state.commit() || state.log().membership().is_joint() || !is_near() {
+        if index <= state.commit()
+            || state.log().membership().is_joint()
+            || !forecast.is_near(gateway)
+        {
             return false;
         }
         let sealed = fanout.in_flight(index, state.commit());
@@ -168,19 +191,14 @@ impl Shortcuts {
         index: LogIndex,
         gateway: NodeId,
     ) -> Option<Condition> {
-        let (state, membership) = (&member.state, member.state.log().membership());
+        let state = &member.state;
         let is_pending = state.commit() < index && index <= state.durable();
-        if !is_pending
-            || !member.is_confirmed()
-            || membership.is_joint()
-            || !self.has(index, gateway)
-        {
+        if !is_pending || !self.has(index, gateway) {
             return None;
         }
         let is_own = state.log().entry(index).is_some_and(|entry| entry.term == state.term());
         assert!(is_own, "an earlier term's entry never commits by a count of copies");
-        let entry = EntryId { shard: state.shard, term: state.term(), index };
-        Some(Condition { entry, leader: me, voters: membership.voters[..].try_into().ok()? })
+        gateway_condition(me, member, index)
     }
 
     /// Whether any entry after this one has a shortcut.
@@ -256,6 +274,16 @@ impl Shortcuts {
         let place = self.sealed.partition_point(|it| it.index <= index);
         self.sealed.insert(place, Shortcut { index, gateway, reporters, asked: SmallVec::new() });
     }
+}
+
+/// `None` unless the leader counts itself, and needs no other quorum than one of five voters.
+pub fn gateway_condition(me: NodeId, member: &Member, index: LogIndex) -> Option<Condition> {
+    let (state, membership) = (&member.state, member.state.log().membership());
+    if !member.is_confirmed() || membership.is_joint() {
+        return None;
+    }
+    let entry = EntryId { shard: state.shard, term: state.term(), index };
+    Some(Condition { entry, leader: me, voters: membership.voters[..].try_into().ok()? })
 }
 
 /// The reports that a follower owes. They end with the term in which they were asked for.

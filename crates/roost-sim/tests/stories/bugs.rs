@@ -295,6 +295,42 @@ fn a_report_by_an_unconfirmed_member() {
     });
 }
 
+/// The owner and the gateway are paused with their clocks, while the others elect and write.
+#[test]
+fn a_read_on_what_members_said_before_it() {
+    catches(Bug::EarlierPresence, "broken by register", |sim, register, owner| {
+        let (gateway, survivor) = (sim.node("nyc5"), sim.node("nyc3"));
+        let provisional = |sim: &Sim| sim.total(|counters| counters.provisional_replies);
+        let before = provisional(sim);
+        get(sim, gateway, register);
+        assert!(provisional(sim) > before, "the gateway has heard from no follower");
+        sim.isolate(&[owner, gateway]);
+        sim.hide_pause(owner, |sim| {
+            sim.hide_pause(gateway, |sim| put(sim, survivor, register, 2));
+        });
+        [owner, gateway].into_iter().for_each(|id| sim.resume(id));
+        sim.run_for(ms(1)); // Or the read and the write would count as concurrent.
+        sim.ask(gateway, Ask::new(register, Call::Get));
+    });
+}
+
+/// The followers answer the roll call, but never sync the write that the read has seen.
+#[test]
+fn a_read_of_an_entry_that_never_commits() {
+    catches(Bug::UncommittedRead, "broken by register", |sim, register, owner| {
+        let (gateway, others) = (sim.node("nyc2"), sim.others(&[owner]));
+        get(sim, gateway, register);
+        others.iter().for_each(|&id| sim.hang_disk(id));
+        sim.begin(gateway, Ask::new(register, Call::Put { value: 2 }));
+        sim.begin(gateway, Ask::new(register, Call::Get));
+        sim.run_for(ms(50));
+        sim.destroy(owner);
+        others.iter().for_each(|&id| sim.restart(id));
+        sim.start(owner);
+        get(sim, gateway, register);
+    });
+}
+
 /// The gateway holds an answer whose entry the next leader replaces, and then hears of that one's.
 #[test]
 fn reports_of_another_term() {

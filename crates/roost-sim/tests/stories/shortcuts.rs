@@ -66,7 +66,7 @@ fn a_neighbours_write_or_refusal_takes_one_hop_more_than_a_local_write() {
 }
 
 #[test]
-fn a_read_or_a_refusal_that_has_seen_a_write_in_flight_takes_two_hops_more() {
+fn a_read_or_a_refusal_that_has_seen_a_write_in_flight_takes_one_hop_more() {
     let (mut sim, register, owner) = metro_with_register();
     let gateway = sim.node("nyc7");
     let local = median(&mut sim, 10, |sim, value| time_to_put(sim, owner, &register, value));
@@ -78,9 +78,27 @@ fn a_read_or_a_refusal_that_has_seen_a_write_in_flight_takes_two_hops_more() {
             assert!(sim.wait_for(asked).unwrap().timing.commit > HOP);
             sim.now() - start
         });
-        assert_one_hop_more(time, local + HOP);
+        assert_one_hop_more(time, local);
     }
     sim.finish();
+}
+
+#[test]
+fn a_neighbours_read_or_refusal_takes_one_hop_more_than_a_local_read() {
+    for site in ["nyc2", "nyc5", "nyc7"] {
+        let (mut sim, register, owner) = metro_with_register();
+        let gateway = sim.node(site);
+        let mut time_of = |gateway, call: Call| {
+            median(&mut sim, 0, |sim, _| {
+                time_to_ask(sim, gateway, Ask::new(&register, call.clone()))
+            })
+        };
+        let local = time_of(owner, Call::Get);
+        assert_one_hop_more(time_of(gateway, Call::Get), local);
+        assert_one_hop_more(time_of(gateway, Call::Cas { expect: Some(0), value: 9 }), local);
+        assert_eq!(sim.owner(&register.key), Some(owner));
+        sim.finish();
+    }
 }
 
 #[test]
@@ -100,6 +118,14 @@ fn one_late_member_costs_a_few_milliseconds() {
         for value in 2..5 {
             let time = time_to_put(&mut sim, gateway, &register, value);
             assert!(time < ms(10), "{time:?} with {member} late");
+        }
+        sim.finish();
+
+        let (mut sim, register, _) = metro_with_register();
+        fault(&mut sim, member, gateway);
+        for _ in 0..3 {
+            let time = time_to_ask(&mut sim, gateway, Ask::new(&register, Call::Get));
+            assert!(time < ms(10), "a read took {time:?} with {member} late");
         }
         sim.finish();
     }

@@ -60,7 +60,7 @@ impl Envelope {
     }
 
     pub fn is_reply(&self) -> bool {
-        matches!(self.content, Content::Message(Message::Reply(_) | Message::Provisional(..)))
+        matches!(&self.content, Content::Message(message) if message.reply().is_some())
     }
 
     /// Whether an answer is likely to come back, on which an acknowledgement can ride.
@@ -126,8 +126,7 @@ impl Envelope {
 
 /// The shard in which a reply says that its object is.
 pub fn answering_shard(message: &Message) -> Option<ShardId> {
-    let (Message::Reply(reply) | Message::Provisional(_, reply)) = message else { return None };
-    match reply.verdict {
+    match message.reply()?.verdict {
         Verdict::Answered { location, .. } | Verdict::ReadBy { location, .. } => {
             location.map(|location| location.shard)
         }

@@ -29,6 +29,7 @@ use self::snapshot::SnapshotMessage;
 use crate::cluster::LinkReport;
 use crate::ids::{NodeId, ObjectKey, ShardId};
 use crate::request::{Delivery, Location, Reply, Verdict};
+use crate::time::Instant;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerMessage {
@@ -76,6 +77,9 @@ pub enum Message {
     Behind(ShardId),
     /// From wire version 6 on.
     Balance(BalanceReport),
+    /// A provisional reply that logged nothing. A quorum of the condition's voters must also have been
+    /// [present](raft::TermPresence) for a message with a later stamp than this. From wire version 6 on.
+    ProvisionalRead(Condition, Instant, Reply),
 }
 
 impl Message {
@@ -84,6 +88,7 @@ impl Message {
             Self::Delivery(_)
             | Self::Reply(_)
             | Self::Provisional(..)
+            | Self::ProvisionalRead(..)
             | Self::CommitNews(_)
             | Self::Located(..)
             | Self::Load(_)
@@ -93,6 +98,16 @@ impl Message {
             | Self::Residents(_) => Priority::Request,
             Self::Shard(message) => message.priority(),
             Self::Snapshot(message) => message.priority(),
+        }
+    }
+
+    /// Provisional or not.
+    pub fn reply(&self) -> Option<&Reply> {
+        match self {
+            Self::Reply(reply) | Self::Provisional(_, reply) | Self::ProvisionalRead(.., reply) => {
+                Some(reply)
+            }
+            _ => None,
         }
     }
 

@@ -122,6 +122,10 @@ pub enum Rpc {
     CurrentCopies(Vec<NodeId>),
     /// Follows each [`AppendReply`] of a member whose disk is nearly full.
     ShortOfRoom,
+    /// Asks a follower to tell the gateway that it is present. From wire version 6 on.
+    ReportPresence {
+        gateway: NodeId,
+    },
 }
 
 impl Rpc {
@@ -352,31 +356,48 @@ pub struct EntryId {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Condition {
     pub entry: EntryId,
-    /// It made the entry, is confirmed, and has synced it.
+    /// It made the entry, is confirmed, and has synced it. No entry has index 0, which asks for none.
     pub leader: NodeId,
     /// In five sites. The leader needs no other quorum than one of these.
     pub voters: [NodeId; MEMBERS],
 }
 
-/// From a member to a gateway. It holds for every earlier entry of the term too.
+/// A message of the term's leader found a member confirmed, and still in that term.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TermPresence {
+    pub shard: ShardId,
+    pub term: Term,
+    /// The stamp of that message. It serves only to order the leader's messages.
+    pub asked_at: Instant,
+}
+
+/// From a member to a gateway. It holds for every earlier entry or message of the term too.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum CommitNews {
     /// The member was confirmed, and still in the entry's term, when it had synced the entry.
     Synced { entry: EntryId, member: NodeId },
     /// From the leader. Unless it `is_awaited`, the gateway has most likely heard enough already.
     Committed { entry: EntryId, is_awaited: bool },
+    /// From a follower. From wire version 6 on.
+    Present { presence: TermPresence, member: NodeId },
+    /// From the leader, as [`Self::Committed`] is. From wire version 6 on.
+    QuorumPresent { presence: TermPresence, is_awaited: bool },
 }
 
 impl CommitNews {
     /// Whether a gateway is known to have no other way to its answer.
     pub fn is_awaited(self) -> bool {
-        matches!(self, Self::Committed { is_awaited: true, .. })
+        matches!(
+            self,
+            Self::Committed { is_awaited: true, .. } | Self::QuorumPresent { is_awaited: true, .. }
+        )
     }
 
     /// How long it may wait for a packet to ride on.
     pub fn max_delay(self) -> Duration {
         match self {
-            Self::Committed { is_awaited: false, .. } => NEWS_DELAY,
+            Self::Committed { is_awaited: false, .. }
+            | Self::QuorumPresent { is_awaited: false, .. } => NEWS_DELAY,
             _ => Duration::ZERO,
         }
     }
