@@ -16,6 +16,8 @@ pub struct Hazards {
     pub slow_turn: f64,
     /// A node cuts its turns short, leaves its batch open, or is slow to begin its next batch.
     pub held_batch: f64,
+    /// A shard thread stops in mid-round, or its post is late: mostly by up to 8 ms, at most by 2.5 s.
+    pub late_post: f64,
     /// At a step, a node changes the length of the promises that it asks for, whatever its load.
     pub fickle_promise: f64,
     /// A write takes up to 0.6 s to reach the disk.
@@ -92,6 +94,7 @@ impl Sim {
         let Some(process) = self.process(id) else { return };
         process.paused = false;
         self.read_backlog_locally(id);
+        self.race_shard_threads(id);
         self.wake(id);
     }
 
@@ -159,6 +162,7 @@ impl Sim {
         self.machines[id.0 as usize].clock.set_drift(self.now, ppm);
         self.time_errors.drifting_since.get_or_insert(self.now);
         self.fault(id, "fault: clock drifts");
+        self.plan_shard_threads(id);
         self.wake(id);
     }
 
@@ -239,6 +243,7 @@ impl Sim {
             None => self.start(id),
         }
         self.free_disk(id);
+        self.free_shard_threads(id);
         self.resume(id);
     }
 

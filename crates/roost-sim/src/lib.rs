@@ -48,6 +48,7 @@ mod reboots;
 mod restores;
 mod run;
 mod scenario;
+mod shard_threads;
 mod strangers;
 mod tally;
 mod thin_quorums;
@@ -110,6 +111,8 @@ pub struct Sim {
     machines: Vec<Machine>,
     network: network::Network,
     hazards: Hazards,
+    /// For each node that starts.
+    shard_threads: usize,
     /// How long each turn of these methods takes, beside its node's thread.
     slow_methods: BTreeMap<String, Duration>,
     blocked_methods: BTreeMap<NodeId, &'static str>,
@@ -142,6 +145,7 @@ enum Event {
         arrival: Arrival,
     },
     Wake(NodeId),
+    WakeShardThread(NodeId, usize),
     Written(NodeId),
     /// The node fetches the newest map.
     MapNews(NodeId),
@@ -199,6 +203,7 @@ impl Sim {
             map,
             network: Default::default(),
             hazards: Default::default(),
+            shard_threads: [0, 1, 3, 2][seed.0 as usize % 4],
             slow_methods: BTreeMap::new(),
             blocked_methods: BTreeMap::new(),
             cpu_costs: None,
@@ -258,6 +263,7 @@ impl Sim {
                 }
             }
             Event::Wake(id) => self.on_wake(id),
+            Event::WakeShardThread(id, at) => self.on_shard_thread_due(id, at),
             Event::Written(id) => self.finish_writing(id),
             Event::MapNews(id) => self.fetch_map(id),
             Event::Patrol => {

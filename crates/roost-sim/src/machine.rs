@@ -11,9 +11,10 @@ use roost_core::codec::MAX_FRAME_BYTES;
 use roost_core::ids::{ClusterId, Incarnation, NodeId};
 use roost_core::io::{Agreement, Input, Lifespans, Output, PeerMessage};
 use roost_core::snapshot::LocalReader;
+use roost_core::runner::Report;
 use roost_core::storage::{Disk, DiskTask, MemoryDisk};
 use roost_core::time::{Instant, Now};
-use roost_core::turn::FinishedTurn;
+use roost_core::turn::{FinishedTurn, Turn};
 use roost_core::watch::{WatchInput, Watches};
 use roost_core::{Node, Start, codec};
 use roost_sdk::runtime::Classes;
@@ -23,14 +24,15 @@ use crate::cpu::{CpuCosts, Meter, Work};
 use crate::dice::{ms, us};
 use crate::flaws::{Build, Flaw};
 use crate::reboots::Boot;
+use crate::shard_threads::ShardThread;
 use crate::{Event, Sim, trace};
 
 /// A real driver flushes after a bounded number of turns too.
-const TURNS_PER_STEP: usize = 64;
+pub const TURNS_PER_STEP: usize = 64;
 
 /// A node that asks this often in a row to be woken at once, and does nothing, would burn a core.
 /// They mostly take far less time than a heartbeat, which begins the count again.
-const MAX_IDLE_STEPS: u32 = 300;
+pub const MAX_IDLE_STEPS: u32 = 300;
 
 /// A loop that multiplies messages would fill the memory before any other check failed. A follower
 /// that catches up may be sent a third of this.
@@ -62,6 +64,7 @@ pub struct Machine {
 
 pub struct Process {
     pub node: Node,
+    pub shard_threads: Vec<ShardThread>,
     /// They have a thread of their own, so their work takes the node no time.
     pub watches: Watches,
     /// The build that it started with.
@@ -98,6 +101,7 @@ pub enum Arrival {
         bytes: Bytes,
     },
     SlowTurn(Box<FinishedTurn>),
+    Report(Box<Report>),
     Watch(Box<WatchInput>),
 }
 
@@ -114,6 +118,7 @@ impl Process {
         for arrival in self.inbox.drain(..) {
             match arrival {
                 Arrival::Input(input) => self.node.handle(now, *input),
+                Arrival::Report(report) => self.node.on_report(now, report),
                 Arrival::SlowTurn(turn) => self.node.finish_turn(now, *turn),
                 Arrival::Watch(input) => self.watches.handle(now.instant, &*self.classes, *input),
                 Arrival::Packet { from, bytes, .. } => {
@@ -205,10 +210,12 @@ impl Sim {
             start(machine).expect("an empty disk is not damaged")
         });
         setting.into_iter().for_each(|setting| node.carry_on_time(setting));
+        let runners = node.take_runners(self.shard_threads);
         self.time_errors.on_start(self.now, id, node.context().clock.keeps_time());
         machine.process = Some(Process {
             reader: LocalReader::new(node.snapshots().views().clone()),
             node,
+            shard_threads: runners.into_iter().map(ShardThread::new).collect(),
             watches: Watches::default(),
             classes: self.classes.clone(),
             flaw: None,
@@ -312,6 +319,7 @@ impl Sim {
         let counters = &process.node.context().counters;
         let (writes_before, turns_before) = (counters.writes, counters.turns);
         let had_input = process.take_in(now, &mut work);
+        self.post_parcels(id);
         let worked = self.run_turns(id, now) || had_input;
 
         let Some(process) = &mut self.machines[id.0 as usize].process else { return };
@@ -330,6 +338,8 @@ impl Sim {
             process.node.flush(now, &mut outputs);
             process.cadence.on_batch(now.instant, &outputs);
         }
+        self.post_parcels(id);
+        let process = self.machines[id.0 as usize].process.as_mut().expect("it is running");
         let longest_us = if is_held { 2000 } else { 100 };
         work.writes = process.node.context().counters.writes - writes_before;
         let turns = process.node.context().counters.turns - turns_before;
@@ -372,31 +382,34 @@ impl Sim {
 
     /// Says whether there were any.
     fn run_turns(&mut self, id: NodeId, now: Now) -> bool {
-        let machine = &mut self.machines[id.0 as usize];
-        let (life, mut turns) = (Some(machine.life), 0);
-        let Some(process) = &mut machine.process else { return false };
         let limit = if self.dice.chance(self.hazards.held_batch) { 1 } else { TURNS_PER_STEP };
+        let mut turns = 0;
         while turns < limit
-            && let Some(turn) = process.node.next_turn(now)
+            && let Some(turn) = self.process(id).and_then(|it| it.node.next_turn(now))
         {
-            let mut takes = self.slow_methods.get(&turn.call().method).copied();
-            let turn = match self.blocked_methods.get(&id) == Some(&&*turn.call().method) {
-                true => turn.split().0.block("it is blocked".into()),
-                false => turn.run(&Build { classes: &*process.classes, flaw: process.flaw }),
-            };
             turns += 1;
-            if self.dice.chance(self.hazards.slow_turn) {
-                self.tally.note("fault: slow turn");
-                takes = Some(self.dice.span(us(100)..ms(2500)));
-            }
-            if let Some(span) = takes {
-                let arrival = Arrival::SlowTurn(Box::new(turn));
-                self.events.plan(self.now + span, Event::Arrive { to: id, life, arrival });
-            } else {
-                process.node.finish_turn(now, turn);
+            if let Some(turn) = self.run_turn(id, turn) {
+                self.process(id).expect("it is running").node.finish_turn(now, turn);
             }
         }
         turns > 0
+    }
+
+    /// A turn that is slow is given to the node later, and not returned.
+    pub(crate) fn run_turn(&mut self, id: NodeId, turn: Turn) -> Option<FinishedTurn> {
+        let process = self.machines[id.0 as usize].process.as_ref().expect("it is running");
+        let mut takes = self.slow_methods.get(&turn.call().method).copied();
+        let turn = match self.blocked_methods.get(&id) == Some(&&*turn.call().method) {
+            true => turn.split().0.block("it is blocked".into()),
+            false => turn.run(&Build { classes: &*process.classes, flaw: process.flaw }),
+        };
+        if self.dice.chance(self.hazards.slow_turn) {
+            self.tally.note("fault: slow turn");
+            takes = Some(self.dice.span(us(100)..ms(2500)));
+        }
+        let Some(span) = takes else { return Some(turn) };
+        self.deliver_after(span, id, Arrival::SlowTurn(Box::new(turn)));
+        None
     }
 
     fn act_on(&mut self, id: NodeId, outputs: Vec<Output>) {

@@ -125,6 +125,7 @@ impl Nemesis {
         let hazards = Hazards {
             slow_turn: rate(&[0.01, 0.1]),
             held_batch: rate(&[0.2, 0.6]),
+            late_post: rate(&[0.02, 0.3]),
             fickle_promise: rate(&[0.01, 0.3]),
             slow_write: rate(&[0.01, 0.3]),
             failed_effect: rate(&[0.3, 0.8]),
@@ -212,6 +213,9 @@ impl Nemesis {
                 site.into_iter().chain([anyone]).for_each(|id| self.stop(sim, id, Sim::crash));
             }
             Fault::PowerCut => self.cut_power(sim),
+            Fault::Pause if sim.has_shard_threads(victim) && sim.dice.bool() => {
+                self.stop(sim, victim, Sim::hold_up_shard_threads)
+            }
             Fault::Pause => self.stop(sim, victim, Sim::pause),
             Fault::HungDisk => self.stop(sim, victim, Sim::hang_disk),
             Fault::SpoiledDisk => self.spoil_disk(sim, victim),

@@ -1,0 +1,219 @@
+//! The threads that step a node's [runners](roost_core::runner), and the post to and from them.
+//!
+//! Each is an event of its own. Under [`Hazards::late_post`](crate::Hazards) a thread stops between
+//! any two calls of its runner, and its parcels and reports are late. They always keep their order.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use roost_core::ids::NodeId;
+use roost_core::runner::{Parcel, SharedRunner};
+use roost_core::time::Now;
+use roost_core::turn::FinishedTurn;
+
+use crate::dice::{ms, us};
+use crate::machine::{Arrival, MAX_IDLE_STEPS, TURNS_PER_STEP};
+use crate::{Event, Sim, trace};
+
+pub struct ShardThread {
+    runner: SharedRunner,
+    /// Each with the time from which the thread can see it.
+    parcels: VecDeque<(Duration, Parcel)>,
+    next: Call,
+    busy_until: Duration,
+    /// When its last report reaches the node.
+    reported_by: Duration,
+    /// The earliest [`Event::WakeShardThread`] in the queue of events.
+    wake_planned: Duration,
+    /// It stands still, with no lock, while its node carries on.
+    is_held_up: bool,
+    idle_rounds: u32,
+}
+
+/// What a thread asks of its runner next.
+enum Call {
+    Handle,
+    NextTurn { left: usize },
+    FinishTurn { turn: Box<FinishedTurn>, left: usize },
+    Flush,
+}
+
+impl ShardThread {
+    pub fn new(runner: SharedRunner) -> Self {
+        Self {
+            runner,
+            parcels: VecDeque::new(),
+            next: Call::Handle,
+            busy_until: Duration::ZERO,
+            reported_by: Duration::ZERO,
+            wake_planned: Duration::MAX,
+            is_held_up: false,
+            idle_rounds: 0,
+        }
+    }
+
+    pub fn is_between_rounds(&self) -> bool {
+        matches!(self.next, Call::Handle)
+    }
+}
+
+impl Sim {
+    /// How many shard threads each node has from its next start on. With none, it runs all inline.
+    pub fn set_shard_threads(&mut self, count: usize) {
+        self.shard_threads = count;
+    }
+
+    /// Stops the node's shard threads, as a read of a slow store would, until it is
+    /// [revived](Self::revive). It still answers its peers.
+    pub fn hold_up_shard_threads(&mut self, id: NodeId) {
+        self.threads(id).iter_mut().for_each(|thread| thread.is_held_up = true);
+        self.fault(id, "fault: shard threads held up");
+    }
+
+    pub fn free_shard_threads(&mut self, id: NodeId) {
+        self.threads(id).iter_mut().for_each(|thread| thread.is_held_up = false);
+        self.plan_shard_threads(id);
+    }
+
+    pub(crate) fn has_shard_threads(&mut self, id: NodeId) -> bool {
+        !self.threads(id).is_empty()
+    }
+
+    /// Takes what the node has for its runners. A thread may begin on it before the node goes on.
+    pub(crate) fn post_parcels(&mut self, id: NodeId) {
+        let Some(process) = self.process(id) else { return };
+        for (runner, parcel) in Vec::from_iter(process.node.take_parcels()) {
+            let seen_at = self.now + self.time_in_post();
+            self.threads(id)[runner.0].parcels.push_back((seen_at, parcel));
+        }
+        self.race_shard_threads(id);
+    }
+
+    /// Lets some of the threads that have work get ahead of their node.
+    pub(crate) fn race_shard_threads(&mut self, id: NodeId) {
+        for at in 0..self.threads(id).len() {
+            if self.dice.bool() {
+                self.wake_shard_thread(id, at);
+            }
+        }
+        self.plan_shard_threads(id);
+    }
+
+    pub(crate) fn on_shard_thread_due(&mut self, id: NodeId, at: usize) {
+        let now = self.now;
+        if let Some(thread) = self.threads(id).get_mut(at).filter(|it| it.wake_planned == now) {
+            thread.wake_planned = Duration::MAX;
+            self.wake_shard_thread(id, at);
+            self.plan_shard_threads(id);
+        }
+    }
+
+    pub(crate) fn plan_shard_threads(&mut self, id: NodeId) {
+        for at in 0..self.threads(id).len() {
+            let Some(due) = self.next_call_at(id, at) else { continue };
+            let thread = &mut self.threads(id)[at];
+            if due < thread.wake_planned {
+                thread.wake_planned = due;
+                self.events.plan(due, Event::WakeShardThread(id, at));
+            }
+        }
+    }
+
+    /// A runner is stepped only if it has asked for that, so a wrong `wake_at` shows as a stall.
+    fn next_call_at(&self, id: NodeId, at: usize) -> Option<Duration> {
+        let machine = &self.machines[id.0 as usize];
+        let process = machine.process.as_ref().filter(|process| !process.paused)?;
+        let thread = Some(&process.shard_threads[at]).filter(|thread| !thread.is_held_up)?;
+        let wanted = if thread.is_between_rounds() {
+            let timer = thread.runner.lock().wake_at().map(|due| machine.clock.time_of(due));
+            timer.into_iter().chain(thread.parcels.front().map(|(seen_at, _)| *seen_at)).min()?
+        } else {
+            self.now
+        };
+        Some(wanted.max(thread.busy_until).max(self.now))
+    }
+
+    /// Goes on until the round ends, or the thread loses its core.
+    fn wake_shard_thread(&mut self, id: NodeId, at: usize) {
+        if self.next_call_at(id, at) != Some(self.now) {
+            return;
+        }
+        trace::enter(self.now, Some(id));
+        let now = self.machines[id.0 as usize].clock.read(self.now);
+        loop {
+            self.call_runner(id, at, now);
+            if self.threads(id)[at].is_between_rounds() {
+                return;
+            }
+            if self.dice.chance(self.hazards.late_post / 4.0) {
+                self.threads(id)[at].busy_until = self.now + self.delay();
+                return;
+            }
+        }
+    }
+
+    fn call_runner(&mut self, id: NodeId, at: usize, now: Now) {
+        let (time, thread) = (self.now, &mut self.threads(id)[at]);
+        let runner = SharedRunner::clone(&thread.runner);
+        self.threads(id)[at].next = match std::mem::replace(&mut thread.next, Call::Handle) {
+            Call::Handle => {
+                while let Some((_, parcel)) = thread.parcels.pop_front_if(|it| it.0 <= time) {
+                    runner.lock().handle(now, parcel);
+                    thread.idle_rounds = 0;
+                }
+                let is_cut_short = self.dice.chance(self.hazards.held_batch);
+                Call::NextTurn { left: if is_cut_short { 1 } else { TURNS_PER_STEP } }
+            }
+            Call::NextTurn { left: 0 } => Call::Flush,
+            Call::NextTurn { left } => match runner.lock().next_turn(now) {
+                Some(turn) => {
+                    thread.idle_rounds = 0;
+                    let (turn, left) = (self.run_turn(id, turn).map(Box::new), left - 1);
+                    turn.map_or(Call::NextTurn { left }, |turn| Call::FinishTurn { turn, left })
+                }
+                None => Call::Flush,
+            },
+            Call::FinishTurn { turn, left } => {
+                runner.lock().finish_turn(now, *turn);
+                Call::NextTurn { left }
+            }
+            Call::Flush => {
+                self.end_round(id, at, now);
+                Call::Handle
+            }
+        };
+    }
+
+    fn end_round(&mut self, id: NodeId, at: usize, now: Now) {
+        let ends = self.now + us(self.dice.u64(5..50));
+        let (arrives, life) = (ends + self.time_in_post(), self.machines[id.0 as usize].life);
+        let thread = &mut self.threads(id)[at];
+        let mut runner = thread.runner.lock();
+        let report = runner.flush(now);
+        let is_idle = !report.has_outputs() && runner.wake_at().is_some_and(|it| it <= now.instant);
+        drop(runner);
+        thread.idle_rounds = if is_idle { thread.idle_rounds + 1 } else { 0 };
+        assert!(thread.idle_rounds < MAX_IDLE_STEPS, "a shard thread of node {id} spins");
+        (thread.busy_until, thread.reported_by) = (ends, thread.reported_by.max(arrives));
+        let (arrives, arrival) = (thread.reported_by, Arrival::Report(report));
+        self.events.plan(arrives, Event::Arrive { to: id, life: Some(life), arrival });
+    }
+
+    fn time_in_post(&mut self) -> Duration {
+        match self.dice.chance(self.hazards.late_post) {
+            true => self.delay(),
+            false => us(self.dice.u64(..2) * self.dice.u64(..30)),
+        }
+    }
+
+    /// Mostly what a wait for a core takes, and now and then longer than a lease.
+    fn delay(&mut self) -> Duration {
+        self.tally.note("fault: late shard thread");
+        let longest = if self.dice.chance(0.02) { ms(2500) } else { ms(8) };
+        self.dice.span(us(20)..longest)
+    }
+
+    fn threads(&mut self, id: NodeId) -> &mut [ShardThread] {
+        self.process(id).map_or(&mut [], |process| &mut process.shard_threads)
+    }
+}
