@@ -297,6 +297,7 @@ impl Node {
 
     fn take_in(&mut self, report: Box<Report>) {
         self.runners.on_report(&report);
+        self.snapshots.on_report(|runner, mail| self.runners.has_read(runner, mail));
         self.cx.counters.add(&report.counters);
         self.cx.clock.on_news(report.clock);
         self.shards.on_report(&mut self.cx, report.raft);
@@ -379,7 +380,10 @@ impl Node {
         while let Some((to, message)) = router.next_local_message(cx, out, shards) {
             match (to, message) {
                 (Address::Shard(shard), Message::Delivery(delivery)) => {
-                    snapshots.on_delivery(cx, shards, shard, &delivery);
+                    if let Some(runner) = shards.runner_of(shard) {
+                        let mail = (runner, runners.posted(runner));
+                        snapshots.on_delivery(cx, shards, shard, &delivery, mail);
+                    }
                     deliver(cx, out, runners, (shards, shard), delivery);
                 }
                 (Address::Shard(shard), Message::Shard(message)) => {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use roost_types::Context;
+use roost_types::bugs::Bug;
 use roost_types::ids::ShardId;
 use roost_types::time::Instant;
 use roost_types::wire::raft::{RaftMessage, SenderInfo};
@@ -84,7 +85,7 @@ impl Shards {
                 continue;
             };
             loan.summary = summary;
-            if paused_at < self.paused_at {
+            if paused_at < self.paused_at && !Bug::LeaseFromBeforePause.is_planted() {
                 loan.summary.forfeit_lease();
             }
             self.runners[loan.runner.0].is_wanted |=
@@ -133,7 +134,9 @@ impl Shards {
         for (&shard, loan) in &mut self.loans {
             if has_failed {
                 loan.recalled_because = Some("the node has failed");
-            } else if now >= loan.summary.supported_until + HEARTBEAT {
+            } else if now >= loan.summary.supported_until + HEARTBEAT
+                && !Bug::UnrecalledLeader.is_planted()
+            {
                 loan.recalled_because.get_or_insert("its thread has been held up");
             }
             recalled.extend(loan.recalled_because.map(|why| (shard, loan.runner, why)));
@@ -184,6 +187,9 @@ impl Shards {
         let tables = self.tables();
         let locked = tables.iter().map(|table| self.try_lock(cx.now.instant, table));
         let Some(mut locked) = locked.collect::<Option<Vec<_>>>() else { return };
+        if Bug::CheckpointWithoutRunners.is_planted() {
+            return work(self, cx);
+        }
         self.take_all(&mut locked);
         work(self, cx);
         self.give_all_back(cx, locked);

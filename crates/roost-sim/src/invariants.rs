@@ -173,9 +173,10 @@ impl Sim {
     pub(crate) fn assert_replicas_agree(&self) {
         let mut first_seen = Map::default();
         for (id, node) in self.nodes().filter_map(|id| Some((id, self.core(id)?))) {
-            for shard in node.shards().readable() {
-                let rows = digest(node, shard);
-                let place = (shard, node.shards().applied(shard));
+            // Not `applied`, which for a lent shard is as of its runner's last report.
+            let statuses = self.statuses(id).into_iter();
+            for status in statuses.filter(|it| node.shards().applied(it.shard).is_some()) {
+                let (rows, place) = (digest(node, status.shard), (status.shard, status.commit));
                 let (other, theirs) = *first_seen.entry(place).or_insert((id, rows));
                 assert_eq!(rows, theirs, "nodes {id} and {other} differ at {place:?}");
             }

@@ -111,7 +111,7 @@ pub struct Sim {
     machines: Vec<Machine>,
     network: network::Network,
     hazards: Hazards,
-    /// For each node that starts.
+    /// In each node.
     shard_threads: usize,
     /// How long each turn of these methods takes, beside its node's thread.
     slow_methods: BTreeMap<String, Duration>,
@@ -164,16 +164,21 @@ impl Sim {
         sim
     }
 
-    /// A cluster whose nodes have only just started, for the first time.
+    /// A cluster whose nodes have only just started, for the first time. They run all inline.
     pub fn cold(seed: Seed, topology: &Topology, nodes_per_site: u16) -> Self {
-        Self::founded_at(Duration::ZERO, seed, ClusterMap::found(topology, nodes_per_site))
+        Self::threaded(seed, topology, nodes_per_site, 0)
+    }
+
+    /// As [`Self::cold`], with this many shard threads in each node.
+    pub fn threaded(seed: Seed, topology: &Topology, nodes_per_site: u16, threads: usize) -> Self {
+        Self::founded_at(Duration::ZERO, seed, ClusterMap::found(topology, nodes_per_site), threads)
     }
 
     /// A cluster none of whose nodes has heard of `finish-upgrade`.
     pub fn before_finish_upgrade(seed: Seed, topology: &Topology) -> Self {
         let mut map = ClusterMap::found(topology, 1);
         map.wire_version = roost_core::codec::OLDEST_WIRE_VERSION;
-        let mut sim = Self::founded_at(Duration::ZERO, seed, map);
+        let mut sim = Self::founded_at(Duration::ZERO, seed, map, 0);
         sim.wait_until_healthy();
         sim
     }
@@ -181,13 +186,14 @@ impl Sim {
     /// Ends this cluster. After `wait`, another is founded with the same payment server.
     pub fn into_successor(mut self, topology: &Topology, wait: Duration) -> Self {
         let map = ClusterMap::found(topology, 1);
-        let mut next = Self::founded_at(self.now + wait, Seed(self.dice.u64(..)), map);
+        let mut next =
+            Self::founded_at(self.now + wait, Seed(self.dice.u64(..)), map, self.shard_threads);
         next.payments = std::mem::take(&mut self.payments);
         next.wait_until_healthy();
         next
     }
 
-    fn founded_at(now: Duration, seed: Seed, map: ClusterMap) -> Self {
+    fn founded_at(now: Duration, seed: Seed, map: ClusterMap, shard_threads: usize) -> Self {
         trace::init();
         let map = Arc::new(map);
         let machine = |_| Machine::new(map.clone(), founding_disk());
@@ -203,7 +209,7 @@ impl Sim {
             map,
             network: Default::default(),
             hazards: Default::default(),
-            shard_threads: [0, 1, 3, 2][seed.0 as usize % 4],
+            shard_threads,
             slow_methods: BTreeMap::new(),
             blocked_methods: BTreeMap::new(),
             cpu_costs: None,

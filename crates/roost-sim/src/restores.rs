@@ -18,6 +18,7 @@ use serde_json::{Value, json};
 
 use crate::diarist::Diarist;
 use crate::dice::{Dice, ms, secs, us};
+use crate::shard_threads::SHARD_THREADS;
 use crate::{Backup, Hazards, NetworkFaults, Seed, Sim, Tally, metros, object_key, plain_request};
 
 const SALE: &str = "gig";
@@ -32,7 +33,8 @@ const WORLDS: [&[usize]; 3] = [&[5], &[3, 2, 1], &[5, 5]];
 /// Unless each order in the cut ends in one sale or one refund, and none is charged twice.
 pub fn run_restore(seed: Seed) -> Tally {
     let mut dice = Dice::new(Seed(!seed.0));
-    let mut sim = Sim::in_world(seed, &metros(dice.pick(&WORLDS)), 1);
+    let mut sim = Sim::threaded(seed, &metros(dice.pick(&WORLDS)), 1, dice.pick(&SHARD_THREADS));
+    sim.wait_until_healthy();
     let (mut shop, mut tally) = (Shop::open(&mut sim), Tally::default());
     shop.run_for(&mut sim, dice.span(ms(200)..secs(2)));
     let backup = loop {

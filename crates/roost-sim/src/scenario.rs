@@ -8,6 +8,7 @@ use roost_core::owner::RESERVATION_LIFETIME;
 
 use crate::departures::{ROOMY_WORLDS, departures};
 use crate::dice::{Dice, ms, secs, us};
+use crate::shard_threads::SHARD_THREADS;
 use crate::thin_quorums::{SMALL_METROS, clean_stops, stand_ins};
 use crate::{Cue, Flood, Nemesis, Seed, Sim, Tally, Traffic, metros};
 
@@ -63,7 +64,7 @@ pub fn run_seed(seed: Seed) -> Tally {
     } else {
         (|sim, mut traffic| storm(sim, &mut traffic), world)
     };
-    let mut sim = Sim::cold(seed, &metros(sites), nodes_per_site);
+    let mut sim = Sim::threaded(seed, &metros(sites), nodes_per_site, dice.pick(&SHARD_THREADS));
     sim.draw_reboots();
     let traffic = Traffic::random(&mut sim);
     story(&mut sim, traffic);
@@ -72,8 +73,9 @@ pub fn run_seed(seed: Seed) -> Tally {
 
 /// An outage beside a link that is cut or disks that are slow, which must fail no request either.
 pub fn run_hindered_outage(seed: Seed) -> Tally {
-    let (sites, nodes_per_site) = Dice::new(Seed(!seed.0)).pick(&WORLDS);
-    let mut sim = Sim::cold(seed, &metros(sites), nodes_per_site);
+    let mut dice = Dice::new(Seed(!seed.0));
+    let (sites, nodes_per_site) = dice.pick(&WORLDS);
+    let mut sim = Sim::threaded(seed, &metros(sites), nodes_per_site, dice.pick(&SHARD_THREADS));
     let mut traffic = Traffic::random(&mut sim);
     outage(&mut sim, &mut traffic, hinder);
     sim.finish()

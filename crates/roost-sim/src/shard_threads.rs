@@ -7,13 +7,16 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use roost_core::ids::NodeId;
-use roost_core::runner::{Parcel, SharedRunner};
+use roost_core::runner::{Parcel, Report, SharedRunner};
 use roost_core::time::Now;
 use roost_core::turn::FinishedTurn;
 
 use crate::dice::{ms, us};
 use crate::machine::{Arrival, MAX_IDLE_STEPS, TURNS_PER_STEP};
 use crate::{Event, Sim, trace};
+
+/// Random stories give each node one of these many shard threads.
+pub const SHARD_THREADS: [usize; 4] = [0, 1, 2, 3];
 
 pub struct ShardThread {
     runner: SharedRunner,
@@ -27,6 +30,8 @@ pub struct ShardThread {
     wake_planned: Duration,
     /// It stands still, with no lock, while its node carries on.
     is_held_up: bool,
+    /// While this is set, its reports stay here.
+    held_reports: Option<Vec<Box<Report>>>,
     idle_rounds: u32,
 }
 
@@ -48,6 +53,7 @@ impl ShardThread {
             reported_by: Duration::ZERO,
             wake_planned: Duration::MAX,
             is_held_up: false,
+            held_reports: None,
             idle_rounds: 0,
         }
     }
@@ -58,11 +64,6 @@ impl ShardThread {
 }
 
 impl Sim {
-    /// How many shard threads each node has from its next start on. With none, it runs all inline.
-    pub fn set_shard_threads(&mut self, count: usize) {
-        self.shard_threads = count;
-    }
-
     /// Stops the node's shard threads, as a read of a slow store would, until it is
     /// [revived](Self::revive). It still answers its peers.
     pub fn hold_up_shard_threads(&mut self, id: NodeId) {
@@ -73,6 +74,18 @@ impl Sim {
     pub fn free_shard_threads(&mut self, id: NodeId) {
         self.threads(id).iter_mut().for_each(|thread| thread.is_held_up = false);
         self.plan_shard_threads(id);
+    }
+
+    /// Keeps what the node's threads report from now on in the post, until it is released.
+    pub fn hold_reports(&mut self, id: NodeId) {
+        self.threads(id).iter_mut().for_each(|thread| thread.held_reports = Some(Vec::new()));
+    }
+
+    pub fn release_reports(&mut self, id: NodeId) {
+        let held = self.threads(id).iter_mut().filter_map(|thread| thread.held_reports.take());
+        for report in Vec::from_iter(held.flatten()) {
+            self.deliver_after(Duration::ZERO, id, Arrival::Report(report));
+        }
     }
 
     pub(crate) fn has_shard_threads(&mut self, id: NodeId) -> bool {
@@ -192,9 +205,14 @@ impl Sim {
         let report = runner.flush(now);
         let is_idle = !report.has_outputs() && runner.wake_at().is_some_and(|it| it <= now.instant);
         drop(runner);
-        thread.idle_rounds = if is_idle { thread.idle_rounds + 1 } else { 0 };
+        // The node may have taken a shard back, which a parcel will say.
+        thread.idle_rounds =
+            if is_idle && thread.parcels.is_empty() { thread.idle_rounds + 1 } else { 0 };
         assert!(thread.idle_rounds < MAX_IDLE_STEPS, "a shard thread of node {id} spins");
         (thread.busy_until, thread.reported_by) = (ends, thread.reported_by.max(arrives));
+        if let Some(held) = &mut thread.held_reports {
+            return held.push(report);
+        }
         let (arrives, arrival) = (thread.reported_by, Arrival::Report(report));
         self.events.plan(arrives, Event::Arrive { to: id, life: Some(life), arrival });
     }

@@ -22,6 +22,18 @@ pub enum Bug {
     OneRoundRecovery,
     /// A reply leaves before the writes that its turn saw are committed.
     OpenOutputGate,
+    /// A runner takes a parcel with several acks, and goes by an earlier parcel's time of the last flush.
+    StaleFlushTime,
+    /// A runner keeps its leases when the wall clock shows that the machine was paused.
+    RunnerMissesPause,
+    /// The node believes a lease that a runner reported before such a pause.
+    LeaseFromBeforePause,
+    /// A checkpoint leaves out the replicas that are lent to runners.
+    CheckpointWithoutRunners,
+    /// A runner seals an entry without its owners' record of the attempts in it.
+    SealBeforeOwners,
+    /// The node waits for ever for a runner that is held up.
+    UnrecalledLeader,
     /// An owner applies every try of a request that a gateway sent twice.
     ForgottenAttempts,
     /// An owner applies every retry under an idempotency key.

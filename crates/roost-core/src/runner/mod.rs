@@ -18,6 +18,7 @@ use roost_objects::{NodeShared, Owners};
 use roost_raft::LedShards;
 pub use roost_raft::RunnerId;
 use roost_types::Context;
+use roost_types::bugs::Bug;
 use roost_types::time::{Instant, Now};
 
 pub use self::owners::AllOwners;
@@ -122,6 +123,10 @@ impl Runner {
         let Self { cx, owners, .. } = self;
         let shards = &mut *self.shards.lock();
         shards.plan_flush(cx);
+        if Bug::SealBeforeOwners.is_planted() {
+            shards.flush(cx);
+            return tell_owners(cx, shards, owners);
+        }
         owners.seal(cx, shards);
         shards.flush(cx);
         tell_owners(cx, shards, owners);

@@ -25,8 +25,9 @@ struct Port {
     runner: SharedRunner,
     /// For the next parcel.
     mail: Vec<OwnerMail>,
-    /// That, and the mail in parcels which no report has accounted for.
-    unread: usize,
+    /// How many pieces of mail have ever been posted, and how many of those reports have accounted for.
+    posted: usize,
+    read: usize,
     clock: CopyMark,
 }
 
@@ -34,7 +35,7 @@ impl Ports {
     pub fn add(&mut self, cx: &mut Context, shards: &mut Shards) {
         let runner = Runner::new(shards.add_runner(), cx, Arc::clone(&self.shared));
         let (runner, clock) = (Arc::new(Mutex::new(runner)), CopyMark::default());
-        self.ports.push(Port { runner, mail: Vec::new(), unread: 0, clock });
+        self.ports.push(Port { runner, mail: Vec::new(), posted: 0, read: 0, clock });
     }
 
     pub fn ids(&self) -> impl Iterator<Item = RunnerId> + use<> {
@@ -47,13 +48,24 @@ impl Ports {
 
     /// Whether it may be posted something that can be refused or sent again.
     pub fn has_room(&self, id: RunnerId) -> bool {
-        self.ports[id.0].unread < MOST_UNREAD
+        let Port { posted, read, .. } = self.ports[id.0];
+        posted - read < MOST_UNREAD
+    }
+
+    /// The number that its next piece of mail will have, from zero.
+    pub fn posted(&self, id: RunnerId) -> usize {
+        self.ports[id.0].posted
+    }
+
+    /// Whether the runner has reported on a round in which it took the mail with this number.
+    pub fn has_read(&self, id: RunnerId, number: usize) -> bool {
+        number < self.ports[id.0].read
     }
 
     pub fn post(&mut self, to: RunnerId, mail: OwnerMail) {
         let port = &mut self.ports[to.0];
         port.mail.push(mail);
-        port.unread += 1;
+        port.posted += 1;
     }
 
     pub fn has_mail(&self, cx: &Context, shards: &Shards, id: RunnerId) -> bool {
@@ -77,6 +89,6 @@ impl Ports {
     }
 
     pub fn on_report(&mut self, report: &Report) {
-        self.ports[report.from.0].unread -= report.mail_taken;
+        self.ports[report.from.0].read += report.mail_taken;
     }
 }

@@ -40,7 +40,7 @@ mod turns;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_raft::Shards;
+use roost_raft::{RunnerId, Shards};
 use roost_storage::RowsProof;
 use roost_types::cluster::Regions;
 use roost_types::ids::{ObjectKey, ShardId};
@@ -162,12 +162,18 @@ impl Snapshots {
         shards: &mut Shards,
         shard: ShardId,
         delivery: &Delivery,
+        mail: (RunnerId, usize),
     ) {
         let Some(gateway) = cx.map.find_node(delivery.reply_to.gateway) else { return };
         let object = (shard, &delivery.request.object);
         self.regions.follow(&cx.map);
         self.publisher.on_use(cx, shards, &self.regions, object, gateway.site);
-        self.publisher.on_request(cx, &self.regions, object, gateway.site);
+        self.publisher.on_request(cx, &self.regions, object, gateway.site, mail);
+    }
+
+    /// A runner has reported. `has_read` says which mail, as numbered for `on_delivery`, it has seen.
+    pub fn on_report(&mut self, has_read: impl Fn(RunnerId, usize) -> bool) {
+        self.publisher.on_report(has_read);
     }
 
     pub fn follow(

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use roost_raft::Shards;
+use roost_raft::{RunnerId, Shards};
 use roost_storage::Space;
 use roost_storage::copier::RoundRobin;
 use roost_types::Context;
@@ -59,6 +59,8 @@ pub struct Publisher {
     next_push_at: Instant,
     /// From the last push until then.
     push_wait: Duration,
+    /// Each waits for its runner to read the mail with this number, before which its turn cannot run.
+    early_prompts: Vec<((RunnerId, usize), PromptPush)>,
     prompts: Vec<PromptPush>,
     next_prompt_at: Instant,
     /// A prompt is waiting only for `next_prompt_at`.
@@ -222,15 +224,23 @@ impl Publisher {
         regions: &Regions,
         (shard, object): (ShardId, &ObjectKey),
         site: SiteId,
+        mail: (RunnerId, usize),
     ) {
         if cx.map.rtt(cx.site(), site) > PROMPT_DELAY
-            && self.prompts.len() < MAX_PROMPTS
+            && self.early_prompts.len() + self.prompts.len() < MAX_PROMPTS
             && let Some(published) = self.shards.get(&shard)
             && let Some(holder) = regions.holder(&cx.map, site, object)
             && published.outflows.get(&holder).is_some_and(|outflow| outflow.has(object))
         {
-            self.prompts.push(PromptPush { shard, holder, object: object.clone(), awaits: None });
+            let prompt = PromptPush { shard, holder, object: object.clone(), awaits: None };
+            self.early_prompts.push((mail, prompt));
         }
+    }
+
+    pub fn on_report(&mut self, has_read: impl Fn(RunnerId, usize) -> bool) {
+        let read =
+            self.early_prompts.extract_if(.., |((runner, mail), _)| has_read(*runner, *mail));
+        self.prompts.extend(read.map(|(_, prompt)| prompt));
     }
 
     /// Must come between any commit and the next batch, whose proof covers that commit.

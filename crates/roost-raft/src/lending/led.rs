@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use roost_storage::{RecordSeq, Storage};
 use roost_types::Context;
+use roost_types::bugs::Bug;
 use roost_types::ids::{NodeId, ShardId, Term};
 use roost_types::time::Instant;
 use roost_types::wire::raft::{RaftMessage, SenderInfo};
@@ -60,7 +61,11 @@ impl LedShards {
 
     /// Takes the node's state from the parcel, and gives its mail for [`Self::on_mail`].
     pub fn open(&mut self, cx: &mut Context, parcel: RaftParcel) -> Vec<RaftMail> {
+        let flushed_at = self.view.flushed_at;
         (self.view, self.peers, self.due) = (parcel.view, parcel.peers, self.due | parcel.due);
+        if Bug::StaleFlushTime.is_planted() && parcel.mail.len() > 1 {
+            self.view.flushed_at = flushed_at;
+        }
         self.check_pause(cx);
         let synced = self.storage.synced();
         if std::mem::replace(&mut self.synced, synced) != synced {
@@ -100,6 +105,7 @@ impl LedShards {
         if self.paused_at != cx.clock.paused_at() {
             self.paused_at = cx.clock.paused_at();
             let leaderships = self.replicas.values_mut().filter_map(Replica::leadership_mut);
+            let leaderships = leaderships.filter(|_| !Bug::RunnerMissesPause.is_planted());
             leaderships.for_each(|leadership| leadership.forfeit_lease());
         }
     }

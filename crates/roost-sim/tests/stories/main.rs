@@ -69,6 +69,7 @@ mod restores;
 mod roll_calls;
 mod routing;
 mod seeds;
+mod shard_threads;
 mod shortcuts;
 mod slow_disks;
 mod snapshots;

@@ -54,7 +54,11 @@ fn show_interest(sim: &mut Sim, readers: &[NodeId]) {
 
 /// Three regions, of which London reads registers, and forty that are shared.
 fn london_reads() -> (Sim, Vec<NodeId>, Vec<Object>) {
-    let mut sim = Sim::in_world(Seed(7), &metros(&[5, 5, 5]), 1);
+    london_reads_in(Sim::cold(Seed(7), &metros(&[5, 5, 5]), 1))
+}
+
+fn london_reads_in(mut sim: Sim) -> (Sim, Vec<NodeId>, Vec<Object>) {
+    sim.wait_until_healthy();
     let london = metro(&sim, "lon");
     show_interest(&mut sim, &london);
     let registers = shared_registers(&mut sim, "price", 40);
@@ -137,13 +141,17 @@ fn a_leader_sends_a_region_one_batch_however_many_objects_and_holders() {
 
 #[test]
 fn a_session_reads_its_far_write_in_its_own_region() {
-    let (mut sim, london, registers) = london_reads();
-    for (register, &buyer) in registers.iter().zip(london.iter().cycle()) {
-        let in_session = |call| Ask { session: Some(1), ..Ask::new(register, call) };
-        sim.ask(buyer, in_session(Call::Put { value: 2 }));
-        assert_answered_in_region(&mut sim, buyer, in_session(Call::Get), 2);
+    // On a shard thread, the write's turn runs a while after the node has passed it on.
+    for threads in [0, 2] {
+        let sim = Sim::threaded(Seed(7), &metros(&[5, 5, 5]), 1, threads);
+        let (mut sim, london, registers) = london_reads_in(sim);
+        for (register, &buyer) in registers.iter().zip(london.iter().cycle()) {
+            let in_session = |call| Ask { session: Some(1), ..Ask::new(register, call) };
+            sim.ask(buyer, in_session(Call::Put { value: 2 }));
+            assert_answered_in_region(&mut sim, buyer, in_session(Call::Get), 2);
+        }
+        sim.finish();
     }
-    sim.finish();
 }
 
 #[test]
