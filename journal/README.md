@@ -97,6 +97,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | **Checking** | |
 | [history-checker](history-checker.md) | Histories are sorted by version, not searched |
 | [simulator](simulator.md) | How we know that the simulator looks in the right places, and the bugs that it found |
+| [simulated-shard-threads](simulated-shard-threads.md) | Each call of a shard thread is an event, and a planted bug stands for each trap |
 | [audit](audit.md) | A second checker that shares no code with the first |
 | [close-reading](close-reading.md) | What reading every line found after both checkers had passed, and why they had missed it |
 | [loosened-checks](loosened-checks.md) | Checks that had been loosened after a failing run, and which were put back |
