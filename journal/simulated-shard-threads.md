@@ -35,7 +35,7 @@ So stories stay inline unless they ask for threads, and the random ones carry th
 |---|---|---|
 | An old ack confirms a new read | `StaleFlushTime` | The history check, after a pause that stops every clock |
 | Each thread must notice a pause | `RunnerMissesPause`, `LeaseFromBeforePause` | Two nodes hold one lease |
-| Rows, index and proof are published together | That of the client threads' reads | |
+| Rows, index and proof are published together | `ProofApartFromRows`, `UncheckedPauseOfReader` | A snapshot is over 2 s old |
 | A checkpoint must sum up every shard | `CheckpointWithoutRunners` | A start after a power cut fails an assertion |
 | An entry and its record of attempts are sealed together | `SealBeforeOwners` | A write applies twice after a failover |
 | A stuck thread must lose its shards | `UnrecalledLeader` | Its node's own clients never reach the new owner. The other members fail over even with the bug, since only the runner sends heartbeats |
