@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use roost_core::ids::NodeId;
-use roost_core::runner::{Parcel, Report, SharedRunner};
+use roost_core::runner::{Parcel, SharedRunner};
 use roost_core::time::Now;
 use roost_core::turn::FinishedTurn;
 
@@ -31,7 +31,7 @@ pub struct ShardThread {
     /// It stands still, with no lock, while its node carries on.
     is_held_up: bool,
     /// While this is set, its reports stay here.
-    held_reports: Option<Vec<Box<Report>>>,
+    held_reports: Option<Vec<Arrival>>,
     idle_rounds: u32,
 }
 
@@ -84,7 +84,7 @@ impl Sim {
     pub fn release_reports(&mut self, id: NodeId) {
         let held = self.threads(id).iter_mut().filter_map(|thread| thread.held_reports.take());
         for report in Vec::from_iter(held.flatten()) {
-            self.deliver_after(Duration::ZERO, id, Arrival::Report(report));
+            self.deliver_after(Duration::ZERO, id, report);
         }
     }
 
@@ -211,7 +211,7 @@ impl Sim {
         assert!(thread.idle_rounds < MAX_IDLE_STEPS, "a shard thread of node {id} spins");
         (thread.busy_until, thread.reported_by) = (ends, thread.reported_by.max(arrives));
         if let Some(held) = &mut thread.held_reports {
-            return held.push(report);
+            return held.push(Arrival::Report(report));
         }
         let (arrives, arrival) = (thread.reported_by, Arrival::Report(report));
         self.events.plan(arrives, Event::Arrive { to: id, life: Some(life), arrival });
