@@ -9,9 +9,10 @@ use std::pin::pin;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use tokio::task::coop::unconstrained;
 
 use crate::client::{Busy, InFlight, Place, Slot};
 
@@ -59,9 +60,40 @@ impl Calls {
         .await
     }
 
+    /// Outside tokio's budget. Once that is spent, each answered call would be polled in vain and woken
+    /// again, so a burst of answers would cost the square of their number.
     fn collect_answers(&mut self, cx: &mut Context<'_>) {
-        while let Poll::Ready(Some(answer)) = self.waiting.poll_next_unpin(cx) {
+        while let Poll::Ready(Some(answer)) = unconstrained(self.waiting.next()).poll_unpin(cx) {
             self.answered.push_back((answer, self.in_flight.overdraw(), self.place.busy()));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use tokio::sync::oneshot;
+
+    use super::*;
+    use crate::client::Connections;
+
+    #[tokio::test]
+    async fn a_burst_of_answers_polls_each_call_once() {
+        const CALLS: usize = 5000;
+        let place = Connections::new(1).admit().unwrap();
+        let (mut calls, polls) =
+            (Calls::new(InFlight::new(CALLS), place), Arc::new(AtomicUsize::new(0)));
+        for _ in 0..CALLS {
+            let ((sender, mut answer), polls) = (oneshot::channel(), Arc::clone(&polls));
+            sender.send(Bytes::new()).unwrap();
+            calls.push(Box::pin(poll_fn(move |cx| {
+                polls.fetch_add(1, Relaxed);
+                answer.poll_unpin(cx).map(Result::unwrap)
+            })));
+        }
+        tokio::spawn(async move { while calls.next().await.is_some() {} }).await.unwrap();
+        assert_eq!(polls.load(Relaxed), CALLS);
     }
 }
