@@ -25,6 +25,8 @@ const REVIEW_EVERY: Duration = Duration::from_millis(200);
 const REPORT_LASTS: Duration = Duration::from_secs(2);
 /// A write costs an owner about as much as this many reads.
 const WORK_OF_A_WRITE: u32 = 3;
+/// A thread that runs for this share of the time takes no shard. Its own objects would pay for that.
+const BUSY: f32 = 0.7;
 /// A write waits for several rounds, so with these it cannot end in 10 ms.
 const LONG_ROUNDS: Duration = Duration::from_millis(3);
 /// A handover holds calls up, so it is not worth it for a burst or a pause.
@@ -45,6 +47,8 @@ pub(super) struct Balance {
     brought: Vec<(ShardId, u32)>,
     reviewed: Instant,
     was_behind: bool,
+    /// The share of the time that its thread runs, smoothed.
+    busy: f32,
     /// For each shard that it leads, a second, smoothed.
     work: BTreeMap<ShardId, f32>,
     /// Since when every review has found it so, or since it last gave a shard away.
@@ -78,6 +82,7 @@ impl Balance {
 
     pub fn on_load(&mut self, cx: &mut Context, out: &mut Outbox, shards: &Shards, load: Load) {
         let now = cx.now.instant;
+        self.busy += (load.busy - self.busy) / 4.0;
         if now - self.reviewed < REVIEW_EVERY || !cx.map.wire_6_in_force() {
             return;
         }
@@ -91,13 +96,14 @@ impl Balance {
         let strain = match std::mem::take(&mut self.was_behind) {
             true => Strain::Behind,
             false if load.round.mul_f32(load.busy) >= LONG_ROUNDS => Strain::Slow,
+            false if self.busy >= BUSY => Strain::Busy,
             false => Strain::Calm,
         };
-        self.strained = (strain > Strain::Calm).then(|| self.strained.unwrap_or(now));
+        self.strained = (strain >= Strain::Slow).then(|| self.strained.unwrap_or(now));
         let patience =
             if strain == Strain::Behind { ACTS_WHEN_BEHIND_FOR } else { ACTS_WHEN_SLOW_FOR };
         let must_act = self.strained.is_some_and(|since| now - since >= patience);
-        let takers = if must_act { self.takers(strain) } else { Vec::new() };
+        let takers = if must_act { self.takers() } else { Vec::new() };
         self.offered = takers.first().map(|&(shard, _)| shard);
         cx.spreading = Spreading { takers, barred: self.barred() };
         self.report(cx, out, shards, strain);
@@ -121,9 +127,10 @@ impl Balance {
     }
 
     /// Of the shards that some neighbour could take, the one that evens the two out best.
-    fn takers(&self, strain: Strain) -> Vec<(ShardId, NodeId)> {
+    fn takers(&self) -> Vec<(ShardId, NodeId)> {
         let total = self.total();
-        let reports = || self.neighbours.values().map(|it| it.0).filter(|it| it.strain < strain);
+        let reports =
+            || self.neighbours.values().map(|it| it.0).filter(|it| it.strain == Strain::Calm);
         let fits = |report: BalanceReport, work: f32| {
             work > LEAST_SHARE * total
                 && report.work as f32 + work <= CLEARLY_LESS * total
@@ -154,14 +161,14 @@ impl Balance {
         let away = anchored.filter(|&&shard| !shards.leads(shard)).count();
         // Each of them may return at the same moment.
         let room = self.filled_by.filter(|_| away > 0).map(|(filling, at)| {
-            let is_measured = cx.now.instant - at >= REPORT_LASTS && strain == Strain::Calm;
+            let is_measured = cx.now.instant - at >= REPORT_LASTS && strain < Strain::Slow;
             if is_measured { ((REFILLED_TO * filling - total) / away as f32) as u32 } else { 0 }
         });
         let report = BalanceReport { node: cx.me, work: total as u32, strain, room };
         let nearby = map.neighbourhood(here).flat_map(|site| &map.site(site).nodes);
         for &node in nearby.filter(|&&it| it != cx.me && map.node(it).state != NodeState::Gone) {
-            let is_asking = |(it, _): &(BalanceReport, _)| it.strain > Strain::Calm;
-            if strain > Strain::Calm
+            let is_asking = |(it, _): &(BalanceReport, _)| it.strain >= Strain::Slow;
+            if strain >= Strain::Slow
                 || room.is_some()
                 || self.neighbours.get(&node).is_some_and(is_asking)
             {

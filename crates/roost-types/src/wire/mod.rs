@@ -136,7 +136,10 @@ pub struct BalanceReport {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Strain {
+    /// It has time for another's shard.
     Calm,
+    /// It keeps up, with little time left.
+    Busy,
     /// It keeps up, in long rounds.
     Slow,
     /// A shard has more calls than it can take.
