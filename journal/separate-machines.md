@@ -134,3 +134,14 @@ every call was answered, with 312 elections that we take for handovers round slo
 
 One machine cannot show what a generator costs beside a node whose packets cross a real network, where it took up to 80 µs a request and was late from
 25,000 a site. Does one generator beside each site now keep up to 50,000, and what do 7224fecd and the bare hops and syncs take there, in turn?
+
+Five 8-core machines, for seven minutes, with nothing emulated. Writes' p50 / p99 in ms over 6 s, and in brackets how late the generator sent at p99:
+
+| For each site | Bare hops and syncs | 7224fecd |
+|---|---|---|
+| 8,333 | 3.9 / 9.4 · 4.9 / 14.8 · 3.4 / 10.3 · 4.3 / 32.1 | 11.6 / 53 (2.9) · 6.0 / 13.8 (0.7) · 8.8 / 29 (1.9) |
+| 25,000 | 3.8 / 12.8 | 8.8 / 25 (3.5) · 17.4 / 47 (3.0) · 12.0 / 29 (1.6) |
+| 50,000 | 3.7 / 9.6 · 4.6 / 11.8 · 3.5 / 7.2 | 94 / 3,381 (5.3) · 130 / 3,277 (3.2) · 109 / 4,653 (3.9) |
+
+The generator sent every request, on about 1.5 cores at 50,000, but mostly missed its own bar of 1 ms. That hardly grew with the rate, and cores of its own (the last run of
+each lower row) did not cure it. The bare program's reads within one machine had a p99 of 1.4 to 17 ms, so the machines' stalls are the likely cause.

@@ -32,6 +32,8 @@ pub(crate) struct Options {
     /// Print the main figures in one line, and the whole report only if the run fails
     #[arg(long, conflicts_with = "json")]
     pub line: bool,
+    // Off by default, since each message then takes a lock in its node, which was not timed. Turn it
+    // on to find where a write waits. See journal/hop-trace.md.
     /// Have the nodes record where writes' time goes, hop by hop, which costs them a little
     #[arg(long)]
     pub trace: bool,
@@ -53,6 +55,8 @@ pub(crate) struct Options {
     /// Connections to each node [default: from 1 to 24, by the rate]
     #[arg(long, value_parser = value_parser!(u16).range(1..))]
     pub connections: Option<u16>,
+    // Off by default, so that figures compare with earlier ones. It gains realism, and halves the load
+    // for each core. Run it beside the headline. See journal/generator-rounds.md.
     /// Send as this many buyers at each node, who have a connection and a token each
     #[arg(long, value_name = "N", conflicts_with_all = ["connections", "by_lane"])]
     #[arg(value_parser = value_parser!(u16).range(1..))]

@@ -48,6 +48,11 @@ impl CpuCosts {
         sync: us(125),
     };
 
+    /// With reads and followed rows charged where they run, so that they can fill an owner or a
+    /// follower. They are scaled from a write by their instructions, and were not fitted.
+    pub const DETAILED: Self =
+        Self { read: us(4), followed_row: Duration::from_nanos(400), ..Self::MEASURED };
+
     /// The same work on a machine that takes `factor` times as long.
     pub fn scaled(self, factor: f64) -> Self {
         let Self { wake_up, packet, request, write, read, followed_row, sync } = self;

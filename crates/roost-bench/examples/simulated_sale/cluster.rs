@@ -48,7 +48,7 @@ impl Cluster {
         sim.wait_until_healthy();
         let random = fastrand::Rng::with_seed(seed);
         let (open, marks, kinds) = Default::default();
-        Self { sim, open, random, marks, cpu_costs: CpuCosts::MEASURED, kinds }
+        Self { sim, open, random, marks, cpu_costs: CpuCosts::DETAILED, kinds }
     }
 
     pub fn limit(&mut self, cpu_costs: Option<CpuCosts>, packets_per_second: Option<NonZeroU32>) {

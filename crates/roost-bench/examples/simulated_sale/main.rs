@@ -67,7 +67,7 @@ fn main() -> Result<ExitCode> {
     let topology = Topology::parse(&json).with_context(|| format!("{path}"))?;
     let seed = options.seed.unwrap_or_else(|| fastrand::u32(..).into());
     let mut cluster = Cluster::start(&topology, options.nodes_per_site, seed);
-    cluster.limit(options.cpu.map(|it| CpuCosts::MEASURED.scaled(it)), options.network_cap);
+    cluster.limit(options.cpu.map(|it| CpuCosts::DETAILED.scaled(it)), options.network_cap);
     let rehearsal = Rehearsal {
         sale: &options.sale,
         topology: &topology,
