@@ -255,6 +255,15 @@ impl Node {
         self.hand_over(outputs);
     }
 
+    pub fn take_answers(&mut self, sync: bool, outputs: &mut Vec<Output>) {
+        if sync {
+            let storage = self.shards.storage_mut();
+            storage.flush(self.cx.now.instant);
+            self.out.pass_on(storage.drain_tasks().map(Output::Disk));
+        }
+        self.hand_over(outputs);
+    }
+
     fn hand_over(&mut self, outputs: &mut Vec<Output>) {
         self.snapshots.end_batch(&mut self.shards);
         self.snapshots.publish_time(&self.cx);

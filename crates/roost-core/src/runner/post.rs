@@ -18,6 +18,13 @@ pub struct Parcel {
     pub(super) mail: Vec<OwnerMail>,
 }
 
+impl Parcel {
+    /// How many calls and other messages for objects it holds.
+    pub fn calls(&self) -> usize {
+        self.mail.len()
+    }
+}
+
 pub(crate) enum OwnerMail {
     /// With when the node had it, so that its wait in the post counts as time in the queue.
     Delivery(ShardId, (Delivery, Instant)),

@@ -18,15 +18,23 @@ pub struct Threads {
     /// For a node that shares its machine. Otherwise it counts all that the process may use.
     pub cores: Option<NonZero<usize>>,
     pub client: Option<usize>,
+    pub shard: Option<usize>,
 }
 
 impl Threads {
     /// Those that serve clients' connections. With none, the driver's thread does.
     pub fn client(&self) -> usize {
-        self.client.unwrap_or(match self.cores() {
-            1 => 0,
-            cores => (cores.saturating_mul(3) / 8).clamp(1, MAX_CLIENT_THREADS),
-        })
+        self.client.or(std::env::var("SH_CLIENTS").ok().and_then(|it| it.parse().ok())).unwrap_or(
+            match self.cores() {
+                1 => 0,
+                cores => (cores.saturating_mul(3) / 8).clamp(1, MAX_CLIENT_THREADS),
+            },
+        )
+    }
+
+    /// Those that lead shards. With none, the driver's thread does.
+    pub fn shard(&self) -> usize {
+        self.shard.or(std::env::var("SH_THREADS").ok().and_then(|it| it.parse().ok())).unwrap_or(0)
     }
 
     /// Those that make TLS handshakes with clients. They leave half of the cores, and half of a
@@ -60,7 +68,7 @@ mod tests {
 
     #[test]
     fn client_threads_follow_from_the_cores_unless_their_number_is_given() {
-        let on = |cores, client| Threads { cores: NonZero::new(cores), client };
+        let on = |cores, client| Threads { cores: NonZero::new(cores), client, shard: None };
         let counts = [1, 2, 4, 8, 16, 256].map(|cores| on(cores, None).client());
         assert_eq!(counts, [0, 1, 1, 3, 6, MAX_CLIENT_THREADS]);
         assert_eq!([on(1, Some(2)).client(), on(8, Some(0)).client()], [2, 0]);

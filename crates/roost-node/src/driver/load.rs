@@ -33,7 +33,12 @@ impl LoadMeter {
     }
 
     /// Called on the driver's thread, as often as it likes. Returns any new measure of its load.
-    pub fn review(&mut self, now: Instant, metrics: &Metrics) -> Option<Load> {
+    pub fn review(
+        &mut self,
+        now: Instant,
+        metrics: &Metrics,
+        shard_threads: impl FnOnce() -> Duration,
+    ) -> Option<Load> {
         let span = now - self.reviewed;
         if span < if self.rounds < FEW_ROUNDS { REVIEW_AT_LEAST_EVERY } else { REVIEW_EVERY } {
             return None;
@@ -46,7 +51,7 @@ impl LoadMeter {
         let ran = has_run.saturating_sub(std::mem::replace(&mut self.had_run, has_run)).min(span);
         metrics.driver_micros.add(ran.as_micros() as u64);
         Some(Load {
-            busy: ran.div_duration_f32(span),
+            busy: ran.max(shard_threads().min(span)).div_duration_f32(span),
             round: ran / rounds,
             calls_per_second: calls as f32 / span.as_secs_f32(),
         })

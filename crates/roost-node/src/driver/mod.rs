@@ -7,8 +7,10 @@
 mod hold_ups;
 mod load;
 mod rest;
+mod shard_threads;
 mod threads;
 
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -16,8 +18,9 @@ use foldhash::HashMap;
 use roost_core::Node;
 use roost_core::cadence::{Cadence, commit_rtt};
 use roost_core::io::{ClientId, Input, Output};
+use roost_core::runner::Report;
 use roost_core::time::{Instant, Now};
-use roost_core::turn::Turn;
+use roost_core::turn::{FinishedTurn, Turn};
 use roost_core::watch::WatchInput;
 
 use crate::client::threads::{Answers, Asker};
@@ -30,6 +33,7 @@ use crate::{Handle, effects, trace};
 use hold_ups::HoldUps;
 use load::LoadMeter;
 use rest::Rest;
+use shard_threads::{ShardThreads, Steps};
 pub use threads::drive;
 
 /// While turns wait, they get as long as the rest of the round took, within these bounds. With a
@@ -39,7 +43,43 @@ pub use threads::drive;
 const MIN_TURNS: Duration = Duration::from_millis(1);
 const MAX_TURNS: Duration = Duration::from_millis(20);
 
+pub struct Trial {
+    on: bool,
+    gap: Duration,
+    round: Duration,
+    join: Duration,
+    slice: Duration,
+    burst: u32,
+    steal: usize,
+    steal_total: bool,
+    sync: bool,
+}
+pub fn trial() -> &'static Trial {
+    static TRIAL: std::sync::LazyLock<Trial> = std::sync::LazyLock::new(|| {
+        let get = |name: &str, or: u64| {
+            std::env::var(format!("SH_{name}")).ok().and_then(|it| it.parse().ok()).unwrap_or(or)
+        };
+        let us = |name, or| Duration::from_micros(get(name, or));
+        Trial {
+            on: get("GAP", 0) > 0,
+            gap: us("GAP", 0),
+            round: us("ROUND", get("GAP", 0)),
+            join: us("JOIN", 0),
+            slice: us("SLICE", 300),
+            burst: get("BURST", 3) as u32,
+            steal: get("STEAL", 0) as usize,
+            steal_total: get("TOTAL", 1) > 0,
+            sync: get("SYNC", 1) > 0,
+        }
+    });
+    &TRIAL
+}
+
 pub struct Driver {
+    shards: Arc<ShardThreads>,
+    reports: Vec<Box<Report>>,
+    paid_at: Instant,
+    round_paid_at: Instant,
     node: Handle,
     links: Links,
     disks: Disks,
@@ -66,13 +106,19 @@ pub struct Driver {
 /// Why the driver has left the runtime.
 #[expect(clippy::large_enum_variant, reason = "nearly every one is the large variant")]
 enum Pause {
-    Turn(Turn),
+    Work(Option<Turn>, Steps),
     Stop,
 }
 
 impl Driver {
     pub fn new(node: Handle, disks: Disks, clock_file: SettingFile) -> anyhow::Result<Self> {
+        let runners =
+            node.shared().core.lock().take_runners(node.folder().settings.threads.shard());
         Ok(Self {
+            shards: ShardThreads::start(&node, runners)?,
+            reports: Vec::new(),
+            paid_at: Instant::default(),
+            round_paid_at: Instant::default(),
             links: Links::new(node.clone()),
             node,
             disks: disks.join_event_loop(),
@@ -114,11 +160,18 @@ impl Driver {
             self.end_round(&mut core, began);
             self.inputs.extend(self.hold_ups.end_round(due).map(Input::HeldUp));
         }
-        let load = self.load.review(clock::instant(), &self.node.shared().metrics);
+        let load = self
+            .load
+            .review(clock::instant(), &self.node.shared().metrics, || self.shards.take_busiest());
         self.inputs.extend(load.map(Input::Load));
         let (links_due, now) = (self.links.transmit(), clock::instant());
-        if now < self.cadence.rests_until() {
-            self.rest = Rest::Due { until: self.cadence.rests_until(), since: now };
+        let rests_until = if trial().on {
+            self.round_paid_at - trial().round * trial().burst
+        } else {
+            self.cadence.rests_until()
+        };
+        if now < rests_until {
+            self.rest = Rest::Due { until: rests_until, since: now };
             cx.waker().wake_by_ref();
         } else if self.node.shared().inbox.poll_events(cx).is_ready()
             || self.links.has_news()
@@ -153,7 +206,18 @@ impl Driver {
             self.on_event(now, core, event);
         }
         self.events = events;
-        core.next_turn(now).map(Pause::Turn)
+        self.take_reports(core);
+        let steps = self.shards.post(now.instant, core.take_parcels());
+        let turn = core.next_turn(now);
+        (turn.is_some() || !steps.is_empty()).then_some(Pause::Work(turn, steps))
+    }
+
+    fn take_reports(&mut self, core: &mut Node) {
+        self.shards.take_reports(&mut self.reports);
+        if !self.reports.is_empty() {
+            let now = clock::now();
+            self.reports.drain(..).for_each(|report| core.on_report(now, report));
+        }
     }
 
     fn on_event(&mut self, now: Now, core: &mut Node, event: Event) {
@@ -178,16 +242,32 @@ impl Driver {
 
     fn end_round(&mut self, core: &mut Node, began: Instant) {
         self.load.count_round(self.next_client + core.context().counters.turns);
+        let flush_at = self.paid_at - trial().gap * trial().burst;
+        let flushes = !trial().on
+            || trial().round >= trial().gap
+            || clock::instant() + trial().round / 2 >= flush_at;
+        if flushes && !trial().join.is_zero() {
+            self.shards.wait_for_reports(trial().join);
+        }
+        self.take_reports(core);
         let now = clock::now();
         let commit_rtt = || commit_rtt(&core.context().map, self.node.me());
         let has_request = std::mem::take(&mut self.has_request);
         if has_request && self.cadence.stays_open(began, now.instant, commit_rtt()) {
             core.flush_answers(now, &mut self.outputs);
             self.core_due = now.instant;
+        } else if !flushes {
+            core.take_answers(trial().sync, &mut self.outputs);
+            self.core_due = flush_at;
+            self.round_paid_at = self.round_paid_at.max(began) + trial().round;
         } else {
             self.node.shared().metrics.batches.add(1);
             core.flush(now, &mut self.outputs);
-            self.core_due = core.wake_at();
+            self.core_due = self.shards.due().into_iter().fold(core.wake_at(), Instant::min);
+            if self.outputs.iter().any(|it| matches!(it, Output::Send(..))) {
+                self.paid_at = self.paid_at.max(began) + trial().gap;
+                self.round_paid_at = self.round_paid_at.max(began) + trial().round;
+            }
             self.cadence.on_batch(began, &self.outputs);
         }
         self.disks.follow(&core.context().map);
@@ -217,28 +297,40 @@ impl Driver {
     }
 }
 
-/// Runs one round's turns, starting with `first`. `backlog` says since when turns have been left
-/// waiting. Returns false if one took so long that another thread drives the node now.
-fn run_turns(node: &Handle, seat: Seat, first: Turn, backlog: &mut Option<Instant>) -> bool {
-    let shared = node.shared();
-    let mut started = clock::instant();
+/// Runs one round of the node's own turns, starting with `first`. `backlog` says since when turns have
+/// been left waiting. Returns false if one took so long that another thread drives the node now.
+fn run_own_turns(node: &Handle, seat: Seat, first: Turn, backlog: &mut Option<Instant>) -> bool {
+    let started = clock::instant();
     let waited = backlog.take().map_or(Duration::ZERO, |since| started - since);
-    let round_ends = started + waited.clamp(MIN_TURNS, MAX_TURNS);
-    let mut next = Some(first);
-    while let Some(turn) = next {
-        let finished = match shared.turns.run(node, seat, turn, started) {
+    let slice = waited.clamp(MIN_TURNS, MAX_TURNS);
+    let ended = run_turns(node, seat, first, slice, |now, finished, goes_on| {
+        let mut core = node.shared().core.lock();
+        finished.into_iter().for_each(|turn| core.finish_turn(now, turn));
+        goes_on.then(|| core.next_turn(now)).flatten()
+    });
+    *backlog = ended.filter(|&at| at - started >= slice);
+    ended.is_some()
+}
+
+/// Runs turns for about `slice`. `next` ends each, and gives another if it is told to go on. Returns
+/// when the last ended, unless one took so long that this thread has been replaced.
+fn run_turns(
+    node: &Handle,
+    seat: Seat,
+    first: Turn,
+    slice: Duration,
+    mut next: impl FnMut(Now, Option<FinishedTurn>, bool) -> Option<Turn>,
+) -> Option<Instant> {
+    let (mut waiting, mut started) = (Some(first), clock::instant());
+    let slice_ends = started + slice;
+    while let Some(turn) = waiting {
+        let finished = match node.shared().turns.run(node, seat, turn, started) {
             Ran::Here(finished) => Some(finished),
             Ran::Aside => None,
-            Ran::Replaced => return false,
+            Ran::Replaced => return None,
         };
         let now = clock::now();
-        let mut core = shared.core.lock();
-        if let Some(finished) = finished {
-            core.finish_turn(now, finished);
-        }
-        next = (now.instant < round_ends).then(|| core.next_turn(now)).flatten();
-        started = now.instant;
+        (waiting, started) = (next(now, finished, now.instant < slice_ends), now.instant);
     }
-    *backlog = Some(started).filter(|&now| now >= round_ends);
-    true
+    Some(started)
 }

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 use tokio::task::coop::unconstrained;
 
-use super::{Driver, Pause, rest, run_turns};
+use super::{Driver, Pause, ShardThreads, rest, run_own_turns};
 use crate::turns::Seat;
 use crate::{Handle, watch_thread};
 
@@ -23,6 +23,7 @@ const DISK_CLOSES_WITHIN: Duration = Duration::from_secs(2);
 struct Engine {
     runtime: Runtime,
     node: Handle,
+    shards: Arc<ShardThreads>,
     /// Locked only while it is polled.
     driver: Mutex<Option<Driver>>,
 }
@@ -30,7 +31,12 @@ struct Engine {
 /// Drives the node until it stops. The calling thread becomes the watchdog.
 pub fn drive(runtime: Runtime, driver: Driver) -> io::Result<()> {
     let node = driver.node.clone();
-    let engine = Arc::new(Engine { runtime, node: node.clone(), driver: Mutex::new(Some(driver)) });
+    let engine = Arc::new(Engine {
+        runtime,
+        node: node.clone(),
+        shards: Arc::clone(&driver.shards),
+        driver: Mutex::new(Some(driver)),
+    });
     let (turns, driven) = (&node.shared().turns, Arc::clone(&engine));
     turns.start_thread("driver", move |seat| driven.run(seat))?;
     watch_thread::start(&node)?;
@@ -50,10 +56,12 @@ impl Engine {
                 Some(driver) => driver.poll(cx),
                 None => Poll::Ready(Pause::Stop),
             });
-            let Pause::Turn(turn) = self.runtime.block_on(unconstrained(batches)) else {
+            let Pause::Work(turn, steps) = self.runtime.block_on(unconstrained(batches)) else {
                 return self.node.shared().turns.stop();
             };
-            if !run_turns(&self.node, seat, turn, &mut backlog) {
+            if !steps.into_iter().all(|id| self.shards.step_here(id, seat))
+                || turn.is_some_and(|turn| !run_own_turns(&self.node, seat, turn, &mut backlog))
+            {
                 return;
             }
         }
