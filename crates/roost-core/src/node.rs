@@ -185,7 +185,7 @@ impl Node {
     }
 
     /// As [`Self::handle`], for a report from a runner that the driver has taken.
-    pub fn on_report(&mut self, now: Now, report: Box<Report>) {
+    pub fn on_report(&mut self, now: Now, report: Report) {
         self.cx.advance(now);
         self.take_in(report);
         self.settle();
@@ -255,12 +255,12 @@ impl Node {
         self.hand_over(outputs);
     }
 
-    pub fn take_answers(&mut self, sync: bool, outputs: &mut Vec<Output>) {
-        if sync {
-            let storage = self.shards.storage_mut();
-            storage.flush(self.cx.now.instant);
-            self.out.pass_on(storage.drain_tasks().map(Output::Disk));
-        }
+    /// Ends a round that the [cadence](crate::cadence) allows no packets. It starts any sync that is
+    /// due, and gives the answers that are ready. The driver owes a [`flush`](Self::flush).
+    pub fn start_sync_and_answer(&mut self, outputs: &mut Vec<Output>) {
+        let storage = self.shards.storage_mut();
+        storage.flush(self.cx.now.instant);
+        self.out.pass_on(storage.drain_tasks().map(Output::Disk));
         self.hand_over(outputs);
     }
 
@@ -304,7 +304,7 @@ impl Node {
         self.take_in(report);
     }
 
-    fn take_in(&mut self, report: Box<Report>) {
+    fn take_in(&mut self, report: Report) {
         self.runners.on_report(&report);
         self.snapshots.on_report(|runner, mail| self.runners.has_read(runner, mail));
         self.cx.counters.add(&report.counters);

@@ -14,7 +14,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex};
 use roost_core::request::Problem;
-use roost_core::time::Instant;
+use roost_core::time::{Instant, Now};
 use roost_core::turn::{FinishedTurn, Handler, Turn};
 use roost_core::watch::WatchInput;
 use roost_sdk::runtime::{Classes, Completion, Failure};
@@ -107,6 +107,30 @@ impl Turns {
         let watched = &mut self.state.lock().watched;
         let seat = Seat(watched.len());
         watched.push_mut(Watched { name, work: Arc::new(work), running: None }).start(seat)
+    }
+
+    /// Runs turns for about `slice`. `next` ends each, and gives another if it is told to go on.
+    /// Returns when the last ended, unless one took so long that this thread has been replaced.
+    pub fn run_slice(
+        &self,
+        node: &Handle,
+        seat: Seat,
+        first: Turn,
+        slice: Duration,
+        mut next: impl FnMut(Now, Option<FinishedTurn>, bool) -> Option<Turn>,
+    ) -> Option<Instant> {
+        let (mut waiting, mut started) = (Some(first), clock::instant());
+        let slice_ends = started + slice;
+        while let Some(turn) = waiting {
+            let finished = match self.run(node, seat, turn, started) {
+                Ran::Here(finished) => Some(finished),
+                Ran::Aside => None,
+                Ran::Replaced => return None,
+            };
+            let now = clock::now();
+            (waiting, started) = (next(now, finished, now.instant < slice_ends), now.instant);
+        }
+        Some(started)
     }
 
     /// The caller must hold no lock.

@@ -118,7 +118,7 @@ impl Process {
         for arrival in self.inbox.drain(..) {
             match arrival {
                 Arrival::Input(input) => self.node.handle(now, *input),
-                Arrival::Report(report) => self.node.on_report(now, report),
+                Arrival::Report(report) => self.node.on_report(now, *report),
                 Arrival::SlowTurn(turn) => self.node.finish_turn(now, *turn),
                 Arrival::Watch(input) => self.watches.handle(now.instant, &*self.classes, *input),
                 Arrival::Packet { from, bytes, .. } => {
@@ -227,7 +227,7 @@ impl Sim {
             busy_until: self.now,
             unsent: Vec::new(),
             wake_planned: Duration::MAX,
-            cadence: Cadence::default(),
+            cadence: Cadence::new(self.shard_threads > 0),
             owes_flush: false,
             idle_steps: 0,
             meter: Meter::default(),
@@ -334,6 +334,9 @@ impl Sim {
         process.owes_flush = is_held && self.dice.bool();
         if process.owes_flush {
             process.node.flush_answers(now, &mut outputs);
+        } else if process.cadence.puts_off_flush(now.instant, now.instant).is_some() {
+            process.owes_flush = true;
+            process.node.start_sync_and_answer(&mut outputs);
         } else {
             process.node.flush(now, &mut outputs);
             process.cadence.on_batch(now.instant, &outputs);

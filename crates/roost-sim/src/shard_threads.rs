@@ -211,9 +211,9 @@ impl Sim {
         assert!(thread.idle_rounds < MAX_IDLE_STEPS, "a shard thread of node {id} spins");
         (thread.busy_until, thread.reported_by) = (ends, thread.reported_by.max(arrives));
         if let Some(held) = &mut thread.held_reports {
-            return held.push(Arrival::Report(report));
+            return held.push(Arrival::Report(Box::new(report)));
         }
-        let (arrives, arrival) = (thread.reported_by, Arrival::Report(report));
+        let (arrives, arrival) = (thread.reported_by, Arrival::Report(Box::new(report)));
         self.events.plan(arrives, Event::Arrive { to: id, life: Some(life), arrival });
     }
 

@@ -96,7 +96,7 @@ impl Runner {
     }
 
     /// Does whatever is due, and seals one log entry for each shard that has been written.
-    pub fn flush(&mut self, now: Now) -> Box<Report> {
+    pub fn flush(&mut self, now: Now) -> Report {
         self.catch_up(now);
         self.seal();
         self.report()
@@ -132,15 +132,15 @@ impl Runner {
         tell_owners(cx, shards, owners);
     }
 
-    pub(crate) fn report(&mut self) -> Box<Report> {
-        Box::new(Report {
+    pub(crate) fn report(&mut self) -> Report {
+        Report {
             from: self.id,
             raft: self.shards.lock().report(self.cx.now.instant),
             outputs: self.owners.outputs.take(),
             counters: std::mem::take(&mut self.cx.counters),
             clock: self.cx.clock.take_news(),
             mail_taken: std::mem::take(&mut self.mail_taken),
-        })
+        }
     }
 }
 

@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 
 /// More than this would only wait for the core.
 pub const MAX_CLIENT_THREADS: usize = 8;
+
+/// A node that has taken over from its neighbours may lead about this many shards.
+const MAX_SHARD_THREADS: usize = 16;
+
 /// So many sign for about 10,000 clients a second with RSA, which is as many as client threads take in.
 const MAX_HANDSHAKE_THREADS: usize = 8;
 
@@ -24,17 +28,21 @@ pub struct Threads {
 impl Threads {
     /// Those that serve clients' connections. With none, the driver's thread does.
     pub fn client(&self) -> usize {
-        self.client.or(std::env::var("SH_CLIENTS").ok().and_then(|it| it.parse().ok())).unwrap_or(
-            match self.cores() {
-                1 => 0,
-                cores => (cores.saturating_mul(3) / 8).clamp(1, MAX_CLIENT_THREADS),
-            },
-        )
+        self.client.unwrap_or(match self.cores() {
+            1 => 0,
+            cores => (cores.saturating_mul(2) / 5).clamp(1, MAX_CLIENT_THREADS),
+        })
     }
 
-    /// Those that lead shards. With none, the driver's thread does.
+    /// Those that lead shards. With none, the driver's thread does. A node leads four as a rule, which
+    /// these counts divide evenly.
     pub fn shard(&self) -> usize {
-        self.shard.or(std::env::var("SH_THREADS").ok().and_then(|it| it.parse().ok())).unwrap_or(0)
+        self.shard.unwrap_or(match self.cores() {
+            ..=2 => 0,
+            3 | 4 => 1,
+            5..=7 => 2,
+            _ => 4,
+        })
     }
 
     /// Those that make TLS handshakes with clients. They leave half of the cores, and half of a
@@ -53,6 +61,11 @@ impl Threads {
         ensure!(
             client <= MAX_CLIENT_THREADS,
             "threads.client is {client}, but a node has {MAX_CLIENT_THREADS} at most"
+        );
+        let shard = self.shard();
+        ensure!(
+            shard <= MAX_SHARD_THREADS,
+            "threads.shard is {shard}, but a node has {MAX_SHARD_THREADS} at most"
         );
         Ok(())
     }
@@ -73,5 +86,13 @@ mod tests {
         assert_eq!(counts, [0, 1, 1, 3, 6, MAX_CLIENT_THREADS]);
         assert_eq!([on(1, Some(2)).client(), on(8, Some(0)).client()], [2, 0]);
         assert!(on(8, Some(MAX_CLIENT_THREADS + 1)).check().is_err());
+    }
+
+    #[test]
+    fn so_do_shard_threads() {
+        let on = |cores, shard| Threads { cores: NonZero::new(cores), client: None, shard };
+        assert_eq!([1, 2, 4, 5, 8, 256].map(|cores| on(cores, None).shard()), [0, 0, 1, 2, 4, 4]);
+        assert_eq!([on(1, Some(3)).shard(), on(8, Some(0)).shard()], [3, 0]);
+        assert!(on(8, Some(MAX_SHARD_THREADS + 1)).check().is_err());
     }
 }

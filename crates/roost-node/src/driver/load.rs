@@ -1,4 +1,4 @@
-//! Measures how busy the driver's thread is, for placement and for the metrics.
+//! Measures how busy the driver and the shard threads are, for placement and for the metrics.
 
 use std::time::Duration;
 
@@ -7,6 +7,7 @@ use roost_core::time::Instant;
 
 use crate::clock;
 use crate::counters::Metrics;
+use crate::shard::{Effort, ShardThreads};
 
 /// A driver that has run fewer rounds than this is reviewed less often, so that idling stays cheap.
 const FEW_ROUNDS: u32 = 20;
@@ -32,12 +33,13 @@ impl LoadMeter {
         self.rounds += 1;
     }
 
-    /// Called on the driver's thread, as often as it likes. Returns any new measure of its load.
+    /// Called on the driver's thread, as often as it likes. Returns any new measure of the load,
+    /// which is that of the busiest thread.
     pub fn review(
         &mut self,
         now: Instant,
         metrics: &Metrics,
-        shard_threads: impl FnOnce() -> Duration,
+        shards: &ShardThreads,
     ) -> Option<Load> {
         let span = now - self.reviewed;
         if span < if self.rounds < FEW_ROUNDS { REVIEW_AT_LEAST_EVERY } else { REVIEW_EVERY } {
@@ -50,9 +52,10 @@ impl LoadMeter {
         let has_run = clock::thread_time();
         let ran = has_run.saturating_sub(std::mem::replace(&mut self.had_run, has_run)).min(span);
         metrics.driver_micros.add(ran.as_micros() as u64);
+        let Effort { time, steps } = shards.take_effort().max(Effort { time: ran, steps: rounds });
         Some(Load {
-            busy: ran.max(shard_threads().min(span)).div_duration_f32(span),
-            round: ran / rounds,
+            busy: time.min(span).div_duration_f32(span),
+            round: time / steps,
             calls_per_second: calls as f32 / span.as_secs_f32(),
         })
     }

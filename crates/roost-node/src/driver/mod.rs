@@ -4,10 +4,8 @@
 //! every few of them. Links belong to the driver, and clients to tasks, which have threads of their
 //! own unless the node has one core. So no number of clients can keep a heartbeat waiting.
 
-mod hold_ups;
 mod load;
 mod rest;
-mod shard_threads;
 mod threads;
 
 use std::sync::Arc;
@@ -20,20 +18,20 @@ use roost_core::cadence::{Cadence, commit_rtt};
 use roost_core::io::{ClientId, Input, Output};
 use roost_core::runner::Report;
 use roost_core::time::{Instant, Now};
-use roost_core::turn::{FinishedTurn, Turn};
+use roost_core::turn::Turn;
 use roost_core::watch::WatchInput;
 
 use crate::client::threads::{Answers, Asker};
 use crate::clock::{self, Alarm, SettingFile};
 use crate::disk::Disks;
+use crate::hold_ups::HoldUps;
 use crate::inbox::Event;
 use crate::link::Links;
-use crate::turns::{Ran, Seat};
+use crate::shard::{ShardThreads, Steps};
+use crate::turns::Seat;
 use crate::{Handle, effects, trace};
-use hold_ups::HoldUps;
 use load::LoadMeter;
 use rest::Rest;
-use shard_threads::{ShardThreads, Steps};
 pub use threads::drive;
 
 /// While turns wait, they get as long as the rest of the round took, within these bounds. With a
@@ -43,45 +41,10 @@ pub use threads::drive;
 const MIN_TURNS: Duration = Duration::from_millis(1);
 const MAX_TURNS: Duration = Duration::from_millis(20);
 
-pub struct Trial {
-    on: bool,
-    gap: Duration,
-    round: Duration,
-    join: Duration,
-    slice: Duration,
-    burst: u32,
-    steal: usize,
-    steal_total: bool,
-    sync: bool,
-}
-pub fn trial() -> &'static Trial {
-    static TRIAL: std::sync::LazyLock<Trial> = std::sync::LazyLock::new(|| {
-        let get = |name: &str, or: u64| {
-            std::env::var(format!("SH_{name}")).ok().and_then(|it| it.parse().ok()).unwrap_or(or)
-        };
-        let us = |name, or| Duration::from_micros(get(name, or));
-        Trial {
-            on: get("GAP", 0) > 0,
-            gap: us("GAP", 0),
-            round: us("ROUND", get("GAP", 0)),
-            join: us("JOIN", 0),
-            slice: us("SLICE", 300),
-            burst: get("BURST", 3) as u32,
-            steal: get("STEAL", 0) as usize,
-            steal_total: get("TOTAL", 1) > 0,
-            sync: get("SYNC", 1) > 0,
-        }
-    });
-    &TRIAL
-}
-
 pub struct Driver {
-    shards: Arc<ShardThreads>,
-    reports: Vec<Box<Report>>,
-    paid_at: Instant,
-    round_paid_at: Instant,
     node: Handle,
     links: Links,
+    shards: Arc<ShardThreads>,
     disks: Disks,
     clock_file: SettingFile,
     alarm: Alarm,
@@ -100,12 +63,14 @@ pub struct Driver {
     core_due: Instant,
     events: Vec<Event>,
     inputs: Vec<Input>,
+    reports: Vec<Report>,
     outputs: Vec<Output>,
 }
 
 /// Why the driver has left the runtime.
 #[expect(clippy::large_enum_variant, reason = "nearly every one is the large variant")]
 enum Pause {
+    /// To run the node's own turns, starting with this one, and to step these runners.
     Work(Option<Turn>, Steps),
     Stop,
 }
@@ -115,10 +80,8 @@ impl Driver {
         let runners =
             node.shared().core.lock().take_runners(node.folder().settings.threads.shard());
         Ok(Self {
+            cadence: Cadence::new(!runners.is_empty()),
             shards: ShardThreads::start(&node, runners)?,
-            reports: Vec::new(),
-            paid_at: Instant::default(),
-            round_paid_at: Instant::default(),
             links: Links::new(node.clone()),
             node,
             disks: disks.join_event_loop(),
@@ -129,13 +92,13 @@ impl Driver {
             clients: HashMap::default(),
             answers: Answers::default(),
             next_client: 0,
-            cadence: Cadence::default(),
             rest: Rest::default(),
             has_request: false,
             mid_round: None,
             core_due: Instant::default(),
             events: Vec::new(),
             inputs: Vec::new(),
+            reports: Vec::new(),
             outputs: Vec::new(),
         })
     }
@@ -160,16 +123,10 @@ impl Driver {
             self.end_round(&mut core, began);
             self.inputs.extend(self.hold_ups.end_round(due).map(Input::HeldUp));
         }
-        let load = self
-            .load
-            .review(clock::instant(), &self.node.shared().metrics, || self.shards.take_busiest());
+        let load = self.load.review(clock::instant(), &self.node.shared().metrics, &self.shards);
         self.inputs.extend(load.map(Input::Load));
         let (links_due, now) = (self.links.transmit(), clock::instant());
-        let rests_until = if trial().on {
-            self.round_paid_at - trial().round * trial().burst
-        } else {
-            self.cadence.rests_until()
-        };
+        let rests_until = self.cadence.rests_until();
         if now < rests_until {
             self.rest = Rest::Due { until: rests_until, since: now };
             cx.waker().wake_by_ref();
@@ -242,13 +199,6 @@ impl Driver {
 
     fn end_round(&mut self, core: &mut Node, began: Instant) {
         self.load.count_round(self.next_client + core.context().counters.turns);
-        let flush_at = self.paid_at - trial().gap * trial().burst;
-        let flushes = !trial().on
-            || trial().round >= trial().gap
-            || clock::instant() + trial().round / 2 >= flush_at;
-        if flushes && !trial().join.is_zero() {
-            self.shards.wait_for_reports(trial().join);
-        }
         self.take_reports(core);
         let now = clock::now();
         let commit_rtt = || commit_rtt(&core.context().map, self.node.me());
@@ -256,18 +206,13 @@ impl Driver {
         if has_request && self.cadence.stays_open(began, now.instant, commit_rtt()) {
             core.flush_answers(now, &mut self.outputs);
             self.core_due = now.instant;
-        } else if !flushes {
-            core.take_answers(trial().sync, &mut self.outputs);
+        } else if let Some(flush_at) = self.cadence.puts_off_flush(began, now.instant) {
+            core.start_sync_and_answer(&mut self.outputs);
             self.core_due = flush_at;
-            self.round_paid_at = self.round_paid_at.max(began) + trial().round;
         } else {
             self.node.shared().metrics.batches.add(1);
             core.flush(now, &mut self.outputs);
-            self.core_due = self.shards.due().into_iter().fold(core.wake_at(), Instant::min);
-            if self.outputs.iter().any(|it| matches!(it, Output::Send(..))) {
-                self.paid_at = self.paid_at.max(began) + trial().gap;
-                self.round_paid_at = self.round_paid_at.max(began) + trial().round;
-            }
+            self.core_due = self.shards.wake_at().into_iter().fold(core.wake_at(), Instant::min);
             self.cadence.on_batch(began, &self.outputs);
         }
         self.disks.follow(&core.context().map);
@@ -303,34 +248,12 @@ fn run_own_turns(node: &Handle, seat: Seat, first: Turn, backlog: &mut Option<In
     let started = clock::instant();
     let waited = backlog.take().map_or(Duration::ZERO, |since| started - since);
     let slice = waited.clamp(MIN_TURNS, MAX_TURNS);
-    let ended = run_turns(node, seat, first, slice, |now, finished, goes_on| {
-        let mut core = node.shared().core.lock();
-        finished.into_iter().for_each(|turn| core.finish_turn(now, turn));
-        goes_on.then(|| core.next_turn(now)).flatten()
-    });
+    let ended =
+        node.shared().turns.run_slice(node, seat, first, slice, |now, finished, goes_on| {
+            let mut core = node.shared().core.lock();
+            finished.into_iter().for_each(|turn| core.finish_turn(now, turn));
+            goes_on.then(|| core.next_turn(now)).flatten()
+        });
     *backlog = ended.filter(|&at| at - started >= slice);
     ended.is_some()
-}
-
-/// Runs turns for about `slice`. `next` ends each, and gives another if it is told to go on. Returns
-/// when the last ended, unless one took so long that this thread has been replaced.
-fn run_turns(
-    node: &Handle,
-    seat: Seat,
-    first: Turn,
-    slice: Duration,
-    mut next: impl FnMut(Now, Option<FinishedTurn>, bool) -> Option<Turn>,
-) -> Option<Instant> {
-    let (mut waiting, mut started) = (Some(first), clock::instant());
-    let slice_ends = started + slice;
-    while let Some(turn) = waiting {
-        let finished = match node.shared().turns.run(node, seat, turn, started) {
-            Ran::Here(finished) => Some(finished),
-            Ran::Aside => None,
-            Ran::Replaced => return None,
-        };
-        let now = clock::now();
-        (waiting, started) = (next(now, finished, now.instant < slice_ends), now.instant);
-    }
-    Some(started)
 }

@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 use tokio::task::coop::unconstrained;
 
-use super::{Driver, Pause, ShardThreads, rest, run_own_turns};
+use super::{Driver, Pause, rest, run_own_turns};
+use crate::shard::ShardThreads;
 use crate::turns::Seat;
 use crate::{Handle, watch_thread};
 

@@ -1,4 +1,4 @@
-//! Nodes with several client threads, and with none.
+//! Nodes with several client and shard threads, and with none.
 
 use futures_util::future::join_all;
 use roost_node::config::Mode;
@@ -12,11 +12,13 @@ const CONNECTIONS: usize = 6;
 const IN_FLIGHT: u64 = 20;
 const ROUNDS: u64 = 10;
 
-/// The first node has three client threads, and the second none.
+/// The first node has three client threads and three shard threads, and the second none.
 async fn launch() -> Cluster {
     let mut cluster = Cluster::plan(Mode::Dev, 2.0);
     cluster.settings[0].threads.client = Some(3);
     cluster.settings[1].threads.client = Some(0);
+    cluster.settings[0].threads.shard = Some(3);
+    cluster.settings[1].threads.shard = Some(0);
     cluster.launch().await
 }
 

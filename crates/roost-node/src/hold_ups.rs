@@ -1,4 +1,4 @@
-//! Times the driver's rounds by two clocks, to tell its own work from time that it was not given.
+//! Times a thread's rounds by two clocks, to tell its own work from time that it was not given.
 
 use std::time::Duration;
 
