@@ -110,6 +110,12 @@ impl Counter {
         self.total.set(&millis);
     }
 
+    pub fn hang_on_a_shard_thread(&mut self) {
+        if std::thread::current().name().is_some_and(|name| name.ends_with("shard")) {
+            sleep(Duration::from_secs(3600));
+        }
+    }
+
     pub fn ponder(&self, millis: u64) -> u64 {
         sleep(Duration::from_millis(millis));
         self.total.get()

@@ -50,8 +50,12 @@ impl Cluster {
         let nodes = map.nodes.iter().enumerate();
         let settings: Vec<_> = nodes
             .map(|(n, node)| Settings {
-                // Every test then meets nodes with several client threads, with one and with none.
-                threads: Threads { client: Some([2, 0, 1][n % 3]), ..Threads::default() },
+                // Every test then meets nodes with several threads of each kind, with one and with none.
+                threads: Threads {
+                    client: Some([2, 0, 1][n % 3]),
+                    shard: Some([2, 1, 0][n % 3]),
+                    ..Threads::default()
+                },
                 ..Settings::new(&node.name, address(2 * n), address(2 * n + 1))
             })
             .collect();

@@ -72,6 +72,30 @@ async fn a_handler_that_hangs_holds_up_no_other_cold_object() {
 }
 
 #[tokio::test]
+async fn a_shard_thread_that_hangs_is_replaced_and_its_other_objects_are_served() {
+    let cluster = launch().await;
+    let owner = cluster.client(0).over_http2();
+    let bystanders = Vec::from_iter((0..20).map(|number| format!("bystander{number}@a")));
+    let add_to_all = async || join_all(bystanders.iter().map(|id| owner.add(id, 1))).await;
+    assert_eq!(add_to_all().await, [1; 20]);
+
+    // Only a round with several calls wakes a shard thread.
+    let hang =
+        async |number| owner.call(&format!("h{number}@a/hang_on_a_shard_thread"), "{}").await;
+    let bursts = async {
+        loop {
+            join_all((0..IN_FLIGHT).map(hang)).await;
+        }
+    };
+    let stuck = r#"roost_slow_threads{class="counter",method="hang_on_a_shard_thread"}"#;
+    tokio::select! {
+        _ = bursts => {}
+        () = eventually("a turn hangs", async || cluster.metric(stuck).await > 0.0) => {}
+    }
+    assert_eq!(add_to_all().await, [2; 20]);
+}
+
+#[tokio::test]
 async fn writes_that_race_an_objects_first_turn_each_apply_once() {
     let cluster = launch().await;
     let owner = cluster.client(0);
