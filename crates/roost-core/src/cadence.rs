@@ -2,12 +2,12 @@
 //!
 //! Most of what a batch costs does not depend on what it holds: a packet to each peer, a write to
 //! each client, a sync, and the wake-ups around those. Without pacing, a node makes many small
-//! batches, and its thread is full at a third of the load that it could serve. So a node sends
-//! packets once in a fixed gap at most, but for a short burst, and rests in between. Nothing is
-//! dropped. A batch that sends no packet is free, so reads that a node answers by itself never wait.
+//! batches, and its thread is full at a third of the load that it could serve. So the rate of
+//! packets is limited: after each batch a busy node rests, for longer the more packets it sent.
+//! Nothing is dropped.
 //!
-//! A node with shard threads also has a round halfway through the gap. That round hands calls to
-//! those threads and starts a sync, so what comes of them is ready for the next packets.
+//! Packets are the measure because they are what other nodes and the network pay for. Reads that a
+//! node answers by itself send none, so a client that makes them one after another is never slowed.
 //!
 //! Resting gains nothing with clients that each wait for their last answer before they send again.
 //! So where the network leaves the time, a batch also stays open for as long as each round brings
@@ -22,10 +22,15 @@ use smallvec::SmallVec;
 
 use crate::io::Output;
 
-/// From the start of one batch to that of the next. A write waits for about three.
-const GAP: Duration = Duration::from_micros(450);
-/// So many more batches may follow the first at once, after a quiet spell.
-const BURST: u32 = 3;
+/// The time that each packet takes up, so a node sends 6,250 a second, unless to many peers.
+const SPACING: Duration = Duration::from_micros(160);
+/// From the start of one batch to that of the next. A write passes through four or five.
+const LONGEST: Duration = Duration::from_micros(640);
+/// A node is busy while its packets are closer than this on average. On any other, a rest would
+/// merge few.
+const BUSY_SPACING: Duration = Duration::from_micros(500);
+/// How far ahead of that pace a node must get, so that a burst is not slowed.
+const BURST: Duration = Duration::from_millis(20);
 
 /// A batch stays open for this long at most, less three round trips of a commit. So it does only
 /// where sites are under a millisecond apart.
@@ -35,20 +40,15 @@ const ROUND_TRIPS_PER_WRITE: u32 = 3;
 /// Kept by a driver, real or simulated.
 #[derive(Default)]
 pub struct Cadence {
-    has_shard_threads: bool,
-    /// When all batches so far would have been sent, had each waited for its gap.
+    /// When a node that is not busy could have sent all packets so far. At most two bursts ahead.
     sent_by: Instant,
-    /// When the last round began.
-    began: Instant,
+    /// At most [`LONGEST`] after the last batch began.
+    rests_until: Instant,
     /// When the first round of the batch began, if that is still open.
     open_since: Option<Instant>,
 }
 
 impl Cadence {
-    pub fn new(has_shard_threads: bool) -> Self {
-        Self { has_shard_threads, ..Self::default() }
-    }
-
     /// Asked after a round that `began` then and brought requests. If the batch stays open, another
     /// round must follow at once.
     pub fn stays_open(&mut self, began: Instant, now: Instant, commit_rtt: Duration) -> bool {
@@ -56,30 +56,22 @@ impl Cadence {
         now - *self.open_since.get_or_insert(began) < longest
     }
 
-    /// Asked at the end of a round that `began` then. If it is too soon for packets, says when they
-    /// may go. A round is as dear as a little earliness, so none is spent on the last of the gap.
-    pub fn puts_off_flush(&mut self, began: Instant, now: Instant) -> Option<Instant> {
-        self.began = began;
-        Some(self.flush_at()).filter(|&at| now + GAP / 4 < at)
-    }
-
     /// Ends a batch with these outputs. Its last round `began` then.
     pub fn on_batch(&mut self, began: Instant, outputs: &[Output]) {
-        let opened = self.open_since.take().unwrap_or(began);
-        self.began = began;
-        if outputs.iter().any(|output| matches!(output, Output::Send(..))) {
-            self.sent_by = self.sent_by.max(opened) + GAP;
-        }
+        let began = self.open_since.take().unwrap_or(began);
+        self.spend(began, addressees(outputs).len() as u32);
     }
 
-    /// The next round should not begin before this, whatever arrives or falls due.
+    /// The next batch should not begin before this, whatever arrives or falls due.
     pub fn rests_until(&self) -> Instant {
-        let halfway = self.has_shard_threads.then(|| self.began + GAP / 2);
-        halfway.into_iter().fold(self.flush_at(), Instant::min)
+        self.rests_until
     }
 
-    fn flush_at(&self) -> Instant {
-        self.sent_by - GAP * BURST
+    fn spend(&mut self, began: Instant, packets: u32) {
+        self.sent_by = (self.sent_by.max(began) + BUSY_SPACING * packets).min(began + 2 * BURST);
+        if self.sent_by > began + BURST {
+            self.rests_until = began + (SPACING * packets).min(LONGEST);
+        }
     }
 }
 
@@ -100,11 +92,6 @@ pub fn addressees(outputs: &[Output]) -> SmallVec<[NodeId; 16]> {
 
 #[cfg(test)]
 mod tests {
-    use roost_types::ids::Incarnation;
-    use roost_types::time::ClusterClock;
-    use roost_types::wire::PeerMessage;
-    use roost_types::wire::raft::{SendStamp, ShardMessage};
-
     use super::*;
 
     struct Node {
@@ -113,52 +100,32 @@ mod tests {
     }
 
     impl Node {
-        fn new(has_shard_threads: bool) -> Self {
-            let now = Instant::default() + Duration::from_secs(1);
-            Self { cadence: Cadence::new(has_shard_threads), now }
+        fn new() -> Self {
+            Self { cadence: Cadence::default(), now: Instant::default() + Duration::from_secs(1) }
         }
 
-        /// Has work every so many `micros` for 9 ms. Returns how many rounds and batches it made.
-        fn run(&mut self, micros: u64, sends: bool) -> [u32; 2] {
-            let (ends, [mut rounds, mut batches]) = (self.now + 20 * GAP, [0; 2]);
-            while self.now < ends {
-                rounds += 1;
-                if self.cadence.puts_off_flush(self.now, self.now).is_none() {
-                    batches += 1;
-                    self.cadence.on_batch(self.now, Vec::from_iter(sends.then(packet)).as_slice());
-                }
-                self.now = self.cadence.rests_until().max(self.now + Duration::from_micros(micros));
-            }
-            [rounds, batches]
-        }
-    }
-
-    fn packet() -> Output {
-        let from = SendStamp { incarnation: Incarnation(1), at: Instant::default() };
-        let clock = ClusterClock::new(NodeId(0), Default::default()).report(Duration::ZERO);
-        let message = ShardMessage { from, echo: None, clock, ping: true, messages: Vec::new() };
-        Output::Send(NodeId(1), PeerMessage::Shard(message))
-    }
-
-    #[test]
-    fn a_light_load_and_local_reads_never_wait() {
-        for has_shard_threads in [false, true] {
-            assert_eq!(Node::new(has_shard_threads).run(500, true), [18, 18]);
-            assert_eq!(Node::new(has_shard_threads).run(10, false), [900, 900]);
+        /// Makes batches of so many packets, each `micros` after the last unless it must rest.
+        /// Returns the time between the last two.
+        fn run(&mut self, batches: u32, packets: u32, micros: u64) -> u64 {
+            (0..batches).fold(0, |_, _| {
+                let next = self.cadence.rests_until().max(self.now + Duration::from_micros(micros));
+                let gap = next - std::mem::replace(&mut self.now, next);
+                self.cadence.spend(next, packets);
+                gap.as_micros() as u64
+            })
         }
     }
 
     #[test]
-    fn after_a_burst_a_busy_node_sends_once_in_each_gap() {
-        let mut node = Node::new(false);
-        assert_eq!([node.run(10, true), node.run(10, true)], [[20 + BURST; 2], [20; 2]]);
+    fn a_light_load_a_burst_and_local_reads_never_wait() {
+        assert_eq!(Node::new().run(1000, 2, 1000), 1000);
+        assert_eq!(Node::new().run(10, 4, 10), 10);
+        assert_eq!(Node::new().run(1000, 0, 10), 10);
     }
 
     #[test]
-    fn shard_threads_add_a_round_in_each_gap_but_no_batch() {
-        let mut node = Node::new(true);
-        node.run(10, true);
-        assert_eq!(node.run(10, true), [40, 20]);
+    fn a_busy_node_rests_for_its_packets_but_never_for_long() {
+        assert_eq!([1, 3, 30].map(|packets| Node::new().run(1000, packets, 10)), [160, 480, 640]);
     }
 
     #[test]
@@ -174,8 +141,8 @@ mod tests {
 
     #[test]
     fn a_rush_leaves_no_debt() {
-        let mut node = Node::new(false);
-        node.run(10, true);
-        assert!(node.cadence.rests_until() <= node.now + GAP);
+        let mut node = Node::new();
+        node.run(1000, 30, 10);
+        assert_eq!(node.run(2, 0, 10), 10);
     }
 }

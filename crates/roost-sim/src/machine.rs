@@ -227,7 +227,7 @@ impl Sim {
             busy_until: self.now,
             unsent: Vec::new(),
             wake_planned: Duration::MAX,
-            cadence: Cadence::new(self.shard_threads > 0),
+            cadence: Cadence::default(),
             owes_flush: false,
             idle_steps: 0,
             meter: Meter::default(),
@@ -334,9 +334,6 @@ impl Sim {
         process.owes_flush = is_held && self.dice.bool();
         if process.owes_flush {
             process.node.flush_answers(now, &mut outputs);
-        } else if process.cadence.puts_off_flush(now.instant, now.instant).is_some() {
-            process.owes_flush = true;
-            process.node.start_sync_and_answer(&mut outputs);
         } else {
             process.node.flush(now, &mut outputs);
             process.cadence.on_batch(now.instant, &outputs);

@@ -80,7 +80,7 @@ impl Driver {
         let runners =
             node.shared().core.lock().take_runners(node.folder().settings.threads.shard());
         Ok(Self {
-            cadence: Cadence::new(!runners.is_empty()),
+            cadence: Cadence::default(),
             shards: ShardThreads::start(&node, runners)?,
             links: Links::new(node.clone()),
             node,
@@ -206,9 +206,6 @@ impl Driver {
         if has_request && self.cadence.stays_open(began, now.instant, commit_rtt()) {
             core.flush_answers(now, &mut self.outputs);
             self.core_due = now.instant;
-        } else if let Some(flush_at) = self.cadence.puts_off_flush(began, now.instant) {
-            core.start_sync_and_answer(&mut self.outputs);
-            self.core_due = flush_at;
         } else {
             self.node.shared().metrics.batches.add(1);
             core.flush(now, &mut self.outputs);
