@@ -1,9 +1,19 @@
 //! Roost's I/O: the shell that drives a [`roost_core::Node`] with a real disk, links and clients.
 //!
-//! One thread, the driver, runs the core and its links in batches. A fixed number of client threads
-//! serve connections, or the driver does on one core. Other threads only sync the disk, write
-//! checkpoints, read and write other files and standard error, run the tenant's async code,
-//! and watch for a handler that hangs.
+//! A node's threads are fixed when it starts, and each kind has its modules. The driver does the work
+//! of the client and shard threads where there are too few cores for those.
+//!
+//! | Threads | Modules | Work |
+//! |---|---|---|
+//! | Client | `http`, `client`, `local_reads` | Connections, tokens, admission and most snapshot reads |
+//! | The driver | `driver`, `link`, `connection` | Routing, followed shards, and every packet and sync |
+//! | Shard | `shard` | Led shards and their turns |
+//! | Watch | `watch_thread`, `watch` | Watched methods. Client threads pass their results on |
+//! | Log and store | `disk` | Checkpoints, and the syncs that the driver cannot start itself |
+//! | Effects and routes | `tenant` | The app's async code |
+//! | The watchdog | `turns`, `aside` | Replaces any thread that a turn holds up |
+//!
+//! Other threads reach the driver through its `inbox`.
 
 pub mod admin;
 mod aside;
@@ -11,36 +21,25 @@ pub mod blocks;
 mod build;
 mod client;
 mod clock;
-mod conduct;
 pub mod config;
 mod connection;
 mod counters;
 mod crash;
-mod descriptors;
 pub mod disk;
 mod driver;
-mod effects;
 mod faults;
 mod file_work;
 mod handle;
-mod hold_ups;
 mod http;
 mod in_cluster;
 mod inbox;
-mod known_gaps;
 mod link;
 mod local_reads;
-pub mod log_queue;
 mod metrics;
-mod net;
-mod random;
-mod renewal;
+mod process;
 mod run;
 mod shard;
-mod side_thread;
 mod slow_reads;
-mod startup;
-mod stopwatch;
 mod tenant;
 mod trace;
 mod turns;
@@ -52,5 +51,6 @@ pub use connection::WireVersions;
 pub use crash::{StackChecked, catch_crash_signals};
 pub use faults::{Faults, Partition, Slow};
 use handle::Handle;
+pub use process::log_queue;
+pub use process::startup::{Barred, handle_early_signals};
 pub use run::run;
-pub use startup::{Barred, handle_early_signals};

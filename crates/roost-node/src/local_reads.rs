@@ -22,10 +22,10 @@ use tokio::runtime::Runtime;
 
 use crate::blocks::MethodCall;
 use crate::client::threads::{Asker, become_thread};
+use crate::clock::stopwatch::Stopwatch;
 use crate::in_cluster::InCluster;
-use crate::side_thread::{self, exit_on_panic};
+use crate::process::side_thread::{self, exit_on_panic};
 use crate::slow_reads::SlowReads;
-use crate::stopwatch::Stopwatch;
 use crate::turns::{SLOW, WATCHDOG_TICK};
 use crate::{Handle, clock, crash};
 

@@ -16,12 +16,14 @@ use crate::blocks::Blocks;
 use crate::build::Build;
 use crate::config::NodeFolder;
 use crate::crash::Crashes;
-use crate::descriptors::Descriptors;
 use crate::disk::{self, Claim, Disks};
 use crate::driver::Driver;
+use crate::http::renewal;
 use crate::inbox::{Event, Inbox};
-use crate::random::random;
-use crate::{Barred, Handle, admin, clock, driver, http, link, net, renewal, side_thread, startup};
+use crate::process::descriptors::Descriptors;
+use crate::process::random::random;
+use crate::process::{listen, side_thread, startup};
+use crate::{Barred, Handle, admin, clock, driver, http, link};
 
 /// How many client tasks run between two polls of the driver, at most.
 const TASKS_PER_ROUND: u32 = 256;
@@ -81,8 +83,8 @@ fn start(
     // Until now peers and clients are refused, which sends them elsewhere faster than silence.
     let config = folder.config();
     let listen = |address, known_as| match config.mode.is_open() {
-        true => net::listen_narrowly(address, known_as),
-        false => net::listen(address),
+        true => listen::listen_narrowly(address, known_as),
+        false => listen::listen(address),
     };
     let known_as = config.addresses_of(folder.me);
     let clients = listen(folder.settings.listen, known_as.client())?;

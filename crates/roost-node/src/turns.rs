@@ -21,11 +21,12 @@ use roost_sdk::runtime::{Classes, Completion, Failure};
 
 use crate::aside::{Aside, Running};
 use crate::blocks::MethodCall;
+use crate::clock::stopwatch::Stopwatch;
 use crate::in_cluster::InCluster;
 use crate::inbox::Event;
-use crate::side_thread::exit_on_panic;
-use crate::stopwatch::Stopwatch;
-use crate::{Handle, clock, crash, side_thread};
+use crate::process::side_thread;
+use crate::process::side_thread::exit_on_panic;
+use crate::{Handle, clock, crash};
 
 pub const WATCHDOG_TICK: Duration = Duration::from_millis(20);
 /// A turn that runs or blocks for this long is counted and logged.

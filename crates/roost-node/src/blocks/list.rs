@@ -64,7 +64,7 @@ impl BlockList {
                 self.orders.len() < MAX_ORDERS,
                 "there are {MAX_ORDERS} blocks already; unblock some, and block the whole method"
             );
-            self.orders.insert(crate::random::random() as u64, scope);
+            self.orders.insert(crate::process::random::random() as u64, scope);
         }
         Ok(())
     }

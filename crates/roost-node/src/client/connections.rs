@@ -21,7 +21,7 @@ use super::budget::{Budget, Share};
 use super::in_flight::{InFlight, Slot};
 use super::threads::PerThread;
 use crate::clock;
-use crate::descriptors::Descriptors;
+use crate::process::descriptors::Descriptors;
 
 const FIRST_REQUEST_WITHIN: Duration = Duration::from_secs(10);
 const NEXT_REQUEST_WITHIN: Duration = Duration::from_secs(120);

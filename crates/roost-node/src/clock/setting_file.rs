@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{NANOS_PER_MILLI, boot_id, instant, nanos};
-use crate::side_thread;
+use crate::process::side_thread;
 
 /// Earlier releases pass over this name.
 const FILE: &str = "clock";

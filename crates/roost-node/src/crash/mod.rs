@@ -31,7 +31,7 @@ pub use self::signals::{PULSE, catch_crash_signals};
 pub use self::witness::{Witnessed, during, from_now_on};
 use crate::blocks::{BlockList, Blocks, Crash};
 use crate::config::NodeFolder;
-use crate::log_queue;
+use crate::process::log_queue;
 
 /// In the node's folder: the notes of crashes since its last start.
 const NOTES_FILE: &str = "crash-notes";

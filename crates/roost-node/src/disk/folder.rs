@@ -218,7 +218,7 @@ impl Folder {
         if is_damage(&cause) {
             self.condemn(&reason);
         }
-        crate::log_queue::flush();
+        crate::process::log_queue::flush();
         std::process::exit(FAILED_DISK_EXIT_CODE)
     }
 

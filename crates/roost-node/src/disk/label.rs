@@ -49,7 +49,7 @@ impl Label {
         Self {
             format: LABELLED_SINCE_FORMAT,
             owner,
-            data: crate::random::random() as u64,
+            data: crate::process::random::random() as u64,
             segments: 0,
         }
     }

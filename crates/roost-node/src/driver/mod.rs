@@ -4,6 +4,7 @@
 //! every few of them. Links belong to the driver, and clients to tasks, which have threads of their
 //! own unless the node has one core. So no number of clients can keep a heartbeat waiting.
 
+mod effects;
 mod load;
 mod rest;
 mod threads;
@@ -22,14 +23,14 @@ use roost_core::turn::Turn;
 use roost_core::watch::WatchInput;
 
 use crate::client::threads::{Answers, Asker};
+use crate::clock::hold_ups::HoldUps;
 use crate::clock::{self, Alarm, SettingFile};
 use crate::disk::Disks;
-use crate::hold_ups::HoldUps;
 use crate::inbox::Event;
 use crate::link::Links;
 use crate::shard::{ShardThreads, Steps};
 use crate::turns::Seat;
-use crate::{Handle, effects, trace};
+use crate::{Handle, trace};
 use load::LoadMeter;
 use rest::Rest;
 pub use threads::drive;

@@ -146,7 +146,7 @@ pub fn wants_snapshot(read: Option<&str>) -> Result<bool, Problem> {
 /// A fresh id whose object is born in this site.
 pub fn mint_id(node: &Handle) -> String {
     let map = node.map();
-    format!("{:032x}@{}", crate::random::random(), map.site_of(node.me()).name)
+    format!("{:032x}@{}", crate::process::random::random(), map.site_of(node.me()).name)
 }
 
 /// Sends the request, unless the node is too busy. `from` is its client's connection.

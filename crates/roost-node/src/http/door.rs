@@ -23,7 +23,8 @@ use super::intake::Intake;
 use super::server::Client;
 use crate::client::Clients;
 use crate::client::connections::TAKES_SOMETHING_WITHIN;
-use crate::{Handle, clock, net};
+use crate::process::listen;
+use crate::{Handle, clock};
 
 const SWEEP_EVERY: Duration = Duration::from_secs(5);
 const NOTE_AWAKE_EVERY: Duration = Duration::from_secs(1);
@@ -72,7 +73,7 @@ impl Door {
         loop {
             tokio::select! {
                 // A connection that breaks this early is just dropped.
-                socket = net::accept(&listener) => drop(self.admit(socket)),
+                socket = listen::accept(&listener) => drop(self.admit(socket)),
                 _ = sweeps.tick() => clients.connections.close_expired(clock::instant()),
                 _ = notes.tick() => awake_at = note_awake(clients, &listener, awake_at),
                 () = &mut stop => break,
@@ -160,7 +161,7 @@ fn note_awake(clients: &Clients, listener: &TcpListener, last: Now) -> Now {
     let now = clients.time.now();
     if is_long_pause(last, now, clients.time.paused_at()) {
         clients.connections.close_all_after_pause();
-        if let Err(why) = net::refuse_waiting(listener) {
+        if let Err(why) = listen::refuse_waiting(listener) {
             // Until that works, no connection counts as new.
             tracing::warn!(%why, "cannot close the connections that wait");
             return last;

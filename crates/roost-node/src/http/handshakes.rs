@@ -16,7 +16,7 @@ use tokio_rustls::server::TlsStream;
 use super::intake::Intake;
 use crate::client::Place;
 use crate::client::threads::Turnstile;
-use crate::side_thread;
+use crate::process::side_thread;
 
 /// Where a core is wanted by both, a thread with this niceness gets a quarter of it.
 const NICENESS: i32 = 5;

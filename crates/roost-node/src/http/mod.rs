@@ -17,6 +17,7 @@ mod health;
 mod intake;
 mod objects;
 mod query_headers;
+pub mod renewal;
 mod route_work;
 mod routes;
 mod server;

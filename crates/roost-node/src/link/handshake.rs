@@ -20,7 +20,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use super::connect::connect;
 use crate::connection::{Connection, Hello, Schemas, WireVersions};
 use crate::inbox::Event;
-use crate::{Handle, clock, net};
+use crate::process::listen;
+use crate::{Handle, clock};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A connection is dropped when sent bytes go unacknowledged for this long. Left alone, TCP backs
@@ -52,7 +53,7 @@ pub async fn dial(node: Handle, peer: NodeId, is_urgent: bool, healed: Arc<Notif
 pub async fn accept(node: Handle, listener: TcpListener) {
     let mut handshakes: VecDeque<JoinHandle<()>> = VecDeque::new();
     loop {
-        let socket = net::accept(&listener).await;
+        let socket = listen::accept(&listener).await;
         handshakes.retain(|handshake| !handshake.is_finished());
         // Strangers who connect and say nothing must not keep peers out.
         if handshakes.len() >= HANDSHAKES_AT_ONCE {

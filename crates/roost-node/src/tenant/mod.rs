@@ -15,7 +15,7 @@ use tokio::runtime;
 use self::pool::Pool;
 pub use self::pool::Unfinished;
 use self::spawned::start_runtime;
-use crate::descriptors::Descriptors;
+use crate::process::descriptors::Descriptors;
 
 #[derive(Default)]
 pub struct Tenant {

@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::own_task::OwnTask;
-use crate::side_thread;
+use crate::process::side_thread;
 
 const MAX_THREADS: usize = 16;
 /// A thread that has been in one poll for this long is blocked.

@@ -8,7 +8,8 @@ use std::io;
 use tokio::runtime::{Builder, Handle};
 
 use crate::blocks::Work;
-use crate::{crash, side_thread};
+use crate::crash;
+use crate::process::side_thread;
 
 const BLOCKING_THREADS: usize = 16;
 

@@ -36,7 +36,7 @@ pub use self::update::Update;
 pub use self::watcher::{News, Watcher};
 use crate::client::threads::ClientThreads;
 use crate::inbox::{Event, Inbox};
-use crate::side_thread;
+use crate::process::side_thread;
 
 pub struct Watches {
     pub mailbox: Mailbox,

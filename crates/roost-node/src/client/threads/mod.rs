@@ -19,7 +19,7 @@ pub use self::answers::{Answers, Asker};
 pub use self::per_thread::PerThread;
 pub use self::turnstile::Turnstile;
 use crate::client::{Budget, Share};
-use crate::side_thread::BLOCKING_THREADS;
+use crate::process::side_thread::BLOCKING_THREADS;
 
 /// Their set-up and the check of their tokens take a thread about a third of a millisecond.
 const NEWCOMERS_AT_ONCE: usize = 3;
@@ -74,7 +74,7 @@ impl ClientThreads {
     pub fn start(count: usize) -> io::Result<Self> {
         let (threads, runtimes) = Self::new(count)?;
         for (number, runtime) in runtimes.into_iter().enumerate() {
-            crate::side_thread::spawn("client", move || {
+            crate::process::side_thread::spawn("client", move || {
                 become_thread(number);
                 runtime.block_on(std::future::pending())
             })?;

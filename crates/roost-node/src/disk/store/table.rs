@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 
 use super::space_filter::{SpaceFilter, SpaceFilterBuilder, SpaceHash};
 use super::trailer;
-use crate::descriptors::Descriptors;
 use crate::disk::folder::{SHRINK_BYTES, sync_folder};
+use crate::process::descriptors::Descriptors;
 
 /// For reads that follow each other through a block. The kernel's page cache does the rest.
 const CACHE_BYTES: u64 = 1 << 20;

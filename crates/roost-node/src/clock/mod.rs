@@ -1,7 +1,9 @@
 //! The clocks, and one precise timer.
 
+pub mod hold_ups;
 mod monotonic;
 mod setting_file;
+pub mod stopwatch;
 
 use std::io;
 use std::os::fd::OwnedFd;

@@ -28,7 +28,7 @@ pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()>
 /// A core or its links may be in any state after a panic, so the node must not answer or vote again.
 pub fn exit_on_panic<T>(work: impl FnOnce() -> T) -> T {
     catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| {
-        crate::log_queue::flush();
+        crate::process::log_queue::flush();
         process::exit(PANICKED)
     })
 }

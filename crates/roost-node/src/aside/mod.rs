@@ -5,6 +5,8 @@
 //! and its late result is dropped. A timer, a message or a callback keeps its object however long it takes,
 //! unless it is [blocked](crate::blocks).
 
+mod conduct;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -16,8 +18,8 @@ use roost_core::trace::TraceId;
 use roost_core::turn::{FinishedTurn, Handler, OpenTurn, Turn};
 use roost_sdk::runtime::{Call, Caller};
 
+use self::conduct::Conduct;
 use crate::blocks::MethodCall;
-use crate::conduct::Conduct;
 
 const THREADS: usize = 4;
 /// With the lost ones.

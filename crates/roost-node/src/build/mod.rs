@@ -6,6 +6,8 @@
 //! the build was retired. A build that does not fit ends the process: before it opens its disk,
 //! unless the node's configuration was out of date.
 
+pub mod known_gaps;
+
 use std::fs::File;
 use std::hash::Hasher;
 use std::io::{BufRead, BufReader};
@@ -18,8 +20,8 @@ use roost_sdk::shape::{Description, Gaps, Misfit, ShapeRecord};
 use tokio::sync::Notify;
 use xxhash_rust::xxh3::Xxh3;
 
+use crate::build::known_gaps::KnownGaps;
 use crate::config::{ClusterConfig, ConfigChange, NodeFolder, files};
-use crate::known_gaps::KnownGaps;
 
 /// In a node's folder: the digest of the manifest that it last served with.
 const LAST_MANIFEST_FILE: &str = "last-build";
