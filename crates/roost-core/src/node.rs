@@ -406,7 +406,7 @@ impl Node {
                 }
                 (_, Message::Residents(message)) => router.on_residents(cx, out, shards, message),
                 (_, Message::Load(report)) => runners.shared.on_load_report(cx, report),
-                (_, Message::Behind(shard)) => router.on_behind(cx, shard),
+                (_, Message::Behind(shard, wait)) => router.on_behind(cx, shard, wait),
                 (_, Message::Balance(report)) => router.on_balance(cx, report),
                 (_, Message::Link(report)) => {
                     cx.distances.on_report(&cx.map, cx.now.instant, report)
@@ -437,7 +437,7 @@ fn deliver(
         Some(_) => {
             cx.counters.shed += 1;
             if cx.map.wire_6_in_force() {
-                out.post(Address::Node(delivery.reply_to.gateway), Message::Behind(shard));
+                out.post(Address::Node(delivery.reply_to.gateway), Message::Behind(shard, None));
             }
             Verdict::Declined(Problem::Overloaded)
         }

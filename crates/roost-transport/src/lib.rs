@@ -220,7 +220,7 @@ impl Links {
             let (table, now) = (PathTable::new(cx, peer), cx.now.instant);
             let late =
                 (now - sent).saturating_sub(table.rtt(cx, Path::Direct) + table.tolerance(cx));
-            self.backlog.on_round_trip(now, table.site, late);
+            self.backlog.on_round_trip(cx, table.site, late);
         }
     }
 

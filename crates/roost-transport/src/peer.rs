@@ -573,7 +573,7 @@ impl Link {
             let round_trip = now - (sent_at + waited);
             let excess = round_trip.saturating_sub(expected + table.tolerance(cx));
             self.rtt.on_round_trip(round_trip, excess);
-            backlog.on_round_trip(now, table.site, excess);
+            backlog.on_round_trip(cx, table.site, excess);
         }
     }
 

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use roost_types::Context;
 use roost_types::cluster::MEMBERS;
 use roost_types::ids::SiteId;
 use roost_types::time::Instant;
@@ -19,6 +20,8 @@ const SITES: usize = 6;
 const SITES_FOR_CONGESTION: usize = MEMBERS - 1;
 /// Bounds the time that it can add to noticing a death.
 pub(super) const MAX_DELAY: Duration = Duration::from_millis(250);
+/// Longer rounds may be long with packets, and pauses make those fewer.
+const LONGEST_ROUND_EXCUSED: Duration = Duration::from_millis(25);
 /// An older round trip says nothing of the queue that there is now.
 const RECENT: Duration = Duration::from_secs(1);
 
@@ -38,7 +41,8 @@ struct Trip {
 }
 
 impl QueueDelay {
-    pub fn on_round_trip(&mut self, now: Instant, site: SiteId, late: Duration) {
+    pub fn on_round_trip(&mut self, cx: &Context, site: SiteId, late: Duration) {
+        let now = cx.now.instant;
         let replaced = self.trips.iter().position(|trip| trip.is_some_and(|it| it.site == site));
         self.trips[..=replaced.unwrap_or(SITES - 1)].rotate_right(1);
         self.trips[0] = Some(Trip { site, ended: now, late });
@@ -46,7 +50,9 @@ impl QueueDelay {
         let sites = recent.clone().count();
         let least = recent.map(|trip| trip.late).fold(late, Duration::min);
         if sites >= SITES_FOR_CONGESTION {
-            self.congestion.on_backlog(now, least);
+            // A round trip waits for two of this node's own rounds, which pauses would only add to.
+            let own = 2 * cx.overwork.longest(now).min(LONGEST_ROUND_EXCUSED);
+            self.congestion.on_backlog(now, least.saturating_sub(own));
         }
         let least = if sites == SITES { least } else { Duration::ZERO };
         self.delay = least.max(self.congestion.excess(now)).min(MAX_DELAY);

@@ -111,7 +111,7 @@ impl Dispatcher {
                 continue;
             }
             let (to, message) = out.next_message()?;
-            if matches!(message, Message::Behind(_)) {
+            if matches!(message, Message::Behind(..)) {
                 self.balance.on_behind();
             }
             if is_here(cx, shards, to) {

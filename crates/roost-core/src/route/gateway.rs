@@ -452,7 +452,7 @@ impl Gateway {
         mut pending: PendingRequest,
     ) {
         self.windows.leave(&mut pending);
-        self.windows.lift(pending.shard);
+        self.windows.on_leaderless(cx.now.instant, pending.shard);
         dispatcher.search(cx, pending.shard);
         if self.bytes_like(&pending) > MAX_BYTES / 2 {
             return self.fail(out, pending, Problem::Unavailable);

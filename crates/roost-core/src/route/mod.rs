@@ -5,7 +5,7 @@
 //!
 //! - The `gateway` retries a client's request until it has an answer or its time is up.
 //! - The `directory` tells it where an object is that it has never asked for.
-//! - `windows` hold its excess back from a shard that is behind.
+//! - `windows` hold its excess back from a shard that is behind, or whose node has too much `inflow`.
 //! - `rechecks` find an object that is not in the lost shard where it was last seen.
 //! - The `commit_gate` holds a provisional reply until its entry is committed.
 //! - The `dispatcher` carries a message to a node or to a shard's leader, and a request at most
@@ -20,6 +20,7 @@ mod directory;
 mod dispatcher;
 mod drain;
 mod gateway;
+mod inflow;
 mod lanes;
 mod leaders;
 mod locations;
@@ -28,6 +29,8 @@ mod rechecks;
 mod request_table;
 mod throttle;
 mod windows;
+
+use std::time::Duration;
 
 use roost_objects::placement::Load;
 use roost_raft::Shards;
@@ -48,11 +51,13 @@ use commit_gate::CommitGate;
 use dispatcher::{Dispatcher, Inbound};
 use drain::DrainState;
 use gateway::Gateway;
+use inflow::Inflow;
 
 pub struct Router {
     gateway: Gateway,
     commit_gate: CommitGate,
     dispatcher: Dispatcher,
+    inflow: Inflow,
 }
 
 impl Router {
@@ -61,6 +66,7 @@ impl Router {
             gateway: Gateway::new(cx),
             commit_gate: CommitGate::default(),
             dispatcher: Dispatcher::new(cx),
+            inflow: Inflow::default(),
         }
     }
 
@@ -92,8 +98,8 @@ impl Router {
         self.gateway.on_reply(cx, out, shards, &mut self.dispatcher, reply);
     }
 
-    pub fn on_behind(&mut self, cx: &Context, shard: ShardId) {
-        self.gateway.windows.on_behind(cx.now.instant, shard);
+    pub fn on_behind(&mut self, cx: &Context, shard: ShardId, wait: Option<Duration>) {
+        self.gateway.windows.on_behind(cx.now.instant, shard, wait);
     }
 
     pub fn on_load(&mut self, cx: &mut Context, out: &mut Outbox, shards: &Shards, load: Load) {
@@ -204,12 +210,18 @@ impl Router {
         out: &mut Outbox,
         shards: &Shards,
     ) -> Option<(Address, Message)> {
-        let Self { gateway, dispatcher, .. } = self;
+        let Self { gateway, dispatcher, inflow, .. } = self;
         loop {
             match dispatcher.next_arrival(cx, out, shards)? {
                 Inbound::Message(to, message) => {
                     if let (Address::Shard(shard), Message::Delivery(delivery)) = (to, &message) {
                         dispatcher.balance.on_delivery(shard, delivery.request.operation.writes());
+                        let from = delivery.reply_to.gateway;
+                        if let wait @ Some(_) = inflow.on_call(cx.now.instant, from, shard)
+                            && cx.map.wire_6_in_force()
+                        {
+                            out.post(Address::Node(from), Message::Behind(shard, wait));
+                        }
                     }
                     return Some((to, message));
                 }
@@ -239,6 +251,7 @@ impl Router {
 
     /// Sends whatever was held back to fill a batch.
     pub fn flush(&mut self, cx: &mut Context) {
+        self.inflow.on_batch(cx.now.instant);
         self.dispatcher.links.flush(cx);
     }
 

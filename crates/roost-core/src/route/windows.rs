@@ -22,6 +22,11 @@ const LIFTED_AFTER: Duration = Duration::from_millis(400);
 const LIFTED_IN_SILENCE_AFTER: Duration = Duration::from_secs(2);
 /// Calls that pass the held ones may take one of so many places.
 const PLACES_PER_PASSING_CALL: u32 = 4;
+const UNSEEN_WAIT_LASTS: Duration = Duration::from_millis(200);
+/// Calls that waited for a leader are a burst that takes seconds to work off. For this long after, a
+/// held call may wait longer.
+const CATCHES_UP_FOR: Duration = Duration::from_secs(3);
+const LONGEST_HOLD_IN_CATCH_UP: Duration = Duration::from_secs(1);
 const SHED_EVERY: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
@@ -31,11 +36,15 @@ pub(super) struct Windows {
     /// Those of them that passed a full window.
     passing: Map<ShardId, u32>,
     limits: BTreeMap<ShardId, Limit>,
+    /// When a call last waited for each shard to have a leader.
+    leaderless: Map<ShardId, Instant>,
 }
 
 struct Limit {
     window: Window<Instant>,
     told: Instant,
+    /// What calls wait beyond the queue that their replies show, and when that was told.
+    unseen: Option<(Duration, Instant)>,
     /// It goes once the held calls have left.
     is_lifted: bool,
     /// By the hash of their object.
@@ -52,10 +61,11 @@ pub(super) struct Held {
 }
 
 impl Windows {
-    pub fn on_behind(&mut self, now: Instant, shard: ShardId) {
+    pub fn on_behind(&mut self, now: Instant, shard: ShardId, wait: Option<Duration>) {
         let limit = self.limits.entry(shard).or_insert_with(|| Limit {
             window: Window::new(now, count(&self.in_flight, shard)),
             told: now,
+            unseen: None,
             is_lifted: false,
             held: FairLines::default(),
             holds_since: now,
@@ -63,10 +73,16 @@ impl Windows {
             shed_at: now,
         });
         (limit.told, limit.is_lifted) = (now, false);
+        limit.unseen = wait.map(|wait| (wait, now)).or(limit.unseen);
     }
 
     pub fn lift(&mut self, shard: ShardId) {
         self.limits.entry(shard).and_modify(|limit| limit.is_lifted = true);
+    }
+
+    pub fn on_leaderless(&mut self, now: Instant, shard: ShardId) {
+        self.leaderless.insert(shard, now);
+        self.lift(shard);
     }
 
     pub fn is_limited(&self, shard: ShardId) -> bool {
@@ -121,7 +137,8 @@ impl Windows {
         let Some((shard, sent)) = pending.in_flight else { return };
         let Some(limit) = self.limits.get_mut(&shard) else { return };
         if let Some(queued) = queued {
-            limit.window.on_answer(now - sent, queued);
+            let unseen = limit.unseen.filter(|&(_, at)| now - at < UNSEEN_WAIT_LASTS);
+            limit.window.on_answer(now - sent, queued + unseen.unwrap_or_default().0);
         }
         limit.window.review(now, count(&self.in_flight, shard));
         limit.is_lifted |= now - limit.told >= LIFTED_AFTER;
@@ -137,12 +154,18 @@ impl Windows {
     /// The held calls that are to be refused. If `is_short_of_memory`, a burst is not waited out.
     pub fn shed(&mut self, now: Instant, is_short_of_memory: bool) -> Vec<Held> {
         let mut late = Vec::new();
-        self.limits.retain(|_, limit| {
+        self.limits.retain(|shard, limit| {
             limit.is_lifted |= now - limit.told >= LIFTED_IN_SILENCE_AFTER;
             if !limit.held.is_empty() && now >= limit.shed_at {
                 limit.shed_at = now + SHED_EVERY;
                 if limit.shedder.sheds(now, now - limit.holds_since) || is_short_of_memory {
-                    limit.held.take_late(&|it| roost_load::is_late(now - it.since), &mut late);
+                    let catches_up = !is_short_of_memory
+                        && self.leaderless.get(shard).is_some_and(|&at| now - at < CATCHES_UP_FOR);
+                    let is_late = |held: &Held| match catches_up {
+                        true => now - held.since >= LONGEST_HOLD_IN_CATCH_UP,
+                        false => roost_load::is_late(now - held.since),
+                    };
+                    limit.held.take_late(&is_late, &mut late);
                 }
             }
             !(limit.is_lifted && limit.held.is_empty())

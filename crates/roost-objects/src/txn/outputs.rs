@@ -77,7 +77,7 @@ impl OwnerOutputs {
     }
 
     pub(crate) fn tell_behind(&mut self, gateway: NodeId, shard: ShardId) {
-        self.messages.push((Address::Node(gateway), Message::Behind(shard)));
+        self.messages.push((Address::Node(gateway), Message::Behind(shard, None)));
     }
 
     pub(crate) fn tell_load(&mut self, node: NodeId, report: LoadReport) {

@@ -40,6 +40,7 @@ struct Bed {
     sim: Sim,
     owner: NodeId,
     random: Rng,
+    costs: CpuCosts,
     /// Each with its tally and when it was sent.
     open: BTreeMap<ClientId, (usize, Duration)>,
     tallies: Vec<Tally>,
@@ -51,8 +52,8 @@ impl Bed {
     }
 
     fn of(sim: Sim) -> Self {
-        let (owner, random) = (sim.node("nyc1"), Rng::with_seed(7));
-        Self { sim, owner, random, open: BTreeMap::new(), tallies: Vec::new() }
+        let (owner, random, costs) = (sim.node("nyc1"), Rng::with_seed(7), CpuCosts::MEASURED);
+        Self { sim, owner, random, costs, open: BTreeMap::new(), tallies: Vec::new() }
     }
 
     /// To so many new objects that are pinned in the site, through every node but the owner.
@@ -86,7 +87,7 @@ impl Bed {
 
     /// Returns the number of each stream's tally.
     fn run<const N: usize>(&mut self, span: Duration, streams: [&Stream; N]) -> [usize; N] {
-        let free = CpuCosts::MEASURED.scaled(0.02);
+        let free = self.costs.scaled(0.02);
         self.sim.charge_for_cpu(CpuCosts { write: WRITE, ..free });
         let first = self.tallies.len();
         self.tallies.extend([Tally::default(); N]);
@@ -188,14 +189,26 @@ fn so_does_one_whose_gateways_are_all_over_the_world() {
     five_times_its_capacity(&first_sites(60), 100);
 }
 
-#[test]
-fn an_object_that_is_offered_too_much_leaves_its_neighbours_their_calls() {
-    let mut bed = Bed::new(&metros(&[5]));
+fn neighbours_keep_their_calls(mut bed: Bed) {
     let (hot, neighbours) = (bed.narrow_stream(1, 5 * CAPACITY), bed.narrow_stream(40, 400));
     bed.run(secs(1), [&hot, &neighbours]);
     let [hot, neighbours] = bed.run(secs(2), [&hot, &neighbours]).map(|it| bed.tally(it));
     assert!(hot.refused > hot.answered && hot.answered > 2 * CAPACITY * 3 / 4, "{hot:?}");
     assert!(neighbours.answered == 800 && neighbours.slowest < ms(100), "{neighbours:?}");
+}
+
+#[test]
+fn an_object_that_is_offered_too_much_leaves_its_neighbours_their_calls() {
+    neighbours_keep_their_calls(Bed::new(&metros(&[5])));
+}
+
+#[test]
+fn so_it_does_whatever_the_seed_and_when_reads_and_followers_cost_time() {
+    for seed in 1..=3 {
+        let sim = Sim::in_world(Seed(seed), &metros(&[5]), 1);
+        let (random, costs) = (Rng::with_seed(seed), CpuCosts::DETAILED);
+        neighbours_keep_their_calls(Bed { random, costs, ..Bed::of(sim) });
+    }
 }
 
 #[test]

@@ -80,7 +80,7 @@ impl Envelope {
                     message,
                     Message::Residents(_)
                         | Message::Load(_)
-                        | Message::Behind(_)
+                        | Message::Behind(..)
                         | Message::Balance(_)
                 )
             }

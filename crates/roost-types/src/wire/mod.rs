@@ -73,8 +73,9 @@ pub enum Message {
     Residents(DirectoryMessage),
     Load(LoadReport),
     Link(LinkReport),
-    /// To a gateway whose calls wait because the shard has too many. From wire version 6 on.
-    Behind(ShardId),
+    /// To a gateway whose calls wait because the shard or its node has too many, with any wait that
+    /// replies do not show. From wire version 6 on.
+    Behind(ShardId, Option<Duration>),
     /// From wire version 6 on.
     Balance(BalanceReport),
     /// A provisional reply that logged nothing. A quorum of the condition's voters must also have been
@@ -93,7 +94,7 @@ impl Message {
             | Self::Located(..)
             | Self::Load(_)
             | Self::Link(_)
-            | Self::Behind(_)
+            | Self::Behind(..)
             | Self::Balance(_)
             | Self::Residents(_) => Priority::Request,
             Self::Shard(message) => message.priority(),

@@ -1,0 +1,61 @@
+# A full node keeps its excess at the gateways
+
+## The problem
+
+Limits were kept for each object, and each earned 200 requests a second at each gateway. One owner on one core, with keyed writes through four
+gateways, showed what that does in 0.2.0. Thousands of writes a second that succeeded within 1 s:
+
+| Offered | 30 | 60 | 90 | 120 | 150 |
+|---|---|---|---|---|---|
+| 10 objects | 30 | 60 | 73 | | 71 |
+| 2,000 objects | 30 | 50 | 44 | 15 | 0.9 |
+
+With 2,000 objects the gateways stopped under 0.1% of the excess. The owner spent its core on 108,000 refusals a second, and on tries that gateways repeated after 500 ms.
+
+The figures of the first trials below were not kept. What stands here is what the commits and the stories show.
+
+## A window for each shard (`498af4c3`)
+
+| Option | Against it |
+|---|---|
+| The adaptive limit, for each node in place of each object | It learns only from refusals, which are the cost to be saved, and 240 gateways' allowances alone are 48,000 calls a second |
+| A fixed number of calls in flight | It is too small for a far gateway and too large for 240 near ones |
+| Credits that the owner hands out | Every call would pay for them, overloaded or not |
+| **No limit until the shard says that it is behind, and then a window by Little's law** | Chosen. A gateway needs to know of no other |
+
+The window is for a shard and not for a node, since a shard's thread or its log can be full while the node's other shards keep up.
+
+**A long wait is not the sign.** Calls also wait for a slow handler, a timer or a move, and fewer calls to other objects would not help those. The sign is that the shard has not run out of work for 50 ms.
+
+**Answers come in batches,** so one count of them says little of their rate. The rate is smoothed over four reviews (`f84c29d2`).
+
+**A hot object's neighbours.** They first shared the window with it, with some headroom. They lost that whenever the window shrank, and two of 800 were refused after 182 ms.
+They now have places of their own (`8ffd538f`).
+
+**The thread that routes can be the full one.** It takes in all that has come, so no shard sees its queue. It shows only as long batches, so the node tells gateways how long those are.
+Long batches also made round trips late, which the links took for a full network and answered with pauses. They now discount the node's own rounds.
+
+**After a failover** the calls that waited are a burst of seconds of work. Held calls may wait 1 s then, or a node at 70% of its capacity would refuse some.
+
+## Whole shards go to idle neighbours (`fba8bc66`)
+
+Objects moved at 0 to 9 a second while half of their writes were refused. A follower has a shard's rows already, so handing it the lead moves any number of objects and copies nothing.
+A shard goes only if its new leader will then have clearly less work than the old one has now, so the shard that fills a node by itself stays.
+At first any neighbour with less work was a taker, and one that was busy as a gateway then made its own objects late. Now only calm ones are (`3a5c1a51`).
+
+## Messages and effects slow their senders (`14107747`)
+
+An accepted message cannot be refused, so its receiver tells the sender's shard to refuse the requests that would send more. The sign is the wait that the queue's length and pace foretell.
+The wait of the message at the front tells of the queue as it was seconds ago.
+
+One effect whose server hung took all 1,024 places. An eighth as many are now spare, for effects of which few run.
+
+## A handler is judged by its own time (`24ccf63e`)
+
+One pause of 45 ms inside a handler sent its method to side threads for a second, where 81 to 83% of 10,000 joins a second were refused.
+Processor time alone would miss a handler that sleeps or waits for the disk. So a turn's time is its wall time less its wait for a core, from the kernel's `schedstat`.
+A pause of the whole machine still looks like a slow turn, so it takes two within 5,000 turns.
+
+## A burst of answers cost their square (`e50445bf`)
+
+A busy gateway spent 57% of its time polling one socket's calls. Once tokio's budget of 128 is spent, each ready future of a `FuturesUnordered` is polled in vain and woken again. They are now polled outside the budget.
