@@ -5,7 +5,7 @@
 //!
 //! - The `gateway` retries a client's request until it has an answer or its time is up.
 //! - The `directory` tells it where an object is that it has never asked for.
-//! - `windows` hold its excess back from a shard that is behind, or whose node has too much `inflow`.
+//! - `windows` hold its excess back from a shard that is behind, or whose node has too many `arrivals`.
 //! - `rechecks` find an object that is not in the lost shard where it was last seen.
 //! - The `commit_gate` holds a provisional reply until its entry is committed.
 //! - The `dispatcher` carries a message to a node or to a shard's leader, and a request at most
@@ -13,6 +13,7 @@
 //! - The `balance` has a full node hand shards to its neighbours.
 //! - [`roost_transport`] carries those between two nodes, and goes round a slow link.
 
+mod arrivals;
 mod backlog;
 mod balance;
 mod commit_gate;
@@ -20,7 +21,6 @@ mod directory;
 mod dispatcher;
 mod drain;
 mod gateway;
-mod inflow;
 mod lanes;
 mod leaders;
 mod locations;
@@ -47,17 +47,17 @@ use roost_types::wire::{Address, BalanceReport, Message, PeerMessage};
 
 use crate::io::ClientId;
 use crate::outbox::Outbox;
+use arrivals::Arrivals;
 use commit_gate::CommitGate;
 use dispatcher::{Dispatcher, Inbound};
 use drain::DrainState;
 use gateway::Gateway;
-use inflow::Inflow;
 
 pub struct Router {
     gateway: Gateway,
     commit_gate: CommitGate,
     dispatcher: Dispatcher,
-    inflow: Inflow,
+    arrivals: Arrivals,
 }
 
 impl Router {
@@ -66,7 +66,7 @@ impl Router {
             gateway: Gateway::new(cx),
             commit_gate: CommitGate::default(),
             dispatcher: Dispatcher::new(cx),
-            inflow: Inflow::default(),
+            arrivals: Arrivals::default(),
         }
     }
 
@@ -210,14 +210,14 @@ impl Router {
         out: &mut Outbox,
         shards: &Shards,
     ) -> Option<(Address, Message)> {
-        let Self { gateway, dispatcher, inflow, .. } = self;
+        let Self { gateway, dispatcher, arrivals, .. } = self;
         loop {
             match dispatcher.next_arrival(cx, out, shards)? {
                 Inbound::Message(to, message) => {
                     if let (Address::Shard(shard), Message::Delivery(delivery)) = (to, &message) {
                         dispatcher.balance.on_delivery(shard, delivery.request.operation.writes());
                         let from = delivery.reply_to.gateway;
-                        if let wait @ Some(_) = inflow.on_call(cx.now.instant, from, shard)
+                        if let wait @ Some(_) = arrivals.on_call(cx.now.instant, from, shard)
                             && cx.map.wire_6_in_force()
                         {
                             out.post(Address::Node(from), Message::Behind(shard, wait));
@@ -251,7 +251,7 @@ impl Router {
 
     /// Sends whatever was held back to fill a batch.
     pub fn flush(&mut self, cx: &mut Context) {
-        self.inflow.on_batch(cx.now.instant);
+        self.arrivals.on_batch(cx.now.instant);
         self.dispatcher.links.flush(cx);
     }
 

@@ -19,7 +19,7 @@ const BEHIND_AFTER: Duration = Duration::from_millis(50);
 const REMIND_EVERY: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
-pub(super) struct Inflow {
+pub(super) struct Arrivals {
     /// Since the last batch ended.
     calls: u32,
     ended: Instant,
@@ -30,7 +30,7 @@ pub(super) struct Inflow {
     reminded: Instant,
 }
 
-impl Inflow {
+impl Arrivals {
     /// Returns the wait, if the call's gateway should be told of it.
     pub fn on_call(&mut self, now: Instant, gateway: NodeId, shard: ShardId) -> Option<Duration> {
         self.calls += 1;
@@ -55,11 +55,11 @@ mod tests {
 
     /// What a gateway is told over these batches, each given as its milliseconds and its calls.
     fn told(batches: &[(u64, u32)]) -> Vec<u128> {
-        let (mut inflow, mut now, mut told) = (Inflow::default(), Instant(0), Vec::new());
+        let (mut arrivals, mut now, mut told) = (Arrivals::default(), Instant(0), Vec::new());
         for &(millis, calls) in batches {
-            told.extend((0..calls).filter_map(|_| inflow.on_call(now, NodeId(1), ShardId(0))));
+            told.extend((0..calls).filter_map(|_| arrivals.on_call(now, NodeId(1), ShardId(0))));
             now = now + Duration::from_millis(millis);
-            inflow.on_batch(now);
+            arrivals.on_batch(now);
         }
         told.iter().map(Duration::as_millis).collect()
     }
