@@ -61,10 +61,17 @@ test("the page asks for a token when the node does, and sends it from then on", 
   await page.getByText("10 of 10 nodes are up.").waitFor();
 });
 
+test("metros that are cut apart are named, though every node is up", async () => {
+  const page = await browser.newPage();
+  await page.route(`${urlOf(0)}/v1/admin/reach`, (route) => route.fulfill({ json: ["lon1"] }));
+  await page.goto(`${urlOf(0)}/console`);
+  await page.getByText("10 of 10 nodes are up. Calls fail from: nyc1 to lon1.").waitFor();
+});
+
 test("the map shows a site go down, even the one that served the page", async () => {
   const page = await open(-1);
   await page.getByRole("img", { name: "lon5 is up" }).waitFor();
   process.kill(cluster.nodes.at(-1)?.pid as number, "SIGKILL");
   await page.getByRole("img", { name: "lon5 is down" }).waitFor();
-  await page.getByText("9 of 10 nodes are up.").waitFor();
+  await page.getByText("9 of 10 nodes are up. Down: lon5-0.").waitFor();
 });

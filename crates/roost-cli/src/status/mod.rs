@@ -3,6 +3,7 @@
 mod confinements;
 mod fence_check;
 mod node_line;
+mod partitions;
 mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +22,7 @@ use serde::Serialize;
 pub use self::confinements::confinements_in_the_way;
 pub use self::fence_check::FenceCheck;
 use self::node_line::{NodeLine, State};
+use self::partitions::Partition;
 pub use self::survey::Survey;
 use crate::output::{self, Table};
 use crate::remote::{KnownBlocks, Remote};
@@ -44,7 +46,7 @@ struct Status {
     cluster: String,
     mode: Mode,
     /// Every node is up, is confirmed and can run all that the others can, every shard serves
-    /// with five current copies, and no two sites share a machine.
+    /// with five current copies, all regions reach each other, and no two sites share a machine.
     healthy: bool,
     shards: usize,
     shards_serving: usize,
@@ -53,6 +55,7 @@ struct Status {
     nodes: Vec<NodeLine>,
     /// The nodes of each machine that holds more than one site.
     shared_machines: Vec<Vec<String>>,
+    partitions: Vec<Partition>,
     /// The worst first.
     findings: Vec<Finding>,
     blocks: Vec<Block>,
@@ -72,7 +75,7 @@ struct Finding {
 pub async fn run(args: Args) -> Result<()> {
     let mut remote = Remote::connect(args.target).await?;
     let survey = Survey::take_afresh(&mut remote).await;
-    let mut status = Status::of(&remote, &survey);
+    let mut status = Status::of(&remote, &survey, Partition::find_all(&remote, &survey).await);
     let map = &remote.config.map;
     let is_up = |node| survey.answers().any(|it| it.0 == node);
     let is_out = |&node: &NodeId| map.node(node).state != NodeState::Active || !is_up(node);
@@ -82,7 +85,7 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 impl Status {
-    fn of(remote: &Remote, survey: &Survey) -> Self {
+    fn of(remote: &Remote, survey: &Survey, partitions: Vec<Partition>) -> Self {
         let lines = survey.reports.iter().map(|(node, report)| NodeLine::of(remote, *node, report));
         let nodes: Vec<_> = lines.collect();
         let shards_serving = survey.shards.values().filter(|shard| shard.serving).count();
@@ -95,6 +98,7 @@ impl Status {
             cluster: remote.config.id.clone(),
             mode: remote.config.mode,
             healthy: is_whole
+                && partitions.is_empty()
                 && shared_machines.is_empty()
                 && nodes.iter().all(|node| node.is_up() && node.build_lacks.is_empty()),
             shards: survey.shards.len(),
@@ -102,8 +106,8 @@ impl Status {
             shards_short,
             blocks: KnownBlocks::of(&survey.reports).in_force(),
             findings: findings(remote, survey),
-            advice: advice_on_fence(remote, survey)
-                .into_iter()
+            advice: (partitions.iter().map(Partition::advice))
+                .chain(advice_on_fence(remote, survey))
                 .chain(shared_machines.iter().map(|names| advice_on_sharing(names)))
                 .chain(advice_on_time(survey))
                 .chain(advice_on_disks(&nodes, is_safe))
@@ -111,6 +115,7 @@ impl Status {
                 .collect(),
             nodes,
             shared_machines,
+            partitions,
         }
     }
 }
@@ -277,6 +282,7 @@ impl fmt::Display for Status {
         let Self { cluster, shards, shards_serving, nodes, .. } = self;
         let verdict = match self.healthy {
             true => "healthy",
+            false if !self.partitions.is_empty() => "PARTITIONED",
             false
                 if shards_serving == shards
                     && nodes.iter().any(|it| !it.build_lacks.is_empty()) =>

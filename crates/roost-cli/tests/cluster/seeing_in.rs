@@ -34,6 +34,26 @@ async fn top_shows_a_hot_object_a_slow_link_and_a_site_that_is_down() {
 }
 
 #[tokio::test]
+async fn status_tells_of_metros_that_are_cut_apart_though_every_shard_serves() {
+    let cluster = Cluster::dev().await;
+    let is_healthy = async || (cluster.status().await["healthy"] == true).then_some(());
+    until("it is healthy", is_healthy).await;
+    let sides = ["nyc1,nyc2,nyc3,nyc4,nyc5", "lon1,lon2,lon3,lon4,lon5"];
+    cluster.roost(&[&["fault", "partition"], &sides[..]].concat()).await.ok();
+
+    let status = cluster.status().await;
+    assert_eq!(status["healthy"], false);
+    let is_named = |it: &Value| {
+        let metro = |side: &str| it[side][0].as_str().unwrap()[..3].to_owned();
+        (metro("from"), metro("cannot_reach")) == ("nyc".into(), "lon".into())
+    };
+    assert!(status["partitions"].as_array().unwrap().iter().any(is_named), "{status}");
+    assert!(cluster.roost(&["status"]).await.ok().contains("is PARTITIONED"));
+    cluster.roost(&["fault", "heal"]).await.ok();
+    until("it is healthy again", is_healthy).await;
+}
+
+#[tokio::test]
 async fn list_and_inspect_find_objects_wherever_they_have_moved_and_say_why() {
     let cluster = Cluster::dev().await;
     let client = cluster.client("nyc2-0");

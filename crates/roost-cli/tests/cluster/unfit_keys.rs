@@ -7,7 +7,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde_json::json;
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, NYC};
 
 /// The operator's token key has mode 640.
 #[tokio::test]
@@ -49,4 +49,16 @@ async fn a_key_for_another_algorithm_or_operation_is_not_trusted_for_tokens() {
         let added = cluster.roost(&["key", "add", "default", file.to_str().unwrap()]).await;
         assert_eq!(added.failure().is_none(), is_taken, "{key}");
     }
+}
+
+/// Kubernetes does this to a volume at each mount, under `fsGroup`.
+#[tokio::test]
+async fn a_node_starts_on_a_folder_that_is_open_to_its_own_group() {
+    let mut cluster = Cluster::empty();
+    cluster.init().await;
+    let mut chmod = std::process::Command::new("chmod");
+    chmod.args(["-R", "g+rwX"]).args(NYC.map(|name| cluster.dir().join(name)));
+    assert!(chmod.status().unwrap().success());
+    cluster.start(&NYC);
+    cluster.until_healthy(&NYC).await;
 }

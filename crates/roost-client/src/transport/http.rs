@@ -10,6 +10,7 @@ use http::{HeaderName, HeaderValue, Method, request};
 use http_body_util::Full;
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder, MaybeHttpsStream};
 use hyper_util::client::legacy::Client as Pool;
+use hyper_util::client::legacy::connect::Connection as _;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use percent_encoding::utf8_percent_encode;
 use roost_dns::HttpDialer;
@@ -19,6 +20,7 @@ use tokio::sync::Semaphore;
 use tower_service::Service;
 
 use super::cluster_time::ClusterTime;
+use super::fallback::Fallback;
 use super::http2::Http2;
 use super::line::Line;
 use super::metered::Metered;
@@ -58,12 +60,13 @@ pub(crate) struct Endpoint {
     pub trickle: Arc<Trickle>,
     calls: Line<Http2>,
     watches: WatchLines,
+    fallback: Fallback,
 }
 
 impl Endpoint {
     pub fn new(url: String) -> Self {
-        let (trickle, calls, watches) = Default::default();
-        Self { url, trickle, calls, watches }
+        let (trickle, calls, watches, fallback) = Default::default();
+        Self { url, trickle, calls, watches, fallback }
     }
 }
 
@@ -73,8 +76,8 @@ pub(crate) struct Http {
     http2_connector: Connector,
     /// Offers only HTTP/1.1 in the TLS handshake, as a WebSocket needs.
     http1_connector: Connector,
-    /// `None` if requests go by HTTP/2.
-    http1: Option<Http1>,
+    http1: Http1,
+    protocol: Protocol,
 }
 
 struct Http1 {
@@ -89,17 +92,21 @@ impl Http {
         authorization: Option<HeaderValue>,
     ) -> Self {
         let tcp = HttpDialer { patience: CONNECT_TIMEOUT, keep_alive: Some(KEEP_ALIVE) };
-        let http2 = matches!(protocol, Protocol::Http2 | Protocol::Auto);
         let https = |tls| HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http();
-        let http2_connector = https(tls.clone()).enable_http2().wrap_connector(tcp);
+        // A proxy ends a handshake that offers nothing which it speaks.
+        let http2_connector = match protocol {
+            Protocol::Auto => https(tls.clone()).enable_all_versions().wrap_connector(tcp),
+            _ => https(tls.clone()).enable_http2().wrap_connector(tcp),
+        };
         let http1_connector = https(tls).enable_http1().wrap_connector(tcp);
-        let http1 = (!http2).then(|| Http1 {
+        let http1 = Http1 {
             pool: Pool::builder(TokioExecutor::new())
                 .timer(TokioTimer::new())
                 .build(http1_connector.clone()),
             connections: Semaphore::new(HTTP1_CONNECTIONS),
-        });
-        Self { authorization, time: Arc::default(), http2_connector, http1_connector, http1 }
+        };
+        let time = Arc::default();
+        Self { authorization, time, http2_connector, http1_connector, http1, protocol }
     }
 
     pub async fn connect_for_socket(&self, gateway: &str) -> Result<Transport, Error> {
@@ -193,11 +200,12 @@ impl Http {
 
     /// Sends a request and reads its whole response.
     pub async fn exchange(&self, gateway: &Endpoint, request: Request) -> Result<RawReply, Error> {
-        let _turn = match &self.http1 {
-            Some(http1) => http1.connections.acquire().await.ok(),
-            None => None,
+        let connection = self.http2_for_calls(gateway).await?;
+        let _turn = match connection {
+            Some(_) => None,
+            None => self.http1.connections.acquire().await.ok(),
         };
-        let mut response = self.send(gateway, request).await?;
+        let mut response = self.send_on(connection, &gateway.url, request).await?;
         response.time.inspect(|&time| self.time.hear(time));
         let reply = response.finish(gateway).await;
         response.correction.inspect(|&it| self.time.correct(it));
@@ -206,18 +214,7 @@ impl Http {
 
     /// Sends a request, and returns its response as soon as that begins.
     pub async fn send(&self, gateway: &Endpoint, request: Request) -> Result<Response, Error> {
-        let url = &gateway.url;
-        if let Some(Http1 { pool, .. }) = &self.http1 {
-            let asked_at = Moment::now();
-            let response = pool.request(request.map(Full::new)).await.map_err(|error| {
-                let outcome =
-                    if error.is_connect() { Outcome::NotApplied } else { Outcome::Unknown };
-                Error::unreachable(url, &error, outcome)
-            })?;
-            return Ok(Response::new(response.map(Body::Http1), asked_at));
-        }
-        let connection = gateway.calls.get(|| self.open_http2(gateway)).await?;
-        send_on(connection, url, request).await
+        self.send_on(self.http2_for_calls(gateway).await?, &gateway.url, request).await
     }
 
     /// The same on a connection for responses that never end.
@@ -226,26 +223,75 @@ impl Http {
         gateway: &Endpoint,
         request: Request,
     ) -> Result<Response, Error> {
-        if self.http1.is_some() {
-            return self.send(gateway, request).await;
+        let connection = self.http2(gateway, || gateway.watches.get(self.open_http2(gateway)));
+        self.send_on(connection.await?, &gateway.url, request).await
+    }
+
+    async fn http2_for_calls(&self, gateway: &Endpoint) -> Result<Option<Http2>, Error> {
+        self.http2(gateway, || gateway.calls.get(|| self.open_http2(gateway))).await
+    }
+
+    /// `None` if requests go by HTTP/1.1. That is settled before any is sent, so none is sent twice.
+    async fn http2<F: Future<Output = Result<Http2, Error>>>(
+        &self,
+        gateway: &Endpoint,
+        get: impl FnOnce() -> F,
+    ) -> Result<Option<Http2>, Error> {
+        if matches!(self.protocol, Protocol::Http1 | Protocol::WebSocket)
+            || gateway.fallback.is_on()
+        {
+            return Ok(None);
         }
-        let connection = gateway.watches.get(self.open_http2(gateway)).await?;
-        send_on(connection, &gateway.url, request).await
+        match get().await {
+            Err(_) if gateway.fallback.is_on() => Ok(None),
+            connection => connection.map(Some),
+        }
     }
 
     async fn open_http2(&self, gateway: &Endpoint) -> Result<Http2, Error> {
-        let Endpoint { url, trickle, .. } = gateway;
+        let Endpoint { url, trickle, fallback, .. } = gateway;
+        let unreachable = |error: &h2::Error| Error::unreachable(url, error, Outcome::NotApplied);
+        // Another call has found that out while this one waited for its turn to connect.
+        if fallback.is_on() {
+            return Err(unreachable(&h2::Reason::HTTP_1_1_REQUIRED.into()));
+        }
         let transport = connect(self.http2_connector.clone(), url).await?;
-        let opened = Http2::open(Metered::new(transport, trickle.clone())).await;
-        opened.map_err(|error| Error::unreachable(url, &error, Outcome::NotApplied))
+        let may_lack_http2 = self.protocol == Protocol::Auto && !has_agreed_on_http2(&transport);
+        let opened = Http2::open(Metered::new(transport, trickle.clone()), may_lack_http2).await;
+        match &opened {
+            Ok(_) => fallback.on_http2(),
+            Err(error) if may_lack_http2 => fallback.on_failed_greeting(error),
+            Err(_) => {}
+        }
+        opened.map_err(|error| unreachable(&error))
+    }
+
+    async fn send_on(
+        &self,
+        http2: Option<Http2>,
+        url: &str,
+        request: Request,
+    ) -> Result<Response, Error> {
+        let asked_at = Moment::now();
+        let response = if let Some(connection) = http2 {
+            let response = connection.send(request).await;
+            let lost = |error: h2::Error| Error::unreachable(url, &error, Outcome::Unknown);
+            response.map_err(lost)?.map(Body::Http2)
+        } else {
+            let response = self.http1.pool.request(request.map(Full::new)).await;
+            let response = response.map_err(|error| {
+                let outcome =
+                    if error.is_connect() { Outcome::NotApplied } else { Outcome::Unknown };
+                Error::unreachable(url, &error, outcome)
+            });
+            response?.map(Body::Http1)
+        };
+        Ok(Response::new(response, asked_at))
     }
 }
 
-async fn send_on(connection: Http2, url: &str, request: Request) -> Result<Response, Error> {
-    let asked_at = Moment::now();
-    let response = connection.send(request).await;
-    let response = response.map_err(|error| Error::unreachable(url, &error, Outcome::Unknown))?;
-    Ok(Response::new(response.map(Body::Http2), asked_at))
+fn has_agreed_on_http2(transport: &Transport) -> bool {
+    transport.inner().connected().is_negotiated_h2()
 }
 
 async fn connect(mut connector: Connector, gateway: &str) -> Result<Transport, Error> {

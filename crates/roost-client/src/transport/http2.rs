@@ -62,8 +62,9 @@ pub(crate) struct Stream {
 }
 
 impl Http2 {
-    /// The connection lasts until every handle and stream is dropped, or it falls silent.
-    pub async fn open(transport: Metered) -> Result<Self, h2::Error> {
+    /// The connection lasts until every handle and stream is dropped, or it falls silent. If the
+    /// gateway `may_lack_http2`, this returns only once it has answered a ping.
+    pub async fn open(transport: Metered, may_lack_http2: bool) -> Result<Self, h2::Error> {
         let is_between_messages = transport.is_between_messages.clone();
         let (streams, mut connection) = h2::client::Builder::new()
             .initial_window_size(STREAM_WINDOW_BYTES)
@@ -73,7 +74,14 @@ impl Http2 {
             .enable_push(false)
             .handshake(transport)
             .await?;
-        let pings = connection.ping_pong().expect("it is asked for once");
+        let mut pings = connection.ping_pong().expect("it is asked for once");
+        if may_lack_http2 {
+            tokio::select! {
+                biased;
+                ended = &mut connection => return Err(ended.err().unwrap_or(Reason::CANCEL.into())),
+                pong = pings.ping(Ping::opaque()) => pong.map(drop)?,
+            }
+        }
         let (now, seat) = (Instant::now(), Arc::default());
         let activity = Arc::new(Activity {
             heard: false.into(),

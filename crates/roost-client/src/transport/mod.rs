@@ -3,6 +3,7 @@
 mod cluster_time;
 mod differences;
 pub mod events;
+mod fallback;
 pub mod http;
 mod http2;
 mod line;
@@ -39,7 +40,8 @@ pub enum Protocol {
     /// One WebSocket for all calls and watches.
     #[cfg_attr(feature = "clap", value(name = "websocket"))]
     WebSocket,
-    /// HTTP/2, and a WebSocket for calls while there are many, since they cost less there.
+    /// HTTP/2, and a WebSocket for calls while there are many, since they cost less there. HTTP/1.1
+    /// for a gateway that lacks HTTP/2.
     #[default]
     Auto,
 }

@@ -3,6 +3,7 @@
 mod calls;
 mod live;
 mod outcomes;
+mod plain_proxies;
 mod scripted;
 mod slow_links;
 mod stamps;

@@ -17,6 +17,9 @@ const MAX_HOT_OBJECTS: usize = 20;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Activity {
     pub healthy: bool,
+    /// The site at the centre of the node's region. Empty from release 0.2.0.
+    #[serde(default)]
+    pub region: String,
     /// Each is a rate: so many a second.
     pub turns: f64,
     pub writes: f64,
@@ -57,6 +60,7 @@ impl Activity {
             let links = core.router().link_health(cx).into_iter();
             Self {
                 healthy: core.shards().healthy(cx),
+                region: cx.map.site(cx.map.site_of(cx.me).region).name.clone(),
                 turns: rate(before.turns, cx.counters.turns),
                 writes: rate(before.writes, cx.counters.writes),
                 moves: rate(before.moves, cx.counters.moves),

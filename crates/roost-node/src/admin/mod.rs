@@ -17,6 +17,7 @@ mod fences;
 mod landmarks;
 mod ledger;
 mod lifespans;
+mod reach;
 mod report;
 mod upkeep;
 
@@ -36,6 +37,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::after_crash::until_ready_to_restart;
 pub use self::fences::{FenceOrder, FencePlan};
 pub use self::ledger::INVITATION_LIFE;
+pub use self::reach::REACH_TIMEOUT;
 pub use self::report::NodeReport;
 use crate::Handle;
 use crate::client::{Methods, Problem, Response, json, parse};
@@ -96,6 +98,9 @@ pub(crate) async fn serve(
         "/v1/admin/node" if methods.take(Method::GET) => json(&NodeReport::with_disk(node).await),
         "/v1/admin/activity" if methods.take(Method::GET) => {
             json(&activity::Activity::sample(node).await)
+        }
+        "/v1/admin/reach" if methods.take(Method::POST) => {
+            json(&reach::unreached(node, parse(body)?).await)
         }
         "/v1/admin/trace" if methods.take(Method::GET) => {
             let busy = || Problem::new(409, "tracing", "another trace is being recorded");

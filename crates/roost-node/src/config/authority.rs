@@ -32,9 +32,17 @@ pub struct Identity {
 impl Identity {
     /// Reads `<stem>.crt` and `<stem>.key`.
     pub fn load(folder: &Path, stem: &str) -> Result<Self> {
+        Self::load_with(folder, stem, files::read_secret)
+    }
+
+    pub(super) fn load_with(
+        folder: &Path,
+        stem: &str,
+        read_key: fn(&Path) -> Result<String>,
+    ) -> Result<Self> {
         Ok(Self {
             certificate: files::read_text(&folder.join(format!("{stem}.crt")))?,
-            key: files::read_secret(&folder.join(format!("{stem}.key")))?,
+            key: read_key(&folder.join(format!("{stem}.key")))?,
         })
     }
 

@@ -2,11 +2,12 @@
 
 use std::fs::{self, File, Permissions, TryLockError};
 use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{getegid, getgroups};
 
 /// Reads UTF-8, or whichever Unicode encoding a byte-order mark names.
 pub fn read_text(path: &Path) -> Result<String> {
@@ -18,8 +19,20 @@ pub fn read_text(path: &Path) -> Result<String> {
 
 /// Reads a secret, unless other users could have read it too.
 pub fn read_secret(path: &Path) -> Result<String> {
-    let text = read_text(path)?;
-    let is_private = fs::metadata(path)?.permissions().mode() & 0o077 == 0;
+    read_unless_open(path, |_| false)
+}
+
+/// Reads a node's key, which may be open to a group that the node is in. That is how Kubernetes
+/// hands a volume to a process, and how a machine's services share a key for HTTPS.
+pub fn read_node_secret(path: &Path) -> Result<String> {
+    let groups = [getgroups()?, vec![getegid()]].concat();
+    read_unless_open(path, |group| groups.iter().any(|own| own.as_raw() == group))
+}
+
+fn read_unless_open(path: &Path, trusts_group: impl Fn(u32) -> bool) -> Result<String> {
+    let (text, metadata) = (read_text(path)?, fs::metadata(path)?);
+    let others = if trusts_group(metadata.gid()) { 0o007 } else { 0o077 };
+    let is_private = metadata.mode() & others == 0;
     ensure!(is_private, "{0} is open to other users; run: chmod 600 {0}", path.display());
     Ok(text)
 }
@@ -68,4 +81,14 @@ pub fn lock_folder(folder: &Path) -> Result<File> {
             }
         }
     }
+}
+
+#[test]
+fn a_key_may_be_open_only_to_a_group_that_is_trusted() {
+    let key = tempfile::NamedTempFile::new().unwrap();
+    let reads = |mode| {
+        key.as_file().set_permissions(Permissions::from_mode(mode)).unwrap();
+        [read_node_secret(key.path()).is_ok(), read_secret(key.path()).is_ok()]
+    };
+    assert_eq!([0o600, 0o660, 0o604].map(reads), [[true, true], [true, false], [false, false]]);
 }

@@ -61,8 +61,12 @@ impl NodeFolder {
             Barred(anyhow!("{name} was removed or declared lost; add a new node instead"))
         );
         let public = settings.https.as_ref().map(read_public).transpose()?;
-        let credentials =
-            Credentials::new(Identity::load(&path, Self::IDENTITY)?, public, &config, me)?;
+        let credentials = Credentials::new(
+            Identity::load_with(&path, Self::IDENTITY, files::read_node_secret)?,
+            public,
+            &config,
+            me,
+        )?;
         let config = Arc::new(config);
         Ok(Self {
             settings,
@@ -205,7 +209,7 @@ impl Credentials {
 }
 
 fn read_public(Https { certificate, key }: &Https) -> Result<Identity> {
-    Ok(Identity { certificate: files::read_text(certificate)?, key: files::read_secret(key)? })
+    Ok(Identity { certificate: files::read_text(certificate)?, key: files::read_node_secret(key)? })
 }
 
 fn configure(

@@ -52,8 +52,11 @@ pub fn run_effect(node: &Handle, effect: EffectRun) {
         return node.input(Input::EffectDone(ticket, Err(Failure::Panicked(block.to_string()))));
     }
     // While a run blocks, a second would take another thread. And if that one failed for good, the
-    // first could act after the callback had heard so.
-    if !shared.build.is_admitted() || !shared.tenant.effects_running.lock().insert(id.clone()) {
+    // first could act after the callback had heard so. So the first stands for the second, and
+    // takes its ticket, since the core counts an error only from the latest run.
+    if !shared.build.is_admitted()
+        || shared.tenant.effects_running.lock().insert(id.clone(), ticket).is_some()
+    {
         return;
     }
     let is_known = node.app().has_effect(&effect.name);
@@ -64,8 +67,8 @@ pub fn run_effect(node: &Handle, effect: EffectRun) {
     shared.tenant.effects.runtime().spawn(async move {
         // After this long the core has given up on a run that has not begun.
         let ended = run.output(EFFECT_TIMEOUT).await;
-        node.shared().tenant.effects_running.lock().remove(&id);
-        if let Ok(result) = ended {
+        let ticket = node.shared().tenant.effects_running.lock().remove(&id);
+        if let (Some(ticket), Ok(result)) = (ticket, ended) {
             node.input(Input::EffectDone(ticket, result));
         }
     });

@@ -7,9 +7,10 @@ mod spawned;
 
 use std::sync::{Arc, OnceLock};
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use roost_core::ids::ObjectKey;
+use roost_core::owner::EffectTicket;
 use tokio::runtime;
 
 use self::pool::Pool;
@@ -21,8 +22,8 @@ use crate::process::descriptors::Descriptors;
 pub struct Tenant {
     pub effects: Handlers,
     pub routes: Handlers,
-    /// By object and key.
-    pub effects_running: Mutex<HashSet<(ObjectKey, String)>>,
+    /// By object and key, each with the ticket under which its result will be reported.
+    pub effects_running: Mutex<HashMap<(ObjectKey, String), EffectTicket>>,
 }
 
 /// Those of one kind. Nothing is started before its first use, since many nodes never need it.

@@ -19,6 +19,11 @@ pub fn add_to(app: App) -> App {
         while !Path::new(&until).exists() {
             sleep(Duration::from_millis(50));
         }
+        // A folder lists the runs that ended, and fails each.
+        if Path::new(&until).is_dir() {
+            tempfile::NamedTempFile::new_in(&until)?.keep()?;
+            return Err("the server did not answer".into());
+        }
         Ok(())
     });
     app.with_class::<Embosser>().with_route(Route::post("/order-and-block").public(), |_| async {
@@ -88,6 +93,28 @@ async fn an_effect_that_never_began_spends_no_attempt() {
     .await;
     std::fs::write(&release, "").unwrap();
     eventually("all succeed", async || succeeded().await == COPIES).await;
+}
+
+#[tokio::test]
+async fn an_effect_that_blocks_past_its_next_run_and_then_fails_spends_an_attempt() {
+    let cluster = Cluster::start().await;
+    let (client, release) = (cluster.client(0), cluster.folder(0).join("release"));
+    let keyed = client.with("idempotency-key", "k");
+    let args = json!({"copies": 1, "until": release}).to_string();
+    let emboss = async || keyed.send("POST", "/v1/objects/embosser/p@a/emboss", args.clone()).await;
+    eventually("it is ordered", async || emboss().await.status == 200).await;
+    eventually("it has been started twice", async || {
+        let report = client.get("/v1/admin/objects/embosser/p@a").await.json;
+        report["result"]["effects"][0]["runs"].as_u64() >= Some(2)
+    })
+    .await;
+    std::fs::create_dir(&release).unwrap();
+    eventually("its callback hears of the failure", async || {
+        let reply = client.send("POST", "/v1/objects/embosser/p@a/succeeded", "{}").await;
+        reply.json["result"] == json!([false])
+    })
+    .await;
+    assert_eq!(release.read_dir().unwrap().count(), 1, "it has one attempt");
 }
 
 #[tokio::test]

@@ -7,18 +7,21 @@ import { WorldMap } from "./map.js";
  * @typedef {import("./map.js").Site} Site
  * @typedef {{name: string, site: string, url: string}} ClusterNode
  * @typedef {{nodes: ClusterNode[], topology: {sites: import("./map.js").Place[]}}} Cluster
- * @typedef {{healthy: boolean, turns: number, writes: number, moves: number, shed: number,
+ * @typedef {{healthy: boolean, region?: string,
+ *   turns: number, writes: number, moves: number, shed: number,
  *   hot_objects: {tenant: string, class: string, id: string, turns: number}[],
  *   slow_links: {to: string, state: string, expected_ms: number}[]}} Activity
- * @typedef {{site: string, activity: Activity | null}} Reading
+ * @typedef {ClusterNode & {activity: Activity | null}} Reading
  */
 
 const PAUSE_MS = 500;
-const PATIENCE_MS = 4000;
+const PATIENCE_MS = 5000;
+const REACH_PAUSE_MS = 3000;
 const CALLS_AT_ONCE = 100;
 const ROUNDS_PER_LISTING = 10;
 const MAX_OBJECTS = 8;
 const MAX_ROWS = 12;
+const MAX_NAMES = 8;
 
 /** Kept only in memory, so it ends with the page. */
 let token = "";
@@ -26,6 +29,10 @@ let token = "";
 let lastSites = new Map();
 /** @type {string[][]} */
 let moves = [];
+/** @type {Reading[]} */
+let latestReadings = [];
+/** Between regions that serve, each named by one site. @type {{from: string, to: string}[]} */
+let cuts = [];
 
 /** @param {string} id */
 const element = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
@@ -33,10 +40,14 @@ const element = (id) => /** @type {HTMLElement} */ (document.getElementById(id))
 const figure = (count) => count.toLocaleString("en");
 const map = new WorldMap();
 
-/** @param {string} url */
-function get(url) {
+/** @param {number} ms */
+const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+/** @param {string} url @param {RequestInit} options */
+function ask(url, options = {}) {
   const headers = new Headers(token ? { authorization: `Bearer ${token}` } : {});
-  return fetch(url, { headers, signal: AbortSignal.timeout(PATIENCE_MS) }).catch(() => null);
+  const signal = AbortSignal.timeout(PATIENCE_MS);
+  return fetch(url, { ...options, headers, signal }).catch(() => null);
 }
 
 /** Resolves once the operator has given a token. @param {string} why */
@@ -58,9 +69,9 @@ function signIn(why) {
 /** Null if the node that served the page does not answer. @returns {Promise<Cluster | null>} */
 async function describeCluster() {
   for (;;) {
-    const admin = await get("/v1/admin/node");
+    const admin = await ask("/v1/admin/node");
     if (admin?.status !== 401 && admin?.status !== 403) {
-      const reply = await get("/v1/cluster");
+      const reply = await ask("/v1/cluster");
       return reply?.ok ? reply.json().catch(() => null) : null;
     }
     await signIn(token ? "That token is not a live admin token." : "An admin token is needed.");
@@ -73,13 +84,42 @@ async function readAll(nodes) {
   /** @type {Reading[]} */
   const readings = [];
   const read = async () => {
-    for (const { site, url } of waiting) {
-      const reply = await get(`${url}/v1/admin/activity`);
-      readings.push({ site, activity: reply?.ok ? await reply.json().catch(() => null) : null });
+    for (const node of waiting) {
+      const reply = await ask(`${node.url}/v1/admin/activity`);
+      readings.push({ ...node, activity: reply?.ok ? await reply.json().catch(() => null) : null });
     }
   };
   await Promise.all(Array.from({ length: CALLS_AT_ONCE }, read));
   return readings;
+}
+
+/** One node of each region calls every other's site. @param {Reading[]} readings */
+async function findCuts(readings) {
+  const healthy = readings.filter(({ activity }) => activity?.healthy && activity.region);
+  healthy.sort((a, b) => b.name.localeCompare(a.name));
+  const speakers = [...new Map(healthy.map((node) => [node.activity?.region, node])).values()];
+  const body = JSON.stringify(speakers.map(({ site }) => site));
+  const answers = speakers.map(async ({ site, url }) => {
+    const reply = await ask(`${url}/v1/admin/reach`, { method: "POST", body });
+    /** @type {string[]} */
+    const unreached = reply?.ok ? await reply.json().catch(() => []) : [];
+    return unreached.map((to) => ({ from: site, to }));
+  });
+  return (await Promise.all(answers)).flat();
+}
+
+/** Apart from the rounds, since a cut takes seconds to show. */
+async function watchCuts() {
+  for (;;) {
+    if (!document.hidden) cuts = await findCuts(latestReadings);
+    await sleep(REACH_PAUSE_MS);
+  }
+}
+
+/** Empty if there are no names. @param {string} label @param {string[]} names */
+function listing(label, names) {
+  const more = names.length > MAX_NAMES ? ` and ${names.length - MAX_NAMES} more` : "";
+  return names.length ? ` ${label}: ${names.sort().slice(0, MAX_NAMES).join(", ")}${more}.` : "";
 }
 
 /** @param {Reading[]} readings @param {"turns" | "writes" | "moves" | "shed"} rate */
@@ -113,7 +153,17 @@ function showTotals(readings) {
   const up = readings.filter(({ activity }) => activity?.healthy).length;
   const health = healthOf(readings);
   const hint = health === "down" ? " Is this page open at a node’s own URL?" : "";
-  announce(health, `${up} of ${readings.length} nodes are up.${hint}`);
+  const down = readings.flatMap(({ name, activity }) => (activity ? [] : [name]));
+  const unwell = readings.flatMap(({ name, activity }) =>
+    activity?.healthy === false ? [name] : [],
+  );
+  const ways = cuts.map(({ from, to }) => `${from} to ${to}`);
+  const troubles =
+    listing("Down", down) + listing("Not healthy", unwell) + listing("Calls fail from", ways);
+  announce(
+    health === "up" && cuts.length ? "degraded" : health,
+    `${up} of ${readings.length} nodes are up.${troubles}${hint}`,
+  );
   for (const rate of /** @type {const} */ (["turns", "writes", "moves", "shed"])) {
     element(rate).textContent = figure(total(readings, rate));
   }
@@ -180,15 +230,17 @@ function showLinks(readings) {
 
 /** @type {Cluster | null} */
 let cluster = null;
+void watchCuts();
 for (let round = 0; ; round++) {
   // With the last listing the page carries on, even if its own node is the one that died.
   if (!cluster || round % ROUNDS_PER_LISTING === 0) cluster = (await describeCluster()) ?? cluster;
   if (cluster && !document.hidden) {
     const readings = await readAll(cluster.nodes);
+    latestReadings = readings;
     showTotals(readings);
     showSites(cluster, readings);
     showObjects(readings);
     showLinks(readings);
   }
-  await new Promise((resolve) => setTimeout(resolve, PAUSE_MS));
+  await sleep(PAUSE_MS);
 }
