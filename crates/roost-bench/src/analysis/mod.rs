@@ -140,9 +140,13 @@ impl Totals {
         {
             let (class, site) = (object.class, history.map.name(*site));
             let owner = owner.map(|owner| history.map.name(owner));
+            let second = history.window.second_of(operation.sent);
+            let slow_links = miss.map(|_| history.slow_links.links_at(second).iter());
+            let slow_links: Option<Vec<_>> =
+                slow_links.map(|it| it.map(|ends| ends.map(|it| history.map.name(it))).collect());
             let line = serde_json::json!({
                 "class": class, "id": id, "site": site, "owner": owner, "operation": operation,
-                "miss": miss,
+                "second": second, "miss": miss, "slow_links": slow_links,
             });
             writeln!(file, "{line}").context("cannot write the history")?;
         }

@@ -114,7 +114,7 @@ impl PendingRequest {
                 Some(SendTime::At(stamp)) => stamp,
                 _ => Timestamp(fresh.stamp.0.saturating_sub(UNSTAMPED_AGE.as_millis() as u64)),
             };
-            self.attempt = Some(AttemptId { stamp, nonce: 0 });
+            self.attempt = Some(AttemptId { stamp, nonce: fresh.stamp.0 });
         } else if writes && self.open == 0 {
             self.attempt = Some(fresh);
         }

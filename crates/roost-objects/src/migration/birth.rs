@@ -59,7 +59,14 @@ impl Migrations<'_, '_> {
 
     /// For a shard that has just been seen to commit. False if the object must try again later.
     pub fn leave_for_birth_site(&mut self, object: &mut Object, shard: ShardId) -> bool {
-        self.shares_time_with(shard).is_some_and(|shares| !shares || self.set_out(object, shard))
+        let is_done =
+            self.shares_time_with(shard).is_some_and(|it| !it || self.set_out(object, shard));
+        if let Life::Left(location) = object.life {
+            // The reply to its first call named this shard.
+            let map = self.txn.cx.map.clone();
+            self.tell_gateways(object, location, map.neighbourhood(map.shard_site(shard)));
+        }
+        is_done
     }
 
     /// As [`Self::leave_for_birth_site`], for a shard that is known to have this one's time.

@@ -136,6 +136,22 @@ impl Migrations<'_, '_> {
         map.node(map.shard(self.txn.shard).founders[0]).site
     }
 
+    /// Tells the nodes of these sites where the object has gone, once its departure is committed.
+    pub(super) fn tell_gateways(
+        &mut self,
+        object: &Object,
+        location: Location,
+        sites: impl IntoIterator<Item = SiteId>,
+    ) {
+        let departure = self.txn.last_write(&object.space);
+        for site in sites {
+            for &gateway in &self.txn.cx.map.site(site).nodes {
+                let hint = HeldOutput::Located(gateway, object.key.clone(), location);
+                self.output.hold(departure, hint);
+            }
+        }
+    }
+
     /// Tells the sites that have used an object where it has just gone, and its new owner of them.
     pub(super) fn hand_on_demand(
         &mut self,
@@ -145,13 +161,7 @@ impl Migrations<'_, '_> {
     ) {
         let follows = matches!(reason, MoveReason::Demand(Evidence { follows: true, .. }));
         let history = object.demand.history_after(follows);
-        let departure = self.txn.last_write(&object.space);
-        for (site, _) in history.sources() {
-            for &gateway in &self.txn.cx.map.site(site).nodes {
-                let hint = HeldOutput::Located(gateway, object.key.clone(), location);
-                self.output.hold(departure, hint);
-            }
-        }
+        self.tell_gateways(object, location, history.sources().map(|(site, _)| site));
         self.channels.send_record(
             self.txn,
             location.shard,

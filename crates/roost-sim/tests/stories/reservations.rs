@@ -75,6 +75,30 @@ fn after_any_first_touch_an_id_is_near_its_caller_and_the_callers_neighbours() {
 }
 
 #[test]
+fn after_a_first_write_with_or_without_a_key_the_next_request_is_near() {
+    for key in [None, Some((1, 0))] {
+        let mut sim = three_metros();
+        let (register, home) = (stranger(&sim, Class::Register), sim.node("nyc1"));
+        let first = Ask { key, ..Ask::new(&register, Call::Put { value: 1 }) };
+        assert!(time(&mut sim, home, first) > ms(50));
+        assert_near(&mut sim, "nyc1", &register, Call::Get);
+        sim.finish();
+    }
+}
+
+// The birth site is not the caller's, so its shard is asked first, and the reply cannot name it.
+#[test]
+fn an_object_that_had_to_wait_for_its_birth_site_is_near_there_once_it_has_come() {
+    let mut sim = three_metros();
+    let (register, birth_site) = (stranger(&sim, Class::Register), Some(sim.site("nyc2")));
+    let first = Ask { birth_site, ..Ask::new(&register, Call::Put { value: 1 }) };
+    assert!(sim.ask(sim.node("nyc1"), first).is_some());
+    sim.run_for(ms(300));
+    assert_near(&mut sim, "nyc1", &register, Call::Get);
+    sim.finish();
+}
+
+#[test]
 fn an_id_that_a_stray_touched_first_follows_its_user_at_once() {
     let mut sim = three_metros();
     let (register, [stray, user]) =

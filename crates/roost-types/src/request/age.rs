@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use super::Delivery;
+use super::{AttemptId, Delivery};
 use crate::time::{Era, Instant, MAX_STEERING, Now, Timestamp};
 
 /// A body may take 30 s to arrive.
@@ -34,12 +34,14 @@ pub fn is_fresh(stamp: Timestamp, time: Timestamp) -> bool {
 }
 
 impl Delivery {
-    /// Whether its stamp is close to `time`. Two nodes that both find it so have times that are not
-    /// foreign to each other. `None` for a read, and for a keyed write that its gateway backdated.
+    /// Whether its gateway stamped it close to `time`. Two nodes that both find it so have times that
+    /// are not foreign to each other. `None` for a read, and for a keyed write from wire version 5.
     pub fn is_stamped_near(&self, time: Timestamp) -> Option<bool> {
-        let is_true =
-            self.request.key.is_none() || matches!(self.request.sent, Some(SendTime::At(_)));
-        let (_, stamped) = Era::split(self.attempt.filter(|_| is_true)?.stamp);
+        let AttemptId { stamp, nonce } = self.attempt?;
+        let (_, stamped) = Era::split(match self.request.key {
+            Some(_) => (nonce != 0).then_some(Timestamp(nonce))?,
+            None => stamp,
+        });
         Some(stamped.since(time).max(time.since(stamped)) <= MAX_STEERING / 2)
     }
 }

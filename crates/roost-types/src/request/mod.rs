@@ -253,8 +253,9 @@ pub struct Timing {
 pub struct Delivery {
     pub request: Request,
     pub reply_to: ReplyTo,
-    /// On every write. Without an idempotency key it is the same on each try. With one, only its
-    /// stamp counts, as its [`SendTime`]. Wire version 4 leaves that out, and ignores it.
+    /// On every write. Without an idempotency key it is the same on each try. With one, its
+    /// stamp is its [`SendTime`], and its nonce is the gateway's own time. Wire version 5 sends 0 for
+    /// that, and ignores it.
     pub attempt: Option<AttemptId>,
     /// An earlier try may still run. So even a refusal is recorded, and this one does not count as
     /// demand.
