@@ -1,0 +1,16 @@
+import type { Effect } from "./effect.js";
+import type { Route } from "./route.js";
+import type { Class } from "./stub.js";
+
+/** Everything that a tenant deploys. */
+export interface App<Classes extends Record<string, Class> = Record<string, Class>> {
+  /** By the names that clients call them and that their objects are stored under. */
+  readonly classes: Classes;
+  readonly effects?: readonly Effect<never, unknown>[];
+  readonly routes?: readonly Route[];
+}
+
+/** The entry file's default export. */
+export function app<Classes extends Record<string, Class>>(parts: App<Classes>): App<Classes> {
+  return parts;
+}

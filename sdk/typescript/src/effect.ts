@@ -1,0 +1,48 @@
+// Work in the outside world, which a turn records and a handler later performs.
+
+import { Callable } from "./methods.js";
+import type {
+  Input,
+  Members,
+  NoMembers,
+  ObjectInput,
+  ObjectOutput,
+  Output,
+  Type,
+} from "./types.js";
+
+export class Effect<Args, Result> extends Callable {
+  declare readonly performs: (args: Args) => Result;
+  readonly name: string;
+
+  constructor(options: EffectOptions<Members>, handler: (...parameters: never[]) => unknown) {
+    super({ ...options }, handler);
+    this.name = options.name;
+  }
+}
+
+export interface EffectOptions<M extends Members> {
+  /** Effects that are waiting are stored under it. */
+  name: string;
+  args?: M;
+  /** After the handler has thrown this many times, the callback hears that it failed. Ten by default. */
+  maxAttempts?: number;
+}
+
+export interface Attempt {
+  /** The same in every attempt at one effect. Pass it on, so that the service can ignore repeats. */
+  key: string;
+}
+
+/** To throw means "try again". Return a final answer, such as a declined card, as the result. */
+export function effect<R extends Type, M extends Members = NoMembers>(
+  options: EffectOptions<M> & { returns: R },
+  handler: (args: ObjectOutput<M>, attempt: Attempt) => Promise<Input<R>>,
+): Effect<ObjectInput<M>, Output<R>>;
+export function effect<M extends Members = NoMembers>(
+  options: EffectOptions<M>,
+  handler: (args: ObjectOutput<M>, attempt: Attempt) => Promise<void>,
+): Effect<ObjectInput<M>, null>;
+export function effect(options: EffectOptions<Members>, handler: (...all: never[]) => unknown) {
+  return new Effect<unknown, never>(options, handler);
+}

@@ -1,0 +1,90 @@
+// Describes an app to the host, and hands it the functions to call. This runs once, when the bundle
+// is loaded. `crates/roost-sandbox/src/description.rs` reads the description.
+
+import type { App } from "../app.js";
+import { UNLISTED } from "../host.js";
+import { type Callable, Callback, Expiry, Method, Migration, Refusal } from "../methods.js";
+import { Field } from "../state.js";
+import { type Class, defineStub } from "../stub.js";
+import { turn } from "../turn.js";
+import { settle } from "../web/operations.js";
+import { effectRunner, result, routeRunner } from "./tasks.js";
+
+class Listing {
+  readonly fields: object[] = [];
+  readonly methods: object[] = [];
+  readonly handlers: unknown[] = [];
+  readonly migrations: unknown[] = [];
+
+  addClass(name: string, target: Class): object {
+    const stubs: [string, number][] = [];
+    let migration: Migration | undefined;
+    let expiry: Expiry | undefined;
+    for (const [member, part] of Object.entries(new target())) {
+      const [path, names] = [`${name}.${member}`, { class: name, name: member }];
+      if (part instanceof Field) {
+        place(part, path, this.fields, names);
+      } else if (part instanceof Method || part instanceof Callback) {
+        place(part, path, this.methods, names);
+        this.handlers.push(synchronous(part.handler, path));
+        if (part instanceof Method) stubs.push([member, part.place]);
+      } else if (part instanceof Migration && !migration) {
+        migration = part;
+        synchronous(part.handler, path);
+      } else if (part instanceof Expiry && !expiry) {
+        expiry = part;
+      } else if (part instanceof Migration || part instanceof Expiry) {
+        throw new TypeError(`\`${path}\`: a class has one migration and one expiry at most`);
+      } else if (typeof part !== "function") {
+        throw new TypeError(
+          `\`${path}\` would be forgotten after each turn: make it a cell, or a constant outside the class`,
+        );
+      }
+    }
+    defineStub(target, stubs);
+    this.migrations.push(migration?.handler);
+    // JSON would turn a NaN into null, which means no expiry. The host refuses zero.
+    const expireAfterMs = expiry && (expiry.milliseconds || 0);
+    return { name, schema: migration?.schema ?? 1, expireAfterMs };
+  }
+}
+
+function place(part: Field | Callable, path: string, list: object[], names: object): void {
+  if (part.place !== UNLISTED) throw new TypeError(`\`${path}\` is listed in the app twice`);
+  part.place = list.length;
+  list.push({ ...part.declared, ...names });
+}
+
+function synchronous(handler: object, path: string): object {
+  if (handler.constructor === Function) return handler;
+  throw new TypeError(
+    `\`${path}\` cannot be async: a turn never waits, so use an effect or \`ask\``,
+  );
+}
+
+export function link(app: App | undefined) {
+  if (!app?.classes) throw new TypeError("the entry file must `export default app({ classes })`");
+  const listing = new Listing();
+  const classes = Object.entries(app.classes).map(([name, it]) => listing.addClass(name, it));
+  const { effects = [], routes = [] } = app;
+  const listedEffects: object[] = [];
+  for (const effect of effects) place(effect, effect.name, listedEffects, {});
+  const { fields, methods, handlers, migrations } = listing;
+  return {
+    description: JSON.stringify({
+      classes,
+      fields,
+      methods,
+      effects: listedEffects,
+      routes: routes.map((route) => route.declared),
+    }),
+    methods: handlers,
+    migrations,
+    effects: effects.map(effectRunner),
+    routes: routes.map(routeRunner),
+    turn,
+    isRefusal: (thrown: unknown) => thrown instanceof Refusal,
+    settle,
+    result,
+  };
+}

@@ -1,0 +1,59 @@
+// The functions that the sandbox gives a bundle. A field, a method or an effect is named by its place
+// in the app's description. A call that breaks a rule ends the run, and cannot be caught.
+
+export type Caller =
+  | { kind: "server" | "user"; name: string }
+  | { kind: "object"; class: string; id: string }
+  | { kind: "itself" };
+
+/** What a writing method can ask about its turn. */
+export interface TurnFacts {
+  readonly id: string;
+  readonly tenant: string;
+  readonly caller: Caller;
+  /** The object's version before this turn. No two writes to one id see the same. */
+  readonly version: number;
+  /** With the id, it names this write and no other, in any tenant or cluster. */
+  readonly uniqueName: string;
+  /** Names the object's last few lives, oldest first. Each restore from a backup begins one. */
+  readonly lives: string[];
+  /** Names the export that this id was last imported from. */
+  readonly restoredFrom: string | null;
+}
+
+/** Names something that the host is doing for an effect or a route. */
+export type Operation = number;
+
+interface Host {
+  get<V>(field: number, key?: unknown): V;
+  has(field: number, key: unknown): boolean;
+  set(field: number, key: unknown, value: unknown): void;
+  remove(field: number, key?: unknown): void;
+  push(field: number, item: unknown): number;
+  length(field: number): number;
+  scan(field: number, start: unknown, skipsStart: boolean, end: unknown, hasEnd: boolean): number;
+  next<K, V>(scan: number, isReversed: boolean): [K, V] | undefined;
+
+  fact<Name extends keyof TurnFacts>(name: Name): TurnFacts[Name];
+  setTimer(name: string, at: number, method: number, args: unknown): void;
+  cancelTimer(name: string): void;
+  send(method: number, id: string, args: unknown, callback?: number, context?: unknown): void;
+  run(effect: number, args: unknown, callback?: number, context?: unknown): void;
+  postpone(): void;
+  deleteObject(): void;
+
+  sleep(milliseconds: number): Operation;
+  fetch(head: unknown, body: Uint8Array): Operation;
+  call(method: number, id: string, args: unknown, options: unknown): Operation;
+  cancel(operation: Operation): void;
+  mintId(): string;
+
+  random(): number;
+  log(level: string, text: string): void;
+}
+
+/** Undefined outside the sandbox, where an app can be imported but not run. */
+export const host: Host = Reflect.get(globalThis, "__roost");
+
+/** The place of a part that no app has listed. The host refuses it. */
+export const UNLISTED = -1;

@@ -1,0 +1,20 @@
+export { type App, app } from "./app.js";
+export { type Attempt, type Effect, effect } from "./effect.js";
+export type { Caller } from "./host.js";
+export {
+  type Callback,
+  callback,
+  type Expiry,
+  expireAfter,
+  type Method,
+  type Migration,
+  migration,
+  type Outcome,
+  Refusal,
+  read,
+  write,
+} from "./methods.js";
+export { type Edge, Problem, type Route, route } from "./route.js";
+export { type Cell, cell, type List, list, type Range, type Table, table } from "./state.js";
+export type { Turn } from "./turn.js";
+export { type Input, type Json, type Output, type Type, t } from "./types.js";

@@ -1,0 +1,129 @@
+// The parts of a class that are not stored fields: its methods, its migration and its expiry.
+
+import { UNLISTED } from "./host.js";
+import type { Turn } from "./turn.js";
+import {
+  type Input,
+  type Members,
+  type NoMembers,
+  type ObjectInput,
+  type ObjectOutput,
+  type Output,
+  type Type,
+  t,
+} from "./types.js";
+
+/**
+ * Throw it to say no. The caller gets the code and the detail, and nothing changes. It is no `Error`,
+ * since a sold-out hall refuses most of its calls, and a stack would cost more than the turn.
+ */
+export class Refusal {
+  constructor(
+    readonly code: string,
+    readonly detail: string = code,
+  ) {}
+
+  toString(): string {
+    return `Refusal ${this.code}: ${this.detail}`;
+  }
+}
+
+/** A message's reply or an effect's result. */
+export type Outcome<T> = { ok: true; value: T } | { ok: false; code: string; detail: string };
+
+type StringNames<M extends Members> = {
+  [Name in keyof M]: Input<M[Name]> extends string ? Name : never;
+}[keyof M];
+
+export interface MethodOptions<M extends Members, Code extends string> {
+  args?: M;
+  /**
+   * Servers and other objects, by default. `users` adds every user, `owner` the one whose name starts
+   * the id, and `{ user }` the one named by that argument. `internal` admits no request at all.
+   */
+  allow?: "servers" | "users" | "owner" | "internal" | { user: NoInfer<StringNames<M>> };
+  /** The codes that it may refuse with, for its callers' types. Any other then fails the turn. */
+  refusals?: readonly Code[];
+  /** How long an idempotency key is remembered: 15 minutes by default. */
+  keyLifetimeMs?: number;
+  doc?: string;
+}
+
+type Handler = (...parameters: never[]) => unknown;
+
+export abstract class Callable {
+  /** @internal */
+  place: number = UNLISTED;
+  /** @internal */
+  readonly declared: object;
+  /** @internal */
+  readonly handler: Handler;
+
+  constructor(declared: { args?: Members; [option: string]: unknown }, handler: Handler) {
+    this.declared = { returns: t.json(), ...declared, args: t.object(declared.args ?? {}) };
+    this.handler = handler;
+  }
+}
+
+export class Method<Args, Result, Code = string, ReadOnly = boolean> extends Callable {
+  declare readonly signature: { call: (args: Args) => Result; code: Code; readOnly: ReadOnly };
+}
+
+export class Callback<Context, Value> extends Callable {
+  declare readonly receives: (context: Context, value: Value) => void;
+}
+
+/** A turn cannot wait, so its handler may not be `async`. */
+type NoPromise<R> = R extends PromiseLike<unknown> ? never : R;
+
+/** With `returns`, the result is checked and described to clients. Without, it is any JSON. */
+interface DeclareMethod<Extra extends unknown[], ReadOnly> {
+  <R extends Type, M extends Members = NoMembers, const Code extends string = string>(
+    options: MethodOptions<M, Code> & { returns: R },
+    handler: (args: ObjectOutput<M>, ...extra: Extra) => Input<R>,
+  ): Method<ObjectInput<M>, Output<R>, Code, ReadOnly>;
+  <R, M extends Members = NoMembers, const Code extends string = string>(
+    options: MethodOptions<M, Code>,
+    handler: (args: ObjectOutput<M>, ...extra: Extra) => NoPromise<R>,
+  ): Method<ObjectInput<M>, undefined extends R ? NonNullable<R> | null : R, Code, ReadOnly>;
+}
+
+/** A method that only reads. It has no clock and no caller, so it can be watched or read from a copy. */
+export const read: DeclareMethod<[], true> = (options: object, handler: Handler) =>
+  new Method<unknown, never, never, true>({ ...options, readOnly: true }, handler);
+
+/** A method that may write. */
+export const write: DeclareMethod<[turn: Turn], false> = (options: object, handler: Handler) =>
+  new Method<unknown, never, never, false>({ ...options }, handler);
+
+/**
+ * A method that hears how a message or an effect ended. `outcome` is the whole type of a success: one
+ * with a member that it lacks is kept as failed work, since that member would be lost.
+ */
+export function callback<V extends Type, M extends Members = NoMembers>(
+  options: { args?: M; outcome: V },
+  handler: (args: ObjectOutput<M> & { outcome: Outcome<Output<V>> }, turn: Turn) => void,
+): Callback<ObjectInput<M>, Input<V>> {
+  return new Callback({ ...options, allow: "internal" }, handler);
+}
+
+export class Migration {
+  constructor(
+    readonly schema: number,
+    readonly handler: (from: number) => void,
+  ) {}
+}
+
+/** Raises the class's schema from 1. `migrate` runs at the start of an older object's next turn. */
+export function migration(options: { schema: number }, migrate: (from: number) => void): Migration {
+  return new Migration(options.schema, migrate);
+}
+
+export class Expiry {
+  constructor(readonly milliseconds: number) {}
+}
+
+/** Has each object of the class deleted once no turn has written it for this long. */
+export function expireAfter(milliseconds: number): Expiry {
+  return new Expiry(milliseconds);
+}

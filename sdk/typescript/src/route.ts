@@ -1,0 +1,69 @@
+// Edge handlers: stateless async code behind HTTP routes, run in the caller's site.
+
+import type { Caller } from "./host.js";
+import type { Class, Remote } from "./stub.js";
+import type { Output, Type } from "./types.js";
+
+/** A failed call of an object. A route may throw one, and its caller gets it as Roost's usual error. */
+export class Problem extends Error {
+  /** `unknown` if a write may have taken effect. */
+  readonly outcome: "not_applied" | "unknown" = "not_applied";
+  readonly retryable: boolean = false;
+  /** Of the object that refused. */
+  readonly version?: number;
+
+  constructor(
+    readonly status: number,
+    readonly code: string,
+    readonly detail: string,
+  ) {
+    super(`${code}: ${detail}`);
+  }
+}
+
+export interface CallOptions {
+  /** Calls with a server's rights, for a handler that has made its own checks. */
+  trusted?: boolean;
+  /** Applies the write once, however often the request's caller sends it under this key. */
+  key?: string;
+  /** Lets a nearby copy answer, at most two seconds stale. */
+  snapshot?: boolean;
+}
+
+type ParameterNames<Path> = Path extends `${string}{${infer Name}}${infer Rest}`
+  ? (Name extends `*${infer Tail}` ? Tail : Name) | ParameterNames<Rest>
+  : never;
+
+export interface Edge<Path = string, Body = unknown> {
+  /** The decoded parts of the path that matched each `{name}`. */
+  readonly params: Record<ParameterNames<Path>, string>;
+  /** The checked JSON body, if the route declares one. */
+  readonly body: Body;
+  /** Null when a public route is called without a token. */
+  readonly caller: Caller | null;
+  /** Calls an object with the rights of the request's caller. A failure throws a `Problem`. */
+  object<C extends Class>(target: C, id: string, options?: CallOptions): Remote<C>;
+  /** A fresh id whose object is born in this site. */
+  mintId(): string;
+}
+
+export interface RouteOptions<Path, Body> {
+  method: "GET" | "POST" | "PUT" | "PATCH" | "DELETE";
+  /** Such as `/sales/{sale}`. */
+  path: Path;
+  /** Only servers, by default. */
+  allow?: "servers" | "users" | "anyone";
+  body?: Body;
+}
+
+export interface Route {
+  readonly declared: RouteOptions<string, Type>;
+  readonly handler: (request: Request, edge: never) => Response | Promise<Response>;
+}
+
+export function route<const Path extends string, Body extends Type = Type<undefined>>(
+  options: RouteOptions<Path, Body>,
+  handler: (request: Request, edge: Edge<Path, Output<Body>>) => Response | Promise<Response>,
+): Route {
+  return { declared: options, handler };
+}

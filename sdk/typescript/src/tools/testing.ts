@@ -1,0 +1,161 @@
+// Tests an app with no cluster, under any test runner. The app runs in the real sandbox, in the same
+// `World` as Rust classes do: time moves only when the test moves it, messages arrive before the call
+// that sent them returns, and effects wait for the test to answer them.
+
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import type { App } from "../app.js";
+import type { Effect } from "../effect.js";
+import type { Class, Remote } from "../stub.js";
+import { bundle } from "./bundle.js";
+import { send } from "./world-process.js";
+
+/** An effect whose result the test decides. */
+export interface StartedEffect<Args, Result> {
+  args: Args;
+  succeed(output: Result): Promise<void>;
+  /** Ends it as if all of its attempts had failed. */
+  giveUp(): Promise<void>;
+}
+
+/** A message, a timer, a callback or an effect whose last try failed. */
+export interface FailedWork {
+  class: string;
+  id: string;
+  kind: string;
+  /** Of the method or the effect. */
+  name: string;
+  cause: string;
+  error: string;
+  tries: number;
+  retry(): Promise<void>;
+  discard(): Promise<void>;
+}
+
+/** A result as a client gets it, where an optional value that is left out may be null. */
+type AsJson<T> = T extends undefined ? T | null : { [At in keyof T]: AsJson<T[At]> };
+
+export type TestObject<C extends Class> = {
+  [Name in keyof Remote<C>]: Remote<C>[Name] extends (...args: infer Args) => Promise<infer Result>
+    ? (...args: Args) => Promise<AsJson<Result>>
+    : never;
+};
+
+type ClassName<A extends App> = keyof A["classes"] & string;
+
+let worlds = 0;
+
+/** An app's objects in memory, called as a server unless `user` says otherwise. */
+export class World<A extends App> {
+  readonly #identity: { world: number; user?: string };
+
+  private constructor(world: number, user?: string) {
+    this.#identity = { world, user };
+  }
+
+  /** `entry` is the path of the file whose default export is the app. */
+  static async create<A extends App>(entry: string): Promise<World<A>> {
+    return new World<A>(++worlds).deploy<A>(entry);
+  }
+
+  /** Replaces the code and keeps the objects. It rejects if a cluster would refuse the new code. */
+  async deploy<Next extends App>(entry: string): Promise<World<Next>> {
+    const folder = await mkdtemp(join(tmpdir(), "roost-world-"));
+    try {
+      await bundle(entry, folder);
+      await this.#send("deploy", { folder });
+    } finally {
+      await rm(folder, { recursive: true });
+    }
+    return new World(this.#identity.world, this.#identity.user);
+  }
+
+  /** The same world, as that user sees it. */
+  user(name: string): World<A> {
+    return new World(this.#identity.world, name);
+  }
+
+  /** A call that is refused or fails rejects with a `Problem`. */
+  object<Name extends ClassName<A>>(name: Name, id: string): TestObject<A["classes"][Name]> {
+    const call = (method: string, args: unknown = {}) =>
+      this.#send("call", { class: name, id, method, args: JSON.stringify(args) });
+    // With a method `then`, the object would be taken for a promise.
+    const get = (_: object, method: string | symbol) =>
+      typeof method === "string" && method !== "then" ? call.bind(null, method) : undefined;
+    return new Proxy({}, { get }) as never;
+  }
+
+  /** Sends a request to the app's routes. Idempotency keys are not modelled, and `fetch` fails. */
+  async request(path: string, init?: RequestInit): Promise<Response> {
+    const request = new Request(new URL(path, "http://localhost"), init);
+    const { body, ...head } = await this.#send<ResponseInit & { body: number[] }>("request", {
+      method: request.method,
+      url: request.url,
+      headers: [...request.headers],
+      body: [...new Uint8Array(await request.arrayBuffer())],
+    });
+    return new Response(body.length > 0 ? new Uint8Array(body) : null, head);
+  }
+
+  now(): Promise<number> {
+    return this.#send("now");
+  }
+
+  /** Moves the clock on, running each timer and expiry at its own time. */
+  advance(milliseconds: number): Promise<void> {
+    return this.#send("advance", { milliseconds });
+  }
+
+  /** Removes and returns the oldest waiting effect of this kind. Its handler does not run. */
+  async takeEffect<Args, Result>({
+    name,
+  }: Effect<Args, Result>): Promise<StartedEffect<Args, Result> | undefined> {
+    const taken = await this.#send<{ effect: number; args: Args } | null>("takeEffect", { name });
+    if (!taken) return undefined;
+    const { effect, args } = taken;
+    return {
+      args,
+      succeed: (output) => this.#send("succeed", { effect, output: output ?? null }),
+      giveUp: () => this.#send("giveUp", { effect }),
+    };
+  }
+
+  /** Oldest first, as `roost failed list` shows it. */
+  async failed(): Promise<FailedWork[]> {
+    const all = await this.#send<(FailedWork & { work: number })[]>("failed");
+    return all.map(({ work, ...facts }) => ({
+      ...facts,
+      retry: () => this.#send("retry", { work }),
+      discard: () => this.#send("discard", { work }),
+    }));
+  }
+
+  /** Whether the object has been written, and not deleted since. */
+  exists(name: ClassName<A>, id: string): Promise<boolean> {
+    return this.#send("exists", { class: name, id });
+  }
+
+  /** Deletes the object, as a server can over HTTP. */
+  delete(name: ClassName<A>, id: string): Promise<void> {
+    return this.#send("delete", { class: name, id });
+  }
+
+  /** Lets later code leave out a class, a field or a member, as `roost retire` does. */
+  retire(path: string): Promise<void> {
+    return this.#send("retire", { path });
+  }
+
+  /** Rejects if a timer or a callback is still failing, and `failed` never showed it. */
+  close(): Promise<void> {
+    return this.#send("close");
+  }
+
+  [Symbol.asyncDispose](): Promise<void> {
+    return this.close();
+  }
+
+  #send<Result>(command: string, details: object = {}): Promise<Result> {
+    return send({ ...this.#identity, command, ...details });
+  }
+}

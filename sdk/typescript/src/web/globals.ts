@@ -1,0 +1,12 @@
+// Adds the web APIs that the engine and its extensions lack. A bundle runs this before the app's code.
+
+import { host } from "../host.js";
+import { console } from "./console.js";
+import * as events from "./events.js";
+import * as fetching from "./fetch.js";
+import * as timers from "./timers.js";
+
+Object.assign(globalThis, events, fetching, timers, { console, self: globalThis });
+
+// The engine's own generator keeps its state in memory, so it would repeat itself in every turn.
+Math.random = host.random;
