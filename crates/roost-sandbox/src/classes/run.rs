@@ -1,0 +1,157 @@
+//! Runs one method or migration in the sandbox.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use roost_sdk::edge::Problem;
+use roost_sdk::glue::{self, Draft};
+use roost_sdk::guest::{EncodedResult, GuestTurn};
+use roost_sdk::runtime::Invocation;
+use roost_sdk::{Caller, Failure, Outcome};
+use serde_json::{Map, json};
+use wasmtime::{Result, ensure};
+
+use super::{Class, Rights, TurnScope};
+use crate::description::{Method, OUTCOME};
+use crate::program::Program;
+use crate::types::{Bounds, Data, Mismatch, Type};
+use crate::vm::{Clock, Js, Run, Tag, Thrown, Value};
+
+/// This leaves time to stop the code, take its stack and restore its memory within 50 ms.
+const TURN_CPU: Duration = Duration::from_millis(35);
+
+enum Ending {
+    Returned(Data),
+    /// The result does not fit its type, for this reason.
+    Unfit(String),
+    Refused(Failure),
+}
+
+pub fn method(
+    program: &Arc<Program>,
+    class: Class,
+    place: usize,
+    invocation: &Invocation<'_>,
+    draft: &Rc<Draft>,
+) -> Result<EncodedResult, Failure> {
+    let (method, exports) = (&program.description.methods[place], &program.exports);
+    let mut given: Map<_, _> = glue::parse(&invocation.call.args)?;
+    let outcome = method.outcome.as_ref().map(|it| read_outcome(it, given.remove(OUTCOME)));
+    let unreadable = |error| Failure::BadArguments(format!("in `{OUTCOME}`: {error}"));
+    let outcome = outcome.transpose().map_err(unreadable)?;
+    let bounds = match invocation.caller {
+        Caller::Server(_) | Caller::User(_) => Bounds::Enforced,
+        // Waiting work was held to the bounds of the build that stored it.
+        Caller::Object(_) | Caller::Itself => Bounds::Ignored,
+    };
+    let args = method.args.check_arguments(given, bounds)?;
+
+    let (rights, clock, turn) = if method.read_only {
+        (Rights::Read, Clock::Denied("a read-only method"), Value::UNDEFINED)
+    } else {
+        let now = Duration::from_millis(invocation.time.0);
+        (
+            Rights::Write(GuestTurn::new(class.name, invocation, draft)),
+            Clock::Fixed(now),
+            exports.turn,
+        )
+    };
+    let ending = in_sandbox(program, class, draft, rights, clock, |js| {
+        let args = program.give(js, &args)?;
+        if let Some(outcome) = &outcome {
+            let (name, outcome) = (js.atom(OUTCOME)?, program.give(js, outcome)?);
+            js.define(args, name, outcome)?;
+        }
+        let result = match call(js, exports.methods[place], &[args, turn]) {
+            Ok(result) => result,
+            Err(error) => return as_refusal(js, program, method, error).map(Ending::Refused),
+        };
+        // As a result it would commit the turn, and tell the caller that it had succeeded.
+        ensure!(
+            !is_refusal(js, program, result)?,
+            "`{}` returned a Refusal: throw it",
+            method.name
+        );
+        match program.take_result(js, &method.returns, result) {
+            Err(error) if error.is::<Mismatch>() => Ok(Ending::Unfit(format!("{error:#}"))),
+            taken => taken.map(Ending::Returned),
+        }
+    })?;
+    match ending {
+        Ending::Returned(result) => glue::encode_result(invocation.caller, &result),
+        Ending::Unfit(why) => EncodedResult::unfit(invocation.caller, why),
+        Ending::Refused(refusal) => Err(refusal),
+    }
+}
+
+pub fn migration(
+    program: &Arc<Program>,
+    class: Class,
+    draft: &Rc<Draft>,
+    from: u32,
+) -> Result<(), Failure> {
+    in_sandbox(program, class, draft, Rights::Migrate, Clock::Denied("a migration"), |js| {
+        let from = js.number(from.into())?;
+        call(js, program.exports.migrations[class.place], &[from]).map(drop)
+    })
+}
+
+fn in_sandbox<T>(
+    program: &Arc<Program>,
+    class: Class,
+    draft: &Rc<Draft>,
+    rights: Rights,
+    clock: Clock,
+    work: impl FnOnce(&mut Js) -> Result<T>,
+) -> Result<T, Failure> {
+    let (draft, scans) = (Rc::clone(draft), Default::default());
+    let scope = Rc::new(TurnScope { program: Arc::clone(program), class, draft, rights, scans });
+    let ended = program.image.run(Run { cpu: TURN_CPU, clock, scope }, work);
+    ended.map_err(|fault| Failure::Panicked(program.report(&fault)))
+}
+
+/// A turn may make no promise. What follows an `await` would never run, and what an `async` function
+/// throws would be lost, so either way half of the turn would be committed.
+fn call(js: &mut Js, handler: Value, arguments: &[Value]) -> Result<Value> {
+    js.deny_promises("a turn cannot wait, so it may use no promise or `async` function");
+    let result = js.call(handler, arguments)?;
+    ensure!(!js.has_pending_jobs()?, "a turn cannot wait, so it may queue no microtask");
+    Ok(result)
+}
+
+/// Any error but a thrown `Refusal` is passed on.
+fn as_refusal(
+    js: &mut Js,
+    program: &Program,
+    method: &Method,
+    error: wasmtime::Error,
+) -> Result<Failure> {
+    let Some(&Thrown(thrown)) = error.downcast_ref() else { return Err(error) };
+    if !is_refusal(js, program, thrown)? {
+        return Err(error);
+    }
+    let mut text = |name| js.get_named(thrown, name).and_then(|value| js.lossy_text(value));
+    let (code, detail) = (text("code")?, text("detail")?);
+    let is_listed = method.refusals.as_ref().is_none_or(|codes| codes.contains(&code));
+    ensure!(is_listed, "`{}` refused with `{code}`, which its `refusals` do not list", method.name);
+    Ok(Failure::Refused { code, detail })
+}
+
+fn is_refusal(js: &mut Js, program: &Program, value: Value) -> Result<bool> {
+    Ok(value.tag() == Tag::Object
+        && js.call(program.exports.is_refusal, &[value])? == Value::bool(true))
+}
+
+fn read_outcome(success: &'static Type, given: Option<serde_json::Value>) -> Result<Data> {
+    match serde_json::from_value::<Outcome<serde_json::Value>>(given.unwrap_or_default())? {
+        Ok(value) => {
+            let value = success.check_value(value, Bounds::Ignored)?;
+            Ok(Data::Map(vec![("ok".into(), Data::Bool(true)), ("value".into(), value)]))
+        }
+        Err(failure) => {
+            let Problem { code, detail, .. } = failure.into();
+            Data::of(json!({"ok": false, "code": code, "detail": detail}))
+        }
+    }
+}

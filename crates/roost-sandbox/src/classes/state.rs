@@ -1,0 +1,167 @@
+//! The host's functions behind cells, tables and lists.
+
+use std::ops::Bound;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use roost_sdk::KeyRef;
+use roost_sdk::guest::GuestField;
+use wasmtime::error::Context;
+use wasmtime::{Error, Result, ensure};
+
+use super::{Rights, TurnScope};
+use crate::description::{self, Layout};
+use crate::program::place;
+use crate::types::{Bounds, Data, Mismatch, Type};
+use crate::vm::{Arguments, HostFunction, Js, Value};
+
+pub const FUNCTIONS: &[HostFunction] = &[
+    ("get", get),
+    ("has", has),
+    ("set", set),
+    ("remove", remove),
+    ("push", push),
+    ("length", length),
+    ("scan", scan),
+    ("next", next),
+];
+
+fn get(js: &mut Js, [field, key, ..]: Arguments) -> Result<Value> {
+    let field = Field::open(js, place(field))?;
+    let (key, expected) = (field.key(js, key, Bounds::Ignored)?, &field.described.value);
+    let stored = field.rows.get(&key, |json| expected.parse(json)).map_err(Error::msg)?;
+    let data = match (stored, &field.described.layout) {
+        (Some(data), _) => data,
+        (None, Layout::Cell(initial)) => expected.check_value(initial.clone(), Bounds::Ignored)?,
+        (None, _) => Data::Absent,
+    };
+    field.scope.program.give(js, &data)
+}
+
+fn has(js: &mut Js, [field, key, ..]: Arguments) -> Result<Value> {
+    let field = Field::open(js, place(field))?;
+    Ok(Value::bool(field.rows.contains(&field.key(js, key, Bounds::Ignored)?)))
+}
+
+fn set(js: &mut Js, [field, key, value, ..]: Arguments) -> Result<Value> {
+    let mut field = Field::open_to_write(js, field)?;
+    field.rows.set(&field.key(js, key, Bounds::Enforced)?, field.encode(js, value)?);
+    Ok(Value::UNDEFINED)
+}
+
+fn remove(js: &mut Js, [field, key, ..]: Arguments) -> Result<Value> {
+    let mut field = Field::open_to_write(js, field)?;
+    field.rows.remove(&field.key(js, key, Bounds::Ignored)?);
+    Ok(Value::UNDEFINED)
+}
+
+fn push(js: &mut Js, [field, item, ..]: Arguments) -> Result<Value> {
+    let mut field = Field::open_to_write(js, field)?;
+    let position = field.rows.push(field.encode(js, item)?);
+    js.number(position as f64)
+}
+
+fn length(js: &mut Js, [field, ..]: Arguments) -> Result<Value> {
+    js.number(Field::open(js, place(field))?.rows.length() as f64)
+}
+
+/// Opens a range, and returns the number by which [`next`] knows it.
+fn scan(js: &mut Js, [field, start, skips_start, end, has_end]: Arguments) -> Result<Value> {
+    let field = Field::open(js, place(field))?;
+    let start = field.bound(js, start, skips_start != Value::bool(true))?;
+    let end = field.bound(js, end, has_end == Value::bool(true))?;
+    let mut scans = field.scope.scans.borrow_mut();
+    scans.push((field.place, field.rows.scan(start.as_ref(), end.as_ref())));
+    js.number((scans.len() - 1) as f64)
+}
+
+/// The next key and value of a range, or undefined.
+fn next(js: &mut Js, [scan, is_reversed, ..]: Arguments) -> Result<Value> {
+    let scope = turn_scope(js)?;
+    let mut scans = scope.scans.borrow_mut();
+    let (field, scan) = place(scan).and_then(|it| scans.get_mut(it)).context("no such range")?;
+    let row = if is_reversed == Value::bool(true) { scan.next_back() } else { scan.next() };
+    let Some(row) = row else { return Ok(Value::UNDEFINED) };
+    let field = Field::open(js, Some(*field))?;
+    let decode_key = |bytes: &mut &[u8]| field.key_type()?.decode_key(bytes);
+    let entry = field.rows.entry(row, decode_key, |json| field.described.value.parse(json));
+    let (key, value) = entry.map_err(Error::msg)?;
+    scope.program.give(js, &Data::Array(vec![key, value]))
+}
+
+fn turn_scope(js: &Js) -> Result<Rc<TurnScope>> {
+    js.scope().context("stored fields can be used only in a method of their class")
+}
+
+/// One field of the object whose turn is running.
+struct Field {
+    scope: Rc<TurnScope>,
+    place: usize,
+    described: &'static description::Field,
+    rows: GuestField,
+}
+
+/// A key or the start of one, with its type. A cell has none.
+struct Key(Option<(&'static Type, Data)>);
+
+impl KeyRef for Key {
+    fn encode(&self, bytes: &mut Vec<u8>) {
+        if let Some((key_type, key)) = &self.0 {
+            key_type.encode_key(key, bytes);
+        }
+    }
+}
+
+impl Field {
+    fn open(js: &Js, place: Option<usize>) -> Result<Self> {
+        let scope = turn_scope(js)?;
+        let own =
+            |place: usize| scope.class.fields.get(place.checked_sub(scope.class.first_field)?);
+        let found = place.zip(place.and_then(own));
+        let (place, field_type) =
+            found.context("this field is not a property of the running class")?;
+        let described = &scope.program.description.fields[place];
+        let rows = GuestField::new(&scope.draft, field_type, &described.value);
+        Ok(Self { scope, place, described, rows })
+    }
+
+    fn open_to_write(js: &Js, field: Value) -> Result<Self> {
+        let field = Self::open(js, place(field))?;
+        let (may_write, name) =
+            (!matches!(field.scope.rights, Rights::Read), &field.described.name);
+        ensure!(may_write, "a read-only method may not change `{name}`: declare it with `write`");
+        Ok(field)
+    }
+
+    fn key_type(&self) -> Option<&'static Type> {
+        match &self.described.layout {
+            Layout::Cell(_) => None,
+            Layout::Table(key) => Some(key),
+            Layout::List => Some(Type::UNSIGNED),
+        }
+    }
+
+    fn key(&self, js: &mut Js, key: Value, bounds: Bounds) -> Result<Key> {
+        self.key_by(|key_type| key_type.take(js, &[], key, bounds))
+    }
+
+    fn bound(&self, js: &mut Js, key: Value, is_included: bool) -> Result<Bound<Key>> {
+        if key == Value::UNDEFINED {
+            return Ok(Bound::Unbounded);
+        }
+        let key = self.key_by(|key_type| key_type.take_key_start(js, key))?;
+        Ok(if is_included { Bound::Included(key) } else { Bound::Excluded(key) })
+    }
+
+    fn key_by(&self, take: impl FnOnce(&'static Type) -> Result<Data>) -> Result<Key> {
+        let Some(key_type) = self.key_type() else { return Ok(Key(None)) };
+        let problem =
+            || format!("`{}` was given a key that does not fit its type", self.described.name);
+        Ok(Key(Some((key_type, Mismatch::explain(take(key_type), problem)?))))
+    }
+
+    fn encode(&self, js: &mut Js, value: Value) -> Result<Bytes> {
+        let description::Field { name, value: expected, .. } = self.described;
+        Ok(self.scope.program.take(js, expected, value, name)?.to_json())
+    }
+}

@@ -1,0 +1,129 @@
+//! The host's functions behind a writing method's `turn`: timers, messages and effects.
+
+use roost_sdk::Timestamp;
+use roost_sdk::guest::{DEFAULT_MAX_ATTEMPTS, GuestTurn};
+use roost_sdk::runtime::{Address, Call, Callback, Effect, Message, Timer};
+use serde_json::json;
+use wasmtime::error::Context;
+use wasmtime::{Result, bail, ensure};
+
+use super::{Rights, TurnScope};
+use crate::description::Method;
+use crate::program::{caller_json, listed, text};
+use crate::types::{Data, Type};
+use crate::vm::{Arguments, HostFunction, Js, Value};
+
+pub const FUNCTIONS: &[HostFunction] = &[
+    ("fact", fact),
+    ("setTimer", set_timer),
+    ("cancelTimer", cancel_timer),
+    ("send", send),
+    ("run", run),
+    ("postpone", postpone),
+    ("deleteObject", delete_object),
+];
+
+fn fact(js: &mut Js, [name, ..]: Arguments) -> Result<Value> {
+    let name = js.lossy_text(name)?;
+    // A JavaScript number cannot hold all 64 bits.
+    let hex = |number: u64| format!("{number:016x}");
+    let fact = with_turn(js, |_, _, turn| {
+        turn.with(|turn| {
+            Ok(match name.as_str() {
+                "id" => json!(turn.id()),
+                "tenant" => json!(turn.tenant()),
+                "caller" => caller_json(turn.caller()),
+                "version" => json!(turn.version()),
+                "uniqueName" => json!(turn.unique_name()),
+                "lives" => turn.lives().into_iter().map(hex).collect(),
+                "restoredFrom" => json!(turn.restored_from().map(hex)),
+                _ => bail!("a turn has no `{name}`"),
+            })
+        })
+    })?;
+    Data::of(fact)?.give(js, &[])
+}
+
+fn set_timer(js: &mut Js, [name, at, method, args, ..]: Arguments) -> Result<Value> {
+    with_turn(js, |js, scope, turn| {
+        let name = text(js, name, "a timer's name")?;
+        let at = Timestamp(scope.program.take(js, Type::UNSIGNED, at, "setTimer")?.read_as()?);
+        let method = scope.own_method(method)?;
+        ensure!(method.outcome.is_none(), "a timer cannot call the callback `{}`", method.name);
+        turn.set_timer(&name, Timer { at, call: scope.program.take_call(js, method, args)? });
+        Ok(Value::UNDEFINED)
+    })
+}
+
+fn cancel_timer(js: &mut Js, [name, ..]: Arguments) -> Result<Value> {
+    with_turn(js, |js, _, turn| {
+        let name = text(js, name, "a timer's name")?;
+        turn.with(|turn| turn.cancel_timer(&name));
+        Ok(Value::UNDEFINED)
+    })
+}
+
+fn send(js: &mut Js, [method, id, args, then, context]: Arguments) -> Result<Value> {
+    with_turn(js, |js, scope, turn| {
+        let method = listed(&scope.program.description.methods, method, "method")?;
+        let to = Address { class: method.class.clone(), id: text(js, id, "an id")? };
+        let call = scope.program.take_call(js, method, args)?;
+        turn.send(Message { to, call, reply: scope.callback(js, then, context)? });
+        Ok(Value::UNDEFINED)
+    })
+}
+
+fn run(js: &mut Js, [effect, args, then, context, ..]: Arguments) -> Result<Value> {
+    with_turn(js, |js, scope, turn| {
+        let effect = listed(&scope.program.description.effects, effect, "effect")?;
+        turn.run(Effect {
+            name: effect.name.clone(),
+            args: scope.program.take(js, &effect.args, args, &effect.name)?.to_json(),
+            max_attempts: effect.max_attempts.map_or(DEFAULT_MAX_ATTEMPTS, u32::from),
+            then: scope.callback(js, then, context)?,
+        });
+        Ok(Value::UNDEFINED)
+    })
+}
+
+fn postpone(js: &mut Js, _: Arguments) -> Result<Value> {
+    with_turn(js, |_, _, turn| {
+        turn.with(|turn| turn.postpone());
+        Ok(Value::UNDEFINED)
+    })
+}
+
+fn delete_object(js: &mut Js, _: Arguments) -> Result<Value> {
+    with_turn(js, |_, _, turn| {
+        turn.with(|turn| turn.delete());
+        Ok(Value::UNDEFINED)
+    })
+}
+
+fn with_turn<T>(
+    js: &mut Js,
+    work: impl FnOnce(&mut Js, &TurnScope, &GuestTurn) -> Result<T>,
+) -> Result<T> {
+    const NO_TURN: &str = "only a writing method has a turn";
+    let scope = js.scope::<TurnScope>().context(NO_TURN)?;
+    let Rights::Write(turn) = &scope.rights else { bail!(NO_TURN) };
+    work(js, &scope, turn)
+}
+
+impl TurnScope {
+    fn own_method(&self, method: Value) -> Result<&'static Method> {
+        let method = listed(&self.program.description.methods, method, "method")?;
+        ensure!(method.class == self.class.name, "`{}` belongs to another class", method.name);
+        Ok(method)
+    }
+
+    fn callback(&self, js: &mut Js, method: Value, context: Value) -> Result<Option<Callback>> {
+        if method == Value::UNDEFINED {
+            return Ok(None);
+        }
+        let method = self.own_method(method)?;
+        ensure!(method.outcome.is_some(), "`{}` must be declared with `callback`", method.name);
+        let Call { method, args: context } = self.program.take_call(js, method, context)?;
+        Ok(Some(Callback { method, context }))
+    }
+}

@@ -1,0 +1,224 @@
+//! What a bundle says of its app: `sdk/typescript/src/guest/link.ts` writes it.
+//!
+//! `roost-sdk` keeps names and shapes for the life of the process, so a description is never freed.
+//! Equal ones are shared, so a change to the bodies of handlers costs no memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::{NonZeroU32, NonZeroU64};
+use std::sync::{Mutex, OnceLock};
+
+use roost_sdk::glue::FieldType;
+use roost_sdk::shape::Carried;
+use serde::Deserialize;
+use serde::de::{DeserializeOwned, Deserializer, Error};
+use serde_json::Value;
+use wasmtime::error::Context;
+use wasmtime::{Result, ensure};
+
+use crate::types::{Bounds, Type};
+
+/// The argument in which a callback receives its outcome.
+pub const OUTCOME: &str = "outcome";
+const MAX_NAME_BYTES: usize = 128;
+
+/// A part's place in its list is the number by which the SDK names it to the host.
+#[derive(Deserialize)]
+pub struct Description {
+    #[serde(deserialize_with = "parts")]
+    pub classes: Vec<Class>,
+    #[serde(deserialize_with = "parts")]
+    pub fields: Vec<Field>,
+    #[serde(deserialize_with = "parts")]
+    pub methods: Vec<Method>,
+    #[serde(deserialize_with = "parts")]
+    pub effects: Vec<Effect>,
+    #[serde(deserialize_with = "parts")]
+    pub routes: Vec<Route>,
+    /// Those of all members of all its types.
+    #[serde(skip)]
+    pub names: Vec<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Class {
+    pub name: String,
+    pub schema: NonZeroU32,
+    pub expire_after_ms: Option<NonZeroU64>,
+    #[serde(skip)]
+    pub field_types: OnceLock<Vec<FieldType>>,
+}
+
+#[derive(Deserialize)]
+pub struct Field {
+    pub class: String,
+    pub name: String,
+    pub layout: Layout,
+    pub value: Type,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Layout {
+    /// With its initial value.
+    Cell(Value),
+    /// With the type of its keys.
+    Table(Type),
+    List,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct Method {
+    pub class: String,
+    pub name: String,
+    #[serde(default)]
+    pub doc: String,
+    #[serde(default)]
+    pub read_only: bool,
+    #[serde(default)]
+    pub allow: Allow,
+    pub key_lifetime_ms: Option<u64>,
+    pub args: Type,
+    pub returns: Type,
+    pub refusals: Option<Vec<String>>,
+    /// What it hears of a success, if it is a callback.
+    pub outcome: Option<Type>,
+    #[serde(skip)]
+    pub carried: OnceLock<Vec<Carried>>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Allow {
+    Internal,
+    #[default]
+    Servers,
+    Users,
+    Owner,
+    /// The user who is named by this argument.
+    User(String),
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct Effect {
+    pub name: String,
+    pub args: Type,
+    pub returns: Type,
+    pub max_attempts: Option<NonZeroU32>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Route {
+    pub method: String,
+    pub path: String,
+    #[serde(default)]
+    pub allow: RouteAllow,
+    pub body: Option<Type>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RouteAllow {
+    #[default]
+    Servers,
+    Users,
+    Anyone,
+}
+
+/// Reads a list so that an error names the part that it is in.
+fn parts<'de, D: Deserializer<'de>, T: DeserializeOwned>(list: D) -> Result<Vec<T>, D::Error> {
+    let read = |part: Value| {
+        T::deserialize(&part).map_err(|error| {
+            let names = ["class", "name", "path"].into_iter().filter_map(|it| part[it].as_str());
+            D::Error::custom(format_args!("`{}`: {error}", Vec::from_iter(names).join(".")))
+        })
+    };
+    Vec::deserialize(list)?.into_iter().map(read).collect()
+}
+
+impl Description {
+    pub fn read(json: String) -> Result<&'static Self> {
+        static KNOWN: Mutex<BTreeMap<String, &Description>> = Mutex::new(BTreeMap::new());
+
+        // Going by way of a value keeps line numbers, which would mean nothing, out of the errors.
+        let mut read: Self = serde_json::from_value(serde_json::from_str(&json)?)?;
+        read.list_names();
+        let mut known = KNOWN.lock().expect("nothing panics while it is held");
+        let shared = *known.entry(json).or_insert_with(|| Box::leak(Box::new(read)));
+        drop(known);
+        shared.validate().map(|()| shared)
+    }
+
+    fn list_names(&mut self) {
+        let Self { fields, methods, effects, routes, names, .. } = self;
+        let mut types = Vec::from_iter(fields.iter_mut().map(|it| &mut it.value));
+        for Method { args, returns, outcome, .. } in methods {
+            types.extend([args, returns].into_iter().chain(outcome));
+        }
+        types.extend(effects.iter_mut().flat_map(|it| [&mut it.args, &mut it.returns]));
+        types.extend(routes.iter_mut().filter_map(|it| it.body.as_mut()));
+        types.into_iter().for_each(|it| it.list_names(names));
+    }
+
+    fn validate(&'static self) -> Result<()> {
+        for Class { name, .. } in &self.classes {
+            validate_name(name).with_context(|| format!("`{name}`"))?;
+        }
+        for field in &self.fields {
+            field.validate().with_context(|| format!("`{}.{}`", field.class, field.name))?;
+        }
+        for method in &self.methods {
+            method.validate().with_context(|| format!("`{}.{}`", method.class, method.name))?;
+        }
+        let mut effects = BTreeSet::new();
+        for Effect { name, args, returns, .. } in &self.effects {
+            ensure!(effects.insert(name), "two effects are named `{name}`");
+            let checked = validate_name(name).and(args.validate()).and(returns.validate());
+            checked.with_context(|| format!("`{name}`"))?;
+        }
+        for Route { path, body, .. } in &self.routes {
+            body.iter().try_for_each(Type::validate).with_context(|| format!("`{path}`"))?;
+        }
+        Ok(())
+    }
+}
+
+impl Field {
+    fn validate(&'static self) -> Result<()> {
+        validate_name(&self.name)?;
+        self.value.validate()?;
+        match &self.layout {
+            Layout::Cell(initial) => {
+                let checked = self.value.check_value(initial.clone(), Bounds::Enforced);
+                checked.map(drop).context("the initial value does not fit its type")
+            }
+            Layout::Table(key) => key.key_layout().map(drop),
+            Layout::List => Ok(()),
+        }
+    }
+}
+
+impl Method {
+    fn validate(&'static self) -> Result<()> {
+        validate_name(&self.name)?;
+        let argument = |name: &str| self.args.members().iter().find(|it| it.name.text == name);
+        if let Allow::User(name) = &self.allow {
+            let is_text = argument(name).is_some_and(|it| matches!(it.value, Type::String { .. }));
+            ensure!(is_text, "`allow` names `{name}`, which is not a required string argument");
+        }
+        let is_free = self.outcome.is_none() || argument(OUTCOME).is_none();
+        ensure!(is_free, "a callback cannot declare an argument `{OUTCOME}`");
+        [&self.args, &self.returns].into_iter().chain(&self.outcome).try_for_each(Type::validate)
+    }
+}
+
+/// Names go into URLs, row keys and the paths that `roost retire` takes.
+fn validate_name(name: &str) -> Result<()> {
+    let is_plain = name.chars().all(|it| it.is_alphanumeric() || matches!(it, '_' | '-'));
+    let is_valid = is_plain && (1..=MAX_NAME_BYTES).contains(&name.len());
+    ensure!(is_valid, "a name has 1 to {MAX_NAME_BYTES} bytes of letters, digits, `_` and `-`");
+    Ok(())
+}

@@ -1,0 +1,159 @@
+//! A loaded bundle: its image, its description and the functions that the host calls in it.
+
+use std::sync::Arc;
+
+use roost_sdk::runtime::{Address, Call};
+use roost_sdk::{Caller, Failure};
+use serde_json::json;
+use wasmtime::Result;
+use wasmtime::error::Context;
+
+use crate::description::{Description, Method};
+use crate::source_map::{BUNDLE, SourceMap};
+use crate::types::{Bounds, Data, Mismatch, Type};
+use crate::vm::{Atom, Engine, Fault, HostFunction, Image, Js, Tag, Value};
+
+/// The global in which a bundle leaves what `link.ts` returns.
+const EXPORTS: &str = "__roostApp";
+
+pub struct Program {
+    pub image: Arc<Image>,
+    pub description: &'static Description,
+    pub exports: Exports,
+    pub source_map: SourceMap,
+}
+
+/// Values in the image. The lists are in the description's order.
+pub struct Exports {
+    pub methods: Vec<Value>,
+    /// One for each class. It is undefined for a class of schema 1.
+    pub migrations: Vec<Value>,
+    pub effects: Vec<Value>,
+    pub routes: Vec<Value>,
+    pub turn: Value,
+    pub is_refusal: Value,
+    pub settle: Value,
+    pub result: Value,
+    /// One for each of the description's names.
+    atoms: Vec<Atom>,
+}
+
+impl Program {
+    /// The error has the stack of the top-level code that failed.
+    pub fn load(
+        engine: &Engine,
+        functions: Vec<HostFunction>,
+        code: &str,
+        source_map: SourceMap,
+    ) -> Result<Self> {
+        let built = Image::build(engine, functions, |js| {
+            js.eval(code, BUNDLE)?;
+            js.run_jobs()?;
+            read_exports(js)
+        });
+        let (image, (description, exports)) =
+            built.map_err(|fault| wasmtime::Error::msg(report(&source_map, &fault)))?;
+        Ok(Self { image, description, exports, source_map })
+    }
+
+    /// The fault's message, and its stack with the places that its author knows.
+    pub fn report(&self, fault: &Fault) -> String {
+        report(&self.source_map, fault)
+    }
+
+    pub fn give(&self, js: &mut Js, data: &Data) -> Result<Value> {
+        data.give(js, &self.exports.atoms)
+    }
+
+    /// A value that is to be stored or sent. `what` names it in the error.
+    pub fn take(
+        &self,
+        js: &mut Js,
+        expected: &'static Type,
+        value: Value,
+        what: &str,
+    ) -> Result<Data> {
+        let taken = expected.take(js, &self.exports.atoms, value, Bounds::Enforced);
+        Mismatch::explain(taken, || {
+            format!("`{what}` was given a value that does not fit its type")
+        })
+    }
+
+    pub fn take_call(&self, js: &mut Js, method: &'static Method, args: Value) -> Result<Call> {
+        let args = self.take(js, &method.args, args, &method.name)?;
+        Ok(Call { method: method.name.clone(), args: args.to_json() })
+    }
+
+    /// A result may repeat what is stored, so it is not held to bounds either.
+    pub fn take_result(&self, js: &mut Js, expected: &'static Type, value: Value) -> Result<Data> {
+        let taken = expected.take(js, &self.exports.atoms, value, Bounds::Ignored);
+        Mismatch::explain(taken, || "the result does not fit its type".into())
+    }
+}
+
+fn report(source_map: &SourceMap, Fault { message, stack, .. }: &Fault) -> String {
+    format!("{message}\n{}", source_map.translate(stack)).trim_end().to_owned()
+}
+
+fn read_exports(js: &mut Js) -> Result<(&'static Description, Exports)> {
+    let global = js.global()?;
+    let all = js.get_named(global, EXPORTS)?;
+    wasmtime::ensure!(all.tag() == Tag::Object, "it was not made by `roost-bundle`");
+    let list = |js: &mut Js, name| -> Result<Vec<Value>> {
+        let list = js.get_named(all, name)?;
+        (0..js.length(list)?).map(|nth| js.item(list, nth)).collect()
+    };
+    let json = js.get_named(all, "description")?;
+    let description = Description::read(js.lossy_text(json)?)?;
+    let exports = Exports {
+        methods: list(js, "methods")?,
+        migrations: list(js, "migrations")?,
+        effects: list(js, "effects")?,
+        routes: list(js, "routes")?,
+        turn: js.get_named(all, "turn")?,
+        is_refusal: js.get_named(all, "isRefusal")?,
+        settle: js.get_named(all, "settle")?,
+        result: js.get_named(all, "result")?,
+        atoms: description.names.iter().map(|name| js.atom(name)).collect::<Result<_>>()?,
+    };
+    Ok((description, exports))
+}
+
+/// A client is told only to see the log, where a Rust handler's panic would be.
+pub fn log_if_fault(failure: &Failure, owner: &str, handler: &str) {
+    if let Failure::Panicked(_) = failure {
+        let error = failure.clone().within_limits().to_string();
+        tracing::error!(handler = format!("{owner}.{handler}"), error, "a handler failed");
+    }
+}
+
+/// A caller as the SDK's type `Caller` has it.
+pub fn caller_json(caller: &Caller) -> serde_json::Value {
+    match caller {
+        Caller::Server(name) => json!({"kind": "server", "name": name}),
+        Caller::User(name) => json!({"kind": "user", "name": name}),
+        Caller::Object(Address { class, id }) => {
+            json!({"kind": "object", "class": class, "id": id})
+        }
+        Caller::Itself => json!({"kind": "itself"}),
+    }
+}
+
+/// The place in a list that an argument of a host function names.
+pub fn place(value: Value) -> Option<usize> {
+    if let Tag::Int(place) = value.tag() { place.try_into().ok() } else { None }
+}
+
+/// The method or effect that an argument of a host function names.
+pub fn listed<T>(list: &'static [T], value: Value, kind: &str) -> Result<&'static T> {
+    let part = place(value).and_then(|place| list.get(place));
+    part.with_context(|| format!("this {kind} is not listed in the app"))
+}
+
+/// An argument of a host function that must be a string.
+pub fn text(js: &mut Js, value: Value, what: &'static str) -> Result<String> {
+    match Type::TEXT.take(js, &[], value, Bounds::Ignored).context(what)? {
+        Data::Text(text) => Ok(text),
+        other => unreachable!("{other:?} passed as a string"),
+    }
+}

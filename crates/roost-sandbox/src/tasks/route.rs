@@ -1,0 +1,163 @@
+//! One request to a route, and the calls of objects that its handler makes.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use http::StatusCode;
+use http::header::HOST;
+use http::uri::Authority;
+use roost_sdk::edge::{Edge, Problem, Response, Route};
+use roost_sdk::runtime::Address;
+use roost_sdk::{App, Failure, Json, guest};
+use serde::Deserialize;
+use serde_json::{Map, json};
+use wasmtime::error::Context;
+use wasmtime::{Error, Result};
+
+use super::fetch::Headers;
+use super::{Runner, TaskScope};
+use crate::description::RouteAllow;
+use crate::program::{caller_json, listed, log_if_fault, text};
+use crate::types::{Bounds, Data, Type};
+use crate::vm::{Arguments, Js, Value};
+
+pub fn add_routes(mut app: App, runner: &Runner) -> Result<App> {
+    for (place, described) in runner.program.description.routes.iter().enumerate() {
+        let route = Route::new(described.method.parse()?, &described.path);
+        let route = match described.allow {
+            RouteAllow::Servers => route,
+            RouteAllow::Users => route.users(),
+            RouteAllow::Anyone => route.public(),
+        };
+        let runner = runner.clone();
+        // A Rust app with a malformed, reserved or taken path panics. A bundle must only be refused.
+        let add = || app.with_route(route, move |edge| serve(runner.clone(), place, edge));
+        app = catch_unwind(AssertUnwindSafe(add))
+            .map_err(|it| Error::msg(guest::panic_message(&*it)))?;
+    }
+    Ok(app)
+}
+
+async fn serve(runner: Runner, place: usize, edge: Edge) -> Result<Response, Problem> {
+    let program = &runner.program;
+    let route = &program.description.routes[place];
+    let body = route.body.as_ref().map_or(Ok(Data::Absent), |it| checked_body(&edge, it))?;
+    let head = Data::of(request_head(&edge)).expect("it has only strings");
+    let bytes = Data::Bytes(edge.request().body().clone());
+    let start = (program.exports.routes[place], vec![head, bytes, body]);
+    runner.run(Some(Arc::new(edge)), start, read_answer).await.unwrap_or_else(|fault| {
+        log_if_fault(&Failure::Panicked(program.report(&fault)), "route", &route.path);
+        Err(Problem::handler_failed("the handler failed; see the node's log"))
+    })
+}
+
+fn checked_body(edge: &Edge, expected: &'static Type) -> Result<Data, Problem> {
+    // Read as `Json`, the body waits if it has the name of any member that this build lacks.
+    let body = serde_json::to_value(edge.body::<Json>()?).expect("it has been parsed once");
+    expected.check_value(body, Bounds::Enforced).map_err(|error| edge.unfit_body(error))
+}
+
+fn request_head(edge: &Edge) -> serde_json::Value {
+    let request = edge.request();
+    let named = || Authority::try_from(request.headers().get(HOST)?.as_bytes()).ok();
+    let host = request.uri().authority().cloned().or_else(named);
+    let host = host.as_ref().map_or("localhost", Authority::as_str);
+    let scheme = request.uri().scheme_str().unwrap_or("http");
+    let path = request.uri().path_and_query().map_or("/", |it| it.as_str());
+    json!({
+        "method": request.method().as_str(),
+        "url": format!("{scheme}://{host}{path}"),
+        "headers": Headers::json_of(request.headers()),
+        "params": Map::from_iter(edge.parameters().iter().map(|(name, it)| (name.clone(), json!(it)))),
+        "caller": edge.caller().map(caller_json),
+    })
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Answer {
+    Response {
+        status: u16,
+        headers: Headers,
+    },
+    Problem {
+        status: u16,
+        code: String,
+        detail: String,
+        retryable: bool,
+        outcome: String,
+        version: Option<u64>,
+    },
+}
+
+fn read_answer(js: &mut Js, results: Value) -> Result<Result<Response, Problem>> {
+    let (answer, body) = (js.item(results, 0)?, js.item(results, 1)?);
+    Ok(match Type::ANY.take(js, &[], answer, Bounds::Ignored)?.read_as()? {
+        Answer::Response { status, headers } => {
+            let mut response = Response::new(js.contents(body)?.into());
+            *response.status_mut() = status.try_into()?;
+            *response.headers_mut() = headers.parse()?;
+            Ok(response)
+        }
+        Answer::Problem { status, code, detail, retryable, outcome, version } => {
+            let outcome = if outcome == "not_applied" { "not_applied" } else { "unknown" };
+            Err(Problem {
+                status: StatusCode::try_from(status)?,
+                code,
+                detail,
+                retryable,
+                outcome,
+                version,
+            })
+        }
+    })
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct CallOptions {
+    trusted: bool,
+    key: Option<String>,
+    snapshot: bool,
+}
+
+pub fn call(js: &mut Js, [method, id, args, options, ..]: Arguments) -> Result<Value> {
+    let scope = TaskScope::of(js)?;
+    let method = listed(&scope.program.description.methods, method, "method")?;
+    let to = Address { class: method.class.clone(), id: text(js, id, "an id")? };
+    let call = scope.program.take_call(js, method, args)?;
+    let options: CallOptions = scope.program.take(js, Type::ANY, options, "object")?.read_as()?;
+    let mut operations = scope.operations.borrow_mut();
+    operations
+        .count_sent(to.id.len() + call.args.len() + options.key.as_ref().map_or(0, String::len))?;
+
+    let mut call = scope.edge()?.call_untyped::<Json>(to, call);
+    if options.trusted {
+        call = call.trusted();
+    }
+    if options.snapshot {
+        call = call.snapshot();
+    }
+    if let Some(key) = options.key {
+        call = call.key(key);
+    }
+    operations.start_request(async move {
+        let read = |json: Json| {
+            method.returns.parse(&guest::to_json(&json)).map_err(Problem::handler_failed)
+        };
+        match call.await.and_then(read) {
+            Ok(result) => vec![Data::Absent, result],
+            Err(problem) => vec![Data::of(json!(problem)).expect("no version nears 2⁵³")],
+        }
+    })
+}
+
+pub fn mint_id(js: &mut Js, _: Arguments) -> Result<Value> {
+    js.string(&TaskScope::of(js)?.edge()?.mint_id())
+}
+
+impl TaskScope {
+    fn edge(&self) -> Result<&Edge> {
+        self.edge.as_deref().context("only a route can call objects")
+    }
+}

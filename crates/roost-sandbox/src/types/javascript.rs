@@ -1,0 +1,169 @@
+//! Moves values into and out of the sandbox. The host builds and reads them member by member, so the
+//! app's code cannot change how that is done, and JSON never has to be parsed or written in there.
+
+use roost_sdk::limits::RESULT_BYTES;
+use wasmtime::Result;
+
+use super::check::{Checker, Seen, Source};
+use super::{Bounds, Data, Mismatch, Name, Type};
+use crate::vm::{Atom, Js, ObjectClass, Tag, Value};
+
+impl Type {
+    /// `atoms` has the engine's form of each [`Name`] of the app.
+    pub fn take(
+        &'static self,
+        js: &mut Js,
+        atoms: &[Atom],
+        value: Value,
+        bounds: Bounds,
+    ) -> Result<Data> {
+        Reader::read(js, atoms, bounds, |checker| checker.check(self, value))
+    }
+
+    /// A bound of a range: a key, or the first parts of a tuple.
+    pub fn take_key_start(&'static self, js: &mut Js, value: Value) -> Result<Data> {
+        Reader::read(js, &[], Bounds::Ignored, |checker| {
+            match (self, checker.source.open(value)?) {
+                (Self::Tuple { items }, Seen::Array(given)) if given.len() < items.len() => {
+                    checker.items(items.iter(), given)
+                }
+                _ => checker.check(self, value),
+            }
+        })
+    }
+}
+
+impl Data {
+    pub fn give(&self, js: &mut Js, atoms: &[Atom]) -> Result<Value> {
+        match self {
+            Self::Absent => Ok(Value::UNDEFINED),
+            Self::Null => Ok(Value::NULL),
+            Self::Bool(truth) => Ok(Value::bool(*truth)),
+            Self::Int(number) => js.number(*number as f64),
+            Self::Float(number) => js.number(*number),
+            Self::Text(text) => js.string(text),
+            Self::Bytes(bytes) => js.bytes(bytes),
+            Self::Array(items) => {
+                let items =
+                    items.iter().map(|it| it.give(js, atoms)).collect::<Result<Vec<_>>>()?;
+                js.array(&items)
+            }
+            Self::Map(entries) => {
+                let object = js.object()?;
+                for (name, value) in entries {
+                    let (name, value) = (js.atom(name)?, value.give(js, atoms)?);
+                    js.define(object, name, value)?;
+                }
+                Ok(object)
+            }
+            Self::Object(members) => {
+                let object = js.object()?;
+                for (name, value) in members.iter().filter(|(_, it)| !matches!(it, Self::Absent)) {
+                    let value = value.give(js, atoms)?;
+                    js.define(object, atoms[name.place], value)?;
+                }
+                Ok(object)
+            }
+        }
+    }
+}
+
+struct Reader<'a, 'js> {
+    js: &'a mut Js<'js>,
+    atoms: &'a [Atom],
+    /// The references that reading has taken.
+    held: Vec<Value>,
+    /// No more than the length of the value's JSON. One small array can hold another many times over,
+    /// so the sandbox's own limit on memory does not bound the host's copy.
+    bytes: usize,
+}
+
+impl<'a, 'js> Reader<'a, 'js> {
+    fn read(
+        js: &'a mut Js<'js>,
+        atoms: &'a [Atom],
+        bounds: Bounds,
+        check: impl FnOnce(&mut Checker<Self>) -> Result<Data>,
+    ) -> Result<Data> {
+        let mut checker = Checker::new(Self { js, atoms, held: Vec::new(), bytes: 0 }, bounds);
+        let data = check(&mut checker)?;
+        let Self { js, held, .. } = checker.source;
+        held.into_iter().try_for_each(|value| js.free(value)).map(|()| data)
+    }
+
+    fn hold(&mut self, value: Value) -> Value {
+        if value.is_counted() {
+            self.held.push(value);
+        }
+        value
+    }
+
+    fn count(&mut self, bytes: usize) {
+        self.bytes += bytes;
+        roost_sdk::guest::enforce_limit(self.bytes, RESULT_BYTES, "a value may take");
+    }
+
+    fn open_object(&mut self, object: Value) -> Result<Seen<Self>> {
+        Ok(match self.js.class_of(object)? {
+            ObjectClass::Plain => Seen::Object(object),
+            ObjectClass::Array => {
+                let length = self.js.length(object)?;
+                self.count(2 * length as usize);
+                let items = (0..length).map(|nth| {
+                    self.js.burn_fuel()?;
+                    self.js.item(object, nth).map(|item| self.hold(item))
+                });
+                Seen::Array(items.collect::<Result<_>>()?)
+            }
+            ObjectClass::Other => {
+                let class = self.js.get_named(object, "constructor")?;
+                let name = self.js.get_named(class, "name")?;
+                Seen::Other(format!("an instance of {}", self.js.lossy_text(name)?))
+            }
+        })
+    }
+}
+
+fn broken_text() -> wasmtime::Error {
+    Mismatch::error("a string has half of a surrogate pair: mend it with `toWellFormed()`")
+}
+
+impl Source for Reader<'_, '_> {
+    type Value = Value;
+    type Object = Value;
+
+    fn open(&mut self, value: Value) -> Result<Seen<Self>> {
+        self.js.burn_fuel()?;
+        Ok(match value.tag() {
+            Tag::Undefined => Seen::Missing,
+            Tag::Null => Seen::Null,
+            Tag::Bool(truth) => Seen::Bool(truth),
+            Tag::Int(number) => Seen::Int(number.into()),
+            Tag::Float => Seen::number(self.js.float(value)?),
+            Tag::String => {
+                let text = self.js.text(value)?.ok_or_else(broken_text)?;
+                self.count(text.len());
+                Seen::Text(text)
+            }
+            Tag::Object => self.open_object(value)?,
+            Tag::BigInt => Seen::Other("a bigint".into()),
+            Tag::Symbol => Seen::Other("a symbol".into()),
+        })
+    }
+
+    fn member(&mut self, object: &mut Value, name: &Name) -> Result<Seen<Self>> {
+        self.count(name.text.len());
+        let value = self.js.get(*object, self.atoms[name.place])?;
+        self.hold(value);
+        self.open(value)
+    }
+
+    fn entries(&mut self, object: Value) -> Result<Vec<(String, Value)>> {
+        let entries = self.js.keys(object)?.into_iter().map(|key| {
+            let name = self.js.name_of(key)?.ok_or_else(broken_text)?;
+            self.count(name.len());
+            self.js.get(object, key).map(|value| (name, self.hold(value)))
+        });
+        entries.collect()
+    }
+}

@@ -1,0 +1,93 @@
+//! An instance's memory, and the record of which parts of it have been written.
+
+use std::ops::Range;
+
+use wasmtime::error::Context;
+use wasmtime::{AsContext, AsContextMut, Result};
+
+use super::instrument::{CARD_BYTES, CARDS_OFFSET, OVERHANG_BYTES, PAGE_BYTES};
+
+/// How many passes of loops the engine makes between two looks at its budget: about 0.2 ms.
+const FUEL: i32 = 30_000;
+/// Nearly all cards are clean, so they are tested this many at a time.
+const CARDS_AT_ONCE: usize = 64;
+
+const OUT_OF_BOUNDS: &str = "the engine gave an address outside its memory";
+
+/// The host writes only through this, so that its writes are marked as the engine's are.
+#[derive(Clone, Copy)]
+pub struct Memory {
+    pub heap: wasmtime::Memory,
+    pub ledger: wasmtime::Memory,
+}
+
+impl Memory {
+    pub fn all(self, store: &impl AsContext) -> &[u8] {
+        self.heap.data(store)
+    }
+
+    pub fn bytes(self, store: &impl AsContext, at: usize, length: usize) -> Result<&[u8]> {
+        self.all(store).get(at..at + length).context(OUT_OF_BOUNDS)
+    }
+
+    pub fn bytes_mut(
+        self,
+        store: &mut impl AsContextMut,
+        at: usize,
+        length: usize,
+    ) -> Result<&mut [u8]> {
+        let cards = &mut self.ledger.data_mut(&mut *store)[CARDS_OFFSET..];
+        cards.get_mut(at / CARD_BYTES..=(at + length) / CARD_BYTES).context(OUT_OF_BOUNDS)?.fill(1);
+        self.heap.data_mut(store).get_mut(at..at + length).context(OUT_OF_BOUNDS)
+    }
+
+    pub fn grow_to(self, store: &mut impl AsContextMut, bytes: usize) -> Result<()> {
+        let missing = bytes.saturating_sub(self.all(store).len());
+        self.heap.grow(store, missing.div_ceil(PAGE_BYTES) as u64).map(drop)
+    }
+
+    pub fn refuel(self, store: &mut impl AsContextMut) {
+        self.ledger.data_mut(store)[..4].copy_from_slice(&FUEL.to_le_bytes());
+    }
+
+    /// The parts that may have been written since the last call, in order.
+    pub fn take_written(self, store: &mut impl AsContextMut) -> Vec<Range<usize>> {
+        let size = self.all(store).len();
+        let cards = &mut self.ledger.data_mut(store)[CARDS_OFFSET..][..size / CARD_BYTES];
+        let mut written: Vec<Range<usize>> = Vec::with_capacity(64);
+        for (nth, group) in cards.as_chunks_mut::<CARDS_AT_ONCE>().0.iter_mut().enumerate() {
+            // With no early exit, the fold is vectorised.
+            if group.iter().fold(0, |any, card| any | card) == 0 {
+                continue;
+            }
+            let mut marks =
+                (0..).zip(&*group).fold(0, |all, (bit, &it)| all | u64::from(it) << bit);
+            while marks != 0 {
+                let start = (nth * CARDS_AT_ONCE + marks.trailing_zeros() as usize) * CARD_BYTES;
+                let end = size.min(start + CARD_BYTES + OVERHANG_BYTES);
+                match written.last_mut() {
+                    Some(last) if last.end >= start => last.end = end,
+                    _ => written.push(start..end),
+                }
+                marks &= marks - 1;
+            }
+            group.fill(0);
+        }
+        written
+    }
+
+    /// Puts back a part that [`Self::take_written`] gave, and marks just the cards that it came from.
+    pub fn rewrite(self, store: &mut impl AsContextMut, at: usize, contents: &[u8]) {
+        let cards = &mut self.ledger.data_mut(&mut *store)[CARDS_OFFSET + at / CARD_BYTES..];
+        cards[..contents.len() / CARD_BYTES].fill(1);
+        self.heap.data_mut(store)[at..][..contents.len()].copy_from_slice(contents);
+    }
+
+    /// Copies parts of `image` to the same places in the memory, and leaves them unmarked.
+    pub fn copy_from(self, store: &mut impl AsContextMut, image: &[u8], parts: &[Range<usize>]) {
+        let heap = self.heap.data_mut(store);
+        for part in parts {
+            heap[part.clone()].copy_from_slice(&image[part.clone()]);
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! Lets a TypeScript test drive `roost-sdk`'s [`World`], so both languages are tested against the
+//! same model of a cluster. Each line of input is a JSON command, and gets one line in answer:
+//! `{"Ok": ...}` or `{"Err": {"code": ..., "detail": ...}}`.
+//!
+//! `sdk/typescript/src/tools/testing.ts` is the other end.
+
+use std::collections::HashMap;
+use std::io::{self, BufRead, Write};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_sdk::edge::Problem;
+use roost_sdk::guest::{panic_message, to_json};
+use roost_sdk::testing::{FailedWork, StartedEffect, World};
+use roost_sdk::{App, Failure};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::tasks::Headers;
+use crate::{NoFetch, Sandbox};
+
+type Answer<T = Value> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
+
+#[derive(Deserialize)]
+struct Line {
+    /// The test chooses a number for each of its worlds.
+    world: u32,
+    /// The caller is a server unless this names a user.
+    user: Option<String>,
+    #[serde(flatten)]
+    command: Command,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "command", rename_all = "camelCase")]
+enum Command {
+    /// The first one creates the world.
+    Deploy {
+        folder: PathBuf,
+    },
+    Close,
+    Call {
+        class: String,
+        id: String,
+        method: String,
+        args: String,
+    },
+    Request {
+        method: String,
+        url: String,
+        headers: Headers,
+        body: Vec<u8>,
+    },
+    Now,
+    Advance {
+        milliseconds: u64,
+    },
+    Exists {
+        class: String,
+        id: String,
+    },
+    Delete {
+        class: String,
+        id: String,
+    },
+    Retire {
+        path: String,
+    },
+    TakeEffect {
+        name: String,
+    },
+    Succeed {
+        effect: usize,
+        output: Value,
+    },
+    GiveUp {
+        effect: usize,
+    },
+    Failed,
+    Retry {
+        work: usize,
+    },
+    Discard {
+        work: usize,
+    },
+}
+
+#[derive(Default)]
+struct Session {
+    sandbox: Option<Sandbox>,
+    worlds: HashMap<u32, World>,
+    /// The test names these by their places. An effect has the number of its world.
+    effects: Vec<Option<(u32, StartedEffect<Bytes>)>>,
+    failed: Vec<FailedWork>,
+}
+
+/// Answers commands until the input ends.
+pub fn serve(input: impl BufRead, mut output: impl Write) -> io::Result<()> {
+    // A route may wait for a timeout while this thread is blocked on it.
+    let timers =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_time().build()?;
+    let _entered = timers.enter();
+    let mut session = Session::default();
+    for line in input.lines() {
+        let line = line?;
+        // A `World` fails a test by panicking.
+        let run = AssertUnwindSafe(|| session.run(serde_json::from_str(&line)?));
+        let answer = catch_unwind(run).unwrap_or_else(|panic| Err(panic_message(&*panic).into()));
+        let answer = answer.map_err(|error| match error.downcast::<Failure>() {
+            Ok(failure) => json!(Problem::from(*failure)),
+            Err(error) => json!({"detail": error.to_string()}),
+        });
+        writeln!(output, "{}", json!(answer))?;
+        output.flush()?;
+    }
+    Ok(())
+}
+
+impl Session {
+    fn run(&mut self, Line { world: number, user, command }: Line) -> Answer {
+        let as_server = self.worlds.get(&number);
+        let as_user = as_server.zip(user).map(|(world, user)| world.user(&user));
+        let world = as_user.as_ref().or(as_server).ok_or("the world is closed");
+        let mut answer = Value::Null;
+        match command {
+            Command::Deploy { folder } => match (load(&mut self.sandbox, &folder)?, world) {
+                (app, Ok(world)) => world.try_deploy(app)?,
+                (app, Err(_)) => drop(self.worlds.insert(number, World::new(app))),
+            },
+            Command::Close => {
+                // A world reports its failed work when it is dropped, and an effect keeps it alive.
+                self.effects.iter_mut().for_each(|it| drop(it.take_if(|(of, _)| *of == number)));
+                self.worlds.remove(&number);
+            }
+            Command::Call { class, id, method, args } => {
+                answer = serde_json::from_str(&world?.call_json(&class, &id, &method, &args)?)?;
+            }
+            Command::Request { method, url, headers, body } => {
+                let mut request = http::Request::builder().method(&*method).uri(url).body(body)?;
+                *request.headers_mut() = headers.parse()?;
+                let (head, body) = world?.request(request).into_parts();
+                let headers = Headers::json_of(&head.headers);
+                answer = json!({"status": head.status.as_u16(), "headers": headers, "body": body});
+            }
+            Command::Now => answer = json!(world?.now()),
+            Command::Advance { milliseconds } => {
+                world?.advance(Duration::from_millis(milliseconds))
+            }
+            Command::Exists { class, id } => answer = json!(world?.exists_in(&class, &id)),
+            Command::Delete { class, id } => world?.delete_in(&class, &id),
+            Command::Retire { path } => world?.retire(&path),
+            Command::TakeEffect { name } => {
+                if let Some(effect) = world?.take_effect_named(&name) {
+                    let args: Value = serde_json::from_slice(&effect.args)?;
+                    answer = json!({"effect": self.effects.len(), "args": args});
+                    self.effects.push(Some((number, effect)));
+                }
+            }
+            Command::Succeed { effect, output } => {
+                self.started(effect)?.finish(Ok(to_json(&output)))
+            }
+            Command::GiveUp { effect } => self.started(effect)?.give_up(),
+            Command::Failed => {
+                let failed = world?.failed();
+                answer = (self.failed.len()..).zip(&failed).map(describe).collect();
+                self.failed.extend(failed);
+            }
+            Command::Retry { work } => world?.retry(&self.failed[work]),
+            Command::Discard { work } => world?.discard(&self.failed[work]),
+        }
+        Ok(answer)
+    }
+
+    fn started(&mut self, effect: usize) -> Answer<StartedEffect<Bytes>> {
+        Ok(self.effects[effect].take().ok_or("the effect has ended already")?.1)
+    }
+}
+
+/// All bundles of one test come from one installation, so they have the same engine.
+fn load(sandbox: &mut Option<Sandbox>, folder: &Path) -> Answer<App> {
+    let sandbox = match sandbox {
+        Some(sandbox) => sandbox,
+        None => sandbox.insert(Sandbox::compile(folder)?),
+    };
+    Ok(sandbox.load(folder, Arc::new(NoFetch))?)
+}
+
+fn describe((place, work): (usize, &FailedWork)) -> Value {
+    let FailedWork { class, id, kind, name, cause, error, tries, .. } = work;
+    json!({
+        "work": place, "class": class, "id": id, "kind": kind, "name": name,
+        "cause": cause, "error": error, "tries": tries,
+    })
+}

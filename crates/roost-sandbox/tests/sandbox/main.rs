@@ -1,0 +1,9 @@
+//! These need the engine and the bundler, which come from npm. `scripts/test-sandbox` installs them
+//! and runs the tests, so a plain `cargo test` leaves them out.
+
+mod cluster;
+mod containment;
+mod effects;
+mod parity;
+mod rust_seats;
+mod support;
