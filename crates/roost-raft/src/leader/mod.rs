@@ -262,7 +262,7 @@ impl Leadership {
                 return Err(StepDown::because("its writes could never commit"));
             }
             cx.counters.entries += 1;
-            self.lease.on_request(cx.now.instant);
+            self.count_request(cx.now.instant);
             self.followers.on_written(cx, member.state.log(), payload.bytes() as usize);
             self.append(cx, host, &mut member.state, payload);
         }
@@ -332,15 +332,17 @@ impl Leadership {
             self.fanout.recipients(cx, host.peers, followers, state, self.handover.is_some());
         let heartbeats = self.lease.plan_heartbeats(cx, host, followers, state.log(), due);
         self.read_shortcuts.announce(host, member, followers, self.roll_calls.first_unanswered());
-        let mut roll_call = self.roll_calls.plan(cx, host.peers, followers, state.log());
+        let racers = &self.fanout.racers(cx, host.peers, followers, state.log());
+        let mut roll_call = self.roll_calls.plan(cx, host.peers, followers, state.log(), racers);
         if let Some(asking) = &mut roll_call {
-            self.read_shortcuts.ask(host, member, followers, asking);
+            self.read_shortcuts.ask(host, member, followers, racers, asking);
         }
         let sender = AppendSender {
             member,
             now: cx.now.instant,
             due,
             eager,
+            racers,
             heartbeats,
             roll_call,
             stand_in_limit: StandIns { cx, state, followers }.limit(self.first),
@@ -349,7 +351,13 @@ impl Leadership {
             serves: self.can_commit(cx.now.instant, state),
         };
         sender.replicate(cx, host, &mut self.followers);
-        self.shortcuts.flush(cx, host, member, &self.followers, eager);
+        self.shortcuts.flush(cx, host, member, &self.followers, (eager, racers));
+    }
+
+    /// Or an entry.
+    fn count_request(&mut self, now: Instant) {
+        self.lease.on_request(now);
+        self.fanout.on_request(now);
     }
 
     /// Something has happened that the next flush must see.

@@ -4,20 +4,36 @@
 //! An entry with a [shortcut](super::shortcut) goes to the two that are best placed for its
 //! gateways. If the commit is late, everyone gets everything, and the follower that was late is no
 //! longer among the fastest.
+//!
+//! A shard that is asked something every millisecond has all its near followers *race* instead, and
+//! the first two count. Its node then sends each of them a packet in most batches anyway, and they
+//! sync all the time. At lower rates a race would cost half as many packets again.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use roost_types::Context;
+use roost_types::cluster::MEMBERS;
 use roost_types::ids::{LogIndex, NodeId};
 use roost_types::time::Instant;
+use roost_types::wire::raft::QUORUM;
+use smallvec::SmallVec;
 
 use super::followers::{Followers, Pair};
 use crate::host::Peers;
 use crate::log::{Log, PersistentState};
+use crate::timing::{Pace, RequestRate};
 
 /// Followers that were slow may be quick again, and must not then wait for their leader's disk.
 const LATEST_OWN_SYNC: Duration = Duration::from_millis(3);
+
+/// Followers race while a shard's requests and entries come faster than this.
+const RACING: Pace = Pace { gap: Duration::from_millis(1), burst: 50 };
+/// A follower that is so much slower than the second-fastest would seldom win.
+const OUT_OF_THE_RACE: Duration = Duration::from_millis(5);
+
+/// Followers that are asked whatever any others are asked.
+pub type Racers = SmallVec<[NodeId; MEMBERS]>;
 
 /// An entry that is not yet committed.
 #[derive(Clone, Copy)]
@@ -58,9 +74,24 @@ pub struct Fanout {
     uncommitted: VecDeque<InFlight>,
     /// When to stop relying on two followers alone.
     hedge_at: Option<Instant>,
+    rate: RequestRate,
 }
 
 impl Fanout {
+    /// Or an entry.
+    pub fn on_request(&mut self, now: Instant) {
+        self.rate.on_request(now, RACING);
+    }
+
+    pub fn racers(&self, cx: &Context, peers: &Peers, followers: &Followers, log: &Log) -> Racers {
+        if !self.rate.exceeds(cx.now.instant, RACING) || cx.must_spare_network() {
+            return Racers::new();
+        }
+        let ranked = followers.ranked(cx, peers, log);
+        let limit = ranked.get(QUORUM - 2).map(|&(latency, _)| latency + OUT_OF_THE_RACE);
+        ranked.into_iter().filter(|&(latency, _)| Some(latency) <= limit).map(|it| it.1).collect()
+    }
+
     /// Notes that an entry is about to be appended, and returns when the leader's own copy is
     /// needed: not before enough followers have answered. On a busy node it shares a sync with some
     /// other shard's entry before that.

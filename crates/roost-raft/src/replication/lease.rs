@@ -18,7 +18,7 @@ use super::send::DueTimers;
 use crate::host::{Host, Peers};
 use crate::log::Log;
 use crate::member::Member;
-use crate::timing::{HEARTBEAT, HEARTBEATS_PER_BROADCAST, RENEWAL_GAP, RequestRate, SILENCE};
+use crate::timing::{BUSY, HEARTBEAT, HEARTBEATS_PER_BROADCAST, RENEWAL_GAP, RequestRate, SILENCE};
 
 /// A promise is longer than the shortest by this many of the quorum's round trips. Delays vary with
 /// their size, whether distance or load is the cause.
@@ -85,7 +85,7 @@ impl Lease {
         }
         let renew_at = Some(now + RENEWAL_GAP);
         Self {
-            rate: RequestRate::busy(now),
+            rate: RequestRate::above(now, BUSY),
             short: Some(last),
             short_until: now,
             renew_at,
@@ -163,7 +163,7 @@ impl Lease {
     }
 
     pub fn on_request(&mut self, now: Instant) {
-        self.rate.on_request(now);
+        self.rate.on_request(now, BUSY);
     }
 
     pub fn plan_heartbeats(
@@ -216,7 +216,8 @@ impl Lease {
         followers: &Followers,
         log: &Log,
     ) -> Option<PromiseLength> {
-        if !self.rate.is_busy(cx.now.instant) || cx.must_spare_network() || cx.is_overworked() {
+        if !self.rate.exceeds(cx.now.instant, BUSY) || cx.must_spare_network() || cx.is_overworked()
+        {
             return None;
         }
         let Some(&(latency, _)) = followers.ranked(cx, peers, log).get(QUORUM - 2) else {

@@ -14,6 +14,7 @@ use roost_types::ids::NodeId;
 use roost_types::wire::raft::{CommitNews, Rpc, TermPresence};
 use smallvec::SmallVec;
 
+use super::fanout::Racers;
 use super::followers::{Followers, Pair};
 use super::roll_call::{Asking, RollCall};
 use crate::host::{Host, ReplicaOutput};
@@ -27,7 +28,7 @@ struct ReadShortcut {
     call: RollCall,
     gateway: NodeId,
     reporters: Pair,
-    /// The reporters, and the other followers too once the roll call is late.
+    /// The reporters and any racers, and the other followers too once the roll call is late.
     asked: SmallVec<[NodeId; MEMBERS]>,
 }
 
@@ -75,6 +76,7 @@ impl ReadShortcuts {
         host: &mut Host<'_>,
         member: &Member,
         followers: &Followers,
+        racers: &Racers,
         asking: &mut Asking,
     ) {
         let is_late = asking.is_for_everyone();
@@ -83,7 +85,9 @@ impl ReadShortcuts {
         for ReadShortcut { gateway, reporters, asked, .. } in due {
             for follower in followers.iter() {
                 let node = follower.node;
-                let is_wanted = reporters.contains(&node) || (is_late && follower.confirmed);
+                let is_wanted = reporters.contains(&node)
+                    || racers.contains(&node)
+                    || (is_late && follower.confirmed);
                 if !is_wanted || asked.contains(&node) {
                     continue;
                 }

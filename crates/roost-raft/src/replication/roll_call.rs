@@ -17,7 +17,7 @@ use roost_types::ids::NodeId;
 use roost_types::time::Instant;
 use smallvec::SmallVec;
 
-use super::fanout::Recipients;
+use super::fanout::{Racers, Recipients};
 use super::followers::{Followers, Pair};
 use super::progress::FollowerProgress;
 use crate::host::Peers;
@@ -48,7 +48,8 @@ struct Unanswered {
 pub struct Asking {
     call: RollCall,
     recipients: Recipients,
-    reporters: SmallVec<[NodeId; MEMBERS]>,
+    /// Racers, and those who report to a gateway.
+    others: SmallVec<[NodeId; MEMBERS]>,
 }
 
 impl Asking {
@@ -56,15 +57,15 @@ impl Asking {
         matches!(self.recipients, Recipients::Everyone)
     }
 
-    pub fn add(&mut self, reporter: NodeId) {
-        if !self.reporters.contains(&reporter) {
-            self.reporters.push(reporter);
+    pub fn add(&mut self, follower: NodeId) {
+        if !self.others.contains(&follower) {
+            self.others.push(follower);
         }
     }
 
     /// Regular heartbeats find out when a silent follower is back.
     pub fn includes(&self, now: Instant, follower: &FollowerProgress) -> bool {
-        (self.recipients.includes(follower.node) || self.reporters.contains(&follower.node))
+        (self.recipients.includes(follower.node) || self.others.contains(&follower.node))
             && follower.asked_at <= self.call.0
             && !follower.is_silent(now)
     }
@@ -99,6 +100,7 @@ impl RollCalls {
         peers: &Peers,
         followers: &Followers,
         log: &Log,
+        racers: &Racers,
     ) -> Option<Asking> {
         self.wake_at = None;
         let (&oldest, &newest) = self.unanswered.front().zip(self.unanswered.back())?;
@@ -120,7 +122,7 @@ impl RollCalls {
             self.wake_at.map(|_| pair)
         });
         let recipients = recipients.unwrap_or(Recipients::Everyone);
-        Some(Asking { call, recipients, reporters: SmallVec::new() })
+        Some(Asking { call, recipients, others: racers.clone() })
     }
 
     pub fn wake_at(&self) -> Option<Instant> {

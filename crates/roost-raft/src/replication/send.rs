@@ -7,7 +7,7 @@ use roost_types::ids::LogIndex;
 use roost_types::time::Instant;
 use roost_types::wire::raft::{APPEND_BYTES, AppendEntries, AppendKind, Rpc};
 
-use super::fanout::Recipients;
+use super::fanout::{Racers, Recipients};
 use super::followers::Followers;
 use super::lease::Heartbeats;
 use super::progress::FollowerProgress;
@@ -52,6 +52,8 @@ pub struct AppendSender<'a> {
     pub due: DueTimers,
     /// Who gets new entries at once.
     pub eager: Recipients,
+    /// So do these.
+    pub racers: &'a Racers,
     pub heartbeats: Heartbeats,
     pub roll_call: Option<Asking>,
     /// No append to a member that holds only the log begins after this entry.
@@ -75,7 +77,8 @@ impl AppendSender<'_> {
                 // It may have more than we know. If not, it rejects the append and gets a copy.
                 follower.resume_after(now, log.base_index());
             }
-            let is_eager = self.eager.includes(follower.node) || !follower.confirmed;
+            let is_racing = self.racers.contains(&follower.node);
+            let is_eager = self.eager.includes(follower.node) || is_racing || !follower.confirmed;
             let backlog = log.bytes_between(follower.sent, log.last_index());
             if is_eager || self.due.lazy || backlog >= APPEND_BYTES {
                 self.send_entries(host, follower);

@@ -17,7 +17,7 @@ use roost_types::ids::{LogIndex, NodeId};
 use roost_types::wire::raft::{CommitNews, Condition, EntryId, QUORUM, Rpc};
 use smallvec::SmallVec;
 
-use super::fanout::{Fanout, Recipients};
+use super::fanout::{Fanout, Racers, Recipients};
 use super::followers::{Followers, Pair};
 use super::progress::FollowerProgress;
 use crate::host::{Host, Peers, ReplicaOutput, TYPICAL_SYNC};
@@ -48,7 +48,7 @@ struct Shortcut {
     gateway: NodeId,
     /// The followers that the entry went to first.
     reporters: Pair,
-    /// The reporters, and the other followers too once the commit is late.
+    /// The reporters and any racers, and the other followers too once the commit is late.
     asked: SmallVec<[NodeId; MEMBERS]>,
 }
 
@@ -213,7 +213,7 @@ impl Shortcuts {
         host: &mut Host<'_>,
         member: &Member,
         followers: &Followers,
-        recipients: Recipients,
+        (recipients, racers): (Recipients, &Racers),
     ) {
         let (state, is_late) = (&member.state, matches!(recipients, Recipients::Everyone));
         self.announce_commit(host, state, followers);
@@ -227,7 +227,8 @@ impl Shortcuts {
                 host.storage.hurry(cx.now.instant + spare);
             }
             for &FollowerProgress { node, confirmed, .. } in followers.iter() {
-                let is_wanted = reporters.contains(&node) || (is_late && confirmed);
+                let is_wanted =
+                    reporters.contains(&node) || racers.contains(&node) || (is_late && confirmed);
                 if is_wanted && !shortcut.asked.contains(&node) {
                     shortcut.asked.push(node);
                     member.send(host, node, Rpc::Report { index, gateway });

@@ -78,6 +78,29 @@ fn two_links_that_turn_slow_cost_a_few_writes_three_milliseconds() {
 }
 
 #[test]
+fn followers_race_while_a_shard_is_written_all_the_time_and_no_longer() {
+    let mut rig = Rig::serving(5, 1, 1);
+    let write_quickly = |rig: &mut Rig| {
+        rig.latencies.clear();
+        for _ in 0..400 {
+            rig.write();
+            rig.run_for(ms(1) / 2);
+        }
+    };
+    write_quickly(&mut rig);
+    rig.slow.extend([(0, 1), (1, 0), (0, 2), (2, 0)]);
+    write_quickly(&mut rig);
+    // The furthest site is at 2.2 ms, and no write waits until it is asked.
+    assert!(rig.latencies.len() > 390 && rig.latencies.iter().all(|&latency| latency < ms(3)));
+
+    rig.slow.clear();
+    rig.write_for(ms(1000));
+    let messages = rig.messages;
+    rig.write_for(ms(2000));
+    assert!(rig.messages - messages < 5200);
+}
+
+#[test]
 fn a_link_that_heals_is_soon_used_again() {
     let mut rig = Rig::serving(5, 1, 1);
     rig.slow.extend([(0, 1), (1, 0), (0, 2), (2, 0)]);

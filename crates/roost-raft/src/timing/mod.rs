@@ -4,18 +4,24 @@
 //! that a false alarm does.
 
 mod promise;
+mod rate;
 
 use std::time::Duration;
 
 use roost_types::wire::raft::PromiseLength;
 
-pub use self::promise::{Promise, RequestRate};
+pub use self::promise::Promise;
+pub use self::rate::{Pace, RequestRate};
 
 /// Between heartbeats, which are all that an idle node does.
 pub const HEARTBEAT: Duration = Duration::from_millis(200);
 
 /// How often the members of a shard with short promises hear from their leader, at least.
 pub const RENEWAL_GAP: Duration = Duration::from_millis(50);
+
+/// A shard is busy, and worth short promises, while its requests and entries come faster than this.
+/// Its renewals then come no more often than those do.
+pub const BUSY: Pace = Pace { gap: Duration::from_millis(50), burst: 10 };
 
 /// How long before its promise ends a member asks for pre-votes. Near members answer sooner.
 pub const PRE_VOTE_AHEAD: Duration = Duration::from_millis(30);

@@ -11,18 +11,10 @@
 //! - A [grant](roost_types::wire::raft::LeaseGrant) counts from the sending of the message that asked for it, for less than its length.
 //! - A member that has restarted acts as if it had just given the [longest](PromiseLength::LONGEST).
 
-use std::time::Duration;
-
 use roost_types::bugs::Bug;
 use roost_types::ids::Term;
 use roost_types::time::Instant;
 use roost_types::wire::raft::PromiseLength;
-
-/// A shard is busy while its requests and entries are on average closer together than this. Its
-/// renewals then come no more often than those do.
-const BUSY_GAP: Duration = Duration::from_millis(50);
-/// So many more requests than that make a shard busy, and twice as many are remembered.
-const BUSY_BURST: u32 = 10;
 
 /// A member's promise not to vote or stand before `until`, for the sake of the leader of `term`.
 #[derive(Clone, Copy)]
@@ -59,30 +51,10 @@ impl Promise {
     }
 }
 
-/// Whether a shard has enough requests to be worth short promises.
-#[derive(Clone, Copy, Default)]
-pub struct RequestRate {
-    /// Each request moves it on by [`BUSY_GAP`], so it gains on the clock while they come faster.
-    paid_until: Instant,
-}
-
-impl RequestRate {
-    pub fn busy(now: Instant) -> Self {
-        Self { paid_until: now + BUSY_GAP * 2 * BUSY_BURST }
-    }
-
-    pub fn on_request(&mut self, now: Instant) {
-        let limit = Self::busy(now).paid_until;
-        self.paid_until = (self.paid_until.max(now) + BUSY_GAP).min(limit);
-    }
-
-    pub fn is_busy(self, now: Instant) -> bool {
-        self.paid_until - now > BUSY_GAP * BUSY_BURST
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     const fn ms(count: u64) -> Duration {
@@ -104,16 +76,5 @@ mod tests {
         let mut promise = Promise::none_since(Instant(0));
         promise.renew(Term(1), Instant(0) + ms(10), PromiseLength::SHORTEST);
         assert_eq!(promise.until, Instant(0) + ms(900));
-    }
-
-    #[test]
-    fn a_shard_is_busy_from_twenty_requests_a_second_until_half_a_second_after_the_last() {
-        let after_ten_seconds = |gap| {
-            let mut rate = RequestRate::default();
-            (0..=10_000).step_by(gap).for_each(|at| rate.on_request(Instant(0) + ms(at)));
-            [10_000, 10_450, 10_500].map(|at| rate.is_busy(Instant(0) + ms(at)))
-        };
-        assert_eq!(after_ten_seconds(50), [false, false, false]);
-        assert_eq!(after_ten_seconds(40), [true, true, false]);
     }
 }
