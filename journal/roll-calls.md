@@ -13,7 +13,7 @@ A lease is a claim about clocks, and [a hypervisor can stop them all](bugs/k9-hi
 "Later" means later than the last flush before the read's turn, not later than the turn. A stopped clock gives a flush before the pause and a read after it the same
 time, so the comparison is strict, and a flush at that very instant waits a nanosecond.
 
-A read that has seen a write in flight used to take the commit's three hops. It no longer does: the followers may have synced that entry before the read was made.
+A read that has seen a write in flight used to take the commit's three hops. It no longer does: the followers may have synced that entry before the read was made. Reads later got [three hops of their own](reads-in-three-hops.md).
 
 ## What went wrong
 

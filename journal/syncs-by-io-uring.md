@@ -16,6 +16,23 @@ The format did not change. Frames already began at sectors and never shared one,
 | A short or cancelled write? | The thread writes the whole frame again | Nobody has been told of it. The kernel cancels a write if the watchdog has replaced the thread that began it. |
 | A write that outlives `kill -9`? | A start waits for a lock on each segment | The process and its lock on the folder end without waiting for direct I/O. The old write could have landed on a new frame. We found this by reasoning, and have not seen it. |
 
+## What each part gains
+
+One metro at peak with 20,000 objects and no slow links, on a quiet 32-core machine with five cores for each node. Six shuffled runs of 4 s each, with the median and the range. The commit
+"Try five ways to sync the log" has the switches.
+
+| Near writes, ms | p50 | p99 | Requests/s for each core | Syncs a write |
+|---|---|---|---|---|
+| A thread, the page cache, and `statfs` after each sync | 7.54 (7.42 to 7.78) | 10.33 (10.12 to 10.76) | 6,040 | 0.38 |
+| Direct I/O, and `statfs` once a second | 7.48 (7.19 to 7.64) | 10.32 (9.85 to 10.49) | 6,080 | 0.39 |
+| **And `io_uring`** | 7.00 (6.65 to 7.39) | 9.71 (9.33 to 10.39) | 6,310 | 0.45 |
+| That, begun on the loop's own thread | 7.05 (6.81 to 7.29) | 9.79 (9.56 to 10.10) | 6,350 | 0.47 |
+
+So it saves half a millisecond, and not the prototype's whole one. Direct I/O and the rarer `statfs` gain nothing that we could measure. The figure for each core leaves out the kernel's own threads.
+
+A first sitting was wasted. Threads then still came and went by load, and the p50 of one variant ran from 5.4 to 7.4 ms with their number. Growing segments ahead was switched only in that sitting,
+so it has no figure. It is kept since, at peak, a fresh segment would otherwise make about one sync in 60 change the file's length.
+
 ## On which thread the kernel begins the write
 
 By default `io_uring` tries a write on the calling thread, and promises not to block there. We timed the call by itself with a C probe: 4 KiB, direct, durable, every millisecond.
@@ -34,4 +51,6 @@ for good. On this kernel, 7.3, it did not. We still leave the write to the kerne
 
 `ring_as_calls.c` takes each write out of the ring, makes it by `pwrite64` and `fdatasync`, and posts the outcome back. So the old tests of full and failing disks
 cover the new path. `torn_until_synced.c` makes a kill the worst power cut. With completions posted before their sync, the test lost the last answered write at its first cut.
-That the kernel honours `RWF_DSYNC` is taken on trust, as `fdatasync` was.
+
+By hand we also wrote 450 frames through the real ring: on ramfs, which refuses direct I/O, and on loop devices with sectors of 512 bytes and of 16 KiB. All were there afterwards, and each device counted over 510 flushes.
+No real power was cut.

@@ -84,6 +84,40 @@ whenever nothing else was waiting. In the simulator on 240 sites at 10,000 reque
 and the p99.9 went from 10.2 to 9.7 ms and from 11.3 to 11.3. Packets rose from 17.2 to 19.2 a write, since those followers
 then need a notice of the commit, which the late entry used to bring. It was three lines, and was not kept.
 
+## All four, when a shard is busy
+
+A bare program that makes only the hops and syncs was far worse on separate machines with two fixed followers than with all four. So we timed that again. The commit "Choose ways to sync and to ask followers" has the switches.
+
+One metro at peak with no slow links, on a quiet 32-core machine. Six shuffled runs of 4 s each, with the median and the range:
+
+| Near writes, ms | p50 | p99 | Packets and syncs a write | Requests/s for each core |
+|---|---|---|---|---|
+| Two first | 7.26 | 10.13 (9.71 to 10.63) | 2.55, 0.43 | 6,210 |
+| Entries to all four, and reports from two | 7.27 | 10.44 (10.22 to 10.62) | 2.58, 0.45 | 6,230 |
+| Entries and roll calls to all four, and reports from all | 7.08 | 9.70 (9.62 to 9.95) | 2.59, 0.45 | 6,300 |
+
+We had expected the second row to help. It is worse, probably because a commit is then seldom late at the leader, so a gateway's two reporters are seldom relieved.
+
+In the simulator, with jitter, loss, slow links and its model of CPU, on two seeds:
+
+| | Near writes over 10 ms, % | Packets a write | CPU for a request, µs |
+|---|---|---|---|
+| One metro at peak, two first | 2.3, 2.3 | 2.89, 2.88 | 101 |
+| All four | 1.0, 1.1 | 2.94, 2.92 | 99 |
+| `rough-30` at 10,000 requests/s, two first | 4.1, 9.2 | 22.4, 22.9 | 970, 962 |
+| All four | 4.9, 10.1 | 32.4, 32.9 | 1,195, 1,186 |
+
+So all four are free on a busy node, which sends each peer a packet in every batch anyway, and dear on a quiet one. **The rule that was built**: a shard's near followers race while it has more than a request or an entry
+each millisecond. With it, and a later model of CPU:
+
+| Near writes over 10 ms, %; packets a write | Two first | The rule |
+|---|---|---|
+| One metro at peak | 1.03, 1.33; 2.93 | 0.45, 0.58; 2.96 |
+| One metro at half of that | 0.46, 0.38; 5.90 | 0.38, 0.34; 6.08 |
+
+The simulator charges nothing for a message within a packet. In a profile of real nodes with one full core each, consensus, routing and encoding took 19.0% of the time with the race and 18.1% without.
+Whether it gains more on separate machines, as the bare program did, is still to be measured.
+
 ## Not built
 
 When a client's link to the owner is slow, the way round and the commit come to 8 or 9 ms before any work. Followers could
