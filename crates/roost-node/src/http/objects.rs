@@ -166,12 +166,12 @@ fn no_such_site(name: &str) -> Problem {
 }
 
 fn send<'a>(
-    exchange: &'a Exchange,
+    exchange: &'a mut Exchange,
     grant: &Grant,
     object: ObjectKey,
     operation: Operation,
 ) -> Result<impl Future<Output = Result<Response, Problem>> + use<'a>, Problem> {
-    let Exchange { node, place, head, .. } = exchange;
+    let Exchange { node, place, head, .. } = &*exchange;
     let key = text(&head.headers, &KEY)?.map(String::from);
     let key = call::idempotency_key(key, number(&head.headers, &SEQUENCE)?)?;
     let birth_site =
@@ -188,6 +188,9 @@ fn send<'a>(
     let request =
         Request { object, operation, caller, key, birth_site, trace, sent: sent.transpose()? };
     let sent = call::send(node, Some(place), request)?;
+    // Freed while it is in the cache, its memory serves the next request. After the wait it is not.
+    (exchange.head.headers, exchange.head.uri) = Default::default();
+    let node = &exchange.node;
     Ok(sent.map(move |ended| Ok(reply(node, ended.no_older_than(min_version)))))
 }
 

@@ -25,7 +25,7 @@ fn header_for(parameter: &str) -> Option<&'static HeaderName> {
 pub fn restore(head: &mut Parts) -> Result<(), Problem> {
     let query = head.uri.query().filter(|it| !head.method.is_safe() && it.contains("roost-"));
     let Some(query) = query else { return Ok(()) };
-    let mut target = head.uri.path().to_owned();
+    let mut others = Vec::new();
     for pair in query.split('&') {
         match pair.split_once('=').and_then(|(name, value)| Some((header_for(name)?, value))) {
             Some((name, _)) if head.headers.contains_key(name) => {}
@@ -35,9 +35,16 @@ pub fn restore(head: &mut Parts) -> Result<(), Problem> {
                     |_| Problem::new(400, "bad_header", format!("{name} has a control character"));
                 head.headers.insert(name, HeaderValue::try_from(value).map_err(unfit)?);
             }
-            None if target.len() == head.uri.path().len() => target.extend(["?", pair]),
-            None => target.extend(["&", pair]),
+            None => others.push(pair),
         }
+    }
+    // No handler sees a call's query, so the most frequent request is spared a new one.
+    if head.uri.path().starts_with(objects::CALLS) {
+        return Ok(());
+    }
+    let mut target = head.uri.path().to_owned();
+    if !others.is_empty() {
+        target.extend(["?", &others.join("&")]);
     }
     let mut uri = std::mem::take(&mut head.uri).into_parts();
     uri.path_and_query = Some(target.try_into().expect("it is made of a valid target's parts"));

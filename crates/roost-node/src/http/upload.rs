@@ -1,8 +1,10 @@
 //! Reads a request's body, within limits of size, time and its caller's share of memory.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::poll_immediate;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use tokio::time::timeout;
@@ -28,7 +30,14 @@ impl Upload {
 
     pub async fn read(&mut self, max_bytes: usize, account: &Account) -> Result<Bytes, Problem> {
         let Some(body) = &mut self.0 else { return Ok(Bytes::new()) };
-        let read = timeout(ARRIVES_WITHIN, collect(body, max_bytes, account)).await;
+        let read = {
+            let mut collecting = pin!(collect(body, max_bytes, account));
+            match poll_immediate(&mut collecting).await {
+                Some(read) => Ok(read),
+                // Most bodies come with their heads, so only the others pay for a timer and its size.
+                None => Box::pin(timeout(ARRIVES_WITHIN, collecting)).await,
+            }
+        };
         let bytes =
             read.map_err(|_| Problem::new(408, "slow_body", "the body did not arrive"))??;
         self.0 = None;
