@@ -8,6 +8,7 @@ mod access;
 mod call;
 mod closing;
 mod cors;
+mod date;
 mod door;
 mod download;
 mod edge;

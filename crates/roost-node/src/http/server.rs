@@ -11,7 +11,7 @@ use hyper_util::server::graceful::Watcher;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::download::Download;
-use super::routes;
+use super::{date, routes};
 use crate::Handle;
 use crate::client::Place;
 
@@ -29,6 +29,7 @@ fn protocols(streams: Streams) -> auto::Builder<Streams> {
     protocols.http1().max_headers(MAX_HEADERS);
     protocols
         .http2()
+        .auto_date_header(false)
         .max_concurrent_streams(STREAMS_PER_CONNECTION)
         .max_pending_accept_reset_streams(STREAMS_PER_CONNECTION as usize)
         .max_header_list_size(MAX_HEAD_BYTES as u32)
@@ -60,8 +61,12 @@ impl Client {
         let protocols = protocols(Streams(node.clone(), place.clone()));
         let service = service_fn(move |request: Request<_>| {
             let reader = (request.version() == Version::HTTP_2).then(|| place.clone());
-            routes::respond(node.clone(), place.clone(), request)
-                .map(|response| Ok::<_, Infallible>(response.map(|it| Download::new(it, reader))))
+            routes::respond(node.clone(), place.clone(), request).map(|mut response| {
+                if reader.is_some() {
+                    date::add_if_missing(&mut response);
+                }
+                Ok::<_, Infallible>(response.map(|it| Download::new(it, reader)))
+            })
         });
         let _ = stopping
             .watch(protocols.serve_connection_with_upgrades(TokioIo::new(io), service))

@@ -27,6 +27,7 @@ async fn a_write_through_one_node_is_read_through_another_in_either_protocol() {
     let read = there.read(&format!("{id}/total")).await;
     assert_eq!(read.result(), 5);
     assert!(read.headers.contains_key("roost-owner"));
+    assert!(httpdate::parse_http_date(read.header("date")).is_ok());
     assert!(read.headers["server-timing"].to_str().unwrap().contains("commit;dur="));
     let snapshot =
         there.with("roost-read", "snapshot").with("roost-min-version", &read.json["version"]);

@@ -1,7 +1,7 @@
 //! Hands a round's answers to each client thread at once.
 //!
-//! Tokio makes a system call for every task that is woken from another thread, even if its runtime
-//! is awake. So the driver wakes one task on each thread, and that wakes the others.
+//! The driver wakes one task on each thread, and that wakes the others. So it touches nothing of
+//! theirs, and they all write their replies in one pass.
 
 use roost_core::request::Response;
 use tokio::sync::oneshot;
