@@ -19,6 +19,9 @@ pub(super) struct Generation {
     /// The shard was cleared, so nothing older shows through.
     pub hides_older: bool,
     layers: Map<Compact, Layer>,
+    /// How many spaces the generation before this one had. The table takes that size at the first edit,
+    /// since growing it would stop the shard again and again after each checkpoint.
+    expected_spaces: usize,
     /// The keys of `layers`. Requests need no order, so they do not pay for it.
     sorted: OnceLock<Vec<Compact>>,
 }
@@ -26,13 +29,17 @@ pub(super) struct Generation {
 impl Clone for Generation {
     /// A generation is cloned only to be edited, which would outdate the order.
     fn clone(&self) -> Self {
-        Self { hides_older: self.hides_older, layers: self.layers.clone(), sorted: OnceLock::new() }
+        Self { layers: self.layers.clone(), sorted: OnceLock::new(), ..*self }
     }
 }
 
 impl Generation {
     pub fn cleared() -> Self {
         Self { hides_older: true, ..Self::default() }
+    }
+
+    pub fn successor(&self) -> Self {
+        Self { expected_spaces: self.layers.len(), ..Self::default() }
     }
 
     pub fn layer(&self, space: &Space) -> Option<&Layer> {
@@ -69,6 +76,7 @@ impl Generation {
             return layer.edit(edits, arena);
         }
         self.sorted.take();
+        self.layers.reserve(std::mem::take(&mut self.expected_spaces));
         let layer = self.layers.entry(Compact::new(space, || arena.copy(space))).or_default();
         SPACE_OVERHEAD_BYTES + layer.edit(edits, arena)
     }

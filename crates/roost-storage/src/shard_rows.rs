@@ -87,7 +87,8 @@ impl ShardRows {
     pub fn begin_checkpoint(&self) -> Arc<Generation> {
         let Committed { view, arena, .. } = &mut *self.committed();
         *arena = Arena::default();
-        view.previous.insert(std::mem::take(&mut view.current)).clone()
+        let next = Arc::new(view.current.successor());
+        view.previous.insert(std::mem::replace(&mut view.current, next)).clone()
     }
 }
 

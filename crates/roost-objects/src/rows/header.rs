@@ -3,9 +3,9 @@
 use std::ops::Bound;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use roost_sdk::runtime::{Direction, KeyRange, Rows, Stride};
-use roost_storage::{SpaceView, end_of, join};
+use roost_storage::{SpaceView, join};
 use roost_types::ids::{MoveNumber, SiteId, Version};
 use roost_types::request::Location;
 use roost_types::time::Timestamp;
@@ -134,15 +134,17 @@ impl<R: Rows> Rows for TenantRows<R> {
 
 /// Gives `read` a range of the tenant's keys as one of the object's rows.
 fn within_data<T>((start, end): KeyRange<'_>, read: impl FnOnce(KeyRange<'_>) -> T) -> T {
+    const { assert!(DATA_PREFIX.len() == 1) };
     let prefixed = |bound: Bound<&[u8]>, otherwise| match bound {
         Bound::Unbounded => otherwise,
-        bound => bound.map(|key| [DATA_PREFIX, key].concat()),
+        bound => bound.map(|key| join(&[DATA_PREFIX, key])),
     };
-    let start = prefixed(start, Bound::Included(DATA_PREFIX.to_vec()));
-    let end = prefixed(end, end_of(DATA_PREFIX).map_or(Bound::Unbounded, Bound::Excluded));
-    read((start.as_ref().map(Vec::as_slice), end.as_ref().map(Vec::as_slice)))
+    let start = prefixed(start, Bound::Included(DATA_PREFIX.into()));
+    let end = prefixed(end, Bound::Excluded([DATA_PREFIX[0] + 1][..].into()));
+    read((start.as_ref().map(|key| &key[..]), end.as_ref().map(|key| &key[..])))
 }
 
-fn unprefixed(rows: Vec<(Bytes, Bytes)>) -> Vec<(Bytes, Bytes)> {
-    rows.into_iter().map(|(key, value)| (key.slice(DATA_PREFIX.len()..), value)).collect()
+fn unprefixed(mut rows: Vec<(Bytes, Bytes)>) -> Vec<(Bytes, Bytes)> {
+    rows.iter_mut().for_each(|(key, _)| key.advance(DATA_PREFIX.len()));
+    rows
 }

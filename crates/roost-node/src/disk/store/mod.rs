@@ -30,9 +30,10 @@ use roost_core::storage::{Change, OpenReads, Span, StoreView};
 
 use self::manifest::Manifest;
 use self::policy::{MAX_RUNS, Room};
+use self::recent::Recent;
 use self::run::Run;
 use self::table::Tables;
-use self::view::{Answers, View};
+use self::view::View;
 
 type OnFailure = Arc<dyn Fn(io::Error) + Send + Sync>;
 
@@ -61,7 +62,7 @@ pub struct Store {
     tables: Tables,
     /// As the manifest lists them: newest first, none empty, and the last not draining.
     runs: Arc<[Run]>,
-    answers: Arc<Answers>,
+    recent: Arc<Recent>,
     reads: Arc<OpenReads>,
     random: Rng,
     on_failure: OnFailure,
@@ -101,7 +102,7 @@ impl Store {
             folder: folder.to_owned(),
             runs: manifest.into_runs(&tables)?.into(),
             tables,
-            answers: Arc::default(),
+            recent: Arc::default(),
             reads: Arc::default(),
             random: Rng::with_seed(0),
             on_failure: Arc::new(on_failure),
@@ -137,7 +138,7 @@ impl Store {
     pub fn view(&self) -> StoreView {
         Arc::new(View {
             runs: self.runs.clone(),
-            answers: self.answers.clone(),
+            recent: self.recent.clone(),
             reads: self.reads(),
             on_failure: self.on_failure.clone(),
         })
@@ -158,7 +159,7 @@ impl Store {
             (self.runs.to_vec(), cleared.into_iter(), changes.into_iter());
         ingest::ingest(&mut runs, &mut self.tables, cleared, changes, &mut self.random)
             .map_err(into_io)?;
-        self.answers = Arc::default();
+        self.recent = Arc::default();
         self.commit(runs)
     }
 

@@ -3,27 +3,18 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roost_core::codec;
 use roost_core::storage::{OpenReads, first_stride};
 use roost_sdk::runtime::{Direction, KeyRange, Rows, Stride};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::recent::Recent;
 use super::run::Run;
 use super::table::{Entry, Probe, key_of};
 use super::{OnFailure, into_io, runs};
 
-/// Of repeated reads. Merges change no row, so the views of one checkpoint share them.
-#[derive(Default)]
-pub(super) struct Answers {
-    gets: Recent<Option<Bytes>>,
-    scans: Recent<Vec<(Bytes, Bytes)>>,
-}
-
 /// Rows are copied out of their blocks, so that a kept row does not keep its block in memory.
 pub(super) struct View {
     pub runs: Arc<[Run]>,
-    pub answers: Arc<Answers>,
+    pub recent: Arc<Recent>,
     pub reads: Arc<OpenReads>,
     pub on_failure: OnFailure,
 }
@@ -56,19 +47,12 @@ impl Rows for View {
             let (row, _) = self.checked(self.reads.during(|| runs::newest(suspects, probe)))?;
             (!row.is_tombstone()).then(|| Bytes::copy_from_slice(&row.value))
         };
-        self.answers
-            .gets
-            .recall(key, probe.hash, read, |value| value.as_ref().map_or(0, Bytes::len))
+        self.recent.get(key, read)
     }
 
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
         let read = || self.checked(self.rows(range, direction).take(limit).collect());
-        let size = |rows: &Vec<(Bytes, Bytes)>| {
-            size_of_val(&rows[..])
-                + rows.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>()
-        };
-        let question = codec::encode(&(range, direction == Direction::Ascending, limit));
-        self.answers.scans.recall(&question, xxh3_64(&question), read, size)
+        self.recent.scan(range, direction, limit, read)
     }
 
     fn stride(&self, range: KeyRange<'_>, limit: usize) -> Stride {
