@@ -31,7 +31,9 @@ impl Summary {
 /// The driver makes all of [`cleared`](Self::cleared) and [`changes`](Self::changes) durable, or none.
 pub struct Checkpoint {
     pub(super) shards: BTreeMap<ShardId, Arc<Generation>>,
-    pub(super) summary: Summary,
+    pub(super) log: LogStart,
+    /// It may be megabytes, so it is encoded on the disk's thread.
+    pub(super) preamble: Box<dyn Fn() -> Bytes + Send + Sync>,
 }
 
 /// A key of the store and its new value. `None` removes it.
@@ -41,12 +43,12 @@ impl Checkpoint {
     /// The first checkpoint of a founding disk. `log_tag` is a random number.
     pub fn founding(preamble: Bytes, log_tag: u64) -> Self {
         let log = LogStart { tag: log_tag, after: RecordSeq::default() };
-        Self { shards: BTreeMap::new(), summary: Summary { log, preamble } }
+        Self { shards: BTreeMap::new(), log, preamble: Box::new(move || preamble.clone()) }
     }
 
     /// The last record of the log that it sums up.
     pub fn covers(&self) -> RecordSeq {
-        self.summary.log.after
+        self.log.after
     }
 
     /// The ranges of the store whose rows go before any change is made, in order and apart.
@@ -70,8 +72,8 @@ impl Checkpoint {
                 layer.rows().map(move |(key, value)| (stored_key(shard, space, key), value))
             })
         });
-        let summary = (Bytes::from_static(CHECKPOINT_KEY), Some(codec::encode(&self.summary)));
-        rows.chain([summary])
+        let summary = Summary { log: self.log, preamble: (self.preamble)() };
+        rows.chain([(Bytes::from_static(CHECKPOINT_KEY), Some(codec::encode(&summary)))])
     }
 }
 

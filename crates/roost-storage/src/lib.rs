@@ -200,16 +200,21 @@ impl Storage {
         self.0.log.is_behind()
     }
 
-    /// Writes all committed rows to the store, atomically with `preamble`, which must sum up every
+    /// Writes all committed rows to the store, atomically with what `preamble` encodes, which must sum up every
     /// record logged so far. The log before this point is then reused.
     ///
     /// No thread may log or apply from when the preamble is made until this returns.
-    pub fn checkpoint(&self, now: Instant, random: &mut Rng, preamble: Bytes) {
+    pub fn checkpoint(
+        &self,
+        now: Instant,
+        random: &mut Rng,
+        preamble: impl Fn() -> Bytes + Send + Sync + 'static,
+    ) {
         let log = self.0.log.change(|log| log.begin_checkpoint(now, random));
         let table = self.0.table.load();
         let changes = table.shards.iter().map(|(&shard, rows)| (shard, rows.begin_checkpoint()));
         let shards = BTreeMap::from_iter(changes);
-        let checkpoint = Checkpoint { shards, summary: Summary { log, preamble } };
+        let checkpoint = Checkpoint { shards, log, preamble: Box::new(preamble) };
         self.0.log.change(|log| log.tasks.push(DiskTask::Checkpoint(checkpoint)));
     }
 

@@ -25,14 +25,17 @@ pub fn founding_preamble() -> Bytes {
     codec::encode(&Preamble::default())
 }
 
+/// Takes the states now, and returns what encodes them.
 pub fn preamble<'a>(
     known_shards: u32,
     states: impl Iterator<Item = &'a PersistentState>,
     time: Option<TimeNote>,
-) -> Bytes {
+) -> Box<dyn Fn() -> Bytes + Send + Sync> {
     let states = states.map(|state| (state.shard, state.save())).collect();
     let preamble = Preamble { known_shards, states };
-    time.map_or_else(|| codec::encode(&preamble), |time| codec::encode(&(&preamble, time)))
+    Box::new(move || {
+        time.map_or_else(|| codec::encode(&preamble), |time| codec::encode(&(&preamble, time)))
+    })
 }
 
 #[derive(Default)]

@@ -37,7 +37,7 @@ fn writers_are_held_back_only_while_checkpoints_lag() {
     assert_eq!(rig.storage.checkpoint_due_at(), None);
     rig.install(megabyte.clone());
     assert!(rig.storage.wants_checkpoint(Instant(0)) && !rig.storage.is_behind());
-    rig.storage.checkpoint(rig.now, &mut rig.random, Bytes::new());
+    rig.storage.checkpoint(rig.now, &mut rig.random, Bytes::new);
     rig.install(megabyte);
     assert!(rig.storage.is_behind() && !rig.storage.wants_checkpoint(Instant(0)));
     rig.settle();
@@ -48,7 +48,7 @@ fn writers_are_held_back_only_while_checkpoints_lag() {
 fn a_merge_that_ends_during_a_checkpoint_hides_none_of_its_rows() {
     let mut rig = Rig::new();
     rig.install(Patch::default().put("row", "new"));
-    rig.storage.checkpoint(rig.now, &mut rig.random, Bytes::new());
+    rig.storage.checkpoint(rig.now, &mut rig.random, Bytes::new);
     rig.storage.on_disk(rig.now, DiskEvent::Merged(rig.disk.open().store));
     assert!(rig.storage.is_checkpointing());
     assert_eq!(rig.storage.committed(SHARD, &SPACE).get(b"row"), Some("new".into()));
@@ -58,10 +58,10 @@ fn a_merge_that_ends_during_a_checkpoint_hides_none_of_its_rows() {
 fn a_checkpoint_names_a_cleared_range_once_and_none_of_its_rows() {
     let mut rig = Rig::new();
     rig.install(rows_under("d", 2000));
-    rig.storage.checkpoint(rig.now, &mut rig.random, Bytes::new());
+    rig.storage.checkpoint(rig.now, &mut rig.random, Bytes::new);
     rig.settle();
     rig.install(Patch::default().clear("d").clear("d1").put("d5", "new"));
-    rig.storage.checkpoint(rig.now, &mut rig.random, Bytes::new());
+    rig.storage.checkpoint(rig.now, &mut rig.random, Bytes::new);
     let DiskTask::Checkpoint(checkpoint) = rig.take_task(0) else { panic!("no checkpoint") };
 
     let prefix = Bytes::copy_from_slice(&row_key(SHARD, &SPACE.0, b"d"));

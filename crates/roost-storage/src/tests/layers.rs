@@ -66,7 +66,7 @@ fn the_layers_read_like_one_plain_map() {
                     committed = model;
                 }
                 84..90 if !rig.storage.is_checkpointing() => {
-                    rig.storage.checkpoint(rig.now, &mut rig.random, Bytes::new());
+                    rig.storage.checkpoint(rig.now, &mut rig.random, Bytes::new);
                 }
                 90..96 => rig.settle(),
                 96..98 => held = (rig.storage.shard_view(SHARD), committed.clone()),

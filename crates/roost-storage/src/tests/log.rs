@@ -125,7 +125,8 @@ fn no_crash_loses_a_synced_record_or_invents_one() {
                     rig.finish_task(position);
                 }
                 10 if !rig.storage.is_checkpointing() => {
-                    rig.storage.checkpoint(rig.now, &mut rig.random, codec::encode(&logged));
+                    let preamble = codec::encode(&logged);
+                    rig.storage.checkpoint(rig.now, &mut rig.random, move || preamble.clone());
                 }
                 11 => {
                     while !rig.tasks().is_empty() {

@@ -79,7 +79,7 @@ impl Rig {
     }
 
     fn checkpoint(&mut self) {
-        self.storage.checkpoint(self.now, &mut self.random, "preamble".into());
+        self.storage.checkpoint(self.now, &mut self.random, || "preamble".into());
         self.settle();
     }
 }
