@@ -11,6 +11,7 @@
 //! shards meet only when they log. No lock is held while the store is read.
 
 mod arena;
+mod backlog;
 mod checkpoint;
 mod compact;
 pub mod copier;
@@ -39,6 +40,7 @@ mod wal;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
@@ -61,9 +63,8 @@ pub use self::memory::{MemoryDisk, MemoryStore, SharedRows};
 pub use self::pins::PINS;
 pub use self::proofs::{ProvedRows, RowsProof};
 pub use self::reads::OpenReads;
-use self::shard_rows::ShardRows;
+use self::shard_rows::{AppliedNews, ShardRows};
 pub use self::store::{StoreView, first_stride, space_prefix};
-use self::tracker::Touched;
 pub use self::tracker::Tracker;
 pub use self::view::{ShardView, SpaceView};
 
@@ -89,7 +90,7 @@ pub struct Storage(Arc<Parts>);
 struct Parts {
     /// Replaced as a whole, which is rare, so finding a shard takes no lock.
     table: ArcSwap<ShardTable>,
-    touched: Touched,
+    news: Arc<AppliedNews>,
     log: SharedLog,
 }
 
@@ -105,7 +106,7 @@ impl Storage {
         let summary = Summary::read(&disk.store)?;
         let (log, records) = NodeLog::open(random, &disk, summary.as_ref().map(|it| it.log))?;
         let table = ArcSwap::from_pointee(ShardTable { shards: Map::default(), store: disk.store });
-        let parts = Parts { table, touched: Touched::default(), log: SharedLog::new(log) };
+        let parts = Parts { table, news: Arc::default(), log: SharedLog::new(log) };
         let preamble = summary.map(|summary| summary.preamble);
         Ok((Self(Arc::new(parts)), Replay { preamble, records }))
     }
@@ -137,7 +138,10 @@ impl Storage {
 
     /// Starts a group commit, if one is due.
     pub fn flush(&self, now: Instant) {
-        self.0.log.change(|log| log.flush(now));
+        self.0.log.change(|log| {
+            self.count_memory(log);
+            log.flush(now);
+        });
     }
 
     /// What the disk is to do, in order. Every task must be given to it.
@@ -210,10 +214,13 @@ impl Storage {
         random: &mut Rng,
         preamble: impl Fn() -> Bytes + Send + Sync + 'static,
     ) {
-        let log = self.0.log.change(|log| log.begin_checkpoint(now, random));
         let table = self.0.table.load();
         let changes = table.shards.iter().map(|(&shard, rows)| (shard, rows.begin_checkpoint()));
         let shards = BTreeMap::from_iter(changes);
+        let log = self.0.log.change(|log| {
+            self.count_memory(log);
+            log.begin_checkpoint(now, random)
+        });
         let checkpoint = Checkpoint { shards, log, preamble: Box::new(preamble) };
         self.0.log.change(|log| log.tasks.push(DiskTask::Checkpoint(checkpoint)));
     }
@@ -236,21 +243,29 @@ impl Storage {
 
     /// Applies a committed entry, on a leader or a follower.
     pub fn apply(&self, shard: ShardId, index: LogIndex, writes: &WriteSet) {
-        let memory_bytes = self.change(shard, |rows| rows.apply(index, writes, &self.0.touched));
-        self.0.log.change(|log| log.schedule.memory_bytes += memory_bytes);
+        self.change(shard, |rows| rows.apply(index, writes));
+        self.0.log.change(|log| self.count_memory(log));
+    }
+
+    /// Does the work that [`Self::apply`] has put off for followed shards, which would otherwise fall
+    /// to their next reader. For a thread that has time to spare.
+    pub fn apply_backlogs(&self) {
+        self.0.table.load().shards.values().for_each(|rows| rows.offer_to_apply());
     }
 
     /// Applies an entry or a chunk of a copy, on a member that lacks some of the shard's rows. It
     /// pins no view, since a reader would take that part for the whole.
     pub fn install(&self, shard: ShardId, index: LogIndex, rows: &WriteSet) {
-        self.0.log.change(|log| log.on_copied(rows.len()));
-        let memory_bytes = self.change(shard, |own| own.install(index, rows, &self.0.touched));
-        self.0.log.change(|log| log.schedule.memory_bytes += memory_bytes);
+        self.change(shard, |own| own.install(index, rows));
+        self.0.log.change(|log| {
+            log.on_copied(rows.len());
+            self.count_memory(log);
+        });
     }
 
     /// Drops all rows of the shard, staged ones too.
     pub fn clear_shard(&self, shard: ShardId) {
-        let garbage = self.change(shard, |rows| rows.clear(&self.0.touched));
+        let garbage = self.change(shard, |rows| rows.clear());
         self.0.log.change(|log| {
             log.garbage.push(Box::new(garbage));
             log.schedule.memory_bytes += size_of::<Generation>();
@@ -274,7 +289,7 @@ impl Storage {
     /// The member says that its rows are whole and as of this entry, or with `None` that they may not
     /// be read. Entries that it applies from then on count without another call.
     pub fn set_applied(&self, shard: ShardId, index: Option<LogIndex>) {
-        self.change(shard, |rows| rows.committed().proofs.applied = index);
+        self.change(shard, |rows| rows.set_applied(index));
     }
 
     pub fn prove(&self, shard: ShardId, now: Instant, proof: RowsProof) {
@@ -301,6 +316,10 @@ impl Storage {
 
     pub fn tracker(&self) -> Tracker<'_> {
         Tracker(self)
+    }
+
+    fn count_memory(&self, log: &mut NodeLog) {
+        log.schedule.memory_bytes += self.0.news.memory_bytes.swap(0, Relaxed);
     }
 
     /// `written` takes from a shard's view the changes that the new store holds.
@@ -340,7 +359,7 @@ impl Storage {
             }
             self.0.table.rcu(|old| {
                 let mut table = ShardTable::clone(old);
-                let unchanged = || Arc::new(ShardRows::new(shard, &old.store));
+                let unchanged = || Arc::new(ShardRows::new(shard, &old.store, self.0.news.clone()));
                 table.shards.entry(shard).or_insert_with(unchanged);
                 table
             });

@@ -4,11 +4,14 @@
 //! hold of the lock, so no view shows part of it.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use parking_lot::{Mutex, MutexGuard};
 use roost_types::ids::{LogIndex, ShardId};
 
 use super::arena::Arena;
+use super::backlog::Backlog;
 use super::generation::Generation;
 use super::layer::Layer;
 use super::pins::Pins;
@@ -17,11 +20,24 @@ use super::staging::Staging;
 use super::tracker::{Touched, TrackedSpaces};
 use super::{PINS, ShardView, Space, SpaceView, StoreView, WriteSet};
 
-/// Whoever holds both locks takes `staging` first. They are apart so that a leader's turns keep no
-/// reader of committed rows waiting.
+/// The locks are taken in this order. Staged rows have their own so that a leader's turns keep no reader
+/// of committed rows waiting.
 pub(super) struct ShardRows {
     staging: Mutex<Staging>,
     committed: Mutex<Committed>,
+    /// Entries leave it only while `committed` is locked, and are applied before that is unlocked.
+    backlog: Mutex<Backlog>,
+    /// `committed` is not up to date with the backlog. It changes only under the backlog's lock.
+    is_behind: AtomicBool,
+    news: Arc<AppliedNews>,
+}
+
+/// What applying tells the node of, for all shards, on whichever thread it happens.
+#[derive(Default)]
+pub(super) struct AppliedNews {
+    pub touched: Touched,
+    /// About how much memory it has taken since this was last emptied.
+    pub memory_bytes: AtomicUsize,
 }
 
 pub(super) struct Committed {
@@ -31,22 +47,58 @@ pub(super) struct Committed {
     pub tracked: TrackedSpaces,
     /// Holds the bytes of the changes in the view's current generation.
     arena: Arena,
+    /// Empty, and kept for its capacity.
+    spare: Vec<WriteSet>,
 }
 
 impl ShardRows {
-    pub fn new(shard: ShardId, store: &StoreView) -> Self {
-        let (proofs, pins, tracked, arena) = Default::default();
-        let committed =
-            Committed { view: ShardView::stored(shard, store), proofs, pins, tracked, arena };
-        Self { staging: Mutex::default(), committed: Mutex::new(committed) }
+    pub fn new(shard: ShardId, store: &StoreView, news: Arc<AppliedNews>) -> Self {
+        let (proofs, pins, tracked, arena, spare) = Default::default();
+        let view = ShardView::stored(shard, store);
+        let committed = Mutex::new(Committed { view, proofs, pins, tracked, arena, spare });
+        let (staging, backlog, is_behind) = Default::default();
+        Self { staging, committed, backlog, is_behind, news }
     }
 
     pub fn staging(&self) -> MutexGuard<'_, Staging> {
         self.staging.lock()
     }
 
+    /// With every entry that has been given to [`Self::apply`].
     pub fn committed(&self) -> MutexGuard<'_, Committed> {
-        self.committed.lock()
+        let mut committed = self.committed.lock();
+        self.catch_up(&mut committed);
+        committed
+    }
+
+    /// Applies the backlog, unless another thread is at the rows and will.
+    pub fn offer_to_apply(&self) {
+        if self.is_behind()
+            && let Some(mut committed) = self.committed.try_lock()
+        {
+            self.catch_up(&mut committed);
+        }
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.is_behind.load(Acquire)
+    }
+
+    fn catch_up(&self, committed: &mut Committed) {
+        if !self.is_behind() {
+            return;
+        }
+        let (mut backlog, mut entries) =
+            (self.backlog.lock(), std::mem::take(&mut committed.spare));
+        backlog.take(&mut entries);
+        committed.proofs.applied = backlog.ends_at;
+        self.is_behind.store(false, Release);
+        drop(backlog);
+        for writes in entries.drain(..) {
+            let took = committed.apply(&writes, &self.news.touched);
+            self.news.memory_bytes.fetch_add(took.saturating_sub(writes.len()), Relaxed);
+        }
+        committed.spare = entries;
     }
 
     pub fn latest(&self, space: &Space) -> SpaceView {
@@ -55,30 +107,52 @@ impl ShardRows {
         self.committed().view.space(space).under(staged)
     }
 
-    /// Returns about how many bytes of memory that took.
-    pub fn apply(&self, index: LogIndex, writes: &WriteSet, touched: &Touched) -> usize {
-        let memory_bytes = self.committed().apply(index, writes, touched);
-        // Until this is done, the staged rows only repeat the committed ones.
-        self.staging().retire(index, writes);
-        memory_bytes
+    /// An entry that was not staged here may be left in the backlog.
+    pub fn apply(&self, index: LogIndex, writes: &WriteSet) {
+        let is_followed = self.staging().is_empty();
+        // Counted at once, so that a checkpoint falls due even if nobody looks at the rows.
+        self.news.memory_bytes.fetch_add(writes.len(), Relaxed);
+        let mut backlog = self.backlog.lock();
+        let may_wait = backlog.push(index, writes) && is_followed;
+        self.is_behind.store(true, Release);
+        drop(backlog);
+        if !may_wait {
+            drop(self.committed());
+            // Until this is done, the staged rows only repeat the committed ones.
+            self.staging().retire(index, writes);
+        }
     }
 
-    /// As [`Self::apply`], but leaves no view pinned.
-    pub fn install(&self, index: LogIndex, rows: &WriteSet, touched: &Touched) -> usize {
+    /// Applies the rows at once, and leaves no view pinned.
+    pub fn install(&self, index: LogIndex, rows: &WriteSet) {
         let mut committed = self.committed();
-        let memory_bytes = committed.apply(index, rows, touched);
+        self.news.memory_bytes.fetch_add(committed.apply(rows, &self.news.touched), Relaxed);
+        committed.proofs.applied = committed.proofs.applied.and(Some(index));
+        self.backlog.lock().ends_at = committed.proofs.applied;
         committed.pins = Pins::default();
         drop(committed);
         self.staging().retire(index, rows);
-        memory_bytes
+    }
+
+    pub fn set_applied(&self, index: Option<LogIndex>) {
+        let mut backlog = self.backlog.lock();
+        if std::mem::replace(&mut backlog.ends_at, index) != index {
+            self.is_behind.store(true, Release);
+        }
+    }
+
+    /// While that is so, no entry waits.
+    pub fn set_awaited(&self, is_awaited: bool) {
+        self.backlog.lock().is_awaited = is_awaited;
     }
 
     /// Returns what is to be freed.
-    pub fn clear(&self, touched: &Touched) -> impl Send + use<> {
+    pub fn clear(&self) -> impl Send + use<> {
         let mut staging = self.staging();
         let Committed { view, proofs, pins, tracked, .. } = &mut *self.committed();
         *proofs = ShardProofs::default();
-        tracked.on_shard_cleared(view.shard, touched);
+        self.backlog.lock().ends_at = None;
+        tracked.on_shard_cleared(view.shard, &self.news.touched);
         let changes = std::mem::replace(&mut view.current, Arc::new(Generation::cleared()));
         (std::mem::take(&mut *staging), changes, std::mem::take(pins))
     }
@@ -93,9 +167,9 @@ impl ShardRows {
 }
 
 impl Committed {
-    fn apply(&mut self, index: LogIndex, writes: &WriteSet, touched: &Touched) -> usize {
-        let Self { view, proofs, pins, tracked, arena } = self;
-        proofs.applied = proofs.applied.and(Some(index));
+    /// Returns about how many bytes of memory that took.
+    fn apply(&mut self, writes: &WriteSet, touched: &Touched) -> usize {
+        let Self { view, pins, tracked, arena, .. } = self;
         let mut memory_bytes = 0;
         for (space, edits) in writes.spaces() {
             if space == PINS.0 {

@@ -28,6 +28,10 @@ pub(super) struct Staged {
 }
 
 impl Staging {
+    pub fn is_empty(&self) -> bool {
+        self.spaces.is_empty()
+    }
+
     pub fn get(&self, space: &Space) -> Option<&Staged> {
         self.spaces.get(space)
     }

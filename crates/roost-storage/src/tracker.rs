@@ -10,6 +10,7 @@ use roost_types::rows::edit::{Edit, Edits};
 
 use super::{Patch, Space, SpaceView, Storage, WriteSet};
 
+/// One thread alone may use it.
 pub struct Tracker<'a>(pub(super) &'a Storage);
 
 /// The tracked spaces of all shards that have changed. Nothing is locked under this lock.
@@ -28,11 +29,18 @@ impl Tracker<'_> {
     /// From now on collects the changes to the space's rows that have `prefix`.
     pub fn track(&self, shard: ShardId, space: Space, prefix: &'static [u8]) {
         let tracked = Tracked { prefix, changes: Patch::default() };
-        self.0.change(shard, |rows| rows.committed().tracked.0.insert(space, tracked));
+        self.0.change(shard, |rows| {
+            rows.set_awaited(true);
+            rows.committed().tracked.0.insert(space, tracked)
+        });
     }
 
     pub fn untrack(&self, shard: ShardId, space: &Space) {
-        self.0.find(shard, |rows| rows.committed().tracked.0.remove(space));
+        self.0.find(shard, |rows| {
+            let tracked = &mut rows.committed().tracked.0;
+            tracked.remove(space);
+            rows.set_awaited(!tracked.is_empty());
+        });
     }
 
     /// All that was applied since the last call, as one patch with the prefix cut from its keys, and
@@ -48,7 +56,7 @@ impl Tracker<'_> {
 
     /// The tracked spaces in which any row has changed since the last call.
     pub fn take_touched(&self) -> BTreeSet<(ShardId, Space)> {
-        std::mem::take(&mut self.0.0.touched.lock())
+        std::mem::take(&mut self.0.0.news.touched.lock())
     }
 }
 

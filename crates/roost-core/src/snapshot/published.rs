@@ -49,6 +49,10 @@ impl PublishedViews {
         Self { storage: storage.clone(), classes, clock, hints, copies, answered }
     }
 
+    pub fn storage(&self) -> &Storage {
+        &self.storage
+    }
+
     /// The object's state, from wherever the core last answered a read of it, if that is still fresh.
     pub(super) fn find(&self, moment: Moment, object: &ObjectKey) -> Option<ServableState> {
         let in_shard = self.hint(object).and_then(|shard| self.in_shard(moment, shard, object));

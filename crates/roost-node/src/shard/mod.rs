@@ -3,6 +3,8 @@
 //! A shard thread sets no timer. It works until its runner has nothing to do now, and then sleeps
 //! until the driver wakes it, for a parcel or because the runner is due.
 //!
+//! After each step it applies the entries that the node has queued for the shards that it follows.
+//!
 //! To wake a thread costs as much as a few calls. So if a round brings no more than that, the driver
 //! steps the sleeping threads' runners itself.
 
@@ -120,6 +122,7 @@ impl ShardThreads {
     /// Returns once another thread has taken its place.
     fn work(&self, id: RunnerId, seat: Seat) {
         let (inbox, mut hold_ups) = (&self.node.shared().inbox, HoldUps::default());
+        let storage = self.node.shared().views.storage();
         loop {
             let is_asleep = |state: &mut State| !state.mailboxes[id.0].is_awake;
             self.woken[id.0].wait_while(&mut self.state.lock(), is_asleep);
@@ -131,6 +134,7 @@ impl ShardThreads {
             mailbox.effort.steps += 1;
             drop(state);
             inbox.push(Event::Wake);
+            storage.apply_backlogs();
             let hold_up = hold_ups.end_round(began);
             hold_up.into_iter().for_each(|it| inbox.push(Event::Input(Input::HeldUp(it))));
         }

@@ -1,3 +1,4 @@
+mod backlogs;
 mod checkpoints;
 mod layers;
 mod log;
@@ -47,7 +48,11 @@ impl Rig {
     }
 
     fn memory_bytes(&self) -> usize {
-        self.storage.0.log.read().schedule.memory_bytes
+        self.storage.apply_backlogs();
+        self.storage.0.log.change(|log| {
+            self.storage.count_memory(log);
+            log.schedule.memory_bytes
+        })
     }
 
     fn take_task(&mut self, position: usize) -> DiskTask {
