@@ -28,7 +28,35 @@ pub fn encode(value: &impl Serialize) -> Bytes {
 }
 
 pub fn encode_into(value: &impl Serialize, buffer: &mut Vec<u8>) {
-    postcard::to_io(value, buffer).expect("encoding into memory cannot fail");
+    postcard::serialize_with_flavor(value, Appending(buffer))
+        .expect("encoding into memory cannot fail");
+}
+
+struct Appending<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appending<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        // Every number comes this way, and most are so short that a call to copy one costs far more.
+        match *bytes {
+            [only] => self.0.push(only),
+            [first, second] => self.0.extend_from_slice(&[first, second]),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 pub fn encoded_len(value: &impl Serialize) -> usize {

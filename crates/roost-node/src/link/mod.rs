@@ -25,14 +25,13 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
-use roost_core::codec;
 use roost_core::ids::NodeId;
 use roost_core::io::{Input, PeerMessage, Priority};
 use roost_core::time::{Instant, pop_due};
 
 use crate::config::ClusterConfig;
 use crate::connection::Connection;
-use crate::connection::frame::Frame;
+use crate::connection::frame::{self, Frame};
 use crate::faults::{Faults, Path};
 use crate::{Handle, clock, trace};
 pub use early_news::tell_neighbours;
@@ -285,8 +284,6 @@ impl Links {
 
     /// Queues a message for [`Self::transmit`].
     pub fn send(&mut self, now: Instant, peer: NodeId, message: &PeerMessage) {
-        let priority = queue_for(message);
-        let has_room = priority == Priority::Lease || self.queued_bytes < MAX_QUEUED_BYTES;
         if !self.config.admits(peer) {
             return;
         }
@@ -294,6 +291,18 @@ impl Links {
         let frame = Frame::Message(message);
         #[cfg(feature = "next-release")]
         let frame = next_release::frame(&self.config.map, now, message);
+        let mut encoded = std::mem::take(&mut self.write_buffer);
+        encoded.clear();
+        if frame::encode(&frame, &mut encoded) {
+            self.queue(now, peer, queue_for(message, encoded.len()), &encoded);
+        } else {
+            self.node.shared().metrics.messages_dropped.add(1);
+        }
+        self.write_buffer = encoded;
+    }
+
+    fn queue(&mut self, now: Instant, peer: NodeId, priority: Priority, frame: &[u8]) {
+        let has_room = priority == Priority::Lease || self.queued_bytes < MAX_QUEUED_BYTES;
         let link = self.link(peer, now);
         link.last_used = now;
         link.keeps_leases |= priority == Priority::Lease;
@@ -301,9 +310,8 @@ impl Links {
             return;
         }
         let departs = link.departure(now);
-        let queued = has_room.then(|| link.outbox.push(departs, priority, &frame));
-        if let Some(bytes) = queued.flatten() {
-            self.queued_bytes += bytes;
+        if has_room && link.outbox.push(departs, priority, frame) {
+            self.queued_bytes += frame.len();
             self.touched.push(peer);
         } else {
             self.node.shared().metrics.messages_dropped.add(1);
@@ -390,9 +398,9 @@ async fn learn(node: Handle, peer: NodeId, news: Bytes) {
 }
 
 /// Large calls and replies wait with bulk, so that they cannot crowd out log entries.
-fn queue_for(message: &PeerMessage) -> Priority {
+fn queue_for(message: &PeerMessage, bytes: usize) -> Priority {
     match message {
-        PeerMessage::Route(packet) if codec::encoded_len(packet) > LARGE_BYTES => Priority::Bulk,
+        PeerMessage::Route(_) if bytes > LARGE_BYTES => Priority::Bulk,
         _ => message.priority(),
     }
 }

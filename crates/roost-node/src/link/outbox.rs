@@ -8,9 +8,6 @@ use std::time::Duration;
 
 use roost_core::io::Priority;
 use roost_core::time::Instant;
-use serde::Serialize;
-
-use crate::connection::frame;
 
 /// By priority. A queue under its bound takes one more message, of any size.
 const QUEUE_BYTES: [usize; 3] = [4 << 20, 32 << 20, 16 << 20];
@@ -28,27 +25,20 @@ struct Queue {
 }
 
 impl Outbox {
-    /// Returns the bytes that it queued, or `None` if the message was dropped.
-    pub fn push(
-        &mut self,
-        now: Instant,
-        priority: Priority,
-        message: &impl Serialize,
-    ) -> Option<usize> {
+    /// Returns false if the frame was dropped.
+    pub fn push(&mut self, now: Instant, priority: Priority, frame: &[u8]) -> bool {
         let queue = &mut self.0[priority as usize];
         if queue.bytes >= QUEUE_BYTES[priority as usize] {
-            return None;
+            return false;
         }
-        let has_room =
-            |(sent, chunk): &(Instant, Vec<u8>)| *sent == now && chunk.len() < CHUNK_BYTES;
-        if !queue.chunks.back().is_some_and(has_room) {
-            queue.chunks.push_back((now, Vec::with_capacity(512)));
+        match queue.chunks.back_mut() {
+            Some((sent, chunk)) if *sent == now && chunk.len() < CHUNK_BYTES => {
+                chunk.extend_from_slice(frame);
+            }
+            _ => queue.chunks.push_back((now, frame.to_vec())),
         }
-        let (_, chunk) = queue.chunks.back_mut().expect("just ensured");
-        let before = chunk.len();
-        let bytes = frame::encode(message, chunk).then(|| chunk.len() - before)?;
-        queue.bytes += bytes;
-        Some(bytes)
+        queue.bytes += frame.len();
+        true
     }
 
     /// The most urgent chunk that has waited for `delay` by `now`, and when it was sent.
@@ -73,8 +63,15 @@ impl Outbox {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::connection::frame;
 
     const START: Instant = Instant(0);
+
+    fn framed(text: &str) -> Vec<u8> {
+        let mut frame = Vec::new();
+        assert!(frame::encode(&text, &mut frame));
+        frame
+    }
 
     fn pop_text(outbox: &mut Outbox, now: Instant, delay: Duration) -> Vec<String> {
         let mut texts = Vec::new();
@@ -87,9 +84,9 @@ mod tests {
     #[test]
     fn a_heartbeat_overtakes_requests_and_bulk() {
         let mut outbox = Outbox::default();
-        outbox.push(START, Priority::Bulk, &"bulk");
-        outbox.push(START, Priority::Request, &"request");
-        outbox.push(START, Priority::Lease, &"heartbeat");
+        outbox.push(START, Priority::Bulk, &framed("bulk"));
+        outbox.push(START, Priority::Request, &framed("request"));
+        outbox.push(START, Priority::Lease, &framed("heartbeat"));
         assert_eq!(pop_text(&mut outbox, START, Duration::ZERO), ["heartbeat", "request", "bulk"]);
         assert_eq!(outbox.bytes(), 0);
     }
@@ -97,15 +94,16 @@ mod tests {
     #[test]
     fn a_full_bulk_queue_sheds_only_bulk() {
         let (mut outbox, megabyte) = (Outbox::default(), "x".repeat(1 << 20));
-        let taken = (0..100).filter_map(|_| outbox.push(START, Priority::Bulk, &megabyte)).count();
+        let taken =
+            (0..100).filter(|_| outbox.push(START, Priority::Bulk, &framed(&megabyte))).count();
         assert_eq!(taken, 16);
-        assert!(outbox.push(START, Priority::Lease, &"heartbeat").is_some());
+        assert!(outbox.push(START, Priority::Lease, &framed("heartbeat")));
     }
 
     #[test]
     fn a_link_that_turns_fast_releases_what_it_held() {
         let mut outbox = Outbox::default();
-        outbox.push(START, Priority::Request, &"held");
+        outbox.push(START, Priority::Request, &framed("held"));
         let now = START + Duration::from_millis(5);
         assert!(pop_text(&mut outbox, now, Duration::from_millis(100)).is_empty());
         assert_eq!(pop_text(&mut outbox, now, Duration::from_millis(1)), ["held"]);

@@ -184,7 +184,7 @@ impl Link {
                 let sent = if delay <= lead { sent.max(clock::instant()) } else { sent };
                 frame::encode(&Frame::<()>::Arrival(MachineTime::of(sent + delay)), buffer);
             }
-            buffer.extend(chunk);
+            buffer.extend_from_slice(&chunk);
         }
         if buffer.is_empty() {
             return Ok(0);
