@@ -107,13 +107,16 @@ In the simulator, with jitter, loss, slow links and its model of CPU, on two see
 | `rough-30` at 10,000 requests/s, two first | 4.1, 9.2 | 22.4, 22.9 | 970, 962 |
 | All four | 4.9, 10.1 | 32.4, 32.9 | 1,195, 1,186 |
 
-So all four are free on a busy node, which sends each peer a packet in every batch anyway, and dear on a quiet one. **The rule that was built**: a shard's near followers race while it has more than a request or an entry
+So all four are free on a busy node, which sends each peer a packet in every batch anyway, and dear on a quiet one. **The first rule**: a shard's near followers race while it has more than a request or an entry
 each millisecond. With it, and a later model of CPU:
 
 | Near writes over 10 ms, %; packets a write | Two first | The rule |
 |---|---|---|
 | One metro at peak | 1.03, 1.33; 2.93 | 0.45, 0.58; 2.96 |
 | One metro at half of that | 0.46, 0.38; 5.90 | 0.38, 0.34; 6.08 |
+
+A story then failed in which one gateway, the leader itself, writes 5,000 times a second: its longest wait passed 5 ms. That node had no other packets for two of its followers, so the race doubled
+them. **The rule that stayed** counts only requests from other sites, from 250 a second for a shard. The tables above were not made again with it.
 
 The simulator charges nothing for a message within a packet. In a profile of real nodes with one full core each, consensus, routing and encoding took 19.0% of the time with the race and 18.1% without.
 Whether it gains more on separate machines, as the bare program did, is still to be measured.

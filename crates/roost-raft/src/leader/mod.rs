@@ -262,7 +262,7 @@ impl Leadership {
                 return Err(StepDown::because("its writes could never commit"));
             }
             cx.counters.entries += 1;
-            self.count_request(cx.now.instant);
+            self.lease.on_request(cx.now.instant);
             self.followers.on_written(cx, member.state.log(), payload.bytes() as usize);
             self.append(cx, host, &mut member.state, payload);
         }
@@ -352,12 +352,6 @@ impl Leadership {
         };
         sender.replicate(cx, host, &mut self.followers);
         self.shortcuts.flush(cx, host, member, &self.followers, (eager, racers));
-    }
-
-    /// Or an entry.
-    fn count_request(&mut self, now: Instant) {
-        self.lease.on_request(now);
-        self.fanout.on_request(now);
     }
 
     /// Something has happened that the next flush must see.

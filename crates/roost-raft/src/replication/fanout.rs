@@ -5,7 +5,7 @@
 //! gateways. If the commit is late, everyone gets everything, and the follower that was late is no
 //! longer among the fastest.
 //!
-//! A shard that is asked something every millisecond has all its near followers *race* instead, and
+//! A shard that other sites keep busy has all its near followers *race* instead, and
 //! the first two count. Its node then sends each of them a packet in most batches anyway, and they
 //! sync all the time. At lower rates a race would cost half as many packets again.
 
@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use roost_types::Context;
 use roost_types::cluster::MEMBERS;
-use roost_types::ids::{LogIndex, NodeId};
+use roost_types::ids::{LogIndex, NodeId, SiteId};
 use roost_types::time::Instant;
 use roost_types::wire::raft::QUORUM;
 use smallvec::SmallVec;
@@ -27,8 +27,8 @@ use crate::timing::{Pace, RequestRate};
 /// Followers that were slow may be quick again, and must not then wait for their leader's disk.
 const LATEST_OWN_SYNC: Duration = Duration::from_millis(3);
 
-/// Followers race while a shard's requests and entries come faster than this.
-const RACING: Pace = Pace { gap: Duration::from_millis(1), burst: 50 };
+/// Followers race while other sites' requests come faster than this. A node leads about four shards.
+const RACING: Pace = Pace { gap: Duration::from_millis(4), burst: 50 };
 /// A follower that is so much slower than the second-fastest would seldom win.
 const OUT_OF_THE_RACE: Duration = Duration::from_millis(5);
 
@@ -78,9 +78,11 @@ pub struct Fanout {
 }
 
 impl Fanout {
-    /// Or an entry.
-    pub fn on_request(&mut self, now: Instant) {
-        self.rate.on_request(now, RACING);
+    /// One from the leader's own site brings no packet that a race could share.
+    pub fn on_request(&mut self, cx: &Context, site: SiteId) {
+        if site != cx.site() {
+            self.rate.on_request(cx.now.instant, RACING);
+        }
     }
 
     pub fn racers(&self, cx: &Context, peers: &Peers, followers: &Followers, log: &Log) -> Racers {

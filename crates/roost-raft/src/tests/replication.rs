@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use roost_sdk::runtime::{Direction, Rows};
 use roost_storage::{MemoryDisk, Patch, Space};
-use roost_types::ids::NodeId;
+use roost_types::ids::{NodeId, SiteId};
 use roost_types::wire::Priority;
 use roost_types::wire::raft::ShardMessage;
 
@@ -78,11 +78,15 @@ fn two_links_that_turn_slow_cost_a_few_writes_three_milliseconds() {
 }
 
 #[test]
-fn followers_race_while_a_shard_is_written_all_the_time_and_no_longer() {
+fn followers_race_while_other_sites_keep_a_shard_busy_and_no_longer() {
     let mut rig = Rig::serving(5, 1, 1);
     let write_quickly = |rig: &mut Rig| {
         rig.latencies.clear();
-        for _ in 0..400 {
+        for site in (0..5).cycle().take(400) {
+            rig.drive(0, |process| {
+                let mut leader = process.shards.leader(SHARD).expect("it leads");
+                leader.count_request(&process.cx, SiteId(site), false);
+            });
             rig.write();
             rig.run_for(ms(1) / 2);
         }
