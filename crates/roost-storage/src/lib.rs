@@ -283,7 +283,8 @@ impl Storage {
     }
 
     pub fn committed(&self, shard: ShardId, space: &Space) -> SpaceView {
-        self.read(shard, |view| view.space(space))
+        let changed = self.find(shard, |rows| rows.committed_space(space));
+        changed.unwrap_or_else(|| self.read(shard, |view| view.space(space)))
     }
 
     /// The member says that its rows are whole and as of this entry, or with `None` that they may not

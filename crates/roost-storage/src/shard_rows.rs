@@ -71,6 +71,15 @@ impl ShardRows {
         committed
     }
 
+    /// The same for one space, which most often leaves the backlog alone.
+    pub fn committed_space(&self, space: &Space) -> SpaceView {
+        let mut committed = self.committed.lock();
+        if self.is_behind() && self.backlog.lock().may_change(&space.0) {
+            self.catch_up(&mut committed);
+        }
+        committed.view.space(space)
+    }
+
     /// Applies the backlog, unless another thread is at the rows and will.
     pub fn offer_to_apply(&self) {
         if self.is_behind()
@@ -113,7 +122,7 @@ impl ShardRows {
         // Counted at once, so that a checkpoint falls due even if nobody looks at the rows.
         self.news.memory_bytes.fetch_add(writes.len(), Relaxed);
         let mut backlog = self.backlog.lock();
-        let may_wait = backlog.push(index, writes) && is_followed;
+        let may_wait = backlog.push(index, writes, is_followed);
         self.is_behind.store(true, Release);
         drop(backlog);
         if !may_wait {

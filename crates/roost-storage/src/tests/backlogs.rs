@@ -56,6 +56,13 @@ fn no_reader_can_tell_that_entries_waited() {
 }
 
 #[test]
+fn a_look_at_another_space_leaves_the_entries_waiting() {
+    let storage = with_backlog().storage;
+    assert_eq!(storage.committed(SHARD, &PINS).get(b"n"), None);
+    assert!(is_behind(&storage));
+}
+
+#[test]
 fn rows_that_may_no_longer_be_read_are_not_proved_by_the_entries_that_waited() {
     let storage = with_backlog().storage;
     storage.set_applied(SHARD, None);
