@@ -17,7 +17,7 @@ const MAX_BYTES: usize = 16 << 10;
 const FILTER_WORDS: usize = 16;
 
 #[derive(Default)]
-pub(super) struct Backlog {
+pub(super) struct EntryBacklog {
     /// Oldest first.
     entries: Vec<WriteSet>,
     bytes: usize,
@@ -30,7 +30,7 @@ pub(super) struct Backlog {
     pub is_awaited: bool,
 }
 
-impl Backlog {
+impl EntryBacklog {
     /// Returns whether the entries may wait.
     pub fn push(&mut self, index: LogIndex, writes: &WriteSet, is_followed: bool) -> bool {
         self.bytes += writes.len();

@@ -11,7 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use roost_types::ids::{LogIndex, ShardId};
 
 use super::arena::Arena;
-use super::backlog::Backlog;
+use super::backlog::EntryBacklog;
 use super::generation::Generation;
 use super::layer::Layer;
 use super::pins::Pins;
@@ -26,7 +26,7 @@ pub(super) struct ShardRows {
     staging: Mutex<Staging>,
     committed: Mutex<Committed>,
     /// Entries leave it only while `committed` is locked, and are applied before that is unlocked.
-    backlog: Mutex<Backlog>,
+    backlog: Mutex<EntryBacklog>,
     /// `committed` is not up to date with the backlog. It changes only under the backlog's lock.
     is_behind: AtomicBool,
     news: Arc<AppliedNews>,

@@ -22,13 +22,13 @@ use smallvec::SmallVec;
 use super::followers::{Followers, Pair};
 use crate::host::Peers;
 use crate::log::{Log, PersistentState};
-use crate::timing::{Pace, RequestRate};
+use crate::timing::{RequestPace, RequestRate};
 
 /// Followers that were slow may be quick again, and must not then wait for their leader's disk.
 const LATEST_OWN_SYNC: Duration = Duration::from_millis(3);
 
 /// Followers race while other sites' requests come faster than this. A node leads about four shards.
-const RACING: Pace = Pace { gap: Duration::from_millis(4), burst: 50 };
+const RACING: RequestPace = RequestPace { gap: Duration::from_millis(4), burst: 50 };
 /// A follower that is so much slower than the second-fastest would seldom win.
 const OUT_OF_THE_RACE: Duration = Duration::from_millis(5);
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use roost_types::wire::raft::PromiseLength;
 
 pub use self::promise::Promise;
-pub use self::rate::{Pace, RequestRate};
+pub use self::rate::{RequestPace, RequestRate};
 
 /// Between heartbeats, which are all that an idle node does.
 pub const HEARTBEAT: Duration = Duration::from_millis(200);
@@ -21,7 +21,7 @@ pub const RENEWAL_GAP: Duration = Duration::from_millis(50);
 
 /// A shard is busy, and worth short promises, while its requests and entries come faster than this.
 /// Its renewals then come no more often than those do.
-pub const BUSY: Pace = Pace { gap: Duration::from_millis(50), burst: 10 };
+pub const BUSY: RequestPace = RequestPace { gap: Duration::from_millis(50), burst: 10 };
 
 /// How long before its promise ends a member asks for pre-votes. Near members answer sooner.
 pub const PRE_VOTE_AHEAD: Duration = Duration::from_millis(30);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use roost_types::time::Instant;
 
 #[derive(Clone, Copy)]
-pub struct Pace {
+pub struct RequestPace {
     /// Between two requests, on average.
     pub gap: Duration,
     /// So many more requests than that exceed the pace, and twice as many are remembered.
@@ -21,16 +21,16 @@ pub struct RequestRate {
 
 impl RequestRate {
     /// As far above the pace as is remembered.
-    pub fn above(now: Instant, pace: Pace) -> Self {
+    pub fn above(now: Instant, pace: RequestPace) -> Self {
         Self { paid_until: now + pace.gap * 2 * pace.burst }
     }
 
-    pub fn on_request(&mut self, now: Instant, pace: Pace) {
+    pub fn on_request(&mut self, now: Instant, pace: RequestPace) {
         let limit = Self::above(now, pace).paid_until;
         self.paid_until = (self.paid_until.max(now) + pace.gap).min(limit);
     }
 
-    pub fn exceeds(self, now: Instant, pace: Pace) -> bool {
+    pub fn exceeds(self, now: Instant, pace: RequestPace) -> bool {
         self.paid_until - now > pace.gap * pace.burst
     }
 }
