@@ -42,6 +42,8 @@ pub enum Input {
     /// The object is watched. It gets an [`Output::Served`] now, after each change of its copy, and
     /// about once a second whatever happens.
     Follow(ObjectKey),
+    /// Until the next `Follow`, it need get one only when its copy changes or goes stale.
+    Rest(ObjectKey),
     Unfollow(ObjectKey),
     Peer(NodeId, PeerMessage),
     /// The connection to this node broke or was refused. A hint only: silence has no such sign.
@@ -108,6 +110,8 @@ pub struct Served {
     pub(crate) copy: Option<ServedCopy>,
     /// Those that the copy has taken since the last of these. They leave a gap if it was filled again.
     pub(crate) deltas: Vec<Arc<Delta>>,
+    /// The last of these had a copy that was proved until at least then.
+    pub(crate) rested_until: Instant,
 }
 
 pub(crate) struct ServedCopy {

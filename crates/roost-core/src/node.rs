@@ -119,7 +119,8 @@ impl Node {
             }
             Input::Poll(id, request) => router.on_request(cx, out, shards, id, request),
             Input::Follow(object) => snapshots.follow(cx, out, shards, router, &object),
-            Input::Unfollow(object) => snapshots.unfollow(&object),
+            Input::Rest(object) => snapshots.let_rest(&object),
+            Input::Unfollow(object) => snapshots.unfollow(cx, &object),
             Input::Peer(from, PeerMessage::Shard(message)) => {
                 if let Some(sent) = message.polled_at(cx.incarnation) {
                     router.on_round_trip(cx, from, sent);

@@ -26,7 +26,6 @@ fn run(node: &Handle, seat: Seat) {
     loop {
         let mut core = watches.core.lock();
         watches.mailbox.take(&mut inputs);
-        let has_word = inputs.iter().any(|input| matches!(input, WatchInput::Served(_)));
         // What this build lacks of the others decides which members an answer has.
         let gaps = node.gaps();
         if !Arc::ptr_eq(&std::mem::replace(&mut *watches.gaps.lock(), Arc::clone(&gaps)), &gaps) {
@@ -53,9 +52,6 @@ fn run(node: &Handle, seat: Seat) {
         outputs.drain(..).for_each(|output| watches.act_on(output));
         watches.runs.store(core.runs(), Relaxed);
         drop(core);
-        if has_word {
-            watches.on_round();
-        }
         if now.instant < ends {
             watches.mailbox.wait();
         }

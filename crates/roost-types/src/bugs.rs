@@ -93,6 +93,8 @@ pub enum Bug {
     IgnoredLandmark,
     /// A watch is not run again when a row that it read is removed.
     UnwatchedRemoval,
+    /// A leader goes on proving a resting copy though its object has changed.
+    UnwokenCopy,
 }
 
 #[cfg(debug_assertions)]

@@ -84,6 +84,7 @@ impl Snapshots {
     ) -> (Option<ServableState>, Option<NodeId>) {
         let (object, is_for_client) =
             (&read.question.object, matches!(read.reader, Reader::Client(_)));
+        self.subscriptions.wake(cx.now.instant, object);
         let mut subscription = self.subscriptions.get(object);
         let is_holder = subscription.as_ref().is_some_and(|it| it.is_shared);
         let copy = subscription.as_ref().and_then(|it| it.usable_copy(cx).map(ServableState::from));

@@ -14,6 +14,7 @@ use roost_types::time::{Instant, backoff, pop_due};
 use roost_types::wire::snapshot::Stamp;
 
 use super::bundles::DISTRIBUTE_EVERY;
+use super::resting::Resting;
 
 /// A proof is shortened by a tenth of its stamp's age, to allow for clock drift, so stamps are
 /// renewed this often.
@@ -27,7 +28,7 @@ const WIDEN_WITHIN: Duration = Duration::from_millis(300);
 const RENEWAL_GAP: Duration = Duration::from_millis(10);
 const INVENTORY_GAP: Duration = Duration::from_millis(200);
 
-/// Each renewal and proof passes all of a stream's members at both ends. So a stream that has more
+/// Each renewal and proof passes all members that do not rest, at both ends. So a stream that has more
 /// than this waits longer for each one beyond, or its upkeep would make it late, and that call for more.
 const SMALL_STREAM: usize = 512;
 const SLACK_PER_MEMBER: Duration = Duration::from_micros(200);
@@ -47,8 +48,13 @@ pub struct Inflows {
 
 #[derive(Default)]
 pub struct Inflow {
-    /// Exactly the subscriptions that name this shard as their stream.
+    /// With `resting`, exactly the subscriptions that name this shard as their stream.
     pub members: BTreeSet<ObjectKey>,
+    pub resting: Resting<()>,
+    /// The end of the last good proof, which is that of every resting copy.
+    pub fresh_until: Instant,
+    /// Those that were asked for by name, and have left since the last renewal.
+    pub left: Vec<ObjectKey>,
     renew_at: Instant,
     renewed_at: Instant,
     is_urgent: bool,
@@ -77,12 +83,18 @@ pub struct DueRenewal {
 
 impl Inflow {
     fn wake_at(&self) -> Instant {
-        let overdue = self.proof_by.filter(|_| !self.members.is_empty());
-        overdue.map_or(self.renew_at, |at| at.min(self.renew_at))
+        let overdue = self.proof_by.filter(|_| !self.is_empty());
+        let stale = (!self.resting.is_empty()).then_some(self.fresh_until);
+        overdue.into_iter().chain(stale).fold(self.renew_at, Instant::min)
     }
 
+    fn is_empty(&self) -> bool {
+        self.members.is_empty() && self.resting.is_empty()
+    }
+
+    /// Of what leads to an inventory, which wakes every member.
     fn slack(&self) -> Duration {
-        (SLACK_PER_MEMBER * self.members.len().saturating_sub(SMALL_STREAM) as u32).min(MOST_SLACK)
+        slack_for(self.members.len() + self.resting.len())
     }
 
     /// Whether to pass over a proof, which costs only the freshness that it would have added.
@@ -93,7 +105,7 @@ impl Inflow {
     /// Renews as soon as it may.
     pub fn hurry(&mut self, now: Instant) {
         self.is_urgent = true;
-        let gap = RENEWAL_GAP + self.slack();
+        let gap = RENEWAL_GAP + slack_for(self.members.len());
         self.renew_at = self.renew_at.min(now.max(self.renewed_at + gap));
     }
 
@@ -124,7 +136,7 @@ impl Inflow {
 
     /// A stream that gets its first member has no proof on its way yet.
     pub fn admit(&mut self, now: Instant, object: ObjectKey) {
-        if self.members.is_empty() {
+        if self.is_empty() {
             self.proof_by = Some(now + RENEW_EVERY / 2);
         }
         self.members.insert(object);
@@ -166,7 +178,7 @@ impl Inflows {
     pub fn pop_due(&mut self, now: Instant) -> Option<DueRenewal> {
         let shard = pop_due(&mut self.timers, now)?;
         let inflow = &self.by_shard[&shard];
-        let is_overdue = !inflow.members.is_empty() && inflow.proof_by.is_some_and(|at| at <= now);
+        let is_overdue = !inflow.is_empty() && inflow.proof_by.is_some_and(|at| at <= now);
         let (is_inventory, is_urgent) =
             (is_overdue || !inflow.is_known, is_overdue || inflow.is_urgent);
         Some(DueRenewal { shard, is_inventory, is_urgent, is_overdue })
@@ -181,7 +193,7 @@ impl Inflows {
         has_classes: bool,
     ) {
         let (now, shard) = (cx.now.instant, due.shard);
-        if !has_classes && self.by_shard[&shard].members.is_empty() {
+        if !has_classes && self.by_shard[&shard].is_empty() {
             let ended = self.by_shard.remove(&shard).expect("it was due");
             self.timers.remove(&(ended.wake_at(), shard));
             return;
@@ -205,12 +217,20 @@ impl Inflows {
     pub fn validate(&self) -> usize {
         let timers = self.by_shard.iter().map(|(&shard, inflow)| (inflow.wake_at(), shard));
         assert_eq!(self.timers, timers.collect());
-        self.by_shard.values().map(|inflow| inflow.members.len()).sum()
+        self.by_shard.values().map(|inflow| inflow.members.len()).sum::<usize>() + self.resting()
+    }
+
+    pub fn resting(&self) -> usize {
+        self.by_shard.values().map(|inflow| inflow.resting.len()).sum()
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
         self.timers.first().map(|&(at, _)| at)
     }
+}
+
+fn slack_for(members: usize) -> Duration {
+    (SLACK_PER_MEMBER * members.saturating_sub(SMALL_STREAM) as u32).min(MOST_SLACK)
 }
 
 /// The shard's place in a period. The shards of one phase have one distributor, and so one packet.

@@ -31,6 +31,7 @@ mod published;
 mod publisher;
 mod reads;
 mod ready;
+mod resting;
 mod sharing;
 mod source;
 mod subscription;
@@ -94,6 +95,8 @@ pub struct SnapshotStats {
     pub bytes: usize,
     /// The nodes that it feeds as a leader.
     pub subscribers: usize,
+    /// How many objects rest in the streams that feed it, and in those that it feeds.
+    pub resting: (usize, usize),
 }
 
 impl Snapshots {
@@ -186,11 +189,16 @@ impl Snapshots {
     ) {
         let location = router.locate(cx, shards, object);
         let subscription = self.subscriptions.open(cx.now.instant, object, location);
-        subscription.is_watched = true;
+        (subscription.is_watched, subscription.may_rest) = (true, false);
         subscription.tell_watches(cx, out);
     }
 
-    pub fn unfollow(&mut self, object: &ObjectKey) {
+    pub fn let_rest(&mut self, object: &ObjectKey) {
+        self.subscriptions.get(object).into_iter().for_each(|it| it.may_rest = true);
+    }
+
+    pub fn unfollow(&mut self, cx: &Context, object: &ObjectKey) {
+        self.subscriptions.wake(cx.now.instant, object);
         self.subscriptions.get(object).into_iter().for_each(|it| it.is_watched = false);
     }
 
@@ -254,7 +262,11 @@ impl Snapshots {
                 _ if message.destination() != to => self.bundles.distribute(cx, message),
                 StreamMessage::Renewal(renewal) => {
                     let parts = (&self.regions, &mut self.bundles);
-                    self.publisher.on_renewal(cx, shards, parts, renewal);
+                    self.publisher.on_renewal(cx, shards, parts, renewal, false);
+                }
+                StreamMessage::Amendment(renewal) => {
+                    let parts = (&self.regions, &mut self.bundles);
+                    self.publisher.on_renewal(cx, shards, parts, renewal, true);
                 }
                 StreamMessage::Batch(batch) => {
                     batch.entries.iter().for_each(|entry| self.reads.release(&entry.object));
@@ -338,6 +350,7 @@ impl Snapshots {
 
     pub fn stats(&self) -> SnapshotStats {
         let (whole_copies, bytes) = self.subscriptions.stats();
-        SnapshotStats { whole_copies, bytes, subscribers: self.publisher.holders() }
+        let resting = (self.subscriptions.resting(), self.publisher.resting());
+        SnapshotStats { whole_copies, bytes, subscribers: self.publisher.holders(), resting }
     }
 }

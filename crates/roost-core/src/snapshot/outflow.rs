@@ -3,7 +3,7 @@
 //! A batch on each beat has all that has changed, and one proof for all the holder's copies. The
 //! proof names them by a digest, so it is worth nothing to a holder that has missed a batch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,16 +11,17 @@ use roost_objects::TenantRows;
 use roost_raft::Shards;
 use roost_storage::copier::Page;
 use roost_types::Context;
-use roost_types::ids::{NodeId, ObjectKey, SiteId};
-use roost_types::time::Instant;
+use roost_types::ids::{NodeId, ObjectKey, SiteId, Version};
+use roost_types::time::{Instant, Timestamp};
 use roost_types::wire::snapshot::{
     ClassHash, InventoryItem, News, ObjectNews, Position, Proof, Renewal, Seal, StreamBatch,
-    VersionDigest, may_hold,
+    may_hold,
 };
 
 use super::cursor::SubscriberCursor;
 use super::demand::{SHARED_BYTES, push_interval};
 use super::freshness::{Echo, next_beat, own_proof};
+use super::resting::Resting;
 use super::source::{PublishedObject, PublishedObjects};
 
 /// A proof must last until the next arrives. Of its 1,750 ms, up to 400 go on the round trip, 300
@@ -30,6 +31,8 @@ const BEAT: Duration = Duration::from_millis(700);
 const QUICK_BEAT: Duration = Duration::from_millis(350);
 /// A beat passes every object at both ends, so a larger stream keeps to the slow one.
 const MOST_ON_QUICK_BEAT: usize = 4096;
+/// An object rests once it has had no news for this long.
+const RESTS_AFTER: Duration = Duration::from_millis(300);
 
 pub struct Outflow {
     holder: NodeId,
@@ -42,7 +45,12 @@ pub struct Outflow {
     has_room: bool,
     /// As of the last renewal. The map decides which objects are this holder's.
     map_version: u64,
+    /// Those that do not rest.
     streamed_objects: BTreeMap<ObjectKey, StreamedObject>,
+    /// Each with its entry in `wake_ups`, if it has one.
+    resting: Resting<(StreamedObject, Option<Timestamp>)>,
+    /// When a timer of a resting object may be overdue.
+    wake_ups: BTreeSet<(Timestamp, ObjectKey)>,
     pub beat_at: Instant,
     /// The pages of shared objects that it may be sent until the next beat.
     credit_bytes: usize,
@@ -58,6 +66,8 @@ struct StreamedObject {
     /// The source's revision when the holder was last told of it. Zero forces it to be told.
     revision: u64,
     pushed_at: Instant,
+    /// The source's, once it has rested.
+    _pin: Option<Arc<()>>,
 }
 
 impl StreamedObject {
@@ -72,6 +82,14 @@ impl StreamedObject {
     /// Whether the holder has yet to hear of the object, and is not waiting to.
     fn is_unopened(&self) -> bool {
         self.is_shared && self.asked_bytes.is_none() && self.cursor.position.is_none()
+    }
+
+    /// The version at which it may rest.
+    fn restful_version(&self, now: Instant, source: &PublishedObject) -> Option<Version> {
+        let is_quiet = self.revision == source.revision && now - self.pushed_at >= RESTS_AFTER;
+        let version = source.settled_head()?.version;
+        let is_whole = self.cursor.is_whole_at(version);
+        (is_quiet && is_whole && self.is_wanted() && !self.is_shared).then_some(version)
     }
 
     fn update_budget(&mut self) {
@@ -110,6 +128,8 @@ impl Outflow {
             has_room: false,
             map_version: cx.map.version,
             streamed_objects: BTreeMap::new(),
+            resting: Resting::default(),
+            wake_ups: BTreeSet::new(),
             beat_at: cx.now.instant,
             credit_bytes: 0,
         }
@@ -121,10 +141,17 @@ impl Outflow {
         shards: &mut Shards,
         sources: &mut PublishedObjects,
         renewal: Renewal,
+        is_amendment: bool,
     ) -> Renewed {
         let Renewal { distributor, stamp, classes, has_room, items, is_inventory, .. } = renewal;
         (self.distributor, self.has_room) = (distributor, has_room);
         self.echo = Echo { stamp, heard_at: cx.now.instant };
+        if !is_amendment {
+            self.wake_ups.clear();
+            let woken = self.resting.take_all().map(|(object, (streamed, _))| (object, streamed));
+            self.streamed_objects.extend(woken);
+            self.streamed_objects.values_mut().for_each(|streamed| streamed.asked_bytes = None);
+        }
         if is_inventory {
             self.has_inventory = true;
             self.streamed_objects.clear();
@@ -137,7 +164,6 @@ impl Outflow {
         }
         let needs_answer =
             !self.has_inventory || items.iter().any(|item| item.is_lost || is_inventory);
-        self.streamed_objects.values_mut().for_each(|streamed| streamed.asked_bytes = None);
         let mut newly_shared = Vec::new();
         for item in items {
             let source = sources.current(cx, shards, &item.object);
@@ -155,6 +181,7 @@ impl Outflow {
     }
 
     fn take_item(&mut self, source: &mut PublishedObject, item: InventoryItem) {
+        self.wake(&item.object);
         let is_new = !self.streamed_objects.contains_key(&item.object);
         let streamed = self.streamed_objects.entry(item.object).or_default();
         streamed.asked_bytes = item.budget_bytes;
@@ -173,6 +200,7 @@ impl Outflow {
     /// Adds a shared object that is this holder's to hold, if its region reads the class.
     pub fn enrol(&mut self, object: &ObjectKey) {
         if self.classes.binary_search(&ClassHash::of(object)).is_ok() {
+            self.wake(object);
             let streamed = self.streamed_objects.entry(object.clone()).or_default();
             if !std::mem::replace(&mut streamed.is_shared, true) {
                 streamed.revision = 0;
@@ -199,26 +227,52 @@ impl Outflow {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.streamed_objects.is_empty()
+        self.streamed_objects.is_empty() && self.resting.is_empty()
+    }
+
+    pub fn resting(&self) -> usize {
+        self.resting.len()
+    }
+
+    /// Must be called when a row of a pinned object changes, before the next proof.
+    pub fn wake(&mut self, object: &ObjectKey) {
+        let Some((streamed, wake_up)) = self.resting.remove(object) else { return };
+        wake_up.inspect(|&at| _ = self.wake_ups.remove(&(at, object.clone())));
+        self.streamed_objects.insert(object.clone(), streamed);
+    }
+
+    fn rest(
+        &mut self,
+        object: &ObjectKey,
+        version: Version,
+        streamed: StreamedObject,
+        source: &PublishedObject,
+    ) {
+        let streamed = StreamedObject { _pin: Some(source.pin.clone()), ..streamed };
+        self.wake_ups.extend(source.stale_at.map(|at| (at, object.clone())));
+        self.resting.insert(self.echo.stamp, object.clone(), version, (streamed, source.stale_at));
+    }
+
+    fn find(&self, object: &ObjectKey) -> Option<&StreamedObject> {
+        self.streamed_objects.get(object).or_else(|| Some(&self.resting.get(object)?.0))
     }
 
     pub fn has(&self, object: &ObjectKey) -> bool {
-        self.streamed_objects.contains_key(object)
+        self.find(object).is_some()
     }
 
     /// Whether the holder must itself turn to the object's next owner: because it asks for the
     /// object by name, or has a copy that is worth mending. Any other is simply sent it again.
     pub fn must_follow(&self, cx: &Context, object: &ObjectKey) -> bool {
         let is_large = |it: &Position| it.held_bytes > cx.scheduler.limits.small_copy_bytes();
-        let streamed = self.streamed_objects.get(object);
-        streamed.is_some_and(|streamed| {
+        self.find(object).is_some_and(|streamed| {
             streamed.is_wanted() || streamed.cursor.position.as_ref().is_some_and(is_large)
         })
     }
 
     /// When a change may next be pushed, if the holder asks for the object by name.
     pub fn next_push(&self, object: &ObjectKey) -> Option<Instant> {
-        let streamed = self.streamed_objects.get(object).filter(|streamed| streamed.is_wanted())?;
+        let streamed = self.find(object).filter(|streamed| streamed.is_wanted())?;
         Some(streamed.pushed_at + push_interval(streamed.asked_bytes?))
     }
 
@@ -256,11 +310,8 @@ impl Outflow {
 
     fn period(&self) -> Duration {
         let is_small = self.streamed_objects.len() <= MOST_ON_QUICK_BEAT;
-        if is_small && self.streamed_objects.values().any(StreamedObject::is_wanted) {
-            QUICK_BEAT
-        } else {
-            BEAT
-        }
+        let is_any_wanted = || self.streamed_objects.values().any(StreamedObject::is_wanted);
+        if is_small && (!self.resting.is_empty() || is_any_wanted()) { QUICK_BEAT } else { BEAT }
     }
 
     /// All the news, with a proof.
@@ -273,17 +324,24 @@ impl Outflow {
     ) -> StreamBatch {
         let mut draft =
             self.draft(cx, shards, sources, cx.scheduler.limits.small_copy_bytes(), is_urgent);
+        while let Some((_, due)) = self.wake_ups.first().filter(|(at, _)| *at <= cx.now.wall) {
+            self.wake(&due.clone());
+        }
         let (mut digest, mut streamed_objects) =
-            (VersionDigest::default(), std::mem::take(&mut self.streamed_objects));
+            (self.resting.digest(), std::mem::take(&mut self.streamed_objects));
         streamed_objects.retain(|object, streamed| {
             let stays = self.add_news(cx, shards, sources, &mut draft, object, streamed);
-            let head = sources.get(object).and_then(|source| source.head.as_ref().ok());
-            if let Some(head) =
-                head.filter(|head| stays && streamed.cursor.is_whole_at(head.version))
+            let Some(source) = sources.get(object).filter(|_| stays) else { return stays };
+            if let Ok(head) = &source.head
+                && streamed.cursor.is_whole_at(head.version)
             {
                 digest.add(self.echo.stamp, object, head.version);
             }
-            stays
+            let Some(version) = streamed.restful_version(cx.now.instant, source) else {
+                return true;
+            };
+            self.rest(object, version, std::mem::take(streamed), source);
+            false
         });
         self.streamed_objects = streamed_objects;
         let seal = match self.has_inventory {
@@ -381,6 +439,8 @@ impl Outflow {
         let (now, wants_rows) = (cx.now.instant, draft.spare_bytes > 0 && self.may_page(streamed));
         let (source, rows) = sources.current_and_rows(cx, shards, object, wants_rows);
         source.used_at = now;
+        // An amendment would not bring it back to a source that was swept while no beat came.
+        source.wanted_by.extend(streamed.is_wanted().then_some(self.holder));
         let is_unopened = streamed.is_unopened();
         if streamed.is_shared && source.head.is_ok() && !self.still_shares(now, source, object) {
             (streamed.is_shared, streamed.revision) = (false, 0);

@@ -13,6 +13,7 @@ use roost_raft::{RunnerId, Shards};
 use roost_storage::Space;
 use roost_storage::copier::RoundRobin;
 use roost_types::Context;
+use roost_types::bugs::Bug;
 use roost_types::cluster::Regions;
 use roost_types::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId};
 use roost_types::time::{Instant, earliest};
@@ -51,8 +52,8 @@ pub struct Publisher {
     /// No later than any stream's beat.
     beat_at: Option<Instant>,
     beat_pace: UpkeepPace,
-    /// Those that wait for their pace, with when each came. One at most for each stream.
-    renewals: VecDeque<(Instant, Renewal)>,
+    /// Those that wait for their pace. One at most for each stream.
+    renewals: VecDeque<WaitingRenewal>,
     renewal_pace: UpkeepPace,
     /// Set while an object that is asked for by name has changes to push.
     push_due: bool,
@@ -77,6 +78,12 @@ struct PublishedShard {
     changed: BTreeSet<ObjectKey>,
 }
 
+struct WaitingRenewal {
+    came_at: Instant,
+    renewal: Renewal,
+    is_amendment: bool,
+}
+
 struct PromptPush {
     shard: ShardId,
     holder: NodeId,
@@ -87,19 +94,31 @@ struct PromptPush {
 
 impl Publisher {
     /// A renewal says all that the holder wants, so it replaces one that still waits. Only an inventory
-    /// replaces an inventory. The stream recovers from either as from a lost one.
+    /// replaces an inventory. The stream recovers from either as from a lost one. An amendment adds
+    /// to what waits.
     pub fn on_renewal(
         &mut self,
         cx: &Context,
         shards: &mut Shards,
         parts: (&Regions, &mut Bundles),
-        renewal: Renewal,
+        mut renewal: Renewal,
+        is_amendment: bool,
     ) {
         let is_same = |it: &Renewal| (it.shard, it.holder) == (renewal.shard, renewal.holder);
-        match self.renewals.iter_mut().find(|(_, waiting)| is_same(waiting)) {
-            Some((_, waiting)) if waiting.is_inventory && !renewal.is_inventory => {}
-            Some((_, waiting)) => *waiting = renewal,
-            None => self.renewals.push_back((cx.now.instant, renewal)),
+        let came_at = cx.now.instant;
+        match self.renewals.iter_mut().find(|waiting| is_same(&waiting.renewal)) {
+            Some(waiting) if is_amendment && waiting.renewal.stamp.start == renewal.stamp.start => {
+                let waiting = &mut waiting.renewal;
+                if renewal.stamp.at >= waiting.stamp.at {
+                    waiting.items.append(&mut renewal.items);
+                    let (items, is_inventory) =
+                        (std::mem::take(&mut waiting.items), waiting.is_inventory);
+                    *waiting = Renewal { items, is_inventory, ..renewal };
+                }
+            }
+            Some(waiting) if waiting.renewal.is_inventory && !renewal.is_inventory => {}
+            Some(waiting) => (waiting.renewal, waiting.is_amendment) = (renewal, is_amendment),
+            None => self.renewals.push_back(WaitingRenewal { came_at, renewal, is_amendment }),
         }
         self.take_renewals(cx, shards, parts);
     }
@@ -111,12 +130,13 @@ impl Publisher {
         (regions, bundles): (&Regions, &mut Bundles),
     ) {
         while self.renewal_pace.allows(cx.now.instant)
-            && let Some((came_at, renewal)) = self.renewals.pop_front()
+            && let Some(WaitingRenewal { came_at, renewal, is_amendment }) =
+                self.renewals.pop_front()
         {
             let shard = renewal.shard;
             if shards.leads(shard) {
                 self.take_cost(shard);
-                self.renew(cx, shards, (regions, bundles), renewal);
+                self.renew(cx, shards, (regions, bundles), renewal, is_amendment);
                 let cost = self.take_cost(shard);
                 self.renewal_pace.charge(cx.now.instant, came_at, cost);
             }
@@ -133,6 +153,7 @@ impl Publisher {
         shards: &mut Shards,
         (regions, bundles): (&Regions, &mut Bundles),
         renewal: Renewal,
+        is_amendment: bool,
     ) {
         let Renewal { shard, holder, distributor, stamp, .. } = renewal;
         if !cx.map.has_node(holder) || !cx.map.has_node(distributor) {
@@ -151,7 +172,7 @@ impl Publisher {
         } else if stamp.at < outflow.echo.stamp.at {
             return;
         }
-        let renewed = outflow.renew(cx, shards, sources, renewal);
+        let renewed = outflow.renew(cx, shards, sources, renewal, is_amendment);
         if renewed.needs_review {
             let site = cx.map.node(holder).site;
             outflow.review(cx.now.instant, sources, |object| {
@@ -251,6 +272,9 @@ impl Publisher {
                 && let Some(source) = published.sources.on_touched(&object)
             {
                 self.push_due |= !source.wanted_by.is_empty();
+                if source.is_pinned() && !Bug::UnwokenCopy.is_planted() {
+                    published.outflows.values_mut().for_each(|outflow| outflow.wake(&object));
+                }
                 published.changed.insert(object);
             }
         }
@@ -396,6 +420,12 @@ impl Publisher {
         fed.map(|(holder, _)| holder).collect::<BTreeSet<_>>().len()
     }
 
+    /// Counted once for each stream.
+    pub fn resting(&self) -> usize {
+        let outflows = self.shards.values().flat_map(|published| published.outflows.values());
+        outflows.map(Outflow::resting).sum()
+    }
+
     pub fn validate(&self) {
         for PublishedShard { sources, outflows, .. } in self.shards.values() {
             sources.validate();
@@ -408,7 +438,7 @@ impl Publisher {
         let push = self.push_due.then_some(self.next_push_at);
         let prompt = self.prompt_due.then_some(self.next_prompt_at);
         let beat = self.beat_at.map(|at| self.beat_pace.wake_at(at));
-        let renewal = self.renewals.front().map(|&(at, _)| self.renewal_pace.wake_at(at));
+        let renewal = self.renewals.front().map(|it| self.renewal_pace.wake_at(it.came_at));
         [beat, renewal, push, prompt, self.pages.wake_at()].into_iter().flatten().min()
     }
 }

@@ -20,9 +20,11 @@ use super::cursor::History;
 /// An object stays shared for this long after it was last used from two sites in turn.
 const SHARED_FOR: Duration = Duration::from_secs(300);
 
-/// Every stream looks at all its objects on each beat, so one that is unused this long is in no
-/// stream.
+/// On each beat a stream looks at all its objects that it has not pinned, so one that is unused this long
+/// and has no pin is in no stream.
 const UNUSED_FOR: Duration = Duration::from_secs(3);
+/// A sweep passes every object, so the more there are the rarer it is.
+const SWEEP_GAP_PER_OBJECT: Duration = Duration::from_micros(500);
 
 /// An object whose timer is later than this is proved no longer. Its last proof then ends within two
 /// seconds of the timer's time, and readers turn to the owner, where a call runs the timer.
@@ -35,6 +37,7 @@ pub struct PublishedObjects {
     last_revision: u64,
     /// The time of the walks since it was last taken, by estimate.
     cost: Duration,
+    swept_at: Instant,
 }
 
 pub struct PublishedObject {
@@ -53,14 +56,22 @@ pub struct PublishedObject {
     /// A row of the object has changed since `head` was read.
     is_stale: bool,
     /// From then on a timer may be overdue, though no row has changed.
-    stale_at: Option<Timestamp>,
+    pub stale_at: Option<Timestamp>,
     /// When a stream last looked at it.
     pub used_at: Instant,
+    /// Its changes are tracked for as long as any stream has a clone of this.
+    pub pin: Arc<()>,
 }
 
 impl PublishedObjects {
     pub fn new(shard: ShardId) -> Self {
-        Self { shard, by_object: Map::default(), last_revision: 0, cost: Duration::ZERO }
+        Self {
+            shard,
+            by_object: Map::default(),
+            last_revision: 0,
+            cost: Duration::ZERO,
+            swept_at: Instant::default(),
+        }
     }
 
     /// As it was last read.
@@ -92,10 +103,8 @@ impl PublishedObjects {
             shards.storage().tracker().track(shard, Space::from(object), DATA_PREFIX);
             PublishedObject::unread(cx.now.instant)
         });
-        // What is said of an absent or empty object also depends on rows that are not tracked.
-        let is_settled = source.head.as_ref().is_ok_and(|head| head.schema.is_some());
         source.is_stale |= source.stale_at.is_some_and(|at| at <= cx.now.wall);
-        let must_read = source.is_stale || !is_settled;
+        let must_read = source.settled_head().is_none();
         self.cost += if must_read { OBJECT_COST } else { ROW_COST * 2 };
         if !must_read && !wants_rows {
             return (source, None);
@@ -133,9 +142,15 @@ impl PublishedObjects {
 
     /// Forgets the objects that are neither shared nor in a stream, or with no `now` all of them.
     pub fn sweep(&mut self, now: Option<Instant>, shards: &mut Shards) {
+        let gap = SWEEP_GAP_PER_OBJECT * self.by_object.len() as u32;
+        if now.is_some_and(|now| now - self.swept_at < gap) {
+            return;
+        }
+        self.swept_at = now.unwrap_or_default();
         self.by_object.retain(|object, source| {
-            let used =
-                now.filter(|&now| now < source.shared_until.max(source.used_at + UNUSED_FOR));
+            let used = now.filter(|&now| {
+                now < source.shared_until.max(source.used_at + UNUSED_FOR) || source.is_pinned()
+            });
             match used {
                 Some(now) => source.history.trim(now),
                 None => shards.storage().tracker().untrack(self.shard, &Space::from(object)),
@@ -158,7 +173,18 @@ impl PublishedObject {
             is_stale: true,
             stale_at: None,
             used_at: now,
+            pin: Arc::default(),
         }
+    }
+
+    pub fn is_pinned(&self) -> bool {
+        Arc::strong_count(&self.pin) > 1
+    }
+
+    /// Its head, if only a change of its rows or the time `stale_at` can alter that.
+    pub fn settled_head(&self) -> Option<&Head> {
+        // What is said of an absent or empty object also depends on rows that are not tracked.
+        self.head.as_ref().ok().filter(|head| head.schema.is_some() && !self.is_stale)
     }
 
     /// Returns whether it was private until now.

@@ -41,6 +41,12 @@ pub struct Subscription {
     published: Option<PublishedCopy>,
     pub demand: ReadDemand,
     pub is_watched: bool,
+    /// Its watches need no word of it until its copy changes or goes stale.
+    pub may_rest: bool,
+    /// It has no review, and its copy's proof is its stream's.
+    pub is_resting: bool,
+    /// Until when the copy that its watches were last told of was proved while it rested.
+    rested_until: Instant,
     /// What the copy has taken since its watches were last told.
     untold: Vec<Arc<Delta>>,
     /// Those for whom this node is the holder.
@@ -70,7 +76,7 @@ pub struct Subscription {
     /// A copy proved too costly for its readers, and is not tried again with a smaller budget.
     needs_bytes: usize,
     /// The budget of the last [`Self::item`].
-    asked_bytes: Option<usize>,
+    pub asked_bytes: Option<usize>,
 }
 
 impl Subscription {
@@ -81,6 +87,9 @@ impl Subscription {
             published: None,
             demand: ReadDemand::new(now),
             is_watched: false,
+            may_rest: false,
+            is_resting: false,
+            rested_until: Instant::default(),
             untold: Vec::new(),
             feed: Feed::default(),
             stream: None,
@@ -107,6 +116,24 @@ impl Subscription {
     /// that again.
     pub fn is_needed(&self) -> bool {
         self.is_named || (self.is_shared && (self.copy.is_some() || self.is_refusing()))
+    }
+
+    /// Begins to rest if only settled watches want it, and its copy is as fresh as its stream. Returns
+    /// the version at which it does.
+    pub fn rest(&mut self, cx: &Context, stream_fresh_until: Instant) -> Option<Version> {
+        let is_only_watched = !self.demand.is_read() && !self.is_shared && self.feed.is_empty();
+        let is_known = self.asked_bytes.is_some_and(|bytes| bytes > 0);
+        let copy = self.live_copy(cx).filter(|copy| copy.fresh_until >= stream_fresh_until);
+        let version = copy?.head.version;
+        self.is_resting = self.is_watched && self.may_rest && is_only_watched && is_known;
+        self.published.take_if(|_| self.is_resting);
+        self.is_resting.then_some(version)
+    }
+
+    pub fn wake(&mut self, stream_fresh_until: Instant) {
+        let copy = self.copy.as_mut().expect("only a copy rests");
+        copy.fresh_until = copy.fresh_until.max(stream_fresh_until);
+        (self.is_resting, self.rested_until) = (false, copy.fresh_until);
     }
 
     pub fn is_refusing(&self) -> bool {
@@ -259,6 +286,7 @@ impl Subscription {
 
     pub fn tell_watches(&mut self, cx: &Context, out: &mut Outbox) {
         let deltas = std::mem::take(&mut self.untold);
+        let rested_until = std::mem::take(&mut self.rested_until);
         if !self.is_watched {
             return;
         }
@@ -272,7 +300,7 @@ impl Subscription {
         let (object, shard, awaits_birth) =
             (self.object.clone(), self.shard(cx), self.awaits_birth);
         let round_trip = cx.map.rtt(cx.site(), cx.map.shard_site(shard));
-        out.serve(Served { object, shard, round_trip, awaits_birth, copy, deltas });
+        out.serve(Served { object, shard, round_trip, awaits_birth, copy, deltas, rested_until });
     }
 
     /// Returns false if an earlier update went missing.

@@ -17,15 +17,15 @@ use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::request::Location;
 use roost_types::time::{Instant, pop_due};
 use roost_types::wire::snapshot::{
-    ClassHash, News, ObjectNews, Proof, Renewal, Seal, SnapshotMessage, StreamBatch, StreamMessage,
-    Subscribe, VersionDigest, may_hold,
+    ClassHash, InventoryItem, News, ObjectNews, Proof, Renewal, Seal, SnapshotMessage, StreamBatch,
+    StreamMessage, Subscribe, VersionDigest, may_hold,
 };
 use roost_types::wire::{Address, Message};
 
 use super::bundles::Bundles;
 use super::demand::Candidates;
-use super::freshness::{next_beat, next_renewal, proof_ends, stamp_now};
-use super::inflow::{DueRenewal, Inflows};
+use super::freshness::{is_fresh, next_beat, next_renewal, proof_ends, stamp_now};
+use super::inflow::{DueRenewal, Inflow, Inflows};
 use super::pace::UpkeepPace;
 use super::sharing::Interest;
 use super::subscription::Subscription;
@@ -46,7 +46,7 @@ const MEMBER_COST: Duration = Duration::from_micros(4);
 #[derive(Default)]
 pub struct Subscriptions {
     by_object: Map<ObjectKey, Subscription>,
-    /// One for each subscription that `is_named`. The others are reviewed with their stream.
+    /// One for each subscription that `is_named` and does not rest. The others are reviewed with their stream.
     reviews: BTreeSet<(Instant, ObjectKey)>,
     /// To renew at once.
     urgent: BTreeSet<ObjectKey>,
@@ -82,6 +82,7 @@ impl Subscriptions {
         object: &ObjectKey,
         location: Option<Location>,
     ) -> &mut Subscription {
+        self.wake(now, object);
         let new = || Subscription::new(now, object.clone(), location);
         let subscription = self.by_object.entry(object.clone()).or_insert_with(new);
         if !std::mem::replace(&mut subscription.is_named, true) {
@@ -91,8 +92,42 @@ impl Subscriptions {
         subscription
     }
 
+    /// Must come before any use or change of a subscription that may be resting.
+    pub fn wake(&mut self, now: Instant, object: &ObjectKey) {
+        let Some(subscription) = self.by_object.get_mut(object).filter(|it| it.is_resting) else {
+            return;
+        };
+        self.inflows.update(subscription.stream.expect("it rests in one"), |inflow| {
+            inflow.resting.remove(object);
+            inflow.members.insert(object.clone());
+            subscription.wake(inflow.fresh_until);
+        });
+        self.reviews.insert((now, object.clone()));
+    }
+
+    /// Returns whether it now rests.
+    fn rest(&mut self, cx: &Context, object: &ObjectKey) -> bool {
+        let subscription = self.by_object.get_mut(object).expect("it has been reviewed");
+        // An earlier release's leader forgets whatever a renewal leaves out.
+        let may_rest = subscription.may_rest && cx.map.wire_6_in_force();
+        let Some(shard) = subscription.stream.filter(|_| may_rest) else { return false };
+        self.inflows.update(shard, |inflow| {
+            let is_proved = is_fresh(cx, inflow.fresh_until);
+            let version = is_proved.then(|| subscription.rest(cx, inflow.fresh_until)).flatten();
+            let Some(version) = version else { return false };
+            inflow.members.remove(object);
+            inflow.resting.insert(stamp_now(cx), object.clone(), version, ());
+            true
+        })
+    }
+
+    pub fn resting(&self) -> usize {
+        self.inflows.resting()
+    }
+
     /// Counts a read as demand for a copy on this node.
     pub fn on_read(&mut self, now: Instant, object: &ObjectKey, location: Option<Location>) {
+        self.wake(now, object);
         if let Some(named) = self.get(object).filter(|subscription| subscription.is_named) {
             named.demand.reads.add(1);
         } else if self.candidates.count(now, object) {
@@ -146,6 +181,7 @@ impl Subscriptions {
 
     fn on_entry(&mut self, cx: &Context, out: &mut Outbox, shard: ShardId, entry: ObjectNews) {
         let (ObjectNews { object, news, is_shared }, now) = (entry, cx.now.instant);
+        self.wake(now, &object);
         let known = self.by_object.get(&object);
         if known.is_none_or(|subscription| subscription.stream != Some(shard)) {
             // Only a shard that has the object may draw it into its stream, and not by old rows.
@@ -165,7 +201,7 @@ impl Subscriptions {
     /// Extends the freshness of the stream's current copies, if their digest matches the leader's.
     fn prove(&mut self, cx: &Context, shard: ShardId, digest: VersionDigest, proof: Proof) -> bool {
         let Some(inflow) = self.inflows.get(shard) else { return false };
-        let mut own = VersionDigest::default();
+        let mut own = inflow.resting.digest();
         for object in &inflow.members {
             if let Some(version) = self.by_object[object].current_version() {
                 own.add(proof.stamp, object, version);
@@ -183,6 +219,7 @@ impl Subscriptions {
                 subscription.publish(cx);
             }
         }
+        self.inflows.update(shard, |inflow| inflow.fresh_until = inflow.fresh_until.max(until));
         true
     }
 
@@ -210,6 +247,7 @@ impl Subscriptions {
         change: impl FnOnce(&Context, &mut Outbox, &mut Subscription, usize) -> T,
     ) -> T {
         let subscription = self.by_object.get_mut(object).expect("only a subscription is changed");
+        assert!(!subscription.is_resting, "its stream would go on proving it as it was");
         let others_bytes = self.held_bytes - subscription.held_bytes();
         let room_bytes = cx.scheduler.limits.snapshot_bytes.saturating_sub(others_bytes);
         let served = subscription.served();
@@ -244,9 +282,11 @@ impl Subscriptions {
         // Its leader would go on counting a copy that it was asked for by name.
         let was_lost = std::mem::replace(&mut subscription.is_lost, true);
         let was_counted = !was_lost && !subscription.is_shared;
+        let was_named = subscription.asked_bytes.is_some();
         if let Some(old) = old {
             self.inflows.update(old, |inflow| {
                 inflow.members.remove(object);
+                inflow.left.extend(was_named.then(|| object.clone()));
                 if was_counted {
                     inflow.hurry(now);
                 }
@@ -312,13 +352,16 @@ impl Subscriptions {
             is_direct => next_renewal(cx, shard, must_poll && !is_direct),
         };
         named.tell_watches(cx, out);
-        self.reviews.insert((next, object.clone()));
         self.renew(cx, out, parts, &object);
+        if !self.rest(cx, &object) {
+            self.reviews.insert((next, object));
+        }
     }
 
     /// Chooses who feeds the subscription, and lets them know whatever they need to.
     fn renew(&mut self, cx: &Context, out: &mut Outbox, parts: &mut NodeParts, object: &ObjectKey) {
-        let Some(subscription) = self.by_object.get(object) else { return };
+        let subscription = self.by_object.get(object).filter(|it| !it.is_resting);
+        let Some(subscription) = subscription else { return };
         let (now, shard) = (cx.now.instant, subscription.shard(cx));
         let room_bytes = self.room_beside(cx, subscription);
         let holder = choose_holder(cx, parts, subscription);
@@ -347,18 +390,24 @@ impl Subscriptions {
         due: &DueRenewal,
     ) {
         let &DueRenewal { shard, is_inventory, is_urgent, is_overdue } = due;
-        let members = self.inflows.get(shard).map(|inflow| inflow.members.clone());
-        let mut items = Vec::new();
-        for object in members.unwrap_or_default() {
+        let (woken, left) = self.inflows.update(shard, |inflow| {
+            let wakes_all = is_inventory || !is_fresh(cx, inflow.fresh_until);
+            (wakes_all.then(|| inflow.resting.take_all()), std::mem::take(&mut inflow.left))
+        });
+        woken.into_iter().flatten().for_each(|(object, ())| self.wake(cx.now.instant, &object));
+        let inflow = self.inflows.get(shard).expect("it is due");
+        let (members, is_amendment) = (inflow.members.clone(), !inflow.resting.is_empty());
+        let mut items = Vec::from_iter(left.into_iter().filter(|_| is_amendment).map(unwanted));
+        for object in members {
             self.change(cx, out, &object, |cx, out, subscription, room_bytes| {
                 subscription.is_lost |= is_overdue;
                 if !subscription.is_named && (is_overdue || !is_urgent) {
                     subscription.review(cx, out, room_bytes);
                 }
+                let is_listed = is_inventory || is_amendment && subscription.asked_bytes.is_some();
                 let item = subscription.is_needed().then(|| subscription.item(cx, room_bytes));
-                items.extend(
-                    item.filter(|it| is_inventory || it.is_lost || it.budget_bytes.is_some()),
-                );
+                items
+                    .extend(item.filter(|it| is_listed || it.is_lost || it.budget_bytes.is_some()));
             });
             if self.by_object.get(&object).is_some_and(|it| it.shard(cx) != shard) {
                 self.urgent.insert(object);
@@ -382,7 +431,8 @@ impl Subscriptions {
             is_inventory,
             is_urgent,
         };
-        parts.bundles.send(cx, renewal.distributor, StreamMessage::Renewal(renewal));
+        let message = if is_amendment { StreamMessage::Amendment } else { StreamMessage::Renewal };
+        parts.bundles.send(cx, renewal.distributor, message(renewal));
     }
 
     fn room_beside(&self, cx: &Context, subscription: &Subscription) -> usize {
@@ -403,10 +453,14 @@ impl Subscriptions {
         let held_bytes: usize = self.by_object.values().map(Subscription::held_bytes).sum();
         assert_eq!(self.held_bytes, held_bytes);
         let named = self.by_object.values().filter(|it| it.is_named).count();
-        assert_eq!(self.reviews.len(), named, "each named subscription has one review");
+        assert_eq!(self.reviews.len() + self.resting(), named, "each rests or has one review");
         for (object, subscription) in &self.by_object {
             let inflow = subscription.stream.map(|shard| self.inflows.get(shard));
-            let is_listed = inflow.map(|it| it.is_some_and(|it| it.members.contains(object)));
+            let lists = |it: &Inflow| match subscription.is_resting {
+                true => it.resting.get(object).is_some(),
+                false => it.members.contains(object),
+            };
+            let is_listed = inflow.map(|it| it.is_some_and(lists));
             assert!(is_listed.unwrap_or(subscription.is_named), "nothing reviews {object:?}");
             subscription.copy.iter().for_each(|copy| copy.validate());
             subscription.feed.validate(subscription.copy.as_ref().map(|copy| copy.head.version));
@@ -420,6 +474,11 @@ impl Subscriptions {
         let copies = self.by_object.values().filter_map(|subscription| subscription.copy.as_ref());
         (copies.filter(|copy| copy.is_whole()).count(), self.held_bytes)
     }
+}
+
+/// Tells a leader by an amendment that the object is no longer asked for.
+fn unwanted(object: ObjectKey) -> InventoryItem {
+    InventoryItem { object, budget_bytes: None, is_shared: false, position: None, is_lost: false }
 }
 
 /// The node to subscribe to, or `None` to be fed by the leader. The owner's own site is spared

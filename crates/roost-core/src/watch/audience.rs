@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use roost_types::bugs::Bug;
 use roost_types::collections::Map;
-use roost_types::ids::{ShardId, Version};
+use roost_types::ids::{ObjectKey, ShardId, Version};
 use roost_types::request::{Answer, ProcessId};
 use roost_types::time::Instant;
 use roost_types::wire::snapshot::Delta;
@@ -20,7 +20,7 @@ use super::polls::{LaneId, Poll, Polls, Purpose};
 use super::readers::RowReaders;
 use super::reads::ReadSet;
 use super::watcher::{AnswerSource, WatchState, Watcher};
-use crate::io::{ClientId, Served, ServedCopy};
+use crate::io::{ClientId, Input, Served, ServedCopy};
 use crate::snapshot::FRESH_FOR;
 
 /// What the audiences share.
@@ -35,8 +35,18 @@ pub struct WatchParts {
     states: u64,
 }
 
-#[derive(Default)]
+impl WatchParts {
+    pub fn tell_node(&mut self, input: Input) {
+        self.out.push(WatchOutput::ToNode(input.into()));
+    }
+}
+
 pub struct Audience {
+    object: ObjectKey,
+    /// The node has been told that no watch needs to be checked.
+    is_resting: bool,
+    /// Methods may answer otherwise than when the settled watches ran.
+    is_outdated: bool,
     /// Empty while there is no `copy`.
     settled: BTreeSet<ClientId>,
     /// Of `settled`.
@@ -55,10 +65,33 @@ pub struct Audience {
 }
 
 impl Audience {
+    pub fn new(parts: &mut WatchParts, object: ObjectKey) -> Self {
+        parts.tell_node(Input::Follow(object.clone()));
+        Self {
+            object,
+            is_resting: false,
+            is_outdated: false,
+            settled: BTreeSet::new(),
+            readers: RowReaders::default(),
+            unsettled: BTreeSet::new(),
+            copy: None,
+            state_number: 0,
+            owner: None,
+            awaits_birth: false,
+            polled_version: Version::default(),
+            polled_process: None,
+        }
+    }
+
     pub fn add(&mut self, now: Instant, parts: &mut WatchParts, watcher: Watcher) {
         let client = watcher.client;
         parts.watchers.insert(client, Box::new(watcher));
         self.unsettled.insert(client);
+        if self.is_resting {
+            // The copy most likely has a later proof, which is nearer than the owner.
+            self.owner = None;
+        }
+        self.stop_resting(parts);
         self.check(now, parts, client);
     }
 
@@ -75,13 +108,16 @@ impl Audience {
     }
 
     pub fn on_served(&mut self, now: Instant, parts: &mut WatchParts, served: Served) {
-        let Served { object, shard, round_trip, awaits_birth, copy, deltas } = served;
+        let Served { object, shard, round_trip, awaits_birth, copy, deltas, rested_until } = served;
+        self.copy.iter_mut().for_each(|it| it.fresh_until = it.fresh_until.max(rested_until));
         (self.owner, self.awaits_birth) = (Some((shard, round_trip)), awaits_birth);
         // The proof may have ended on its way here.
         let copy = copy.filter(|copy| now < copy.fresh_until);
         let both = self.copy.as_ref().zip(copy.as_ref());
         let (before, after) = (version_of(&self.copy), version_of(&copy));
-        if !both.is_some_and(|(old, new)| is_told_by(&deltas, old, new)) {
+        if std::mem::take(&mut self.is_outdated)
+            || !both.is_some_and(|(old, new)| is_told_by(&deltas, old, new))
+        {
             self.unsettle_all(parts);
         } else if before != after {
             self.unsettle_readers(parts, &deltas);
@@ -90,12 +126,24 @@ impl Audience {
         if let Some(version) = after.filter(|_| before != after) {
             parts.out.push(WatchOutput::Advanced(object, version));
         }
-        self.review(now, parts);
+        if !self.unsettled.is_empty() {
+            self.stop_resting(parts);
+            self.review(now, parts);
+        } else if before == after && !std::mem::replace(&mut self.is_resting, true) {
+            parts.tell_node(Input::Rest(self.object.clone()));
+        }
     }
 
-    pub fn run_all_again(&mut self, now: Instant, parts: &mut WatchParts) {
-        self.unsettle_all(parts);
-        self.review(now, parts);
+    fn stop_resting(&mut self, parts: &mut WatchParts) {
+        if std::mem::take(&mut self.is_resting) {
+            parts.tell_node(Input::Follow(self.object.clone()));
+        }
+    }
+
+    /// They run once the node has spoken, since a resting copy's proof is not known here.
+    pub fn run_all_again(&mut self, parts: &mut WatchParts) {
+        (self.is_outdated, self.is_resting) = (true, false);
+        parts.tell_node(Input::Follow(self.object.clone()));
     }
 
     fn unsettle_all(&mut self, parts: &mut WatchParts) {

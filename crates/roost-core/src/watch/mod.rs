@@ -65,8 +65,8 @@ pub enum WatchOutput {
     ToNode(Box<Input>),
 }
 
-/// A driver repeats these steps. It needs no timer, since the node speaks of each object about once
-/// a second whatever happens.
+/// A driver repeats these steps. It needs no timer, since the node speaks about once a second of
+/// each object that has an unsettled watch, and of any other as its proof ends.
 ///
 /// 1. [`handle`](Self::handle) every input that is waiting.
 /// 2. Run some turns, each between [`next_turn`](Self::next_turn) and
@@ -96,10 +96,8 @@ impl Watches {
         let Self { audiences, parts, .. } = self;
         match input {
             WatchInput::Watch(client, watch) => {
-                let audience = audiences.entry(watch.object.clone()).or_insert_with_key(|object| {
-                    parts.out.push(WatchOutput::ToNode(Input::Follow(object.clone()).into()));
-                    Audience::default()
-                });
+                let audience = audiences.entry(watch.object.clone());
+                let audience = audience.or_insert_with_key(|it| Audience::new(parts, it.clone()));
                 audience.add(now, parts, Watcher::new(now, classes, client, watch));
             }
             WatchInput::Unwatch(client) => {
@@ -108,9 +106,7 @@ impl Watches {
                 audience.remove(&watcher);
                 if audience.is_empty() {
                     audiences.remove(&watcher.watch.object);
-                    parts
-                        .out
-                        .push(WatchOutput::ToNode(Input::Unfollow(watcher.watch.object).into()));
+                    parts.tell_node(Input::Unfollow(watcher.watch.object));
                 }
             }
             WatchInput::Served(served) => {
@@ -128,7 +124,7 @@ impl Watches {
             }
             WatchInput::Finished(turn) => self.finish_turn(now, *turn),
             WatchInput::Deployed => {
-                audiences.values_mut().for_each(|audience| audience.run_all_again(now, parts));
+                audiences.values_mut().for_each(|audience| audience.run_all_again(parts));
             }
         }
     }

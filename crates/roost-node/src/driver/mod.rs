@@ -235,6 +235,7 @@ impl Driver {
                 Output::RunEffect(effect) => effects::run_effect(&self.node, effect),
             }
         }
+        self.node.shared().watches.on_round();
         self.answers.deliver(&self.node.shared().client_threads);
         self.node.shared().metrics.fsyncs.set(self.disks.fsyncs());
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::Watches;
 
-/// While anything is watched, there is a round at least every third tick.
+/// The core wants a round more often than this.
 const TICK: Duration = Duration::from_millis(500);
 /// Ticks are counted, so that a pause of the whole process raises no alarm here.
 const STUCK_TICKS: u32 = 4;
@@ -22,7 +22,8 @@ pub fn run(watches: &Weak<Watches>) {
         thread::sleep(TICK);
         let Some(watches) = watches.upgrade() else { return };
         let (round, was_stuck) = (Some(watches.rounds.load(Relaxed)), idle_ticks >= STUCK_TICKS);
-        idle_ticks = if round == last_round { idle_ticks + 1 } else { 0 };
+        let is_unheard = watches.mailbox.knock();
+        idle_ticks = if is_unheard || round == last_round { idle_ticks + 1 } else { 0 };
         last_round = round;
         let state = &mut *watches.state.lock();
         if state.feeds.is_empty() {
@@ -68,6 +69,7 @@ mod tests {
         let mut next = async || timeout(at_last, watcher.next()).await.unwrap();
         assert!(matches!(next().await, News::Stalled));
         watches.on_round();
+        watches.mailbox.take(&mut Vec::new());
         assert!(matches!(next().await, News::Current));
     }
 }

@@ -1,5 +1,8 @@
 //! What other threads leave for the watches' own.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use parking_lot::{Condvar, Mutex};
 use roost_core::watch::WatchInput;
 
@@ -7,6 +10,7 @@ use roost_core::watch::WatchInput;
 #[derive(Default)]
 pub struct Mailbox {
     inputs: Mutex<Vec<WatchInput>>,
+    has_knock: AtomicBool,
     filled: Condvar,
 }
 
@@ -16,12 +20,21 @@ impl Mailbox {
         self.filled.notify_one();
     }
 
+    /// Has its thread look, and says whether that has failed to since the last time.
+    pub fn knock(&self) -> bool {
+        let _inputs = self.inputs.lock();
+        self.filled.notify_one();
+        self.has_knock.swap(true, Relaxed)
+    }
+
     pub fn wait(&self) {
-        self.filled.wait_while(&mut self.inputs.lock(), |inputs| inputs.is_empty());
+        let is_idle = |inputs: &mut Vec<_>| inputs.is_empty() && !self.has_knock.load(Relaxed);
+        self.filled.wait_while(&mut self.inputs.lock(), is_idle);
     }
 
     /// Swaps the inputs into `empty`.
     pub fn take(&self, empty: &mut Vec<WatchInput>) {
+        self.has_knock.store(false, Relaxed);
         std::mem::swap(&mut *self.inputs.lock(), empty);
     }
 }

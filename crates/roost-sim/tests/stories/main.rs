@@ -65,6 +65,7 @@ mod repairs;
 mod repeated_effects;
 mod replies;
 mod reservations;
+mod resting_copies;
 mod restores;
 mod roll_calls;
 mod routing;

@@ -95,12 +95,15 @@ pub struct Bundle {
 pub enum StreamMessage {
     Renewal(Renewal),
     Batch(StreamBatch),
+    /// A renewal that leaves out objects which the holder still asks for by name. It stops asking for
+    /// one by an item with no budget. Since wire version 6.
+    Amendment(Renewal),
 }
 
 impl StreamMessage {
     pub fn destination(&self) -> Address {
         match self {
-            Self::Renewal(renewal) => Address::Shard(renewal.shard),
+            Self::Renewal(renewal) | Self::Amendment(renewal) => Address::Shard(renewal.shard),
             Self::Batch(batch) => Address::Node(batch.holder),
         }
     }
@@ -108,7 +111,7 @@ impl StreamMessage {
     /// Whether somebody is waiting for it, so that a distributor must not hold it back.
     pub fn is_urgent(&self) -> bool {
         match self {
-            Self::Renewal(renewal) => renewal.is_urgent,
+            Self::Renewal(renewal) | Self::Amendment(renewal) => renewal.is_urgent,
             Self::Batch(batch) => batch.is_urgent,
         }
     }
@@ -190,6 +193,16 @@ impl VersionDigest {
     pub fn add(&mut self, stamp: Stamp, object: &ObjectKey, version: Version) {
         let of_object = xxh3_64_with_seed(object.as_bytes(), stamp.start);
         self.0 = self.0.wrapping_add(xxh3_64_with_seed(&version.0.to_le_bytes(), of_object));
+    }
+
+    #[must_use]
+    pub fn with(self, part: Self) -> Self {
+        Self(self.0.wrapping_add(part.0))
+    }
+
+    #[must_use]
+    pub fn without(self, part: Self) -> Self {
+        Self(self.0.wrapping_sub(part.0))
     }
 }
 
