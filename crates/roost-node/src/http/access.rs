@@ -127,6 +127,8 @@ impl WatchPermit {
     pub fn take(node: &Handle, identity: &Arc<Identity>) -> Result<Self, Problem> {
         let limits = &node.folder().settings.limits;
         let limit = match identity.caller {
+            // On an open node, all who bring no token are one caller.
+            Caller::Server(_) if node.is_open() => usize::MAX,
             Caller::User(_) => limits.user_watches,
             _ => limits.server_watches,
         };
