@@ -23,11 +23,11 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
 use super::accept::{self, Wanted};
 use super::routes::Exchange;
-use super::watching::{REPORT_EVERY, Watching};
+use super::watching::Watching;
 use crate::client::connections::Offered;
 use crate::client::token::Grant;
 use crate::client::{Place, Problem, Response, reply};
-use crate::watch::News;
+use crate::watch::{News, REPORT_EVERY};
 use crate::{Handle, clock};
 
 /// Keeps proxies from closing a quiet stream, and shows the kernel a client that has vanished.
@@ -122,17 +122,7 @@ pub fn keepalives() -> Interval {
 }
 
 fn every(period: Duration) -> Interval {
-    every_from(Instant::now() + period, period)
-}
-
-/// The reports of a socket's watches fall on one beat, so that they share a write.
-pub fn reports_of_socket(opened_at: Instant) -> Interval {
-    let beats = opened_at.elapsed().div_duration_f64(REPORT_EVERY) as u32 + 1;
-    every_from(opened_at + REPORT_EVERY * beats, REPORT_EVERY)
-}
-
-fn every_from(first: Instant, period: Duration) -> Interval {
-    let mut ticks = interval_at(first, period);
+    let mut ticks = interval_at(Instant::now() + period, period);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     ticks
 }

@@ -6,7 +6,9 @@
 
 use std::borrow::Cow;
 use std::ops::ControlFlow;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::{Poll, ready};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -23,7 +25,7 @@ use roost_sdk::runtime::Call;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::sync::watch;
-use tokio::time::{Instant, Interval};
+use tokio::time::Interval;
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
@@ -77,7 +79,6 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
             place: place.clone(),
             updates: SelectAll::new(),
             watches: HashMap::default(),
-            opened_at: Instant::now(),
             takes_differences,
             unsent: Bytes::new(),
         };
@@ -147,7 +148,6 @@ struct Session {
     calls: Calls,
     updates: SelectAll<BoxStream<'static, WatchFrame>>,
     watches: HashMap<u64, AbortHandle>,
-    opened_at: Instant,
     takes_differences: bool,
     /// The rest of the message that is being sent. No other message may come between its fragments.
     unsent: Bytes,
@@ -169,10 +169,12 @@ impl Session {
         stopping: &mut watch::Receiver<bool>,
         keepalives: &mut Interval,
     ) -> ControlFlow<()> {
+        // Made once, since all sockets share the list that it waits in.
+        let mut stops = pin!(stopping.wait_for(|&stopping| stopping).map(drop));
         let ending = loop {
             let first = tokio::select! {
                 biased;
-                _ = stopping.wait_for(|&stopping| stopping) => Err(Ending::stopping()),
+                () = &mut stops => Err(Ending::stopping()),
                 _ = keepalives.tick() => match socket.get_ref().is_overdue() {
                     true => Err(Ending::slow_message()),
                     false => self.while_authorized(Message::Ping(Bytes::new())),
@@ -208,7 +210,12 @@ impl Session {
     ) -> Result<(), Ending> {
         for sent in 1.. {
             self.feed(socket, next?).await?;
-            let more = (sent < FRAMES_PER_WRITE).then(|| self.next_to_send(socket).now_or_never());
+            // Updates come first here, since to look for a command costs more than one of them.
+            let more =
+                (sent < FRAMES_PER_WRITE).then(|| match self.updates.next().now_or_never() {
+                    Some(Some(frame)) => Some(self.begin_update(frame)),
+                    _ => self.next_to_send(socket).now_or_never(),
+                });
             let Some(more) = more.flatten() else { break };
             next = more;
         }
@@ -256,17 +263,21 @@ impl Session {
                     Message::Close(_) => return Err(Ending::ByClient),
                     Message::Ping(_) | Message::Pong(_) | Message::Frame(_) => {}
                 },
-                Some(frame) = self.updates.next() => return match frame {
-                    WatchFrame::Update(update) => self.while_authorized(text(update)),
-                    WatchFrame::LargeUpdate(first, rest) => {
-                        self.unsent = rest;
-                        self.while_authorized(fragment(first, Data::Text, false))
-                    }
-                    WatchFrame::Failed(id, problem) => {
-                        self.watches.remove(&id);
-                        Ok(self.error(Some(id), &problem))
-                    }
-                },
+                Some(frame) = self.updates.next() => return self.begin_update(frame),
+            }
+        }
+    }
+
+    fn begin_update(&mut self, frame: WatchFrame) -> Result<Message, Ending> {
+        match frame {
+            WatchFrame::Update(update) => self.while_authorized(text(update)),
+            WatchFrame::LargeUpdate(first, rest) => {
+                self.unsent = rest;
+                self.while_authorized(fragment(first, Data::Text, false))
+            }
+            WatchFrame::Failed(id, problem) => {
+                self.watches.remove(&id);
+                Ok(self.error(Some(id), &problem))
             }
         }
     }
@@ -381,17 +392,12 @@ impl Session {
         }
         let (id, after) = (command.id, watching::floor(command.after, command.min_version));
         let (node, grant, busy) = (self.node.clone(), self.grant.clone(), self.place.busy());
-        let (place, opened_at) = (self.place.clone(), self.opened_at);
+        let place = self.place.clone();
         let takes_differences = self.takes_differences;
         let start =
             async move { Watching::start(&node, &grant, &place, object, call, after).await };
         let frames = start.map(move |started| match started {
-            Ok(watching) => watch_frames(
-                id,
-                watching.with_differences(takes_differences),
-                events::reports_of_socket(opened_at),
-                busy,
-            ),
+            Ok(watching) => watch_frames(id, watching.with_differences(takes_differences), busy),
             Err(problem) => stream::iter([WatchFrame::Failed(id, problem)]).boxed(),
         });
         let (frames, cancel) = stream::abortable(frames.flatten_stream());
@@ -428,53 +434,43 @@ fn fragment(part: Bytes, kind: Data, is_last: bool) -> Message {
 
 /// A watch that waits for a later version may have sent nothing yet when it stalls or fails. Its
 /// client cannot tell that from a watch that did not start, so it ends too.
-fn watch_frames(
-    id: u64,
-    watching: Watching,
-    reports: Interval,
-    busy: Busy,
-) -> BoxStream<'static, WatchFrame> {
+fn watch_frames(id: u64, mut watching: Watching, busy: Busy) -> BoxStream<'static, WatchFrame> {
     let unavailable = || Problem::from(request::Problem::Unavailable);
     if watching.is_stalled() {
         return stream::iter([WatchFrame::Failed(id, unavailable())]).boxed();
     }
-    let frames = stream::unfold(Some((watching, reports, busy, true)), move |state| async move {
-        let (mut watching, mut reports, busy, is_first) = state?;
-        let frame = loop {
-            let news = tokio::select! {
-                biased;
-                news = watching.next() => Some(news),
-                _ = reports.tick() => watching.report(),
-            };
-            let Some(news) = news else { continue };
-            break match news {
+    let (mut is_first, mut has_failed) = (true, false);
+    let frames = stream::poll_fn(move |cx| {
+        while !has_failed {
+            let frame = match ready!(watching.poll_with_reports(cx)) {
                 News::Update(update) => match update.fault().filter(|_| is_first) {
                     Some(problem) => WatchFrame::Failed(id, problem.clone()),
                     None => update_frame(id, &update, busy.place()),
                 },
-                News::Difference(difference) => {
-                    let first = format!("{{\"id\":{id},");
-                    WatchFrame::Update([first.as_bytes(), &difference.rest_of_body].concat().into())
-                }
+                News::Difference(it) => WatchFrame::Update(frame_of(id, &it.rest_of_body)),
                 News::Stalled if is_first => WatchFrame::Failed(id, unavailable()),
                 News::Stalled => WatchFrame::Update(error_frame(Some(id), &unavailable())),
                 // Clients take any frame that is not an error for a new version.
                 News::Current => continue,
             };
-        };
-        let goes_on = !matches!(frame, WatchFrame::Failed(..));
-        Some((frame, goes_on.then_some((watching, reports, busy, false))))
+            (is_first, has_failed) = (false, matches!(frame, WatchFrame::Failed(..)));
+            return Poll::Ready(Some(frame));
+        }
+        Poll::Ready(None)
     });
     frames.boxed()
 }
 
 fn update_frame(id: u64, update: &Arc<Update>, to: &Place) -> WatchFrame {
-    let first = format!("{{\"id\":{id},");
     match update.rest_of_body(to) {
-        Ok(rest) if rest.len() > FRAGMENT_BYTES => WatchFrame::LargeUpdate(first.into(), rest),
-        Ok(rest) => WatchFrame::Update([first.as_bytes(), &rest].concat().into()),
+        Ok(rest) if rest.len() > FRAGMENT_BYTES => WatchFrame::LargeUpdate(frame_of(id, &[]), rest),
+        Ok(rest) => WatchFrame::Update(frame_of(id, &rest)),
         Err(problem) => WatchFrame::Update(error_frame(Some(id), problem)),
     }
+}
+
+fn frame_of(id: u64, rest_of_body: &[u8]) -> Bytes {
+    [br#"{"id":"#, itoa::Buffer::new().format(id).as_bytes(), b",", rest_of_body].concat().into()
 }
 
 fn error_frame(id: Option<u64>, problem: &Problem) -> Bytes {

@@ -1,5 +1,6 @@
 //! One client's watch, whether it is sent as events or over a WebSocket.
 
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use roost_core::ids::{ObjectKey, Version};
@@ -15,8 +16,6 @@ use crate::client::{Place, Problem};
 use crate::watch::{News, Watcher};
 
 const STARTS_WITHIN: Duration = Duration::from_secs(4);
-/// How often a watch reports a newer version of the same answer, at most.
-pub const REPORT_EVERY: Duration = Duration::from_secs(3);
 
 pub struct Watching {
     watcher: Watcher,
@@ -72,7 +71,13 @@ impl Watching {
         self.watcher.next().await
     }
 
-    /// For every [`REPORT_EVERY`], since an answer that stays the same is news at no other time.
+    /// Makes its reports itself.
+    pub fn poll_with_reports(&mut self, cx: &Context<'_>) -> Poll<News> {
+        self.watcher.poll_with_reports(cx)
+    }
+
+    /// Call it once in [`REPORT_EVERY`](crate::watch::REPORT_EVERY), since an answer that stays the
+    /// same is news at no other time.
     pub fn report(&mut self) -> Option<News> {
         self.watcher.report()
     }

@@ -20,7 +20,7 @@ const CONNECTION_BYTES: usize = 8 << 10;
 const WATCHER_BYTES: usize = 1 << 10;
 
 /// By the number of the connection, and then of the watcher.
-type Wakers = BTreeMap<(u64, u64), Waker>;
+pub type Wakers = BTreeMap<(u64, u64), Waker>;
 
 /// The watchers of one watch that wait for news, by the thread that serves them.
 #[derive(Default)]
@@ -28,14 +28,18 @@ pub struct Parked([Wakers; MAX_CLIENT_THREADS]);
 
 /// Where one watcher is, if it is parked.
 pub struct Seat {
-    thread: usize,
-    key: (u64, u64),
+    pub thread: usize,
+    pub key: (u64, u64),
 }
 
 impl Seat {
     /// Called on the thread that serves the connection.
     pub fn new(connection: u64, watcher: u64) -> Self {
         Self { thread: this_thread().unwrap_or(0), key: (connection, watcher) }
+    }
+
+    pub fn connection(&self) -> u64 {
+        self.key.0
     }
 }
 
@@ -49,11 +53,18 @@ impl Parked {
     }
 }
 
-/// For each thread, how much of its present slice is used.
+/// How much of a thread's present slice is used.
+pub type Slice = Arc<Mutex<usize>>;
+
+/// By thread.
 #[derive(Default)]
-pub struct FanOut([Arc<Mutex<usize>>; MAX_CLIENT_THREADS]);
+pub struct FanOut([Slice; MAX_CLIENT_THREADS]);
 
 impl FanOut {
+    pub fn slice_of(&self, seat: &Seat) -> &Slice {
+        &self.0[seat.thread]
+    }
+
     /// Takes the same time however many are parked. Each is about to send `update_bytes`.
     pub fn wake(&self, workers: &ClientThreads, parked: &mut Parked, update_bytes: usize) {
         for (thread, wakers) in parked.0.iter_mut().enumerate().filter(|it| !it.1.is_empty()) {
@@ -64,16 +75,18 @@ impl FanOut {
     }
 }
 
-async fn wake_in_slices(slice: Arc<Mutex<usize>>, mut wakers: Wakers, update_bytes: usize) {
+pub async fn wake_in_slices(slice: Slice, mut wakers: Wakers, update_bytes: usize) {
     while !wakers.is_empty() {
         let (mut used_bytes, mut last) = (slice.lock().await, None);
-        while *used_bytes < SLICE_BYTES
-            && let Some(((connection, _), waker)) = wakers.pop_first()
-        {
-            let is_another = last.replace(connection) != Some(connection);
+        while let Some(next) = wakers.first_entry() {
+            let is_another = last.replace(next.key().0) != Some(next.key().0);
+            // A slice ends between two connections, unless one has very many watchers.
+            if *used_bytes >= if is_another { SLICE_BYTES } else { 2 * SLICE_BYTES } {
+                break;
+            }
             *used_bytes +=
                 update_bytes + WATCHER_BYTES + usize::from(is_another) * CONNECTION_BYTES;
-            waker.wake();
+            next.remove().wake();
         }
         if *used_bytes >= SLICE_BYTES {
             *used_bytes = 0;

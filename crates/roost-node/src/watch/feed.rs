@@ -46,6 +46,7 @@ pub struct Status {
     pub lacks_driver: bool,
     /// How many stalls have begun.
     pub stalls: u64,
+    pub watchers: usize,
     pub parked: Parked,
 }
 

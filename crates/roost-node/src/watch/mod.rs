@@ -5,9 +5,10 @@
 //! may be old, and is shown to nobody.
 //!
 //! The core's watches are stepped by a [thread of their own](crate::watch_thread), whose work for an
-//! update does not grow with its watchers: `fan_out` wakes them. What updates may take of the node's
-//! memory is in `memory`.
+//! update does not grow with its watchers: `fan_out` wakes them, and `beats` spaces a crowd's updates.
+//! What updates may take of the node's memory is in `memory`.
 
+mod beats;
 mod differences;
 mod fan_out;
 mod feed;
@@ -28,6 +29,8 @@ use roost_core::io::{ClientId, Watch};
 use roost_core::watch::{WatchInput, WatchOutput};
 use roost_sdk::shape::Gaps;
 
+use self::beats::Beats;
+pub use self::beats::REPORT_EVERY;
 use self::fan_out::FanOut;
 use self::feed::{Feed, Progress};
 use self::mailbox::Mailbox;
@@ -35,6 +38,7 @@ use self::memory::UpdateMemory;
 pub use self::update::Update;
 pub use self::watcher::{News, Watcher};
 use crate::client::threads::ClientThreads;
+use crate::config::MAX_CLIENT_THREADS;
 use crate::inbox::{Event, Inbox};
 use crate::process::side_thread;
 
@@ -50,8 +54,10 @@ pub struct Watches {
     threads: Arc<ClientThreads>,
     state: Mutex<State>,
     fan_out: FanOut,
+    /// By thread.
+    beats: [Arc<Beats>; MAX_CLIENT_THREADS],
     memory: UpdateMemory,
-    /// How many have ended in which the driver had spoken of a watched object.
+    /// How many the driver has ended.
     rounds: AtomicU64,
 }
 
@@ -71,11 +77,11 @@ struct State {
 
 impl Watches {
     pub fn new(inbox: Arc<Inbox>, threads: Arc<ClientThreads>) -> Self {
-        let (mailbox, core, gaps, runs, state, fan_out, memory, rounds) = Default::default();
-        Self { mailbox, core, gaps, runs, inbox, threads, state, fan_out, memory, rounds }
+        let (mailbox, core, gaps, runs, state, fan_out, beats, memory, rounds) = Default::default();
+        Self { mailbox, core, gaps, runs, inbox, threads, state, fan_out, beats, memory, rounds }
     }
 
-    /// Called once all that the core made of the driver's word has been acted on.
+    /// Called by the driver once it has passed on all that the core had to say.
     pub fn on_round(&self) {
         self.rounds.fetch_add(1, Relaxed);
     }

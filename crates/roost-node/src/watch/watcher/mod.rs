@@ -2,11 +2,13 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 
 use roost_core::ids::Version;
 use roost_core::io::Watch;
+use tokio::time::Instant;
 
+use super::beats::{Beat, REPORT_EVERY};
 use super::differences::Difference;
 use super::fan_out::Seat;
 use super::feed::{Feed, Status};
@@ -26,6 +28,10 @@ pub struct Watcher {
     feed: Arc<Feed>,
     seat: Seat,
     view: View,
+    /// It sends no update before this.
+    beat: Beat,
+    /// Its next report, and the waker that is parked for that.
+    report: Option<(Beat, Waker)>,
 }
 
 #[derive(Default)]
@@ -52,8 +58,15 @@ impl Watcher {
     /// `connection` is the number of its client's.
     pub fn new(watches: &Arc<Watches>, connection: u64, watch: Watch) -> Self {
         let (feed, number) = watches.join(watch);
+        feed.status.lock().watchers += 1;
         let view = View { is_eager: true, ..View::default() };
-        Self { feed, seat: Seat::new(connection, number), view }
+        Self {
+            feed,
+            seat: Seat::new(connection, number),
+            view,
+            beat: Beat::default(),
+            report: None,
+        }
     }
 
     /// The latest update, once that is another answer. Or word that a stall has begun or ended.
@@ -61,13 +74,49 @@ impl Watcher {
         poll_fn(move |cx| self.poll_next(cx))
     }
 
+    /// As [`Self::next`], with a [`Self::report`] in every [`REPORT_EVERY`].
+    pub fn poll_with_reports(&mut self, cx: &Context<'_>) -> Poll<News> {
+        let passed = self.report.as_ref().filter(|(beat, _)| self.has_passed(*beat));
+        if passed.is_some() {
+            self.report = None;
+            if let Some(news) = self.report() {
+                return Poll::Ready(news);
+            }
+        }
+        if self.report.as_ref().is_none_or(|(_, parked)| !parked.will_wake(cx.waker())) {
+            let next = || Beat::next(Instant::now(), self.seat.connection(), REPORT_EVERY);
+            let beat = self.report.as_ref().map_or_else(next, |(beat, _)| *beat);
+            self.park_until(beat, cx.waker());
+            self.report = Some((beat, cx.waker().clone()));
+        }
+        self.poll_next(cx)
+    }
+
+    fn has_passed(&self, beat: Beat) -> bool {
+        self.feed.watches.beats[self.seat.thread].has_passed(beat)
+    }
+
+    fn park_until(&self, beat: Beat, waker: &Waker) {
+        let Watches { threads, fan_out, beats, .. } = &*self.feed.watches;
+        beats[self.seat.thread].park(
+            (threads, fan_out.slice_of(&self.seat)),
+            beat,
+            &self.seat,
+            waker,
+        );
+    }
+
     /// What [`Self::next`] has ready, or else the same answer if it has reached a later version.
     pub fn report(&mut self) -> Option<News> {
-        self.view.take_news(&self.feed, &mut self.feed.status.lock(), true)
+        let status = &mut *self.feed.status.lock();
+        let news = self.view.take_news(&self.feed, status, true)?;
+        self.beat = Beat::for_audience(self.seat.connection(), status.watchers);
+        Some(news)
     }
 
     /// Forgets what it has been shown. Its next update is the first with a version above `seen`.
     pub fn start_after(&mut self, seen: Option<Version>) {
+        self.beat = Beat::default();
         self.view = View { seen, shown: None, is_eager: true, ..self.view };
     }
 
@@ -90,9 +139,14 @@ impl Watcher {
     }
 
     fn poll_next(&mut self, cx: &Context<'_>) -> Poll<News> {
-        let Self { feed, seat, view } = self;
+        if !self.has_passed(self.beat) {
+            self.park_until(self.beat, cx.waker());
+            return Poll::Pending;
+        }
+        let Self { feed, seat, view, beat, .. } = self;
         let (status, progress) = (&mut *feed.status.lock(), feed.progress.version());
         if let Some(news) = view.take_news(feed, status, view.is_eager) {
+            *beat = Beat::for_audience(seat.connection(), status.watchers);
             return Poll::Ready(news);
         }
         status.parked.insert(seat, cx.waker());
@@ -140,7 +194,10 @@ impl View {
 
 impl Drop for Watcher {
     fn drop(&mut self) {
-        self.feed.status.lock().parked.remove(&self.seat);
+        let mut status = self.feed.status.lock();
+        status.watchers -= 1;
+        status.parked.remove(&self.seat);
+        drop(status);
         self.feed.progress.unpark(&self.seat);
         self.feed.watches.leave(&self.feed);
     }
