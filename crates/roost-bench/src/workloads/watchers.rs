@@ -29,7 +29,7 @@ const BYTES_PER_REQUEST: f64 = 8_000.0;
 pub struct Watchers {
     #[arg(long, default_value_t = 50_000, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     watchers: u32,
-    /// Share the watches among this many WebSockets at one node. Each watches the counts, the chart, a
+    /// Share the watches among this many WebSockets at the first node. Each watches the counts, the chart, a
     /// cart and places in line
     #[arg(long, conflicts_with_all = ["value_bytes", "move_at", "lose_at"])]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=250_000))]
@@ -54,7 +54,9 @@ pub struct Watchers {
 impl Workload for Watchers {
     fn plan(&self, brief: &mut Brief<'_>) -> Result<Plan> {
         ensure!(brief.warmup > 0.0, "the watchers arrive during the warm-up, so there must be one");
-        let home = brief.world.map.homes(&mut brief.rng)[0];
+        // Buyers come to the first site, so that its node can be given the cores.
+        let drawn = brief.world.map.homes(&mut brief.rng)[0];
+        let home = if self.buyers.is_some() { 0 } else { drawn };
         let plan = match self.buyers {
             Some(buyers) => buyers::plan(brief, home, buyers, self.watchers)?,
             None => self.plan_for_one_object(brief, home)?,
