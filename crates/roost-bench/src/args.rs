@@ -7,7 +7,7 @@ use crate::options::{MintToken, Options};
 use crate::plan::Workload;
 use crate::workloads::{
     Aimed, Chaos, Demand, Drift, FarReads, HotObject, Idle, KeyExpiry, LargeObject, Limp,
-    MassDelete, MassLapse, OnSale, Register, SiteLoss, Surge, Watchers,
+    MassDelete, MassLapse, OnSale, Register, SiteLoss, Stadium, Surge, Watchers,
 };
 
 /// Load a cluster, check every answer and report the figures
@@ -26,6 +26,8 @@ enum Choice {
     Register(With<Register>),
     /// Joins of one queue from many sites, 100,000 a second by default, beside other objects
     HotObject(With<HotObject>),
+    /// Buyers on every continent rush one queue, watch, hold and buy, and its site is lost midway
+    Stadium(With<Stadium>),
     /// The on-sale under kills, pauses, partitions, bad disks and moves
     Chaos(With<Chaos>),
     /// The on-sale while a site and one more machine are destroyed
@@ -72,6 +74,7 @@ impl BenchArgs {
             Choice::OnSale(it) => it.named("on-sale"),
             Choice::Register(it) => it.named("register"),
             Choice::HotObject(it) => it.named("hot-object"),
+            Choice::Stadium(it) => it.named("stadium"),
             Choice::Chaos(it) => it.named("chaos"),
             Choice::SiteLoss(it) => it.named("site-loss"),
             Choice::Limp(it) => it.named("limp"),

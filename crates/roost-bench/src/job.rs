@@ -58,11 +58,28 @@ pub struct Job {
     pub value_bytes: u32,
     /// What the same user does next, after a moment's thought, if this call succeeds.
     pub then: Option<Call>,
+    /// If this is a buyer's join, the rest of what that buyer does.
+    pub visit: Option<Box<Visit>>,
+}
+
+/// A buyer who waits in the queue, and then picks a seat of the hall and buys it.
+#[derive(Clone, Copy, Debug)]
+pub struct Visit {
+    pub hall: Object,
+    /// The number of a client that only buyers use, and always from one site.
+    pub client: usize,
+    /// For the choice of seats.
+    pub seed: u64,
 }
 
 impl Job {
     pub fn new(site: Site, object: Object, call: Call) -> Self {
-        Self { site, object, call, mode: Mode::Linearizable, value_bytes: 0, then: None }
+        let mode = Mode::Linearizable;
+        Self { site, object, call, mode, value_bytes: 0, then: None, visit: None }
+    }
+
+    pub fn watched(self) -> Self {
+        Self { mode: Mode::Watch, ..self }
     }
 
     pub fn snapshot(self) -> Self {

@@ -50,6 +50,8 @@ pub struct Plan {
     pub noise: Option<Noise>,
     /// Whether each write has a key of its own, as a plain HTTP client's would.
     pub fresh_keys: bool,
+    /// Whether each client has a token of its own, where the generator can make them.
+    pub own_tokens: bool,
     /// Run beside the load, by the leading generator only.
     pub scripts: Vec<Box<dyn Script>>,
     pub study: Option<Box<dyn Study>>,
@@ -75,6 +77,7 @@ impl Plan {
             slow_links: SlowLinks::default(),
             noise: None,
             fresh_keys: false,
+            own_tokens: false,
             scripts: Vec::new(),
             study: None,
             patience: Duration::from_secs(30),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_check::{Call, Micros, Mode, Operation, Outcome, Reply};
-use roost_client::{Client, Error};
+use roost_client::{Client, Error, Watch};
 use serde_json::value::RawValue;
 
 use super::padding;
@@ -30,50 +30,61 @@ pub struct Caller {
 
 impl Caller {
     pub async fn perform(&self, mut job: Job, mut due: Micros) {
-        let id = job.object.id(&self.run.name, &self.run.world.map);
-        let object = self.client.object(job.object.class.name(), &id);
         loop {
-            let (method, args) = spell(&job);
-            let sent = self.run.clock.now();
-            let answer = match job.mode {
-                Mode::Snapshot => object.snapshot(method, &args).await,
-                _ if job.call == Call::Delete => object.delete().await.map(deleted),
-                _ if job.call.is_read_only() => object.read(method, &args).await,
-                _ if self.fresh_keys => {
-                    let key = format!("{:032x}", fastrand::u128(..));
-                    object.call_once(&key, method, &args).await
-                }
-                _ => object.call(method, &args).await,
-            };
-            let next = job.then.take().filter(|_| answer.is_ok());
-            let sample = self.sample(&job, self.session, [due, sent], answer);
-            self.run.live.count(&sample);
-            self.recorder.borrow_mut().record(&sample);
-            let Some(next) = next else { return };
+            let reply = self.ask(&job, due).await;
+            let succeeded = reply.is_some_and(|reply| !matches!(reply, Reply::Refused(_)));
+            let Some(next) = job.then.take().filter(|_| succeeded) else { return };
             tokio::time::sleep(THOUGHT).await;
             (job.call, due) = (next, self.run.clock.now());
         }
     }
 
-    /// Records each event of a watch, as a session of its own, until the future is dropped.
-    pub async fn watch(&self, job: Job) {
+    /// Makes one call and records it. Gives `None` if it had no answer.
+    pub async fn ask(&self, job: &Job, due: Micros) -> Option<Reply> {
         let id = job.object.id(&self.run.name, &self.run.world.map);
-        let (method, args) = spell(&job);
-        let watch = self.client.object(job.object.class.name(), &id).watch(method, &args);
-        let mut watch = watch.expect("the arguments are JSON already");
-        let (session, mut reconnects) = (self.run.new_session(), 0);
-        loop {
-            let asked = self.run.clock.now();
-            let answer = watch.next().await;
-            let failed = answer.is_err();
-            self.recorder.borrow_mut().record(&self.sample(&job, session, [asked; 2], answer));
-            if std::mem::replace(&mut reconnects, watch.reconnects()) < reconnects {
-                self.run.live.note_trouble(&self.resumed_in(job.site), None);
+        let object = self.client.object(job.object.class.name(), &id);
+        let (method, args) = spell(job);
+        let sent = self.run.clock.now();
+        let answer = match job.mode {
+            Mode::Snapshot => object.snapshot(method, &args).await,
+            _ if job.call == Call::Delete => object.delete().await.map(deleted),
+            _ if job.call.is_read_only() => object.read(method, &args).await,
+            _ if self.fresh_keys => {
+                let key = format!("{:032x}", fastrand::u128(..));
+                object.call_once(&key, method, &args).await
             }
-            if failed {
-                return;
-            }
+            _ => object.call(method, &args).await,
+        };
+        let sample = self.sample(job, self.session, [due, sent], answer);
+        self.run.live.count(&sample);
+        self.record(sample)
+    }
+
+    fn record(&self, sample: Sample) -> Option<Reply> {
+        self.recorder.borrow_mut().record(&sample);
+        match sample.operation.outcome {
+            Outcome::Answered { reply, .. } => Some(reply),
+            Outcome::NotApplied | Outcome::Unknown => None,
         }
+    }
+
+    /// Records each event of a watch until it fails or the future is dropped.
+    pub async fn watch(&self, job: Job) {
+        let mut events = self.events(job);
+        while events.next().await.is_some() {}
+    }
+
+    pub fn events(&self, job: Job) -> Events<'_> {
+        let (method, args) = spell(&job);
+        self.events_of(job, method, args)
+    }
+
+    /// For a method whose results [`Events::next_as`] turns into those of the job's call.
+    pub fn events_of(&self, job: Job, method: &str, args: Option<Box<RawValue>>) -> Events<'_> {
+        let id = job.object.id(&self.run.name, &self.run.world.map);
+        let watch = self.client.object(job.object.class.name(), &id).watch(method, &args);
+        let watch = watch.expect("the arguments are JSON already");
+        Events { caller: self, job, watch, session: self.run.new_session(), reconnects: 0 }
     }
 
     fn resumed_in(&self, site: Site) -> String {
@@ -119,6 +130,37 @@ impl Caller {
         let sample = Sample { object, site, due, owner: None, operation, is_unsent: true };
         self.run.live.note_unsent();
         self.recorder.borrow_mut().record(&sample);
+    }
+}
+
+/// A watch whose events are recorded, as a session of its own.
+pub struct Events<'a> {
+    caller: &'a Caller,
+    job: Job,
+    watch: Watch<Box<RawValue>>,
+    session: u32,
+    reconnects: u64,
+}
+
+impl Events<'_> {
+    /// Gives `None` if the watch has failed.
+    pub async fn next(&mut self) -> Option<Reply> {
+        self.next_as(Ok).await
+    }
+
+    pub async fn next_as(
+        &mut self,
+        translate: impl FnOnce(Box<RawValue>) -> Result<Box<RawValue>, Error>,
+    ) -> Option<Reply> {
+        let Self { caller, job, watch, session, reconnects } = self;
+        let asked = caller.run.clock.now();
+        let answer = watch.next().await;
+        let answer =
+            answer.and_then(|it| Ok(roost_client::Reply { result: translate(it.result)?, ..it }));
+        if std::mem::replace(reconnects, watch.reconnects()) < *reconnects {
+            caller.run.live.note_trouble(&caller.resumed_in(job.site), None);
+        }
+        caller.record(caller.sample(job, *session, [asked; 2], answer))
     }
 }
 

@@ -8,6 +8,7 @@ mod schedule;
 mod senders;
 #[cfg(test)]
 mod tests;
+mod visit;
 mod worker;
 
 use std::pin::pin;

@@ -71,13 +71,14 @@ impl<'a> Senders<'a> {
         let node_rate = own_rate / (own_sites * nodes_per_site) as f64;
         let connections = options.connections.map_or(connections_for(node_rate), usize::from);
         let clients = plan.clients_per_site.max(connections * nodes_per_site);
+        let has_own_tokens = plan.own_tokens || options.browsers.is_some();
         Self {
             run,
             sample_log,
             threads,
             clients_per_site: clients.next_multiple_of(nodes_per_site),
             buyers_per_site: options.browsers.map(|buyers| usize::from(buyers) * nodes_per_site),
-            mint_token: options.mint_token.as_ref().filter(|_| options.browsers.is_some()),
+            mint_token: options.mint_token.as_ref().filter(|_| has_own_tokens),
             by_lane: options.by_lane.as_deref(),
             protocol: options.protocol,
             patience: plan.patience,
@@ -118,6 +119,10 @@ impl<'a> Senders<'a> {
         for (due, job) in jobs {
             let Some(rank) = self.run.share[job.site] else { continue };
             let (worker, nth) = match (pace, self.buyers_per_site) {
+                _ if let Some(visit) = &job.visit => {
+                    let others = self.clients_per_site.max(self.buyers_per_site.unwrap_or(0));
+                    (visit.client % self.threads, Some(others + visit.client))
+                }
                 (Pace::OpenLoop(window), Some(buyers)) => {
                     let present = (buyers as f64 * share_present(due, began, window)).ceil();
                     dealer.deal_evenly(rank, (present as usize).max(1), buyers)

@@ -20,6 +20,7 @@ use tokio::sync::mpsc;
 
 use super::caller::Caller;
 use super::senders::{Pace, Senders};
+use super::visit::Buyer;
 use crate::job::Job;
 use crate::run::{Recorder, Timer};
 use crate::world::Site;
@@ -109,7 +110,7 @@ impl<'a> Worker<'a> {
         Ok(())
     }
 
-    async fn start(&mut self, pace: Pace, Order { mut due, nth, job }: Order) -> Result<()> {
+    async fn start(&mut self, pace: Pace, Order { mut due, nth, mut job }: Order) -> Result<()> {
         if due > self.round.began || self.round.jobs >= ROUND_JOBS {
             self.begin_round(due).await?;
         }
@@ -124,10 +125,15 @@ impl<'a> Worker<'a> {
         }
         if job.mode == Mode::Watch {
             watches.push(Box::pin(async move { caller.watch(job).await }));
-        } else if calls.len() < MAX_IN_FLIGHT {
-            calls.push(Box::pin(async move { caller.perform(job, due).await }));
-        } else {
+        } else if calls.len() >= MAX_IN_FLIGHT {
             caller.give_up(&job, due);
+        } else if let (Pace::OpenLoop(window), Some(visit)) = (pace, job.visit.take()) {
+            let leaves = window.end + WATCH_GRACE.as_micros() as Micros;
+            calls.push(Box::pin(async move {
+                Buyer { caller: &caller, join: job, visit: *visit, leaves }.attend(due).await;
+            }));
+        } else {
+            calls.push(Box::pin(async move { caller.perform(job, due).await }));
         }
         Ok(())
     }

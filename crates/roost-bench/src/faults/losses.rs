@@ -24,22 +24,27 @@ impl Losses {
     pub fn by_freezing(self, freeze: bool) -> Self {
         Self { freeze, ..self }
     }
+
+    /// For a script that chooses its nodes as it runs.
+    pub async fn strike(&mut self, stage: &Stage<'_>, nodes: &[usize]) -> Result<()> {
+        let name = |&node: &usize| stage.world().cluster.nodes[node].name.as_str();
+        let names: Vec<_> = nodes.iter().map(name).collect();
+        if self.freeze {
+            stage.note(format!("frozen: {}", names.join(", ")));
+            nodes.iter().try_for_each(|&node| self.processes.pause(node))
+        } else {
+            stage.note(format!("lost with their disks: {}", names.join(", ")));
+            self.processes.destroy(nodes).await
+        }
+    }
 }
 
 impl Script for Losses {
     fn run<'a>(&'a mut self, stage: &'a Stage<'a>) -> LocalBoxFuture<'a, Result<()>> {
         Box::pin(async move {
-            for (second, nodes) in &self.schedule {
-                if stage.reach(*second).await {
-                    let name = |&node: &usize| stage.world().cluster.nodes[node].name.as_str();
-                    let names: Vec<_> = nodes.iter().map(name).collect();
-                    if self.freeze {
-                        stage.note(format!("frozen: {}", names.join(", ")));
-                        nodes.iter().try_for_each(|&node| self.processes.pause(node))?;
-                    } else {
-                        stage.note(format!("lost with their disks: {}", names.join(", ")));
-                        self.processes.destroy(nodes).await?;
-                    }
+            for (second, nodes) in std::mem::take(&mut self.schedule) {
+                if stage.reach(second).await {
+                    self.strike(stage, &nodes).await?;
                 }
             }
             Ok(())

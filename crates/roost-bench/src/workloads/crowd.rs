@@ -1,5 +1,6 @@
 //! Where a workload's users are, and what they ask for.
 
+use anyhow::{Result, ensure};
 use fastrand::Rng;
 
 use crate::world::{Geography, Site, pick};
@@ -8,6 +9,7 @@ const OVERSEAS_SHARE: f64 = 0.1;
 const BETWEEN_SHARE: f64 = 0.1;
 /// The longest round trip within a metro.
 const METRO_MS: f64 = 4.5;
+const MAX_CONTINENTS: usize = 5;
 pub const WRITE_SHARE: f64 = 0.25;
 
 /// Where a sale's buyers enter: in its home metro, except for a tenth who are overseas, and a tenth
@@ -39,6 +41,18 @@ impl Crowd {
         };
         pick(sites, rng)
     }
+}
+
+/// The sites of one metro on each of two to five continents.
+pub fn continents(map: &Geography, rng: &mut Rng) -> Result<Vec<Vec<Site>>> {
+    let mut centres = Vec::new();
+    for site in map.homes(rng) {
+        if centres.iter().all(|&centre| map.is_overseas(site, centre)) {
+            centres.push(site);
+        }
+    }
+    ensure!(centres.len() > 1, "this workload needs sites on two continents or more");
+    Ok(centres.into_iter().take(MAX_CONTINENTS).map(|centre| map.metro(centre)).collect())
 }
 
 /// A rank in `first..end`, the chance of each about proportional to `1 / (rank + 1)`.

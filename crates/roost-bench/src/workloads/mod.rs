@@ -16,10 +16,10 @@ mod limp;
 mod on_sale;
 mod register;
 mod site_loss;
+mod stadium;
 mod surge;
 mod watchers;
 
-use anyhow::{Result, ensure};
 use fastrand::Rng;
 use roost_check::{Call, Class};
 
@@ -27,7 +27,7 @@ pub use self::aimed::Aimed;
 pub use self::audience::Audience;
 pub use self::background::{KeyExpiry, MassDelete, MassLapse};
 pub use self::chaos::Chaos;
-use self::crowd::{Crowd, WRITE_SHARE, zipf};
+use self::crowd::{Crowd, WRITE_SHARE, continents, zipf};
 pub use self::demand::Demand;
 pub use self::drift::Drift;
 pub use self::far_reads::FarReads;
@@ -38,13 +38,12 @@ pub use self::limp::Limp;
 pub use self::on_sale::OnSale;
 pub use self::register::Register;
 pub use self::site_loss::SiteLoss;
+pub use self::stadium::Stadium;
 pub use self::surge::Surge;
 pub use self::watchers::Watchers;
 use crate::analysis::{History, Study};
 use crate::job::{Job, Object};
-use crate::world::{Geography, Site};
-
-const MAX_CONTINENTS: usize = 5;
+use crate::world::Site;
 
 /// Reports one family of objects under the first name, and all others under the second.
 struct ByFamily {
@@ -56,18 +55,6 @@ impl Study for ByFamily {
     fn observe(&mut self, history: &History<'_>) -> Option<String> {
         Some(self.names[usize::from(history.object().family != self.family)].to_owned())
     }
-}
-
-/// The sites of one metro on each of two to five continents.
-fn continents(map: &Geography, rng: &mut Rng) -> Result<Vec<Vec<Site>>> {
-    let mut centres = Vec::new();
-    for site in map.homes(rng) {
-        if centres.iter().all(|&centre| map.is_overseas(site, centre)) {
-            centres.push(site);
-        }
-    }
-    ensure!(centres.len() > 1, "this workload needs sites on two continents or more");
-    Ok(centres.into_iter().take(MAX_CONTINENTS).map(|centre| map.metro(centre)).collect())
 }
 
 /// A register with a minted id, and the put that makes it.

@@ -21,7 +21,7 @@ const WATCHERS_PER_CLIENT: usize = 500;
 /// The part of the warm-up over which the watchers arrive.
 const ARRIVING: f64 = 0.5;
 /// An event costs a generator about this much of what a request does.
-const EVENT_COST: f64 = 0.4;
+pub const EVENT_COST: f64 = 0.4;
 /// To parse and check this much of a value costs it a request more.
 const BYTES_PER_REQUEST: f64 = 8_000.0;
 
@@ -88,7 +88,7 @@ impl Watchers {
         let sites: Vec<_> = map.sites().filter(|&site| site == home || !self.in_one_site).collect();
         let count = self.watchers as usize;
         let clients_per_site = count.div_ceil(sites.len() * WATCHERS_PER_CLIENT);
-        let watch = Job { mode: Mode::Watch, ..Job::new(home, hall, read) };
+        let watch = Job::new(home, hall, read).watched();
         let arrivals =
             Arrivals { watch, sites, left: count, rate: count as f64 / (brief.warmup * ARRIVING) };
         let event_cost = EVENT_COST + f64::from(value_bytes.unwrap_or(0)) / BYTES_PER_REQUEST;
@@ -177,7 +177,7 @@ impl Study for Delays {
     }
 }
 
-fn delay_ms(history: &History<'_>, change: &Sample, event: &Sample) -> f64 {
+pub fn delay_ms(history: &History<'_>, change: &Sample, event: &Sample) -> f64 {
     let (map, owner) = (history.map, change.owner.unwrap_or(change.object.home));
     let one_way_ms = (map.rtt_ms(change.site, owner) + map.rtt_ms(owner, event.site)) / 2.0;
     let taken_ms = event.operation.ended.saturating_sub(change.due) as f64 / 1e3;

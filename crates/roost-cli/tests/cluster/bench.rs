@@ -91,6 +91,23 @@ async fn buyers_see_every_change_rightly_and_their_chart_takes_a_twentieth_of_it
 }
 
 #[tokio::test]
+async fn a_stadium_sells_each_buyer_one_seat_though_its_queues_site_is_lost() {
+    for protocol in ["http2", "http1", "websocket"] {
+        let cluster = Cluster::dev().await;
+        let load = "stadium --buyers 60 --rate 50 --seconds 6 --seed 1 --protocol";
+        let report = bench(&cluster, &format!("{load} {protocol}")).await;
+        assert_eq!(
+            (&report["passed"], &report["findings"]["seats sold"]),
+            (&true.into(), &60.0.into())
+        );
+        assert!(report["groups"]["the queue"]["owner_changes"].as_u64() > Some(0), "{report}");
+        assert!(
+            report["findings"]["ms beyond the path until an admission is seen, worst"].is_number()
+        );
+    }
+}
+
+#[tokio::test]
 async fn every_watcher_sees_every_change_through_a_move() {
     let cluster = Cluster::dev().await;
     let report = bench(&cluster, "watchers --watchers 40 --rate 5 --seconds 3 --move-at 1").await;
