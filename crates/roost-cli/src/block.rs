@@ -68,7 +68,8 @@ pub async fn block(BlockArgs { target, handler, only }: BlockArgs) -> Result<()>
 }
 
 pub async fn unblock(UnblockArgs { target, handler, only }: UnblockArgs) -> Result<()> {
-    let (remote, scope) = (Remote::connect(target).await?, handler.map(|it| only.scope_of(&it)));
+    let (mut remote, scope) =
+        (Remote::connect(target).await?, handler.map(|it| only.scope_of(&it)));
     let mut known = KnownBlocks::ask(&remote).await?;
     let is_chosen = |other: &Scope| scope.as_ref().is_none_or(|scope| scope.contains(other));
     let in_force = known.in_force().into_iter().map(|block| block.scope);
@@ -87,7 +88,7 @@ pub async fn unblock(UnblockArgs { target, handler, only }: UnblockArgs) -> Resu
     for scope in &lifted {
         output::print(&format_args!("Unblocked {}.\n", printable(&scope.to_string())))?;
     }
-    match failed::retry_crashed(&remote, &lifted).await {
+    match failed::retry_crashed(&mut remote, &lifted).await {
         Ok(0) => {}
         Ok(count) => output::print(&format_args!("Retrying {count} of the work that was kept.\n"))?,
         Err(why) => eprintln!("Work that was kept runs within ten minutes, and not now: {why:#}"),

@@ -58,6 +58,10 @@ pub fn printable(text: &str) -> String {
     text.replace(char::is_control, "\u{fffd}")
 }
 
+pub fn cannot_use_temp_dir() -> String {
+    format!("cannot write a temporary file in {}; set TMPDIR", std::env::temp_dir().display())
+}
+
 pub fn print(text: &impl Display) -> Result<()> {
     match write!(io::stdout(), "{text}") {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => std::process::exit(0),

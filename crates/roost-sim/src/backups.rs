@@ -1,13 +1,13 @@
 //! Exports and imports, in the steps that the `roost` command takes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use roost_core::codec;
 use roost_core::ids::{ClusterId, ObjectKey, ShardId, Version};
 use roost_core::io::Input;
 use roost_core::owner::backup::{
-    CutAnswer, CutStatus, Epoch, Export, Exported, FileId, Filter, Inventory, ObjectPage, Order,
-    PageNumber, Query, first_life_row, floor_for_restore,
+    CutAnswer, CutStatus, Doubt, Epoch, Export, Exported, FileId, Filter, Inventory, ObjectPage,
+    Order, PageNumber, Query, first_life_row, floor_for_restore,
 };
 use roost_core::request::{Operation, ReplacementStep, ReplacementTerms, TimerChoice};
 use roost_core::time::Timestamp;
@@ -25,6 +25,8 @@ pub struct Backup {
     pub time: Timestamp,
     pub version_floor: Version,
     pub objects: BTreeMap<ObjectKey, Vec<ObjectPage>>,
+    /// Only a partial export has any.
+    pub doubts: BTreeSet<Doubt>,
 }
 
 impl Backup {
@@ -65,6 +67,19 @@ impl Sim {
     pub fn export(&mut self) -> Backup {
         let (epoch, time) = self.cut(&mut idle);
         self.end_export(epoch, time, &mut idle).expect("no member restarts")
+    }
+
+    /// Of the shards that serve now.
+    pub fn export_partial(&mut self) -> Backup {
+        let serving = BTreeSet::from_iter(self.leases().map(|(shard, _)| shard));
+        self.unexported = self.map.live_shards().filter(|it| !serving.contains(it)).collect();
+        let backup = self.export();
+        self.unexported.clear();
+        backup
+    }
+
+    fn exported_shards(&self) -> Vec<ShardId> {
+        self.map.live_shards().filter(|it| !self.unexported.contains(it)).collect()
     }
 
     /// Reads the cut, and releases it. `None` if all that kept some shard's part have restarted.
@@ -115,25 +130,29 @@ impl Sim {
         time: Timestamp,
         meanwhile: Meanwhile<'_>,
     ) -> Option<Backup> {
-        let mut export = Export::new(self.map.live_shards(), Filter::default());
+        let mut export =
+            Export::new(self.exported_shards(), Filter::default()).without(self.unexported.clone());
         let mut objects = BTreeMap::<_, Vec<ObjectPage>>::new();
+        let mut keep = |exported: Vec<Exported>| {
+            for Exported { object, page, .. } in exported {
+                let pages = objects.entry(object.clone()).or_default();
+                assert_eq!(page.first, pages.is_empty(), "{object:?} is in the cut twice");
+                pages.push(page);
+            }
+        };
         loop {
-            for shard in self.map.clone().live_shards() {
+            for shard in self.exported_shards() {
                 while let Some(query) = export.query(shard) {
                     let answer = self.ask_any_member(shard, epoch, query, meanwhile)?;
-                    for Exported { object, page, .. } in
-                        export.on_answer(shard, answer).expect("no import")
-                    {
-                        let pages = objects.entry(object.clone()).or_default();
-                        assert_eq!(page.first, pages.is_empty(), "{object:?} is in the cut twice");
-                        pages.push(page);
-                    }
+                    keep(export.on_answer(shard, answer).expect("no import"));
                 }
             }
             if !export.next_round() {
+                let (stranded, doubts) = export.remainder().expect("no import");
+                keep(stranded);
                 let version_floor = export.version_floor();
                 let (id, cluster) = (FileId(epoch.0), ClusterId(self.seed.0));
-                return Some(Backup { id, cluster, time, version_floor, objects });
+                return Some(Backup { id, cluster, time, version_floor, objects, doubts });
             }
             meanwhile(self);
         }
@@ -177,7 +196,7 @@ impl Sim {
                     self.deliver(id, Input::Backup(shard, order).into());
                 }
             }
-            if obeyed.len() == self.map.live_shards().count() {
+            if obeyed.len() == self.exported_shards().len() {
                 return obeyed.into_values().collect();
             }
             assert!(self.now - began < secs(120), "{order:?} is never obeyed");

@@ -135,6 +135,8 @@ pub struct Sim {
     tapped: Option<Vec<Packet>>,
     /// How much log makes a checkpoint due.
     checkpoint_bytes: usize,
+    /// The shards that a partial export goes without.
+    unexported: std::collections::BTreeSet<roost_core::ids::ShardId>,
 }
 
 enum Event {
@@ -227,6 +229,7 @@ impl Sim {
             packets: 0,
             bytes_sent: 0,
             tapped: None,
+            unexported: Default::default(),
             checkpoint_bytes: 1 << (11 + seed.0 % 8),
         };
         sim.nodes().for_each(|id| sim.start(id));

@@ -10,6 +10,7 @@ use roost_core::time::Timestamp;
 use super::shards::{PATIENCE, PAUSE, Shards};
 use crate::operator::random_bytes;
 use crate::remote::Remote;
+use crate::status::Outage;
 
 /// How long writes may wait at the first try. They go on as soon as their shard has cut.
 const FIRST_BARRIER: Duration = Duration::from_secs(1);
@@ -25,11 +26,16 @@ pub struct Cut {
 }
 
 impl Cut {
-    /// The cut has every write that was acknowledged before this call.
-    pub async fn take(target: &Target) -> Result<Self> {
+    /// The cut has every write that was acknowledged before this call. If it `may_be_partial`, it is
+    /// of the shards that serve.
+    pub async fn take(target: &Target, may_be_partial: bool) -> Result<Self> {
         let (began, mut tries) = (Instant::now(), 0);
         loop {
-            let shards = Shards::find(Remote::connect_agreed(target.clone()).await?).await?;
+            let (remote, missing) = match may_be_partial {
+                true => Outage::connect(target.clone()).await?,
+                false => (Remote::connect_agreed(target.clone()).await?, Outage::default()),
+            };
+            let shards = Shards::find_without(remote, missing).await?;
             let (statuses, time) = shards.report().await?;
             let highest = statuses.iter().map(|status| status.epoch).max().unwrap_or_default();
             // Two exports that begin at once must not share a cut, or one would release the other's.
@@ -57,11 +63,15 @@ impl Cut {
             return Ok(false);
         }
         // Whatever shard had joined by the cut has joined by now.
-        let config = Remote::connect_agreed(target.clone()).await?.config;
+        let missing = &self.shards.missing;
+        let config = match missing.is_empty() {
+            true => Remote::connect_agreed(target.clone()).await?.config,
+            false => Outage::connect(target.clone()).await?.0.config,
+        };
         let mut joined = config.map.shard_ids().filter(|&shard| config.is_in_use(shard));
         Ok(config.map.sites.len() == self.shards.remote.config.map.sites.len()
             && self.shards.ids() == known
-            && joined.all(|shard| known.contains(&shard)))
+            && joined.all(|shard| known.contains(&shard) || missing.shards.contains(&shard)))
     }
 
     async fn make_behind_barriers(&mut self, span: Duration) -> Result<bool> {

@@ -1,24 +1,26 @@
 //! `roost export`: every object as it was at one cut through the cluster.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_client::Target;
 use roost_core::ids::ShardId;
-use roost_core::owner::backup::{Export, Filter};
+use roost_core::owner::backup::{Doubt, Export, Exported, Filter};
 use roost_node::admin::backup::Record;
 
 use super::cut::Cut;
 use super::draft::Draft;
-use super::format::Header;
+use super::format::{Header, Partial};
 use super::output::{OpenObject, Output};
 use super::progress::Progress;
 use crate::objects::check_filter;
-use crate::remote::Remote;
+use crate::output::printable;
 use crate::signals::StopSignals;
+use crate::status::Outage;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -32,32 +34,43 @@ pub struct Args {
     /// Only this class's objects
     #[arg(long)]
     class: Option<String>,
+    /// If some shards do not serve, export the others, name those, and mark the file as partial
+    #[arg(long)]
+    partial: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let filter = Filter { tenant: args.tenant, class: args.class };
-    check_filter(&Remote::connect_agreed(args.target.clone()).await?, &filter).await?;
+    let (remote, outage) = Outage::connect(args.target.clone()).await?;
+    if !args.partial && !outage.is_empty() {
+        eprintln!(
+            "Waiting for {outage}, which do not serve. To export the others, add `--partial`."
+        );
+    }
+    check_filter(&remote, &filter).await?;
     if super::is_pipe(&args.file) {
-        return export(&args.target, filter, std::io::stdout(), None).await;
+        return export(&args.target, args.partial, filter, std::io::stdout(), None).await;
     }
     // Through any link, which would otherwise be replaced and leave its file as it was.
     let path = args.file.canonicalize().or_else(|_| std::path::absolute(&args.file))?;
     let cannot_write = || format!("cannot write {}", path.display());
-    anyhow::ensure!(!path.exists() || path.is_file(), "{} is not a plain file", path.display());
+    ensure!(!path.exists() || path.is_file(), "{} is not a plain file", path.display());
     let draft = Draft::create(&path).with_context(cannot_write)?;
-    export(&args.target, filter, draft.file().try_clone()?, Some(draft.folder())).await?;
+    export(&args.target, args.partial, filter, draft.file().try_clone()?, Some(draft.folder()))
+        .await?;
     draft.publish().with_context(cannot_write)
 }
 
 async fn export(
     target: &Target,
+    may_be_partial: bool,
     filter: Filter,
     output: impl Write + Send + 'static,
     folder: Option<&Path>,
 ) -> Result<()> {
     let (mut stop, progress) = (StopSignals::listen()?, Progress::new("Exported", None));
     let cut = tokio::select! {
-        cut = Cut::take(target) => cut.context("cannot cut the cluster")?,
+        cut = Cut::take(target, may_be_partial) => cut.context("cannot cut the cluster")?,
         () = stop.arrive() => bail!(INTERRUPTED),
     };
     let written = tokio::select! {
@@ -78,29 +91,36 @@ async fn write(
     output: impl Write + Send + 'static,
     folder: Option<&Path>,
 ) -> Result<()> {
-    let only_class = filter.class.clone();
+    let (only_class, missing) = (filter.class.clone(), &cut.shards.missing);
+    let partial = Partial { missing: missing.clone(), only_tenant: filter.tenant.clone() };
     let reading = Reading {
         cut,
         shards: cut.shards.ids(),
-        export: RefCell::new(Export::new(cut.shards.ids(), filter)),
+        export: RefCell::new(Export::new(cut.shards.ids(), filter).without(missing.shards.clone())),
     };
     reading.round(None).await?;
     let floor = reading.export.borrow().version_floor();
     let header = Header::of_cut(&cut.shards.remote.config, cut.epoch, cut.time, floor, only_class);
+    let header = if missing.is_empty() { header } else { header.marked(partial) };
     let began = header.began.clone();
     let (output, written) = Output::begin(output, folder, header, progress);
     let read = async {
         while reading.export.borrow_mut().next_round() {
             reading.round(Some(&output)).await?;
         }
+        let doubts = reading.remainder(&output).await?;
         output.end().await;
-        Ok(())
+        Ok(doubts)
     };
-    let ((), (objects, progress)) = tokio::select! {
+    let (doubts, (objects, progress)) = tokio::select! {
         ended = async { tokio::try_join!(read, written) } => ended?,
         stall = output.stall() => return Err(stall),
     };
     progress.finish(&format!("Exported {objects} objects as of {began}"));
+    if !missing.is_empty() {
+        eprintln!("The export is PARTIAL: it lacks the objects of {missing}.");
+    }
+    doubts.iter().for_each(|doubt| eprintln!("Check: {}.", printable(&doubt.to_string())));
     Ok(())
 }
 
@@ -125,12 +145,23 @@ impl Reading<'_> {
             let answer = shards.read(shard, *epoch, query).await;
             let answer = answer.context("no member that keeps the cut is left; export again")?;
             let pages = self.export.borrow_mut().on_answer(shard, answer)?;
-            let records =
-                pages.into_iter().filter_map(|it| Record::of(it, &shards.remote.config.map));
-            for record in records {
+            for record in self.records(pages) {
                 object.pass(record, output.expect("the first round reads no object")).await?;
             }
         }
         Ok(())
+    }
+
+    async fn remainder(&self, output: &Output) -> Result<BTreeSet<Doubt>> {
+        let (pages, doubts) = self.export.borrow_mut().remainder()?;
+        let mut object = OpenObject::default();
+        for record in self.records(pages) {
+            object.pass(record, output).await?;
+        }
+        Ok(doubts)
+    }
+
+    fn records(&self, pages: Vec<Exported>) -> impl Iterator<Item = Record> {
+        pages.into_iter().filter_map(|it| Record::of(it, &self.cut.shards.remote.config.map))
     }
 }

@@ -2,7 +2,8 @@
 //! checksum. A file that was cut short or damaged is refused by its line.
 
 use std::collections::BTreeSet;
-use std::io::{BufRead, Read, Write};
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read, Seek, Write};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -18,6 +19,7 @@ use roost_sdk::shape::ShapeRecord;
 use serde::{Deserialize, Serialize};
 
 use crate::operator::hex;
+use crate::status::Outage;
 
 const FORMAT: u32 = 4;
 /// Releases before 0.2.0 wrote a record as large as a link carries, in base64.
@@ -41,6 +43,15 @@ pub struct Header {
     /// No class was left out. An earlier release says neither this nor the opposite.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     all_classes: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partial: Option<Partial>,
+}
+
+/// What a file lacks that was exported while some shards did not serve.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Partial {
+    pub missing: Outage,
+    pub only_tenant: Option<String>,
 }
 
 impl Header {
@@ -62,7 +73,13 @@ impl Header {
             shapes: Some(config.shapes_in_use()),
             all_classes: only_class.is_none(),
             only_class,
+            partial: None,
         }
+    }
+
+    /// Always in this release's format, since the last would take the file for a whole one.
+    pub fn marked(self, partial: Partial) -> Self {
+        Self { roost_export: FORMAT, partial: Some(partial), ..self }
     }
 
     /// Before release 0.2.0, a file of one class looked just like a whole export of a cluster whose
@@ -175,6 +192,15 @@ pub struct Reader<R> {
     tally: Tally,
     /// The object whose last record is still to come.
     open: Option<Name>,
+}
+
+impl<'a> Reader<BufReader<&'a File>> {
+    /// From the file's start.
+    pub fn records_of(mut file: &'a File) -> Result<impl Iterator<Item = Result<Record>>> {
+        file.rewind()?;
+        let (_, mut reader) = Self::begin(BufReader::new(file))?;
+        Ok(std::iter::from_fn(move || reader.next().transpose()))
+    }
 }
 
 impl<R: BufRead> Reader<R> {

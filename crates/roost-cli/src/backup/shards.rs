@@ -14,7 +14,7 @@ use roost_node::admin::cuts::{OrderDone, Packed, Reading};
 use tokio::sync::Mutex;
 
 use crate::remote::Remote;
-use crate::status::Survey;
+use crate::status::{Outage, Survey};
 
 /// Longer than any failover.
 pub const PATIENCE: Duration = Duration::from_secs(20);
@@ -30,6 +30,8 @@ const FEWEST_ROUNDS: u32 = 3;
 
 pub struct Shards {
     pub remote: Remote,
+    /// These are left alone.
+    pub missing: Outage,
     clients: BTreeMap<NodeId, Client>,
     /// The members of each shard, the likeliest to answer first. None is ever removed.
     members: RefCell<BTreeMap<ShardId, Vec<NodeId>>>,
@@ -40,10 +42,15 @@ pub struct Shards {
 
 impl Shards {
     pub async fn find(remote: Remote) -> Result<Self> {
+        Self::find_without(remote, Outage::default()).await
+    }
+
+    pub async fn find_without(remote: Remote, missing: Outage) -> Result<Self> {
         let client = |node| Ok((node, remote.client_of(node).without_retries().build()?));
         let clients = remote.config.nodes().map(client).collect::<Result<_>>()?;
         let shards = Self {
             remote,
+            missing,
             clients,
             members: RefCell::default(),
             surveying: Mutex::default(),
@@ -122,9 +129,9 @@ impl Shards {
     async fn survey(&self) {
         let survey = Survey::take(&self.remote).await;
         let answering: BTreeSet<_> = survey.answers().map(|(node, _)| node).collect();
-        for (shard, view) in
-            survey.shards.into_iter().filter(|it| self.remote.config.is_in_use(it.0))
-        {
+        let counts =
+            |shard| self.remote.config.is_in_use(shard) && !self.missing.shards.contains(&shard);
+        for (shard, view) in survey.shards.into_iter().filter(|it| counts(it.0)) {
             // A member that has been replaced may still keep a cut.
             view.members.into_iter().chain(view.leader).for_each(|node| self.prefer(shard, node));
         }

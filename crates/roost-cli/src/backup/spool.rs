@@ -1,6 +1,5 @@
 //! Keeps any number of values for later: in memory while they are few, and then in a temporary file.
 
-use std::env::temp_dir;
 use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
 use std::marker::PhantomData;
 use std::path::{Path, PathBuf};
@@ -9,6 +8,8 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::SpooledTempFile;
+
+use crate::output::cannot_use_temp_dir;
 
 const BYTES_IN_MEMORY: usize = 2 << 20;
 
@@ -44,8 +45,4 @@ impl<T: Serialize + DeserializeOwned> Spool<T> {
             None => cannot_use_temp_dir(),
         }
     }
-}
-
-pub fn cannot_use_temp_dir() -> String {
-    format!("cannot write a temporary file in {}; set TMPDIR", temp_dir().display())
 }

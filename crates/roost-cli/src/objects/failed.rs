@@ -1,6 +1,7 @@
 //! `roost failed`: the messages, timers, callbacks and effects whose last try failed, in the whole
 //! cluster.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 
 use anyhow::{Context, Result, bail};
@@ -16,9 +17,10 @@ use roost_sdk::failed::{Cause, Kind};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::Catalog;
+use super::{Batch, Catalog};
 use crate::output::{self, Table, date, printable};
-use crate::remote::{Remote, Targeted};
+use crate::remote::{Gateways, Remote, Targeted};
+use crate::status::Outage;
 
 const CALLS_AT_ONCE: usize = 32;
 /// `show` has the rest.
@@ -84,25 +86,41 @@ struct Entry {
     object: Name,
     #[serde(flatten)]
     work: FailedReport,
+    /// One that knows the way to the object, even if its registrar is down.
+    #[serde(skip)]
+    gateway: Client,
 }
 
 pub async fn run(args: Targeted<Action>) -> Result<()> {
-    let remote = Remote::connect_agreed(args.target).await?;
-    match args.action {
-        Action::List { scope, json: true } => output::print_json(&scope.list(&remote).await?),
-        Action::List { scope, json: false } => output::print(&List(scope.list(&remote).await?)),
+    let (remote, outage) = Outage::connect(args.target).await?;
+    let is_of_one_object = match &args.action {
+        Action::Show { .. } => true,
+        Action::List { scope, .. }
+        | Action::Retry(Choice { scope, .. })
+        | Action::Discard(Choice { scope, .. }) => scope.id.is_some(),
+    };
+    act(args.action, &remote, &outage).await?;
+    if is_of_one_object { Ok(()) } else { outage.require_none() }
+}
+
+async fn act(action: Action, remote: &Remote, outage: &Outage) -> Result<()> {
+    match action {
+        Action::List { scope, json } => {
+            let entries = scope.list(remote, outage).await?;
+            if json { output::print_json(&entries) } else { output::print(&List(entries)) }
+        }
         Action::Show { class, id, number, tenant, json } => {
-            let object = Name { tenant, class, id };
-            let work = order(&remote.client()?, &object, FailedOrder::Show(number)).await?;
-            let entry = Entry { object, work };
+            let (object, gateway) = (Name { tenant, class, id }, remote.client()?);
+            let work = order(&gateway, &object, FailedOrder::Show(number)).await?;
+            let entry = Entry { object, work, gateway };
             if json { output::print_json(&entry) } else { output::print(&entry) }
         }
         Action::Retry(choice) => {
-            let count = choice.order_each(&remote, FailedOrder::Retry).await?;
+            let count = choice.order_each(remote, outage, FailedOrder::Retry).await?;
             output::print(&format_args!("Retrying {count}. What fails again stays listed.\n"))
         }
         Action::Discard(choice) => {
-            let count = choice.order_each(&remote, FailedOrder::Discard).await?;
+            let count = choice.order_each(remote, outage, FailedOrder::Discard).await?;
             output::print(&format_args!("Discarded {count}.\n"))
         }
     }
@@ -122,37 +140,37 @@ impl Scope {
         Some(Name { tenant, class: self.class.clone()?, id: self.id.clone()? })
     }
 
-    async fn objects(&self, remote: &Remote) -> Result<Vec<Name>> {
+    async fn objects(&self, remote: &Remote, outage: &Outage) -> Result<BTreeMap<Name, Client>> {
         self.tenant.iter().try_for_each(|tenant| remote.config.require_tenant(tenant))?;
         if let Some(object) = self.object() {
-            return Ok(vec![object]);
+            return Ok([(object, remote.client()?)].into());
         }
         let filter = Filter { tenant: self.tenant.clone(), class: self.class.clone() };
-        let mut names = Vec::new();
-        for batch in Catalog::gather_failing(remote, &filter).await?.batches() {
-            names.extend(batch?.names);
-        }
         // Two shards may each name an object that moves meanwhile.
-        names.sort();
-        names.dedup();
-        Ok(names)
+        let (mut objects, gateways) = (BTreeMap::new(), Gateways::new(remote));
+        for batch in Catalog::gather_failing(remote, outage, &filter).await?.batches() {
+            let Batch { node, names } = batch?;
+            let gateway = gateways.near(node)?;
+            objects.extend(names.into_iter().map(|name| (name, gateway.clone())));
+        }
+        Ok(objects)
     }
 
-    async fn list(&self, remote: &Remote) -> Result<Vec<Entry>> {
-        let (client, objects) = (remote.client()?, self.objects(remote).await?);
-        let lists = stream::iter(objects).map(|object| list_object(&client, object));
+    async fn list(&self, remote: &Remote, outage: &Outage) -> Result<Vec<Entry>> {
+        let lists = stream::iter(self.objects(remote, outage).await?).map(list_object);
         let mut entries: Vec<_> = lists.buffered(CALLS_AT_ONCE).try_concat().await?;
         entries.sort_by_key(|entry| entry.work.since);
         Ok(entries)
     }
 }
 
-async fn list_object(client: &Client, object: Name) -> Result<Vec<Entry>> {
+async fn list_object((object, gateway): (Name, Client)) -> Result<Vec<Entry>> {
     let (mut entries, mut next) = (Vec::new(), Some(0));
     while let Some(after) = next {
-        let page = order(client, &object, FailedOrder::List { after }).await;
+        let page = order(&gateway, &object, FailedOrder::List { after }).await;
         let page: FailedPage = page.with_context(|| printable(&format!("cannot ask {object}")))?;
-        entries.extend(page.work.into_iter().map(|work| Entry { object: object.clone(), work }));
+        let entry = |work| Entry { object: object.clone(), work, gateway: gateway.clone() };
+        entries.extend(page.work.into_iter().map(entry));
         next = page.more_after;
     }
     Ok(entries)
@@ -160,19 +178,25 @@ async fn list_object(client: &Client, object: Name) -> Result<Vec<Entry>> {
 
 impl Choice {
     /// Returns how many pieces of work got the order.
-    async fn order_each(&self, remote: &Remote, of: fn(u64) -> FailedOrder) -> Result<usize> {
+    async fn order_each(
+        &self,
+        remote: &Remote,
+        outage: &Outage,
+        of: fn(u64) -> FailedOrder,
+    ) -> Result<usize> {
         if let (Some(object), Some(number)) = (self.scope.object(), self.number) {
             order::<()>(&remote.client()?, &object, of(number)).await?;
             return Ok(1);
         }
-        order_all(remote, self.scope.list(remote).await?, of).await
+        order_all(self.scope.list(remote, outage).await?, of).await
     }
 }
 
 /// Retries the work that these blocks may have put off, and counts it.
-pub async fn retry_crashed(remote: &Remote, lifted: &[blocks::Scope]) -> Result<usize> {
-    let mut entries = Scope { class: None, id: None, tenant: None }.list(remote).await?;
-    entries.retain(|Entry { object: Name { tenant, class, id }, work }| {
+pub async fn retry_crashed(remote: &mut Remote, lifted: &[blocks::Scope]) -> Result<usize> {
+    let outage = Outage::find(remote).await?;
+    let mut entries = Scope { class: None, id: None, tenant: None }.list(remote, &outage).await?;
+    entries.retain(|Entry { object: Name { tenant, class, id }, work, .. }| {
         let handler = match work.kind {
             Kind::Effect => format!("effect({})", work.name),
             _ => format!("{class}.{}", work.name),
@@ -184,18 +208,13 @@ pub async fn retry_crashed(remote: &Remote, lifted: &[blocks::Scope]) -> Result<
             |it: &blocks::Scope| blocks::Scope { arguments: None, ..it.clone() }.contains(&own);
         work.cause == Cause::Crashed && lifted.iter().any(covers)
     });
-    order_all(remote, entries, FailedOrder::Retry).await
+    order_all(entries, FailedOrder::Retry).await
 }
 
 /// Returns how many pieces of work got the order.
-async fn order_all(
-    remote: &Remote,
-    entries: Vec<Entry>,
-    of: fn(u64) -> FailedOrder,
-) -> Result<usize> {
-    let client = &remote.client()?;
-    let give = |Entry { object, work }| async move {
-        match order::<()>(client, &object, of(work.number)).await {
+async fn order_all(entries: Vec<Entry>, of: fn(u64) -> FailedOrder) -> Result<usize> {
+    let give = |Entry { object, work, gateway }| async move {
+        match order::<()>(&gateway, &object, of(work.number)).await {
             Ok(()) => Ok(1),
             Err(error) if error.refusal() == Some("no_such_work") => Ok(0),
             Err(error) => bail!("stopped at {}: {error}", printable(&object.to_string())),
@@ -214,7 +233,7 @@ impl Display for List {
         }
         let mut table =
             Table::new(["TENANT", "CLASS", "ID", "NUMBER", "WORK", "CAUSE", "TRIES", "SINCE", ""]);
-        for Entry { object: Name { tenant, class, id }, work } in &self.0 {
+        for Entry { object: Name { tenant, class, id }, work, .. } in &self.0 {
             let FailedReport { number, kind, name, cause, tries, since, error, .. } = work;
             let (work, error) = (format!("{kind} {name}"), format!("{error:.LISTED_ERROR_CHARS$}"));
             table.row([tenant, class, id, number, &work, cause, tries, &date(*since), &error]);
@@ -225,7 +244,7 @@ impl Display for List {
 
 impl Display for Entry {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { object, work } = self;
+        let Self { object, work, .. } = self;
         let next_try = work.next_try.map(|at| date(at).to_string());
         output::write_facts(
             f,

@@ -10,7 +10,8 @@ use roost_node::config::DEFAULT_TENANT;
 
 use super::{Batch, Catalog, Filter};
 use crate::output::{print, printable};
-use crate::remote::{Gateways, Remote};
+use crate::remote::Gateways;
+use crate::status::Outage;
 
 const BATCHES_AT_ONCE: usize = 16;
 
@@ -32,9 +33,9 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let remote = Remote::connect_agreed(args.target).await?;
-    let catalog =
-        Catalog::gather(&remote, &Filter { tenant: Some(args.tenant), class: args.class }).await?;
+    let (remote, outage) = Outage::connect(args.target).await?;
+    let filter = Filter { tenant: Some(args.tenant), class: args.class };
+    let catalog = Catalog::gather_without(&remote, &outage, &filter).await?;
     let gateways = &Gateways::new(&remote);
     let summarize = |batch: Result<Batch>| async move {
         let Batch { node, names } = batch?;
@@ -62,7 +63,8 @@ pub async fn run(args: Args) -> Result<()> {
         }
         separator = ",";
     }
-    print(&if args.json { "\n]\n" } else { "" })
+    print(&if args.json { "\n]\n" } else { "" })?;
+    outage.require_none()
 }
 
 /// Fixed widths, since the rows to come are not known.

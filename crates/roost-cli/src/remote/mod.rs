@@ -50,7 +50,7 @@ impl Remote {
         Ok(remote)
     }
 
-    async fn agreed_config(&self) -> Result<ClusterConfig> {
+    pub async fn agreed_config(&self) -> Result<ClusterConfig> {
         let config = self.client()?.request(Method::GET, "/v1/admin/charter/agreed", &()).await;
         config.context("cannot read the cluster's ledger; `roost status` may say why")
     }
@@ -148,6 +148,11 @@ impl Remote {
     pub fn client(&self) -> Result<Client> {
         let urls = self.config.nodes().map(|node| &self.config.addresses_of(node).url);
         Ok(self.target.client(self.target.url.iter().chain(urls)).build()?)
+    }
+
+    /// A client of a node that has answered.
+    pub fn client_without_retries(&self) -> Result<Client> {
+        Ok(self.target.client(&self.target.url).without_retries().build()?)
     }
 
     pub fn client_of(&self, node: NodeId) -> Builder {

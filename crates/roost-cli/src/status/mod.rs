@@ -3,6 +3,7 @@
 mod confinements;
 mod fence_check;
 mod node_line;
+mod outage;
 mod partitions;
 mod survey;
 
@@ -22,6 +23,7 @@ use serde::Serialize;
 pub use self::confinements::confinements_in_the_way;
 pub use self::fence_check::FenceCheck;
 use self::node_line::{NodeLine, State};
+pub use self::outage::Outage;
 use self::partitions::Partition;
 pub use self::survey::Survey;
 use crate::output::{self, Table};

@@ -24,6 +24,7 @@ mod known_bugs;
 mod legacy_keys;
 mod log_writes;
 mod long_errors;
+mod lost_metro;
 mod membership;
 mod named_nodes;
 mod old_folders;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_core::ids::{ObjectKey, ShardId, Version};
-use roost_core::owner::backup::{SlotTraffic, registered};
+use roost_core::owner::backup::{SlotTraffic, registered, resident};
 use roost_core::owner::{Inspection, objects_with_failed_work};
 use roost_core::request::Operation;
 use roost_core::storage::ShardView;
@@ -55,6 +55,9 @@ pub struct ListQuery {
     /// Asks for the objects in the shard that have failed work, and not for its directory.
     #[serde(default)]
     pub failing: bool,
+    /// Asks for all the objects in the shard.
+    #[serde(default)]
+    pub residents: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -96,12 +99,16 @@ pub(super) async fn current_view(node: &Handle, shard: ShardId) -> Option<ShardV
 
 /// No object whose birth was acknowledged is missing.
 pub(super) async fn list(node: &Handle, query: ListQuery) -> Result<Listing, Problem> {
-    let ListQuery { shard, after, limit, failing } = query;
+    let ListQuery { shard, after, limit, failing, residents } = query;
     let view = current_view(node, shard).await;
     let view =
         view.ok_or_else(|| Problem::new(503, "not_leader", "another node leads the shard"))?;
     let (after, limit) = (after.as_ref().map(Name::key).transpose()?, limit.min(MAX_LISTED));
-    let names = if failing { objects_with_failed_work } else { registered };
+    let names = match (failing, residents) {
+        (true, _) => objects_with_failed_work,
+        (false, true) => resident,
+        (false, false) => registered,
+    };
     // The rows may be on disk, and the node's own thread has requests to serve.
     let read = move || (names(&view, after.as_ref(), limit), SlotTraffic::of(&view));
     let read = tokio::task::spawn_blocking(read).await;

@@ -7,7 +7,7 @@
 //! an import acknowledges whatever is awaited, and so is an effect's result, since the effect runs
 //! again.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 
 use bytes::Bytes;
@@ -17,8 +17,9 @@ use roost_types::bugs::Bug;
 use roost_types::codec;
 use roost_types::ids::{ChannelSeq, ObjectKey, ShardId, SiteId, Version};
 
+use super::partial::{Doubt, MissingShards};
 use super::reading::{CutAnswer, CutItem, Filter, Part, Query};
-use super::{PAGE_BYTES, is_portable, with_short_errors};
+use super::{PAGE_BYTES, is_portable, is_state, is_timer, with_short_errors};
 use crate::dedup::export_key;
 use crate::messages::{Handoff, Mail, MailContents, MailItem, ObjectPage};
 use crate::rows::{Header, REPLACEMENT, row};
@@ -53,7 +54,11 @@ pub struct Export {
     /// The batches in transit, by sender, each with its receiver. The outboxes bound them.
     batches: BTreeMap<ObjectKey, Vec<(ObjectKey, Vec<MailItem>)>>,
     version_floor: Version,
+    missing: MissingShards,
 }
+
+/// As the number of the last record that a shard has received, it hides all that were sent there.
+const ALL_RECEIVED: ChannelSeq = ChannelSeq(u64::MAX);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ExportRound {
@@ -83,7 +88,36 @@ impl Export {
             received: BTreeMap::new(),
             batches: BTreeMap::new(),
             version_floor: Version::default(),
+            missing: MissingShards::default(),
         }
+    }
+
+    /// The cluster has these shards too, but the cut does not. End with [`Self::remainder`].
+    #[must_use]
+    pub fn without(mut self, missing: BTreeSet<ShardId>) -> Self {
+        self.missing.shards = missing;
+        self
+    }
+
+    /// After the last round, the objects that were last seen on their way to a missing shard. Their
+    /// work is left out but for timers, since that shard may have done it.
+    pub fn remainder(&mut self) -> Result<(Vec<Exported>, BTreeSet<Doubt>), PartlyImported> {
+        let mut pages = Vec::new();
+        while let Some((object, (shard, handoff))) = self.missing.stranded.pop_first() {
+            if handoff.transfer.is_some() {
+                self.missing.doubts.insert(Doubt::LostInMove(object));
+                continue;
+            }
+            let rows = handoff.chunk.patch.rows.into_iter().filter(|(row, _)| is_portable(row));
+            let rows = rows.filter_map(|(row, value)| Some((row, value?))).collect();
+            self.batches.remove(&object);
+            for mut exported in self.pages(shard, &object, &handoff.header, rows, true)? {
+                exported.page.rows.retain(|(row, value)| is_state(row) || is_timer(row, value));
+                pages.push(exported);
+            }
+            self.missing.doubts.insert(Doubt::Stranded(object));
+        }
+        Ok((pages, std::mem::take(&mut self.missing.doubts)))
     }
 
     /// The same until it is answered.
@@ -98,18 +132,25 @@ impl Export {
             ExportRound::Numbers => ExportRound::Channels,
             ExportRound::Channels => ExportRound::Objects,
             ExportRound::Objects => {
-                let orphan = self.batches.keys().next();
+                // A message whose sender was in a missing shard is lost with it.
+                let orphan = self.batches.keys().next().filter(|_| self.missing.shards.is_empty());
                 assert!(orphan.is_none(), "{orphan:?} has mail in transit, and is not in the cut");
                 return false;
             }
         };
+        let present = Vec::from_iter(self.shards.keys().map(|&shard| (shard, ALL_RECEIVED)));
         for (shard, ShardCursor { unread, arriving, .. }) in &mut self.shards {
             if self.round == ExportRound::Channels {
-                let received = self.received.remove(shard).unwrap_or_default();
+                let mut received = self.received.remove(shard).unwrap_or_default();
+                received.extend(self.missing.shards.iter().map(|&shard| (shard, ALL_RECEIVED)));
                 unread.extend([
                     Part::Outbox { received, after: None },
                     Part::HeldMail { after: None },
                 ]);
+                if !self.missing.shards.is_empty() {
+                    let received = present.iter().copied().collect();
+                    unread.push_back(Part::Outbox { received, after: None });
+                }
             } else {
                 let from = Bound::Included(Space(Bytes::from_static(&[ObjectKey::TAG])));
                 unread.push_back(Part::Objects { filter: self.filter.clone(), from, after: None });
@@ -132,7 +173,10 @@ impl Export {
         CutAnswer { found, rest }: CutAnswer,
     ) -> Result<Vec<Exported>, PartlyImported> {
         let (unread, ends_part) = (&mut self.progress(shard).unread, rest.is_none());
-        unread.pop_front();
+        let is_for_missing = matches!(
+            unread.pop_front(),
+            Some(Part::Outbox { received, .. }) if received.get(&shard) == Some(&ALL_RECEIVED)
+        );
         rest.into_iter().for_each(|rest| unread.push_front(rest));
         let mut pages = Vec::new();
         for found in found {
@@ -143,11 +187,12 @@ impl Export {
                         self.received.entry(sender).or_default().insert(shard, last);
                     }
                 }
-                CutItem::Mail(mail) => self.keep_batch(mail),
-                CutItem::Arrival(to, handoff) if self.filter.admits_key(&handoff.object) => {
-                    self.progress(to).arriving.push_back(*handoff);
+                CutItem::Mail(mail) => self.keep_batch(mail, is_for_missing),
+                CutItem::Arrival(_, handoff) if !self.filter.admits_key(&handoff.object) => {}
+                CutItem::Arrival(_, handoff) if is_for_missing => {
+                    self.missing.on_departure(shard, *handoff);
                 }
-                CutItem::Arrival(..) => {}
+                CutItem::Arrival(to, handoff) => self.progress(to).arriving.push_back(*handoff),
                 CutItem::Rows { object, header, rows, are_last } => {
                     pages.extend(self.pages(shard, &object, &header, rows, are_last)?);
                 }
@@ -161,11 +206,14 @@ impl Export {
         self.shards.get_mut(&shard).expect("every shard that there was at the cut is read")
     }
 
-    fn keep_batch(&mut self, Mail { to, contents }: Mail) {
+    fn keep_batch(&mut self, Mail { to, contents }: Mail, is_for_missing: bool) {
         if let MailContents::Batch(sender, items) | MailContents::Replies(sender, items) = contents
             && self.filter.admits_key(&sender.object)
             && !Bug::ForgottenMailInTransit.is_planted()
         {
+            if is_for_missing {
+                self.missing.on_mail(&sender.object, &to);
+            }
             let batches = self.batches.entry(sender.object).or_default();
             // Replies may be under way beside a batch, and would be given the same rows.
             match batches.iter_mut().find(|(receiver, _)| *receiver == to) {
@@ -211,6 +259,7 @@ impl Export {
         if header.importing && !header.is_being_replaced() {
             return Err(PartlyImported(object.clone()));
         }
+        self.missing.on_found(object);
         // The staged rows of a replacement are the object's own from its commit on, and not before.
         rows.retain_mut(|(row, _)| {
             let is_staged = row.starts_with(REPLACEMENT);

@@ -1,12 +1,12 @@
-//! Lists objects by their registrars, whose entries stay put while objects move.
+//! Lists objects by their registrars, whose entries stay put while objects move, or by their owners.
 
 use std::ops::Bound;
 
-use roost_storage::ShardView;
+use roost_storage::{ShardView, Space};
 use roost_types::cluster::Slot;
 use roost_types::ids::ObjectKey;
 
-use crate::rows::{BEFORE_SLOTS, RowsExt, slot_space};
+use crate::rows::{BEFORE_SLOTS, Presence, RowsExt, slot_space};
 
 /// The objects that a shard is the registrar of, starting after `after`. An object that was
 /// deleted lately may be among them; its export is empty.
@@ -21,4 +21,15 @@ pub fn registered(shard: &ShardView, after: Option<&ObjectKey>, limit: usize) ->
         space = shard.next_space(Bound::Excluded(&slot));
     }
     keys
+}
+
+/// The objects that are in a shard now, starting after `after`.
+pub fn resident(shard: &ShardView, after: Option<&ObjectKey>, limit: usize) -> Vec<ObjectKey> {
+    let before_objects = || Space(vec![ObjectKey::TAG].into());
+    let next = |space: &Space| shard.next_space(Bound::Excluded(space));
+    let spaces = std::iter::successors(next(&after.map_or_else(before_objects, Space::from)), next);
+    let keys = spaces.map_while(|space| ObjectKey::try_from(space.0).ok());
+    let is_here =
+        |key: &ObjectKey| matches!(Presence::of(&shard.space(&key.into())), Presence::Here(_));
+    keys.filter(is_here).take(limit).collect()
 }

@@ -13,6 +13,7 @@ mod floor;
 mod import;
 mod listing;
 mod orders;
+mod partial;
 mod reading;
 mod replace;
 
@@ -24,8 +25,9 @@ pub use self::errors::with_short_errors;
 pub use self::export::{Export, Exported, PartlyImported};
 pub use self::floor::{floor_for_restore, wait_for_restore};
 pub(crate) use self::import::{discard_import, import, is_at_first_page, is_bare_claim};
-pub use self::listing::registered;
+pub use self::listing::{registered, resident};
 pub use self::orders::{CutStatus, Order};
+pub use self::partial::Doubt;
 pub use self::reading::{CutAnswer, Filter, Query};
 pub use self::replace::{Inventory, MalformedRow, STAGING_LIFETIME, is_timer};
 pub(crate) use self::replace::{discard_staged_rows, move_staged_rows, replace};

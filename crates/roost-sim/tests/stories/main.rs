@@ -51,6 +51,7 @@ mod outage_lengths;
 mod outages;
 mod overload;
 mod pacing;
+mod partial_exports;
 mod paths;
 mod paused_machines;
 mod pins;

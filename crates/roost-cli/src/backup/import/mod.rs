@@ -4,6 +4,7 @@
 //! the cut. Anywhere else it may have been acted on already. So a `whole` file needs a cluster that is
 //! `fresh`, and an object that is named by `only` goes back into a live cluster as data alone.
 
+mod filling;
 mod fresh;
 mod only;
 mod sending;
@@ -32,6 +33,10 @@ pub struct Args {
     tenant: Option<String>,
     #[command(flatten)]
     options: put_back::Options,
+    /// With a partial export: an earlier export of the same cluster, from which the objects of the
+    /// missing shards get their data
+    #[arg(long, value_name = "FILE", conflicts_with = "only")]
+    fill_from: Option<PathBuf>,
     /// Restore an object without its pin and confinement if this cluster cannot honour them
     #[arg(long, conflicts_with = "only")]
     place_anywhere: bool,

@@ -11,12 +11,14 @@ use roost_core::owner::backup::{Order, floor_for_restore, wait_for_restore};
 use roost_node::admin::backup::Record;
 use roost_node::config::{ImportOutcome, ImportedFile};
 
+use super::filling::Filling;
 use super::sending::{Sending, Tally};
 use super::{Args, fresh};
 use crate::backup::format::{Contents, Header, Reader};
 use crate::backup::put_back::Timers;
 use crate::backup::shards::Shards;
-use crate::backup::{is_pipe, open_input, shapes, spool};
+use crate::backup::{is_pipe, open_input, shapes};
+use crate::output::cannot_use_temp_dir;
 
 const NOTHING_IMPORTED: &str = "nothing was imported";
 
@@ -30,10 +32,16 @@ pub async fn import(args: &Args) -> Result<()> {
         !options.replace && options.if_version.is_none(),
         "--replace and --if-version are for one object: name it with --only CLASS/ID"
     );
-    let (header, mut reader, contents) = open_checked(&args.file)
+    let (header, input, mut contents) = open_checked(&args.file)
         .with_context(|| format!("cannot import {}", args.file.display()))?;
+    let open_filling = |path: &Path| {
+        Filling::open(path, options.timers, (&header, &input), &mut contents)
+            .with_context(|| format!("cannot fill from {}", path.display()))
+    };
+    let filling = args.fill_from.as_deref().map(open_filling).transpose()?;
+    let id = filling.as_ref().map_or(header.file_id(), |it| it.joint_id(header.file_id()));
     let mut remote = super::connect(&args.target).await?;
-    if remote.config.has_imported_all_of(header.file_id()) {
+    if remote.config.has_imported_all_of(id) {
         eprintln!(
             "All of this file has been imported here before, so nothing has changed. To put one \
              object's data back, add `--only CLASS/ID`."
@@ -41,7 +49,7 @@ pub async fn import(args: &Args) -> Result<()> {
         return Ok(());
     }
     let file = ImportedFile {
-        id: header.file_id(),
+        id,
         began: header.began.clone(),
         only_class: only_class(&header, &contents, &remote.config.shapes, args)
             .context(NOTHING_IMPORTED)?,
@@ -52,6 +60,14 @@ pub async fn import(args: &Args) -> Result<()> {
     if header.cut.is_none() {
         eprintln!("{NOT_ONE_CUT}");
     }
+    if let Some(partial) = header.partial.as_ref().filter(|_| filling.is_none()) {
+        eprintln!(
+            "This file is PARTIAL: it lacks the objects of {}. Their ids will be empty, and messages \
+             to them will create them anew. `--fill-from` takes their data from an earlier export.",
+            partial.missing
+        );
+    }
+    // The cluster's record of shapes only grows, so this covers an earlier export's data too.
     shapes::admit(&mut remote, header.shapes.clone(), options).await.context(NOTHING_IMPORTED)?;
     if options.dry_run {
         println!("Would import {} objects as of {}.", contents.objects, header.began);
@@ -69,7 +85,8 @@ pub async fn import(args: &Args) -> Result<()> {
         }
         Ok(record)
     };
-    let records = std::iter::from_fn(|| reader.next().transpose()).map(prepare);
+    let earlier = filling.as_ref().map(Filling::records).transpose()?;
+    let records = Reader::records_of(&input)?.chain(earlier.into_iter().flatten()).map(prepare);
     let sending = Sending::new(remote, file.id, contents.objects, args.place_anywhere);
     let Tally { left_out, waiting } = sending.run(records).await.context(
         "the import stopped part of the way; run it again with the very same export, since another \
@@ -88,20 +105,19 @@ pub async fn import(args: &Args) -> Result<()> {
 
 /// A pipe is kept in a temporary file, since an object that is damaged shows only at the end, and no
 /// later run would mend it.
-fn open_checked(path: &Path) -> Result<(Header, Reader<BufReader<File>>, Contents)> {
-    let mut file = if !is_pipe(path) && path.is_file() {
+pub fn open_checked(path: &Path) -> Result<(Header, File, Contents)> {
+    let file = if !is_pipe(path) && path.is_file() {
         File::open(path)?
     } else {
         let (mut pipe, mut file) =
-            (open_input(path)?, tempfile::tempfile().with_context(spool::cannot_use_temp_dir)?);
-        std::io::copy(&mut pipe, &mut file).with_context(spool::cannot_use_temp_dir)?;
+            (open_input(path)?, tempfile::tempfile().with_context(cannot_use_temp_dir)?);
+        std::io::copy(&mut pipe, &mut file).with_context(cannot_use_temp_dir)?;
         file.rewind()?;
         file
     };
-    let contents = Reader::begin(BufReader::new(&file))?.1.verify()?;
-    file.rewind()?;
-    let (header, reader) = Reader::begin(BufReader::new(file))?;
-    Ok((header, reader, contents))
+    let (header, reader) = Reader::begin(BufReader::new(&file))?;
+    let contents = reader.verify()?;
+    Ok((header, file, contents))
 }
 
 /// The file's class, if it has only one and so is not all of a cut. Its work is then left out, which
@@ -115,7 +131,7 @@ fn only_class(
     let suspected = header.suspected_only_class(contents, ours).filter(|_| !args.all_classes);
     let Some(class) = header.only_class.as_ref().or(suspected) else {
         ensure!(
-            args.options.timers != Some(Timers::Now),
+            args.options.timers != Some(Timers::Now) || args.fill_from.is_some(),
             "a whole export is restored with its timers, so leave `--timers now` out"
         );
         return Ok(None);

@@ -67,14 +67,19 @@ impl Cluster {
 
     /// Founds the five [`NYC`] nodes, from a topology that has no round trips.
     pub async fn init(&mut self) {
+        self.write_lists();
+        let lists = self.dir().to_owned();
+        self.init_from(&lists).await;
+    }
+
+    /// Leaves `sites.json` and `nodes.txt` in its folder.
+    pub fn write_lists(&mut self) {
         let site = |n: u8| json!({"name": format!("nyc{n}"), "lat": 40.0 + f64::from(n) / 2.0, "lon": -74});
         let (topology, nodes) = (self.dir().join(SITES_FILE), self.dir().join(NODES_FILE));
         std::fs::write(&topology, json!({"sites": Vec::from_iter((1..=5).map(site))}).to_string())
             .unwrap();
         let lines: String = (1..=5).map(|n| format!("nyc{n} {}\n", self.free_address())).collect();
         std::fs::write(&nodes, lines).unwrap();
-        let lists = self.dir().to_owned();
-        self.init_from(&lists).await;
     }
 
     /// Founds a cluster from the two lists that [`Self::init`] left in `lists`.

@@ -25,6 +25,14 @@ pub async fn roost(args: &[&str]) -> Ran {
     run(ROOST, args, &[]).await
 }
 
+/// Runs shell commands in a folder, with `roost` on the path.
+pub async fn shell(folder: &Path, script: &str) -> Ran {
+    let binaries = Path::new(ROOST).parent().unwrap().display();
+    let path = format!("{binaries}:{}", std::env::var("PATH").unwrap());
+    let script = format!("cd '{}'\n{script}", folder.display());
+    run("bash", &["-ec", &script], &[("PATH", path)]).await
+}
+
 async fn run(binary: &str, args: &[&str], environment: &[(&str, String)]) -> Ran {
     let mut command = tokio::process::Command::new(binary);
     command.args(args).envs(environment.iter().cloned()).stdin(Stdio::null()).kill_on_drop(true);
@@ -45,6 +53,11 @@ impl Ran {
             [&self.0.stdout, &self.0.stderr].map(|it| String::from_utf8_lossy(it));
         assert!(self.0.status.success(), "{}\n{stdout}\n{stderr}", self.0.status);
         stdout.into_owned()
+    }
+
+    /// The standard output, whether or not it succeeded.
+    pub fn printed(&self) -> String {
+        String::from_utf8_lossy(&self.0.stdout).into_owned()
     }
 
     #[track_caller]

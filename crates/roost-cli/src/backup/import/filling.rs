@@ -1,0 +1,107 @@
+//! Fills the gaps of a partial export with an earlier export's objects, as data alone.
+//!
+//! They go in with the partial file, before any of its work starts. Otherwise a message to one of
+//! them would find its id empty, and create it anew.
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use roost_core::owner::backup::FileId;
+use roost_node::admin::backup::Record;
+use roost_node::admin::catalog::Name;
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::backup::format::{Contents, Header, Partial, Reader};
+use crate::backup::put_back::Timers;
+use crate::output::{print, printable};
+
+pub struct Filling {
+    header: Header,
+    file: File,
+    choice: Choice,
+    keeps_timers: bool,
+}
+
+/// Which of the earlier file's objects are taken.
+struct Choice {
+    partial: Partial,
+    only_class: Option<String>,
+    /// The digests of the names in the partial file, which take far less memory than the names.
+    survivors: HashSet<u128>,
+}
+
+impl Filling {
+    /// Adds what it will bring to the `contents` of the partial file.
+    pub fn open(
+        path: &Path,
+        timers: Option<Timers>,
+        (partial_header, partial_file): (&Header, &File),
+        contents: &mut Contents,
+    ) -> Result<Self> {
+        let partial = partial_header.partial.clone();
+        let partial =
+            partial.context("the first file is not partial, so it has no gaps to fill")?;
+        let (header, file, _) = super::whole::open_checked(path)?;
+        ensure!(header.cluster == partial_header.cluster, "it is an export of another cluster");
+        let survivors = Reader::records_of(partial_file)?.map(|it| Ok(digest(&it?.name)));
+        let survivors = survivors.collect::<Result<_>>()?;
+        let choice = Choice { partial, only_class: partial_header.only_class.clone(), survivors };
+
+        let (mut taken, mut has_work) = (0, false);
+        for record in Reader::records_of(&file)? {
+            let record = record?;
+            if choice.takes(&record) {
+                taken += u64::from(record.page.last);
+                has_work |= record.has_work();
+                contents.tenants.insert(record.name.tenant);
+            } else if record.page.first && choice.lacks(&record.name) {
+                // It was deleted since, or else it had moved to a missing shard.
+                print(&format_args!("Not restored: {}\n", printable(&record.name.to_string())))?;
+            }
+        }
+        ensure!(
+            !has_work || timers.is_some(),
+            "its messages and effects cannot be restored. To import its data without them, add \
+             `--timers then` for its timers, or `--timers now` for none"
+        );
+        contents.objects += taken;
+        eprintln!("{taken} objects of the missing shards go back to {}.", header.began);
+        Ok(Self { header, file, choice, keeps_timers: timers == Some(Timers::Then) })
+    }
+
+    /// An import can be resumed only with the same two files.
+    pub fn joint_id(&self, partial: FileId) -> FileId {
+        FileId(partial.0 ^ self.header.file_id().0.rotate_left(1))
+    }
+
+    pub fn records(&self) -> Result<impl Iterator<Item = Result<Record>>> {
+        let records = Reader::records_of(&self.file)?;
+        let taken = records.filter(|it| it.as_ref().map_or(true, |it| self.choice.takes(it)));
+        Ok(taken.map(|record| {
+            let mut record = record?;
+            record.drop_work(self.keeps_timers);
+            Ok(record)
+        }))
+    }
+}
+
+impl Choice {
+    fn lacks(&self, name: &Name) -> bool {
+        self.partial.only_tenant.as_ref().is_none_or(|it| *it == name.tenant)
+            && self.only_class.as_ref().is_none_or(|it| *it == name.class)
+            && !self.survivors.contains(&digest(name))
+    }
+
+    /// One that was elsewhere is more likely to have been deleted there than to have moved.
+    fn takes(&self, record: &Record) -> bool {
+        let sites = &self.partial.missing.sites;
+        record.site.as_ref().is_some_and(|site| sites.contains(site)) && self.lacks(&record.name)
+    }
+}
+
+/// Tenants and classes have no slash, so the text is as unique as the name.
+fn digest(name: &Name) -> u128 {
+    xxh3_128(name.to_string().as_bytes())
+}

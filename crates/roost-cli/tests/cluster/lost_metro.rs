@@ -1,0 +1,101 @@
+//! A metro that is lost for good traps none of the others' data.
+
+use std::collections::BTreeSet;
+use std::os::unix::fs::symlink;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, NYC, call, get, put, read, shell, until};
+
+const LONDON: [&str; 5] = ["lon1-0", "lon2-0", "lon3-0", "lon4-0", "lon5-0"];
+
+/// The commands of the runbook's section, block by block.
+fn runbook_steps() -> [&'static str; 3] {
+    let mut sections = include_str!("../../../../docs/runbook.md").split("\n## ");
+    let section = sections.find(|it| it.starts_with("A metro is lost for good")).unwrap();
+    let blocks = section.split("```sh").skip(1).map(|it| it.split("```").next().unwrap());
+    Vec::from_iter(blocks).try_into().unwrap()
+}
+
+/// One of the two metros has the ledger.
+#[tokio::test]
+async fn the_runbook_saves_new_york_from_the_loss_of_london() {
+    follow_the_runbook(NYC, LONDON).await;
+}
+
+#[tokio::test]
+async fn the_runbook_saves_london_from_the_loss_of_new_york() {
+    follow_the_runbook(LONDON, NYC).await;
+}
+
+async fn follow_the_runbook(survivors: [&str; 5], lost: [&str; 5]) {
+    let (mut old, mut fresh) = (Cluster::dev().await, Cluster::empty());
+    let (here, there) = (old.client(survivors[0]), old.client(lost[0]));
+    let [home, away] = [survivors[0], lost[0]].map(|node| &node[..4]);
+    let place =
+        async |id: &str, site| old.roost(&["move", "register", id, site, "--pin"]).await.ok();
+    // About half of these have their registrars in the lost metro.
+    let ids = Vec::from_iter((0..12).map(|number| format!("kept-{number}")));
+    for id in &ids {
+        put(&here, id, "old").await;
+        place(id, home).await;
+    }
+    let (deleted, hall) = (format!("deleted@{home}"), format!("hall@{home}"));
+    put(&here, &deleted, "old").await;
+    put(&there, "lost", "old").await;
+    place("lost", away).await;
+    let desk = tempfile::tempdir().unwrap();
+    let last = desk.path().join("last.jsonl");
+    old.roost(&["export", "--partial", last.to_str().unwrap()]).await.ok();
+    assert!(!std::fs::read_to_string(&last).unwrap().contains("partial"), "all shards served");
+
+    put(&there, "lost", "new").await;
+    for id in &ids {
+        put(&here, id, "new").await;
+    }
+    here.object("register", &deleted).delete().await.unwrap();
+    old.kill(&lost).await;
+    call(&here, "seatmap", &hall, "create", json!({"seats": 2})).await;
+
+    let listing = old.roost(&["list", "register", "--json"]).await;
+    let listed: Vec<Value> = serde_json::from_str(&listing.printed()).unwrap();
+    let listed = BTreeSet::from_iter(listed.iter().map(|it| it["id"].as_str().unwrap().to_owned()));
+    assert_eq!(listed, BTreeSet::from_iter(ids.clone()));
+    assert!(listing.error().contains(away));
+    let failed = old.roost(&["failed", "list"]).await;
+    assert!(failed.printed().contains("no failed work") && failed.error().contains(away));
+    assert!(old.roost(&["export", "-"]).await.error().contains("--partial"));
+
+    fresh.write_lists();
+    symlink(old.dir(), desk.path().join("cluster")).unwrap();
+    symlink(fresh.dir(), desk.path().join("fresh")).unwrap();
+    for list in ["sites.json", "nodes.txt"] {
+        symlink(fresh.dir().join(list), desk.path().join(list)).unwrap();
+    }
+    let hold = json!({"buyer": "ann", "seats": [0], "ttl_ms": 5000});
+    call(&here, "seatmap", &hall, "hold", hold).await;
+    let [export, init, import] = runbook_steps();
+    let remarks = shell(desk.path(), export).await.remarks();
+    assert!(remarks.contains("PARTIAL") && remarks.contains(away), "{remarks}");
+    old.stop_dev(Signal::TERM);
+    shell(desk.path(), init).await.ok();
+    fresh.target.authority = Some(fresh.dir().join("operator/trusted.pem"));
+    fresh.relist().await;
+    fresh.start(&NYC);
+    fresh.renew_token().await;
+    fresh.until_healthy(&NYC).await;
+    let not_restored = shell(desk.path(), import).await.ok();
+    assert!(not_restored.lines().all(|line| line.contains(&deleted)), "{not_restored}");
+
+    let client = fresh.client(NYC[0]);
+    for id in &ids {
+        assert_eq!(get(&client, id).await, "new");
+    }
+    assert_eq!(
+        [get(&client, "lost").await, get(&client, &deleted).await],
+        [json!("old"), json!(null)]
+    );
+    let has_lapsed = async || read::<Value>(&client, "seatmap", &hall, "counts").await["free"] == 2;
+    until("the survivors' timers ring", async || has_lapsed().await.then_some(())).await;
+}

@@ -1,0 +1,80 @@
+//! A partial export has each of the survivors' objects once, whenever the other metro was lost.
+
+use roost_core::ids::{NodeId, ObjectKey};
+use roost_core::owner::backup::Doubt;
+use roost_sim::diarist::Note;
+use roost_sim::{Seed, Sim, Task, diarist_key, metros, ms, object_key, secs};
+use serde_json::json;
+
+use crate::raw::{read, write};
+
+fn london(sim: &Sim) -> Vec<NodeId> {
+    sim.nodes().skip(5).collect()
+}
+
+fn restored_in_new_york(sim: Sim, backup: &roost_sim::Backup) -> Sim {
+    let mut sim = sim.into_successor(&metros(&[5]), secs(1));
+    sim.import(backup);
+    sim
+}
+
+/// Registers cross the ocean in both directions while it is cut, one way and then both.
+#[test]
+fn an_object_that_was_moving_is_exported_once_or_was_in_the_lost_metro() {
+    let mut stranded = 0;
+    for seed in 0..6 {
+        let mut sim = Sim::new(Seed(seed));
+        let (nyc, lon) = (sim.node("nyc1"), sim.node("lon1"));
+        let key = |number| object_key("register", &format!("r{number}"));
+        let registers: Vec<ObjectKey> = (0..40).map(key).collect();
+        for register in &registers {
+            write(&mut sim, nyc, register, "put", json!({"value": 1}));
+        }
+        let (far, near) = (london(&sim), sim.others(&london(&sim)));
+        for (number, register) in registers.iter().enumerate() {
+            sim.begin_move(nyc, register, sim.site("lon2"));
+            if let Some(earlier) = number.checked_sub(15).filter(|it| it % 2 == 0) {
+                sim.begin_move(lon, &registers[earlier], sim.site("nyc3"));
+            }
+            sim.run_for(ms(15));
+        }
+        sim.cut_one_way(&far, &near);
+        sim.run_for(ms(20 * seed));
+        far.iter().for_each(|&id| sim.crash(id));
+        sim.run_for(secs(8));
+
+        let backup = sim.export_partial();
+        let is_stranded = |it: &&Doubt| matches!(it, Doubt::Stranded(_) | Doubt::LostInMove(_));
+        stranded += backup.doubts.iter().filter(is_stranded).count();
+        for register in registers.iter().filter(|it| sim.owner(it).is_some()) {
+            assert!(backup.objects.contains_key(register), "{register:?} serves, and is left out");
+        }
+        let mut sim = restored_in_new_york(sim, &backup);
+        for register in backup.objects.keys() {
+            assert_eq!(read(&mut sim, nyc, register, "get", json!({})), 1);
+        }
+    }
+    assert!(stranded > 0, "no move was caught on its way");
+}
+
+#[test]
+fn messages_to_the_lost_metro_are_delivered_once_after_the_restore() {
+    let mut sim = Sim::new(Seed(7));
+    let (nyc, sender, receiver) = (sim.node("nyc1"), "ann@nyc1", "bob@lon1");
+    let send = |sim: &mut Sim| {
+        let task = sim.begin_task(nyc, sender, Task::Send { to: receiver.to_owned() });
+        assert!(sim.wait_for(task).unwrap().answer.is_ok());
+    };
+    send(&mut sim);
+    sim.run_for(secs(1));
+    london(&sim).into_iter().for_each(|id| sim.crash(id));
+    (0..3).for_each(|_| send(&mut sim));
+    sim.run_for(secs(3));
+
+    let backup = sim.export_partial();
+    assert_eq!(Vec::from_iter(backup.objects.keys()), [&diarist_key(sender)]);
+    let mut sim = restored_in_new_york(sim, &backup);
+    sim.run_for(secs(10));
+    let diary = sim.diary(nyc, receiver).unwrap();
+    assert_eq!(diary.iter().filter(|it| matches!(it, Note::Received { .. })).count(), 3);
+}
