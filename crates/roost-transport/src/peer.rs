@@ -377,9 +377,13 @@ impl Link {
             }
         }
         if is_due(self.trial_at(cx)) {
-            match shared.budget.allows_hedge(now) {
+            let is_allowed = match self.selector.trial {
+                Trial::Slow => shared.budget.allows_probe(now),
+                _ => shared.budget.allows_hedge(now),
+            };
+            match is_allowed {
                 true => self.nudge(now),
-                false => self.selector.postpone_trial(now + RACE_COST),
+                false => self.selector.postpone_trial(now, RACE_COST),
             }
         }
         if is_due(self.search_at(cx)) {

@@ -31,6 +31,9 @@ const FAR: Duration = Duration::from_millis(20);
 /// Less than this is lost in the jitter, and not worth two more packets.
 const LEAST_GAIN: Duration = Duration::from_micros(250);
 
+/// A write that is expected to take this long misses 10 ms if a hop or two are late.
+const TIGHT: Duration = Duration::from_micros(6500);
+
 /// The most that a follower owes at once. Beyond it, gateways wait for the leader's word.
 const MAX_OWED: usize = 4096;
 
@@ -101,6 +104,13 @@ impl Forecast<'_> {
             |node| self.peers.latency(self.cx, node).saturating_sub(self.one_way(node, self.cx.me));
         let reports = pair.map(|node| synced(node) + self.one_way(node, gateway));
         reports.into_iter().fold(TYPICAL_SYNC + self.one_way(self.cx.me, gateway), Duration::max)
+    }
+
+    /// How long the leader's own sync may wait to be shared with another. To use all of that time
+    /// makes the reply one more message that can be late, which a [`TIGHT`] write cannot afford.
+    fn time_to_sync(&self, pair: Pair, gateway: NodeId) -> Duration {
+        let (way, back) = (self.one_way(self.cx.me, gateway), self.by_shortcut(pair, gateway));
+        if way + back < TIGHT { back - way } else { Duration::ZERO }
     }
 
     /// How long the longest of the waits is, from a request's leaving its gateway. Those who wait
@@ -222,9 +232,7 @@ impl Shortcuts {
             if shortcut.asked.is_empty() && index > state.durable() {
                 // The provisional reply should arrive no later than the reports.
                 let forecast = Forecast { cx, peers: host.peers, followers, state };
-                let spare =
-                    forecast.by_shortcut(reporters, gateway) - forecast.one_way(cx.me, gateway);
-                host.storage.hurry(cx.now.instant + spare);
+                host.storage.hurry(cx.now.instant + forecast.time_to_sync(reporters, gateway));
             }
             for &FollowerProgress { node, confirmed, .. } in followers.iter() {
                 let is_wanted =

@@ -3,8 +3,12 @@
 use std::time::Duration;
 
 use roost_core::ids::NodeId;
-use roost_sim::{Ask, Call, Class, Cue, Object, Reply, Seed, Sim, metros, ms, secs, us};
+use roost_core::request::Operation;
+use roost_sim::{
+    Ask, Call, Class, Cue, Object, Reply, Seed, Sim, metros, ms, plain_request, secs, us,
+};
 
+use crate::raw::pinned;
 use crate::{get, holds, put, time_to_put};
 
 const HOP: Duration = ms(1);
@@ -201,4 +205,30 @@ fn a_move_and_an_export_that_begin_after_such_a_write_have_it() {
     let mut restored = sim.into_successor(&metros(&[5, 5]), secs(1));
     restored.import(&backup);
     assert_eq!(get(&mut restored, NodeId(0), &register), holds(2));
+}
+
+#[test]
+fn a_leader_syncs_at_once_for_a_write_that_has_no_time_to_spare() {
+    let mut world = metros(&[7, 5]);
+    for (from, row) in world.rtt_ms.iter_mut().enumerate().take(7) {
+        (0..7).filter(|&to| to != from).for_each(|to| row[to] = 5.0);
+    }
+    let mut sim = Sim::in_world(Seed(7), &world, 1);
+    let (register, gateway) = (Object::new(Class::Register, "price@nyc1"), sim.node("nyc7"));
+    let owner = sim.node("nyc1");
+    put(&mut sim, owner, &register, 1);
+    sim.request(owner, plain_request(&register.key, Operation::Place(pinned(true))));
+    put(&mut sim, gateway, &register, 2);
+    let replies = |sim: &Sim| sim.total(|counters| counters.provisional_replies);
+    let until_reply_leaves = median(&mut sim, 10, |sim, value| {
+        let (start, before) = (sim.now(), replies(sim));
+        let write = sim.begin(gateway, Ask::new(&register, Call::Put { value }));
+        assert!(sim.run_until(ms(10), |sim| replies(sim) > before));
+        let took = sim.now() - start;
+        assert!(sim.wait_for(write).unwrap().answer.is_ok());
+        took
+    });
+    // The request's way, and a sync.
+    assert!(until_reply_leaves < us(2500) + us(900), "{until_reply_leaves:?}");
+    sim.finish();
 }
