@@ -53,18 +53,19 @@ impl Migrations<'_, '_> {
         if commits && hints.is_first && is_on_time {
             self.depart_newborn(object, Destination::new(shard, MoveReason::Birth, &object.header));
         } else if !(commits && is_on_time && self.set_out(object, shard)) {
-            self.queue_newborn(&object.key, shard);
+            self.queue_newborn(&object.key, shard, hints.origin);
         }
     }
 
     /// For a shard that has just been seen to commit. False if the object must try again later.
     pub fn leave_for_birth_site(&mut self, object: &mut Object, shard: ShardId) -> bool {
+        let caller = self.state.newborns.caller(&object.key);
         let is_done =
             self.shares_time_with(shard).is_some_and(|it| !it || self.set_out(object, shard));
         if let Life::Left(location) = object.life {
             // The reply to its first call named this shard.
-            let map = self.txn.cx.map.clone();
-            self.tell_gateways(object, location, map.neighbourhood(map.shard_site(shard)));
+            let caller = caller.filter(|_| !self.txn.cx.must_spare_network());
+            self.tell_gateways(object, location, caller);
         }
         is_done
     }
@@ -118,7 +119,7 @@ impl Migrations<'_, '_> {
                 &Destination::new(shard, MoveReason::Birth, &object.header),
             );
         } else if leaves {
-            self.queue_newborn(&object.key, shard);
+            self.queue_newborn(&object.key, shard, hints.origin);
         }
     }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use roost_types::collections::Map;
-use roost_types::ids::{ChannelSeq, ObjectKey, ShardId};
+use roost_types::ids::{ChannelSeq, ObjectKey, ShardId, SiteId};
 use roost_types::time::Instant;
 
 use super::Migrations;
@@ -26,10 +26,17 @@ const REVIEW_GAP: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Newborns {
-    /// Where each is to go, and since when.
-    targets: Map<ObjectKey, (ShardId, Instant)>,
+    targets: Map<ObjectKey, BirthTarget>,
     lines: BTreeMap<ShardId, BirthLine>,
     review_at: Option<Instant>,
+}
+
+#[derive(Clone, Copy)]
+struct BirthTarget {
+    shard: ShardId,
+    since: Instant,
+    /// The site whose call sent it there. A new leader does not know.
+    caller: Option<SiteId>,
 }
 
 #[derive(Default)]
@@ -51,16 +58,25 @@ impl Newborns {
         self.review_at
     }
 
-    fn add(&mut self, key: ObjectKey, shard: ShardId, now: Instant) {
-        self.targets.insert(key.clone(), (shard, now));
+    pub(super) fn caller(&self, key: &ObjectKey) -> Option<SiteId> {
+        self.targets.get(key)?.caller
+    }
+
+    fn add(&mut self, key: ObjectKey, shard: ShardId, caller: Option<SiteId>, now: Instant) {
+        self.targets.insert(key.clone(), BirthTarget { shard, since: now, caller });
         self.lines.entry(shard).or_default().objects.push_back(key);
         self.review_at = Some(now);
     }
 }
 
 impl Migrations<'_, '_> {
-    pub(super) fn queue_newborn(&mut self, key: &ObjectKey, shard: ShardId) {
-        self.state.newborns.add(key.clone(), shard, self.txn.cx.now.instant);
+    pub(super) fn queue_newborn(
+        &mut self,
+        key: &ObjectKey,
+        shard: ShardId,
+        caller: Option<SiteId>,
+    ) {
+        self.state.newborns.add(key.clone(), shard, caller, self.txn.cx.now.instant);
         self.txn.put(&NEWBORNS, key.as_bytes().clone(), &shard);
         // Asked now, the shard tells its time no later than it answers the probe.
         self.shares_time_with(shard);
@@ -76,7 +92,7 @@ impl Migrations<'_, '_> {
     /// Whether the object is about to leave, so that its requests should wait.
     pub fn holds_requests(&self, key: &ObjectKey) -> bool {
         let Newborns { targets, lines, .. } = &self.state.newborns;
-        let Some(&(shard, since)) = targets.get(key) else { return false };
+        let Some(&BirthTarget { shard, since, .. }) = targets.get(key) else { return false };
         let probe = lines.get(&shard).and_then(|line| line.probe);
         let open_probe = probe.filter(|&(seq, _)| !self.channels.is_acknowledged(shard, seq));
         let since = open_probe.map_or(since, |(_, at)| at.min(since));
@@ -87,7 +103,7 @@ impl Migrations<'_, '_> {
     pub fn inherit_newborns(&mut self) {
         for (row, shard) in self.txn.space(&NEWBORNS).under(b"", None, usize::MAX) {
             let key = row.try_into().expect("a newborn's row is its object's key");
-            self.state.newborns.add(key, decode(&shard), self.txn.cx.now.instant);
+            self.state.newborns.add(key, decode(&shard), None, self.txn.cx.now.instant);
         }
     }
 
@@ -114,7 +130,7 @@ impl Migrations<'_, '_> {
         let (line, now) = (lines.get_mut(&shard)?, self.txn.cx.now.instant);
         while line
             .objects
-            .pop_front_if(|key| targets.get(key).is_none_or(|it| it.0 != shard))
+            .pop_front_if(|key| targets.get(key).is_none_or(|it| it.shard != shard))
             .is_some()
         {}
         let open_probe = line.probe.filter(|&(seq, _)| !self.channels.is_acknowledged(shard, seq));
