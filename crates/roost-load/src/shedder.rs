@@ -50,6 +50,11 @@ impl<T: Copy + Sub<Output = Duration>> Shedder<T> {
         lateness.is_standing
     }
 
+    /// Whether its requests are late, or it has lately refused some.
+    pub fn is_late(&self, now: T) -> bool {
+        self.0.as_ref().is_some_and(|lateness| now - lateness.last < CALM_AFTER)
+    }
+
     /// The queue has run dry, so whatever made its requests late was not their own number.
     pub fn on_empty(&mut self) {
         self.0.take_if(|lateness| !lateness.is_standing);

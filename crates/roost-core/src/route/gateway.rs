@@ -182,14 +182,19 @@ impl Gateway {
     /// Queues for another try the requests that waited for this leader, and those that the last one
     /// never answered.
     pub fn on_leader_found(&mut self, cx: &mut Context, shard: ShardId, is_new: bool) {
-        if is_new {
-            self.windows.lift(shard);
-        }
-        self.requests.requeue(cx, |_, pending| match pending.stage {
+        let has_waited = |pending: &PendingRequest| match pending.stage {
             Stage::Parked => pending.shard == shard,
             Stage::Awaiting | Stage::BackingOff => is_new && pending.shard == shard,
             Stage::InBacklog | Stage::Held => false,
-        });
+        };
+        if self.windows.has_excess(cx.now.instant, shard) {
+            // Their window bounds them. In the backlog they would keep its places idle.
+            return self.requests.hasten(cx.now.instant, has_waited);
+        }
+        if is_new {
+            self.windows.lift(shard);
+        }
+        self.requests.requeue(cx, |_, pending| has_waited(pending));
     }
 
     /// Queues for another try the requests that may have been lost with `peer`.
@@ -451,8 +456,7 @@ impl Gateway {
         id: u64,
         mut pending: PendingRequest,
     ) {
-        self.windows.leave(&mut pending);
-        self.windows.on_leaderless(cx.now.instant, pending.shard);
+        self.windows.on_leaderless(cx.now.instant, &mut pending);
         dispatcher.search(cx, pending.shard);
         if self.bytes_like(&pending) > MAX_BYTES / 2 {
             return self.fail(out, pending, Problem::Unavailable);

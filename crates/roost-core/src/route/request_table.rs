@@ -70,6 +70,14 @@ impl RequestTable {
         }
     }
 
+    /// Has the requests that are `wanted` tried again at once.
+    pub fn hasten(&mut self, now: Instant, wanted: impl Fn(&PendingRequest) -> bool) {
+        for pending in self.waiting.values_mut().filter(|it| wanted(it)) {
+            (pending.stage, pending.due) = (Stage::BackingOff, pending.deadline.min(now));
+            self.sweep_at = Some(now);
+        }
+    }
+
     /// Moves the request to the backlog if it is still parked, now that its object has been found.
     pub fn unpark(&mut self, cx: &mut Context, id: u64) {
         if let Some(pending) = self.waiting.get_mut(&id).filter(|it| it.stage == Stage::Parked) {

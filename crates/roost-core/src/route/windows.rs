@@ -76,13 +76,26 @@ impl Windows {
         limit.unseen = wait.map(|wait| (wait, now)).or(limit.unseen);
     }
 
+    /// Whether calls have been held for the shard for longer than a pause would explain. They would
+    /// swamp its next leader too, so its window outlasts a change of leader.
+    pub fn has_excess(&self, now: Instant, shard: ShardId) -> bool {
+        let has_excess = |it: &Limit| !it.is_lifted && it.shedder.is_late(now);
+        self.limits.get(&shard).is_some_and(has_excess)
+    }
+
     pub fn lift(&mut self, shard: ShardId) {
         self.limits.entry(shard).and_modify(|limit| limit.is_lifted = true);
     }
 
-    pub fn on_leaderless(&mut self, now: Instant, shard: ShardId) {
-        self.leaderless.insert(shard, now);
-        self.lift(shard);
+    /// The call is to wait for its shard to have a leader.
+    pub fn on_leaderless(&mut self, now: Instant, pending: &mut PendingRequest) {
+        if !self.has_excess(now, pending.shard) {
+            self.leave(pending);
+            self.leaderless.insert(pending.shard, now);
+            self.lift(pending.shard);
+        } else if pending.in_flight.is_none_or(|(shard, _)| shard != pending.shard) {
+            self.enter(now, pending);
+        }
     }
 
     pub fn is_limited(&self, shard: ShardId) -> bool {

@@ -321,3 +321,19 @@ fn no_shard_leaves_for_another_metro_or_for_a_neighbour_that_is_full_too() {
     bed.run(secs(4), loads.each_ref());
     assert_eq!(bed.elections(), elections);
 }
+
+#[test]
+fn a_flood_that_follows_its_shards_to_their_new_leaders_stays_at_the_gateways() {
+    let mut bed = Bed::new(&metros(&[5, 5]));
+    let mut flood = bed.stream("nyc1", 200, 5 * CAPACITY);
+    flood.gateways.drain(..4);
+    bed.run(secs(1), [&flood]);
+    let shed_at_onset = bed.shed_by_owner();
+    let seconds = [(); 3].map(|()| bed.run(secs(1), [&flood])[0]);
+    assert!(bed.leaders(&flood).len() > 1, "no shard was handed over");
+    for tally in seconds.map(|it| bed.tally(it)) {
+        eprintln!("T {tally:?}");
+        assert!(tally.answered > CAPACITY * 9 / 10 && tally.slowest < secs(1), "{tally:?}");
+    }
+    eprintln!("S {} {}", bed.shed_by_owner() - shed_at_onset, bed.sim.total(|it| it.retries));
+}
