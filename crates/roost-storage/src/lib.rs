@@ -27,6 +27,7 @@ mod packed;
 mod pins;
 mod proofs;
 mod reads;
+mod row_key;
 mod schedule;
 mod shard_rows;
 mod staging;
