@@ -15,6 +15,8 @@ use crate::dice::{ms, us};
 
 /// As often as a real driver.
 const MEASURE_EVERY: Duration = ms(100);
+/// As long as a real driver gives turns in a round, at least.
+const MIN_TURNS: Duration = ms(1);
 
 /// What each piece of work costs the thread that drives the node.
 #[derive(Clone, Copy, Debug)]
@@ -74,6 +76,11 @@ impl CpuCosts {
             (self.followed_row, work.followed_rows),
         ];
         parts.into_iter().map(|(cost, count)| cost.mul_f64(count as f64)).sum()
+    }
+
+    /// How many turns a round has time for. A real driver gives them as long as the rest took.
+    pub(crate) fn turns_after(&self, intake: &Work) -> usize {
+        self.of_driver(intake).max(MIN_TURNS).div_duration_f64(self.write).ceil() as usize
     }
 
     pub fn of_all_threads(&self, work: &Work) -> Duration {

@@ -320,7 +320,7 @@ impl Sim {
         let (writes_before, turns_before) = (counters.writes, counters.turns);
         let had_input = process.take_in(now, &mut work);
         self.post_parcels(id);
-        let worked = self.run_turns(id, now) || had_input;
+        let worked = self.run_turns(id, now, &work) || had_input;
 
         let Some(process) = &mut self.machines[id.0 as usize].process else { return };
         let mut outputs = Vec::new();
@@ -381,8 +381,10 @@ impl Sim {
     }
 
     /// Says whether there were any.
-    fn run_turns(&mut self, id: NodeId, now: Now) -> bool {
-        let limit = if self.dice.chance(self.hazards.held_batch) { 1 } else { TURNS_PER_STEP };
+    fn run_turns(&mut self, id: NodeId, now: Now, intake: &Work) -> bool {
+        let most =
+            self.cpu_costs.map_or(TURNS_PER_STEP, |it| it.turns_after(intake).min(TURNS_PER_STEP));
+        let limit = if self.dice.chance(self.hazards.held_batch) { 1 } else { most };
         let mut turns = 0;
         while turns < limit
             && let Some(turn) = self.process(id).and_then(|it| it.node.next_turn(now))
