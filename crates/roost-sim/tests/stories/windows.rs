@@ -332,8 +332,7 @@ fn a_flood_that_follows_its_shards_to_their_new_leaders_stays_at_the_gateways() 
     let seconds = [(); 3].map(|()| bed.run(secs(1), [&flood])[0]);
     assert!(bed.leaders(&flood).len() > 1, "no shard was handed over");
     for tally in seconds.map(|it| bed.tally(it)) {
-        eprintln!("T {tally:?}");
         assert!(tally.answered > CAPACITY * 9 / 10 && tally.slowest < secs(1), "{tally:?}");
     }
-    eprintln!("S {} {}", bed.shed_by_owner() - shed_at_onset, bed.sim.total(|it| it.retries));
+    assert!(bed.shed_by_owner() - shed_at_onset < 500, "the old leader refused the excess itself");
 }
