@@ -29,6 +29,9 @@ const MAX_LEAD_FOR_SITES: f32 = 6.0;
 /// challenge ends soon after its demand does.
 const MAX_LEAD: f32 = 32.0;
 
+/// Over one, so that the farthest site's requests have come in some number.
+const HEARD_AFTER_HEAD_STARTS: f32 = 1.25;
+
 #[derive(Debug)]
 pub(super) struct Challenge {
     /// Where its first request came from.
@@ -97,6 +100,16 @@ impl Challenge {
             self.tally.requests() >= LEAD_LOST_PER_OTHER * threshold.requests
                 && (!is_blind || self.lead >= MAX_LEAD)
         })
+    }
+
+    /// Whether requests that were sent as its first was could have come from every site by now. Until
+    /// then a few nearer buyers look like all of a rush.
+    pub fn has_heard_all(&self, situation: Situation<'_>, now: Timestamp) -> bool {
+        let Situation { map, site, .. } = situation;
+        let farthest =
+            map.site(site).nearest.last().map_or(Duration::ZERO, |&it| map.rtt(it, site));
+        let head_start = farthest.saturating_sub(map.rtt(self.place, site)) / 2;
+        now.since(self.tally.began()) >= head_start.mul_f32(HEARD_AFTER_HEAD_STARTS)
     }
 
     /// When its demand began: on average, one gap before the first request.

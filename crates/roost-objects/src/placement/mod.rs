@@ -4,7 +4,7 @@
 //!
 //! - It **follows** demand that has changed. Requests from a place that it serves badly open a
 //!   *challenge*, which wins once its lead rules out chance and it has outlasted the object's
-//!   wait. A surge need not wait. The object then forgets its earlier demand.
+//!   wait. A surge waits only until all sites could have been heard. The object then forgets its earlier demand.
 //! - It **settles** in the cheapest site for all the demand that it remembers, once the saving is
 //!   beyond doubt. Amid scattered demand it does so seldom, and so cannot bounce.
 //!
@@ -210,7 +210,8 @@ impl Demand {
         let challenge = self.challenge.as_ref().filter(|it| it.is_convincing(now))?;
         let (wait, tally) = (self.wait(situation), &challenge.tally);
         let has_lasted = now.since(tally.began()) >= wait.at(now);
-        let has_won = has_lasted || challenge.is_surge(wait.is_raised(now));
+        let has_won = has_lasted
+            || challenge.is_surge(wait.is_raised(now)) && challenge.has_heard_all(situation, now);
         if !has_won || !is_due(&mut self.until_following, tally) {
             return None;
         }

@@ -110,6 +110,32 @@ fn a_rush_on_a_new_object_overseas_is_followed_within_two_round_trips() {
 }
 
 #[test]
+fn a_rush_from_several_continents_takes_a_new_object_to_most_of_its_buyers_in_one_move() {
+    let world = Topology::parse(include_str!("../../../../topologies/world-30.json")).unwrap();
+    // Of each ten buyers a few are nearer to the office than the rest, and so are heard first.
+    for (office, few, most, span) in [
+        ("nyc1", &["lon"][..], "tyo", ms(400)),
+        ("nyc1", &["lon", "gru"], "tyo", ms(400)),
+        ("lon1", &["nyc", "nyc", "gru", "tyo"], "syd", ms(2500)),
+    ] {
+        let mut crowd = Crowd::after_first_write(7, &world, office);
+        let samples = crowd.write(span, 2500, |sent| {
+            few.get(sent.as_micros() as usize / 400 * 7 % 10).unwrap_or(&most)
+        });
+        let site = crowd.site();
+        assert!(crowd.moves() == 1 && site.starts_with(most), "{} moves to {site}", crowd.moves());
+
+        let (first, last, map) = (crowd.sim.site(office), crowd.sim.site(&site), crowd.sim.map());
+        for sample @ Sample { site, .. } in &samples {
+            let round = map.rtt(*site, first) + map.rtt(first, last) + map.rtt(last, *site);
+            let through_both = round / 2 + crowd.path(first, first) + crowd.path(last, last);
+            let path = through_both.max(crowd.path(*site, first));
+            assert!(sample.latency < path + ms(20), "{sample:?} has a path of {path:?}");
+        }
+    }
+}
+
+#[test]
 fn a_stray_first_write_costs_the_real_user_three_far_requests() {
     let mut crowd = Crowd::after_first_write(7, &metros(&[5, 5]), "nyc1");
     let samples = crowd.write(secs(10), 1, |_| "lon2");
