@@ -1,4 +1,4 @@
-//! Names and values that lie in a table's or a tree's own nodes if they are short, as most are.
+//! Names, keys and values that lie in a table's or a tree's own nodes if they are short, as most are.
 //!
 //! A follower's layers are cold in the processor's cache. Following a pointer for each comparison,
 //! and for each value that is replaced, was most of the cost of applying an entry.
@@ -22,10 +22,14 @@ pub(super) enum Compact {
 impl Compact {
     /// `share` is asked for the same bytes if they are too long to lie inline.
     pub fn new(bytes: &[u8], share: impl FnOnce() -> Bytes) -> Self {
+        Self::inline(bytes).unwrap_or_else(|| Self::Shared(share()))
+    }
+
+    /// `None` if the bytes are too long.
+    pub fn inline(bytes: &[u8]) -> Option<Self> {
         let mut inline = [0; INLINE_BYTES];
-        let Some(start) = inline.get_mut(..bytes.len()) else { return Self::Shared(share()) };
-        start.copy_from_slice(bytes);
-        Self::Inline(bytes.len() as u8, inline)
+        inline.get_mut(..bytes.len())?.copy_from_slice(bytes);
+        Some(Self::Inline(bytes.len() as u8, inline))
     }
 
     pub fn to_bytes(&self) -> Bytes {
@@ -33,6 +37,12 @@ impl Compact {
             Self::Inline(..) => Bytes::copy_from_slice(self),
             Self::Shared(bytes) => bytes.clone(),
         }
+    }
+}
+
+impl From<&Bytes> for Compact {
+    fn from(bytes: &Bytes) -> Self {
+        Self::new(bytes, || bytes.clone())
     }
 }
 
@@ -61,7 +71,18 @@ impl Hash for Compact {
 
 impl Ord for Compact {
     fn cmp(&self, other: &Self) -> Ordering {
-        (**self).cmp(other)
+        let (Self::Inline(own_length, own), Self::Inline(length, bytes)) = (self, other) else {
+            return (**self).cmp(other);
+        };
+        // Inline bytes are padded with zeros, so whole words can be compared, with no call. The keys
+        // of one collection share their first bytes. The last word overlaps the one before.
+        for start in [0, 16, INLINE_BYTES - 16] {
+            let word = |it: &[u8]| it[start..].first_chunk().copied().map(u128::from_be_bytes);
+            if word(own) != word(bytes) {
+                return word(own).cmp(&word(bytes));
+            }
+        }
+        own_length.cmp(length)
     }
 }
 
@@ -78,3 +99,21 @@ impl PartialEq for Compact {
 }
 
 impl Eq for Compact {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_order_is_that_of_the_bytes_whatever_their_lengths_and_zeros() {
+        let key = |length: usize, marked: usize| {
+            Bytes::from_iter((0..length).map(|position| u8::from(position == marked)))
+        };
+        let lengths = 0..INLINE_BYTES + 3;
+        let keys: Vec<_> =
+            lengths.flat_map(|n| (0..=n).map(move |marked| key(n, marked))).collect();
+        for (a, b) in keys.iter().flat_map(|a| keys.iter().map(move |b| (a, b))) {
+            assert_eq!(Compact::from(a).cmp(&Compact::from(b)), a.cmp(b), "{a:?} and {b:?}");
+        }
+    }
+}

@@ -8,7 +8,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use roost_sdk::runtime::Direction;
 use roost_types::rows::Span;
 
-use super::row_key::RowKey;
+use super::compact::Compact;
 
 /// A space has a few queues at most, and each needs one span.
 const MAX_SPANS: usize = 8;
@@ -58,7 +58,7 @@ impl EmptySpans {
     }
 
     /// A row has been put at `key`.
-    pub fn split(&mut self, key: &RowKey) {
+    pub fn split(&mut self, key: &Compact) {
         let spans = self.0.get_mut().unwrap_or_else(PoisonError::into_inner);
         while let Some(position) = spans.iter().position(|empty| empty.contains(key)) {
             let parts = [spans[position].below(&key.to_bytes()), spans[position].above(key)];

@@ -9,13 +9,14 @@ use roost_types::rows::Span;
 use roost_types::rows::edit::Edits;
 
 use super::arena::Arena;
+use super::compact::Compact;
 use super::cursor::Cursor;
 use super::packed::Packed;
 use super::tree::Tree;
 
 /// Roughly what a tree and each of its rows take in memory, beyond their bytes.
 const TREE_OVERHEAD_BYTES: usize = 1100;
-const ROW_OVERHEAD_BYTES: usize = 165;
+const ROW_OVERHEAD_BYTES: usize = 140;
 
 /// Cheap to clone, and later edits do not show in the clone.
 #[derive(Clone)]
@@ -97,7 +98,7 @@ impl Layer {
 fn grow(tree: &mut Tree, edits: Edits<'_>, arena: &mut Arena) -> usize {
     let rows_before = tree.len();
     for edit in edits {
-        tree.edit(edit, LogIndex::default(), |part| arena.copy(part));
+        tree.edit(edit.map(|part| Compact::new(part, || arena.copy(part))), LogIndex::default());
     }
     edits.0.len() + tree.len().saturating_sub(rows_before) * ROW_OVERHEAD_BYTES
 }

@@ -27,7 +27,6 @@ mod packed;
 mod pins;
 mod proofs;
 mod reads;
-mod row_key;
 mod schedule;
 mod shard_rows;
 mod staging;

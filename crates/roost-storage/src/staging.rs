@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use roost_types::collections::Map;
 use roost_types::ids::LogIndex;
 use roost_types::rows::edit::Edits;
 
+use super::compact::Compact;
 use super::tree::Tree;
 use super::{PINS, Patch, Space, WriteSet};
 
@@ -43,7 +43,7 @@ impl Staging {
             self.open.insert(position, space.clone());
         }
         let layer = Arc::make_mut(&mut staged.layer);
-        patch.edits().for_each(|edit| layer.edit(edit, index, Bytes::clone));
+        patch.edits().for_each(|edit| layer.edit(edit.map(Compact::from), index));
     }
 
     /// However often the entry wrote a row, it carries the row once.

@@ -13,7 +13,6 @@ use super::compact::Compact;
 use super::cow_map::{CowMap, Cuttings};
 use super::cursor::{Cursor, overlay, uncleared};
 use super::empty_spans::EmptySpans;
-use super::row_key::RowKey;
 
 /// How many removed rows in a row are worth noting as an empty span. Where a scan begins it can
 /// skip one for nothing, but midway it must seek again.
@@ -34,23 +33,17 @@ const MANY_ROWS: usize = 256;
 pub(super) struct Tree {
     /// Prefixes that hide the rows beneath, each with the entry that cleared it.
     cleared: CowMap<Bytes, LogIndex>,
-    rows: CowMap<RowKey, Row>,
+    rows: CowMap<Compact, Row>,
     /// Rows that were cleared. They are freed with the tree, which is not on the core's thread.
-    garbage: Vec<Arc<Cuttings<RowKey, Row>>>,
+    garbage: Vec<Arc<Cuttings<Compact, Row>>>,
     empty_spans: EmptySpans,
 }
 
 impl Tree {
-    /// `share` is asked for each part that cannot lie in the tree's own nodes.
-    pub fn edit<B: AsRef<[u8]> + ?Sized>(
-        &mut self,
-        edit: Edit<&B>,
-        index: LogIndex,
-        mut share: impl FnMut(&B) -> Bytes,
-    ) {
+    pub fn edit(&mut self, edit: Edit<Compact>, index: LogIndex) {
         match edit {
             Edit::Clear(prefix) => {
-                let prefix = share(prefix);
+                let prefix = prefix.to_bytes();
                 let span = Span::of_prefix(&prefix);
                 self.cleared.remove_range(span.bounds());
                 self.cleared.insert(prefix, index);
@@ -60,8 +53,6 @@ impl Tree {
                 }
             }
             Edit::Set(key, value) => {
-                let key = RowKey::new(key.as_ref(), || share(key));
-                let value = value.map(|value| Compact::new(value.as_ref(), || share(value)));
                 if value.is_some() {
                     self.empty_spans.split(&key);
                 }
@@ -87,8 +78,8 @@ impl Tree {
 
     /// `None` if the answer lies beneath.
     pub fn get(&self, key: &[u8]) -> Option<Option<Bytes>> {
-        // A slice would be compared through the pointers of long keys.
-        match self.rows.get(&RowKey::new(key, || Bytes::copy_from_slice(key))) {
+        // Inline keys compare faster with each other than with a slice.
+        match Compact::inline(key).map_or_else(|| self.rows.get(key), |key| self.rows.get(&key)) {
             Some((value, _)) => Some(value.as_ref().map(Compact::to_bytes)),
             None => self.cleared().any(|prefix| key.starts_with(prefix)).then_some(None),
         }
@@ -111,9 +102,9 @@ impl Tree {
         &'a self,
         span: &Span,
         direction: Direction,
-    ) -> impl Iterator<Item = (&'a RowKey, &'a Row)> + use<'a> {
-        let end = span.end.as_ref().map_or(Unbounded, |end| Excluded(RowKey::from(end)));
-        self.rows.range((Included(RowKey::from(&span.start)), end), direction)
+    ) -> impl Iterator<Item = (&'a Compact, &'a Row)> + use<'a> {
+        let end = span.end.as_ref().map_or(Unbounded, |end| Excluded(Compact::from(end)));
+        self.rows.range((Included(Compact::from(&span.start)), end), direction)
     }
 
     pub fn stride_end(&self, span: Span, limit: usize) -> Option<Bytes> {

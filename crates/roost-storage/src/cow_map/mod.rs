@@ -9,8 +9,6 @@
 
 use std::borrow::Borrow;
 use std::cmp::Ordering;
-use std::hint::black_box;
-use std::mem::discriminant;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::ops::{Range, RangeBounds};
 use std::slice;
@@ -22,8 +20,8 @@ use smallvec::SmallVec;
 use triomphe::Arc;
 
 /// With a layer's rows, each kind of node then just fits in 1 KiB.
-const LEAF_ENTRIES: usize = 9;
-const BRANCH_ENTRIES: usize = 14;
+const LEAF_ENTRIES: usize = 11;
+const BRANCH_ENTRIES: usize = 18;
 
 type Bounds<'a, Q> = (Bound<&'a Q>, Bound<&'a Q>);
 
@@ -360,10 +358,6 @@ fn insert_at<K: Clone, V, T, const N: usize>(
 
 /// Where the key is, or else where it would go.
 fn search<K: Borrow<Q>, T, Q: Ord + ?Sized>(entries: &[(K, T)], key: &Q) -> Result<usize, usize> {
-    // Reading a little of each key at once has the whole node fetched from memory in one wait.
-    for (own, _) in entries {
-        black_box(discriminant(own));
-    }
     for (at, (own, _)) in entries.iter().enumerate() {
         match key.cmp(own.borrow()) {
             Ordering::Greater => {}
