@@ -100,5 +100,6 @@ fn grow(tree: &mut Tree, edits: Edits<'_>, arena: &mut Arena) -> usize {
     for edit in edits {
         tree.edit(edit.map(|part| Compact::new(part, || arena.copy(part))), LogIndex::default());
     }
-    edits.0.len() + tree.len().saturating_sub(rows_before) * ROW_OVERHEAD_BYTES
+    let new_rows = tree.len().saturating_sub(rows_before);
+    edits.0.len() + new_rows * ROW_OVERHEAD_BYTES + tree.filter_if_large()
 }

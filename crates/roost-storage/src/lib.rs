@@ -20,6 +20,7 @@ mod cursor;
 mod disk;
 mod empty_spans;
 mod generation;
+mod key_filter;
 mod layer;
 mod log;
 mod memory;

@@ -13,6 +13,7 @@ use super::compact::Compact;
 use super::cow_map::{CowMap, Cuttings};
 use super::cursor::{Cursor, overlay, uncleared};
 use super::empty_spans::EmptySpans;
+use super::key_filter::KeyFilter;
 
 /// How many removed rows in a row are worth noting as an empty span. Where a scan begins it can
 /// skip one for nothing, but midway it must seek again.
@@ -28,6 +29,9 @@ type Row = (Option<Compact>, LogIndex);
 /// Fewer cleared rows than this are freed at once.
 const MANY_ROWS: usize = 256;
 
+/// A tree of this many rows is as large as a filter, and no longer fits a core's own cache.
+const FILTERED_FROM_ROWS: usize = 8192;
+
 /// Cheap to clone, whatever its size.
 #[derive(Clone, Default)]
 pub(super) struct Tree {
@@ -37,6 +41,8 @@ pub(super) struct Tree {
     /// Rows that were cleared. They are freed with the tree, which is not on the core's thread.
     garbage: Vec<Arc<Cuttings<Compact, Row>>>,
     empty_spans: EmptySpans,
+    /// If there is one, it has every key of `rows`.
+    filter: Option<KeyFilter>,
 }
 
 impl Tree {
@@ -56,9 +62,19 @@ impl Tree {
                 if value.is_some() {
                     self.empty_spans.split(&key);
                 }
+                self.filter.iter().for_each(|filter| filter.add(&key));
                 self.rows.insert(key, (value, index));
             }
         }
+    }
+
+    /// Returns how many bytes of memory that took.
+    pub fn filter_if_large(&mut self) -> usize {
+        if self.filter.is_some() || self.len() < FILTERED_FROM_ROWS {
+            return 0;
+        }
+        self.filter = Some(KeyFilter::of(self.rows.iter().map(|(key, _)| &**key)));
+        KeyFilter::BYTES
     }
 
     /// Forgets the edits that are now beneath this layer too.
@@ -79,7 +95,9 @@ impl Tree {
     /// `None` if the answer lies beneath.
     pub fn get(&self, key: &[u8]) -> Option<Option<Bytes>> {
         // Inline keys compare faster with each other than with a slice.
-        match Compact::inline(key).map_or_else(|| self.rows.get(key), |key| self.rows.get(&key)) {
+        let search =
+            || Compact::inline(key).map_or_else(|| self.rows.get(key), |key| self.rows.get(&key));
+        match self.filter.as_ref().is_none_or(|it| it.may_contain(key)).then(search).flatten() {
             Some((value, _)) => Some(value.as_ref().map(Compact::to_bytes)),
             None => self.cleared().any(|prefix| key.starts_with(prefix)).then_some(None),
         }

@@ -9,7 +9,7 @@ use roost_sdk::runtime::{Direction, Rows};
 use roost_types::codec;
 use roost_types::ids::LogIndex;
 
-use super::{Rig, SHARD, random_key, random_patch};
+use super::{Rig, SHARD, SPACE, random_key, random_patch};
 use crate::{MemoryStore, Patch, ShardView, Space, SpaceView};
 
 type Model = BTreeMap<Space, MemoryStore>;
@@ -91,4 +91,25 @@ fn the_layers_read_like_one_plain_map() {
         rig.checkpoint();
         assert_same_spaces(&Rig::open(rig.disk).unwrap().0.storage.shard_view(SHARD), &committed);
     }
+}
+
+#[test]
+fn a_layer_that_is_large_enough_for_a_filter_has_the_rows_from_before_it_and_after() {
+    let (mut rig, key) = (Rig::new(), |nth: u32| Bytes::from(format!("{nth:050}")));
+    rig.install(Patch::default().put(key(0), "stored").put("cleared", "stored"));
+    rig.checkpoint();
+    let mut early = None;
+    for thousand in 0..20 {
+        let rows = (1..=1000).map(|nth| key(thousand * 1000 + nth));
+        rig.install(rows.fold(Patch::default(), |patch, key| patch.put(key, "new")));
+        early = early.or((thousand == 10).then(|| rig.storage.committed(SHARD, &SPACE)));
+    }
+    rig.install(Patch::default().clear("cl").remove(key(0)));
+
+    let (early, late) = (early.unwrap(), rig.storage.committed(SHARD, &SPACE));
+    for nth in 0..21_000 {
+        assert_eq!(early.get(&key(nth)).is_some(), nth <= 11_000);
+        assert_eq!(late.get(&key(nth)).is_some(), (1..=20_000).contains(&nth));
+    }
+    assert!(early.get(b"cleared").is_some() && late.get(b"cleared").is_none());
 }
