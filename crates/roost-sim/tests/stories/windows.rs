@@ -14,6 +14,7 @@ use roost_sim::{
 };
 use serde_json::json;
 
+use crate::known_bugs::setup::put_off_checkpoints;
 use crate::raw::{answer, pinned, write, write_request};
 
 /// Only writes cost much, so the owner is full at a little under 4,000 a second and no gateway is.
@@ -205,7 +206,11 @@ fn an_object_that_is_offered_too_much_leaves_its_neighbours_their_calls() {
 #[test]
 fn so_it_does_whatever_the_seed_and_when_reads_and_followers_cost_time() {
     for seed in 1..=3 {
-        let sim = Sim::in_world(Seed(seed), &metros(&[5]), 1);
+        let mut sim = Sim::in_world(Seed(seed), &metros(&[5]), 1);
+        // These seeds draw checkpoints of a few KiB, with which the store would set the capacity.
+        put_off_checkpoints(&mut sim);
+        // For a while after that restart, gateways would wait for the shards to catch up.
+        sim.run_for(secs(3));
         let (random, costs) = (Rng::with_seed(seed), CpuCosts::DETAILED);
         neighbours_keep_their_calls(Bed { random, costs, ..Bed::of(sim) });
     }
