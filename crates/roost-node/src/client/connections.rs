@@ -19,7 +19,7 @@ use tokio::sync::Notify;
 
 use super::budget::{Budget, Share};
 use super::in_flight::{InFlight, Slot};
-use super::threads::PerThread;
+use super::threads::{PerThread, ThreadShare};
 use crate::clock;
 use crate::process::descriptors::Descriptors;
 
@@ -111,7 +111,7 @@ struct Held {
     scrapes: Budget,
     awake: Arc<Awake>,
     address: OnceLock<IpAddr>,
-    share_of_thread: OnceLock<Share>,
+    share_of_thread: OnceLock<ThreadShare>,
 }
 
 /// Where a request comes from.
@@ -248,7 +248,7 @@ impl Place {
     }
 
     /// Counts the connection as its thread's for as long as it has this place.
-    pub fn keep(&self, share_of_thread: Share) {
+    pub fn keep(&self, share_of_thread: ThreadShare) {
         let _ = self.0.share_of_thread.set(share_of_thread);
     }
 

@@ -6,19 +6,20 @@
 
 mod answers;
 mod per_thread;
+mod seating;
 mod turnstile;
 
 use std::cell::Cell;
 use std::io;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 
 use tokio::runtime::{self, Runtime};
 
 pub use self::answers::{Answers, Asker};
 pub use self::per_thread::PerThread;
+use self::seating::Seating;
+pub use self::seating::ThreadShare;
 pub use self::turnstile::Turnstile;
-use crate::client::{Budget, Share};
+use crate::clock;
 use crate::process::side_thread::BLOCKING_THREADS;
 
 /// Their set-up and the check of their tokens take a thread about a third of a millisecond.
@@ -42,13 +43,11 @@ pub struct ClientThreads {
     /// Never empty: with no client threads, the driver's stands in as the only one.
     threads: Box<[Thread]>,
     count: usize,
-    /// The thread that was given the last connection.
-    last_chosen: AtomicUsize,
+    seating: Seating,
 }
 
 struct Thread {
     runtime: runtime::Handle,
-    connections: Budget,
     newcomers: Turnstile,
 }
 
@@ -60,13 +59,9 @@ impl ClientThreads {
             0 => vec![runtime::Handle::current()],
             _ => own.iter().map(|runtime| runtime.handle().clone()).collect(),
         };
-        let thread = |runtime| Thread {
-            runtime,
-            connections: Budget::new(usize::MAX),
-            newcomers: Turnstile::new(NEWCOMERS_AT_ONCE),
-        };
+        let thread = |runtime| Thread { runtime, newcomers: Turnstile::new(NEWCOMERS_AT_ONCE) };
         let threads = runtimes.into_iter().map(thread).collect();
-        Ok((Self { threads, count, last_chosen: 0.into() }, own))
+        Ok((Self { threads, count, seating: Seating::new(count.max(1)) }, own))
     }
 
     /// With threads that only run tasks.
@@ -101,16 +96,9 @@ impl ClientThreads {
         &self.threads[thread].newcomers
     }
 
-    /// The thread for a new connection, which counts as that thread's until the share is dropped.
-    ///
-    /// It is the one with the fewest, so that short connections cannot leave a few long ones all on
-    /// one thread. Threads that have equally few take turns.
-    pub fn choose(&self) -> (usize, Share) {
-        let (after, count) = (self.last_chosen.load(Relaxed), self.threads.len());
-        let in_turn = (1..=count).map(|step| (after + step) % count);
-        let chosen = in_turn.min_by_key(|&it| self.threads[it].connections.used()).unwrap_or(0);
-        self.last_chosen.store(chosen, Relaxed);
-        (chosen, self.threads[chosen].connections.overdraw(1))
+    /// The thread for a new connection.
+    pub fn choose(&self) -> (usize, ThreadShare) {
+        self.seating.choose(clock::instant())
     }
 }
 
@@ -118,24 +106,4 @@ fn new_runtime() -> io::Result<Runtime> {
     let mut builder = runtime::Builder::new_current_thread();
     // Answers are woken from the driver's thread, and must not wait behind new requests.
     builder.enable_all().global_queue_interval(2).max_blocking_threads(BLOCKING_THREADS).build()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn long_connections_spread_evenly_however_many_short_ones_come_between() {
-        for short_ones in 0..5 {
-            let threads = ClientThreads::start(3).unwrap();
-            let open_one = |_| {
-                (0..short_ones).for_each(|_| drop(threads.choose()));
-                threads.choose()
-            };
-            let long = [(); 6].map(open_one);
-            let mut chosen = long.each_ref().map(|(thread, _)| *thread);
-            chosen.sort_unstable();
-            assert_eq!(chosen, [0, 0, 1, 1, 2, 2]);
-        }
-    }
 }
