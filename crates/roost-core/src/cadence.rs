@@ -26,6 +26,8 @@ use crate::io::Output;
 const SPACING: Duration = Duration::from_micros(160);
 /// From the start of one batch to that of the next. A write passes through four or five.
 const LONGEST: Duration = Duration::from_micros(640);
+/// A driver that runs no handlers and serves no clients has the time for more batches.
+const LONGEST_WITH_SHARD_THREADS: Duration = Duration::from_micros(400);
 /// A node is busy while its packets are closer than this on average. On any other, a rest would
 /// merge few.
 const BUSY_SPACING: Duration = Duration::from_micros(500);
@@ -40,6 +42,7 @@ const ROUND_TRIPS_PER_WRITE: u32 = 3;
 /// Kept by a driver, real or simulated.
 #[derive(Default)]
 pub struct Cadence {
+    has_shard_threads: bool,
     /// When a node that is not busy could have sent all packets so far. At most two bursts ahead.
     sent_by: Instant,
     /// At most [`LONGEST`] after the last batch began.
@@ -49,6 +52,10 @@ pub struct Cadence {
 }
 
 impl Cadence {
+    pub fn new(shard_threads: usize) -> Self {
+        Self { has_shard_threads: shard_threads > 0, ..Self::default() }
+    }
+
     /// Asked after a round that `began` then and brought requests. If the batch stays open, another
     /// round must follow at once.
     pub fn stays_open(&mut self, began: Instant, now: Instant, commit_rtt: Duration) -> bool {
@@ -70,7 +77,8 @@ impl Cadence {
     fn spend(&mut self, began: Instant, packets: u32) {
         self.sent_by = (self.sent_by.max(began) + BUSY_SPACING * packets).min(began + 2 * BURST);
         if self.sent_by > began + BURST {
-            self.rests_until = began + (SPACING * packets).min(LONGEST);
+            let longest = if self.has_shard_threads { LONGEST_WITH_SHARD_THREADS } else { LONGEST };
+            self.rests_until = began + (SPACING * packets).min(longest);
         }
     }
 }
@@ -126,6 +134,12 @@ mod tests {
     #[test]
     fn a_busy_node_rests_for_its_packets_but_never_for_long() {
         assert_eq!([1, 3, 30].map(|packets| Node::new().run(1000, packets, 10)), [160, 480, 640]);
+    }
+
+    #[test]
+    fn shard_threads_shorten_the_longest_rest() {
+        let threaded = || Node { cadence: Cadence::new(2), ..Node::new() };
+        assert_eq!([1, 3, 30].map(|packets| threaded().run(1000, packets, 10)), [160, 400, 400]);
     }
 
     #[test]

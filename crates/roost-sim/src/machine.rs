@@ -227,7 +227,7 @@ impl Sim {
             busy_until: self.now,
             unsent: Vec::new(),
             wake_planned: Duration::MAX,
-            cadence: Cadence::default(),
+            cadence: Cadence::new(self.shard_threads),
             owes_flush: false,
             idle_steps: 0,
             meter: Meter::default(),

@@ -81,7 +81,7 @@ impl Driver {
         let runners =
             node.shared().core.lock().take_runners(node.folder().settings.threads.shard());
         Ok(Self {
-            cadence: Cadence::default(),
+            cadence: Cadence::new(runners.len()),
             shards: ShardThreads::start(&node, runners)?,
             links: Links::new(node.clone()),
             node,
@@ -153,10 +153,7 @@ impl Driver {
 
     fn begin_round(&mut self, core: &mut Node) -> Option<Pause> {
         let (now, mut events) = (clock::now(), std::mem::take(&mut self.events));
-        for input in self.inputs.drain(..) {
-            trace::on_input(&input);
-            core.handle(now, input);
-        }
+        self.handle_inputs(now, core);
         for event in events.drain(..) {
             if matches!(event, Event::Stop) {
                 return Some(Pause::Stop);
@@ -168,6 +165,13 @@ impl Driver {
         let steps = self.shards.post(now.instant, core.take_parcels());
         let turn = core.next_turn(now);
         (turn.is_some() || !steps.is_empty()).then_some(Pause::Work(turn, steps))
+    }
+
+    fn handle_inputs(&mut self, now: Now, core: &mut Node) {
+        for input in self.inputs.drain(..) {
+            trace::on_input(&input);
+            core.handle(now, input);
+        }
     }
 
     fn take_reports(&mut self, core: &mut Node) {
@@ -201,7 +205,10 @@ impl Driver {
     fn end_round(&mut self, core: &mut Node, began: Instant) {
         self.load.count_round(self.next_client + core.context().counters.turns);
         self.take_reports(core);
+        // A sync often ends during a round. Its news then leaves with this batch, and the next starts.
+        self.inputs.extend(self.disks.take_event().map(Input::Disk));
         let now = clock::now();
+        self.handle_inputs(now, core);
         let commit_rtt = || commit_rtt(&core.context().map, self.node.me());
         let has_request = std::mem::take(&mut self.has_request);
         if has_request && self.cadence.stays_open(began, now.instant, commit_rtt()) {

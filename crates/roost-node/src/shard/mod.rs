@@ -24,7 +24,7 @@ use crate::turns::Seat;
 use crate::{Handle, clock};
 
 /// A round with more calls than this wakes threads. See journal/shard-threads.md.
-const FEW_CALLS: usize = 3;
+const FEW_CALLS: usize = 6;
 
 /// How long turns run before their writes are sealed and newer mail is read.
 const SLICE: Duration = Duration::from_micros(250);

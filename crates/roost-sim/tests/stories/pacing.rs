@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use roost_core::ids::NodeId;
-use roost_sim::{Ask, Call, Class, CpuCosts, Object, Seed, Sim, Work, ms, secs, us};
+use roost_sim::{Ask, Call, Class, CpuCosts, Object, Seed, Sim, Work, metros, ms, secs, us};
 
 /// A cluster, and an object that is at home in `nyc1`.
 fn with_object() -> (Sim, Object) {
-    let mut sim = Sim::new(Seed(7));
+    put_object_in(Sim::new(Seed(7)))
+}
+
+fn put_object_in(mut sim: Sim) -> (Sim, Object) {
     let object = Object::new(Class::Register, "hot");
     sim.call(sim.node("nyc1"), &object, Call::Put { value: 0 }).expect("it is born");
     sim.run_for(secs(1));
@@ -56,6 +59,15 @@ fn busy_nodes_send_eight_packets_a_millisecond_at_most() {
 #[test]
 fn a_load_that_would_fill_the_network_does_not() {
     let (mut sim, object) = with_object();
+    sim.nodes().for_each(|id| sim.cap_network(id, 10_000));
+    let gateways = ["nyc1", "nyc2", "nyc3", "nyc4", "nyc5"].map(|name| sim.node(name));
+    let (_, longest) = write(&mut sim, &object, &gateways, 8000, us(50));
+    assert!(longest < ms(15), "{longest:?}");
+}
+
+#[test]
+fn nor_does_it_with_shard_threads() {
+    let (mut sim, object) = put_object_in(Sim::threaded(Seed(7), &metros(&[5, 5]), 1, 2));
     sim.nodes().for_each(|id| sim.cap_network(id, 10_000));
     let gateways = ["nyc1", "nyc2", "nyc3", "nyc4", "nyc5"].map(|name| sim.node(name));
     let (_, longest) = write(&mut sim, &object, &gateways, 8000, us(50));
