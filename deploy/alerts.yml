@@ -104,7 +104,7 @@ groups:
         annotations: { summary: "{{ $labels.instance }} refuses requests; run `roost top`" }
 
       - alert: RoostNodeNearlyFull
-        expr: rate(roost_driver_cpu_seconds_total[5m]) > 0.8
+        expr: (rate(roost_driver_cpu_seconds_total[5m]) > 0.8 and rate(roost_driver_cpu_seconds_total[5m]) / rate(roost_batches_total[5m]) > 0.0006) or rate(roost_shard_thread_seconds_total[5m]) > 0.8
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} has little time left for its objects; add a machine to its site" }

@@ -52,7 +52,9 @@ impl LoadMeter {
         let has_run = clock::thread_time();
         let ran = has_run.saturating_sub(std::mem::replace(&mut self.had_run, has_run)).min(span);
         metrics.driver_micros.add(ran.as_micros() as u64);
-        let Effort { time, steps } = shards.take_effort().max(Effort { time: ran, steps: rounds });
+        let busiest = shards.take_effort();
+        metrics.shard_thread_micros.add(busiest.time.as_micros() as u64);
+        let Effort { time, steps } = busiest.max(Effort { time: ran, steps: rounds });
         Some(Load {
             busy: time.min(span).div_duration_f32(span),
             round: time / steps,

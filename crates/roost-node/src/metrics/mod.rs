@@ -34,7 +34,13 @@ fn process(page: &mut Page, node: &Handle) {
     let cpu = ConstCounter::new(cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9);
     page.add("process_cpu_seconds_total", "CPU time of all threads.", cpu);
     let driver = ConstCounter::new(node.shared().metrics.driver_micros.get() as f64 / 1e6);
-    page.add("roost_driver_cpu_seconds_total", "CPU time of the core's thread.", driver);
+    page.add("roost_driver_cpu_seconds_total", "CPU time of the driver.", driver);
+    let shard = ConstCounter::new(node.shared().metrics.shard_thread_micros.get() as f64 / 1e6);
+    page.add(
+        "roost_shard_thread_seconds_total",
+        "Working time of the busiest shard thread.",
+        shard,
+    );
     let workers = node.shared().client_threads.count();
     page.gauge("roost_workers", "Threads that only serve clients.", workers);
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
