@@ -65,7 +65,7 @@ pub use self::pins::PINS;
 pub use self::proofs::{ProvedRows, RowsProof};
 pub use self::reads::OpenReads;
 use self::shard_rows::{AppliedNews, ShardRows};
-pub use self::store::{StoreView, first_stride, space_prefix};
+pub use self::store::{CHECKPOINT_KEY, StoreView, first_stride, space_prefix};
 pub use self::tracker::Tracker;
 pub use self::view::{ShardView, SpaceView};
 

@@ -15,7 +15,7 @@ use super::Space;
 pub type StoreView = Arc<dyn Rows>;
 
 /// Holds what the last checkpoint says of the log. It sorts after every shard's rows.
-pub(super) const CHECKPOINT_KEY: &[u8] = b"\xff\xff\xff\xffcheckpoint";
+pub const CHECKPOINT_KEY: &[u8] = b"\xff\xff\xff\xffcheckpoint";
 
 const MAX_PAGE_ROWS: usize = 1024;
 

@@ -14,7 +14,7 @@ use roost_sdk::runtime::KeyRange;
 use super::policy::TABLE_BYTES;
 use super::run::{Extent, Run};
 use super::runs;
-use super::table::{Entry, Probe, Table, TableWriter, Tables, bytes_of, key_of};
+use super::table::{Entry, Probe, Table, TableWriter, Tables, bytes_of, key_of, stands_alone};
 
 /// A range with this many entries is cut out of the runs. Fewer get tombstones, since each cut
 /// lengthens the manifest, and a scan passes so few about as fast as it seeks.
@@ -92,6 +92,9 @@ fn write_run(
             // Most removed rows came and went between two checkpoints, and need no tombstone.
             None => continue,
         };
+        if let Some(table) = open.take_if(|_| stands_alone(&entry)) {
+            extents.extend(tables.finish(table)?.map(Extent::whole));
+        }
         let mut table = open.take().map_or_else(|| tables.create(false), Ok)?;
         table.add(entry)?;
         match table.bytes() < TABLE_BYTES {

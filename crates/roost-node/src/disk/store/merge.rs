@@ -14,7 +14,7 @@ use roost_sdk::runtime::Direction;
 use super::policy::{self, TABLE_BYTES};
 use super::run::{Extent, Run};
 use super::runs;
-use super::table::{Entry, Probe, Tables, bytes_of};
+use super::table::{Entry, Probe, Tables, bytes_of, stands_alone};
 
 /// Ends a step among entries that are nearly all dead, since a checkpoint may be waiting.
 const MAX_READ_BYTES: u64 = 8 * TABLE_BYTES;
@@ -85,10 +85,8 @@ impl Step {
             // Ending where a table of the target does leaves no remnant to be rewritten later.
             let is_boundary = boundaries.next_if(|end| ***end < **key).is_some();
             let room = self.max_output_bytes >> u8::from(is_boundary);
-            if is_newest
-                && last.is_some()
-                && (output.bytes() >= room || read_bytes >= MAX_READ_BYTES)
-            {
+            let is_full = output.bytes() >= room || read_bytes >= MAX_READ_BYTES;
+            if is_newest && last.is_some() && (is_full || stands_alone(&entry)) {
                 break;
             }
             read_bytes += bytes_of(&entry);

@@ -14,6 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use lsm_tree::table::filter::standard_bloom;
 use lsm_tree::{Cache, Checksum, DescriptorTable, InternalValue, Result, SeqNo, Slice, TableId};
+use roost_core::storage::CHECKPOINT_KEY;
 use serde::{Deserialize, Serialize};
 
 use super::space_filter::{SpaceFilter, SpaceFilterBuilder, SpaceHash};
@@ -23,6 +24,9 @@ use crate::process::descriptors::Descriptors;
 
 /// For reads that follow each other through a block. The kernel's page cache does the rest.
 const CACHE_BYTES: u64 = 1 << 20;
+
+/// `lsm-tree` ends a block with the entry that reaches this.
+const BLOCK_BYTES: u64 = 4 << 10;
 
 /// A seek within a block decodes up to this many rows.
 const ROWS_PER_RESTART: u8 = 4;
@@ -38,6 +42,12 @@ pub(super) type Entry = InternalValue;
 
 pub(super) fn bytes_of(entry: &Entry) -> u64 {
     (entry.key.user_key.len() + entry.value.len()) as u64
+}
+
+/// Whether the entry needs a table of its own. A checkpoint's summary can be megabytes, and no cache
+/// holds it. In a table with rows, each read that came near their end would load and check all of it.
+pub(super) fn stands_alone(entry: &Entry) -> bool {
+    bytes_of(entry) > BLOCK_BYTES && *entry.key.user_key == *CHECKPOINT_KEY
 }
 
 /// A copy, since the entry's own key may keep its whole block in memory.

@@ -4,6 +4,7 @@ mod leftovers;
 mod model;
 mod space;
 mod space_filter;
+mod summary;
 mod tombstones;
 mod upgrade;
 
@@ -14,7 +15,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use roost_core::storage::{Change, Span};
+use roost_core::storage::{CHECKPOINT_KEY, Change, Span};
 use roost_sdk::runtime::Direction;
 use tempfile::{TempDir, tempdir};
 
@@ -22,7 +23,7 @@ use super::{Effort, Store, runs};
 use crate::disk::tests::contents;
 
 /// Each real checkpoint ends with a row like this.
-const SUMMARY: Bytes = Bytes::from_static(b"\xff\xff\xff\xffcheckpoint");
+const SUMMARY: Bytes = Bytes::from_static(CHECKPOINT_KEY);
 
 /// By their paths within a store.
 type Files = BTreeMap<PathBuf, Vec<u8>>;
