@@ -449,7 +449,7 @@ impl Sim {
         } else if self.dice.chance(self.hazards.slow_write) {
             self.tally.note("fault: slow disk write");
             self.dice.span(ms(2)..ms(600))
-        } else if matches!(task, DiskTask::Append(..)) {
+        } else if matches!(task, DiskTask::Append(..) | DiskTask::Read(_)) {
             us(self.dice.u64(100..600))
         } else {
             self.dice.span(ms(1)..ms(60))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::{Checkpoint, OpenReads, RecordSeq, StoreView};
+use super::{Checkpoint, OpenReads, ReadTask, RecordSeq, StoreView};
 
 /// What a node finds on its disk at start. All of it must be durable.
 pub struct Disk {
@@ -28,6 +28,8 @@ pub enum DiskTask {
     Append(Append),
     /// Ends with [`DiskEvent::Checkpointed`].
     Checkpoint(Checkpoint),
+    /// Ends with [`DiskEvent::Read`].
+    Read(ReadTask),
     /// Memory that would stall requests if their thread freed it. Ends with no event.
     Discard(Box<dyn Send>),
 }
@@ -46,6 +48,7 @@ pub struct Append {
 pub enum DiskEvent {
     Synced,
     Checkpointed(StoreView),
+    Read,
     /// The same rows as in the last view, in a form that is smaller or faster to read. No task asks for this.
     Merged(StoreView),
     /// No task asks for this either.

@@ -27,6 +27,7 @@ mod memory;
 mod packed;
 mod pins;
 mod proofs;
+mod reading;
 mod reads;
 mod schedule;
 mod shard_rows;
@@ -63,6 +64,7 @@ use self::log::{NodeLog, SharedLog};
 pub use self::memory::{MemoryDisk, MemoryStore, SharedRows};
 pub use self::pins::PINS;
 pub use self::proofs::{ProvedRows, RowsProof};
+pub use self::reading::{ReadTask, Reading};
 pub use self::reads::OpenReads;
 use self::shard_rows::{AppliedNews, ShardRows};
 pub use self::store::{CHECKPOINT_KEY, StoreView, first_stride, space_prefix};
@@ -150,6 +152,11 @@ impl Storage {
         self.0.log.change(|log| std::mem::take(&mut log.tasks)).into_iter()
     }
 
+    /// Has another thread run the task.
+    pub fn read_aside(&self, task: ReadTask) {
+        self.0.log.change(|log| log.tasks.push(DiskTask::Read(task)));
+    }
+
     pub fn on_disk(&self, now: Instant, event: DiskEvent) {
         match event {
             DiskEvent::Synced => self.0.log.change(|log| log.wal.on_synced(now)),
@@ -157,6 +164,7 @@ impl Storage {
                 self.0.log.change(|log| log.on_checkpointed());
                 self.replace_store(&store, |view| view.previous.take());
             }
+            DiskEvent::Read => {}
             DiskEvent::Room(room) => self.0.log.change(|log| log.on_room(room)),
             DiskEvent::Merged(store) => self.replace_store(&store, |_| None),
         }

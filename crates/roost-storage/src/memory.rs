@@ -52,6 +52,10 @@ impl MemoryDisk {
                 self.target(&append).copy_from_slice(&append.bytes);
                 Some(DiskEvent::Synced)
             }
+            DiskTask::Read(task) => {
+                task.run();
+                Some(DiskEvent::Read)
+            }
             DiskTask::Checkpoint(checkpoint) => {
                 self.write_checkpoint(&checkpoint);
                 Some(DiskEvent::Checkpointed(self.store.clone()))

@@ -11,6 +11,7 @@ mod folder;
 mod label;
 mod log;
 mod log_job;
+mod read_job;
 mod ring;
 mod sectors;
 mod segments;
@@ -30,7 +31,7 @@ use std::task::Context;
 use bytes::Bytes;
 use roost_core::cluster::ClusterMap;
 use roost_core::codec::DISK_FORMAT;
-use roost_core::storage::{Checkpoint, Damage, Disk, DiskEvent, DiskTask};
+use roost_core::storage::{Checkpoint, Damage, Disk, DiskEvent, DiskTask, ReadTask};
 
 pub use self::admission::Claim;
 pub use self::folder::DiskError;
@@ -38,6 +39,7 @@ use self::folder::Folder;
 use self::label::Label;
 pub use self::label::Owner;
 use self::log::Log;
+use self::read_job::ReadJob;
 use self::segments::Segments;
 use self::space::DiskSpace;
 pub use self::store::{Effort, Store, Tidied};
@@ -144,6 +146,7 @@ fn load<T>(
 pub struct Disks {
     log: Log,
     background: Worker<StoreTask>,
+    reader: Worker<ReadTask>,
     format: u16,
 }
 
@@ -156,9 +159,10 @@ impl Disks {
         on_event: Arc<dyn Fn(DiskEvent) + Send + Sync>,
     ) -> io::Result<Self> {
         let job = StoreJob::new(folder.clone(), store, segments.trimmer(), on_event.clone());
+        let reader = Worker::spawn("roost-reader", ReadJob(on_event.clone()))?;
         let log = Log::start(folder, segments, on_event)?;
         let background = Worker::spawn("roost-store", job)?;
-        Ok(Self { log, background, format: claim.format })
+        Ok(Self { log, background, reader, format: claim.format })
     }
 
     /// From now on the caller's event loop writes most frames itself, where the kernel allows that.
@@ -194,6 +198,7 @@ impl Disks {
             DiskTask::Checkpoint(checkpoint) => {
                 self.background.send(StoreTask::Checkpoint(checkpoint))
             }
+            DiskTask::Read(task) => self.reader.send(task),
             DiskTask::Discard(garbage) => self.background.send(StoreTask::Discard(garbage)),
         }
     }

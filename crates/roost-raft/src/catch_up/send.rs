@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use roost_storage::Storage;
 use roost_storage::copier::{Copier, Pass};
+use roost_storage::{ReadTask, Storage};
 use roost_types::Context;
 use roost_types::ids::LogIndex;
 use roost_types::time::Instant;
@@ -81,15 +81,20 @@ impl CopySender {
         }
     }
 
-    pub fn poll(
+    pub fn poll(&mut self, cx: &mut Context) -> Option<(Pass, Piece)> {
+        let source = self.source.as_mut()?;
+        let read = source.has_piece().then_some(|_| source.take_piece());
+        self.copier.poll(cx.now.instant, &mut cx.scheduler, read)
+    }
+
+    /// Call it once [`Self::poll`] has nothing, and poll again when the task has run.
+    pub fn read_ahead(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
         state: &PersistentState,
         storage: &Storage,
-    ) -> Option<(Pass, Piece)> {
-        let source = self.source.as_mut()?;
-        let read = source.has_more().then_some(|limits| source.read(state, storage, limits));
-        self.copier.poll(cx.now.instant, &mut cx.scheduler, read)
+    ) -> Option<ReadTask> {
+        self.source.as_mut()?.read_ahead(state, storage, cx.scheduler.limits)
     }
 
     pub fn applied(&self) -> LogIndex {

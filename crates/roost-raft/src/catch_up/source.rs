@@ -1,38 +1,56 @@
-//! Reads a shard's log and rows into pieces.
+//! Reads a shard's log and rows into pieces, a few ahead of those that are sent.
+//!
+//! The leader's thread only takes entries from its log, and now and then a view. A [`ReadTask`] reads
+//! the rows, so no request waits for them, however slow the store is.
 
-use std::ops::Bound;
+use std::collections::VecDeque;
 
-use roost_storage::copier::{Limits, Page, Weight};
-use roost_storage::{Patch, ShardView, Space, Storage, WriteSet};
+use roost_storage::copier::{Limits, ShardPage, ShardPages, Weight};
+use roost_storage::{ReadTask, Reading, ShardView, Storage, WriteSet};
 use roost_types::ids::LogIndex;
-use roost_types::wire::raft::{CopyCursor, LogBase, LogEntry, Piece, RowKey};
+use roost_types::wire::raft::{CopyCursor, LogBase, LogEntry, Payload, Piece, RowKey};
 
 use crate::log::PersistentState;
 
-/// What finding a space costs, counted as bytes, so that many tiny ones are paced too.
-const SPACE_COST_BYTES: usize = 256;
+/// One task reads this many, so that a page does not cost three threads a wake-up each.
+const PAGES_PER_TASK: usize = 8;
+
+type Pieces = VecDeque<(Piece, Weight)>;
 
 pub struct PieceReader {
     /// For the first piece, unless the member has begun already.
     base: Option<LogBase>,
     /// The log has been read through here.
     read: LogIndex,
-    /// `None` once the last page has been read.
-    next: Option<RowKey>,
-    /// The shard as of `outline_index`. It says which rows to look for, but not what is in them.
-    outline: ShardView,
-    outline_index: LogIndex,
+    outline: LogIndex,
+    /// `None` while a task has them, and once the last page has been read.
+    rows: Option<UnreadRows>,
+    reading: Option<Reading<(Pieces, Option<UnreadRows>)>>,
+    ready: Pieces,
+}
+
+struct UnreadRows {
+    pages: ShardPages,
+    /// The entry as of which `pages` were last given a view.
+    viewed: LogIndex,
+    next: RowKey,
 }
 
 impl PieceReader {
     /// Goes on from `cursor`, whose entry must be committed and in the log, or else starts afresh.
     pub fn new(state: &PersistentState, storage: &Storage, cursor: Option<&CopyCursor>) -> Self {
+        let rows = UnreadRows {
+            pages: ShardPages::new(storage.shard_view(state.shard)),
+            viewed: state.commit(),
+            next: cursor.map_or_else(RowKey::default, |cursor| cursor.next.clone()),
+        };
         Self {
             base: cursor.is_none().then(|| state.backed_base()),
             read: cursor.map_or(state.backed(), |cursor| cursor.applied.index),
-            next: Some(cursor.map_or_else(RowKey::default, |cursor| cursor.next.clone())),
-            outline: storage.shard_view(state.shard),
-            outline_index: state.commit(),
+            outline: state.commit(),
+            rows: Some(rows),
+            reading: None,
+            ready: Pieces::new(),
         }
     }
 
@@ -40,16 +58,30 @@ impl PieceReader {
         self.read
     }
 
-    pub fn has_more(&self) -> bool {
-        self.next.is_some()
+    pub fn has_piece(&mut self) -> bool {
+        if let Some((pieces, rows)) = self.reading.as_ref().and_then(Reading::take) {
+            self.ready.extend(pieces);
+            (self.rows, self.reading) = (rows, None);
+        }
+        !self.ready.is_empty()
     }
 
-    pub fn read(
+    pub fn take_piece(&mut self) -> (Piece, Weight) {
+        self.ready.pop_front().expect("it has a piece")
+    }
+
+    /// The task that makes the next pieces, if few are ready.
+    pub fn read_ahead(
         &mut self,
         state: &PersistentState,
         storage: &Storage,
         limits: Limits,
-    ) -> (Piece, Weight) {
+    ) -> Option<ReadTask> {
+        let ready = self.ready.iter().map(|(_, weight)| weight.change_bytes + weight.page_cost);
+        let task_bytes = PAGES_PER_TASK * limits.page_bytes;
+        let has_room = ready.sum::<usize>() < task_bytes;
+        let rows = self.rows.take_if(|_| has_room)?;
+
         let prev = state.log().position(self.read).expect("a copy ends when the log leaves it");
         let uncopied = state.log().bytes_between(self.read, state.commit());
         let most = uncopied.min(limits.change_bytes_per_piece() as u64);
@@ -57,42 +89,53 @@ impl PieceReader {
         self.read = LogIndex(self.read.0 + entries.len() as u64);
         assert!(self.read <= state.commit(), "a piece holds only committed entries");
 
-        let from = self.next.clone().expect("the copy has more");
-        // Rows can be read only as of the commit.
-        let budget = if self.read == state.commit() { limits.page_bytes } else { 0 };
-        let (rows, page_cost) = self.read_rows(state, storage, budget);
-        let change_bytes = entries.iter().map(LogEntry::bytes).sum::<u64>() as usize;
-        let (base, to, outline) = (self.base.take(), self.next.clone(), self.outline_index);
-        let piece = Piece { base, prev, entries, rows, from, to, outline };
-        (piece, Weight { change_bytes, page_cost })
+        // Entries go before pages. That also keeps a page from being newer than its piece's last entry.
+        let is_current = self.read == state.commit();
+        let page_bytes = if is_current { limits.page_bytes } else { 0 };
+        let is_outdated = is_current && rows.pages.noted_bytes() > limits.noted_bytes();
+        let view = is_outdated.then(|| storage.shard_view(state.shard));
+        let (base, from, outline) = (self.base.take(), rows.next.clone(), self.outline);
+        let first =
+            Piece { base, prev, entries, rows: WriteSet::default(), from, to: None, outline };
+        let (reading, task) = Reading::of(move || rows.read(first, view, page_bytes, task_bytes));
+        self.reading = Some(reading);
+        Some(task)
     }
+}
 
-    fn read_rows(
-        &mut self,
-        state: &PersistentState,
-        storage: &Storage,
-        budget: usize,
-    ) -> (WriteSet, usize) {
-        let (mut patches, mut cost) = (Vec::new(), 0);
-        while cost < budget
-            && let Some(RowKey { space, key }) = self.next.take()
-        {
-            let space = Space(space);
-            let page = Page::read(&storage.committed(state.shard, &space), &key, budget - cost);
-            cost += SPACE_COST_BYTES + page.cost;
-            let Page { rows, next, .. } = match page.next {
-                Some(_) => page.skipping_newer_than(&self.outline.space(&space)),
-                None => page,
-            };
-            self.next = next.map(|key| RowKey { space: space.0.clone(), key }).or_else(|| {
-                let Space(space) = self.outline.next_known_space(Bound::Excluded(&space))?;
-                Some(RowKey { space, ..RowKey::default() })
-            });
-            if !rows.is_empty() {
-                let rows = rows.into_iter().map(|(key, value)| (key, Some(value))).collect();
-                patches.push((space, Patch { rows, ..Patch::default() }));
+impl UnreadRows {
+    /// Gives `piece` its page, and follows it with more that have no entries. `view` is as of its last.
+    fn read(
+        mut self,
+        mut piece: Piece,
+        view: Option<ShardView>,
+        page_bytes: usize,
+        task_bytes: usize,
+    ) -> (Pieces, Option<Self>) {
+        let (last, outline) = (piece.last(), piece.outline);
+        if let Some(view) = view {
+            self.pages.renew(view);
+            self.viewed = last.index;
+        }
+        for (index, entry) in (piece.prev.index.0 + 1..).zip(&piece.entries) {
+            match &entry.payload {
+                Payload::Writes(writes) if index > self.viewed.0 => self.pages.note(writes),
+                _ => {}
             }
         }
-        (WriteSet::of(patches.iter().map(|(space, patch)| (space, patch))), cost)
+        let (mut pieces, mut spent) = (Pieces::new(), 0);
+        loop {
+            let ShardPage { rows, next, cost } = self.pages.read(piece.from.clone(), page_bytes);
+            let change_bytes = piece.entries.iter().map(LogEntry::bytes).sum::<u64>() as usize;
+            let weight = Weight { change_bytes, page_cost: cost };
+            pieces.push_back((Piece { rows, to: next.clone(), ..piece }, weight));
+            spent += cost;
+            let Some(from) = next else { return (pieces, None) };
+            if cost == 0 || spent >= task_bytes {
+                return (pieces, Some(Self { next: from, ..self }));
+            }
+            let (entries, rows) = Default::default();
+            piece = Piece { base: None, prev: last, entries, rows, from, to: None, outline };
+        }
     }
 }

@@ -56,7 +56,7 @@ impl Hub {
     }
 
     pub fn act_on(&mut self, outputs: impl IntoIterator<Item = ReplicaOutput>) {
-        let Self { view, peers, batch, events, .. } = self;
+        let Self { view, peers, storage, batch, events, .. } = self;
         for output in outputs {
             match output {
                 ReplicaOutput::Send(to, message) => batch.send(to, message),
@@ -68,6 +68,7 @@ impl Hub {
                     peers.observe(at, node, observation, || batch.ping(node));
                 }
                 ReplicaOutput::Event(event) => add_event(events, event),
+                ReplicaOutput::Read(task) => storage.read_aside(task),
                 ReplicaOutput::LazyAt(at) => view.lazy_at = view.lazy_at.or(Some(at)),
                 ReplicaOutput::PreVotesAt(at) => view.pre_votes_at = at,
             }

@@ -1,6 +1,6 @@
-//! All that a replica asks of its node, apart from the disk.
+//! All that a replica asks of its node, apart from what it logs.
 
-use roost_storage::RecordSeq;
+use roost_storage::{ReadTask, RecordSeq};
 use roost_types::ids::{LogIndex, NodeId, ShardId, Term};
 use roost_types::time::Instant;
 use roost_types::wire::raft::{CommitNews, RaftMessage};
@@ -23,6 +23,7 @@ pub enum ReplicaOutput {
     TellGateway(NodeId, CommitNews),
     Observed(Instant, NodeId, Observation),
     Event(ShardEvent),
+    Read(ReadTask),
     /// Sets [`lazy_at`](super::HostView::lazy_at), unless another replica has.
     LazyAt(Instant),
     /// Sets [`pre_votes_at`](super::HostView::pre_votes_at).

@@ -127,10 +127,12 @@ impl AppendSender<'_> {
             follower.copy.iter_mut().for_each(CopySender::pause);
         }
         while let Some(copy) = &mut follower.copy
-            && let Some((pass, piece)) = copy.poll(cx, state, host.storage)
+            && let Some((pass, piece)) = copy.poll(cx)
         {
             self.send(host, follower, AppendKind::Copy(pass, Box::new(piece)));
         }
+        let task = follower.copy.as_mut().and_then(|copy| copy.read_ahead(cx, state, host.storage));
+        host.outbox.extend(task.map(ReplicaOutput::Read));
     }
 
     fn send(&self, host: &mut Host<'_>, follower: &mut FollowerProgress, kind: AppendKind) {

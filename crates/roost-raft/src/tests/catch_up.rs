@@ -155,6 +155,34 @@ fn a_copy_goes_on_after_its_receiver_restarts() {
     assert_copy_goes_on(&mut rig);
 }
 
+/// Once the leader's own thread read them, and a slow store held its node for seconds.
+#[test]
+fn a_copy_whose_rows_cannot_be_read_holds_up_no_write() {
+    let mut rig = shard_of(50, 5);
+    rig.machine(0).are_reads_hung = true;
+    rig.restart_with(3, MemoryDisk::default());
+    let before = rig.acknowledged.len();
+    load(&mut rig, 10, ms(2000), |_| false);
+    assert!(rig.process(0).unwrap().cx.counters.copies_begun > 0);
+    assert!(!rig.has_written(3, 1), "rows were read outside a task");
+    assert_eq!(rig.acknowledged.len() - before, 80);
+    assert!(rig.latencies[before..].iter().all(|&latency| latency < ms(5)));
+}
+
+#[test]
+fn a_copy_loses_nothing_whenever_its_sender_or_its_receiver_crashes() {
+    for (step, victim) in (0..40).zip([0, 3].into_iter().cycle()) {
+        let mut rig = shard_of(8, 5);
+        rig.restart_with(3, MemoryDisk::default());
+        rig.creep_until(ms(3000), |rig| rig.process(0).unwrap().cx.counters.copies_begun > 0);
+        load(&mut rig, 250, ms(7) * step, |_| false);
+        rig.crash(victim);
+        rig.start(victim);
+        assert!(load(&mut rig, 10, ms(10_000), |rig| rig.is_healthy(3) && rig.is_healthy(0)));
+        assert_all_have_everything(&mut rig);
+    }
+}
+
 #[test]
 fn a_member_in_mid_copy_helps_to_commit_nothing() {
     let mut rig = half_way_through_a_copy();

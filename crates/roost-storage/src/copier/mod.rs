@@ -7,11 +7,13 @@
 //! from wherever the receiver stands.
 //!
 //! - A [`Copier`] keeps a window of pieces in flight, and sends again only what is reported lost.
-//! - The [`Scheduler`] spaces out all of a node's pages, since reading one holds its requests up.
+//! - The [`Scheduler`] spaces out all of a node's pages, since they share its links and its time with requests.
 //! - A [`Backpressure`] slows writers that would leave a stream no room for its pages.
 
 mod backpressure;
 mod booking;
+mod read_ahead;
+mod shard_pages;
 #[cfg(test)]
 mod tests;
 
@@ -27,6 +29,7 @@ pub use roost_types::wire::Pass;
 pub use self::backpressure::Backpressure;
 use self::booking::Booking;
 pub use self::booking::RoundRobin;
+pub use self::shard_pages::{ShardPage, ShardPages};
 
 const LONGEST_PROBE_WAIT: Duration = Duration::from_secs(2);
 

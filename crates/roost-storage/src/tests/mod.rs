@@ -5,6 +5,7 @@ mod log;
 mod pages;
 mod queues;
 mod restarts;
+mod shard_pages;
 mod write_sets;
 
 use std::ops::Bound;

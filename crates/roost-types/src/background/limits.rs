@@ -61,6 +61,11 @@ impl Limits {
         self.window_bytes / 8
     }
 
+    /// A shard's copy takes a new view once the keys that were written since its last come to this.
+    pub fn noted_bytes(self) -> usize {
+        self.backlog_bytes / 8
+    }
+
     /// How far writers may run ahead before they are slowed. The rest of the backlog is for a
     /// receiver's silences, during which nobody is slowed.
     pub fn debt_bytes(self) -> usize {

@@ -45,6 +45,7 @@ pub struct Machine {
     tasks: VecDeque<(Instant, DiskTask)>,
     pub is_disk_hung: bool,
     pub are_checkpoints_hung: bool,
+    pub are_reads_hung: bool,
     pub is_paused: bool,
     /// How much slower than true time its clock runs, in percent.
     pub slowness: u64,
@@ -271,8 +272,11 @@ impl Rig {
             self.send(node, to.0, message);
         }
         for task in process.shards.storage_mut().drain_tasks() {
-            let is_hung =
-                matches!(task, DiskTask::Checkpoint(_)) && self.machine(node).are_checkpoints_hung;
+            let is_hung = match task {
+                DiskTask::Checkpoint(_) => self.machine(node).are_checkpoints_hung,
+                DiskTask::Read(_) => self.machine(node).are_reads_hung,
+                _ => false,
+            };
             if !is_hung {
                 self.syncs += u64::from(matches!(task, DiskTask::Append(_)));
                 self.machines[node as usize].tasks.push_back((self.now + SYNC_TIME, task));
