@@ -24,11 +24,12 @@ pub fn check_log(edits: &[u8]) {
     let (disk, records) = &*WRITTEN;
     let mut disk = disk.open();
     for segment in &mut disk.segments {
-        *segment = mangle(segment, edits).into();
+        *segment = mangle(&segment.to_vec(), edits).into();
     }
     if let Ok((_, replay)) = Storage::open(&mut Rng::with_seed(1), disk) {
-        assert!(records.starts_with(&replay.records), "the log replayed what was not written");
-        assert!(edits.len() >= EDIT_BYTES || replay.records == *records);
+        let replayed: Vec<_> = replay.records.map(|it| it.expect("its frame is valid")).collect();
+        assert!(records.starts_with(&replayed), "the log replayed what was not written");
+        assert!(edits.len() >= EDIT_BYTES || replayed == *records);
     }
 }
 

@@ -4,15 +4,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::{Checkpoint, OpenReads, ReadTask, RecordSeq, StoreView};
+use super::{Checkpoint, LogSegment, OpenReads, ReadTask, RecordSeq, StoreView};
 
 /// What a node finds on its disk at start. All of it must be durable.
 pub struct Disk {
     pub store: StoreView,
     /// Of this view of the store and all later ones.
     pub reads: Arc<OpenReads>,
-    /// The bytes of each log segment, by its number.
-    pub segments: Vec<Bytes>,
+    /// By their numbers.
+    pub segments: Vec<LogSegment>,
     /// About how much log, or memory for changed rows, makes a checkpoint due.
     pub checkpoint_bytes: usize,
 }

@@ -30,6 +30,7 @@ mod proofs;
 mod reading;
 mod reads;
 mod schedule;
+mod segment;
 mod shard_rows;
 mod staging;
 mod store;
@@ -66,10 +67,12 @@ pub use self::pins::PINS;
 pub use self::proofs::{ProvedRows, RowsProof};
 pub use self::reading::{ReadTask, Reading};
 pub use self::reads::OpenReads;
+pub use self::segment::LogSegment;
 use self::shard_rows::{AppliedNews, ShardRows};
 pub use self::store::{CHECKPOINT_KEY, StoreView, first_stride, space_prefix};
 pub use self::tracker::Tracker;
 pub use self::view::{ShardView, SpaceView};
+pub use self::wal::Records;
 
 /// A record's position in the node's log. The first is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -80,7 +83,7 @@ pub struct Replay {
     /// As passed to the last [`Storage::checkpoint`] that finished. `None` if there was none.
     pub preamble: Option<Bytes>,
     /// Every whole record logged since that call, in order.
-    pub records: Vec<Bytes>,
+    pub records: Records,
 }
 
 /// A handle to the node's rows and its log. Clones share both, and may be used on any thread.
@@ -105,9 +108,9 @@ struct ShardTable {
 }
 
 impl Storage {
-    pub fn open(random: &mut Rng, disk: Disk) -> Result<(Self, Replay), Damage> {
+    pub fn open(random: &mut Rng, mut disk: Disk) -> Result<(Self, Replay), Damage> {
         let summary = Summary::read(&disk.store)?;
-        let (log, records) = NodeLog::open(random, &disk, summary.as_ref().map(|it| it.log))?;
+        let (log, records) = NodeLog::open(random, &mut disk, summary.as_ref().map(|it| it.log))?;
         let table = ArcSwap::from_pointee(ShardTable { shards: Map::default(), store: disk.store });
         let parts = Parts { table, news: Arc::default(), log: SharedLog::new(log) };
         let preamble = summary.map(|summary| summary.preamble);

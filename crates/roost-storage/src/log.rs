@@ -5,14 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 
-use bytes::Bytes;
 use fastrand::Rng;
 use parking_lot::Mutex;
 use roost_types::time::Instant;
 use serde::Serialize;
 
 use super::schedule::Schedule;
-use super::wal::{LogStart, Wal};
+use super::wal::{LogStart, Records, Wal};
 use super::{Damage, Disk, DiskTask, OpenReads, RecordSeq, Room};
 
 /// The log for many threads. What they ask for in each turn is kept outside the lock too.
@@ -79,12 +78,12 @@ impl NodeLog {
     /// Also returns the records after `start`.
     pub fn open(
         random: &mut Rng,
-        disk: &Disk,
+        disk: &mut Disk,
         start: Option<LogStart>,
-    ) -> Result<(Self, Vec<Bytes>), Damage> {
-        let (wal, records) = Wal::open(&disk.segments, start, random.u64(..))?;
+    ) -> Result<(Self, Records), Damage> {
+        let (wal, records) = Wal::open(std::mem::take(&mut disk.segments), start, random.u64(..))?;
         let mut schedule = Schedule::new(disk.checkpoint_bytes, random);
-        schedule.on_replayed(records.iter().map(Bytes::len).sum());
+        schedule.on_replayed(records.bytes());
         let log = Self {
             wal,
             schedule,

@@ -40,7 +40,7 @@ impl MemoryDisk {
         Disk {
             store: self.store.clone(),
             reads: Default::default(),
-            segments: self.segments.iter().cloned().map(Bytes::from).collect(),
+            segments: self.segments.iter().cloned().map(Into::into).collect(),
             checkpoint_bytes: Self::CHECKPOINT_BYTES,
         }
     }

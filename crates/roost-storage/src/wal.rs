@@ -22,11 +22,13 @@ use roost_types::time::{Instant, earliest};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Append, Damage, RecordSeq};
+use super::segment::SegmentReader;
+use super::{Append, Damage, LogSegment, RecordSeq};
 
 /// The tag, the checksum of all that follows it, the number of records before the frame, and the
 /// count and bytes of its own. All are little-endian.
 const HEADER_BYTES: usize = 8 + 8 + 8 + 4 + 4;
+const TAG_BYTES: usize = 8;
 const CHECKSUMMED_FROM: usize = 16;
 /// Seeds the checksum. It does not follow the disk format: a log holds frames from before and after
 /// an upgrade, and an older frame that failed its checksum would pass for a torn tail.
@@ -87,14 +89,15 @@ impl Wal {
     /// Also returns the records after `start`. A disk with no checkpoint has no `start`, and its
     /// log takes `fresh_tag` if it has no records either.
     pub fn open(
-        segments: &[Bytes],
+        segments: Vec<LogSegment>,
         start: Option<LogStart>,
         fresh_tag: u64,
-    ) -> Result<(Self, Vec<Bytes>), Damage> {
+    ) -> Result<(Self, Records), Damage> {
         let covered = start.map(|start| start.after).unwrap_or_default();
-        let first_tag = || segments.first()?.first_chunk().copied().map(u64::from_le_bytes);
-        let tag = start.map(|start| start.tag).or_else(first_tag);
-        let frames = tag.map(|tag| live_frames(segments, tag, covered)).unwrap_or_default();
+        let mut reader = SegmentReader::new(segments);
+        let first_tag = reader.read(0, 0, TAG_BYTES)?.map(|mut bytes| bytes.get_u64_le());
+        let tag = start.map(|start| start.tag).or(first_tag);
+        let frames = tag.map_or(Ok(Vec::new()), |tag| live_frames(&mut reader, tag, covered))?;
         let is_in_use = start.is_some() || !frames.is_empty();
         let mut wal = Self {
             tag: tag.filter(|_| is_in_use).unwrap_or(fresh_tag),
@@ -105,36 +108,25 @@ impl Wal {
             due: None,
             syncing_since: None,
             sync_time: Duration::ZERO,
-            segment_ends: vec![RecordSeq::default(); segments.len()],
+            segment_ends: vec![RecordSeq::default(); reader.segment_count()],
             covered,
             tail: None,
         };
-        let mut records = Vec::new();
-        for frame in frames {
-            wal.replay(frame, &mut records)?;
-        }
+        frames.iter().try_for_each(|frame| wal.follow(frame))?;
         (wal.synced, wal.submitted) = (wal.logged, wal.logged);
-        Ok((wal, records))
+        let (tag, frames) = (wal.tag, frames.into_iter());
+        Ok((wal, Records { reader, tag, covered, frames, ready: Vec::new().into_iter() }))
     }
 
-    fn replay(&mut self, frame: Frame, records: &mut Vec<Bytes>) -> Result<(), Damage> {
-        let Frame { segment, offset, after, last, mut payload } = frame;
-        let damage = |what| Damage(format!("log segment {segment} at byte {offset}: {what}"));
+    fn follow(&mut self, frame: &Frame) -> Result<(), Damage> {
+        let &Frame { segment, offset, after, last, payload_bytes } = frame;
         // Only the first frame may begin among the records that the checkpoint covers.
         if after > self.logged || (after < self.logged && self.tail.is_some()) {
             let found = format!("record {} follows record {}", after.0 + 1, self.logged.0);
-            return Err(damage(format!("{found}, so a synced write is missing or corrupt")));
+            return Err(frame.damage(&format!("{found}, so a synced write is missing or corrupt")));
         }
-        let end = (offset + HEADER_BYTES + payload.len()).next_multiple_of(SECTOR_BYTES);
+        let end = (offset + HEADER_BYTES + payload_bytes).next_multiple_of(SECTOR_BYTES);
         self.tail = Some(Tail { segment, end, last: None });
-        for number in after.0 + 1..=last.0 {
-            let length = payload.try_get_u32_le().ok().map(|length| length as usize);
-            let length = length.filter(|&length| length <= payload.len());
-            let record = payload.split_to(length.ok_or_else(|| damage("a short record".into()))?);
-            if number > self.covered.0 {
-                records.push(record);
-            }
-        }
         (self.logged, self.segment_ends[segment]) = (last, last);
         Ok(())
     }
@@ -242,43 +234,123 @@ impl Wal {
     }
 }
 
+/// Every whole record after a checkpoint, in order. Each frame is read again as its turn comes.
+pub struct Records {
+    reader: SegmentReader,
+    tag: u64,
+    covered: RecordSeq,
+    frames: std::vec::IntoIter<Frame>,
+    ready: std::vec::IntoIter<Bytes>,
+}
+
+impl Records {
+    /// Of those that are still to be read, about.
+    pub(super) fn bytes(&self) -> usize {
+        self.frames.as_slice().iter().map(|frame| frame.payload_bytes).sum()
+    }
+
+    fn of(&mut self, frame: &Frame) -> Result<Vec<Bytes>, Damage> {
+        let (mut payload, mut records) = (frame.payload(&mut self.reader, self.tag)?, Vec::new());
+        for number in frame.after.0 + 1..=frame.last.0 {
+            let length = payload.try_get_u32_le().ok().map(|length| length as usize);
+            let length = length.filter(|&length| length <= payload.len());
+            let record = payload.split_to(length.ok_or_else(|| frame.damage("a short record"))?);
+            records.extend((number > self.covered.0).then_some(record));
+        }
+        Ok(records)
+    }
+}
+
+impl Iterator for Records {
+    type Item = Result<Bytes, Damage>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        while self.ready.len() == 0 {
+            let frame = self.frames.next()?;
+            match self.of(&frame) {
+                Ok(records) => self.ready = records.into_iter(),
+                Err(damage) => return Some(Err(damage)),
+            }
+        }
+        self.ready.next().map(Ok)
+    }
+}
+
+#[derive(PartialEq)]
 struct Frame {
     segment: usize,
     offset: usize,
     after: RecordSeq,
     last: RecordSeq,
-    payload: Bytes,
+    payload_bytes: usize,
+}
+
+impl Frame {
+    /// With its payload. `None` unless it is valid and has a record after `covered`.
+    fn read(
+        reader: &mut SegmentReader,
+        (segment, offset): (usize, usize),
+        tag: u64,
+        covered: RecordSeq,
+    ) -> Result<Option<(Self, Bytes)>, Damage> {
+        let Some(header) = reader.read(segment, offset, HEADER_BYTES)? else { return Ok(None) };
+        let mut header = &header[TAG_BYTES..];
+        let (expected, after) = (header.get_u64_le(), RecordSeq(header.get_u64_le()));
+        let last = after.0.checked_add(header.get_u32_le().into()).map(RecordSeq);
+        let Some(last) = last.filter(|&last| last > covered) else { return Ok(None) };
+        let payload_bytes = header.get_u32_le() as usize;
+        let end = HEADER_BYTES + payload_bytes;
+        let bytes = reader.read(segment, offset, end)?;
+        let bytes = bytes.filter(|bytes| checksum(tag, &bytes[..end]) == expected);
+        let frame = Self { segment, offset, after, last, payload_bytes };
+        Ok(bytes.map(|bytes| (frame, bytes.slice(HEADER_BYTES..end))))
+    }
+
+    fn payload(&self, reader: &mut SegmentReader, tag: u64) -> Result<Bytes, Damage> {
+        match Self::read(reader, (self.segment, self.offset), tag, RecordSeq::default())? {
+            Some((frame, payload)) if frame == *self => Ok(payload),
+            _ => Err(self.damage("a frame has changed since it was first read")),
+        }
+    }
+
+    fn damage(&self, what: &str) -> Damage {
+        Damage(format!("log segment {} at byte {}: {what}", self.segment, self.offset))
+    }
 }
 
 /// Every valid frame with a record after `covered`, in order, but for those that another repeats.
-fn live_frames(segments: &[Bytes], tag: u64, covered: RecordSeq) -> Vec<Frame> {
+fn live_frames(
+    reader: &mut SegmentReader,
+    tag: u64,
+    covered: RecordSeq,
+) -> Result<Vec<Frame>, Damage> {
     let tag_bytes = tag.to_le_bytes();
     let finder = memchr::memmem::Finder::new(&tag_bytes);
     let mut frames = Vec::new();
-    for (segment, bytes) in segments.iter().enumerate() {
-        let read = |offset: usize| {
-            let mut header = &bytes.get(offset..offset + HEADER_BYTES)?[tag_bytes.len()..];
-            let (expected, after) = (header.get_u64_le(), RecordSeq(header.get_u64_le()));
-            let last = RecordSeq(after.0.checked_add(header.get_u32_le().into())?);
-            let frame = bytes[offset..].get(..HEADER_BYTES + header.get_u32_le() as usize)?;
-            (last > covered && checksum(tag, frame) == expected).then(|| {
-                let payload = bytes.slice_ref(&frame[HEADER_BYTES..]);
-                Frame { segment, offset, after, last, payload }
-            })
-        };
-        // A match that begins in the bytes before a frame must not hide that frame's own tag.
+    for segment in 0..reader.segment_count() {
         let mut from = 0;
-        while let Some(found) = finder.find(&bytes[from..]) {
-            let frame = read(from + found);
-            from += found + frame.as_ref().map_or(1, |frame| HEADER_BYTES + frame.payload.len());
-            frames.extend(frame);
+        while let Some(bytes) = reader.read(segment, from, TAG_BYTES)? {
+            let Some(found) = finder.find(&bytes) else {
+                // A tag may lie across the end of these bytes.
+                from += bytes.len() - (TAG_BYTES - 1);
+                continue;
+            };
+            let frame = Frame::read(reader, (segment, from + found), tag, covered)?;
+            // A match that begins in the bytes before a frame must not hide that frame's own tag.
+            from += found + frame.as_ref().map_or(1, |(_, payload)| HEADER_BYTES + payload.len());
+            frames.extend(frame.map(|(frame, _)| frame));
         }
     }
     frames.sort_by_key(|frame| (frame.after, Reverse(frame.last)));
-    frames.dedup_by(|shorter, kept| {
-        shorter.after == kept.after && kept.payload.starts_with(&shorter.payload)
-    });
-    frames
+    let mut kept: Vec<Frame> = Vec::new();
+    for frame in frames {
+        let is_repeated = match kept.last().filter(|longer| longer.after == frame.after) {
+            Some(longer) => longer.payload(reader, tag)?.starts_with(&frame.payload(reader, tag)?),
+            None => false,
+        };
+        kept.extend((!is_repeated).then_some(frame));
+    }
+    Ok(kept)
 }
 
 fn checksum(tag: u64, frame: &[u8]) -> u64 {

@@ -4,14 +4,15 @@
 //! They are written by direct I/O where the file system has it, and always in whole sectors.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, BufReader, ErrorKind};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roost_core::storage::{Append, RecordSeq};
+use roost_core::storage::{Append, LogSegment, RecordSeq};
 use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 
@@ -69,12 +70,12 @@ struct Fill {
 }
 
 impl Segments {
-    /// Also returns the bytes of each.
-    pub fn open(folder: PathBuf, label: Label) -> io::Result<(Self, Vec<Bytes>)> {
+    /// Also returns a way to read each.
+    pub fn open(folder: PathBuf, label: Label) -> io::Result<(Self, Vec<LogSegment>)> {
         let mut segments = Self { folder, label, files: Vec::new(), shared: Arc::default() };
         let mut contents = Vec::new();
         loop {
-            let mut file = match File::options().read(true).write(true).open(segments.next_path()) {
+            let file = match File::options().read(true).write(true).open(segments.next_path()) {
                 Err(error) if error.kind() == ErrorKind::NotFound => break,
                 file => file?,
             };
@@ -86,11 +87,11 @@ impl Segments {
             // After a failed sync, the cache may hold a frame that it will never write. What the
             // node builds on must come from the disk.
             fadvise(&file, 0, None, Advice::DontNeed)?;
-            let mut bytes = Vec::new();
-            file.read_to_end(&mut bytes)?;
-            fadvise(&file, 0, None, Advice::DontNeed)?;
-            segments.add(file, bytes.len() as u64);
-            contents.push(bytes.into());
+            // Replay takes any failed read for damage, so the first reading of each byte is done here.
+            let length = io::copy(&mut BufReader::with_capacity(1 << 20, &file), &mut io::sink())?;
+            let found = FoundSegment(File::open(segments.next_path())?);
+            contents.push(LogSegment::new(length as usize, move |range| found.read(range)));
+            segments.add(file, length);
         }
         segments.check_none_is_missing()?;
         sync_folder(&segments.folder)?;
@@ -184,6 +185,24 @@ impl Segments {
 
     fn next_path(&self) -> PathBuf {
         self.folder.join(self.files.len().to_string())
+    }
+}
+
+/// A handle for replay, which reads through the page cache and leaves nothing in it.
+struct FoundSegment(File);
+
+impl FoundSegment {
+    fn read(&self, range: Range<usize>) -> io::Result<Bytes> {
+        let mut bytes = vec![0; range.len()];
+        self.0.read_exact_at(&mut bytes, range.start as u64)?;
+        Ok(bytes.into())
+    }
+}
+
+impl Drop for FoundSegment {
+    fn drop(&mut self) {
+        // If this fails, the kernel drops those pages as frames are written over them.
+        let _ = fadvise(&self.0, 0, None, Advice::DontNeed);
     }
 }
 

@@ -57,7 +57,7 @@ pub fn restore(storage: &mut Storage, replay: Replay) -> Result<Restored, Damage
         }
     }
     for bytes in replay.records {
-        match decode(&bytes)? {
+        match decode(&bytes?)? {
             Logged::Shard(shard, record) => {
                 let state =
                     restored.states.entry(shard).or_insert_with(|| PersistentState::blank(shard));

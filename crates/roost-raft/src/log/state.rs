@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use roost_storage::{RecordSeq, Storage, WriteSet};
+use roost_types::Context;
 use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, NodeId, ShardId, Term};
 use roost_types::time::{Instant, TimeNote, Timestamp};
@@ -18,6 +19,9 @@ use super::attester::{AttestedStops, StopReceipts};
 /// How much of the applied log a checkpoint keeps. Without it, a follower that was a moment behind
 /// at a power cut would need a whole copy.
 const SAVED_TAIL_BYTES: u64 = 256 << 10;
+
+/// A trim is logged once it has freed this part of a backlog.
+const UNLOGGED_TRIM_SHARE: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 pub enum StateChange {
@@ -52,6 +56,9 @@ pub enum StateChange {
     Stopped(StopReceipts),
     /// Sets or clears [`PersistentState::was_emptied`]. Only since disk format 4.
     Emptied(bool),
+    /// The log through this backed entry has been forgotten, so replay need not hold it either. Only
+    /// since disk format 5.
+    Trimmed(LogIndex),
 }
 
 /// What the shards put in the write-ahead log.
@@ -120,6 +127,8 @@ pub struct PersistentState {
     durable: LogIndex,
     /// What `durable` becomes as each record is synced. Both parts rise.
     syncing: VecDeque<(RecordSeq, LogIndex)>,
+    /// What has been trimmed since a trim was last logged, and whether that goes with the next entries.
+    unlogged_trim: (u64, bool),
     /// Of this disk's last clean stop. Empty once the rows have been dropped.
     receipts: StopReceipts,
     /// Not kept across restarts. It sees every membership that the log takes, or else is emptied.
@@ -139,6 +148,7 @@ impl PersistentState {
             backed: LogIndex::default(),
             durable: LogIndex::default(),
             syncing: VecDeque::new(),
+            unlogged_trim: (0, false),
             receipts: StopReceipts::new(),
             attested: AttestedStops::default(),
         }
@@ -270,11 +280,16 @@ impl PersistentState {
         record: StateChange,
         wanted: Instant,
     ) -> RecordSeq {
-        let seq = storage.log_by(&Logged::Shard(self.shard, &record), wanted);
         let extends_log = matches!(
             record,
             StateChange::Entries { .. } | StateChange::Piece { .. } | StateChange::TakeLog
         );
+        if extends_log && let (_, true) = self.unlogged_trim {
+            self.unlogged_trim = (0, false);
+            let trimmed = StateChange::Trimmed(self.log.base_index());
+            storage.log_by(&Logged::Shard(self.shard, trimmed), wanted);
+        }
+        let seq = storage.log_by(&Logged::Shard(self.shard, &record), wanted);
         self.apply(storage, record);
         if extends_log && self.takes_entries() {
             self.syncing.push_back((seq, self.log.last_index()));
@@ -314,16 +329,15 @@ impl PersistentState {
 
     /// Forgets applied entries through `floor`, and those beyond a `share` of the backlog. Entries
     /// after `needed` stay until they are a whole backlog old, and those that are not backed stay.
-    pub fn trim(
-        &mut self,
-        floor: LogIndex,
-        needed: Option<LogIndex>,
-        backlog: usize,
-        share: usize,
-    ) {
+    pub fn trim(&mut self, cx: &Context, floor: LogIndex, needed: Option<LogIndex>, share: usize) {
+        let backlog = cx.scheduler.limits.backlog_bytes;
         let within = |bytes| self.log.index_within(bytes as u64, self.commit);
         let spared = needed.map_or(self.commit, |needed| needed.max(within(backlog)));
-        self.log.trim(floor.max(within(backlog / share)).min(spared).min(self.backed));
+        let through = floor.max(within(backlog / share)).min(spared).min(self.backed);
+        let bytes = self.unlogged_trim.0 + self.log.bytes_between(self.log.base_index(), through);
+        let is_due = bytes > (backlog / UNLOGGED_TRIM_SHARE) as u64 && cx.map.wire_6_in_force();
+        self.unlogged_trim = (bytes, is_due);
+        self.log.trim(through);
     }
 
     pub fn validate(&self) {
@@ -382,6 +396,12 @@ impl PersistentState {
             }
             StateChange::Stopped(receipts) => self.receipts = receipts,
             StateChange::Emptied(was_emptied) => self.was_emptied = was_emptied,
+            StateChange::Trimmed(index) => {
+                self.apply_through(storage, index);
+                self.advance_backed(index);
+                // As much stays as a checkpoint would keep.
+                self.log.trim(self.log.index_within(SAVED_TAIL_BYTES, self.commit).min(index));
+            }
         }
     }
 

@@ -107,12 +107,7 @@ impl Follower {
             member.commit_through(cx, host, self.commit.min(self.verified));
         }
         member.state.advance_backed(append.backed);
-        member.state.trim(
-            append.floor,
-            append.needed,
-            cx.scheduler.limits.backlog_bytes,
-            KEPT_SHARE,
-        );
+        member.state.trim(cx, append.floor, append.needed, KEPT_SHARE);
     }
 
     fn on_entries(

@@ -147,7 +147,7 @@ impl Followers {
         let floor = self.iter().map(|it| it.matched).fold(state.durable(), LogIndex::min);
         let needed =
             self.iter().filter_map(|it| it.needs_log_after(cx.now.instant)).chain(kept).min();
-        state.trim(floor, needed, cx.scheduler.limits.backlog_bytes, KEPT_SHARE);
+        state.trim(cx, floor, needed, KEPT_SHARE);
         (floor, needed)
     }
 

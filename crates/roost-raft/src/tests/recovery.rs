@@ -111,3 +111,19 @@ fn a_member_that_restarts_between_the_rounds_makes_recovery_begin_again() {
 
     assert!(rig.status(0).unwrap().term > term);
 }
+
+#[test]
+fn a_start_holds_little_of_the_log_that_it_replays() {
+    let mut rig = Rig::serving(5, 1, 1);
+    (rig.row_bytes, rig.machine(3).are_checkpoints_hung) = (20_000, true);
+    rig.write_for(ms(600));
+    rig.run_for(ms(100));
+    rig.crash(3);
+    rig.machine(3).are_checkpoints_hung = false;
+    rig.start(3);
+
+    let log = rig.process(3).unwrap().shards.replicas[&super::rig::SHARD].member().state.log();
+    let held = log.bytes_between(log.base_index(), log.last_index());
+    assert!(rig.has_written(3, 280) && held < 1 << 20, "it holds {held} bytes of 6 MB");
+    rig.run_until(ms(3000), |rig| rig.is_healthy(3) && rig.has_everything(3));
+}

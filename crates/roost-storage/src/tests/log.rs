@@ -2,16 +2,18 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use fastrand::Rng;
+use parking_lot::Mutex;
 use roost_types::codec;
 use roost_types::time::Instant;
 
 use super::Rig;
-use crate::{Damage, Disk, DiskTask, MemoryDisk, MemoryStore, RecordSeq, Storage};
+use crate::{Damage, Disk, DiskTask, LogSegment, MemoryDisk, MemoryStore, RecordSeq, Storage};
 
 fn replayed(disk: Disk) -> Result<Vec<String>, Damage> {
     let (_, replay) = Storage::open(&mut Rig::new().random, disk)?;
-    Ok(replay.records.iter().map(|record| codec::decode(record).unwrap()).collect())
+    replay.records.map(|record| Ok(codec::decode(&record?).unwrap())).collect()
 }
 
 #[test]
@@ -79,7 +81,23 @@ fn short_frames_take_about_twice_their_records_and_not_a_sector_each() {
     let (mut rig, record) = (Rig::new(), "x".repeat(195));
     (0..200).for_each(|_| rig.sync(&record));
     assert_eq!(replayed(rig.disk.open()).unwrap().len(), 200);
-    assert!(rig.disk.open().segments[0].len() <= 21 * 4096);
+    assert!(rig.disk.open().segments[0].to_vec().len() <= 21 * 4096);
+}
+
+#[test]
+fn a_start_reads_a_long_log_a_frame_at_a_time() {
+    let (mut rig, record) = (Rig::new(), "x".repeat(10_000));
+    (0..100).for_each(|_| rig.sync(&record));
+    let mut disk = rig.disk.open();
+    let (bytes, parts) = (disk.segments[0].to_vec(), Mutex::new(Vec::<Bytes>::new()));
+    disk.segments[0] = LogSegment::new(bytes.len(), move |range| {
+        let mut parts = parts.lock();
+        parts.retain(|part| !part.is_unique());
+        let held = range.len() + parts.iter().map(Bytes::len).sum::<usize>();
+        assert!(held < 25_000, "{held} bytes of the log are in memory");
+        Ok(parts.push_mut(Bytes::copy_from_slice(&bytes[range])).clone())
+    });
+    assert_eq!(replayed(disk).unwrap(), vec![record; 100]);
 }
 
 #[test]
@@ -137,7 +155,7 @@ fn no_crash_loses_a_synced_record_or_invents_one() {
                     let (restarted, replay) = replay.unwrap();
                     let mut last =
                         replay.preamble.map_or(0, |count| codec::decode(&count).unwrap());
-                    for record in replay.records {
+                    for record in replay.records.map(Result::unwrap) {
                         last += 1;
                         assert_eq!(codec::decode::<u64>(&record), Ok(last), "seed {seed}");
                     }
@@ -154,7 +172,7 @@ fn no_crash_loses_a_synced_record_or_invents_one() {
 fn arbitrary_bytes_in_a_segment_replay_as_nothing() {
     let mut random = Rng::with_seed(3);
     for _ in 0..5000 {
-        let segments = vec![(0..random.usize(..200)).map(|_| random.u8(..)).collect()];
+        let segments = vec![Vec::from_iter((0..random.usize(..200)).map(|_| random.u8(..))).into()];
         assert!(replayed(Disk { segments, ..MemoryDisk::default().open() }).unwrap().is_empty());
     }
 }

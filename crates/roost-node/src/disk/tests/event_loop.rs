@@ -55,7 +55,9 @@ async fn write_frames_and_restart(folder: &Path) {
     assert!(by_event_loop > 200 || Ring::new().is_err(), "only {by_event_loop} frames");
     drop(disks);
     let found = open(folder, drop).unwrap().1.segments;
-    assert!(found[0].starts_with(&expected[0]) && found[1].starts_with(&expected[1]));
+    assert!(
+        found[0].to_vec().starts_with(&expected[0]) && found[1].to_vec().starts_with(&expected[1])
+    );
 }
 
 #[tokio::test]
@@ -76,5 +78,7 @@ async fn closing_the_disk_waits_for_the_frame_in_flight() {
     until_synced(&mut disks, &mut from_threads).await;
     disks.submit(DiskTask::Append(append(0, 4096, "second", 2)));
     drop(disks);
-    assert!(open(folder.path(), drop).unwrap().1.segments[0][4096..].starts_with(b"second\0"));
+    assert!(
+        open(folder.path(), drop).unwrap().1.segments[0].to_vec()[4096..].starts_with(b"second\0")
+    );
 }

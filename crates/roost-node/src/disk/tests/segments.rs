@@ -100,7 +100,7 @@ fn a_start_waits_for_a_write_that_has_outlived_its_process() {
             .write_all(b"late")
             .unwrap();
         drop(place);
-        assert!(start.join().unwrap()[1].starts_with(b"late"));
+        assert!(start.join().unwrap()[1].to_vec().starts_with(b"late"));
     });
 }
 

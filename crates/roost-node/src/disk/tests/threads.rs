@@ -26,8 +26,11 @@ fn appends_are_there_after_a_restart() {
     }
     drop(disks);
     let (_, disk) = open(folder.path(), drop).unwrap();
-    assert!(disk.segments[0].starts_with(b"one\0\0") && disk.segments[1].starts_with(b"two\0"));
-    assert!(disk.segments[1][4096..].starts_with(b"!\0"));
+    assert!(
+        disk.segments[0].to_vec().starts_with(b"one\0\0")
+            && disk.segments[1].to_vec().starts_with(b"two\0")
+    );
+    assert!(disk.segments[1].to_vec()[4096..].starts_with(b"!\0"));
 }
 
 struct Reporter(mpsc::Sender<(u8, thread::ThreadId)>);
