@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use roost_core::copier::Limits;
 use roost_core::ids::{NodeId, ShardId};
-use roost_core::shard::{OldLeaders, ShardStatus};
+use roost_core::shard::{Holding, OldLeaders, ShardStatus};
 use roost_sim::{Ask, Call, Object, Sim, ms, secs};
 use serde_json::json;
 
@@ -197,4 +197,28 @@ fn the_only_spare_goes_on_with_its_copy_after_each_crash() {
         sim.run_until(secs(5), |sim| !sim.members(&register.key).contains(&dead))
     });
     assert!(is_replaced, "after 160 s the shard still has four copies");
+}
+
+// Finishing checks that no answered write is lost, and that all members have the same rows.
+#[test]
+fn a_rebuild_loses_nothing_wherever_its_sender_or_its_receiver_crashes() {
+    for steps in 0..32 {
+        let mut shard = Shard::new(&[5], 1);
+        let (sender, emptied, id) = (shard.members[0], shard.members[3], shard.id);
+        let is_partial = |sim: &Sim| {
+            status_at(sim, emptied, id).is_some_and(|it| it.holding == Holding::Partial)
+        };
+        shard.sim.destroy(emptied);
+        shard.sim.restart(emptied);
+        shard.write_for(ms(20));
+        assert!(shard.sim.run_until(secs(5), is_partial));
+
+        let victim = [sender, emptied][steps as usize % 2];
+        shard.sim.begin(sender, Ask::new(&shard.register, Call::Put { value: 3 }));
+        shard.sim.crash_after_steps(victim, steps * 3);
+        shard.sim.run_for(secs(1));
+        shard.sim.restart(victim);
+        shard.sim.wait_until_healthy();
+        shard.sim.finish();
+    }
 }
