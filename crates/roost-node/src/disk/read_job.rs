@@ -5,7 +5,7 @@ use std::sync::Arc;
 use roost_core::storage::{DiskEvent, ReadTask};
 
 use super::worker::Job;
-use crate::side_thread::exit_on_panic;
+use crate::process::side_thread::exit_on_panic;
 
 pub(super) struct ReadJob(pub Arc<dyn Fn(DiskEvent) + Send + Sync>);
 
