@@ -119,13 +119,17 @@ impl NodeLog {
     }
 
     pub fn on_copied(&mut self, bytes: usize) {
+        // They count twice, so that a node which is being filled checkpoints sooner.
+        self.schedule.log_bytes += bytes;
         if self.room == Room::Last {
             self.copied_into_last_bytes += bytes;
         }
     }
 
     pub fn takes_copies(&self) -> bool {
-        !self.is_behind() && self.copied_into_last_bytes < self.checkpoint_bytes / 2
+        // Writers may run several checkpoints ahead, but a copy can wait for the one in flight.
+        let must_wait = self.checkpointing.is_some() && self.schedule.is_full();
+        !must_wait && self.copied_into_last_bytes < self.checkpoint_bytes / 2
     }
 
     fn is_behind(&self) -> bool {

@@ -14,6 +14,10 @@ use super::cursor::{Cursor, directed, overlay, uncleared};
 /// Beyond this, the copies that growing leaves behind take more memory than a tree.
 const MAX_BYTES: usize = 512;
 
+/// The same for a space's first edits, which leave no copy behind. So an object that comes in a copy of
+/// its shard mostly takes a third of a tree's memory, and no insertion for each row.
+const MAX_FIRST_BYTES: usize = 8 << 10;
+
 /// Only a tree notes the stretches of removed rows that a scan can skip.
 const MAX_REMOVED_ROWS: usize = 8;
 
@@ -34,12 +38,13 @@ impl Packed {
             (Some([]), None) => Edits::default(),
             _ => return None,
         };
-        if new.0.len() > MAX_BYTES {
+        let max_bytes = if old.0.is_empty() { MAX_FIRST_BYTES } else { MAX_BYTES };
+        if old.0.len().max(new.0.len()) > max_bytes {
             return None;
         }
         let merged = Self(arena.build(old.0.len() + new.0.len(), |out| merge(old, new, out)));
         let removed = merged.edits().rows().filter(|(_, value)| value.is_none()).count();
-        (merged.0.len() <= MAX_BYTES && removed <= MAX_REMOVED_ROWS).then_some(merged)
+        (merged.0.len() <= max_bytes && removed <= MAX_REMOVED_ROWS).then_some(merged)
     }
 
     /// `None` if the answer lies beneath.

@@ -53,7 +53,11 @@ impl Schedule {
     }
 
     pub fn due_at(&self) -> Option<Instant> {
-        if self.bytes() > self.limit_bytes { Some(Instant::default()) } else { self.due_at }
+        if self.is_full() { Some(Instant::default()) } else { self.due_at }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes() > self.limit_bytes
     }
 
     pub fn is_far_overdue(&self) -> bool {

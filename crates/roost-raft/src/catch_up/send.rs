@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use roost_storage::copier::{Copier, Pass};
+use roost_storage::copier::{Copier, Limits, Pass};
 use roost_storage::{ReadTask, Storage};
 use roost_types::Context;
 use roost_types::ids::LogIndex;
@@ -14,6 +14,14 @@ use crate::log::{Log, PersistentState};
 
 const ACK_WAIT: Duration = Duration::from_millis(500);
 
+/// Its pages are read on another thread, so a copy goes at this many times the pace. At any more, the
+/// receiver's checkpoints would only fall behind.
+const SPEED: usize = 2;
+
+/// The least round trip that a window allows for, and how long a short one is remembered.
+const LEAST_ROUND_TRIP: Duration = Duration::from_millis(2);
+const ROUND_TRIP_LIFE: Duration = Duration::from_secs(2);
+
 /// A copy on its way to one follower.
 pub struct CopySender {
     copier: Copier<Piece>,
@@ -21,6 +29,8 @@ pub struct CopySender {
     source: Option<PieceReader>,
     /// The follower needs the log after this entry.
     applied: LogIndex,
+    /// The shortest of late, and when it was timed.
+    round_trip: Option<(Duration, Instant)>,
 }
 
 impl CopySender {
@@ -30,8 +40,9 @@ impl CopySender {
         storage: &Storage,
         has: Option<&CopyCursor>,
     ) -> Self {
-        let copier = Copier::new(cx.now.instant, ACK_WAIT);
-        let mut copy = Self { copier, source: None, applied: LogIndex::default() };
+        let copier = Copier::new(cx.now.instant, ACK_WAIT).at_speed(SPEED);
+        let mut copy =
+            Self { copier, source: None, applied: LogIndex::default(), round_trip: None };
         copy.begin(cx, state, storage, has);
         copy
     }
@@ -74,6 +85,21 @@ impl CopySender {
         taken
     }
 
+    /// An ack has come for a message that was sent at `asked_at`.
+    pub fn time_round_trip(&mut self, now: Instant, asked_at: Instant) {
+        let latest = now - asked_at;
+        self.round_trip.take_if(|(least, at)| latest <= *least || now - *at > ROUND_TRIP_LIFE);
+        self.round_trip.get_or_insert((latest, now));
+    }
+
+    /// Twice what the pace needs in flight. A node that is being filled takes a stream for each of its
+    /// shards, and the copier's whole window from each would hold its requests up.
+    fn window_bytes(&self, limits: Limits) -> usize {
+        let round_trip = self.round_trip.map_or(Duration::ZERO, |(least, _)| least);
+        let needed = 2 * SPEED * limits.bytes_in(round_trip.max(LEAST_ROUND_TRIP));
+        needed.max(2 * limits.page_bytes)
+    }
+
     /// Sends nothing until the next ack.
     pub fn pause(&mut self) {
         if self.source.take().is_some() {
@@ -82,8 +108,9 @@ impl CopySender {
     }
 
     pub fn poll(&mut self, cx: &mut Context) -> Option<(Pass, Piece)> {
+        let has_room = self.copier.bytes_in_flight() < self.window_bytes(cx.scheduler.limits);
         let source = self.source.as_mut()?;
-        let read = source.has_piece().then_some(|_| source.take_piece());
+        let read = (source.has_piece() && has_room).then_some(|_| source.take_piece());
         self.copier.poll(cx.now.instant, &mut cx.scheduler, read)
     }
 

@@ -4,6 +4,7 @@
 //! the rows, so no request waits for them, however slow the store is.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use roost_storage::copier::{Limits, ShardPage, ShardPages, Weight};
 use roost_storage::{ReadTask, Reading, ShardView, Storage, WriteSet};
@@ -12,8 +13,9 @@ use roost_types::wire::raft::{CopyCursor, LogBase, LogEntry, Payload, Piece, Row
 
 use crate::log::PersistentState;
 
-/// One task reads this many, so that a page does not cost three threads a wake-up each.
-const PAGES_PER_TASK: usize = 8;
+/// One task reads the pages that the pace allows in this time, so that each does not cost three threads
+/// a wake-up. Newer entries wait behind those pages.
+const READ_AHEAD: Duration = Duration::from_millis(8);
 
 type Pieces = VecDeque<(Piece, Weight)>;
 
@@ -78,7 +80,7 @@ impl PieceReader {
         limits: Limits,
     ) -> Option<ReadTask> {
         let ready = self.ready.iter().map(|(_, weight)| weight.change_bytes + weight.page_cost);
-        let task_bytes = PAGES_PER_TASK * limits.page_bytes;
+        let task_bytes = limits.bytes_in(READ_AHEAD).clamp(1, limits.window_bytes);
         let has_room = ready.sum::<usize>() < task_bytes;
         let rows = self.rows.take_if(|_| has_room)?;
 

@@ -204,6 +204,7 @@ impl FollowerProgress {
                 0
             }
         };
+        self.copy.iter_mut().for_each(|copy| copy.time_round_trip(now, ack.grant.asked_at));
         self.backpressure.on_taken(now, taken);
     }
 

@@ -33,6 +33,9 @@ pub use self::shard_pages::{ShardPage, ShardPages};
 
 const LONGEST_PROBE_WAIT: Duration = Duration::from_secs(2);
 
+/// Sending a message costs the node about as much as this, whoever read it. No speed lessens that part.
+const MESSAGE_COST_BYTES: usize = 2 << 10;
+
 /// What a piece weighs.
 #[derive(Clone, Copy, Default)]
 pub struct Weight {
@@ -51,6 +54,8 @@ pub struct Copier<P> {
     probe: RetryTimer,
     progressed_at: Instant,
     booking: Booking,
+    /// How many times the usual pace it may go at.
+    speed: usize,
 }
 
 impl<P: Clone> Copier<P> {
@@ -62,7 +67,14 @@ impl<P: Clone> Copier<P> {
             probe: RetryTimer::new(now, ack_wait, LONGEST_PROBE_WAIT),
             progressed_at: now,
             booking: Booking::default(),
+            speed: 1,
         }
+    }
+
+    /// For pages that take less of the node's time than most.
+    #[must_use]
+    pub fn at_speed(self, speed: usize) -> Self {
+        Self { speed, ..self }
     }
 
     /// The piece to send now, if any. `read` makes a new one, and is `None` if there is none to
@@ -100,7 +112,9 @@ impl<P: Clone> Copier<P> {
                 self.unacked.items().back().expect("only a stream with a piece in flight probes")
             }
         };
-        self.booking.charge(scheduler, page_cost.unwrap_or(*weight));
+        let cost = page_cost.unwrap_or(*weight);
+        let in_full = cost.min(MESSAGE_COST_BYTES);
+        self.booking.charge(scheduler, in_full + (cost - in_full) / self.speed);
         Some((self.pass, piece.clone()))
     }
 
@@ -133,6 +147,10 @@ impl<P: Clone> Copier<P> {
 
     pub fn oldest(&self) -> Option<&P> {
         self.unacked.items().front().map(|(piece, _)| piece)
+    }
+
+    pub fn bytes_in_flight(&self) -> usize {
+        self.unacked.bytes()
     }
 
     /// Whether the receiver has every piece so far.

@@ -50,6 +50,11 @@ impl Limits {
         Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64)
     }
 
+    /// How much the pace allows in this time.
+    pub fn bytes_in(self, span: Duration) -> usize {
+        (self.bytes_per_second as f64 * span.as_secs_f64()) as usize
+    }
+
     /// A snapshot copy up to this size is sent again rather than mended, and pages up to it ride on
     /// a batch that is sent anyway.
     pub fn small_copy_bytes(self) -> usize {
