@@ -18,8 +18,10 @@ const ACK_WAIT: Duration = Duration::from_millis(500);
 /// receiver's checkpoints would only fall behind.
 const SPEED: usize = 2;
 
-/// The least round trip that a window allows for, and how long a short one is remembered.
-const LEAST_ROUND_TRIP: Duration = Duration::from_millis(2);
+/// However near the receiver is, a stream may use this part of the copier's window.
+const LEAST_WINDOW_SHARE: usize = 16;
+
+/// How long a short round trip is remembered. Longer ones meanwhile are taken for queues.
 const ROUND_TRIP_LIFE: Duration = Duration::from_secs(2);
 
 /// A copy on its way to one follower.
@@ -96,8 +98,7 @@ impl CopySender {
     /// shards, and the copier's whole window from each would hold its requests up.
     fn window_bytes(&self, limits: Limits) -> usize {
         let round_trip = self.round_trip.map_or(Duration::ZERO, |(least, _)| least);
-        let needed = 2 * SPEED * limits.bytes_in(round_trip.max(LEAST_ROUND_TRIP));
-        needed.max(2 * limits.page_bytes)
+        (2 * SPEED * limits.bytes_in(round_trip)).max(limits.window_bytes / LEAST_WINDOW_SHARE)
     }
 
     /// Sends nothing until the next ack.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roost_types::rows::edit::Edit;
-use roost_types::rows::{Page, ShortKey, Span, join};
+use roost_types::rows::{Page, ShortKey, Span, end_of, join, row_cost};
 use roost_types::wire::raft::RowKey;
 
 use super::read_ahead::ReadAhead;
@@ -67,8 +67,8 @@ impl ShardPages {
             && let Some(RowKey { space, key }) = next.take()
         {
             let space = Space(space);
-            let page = Page::read(&self.view.space(&space), &key, budget - cost);
-            cost += SPACE_COST_BYTES + page.cost;
+            let mut page = Page::read(&self.view.space(&space), &key, budget - cost);
+            page.next = page.next.and_then(|key| self.changed.past_cleared(&space.0, key));
             let mut page = match page.next {
                 Some(_) => page.skipping_newer_than(&self.outline.space(&space)),
                 None => page,
@@ -77,7 +77,12 @@ impl ShardPages {
                 let Space(space) = self.outline.next_known_space(Excluded(&space))?;
                 Some(RowKey { space, ..RowKey::default() })
             });
-            page.rows.retain(|(key, _)| !self.changed.contains(&space.0, key));
+            // Rows that are left out cost nothing, or a queue that is being emptied would slow its copy.
+            let changed = page.rows.extract_if(.., |(key, _)| self.changed.contains(&space.0, key));
+            let left_out: usize = changed.map(|(key, value)| row_cost(&key, Some(&value))).sum();
+            if left_out == 0 || !page.rows.is_empty() {
+                cost += SPACE_COST_BYTES + page.cost - left_out;
+            }
             if !page.rows.is_empty() {
                 spaces.push((space, page.rows));
             }
@@ -108,7 +113,7 @@ impl ChangedKeys {
         let (Edit::Set(key, _) | Edit::Clear(key)) = edit;
         let key = Bytes::copy_from_slice(&full_key(space, key));
         let bytes = key.len() + KEY_OVERHEAD_BYTES;
-        let is_new = !self.is_cleared(&key)
+        let is_new = self.clearing(&key).is_none()
             && match edit {
                 Edit::Set(..) => self.rows.insert(key),
                 Edit::Clear(_) => {
@@ -123,12 +128,21 @@ impl ChangedKeys {
 
     fn contains(&self, space: &[u8], key: &[u8]) -> bool {
         let key = full_key(space, key);
-        self.rows.contains(&*key) || self.is_cleared(&key)
+        self.rows.contains(&*key) || self.clearing(&key).is_some()
     }
 
-    fn is_cleared(&self, key: &[u8]) -> bool {
+    /// The key itself, or if it was cleared the first that was not cleared with it, if any can be.
+    fn past_cleared(&self, space: &[u8], key: Bytes) -> Option<Bytes> {
+        match self.clearing(&full_key(space, &key)) {
+            Some(prefix) => end_of(&prefix[space.len() + 1..]).map(Bytes::from),
+            None => Some(key),
+        }
+    }
+
+    /// The prefix by which the key was cleared, if it was.
+    fn clearing(&self, key: &[u8]) -> Option<&Bytes> {
         let mut earlier = self.cleared.range::<[u8], _>((Unbounded, Included(key)));
-        earlier.next_back().is_some_and(|prefix| key.starts_with(prefix))
+        earlier.next_back().filter(|prefix| key.starts_with(prefix))
     }
 }
 
