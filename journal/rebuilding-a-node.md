@@ -1,0 +1,66 @@
+# Rebuilding a node, and starting one
+
+## The problems
+
+1. In 2 of 13 runs of the checker on a very busy machine, a node answered nothing for 8 to 9 s just after emptied members returned.
+2. Rebuilding a lost node took other writes' median from 5 ms to between 28 and 92, and 43 s and 1 GiB of memory for 1 GiB of data.
+3. A start took ten times the memory of service.
+
+## The stall
+
+A shorter stall was caught with its stack: the driver was reading the store's blocks for a copy. A checkpoint's summary holds up to 256 KiB of each
+shard's log, and shared its block with the last rows of its run. No cache holds such a block, so each seek near those rows loaded and checked megabytes. A copy
+made several seeks for each object in each run, and was paced by an estimate that knew nothing of this. The 9 s stall itself was never caught with a stack,
+so this cause is likely, and not proved.
+
+The summary now has a table of its own. And the rows of a shard's copy are read by a thread of their own, so the driver no longer waits for them, whatever they cost.
+Moves, snapshot copies and exports still read their pages where they did.
+
+## Options for reading on another thread
+
+A page must be as of its piece's last entry. Only the last of these was built, so the others have no figures.
+
+| Option | Why not, or why |
+|---|---|
+| A new view for each page | While a view is held, the shard's next write copies its whole table of changed spaces |
+| Send whole tables | A table holds several shards, and a shard lies in every run. It also needs a new message, a new step on the receiver's disk, and the old way beside it for 0.2.0 |
+| **One view, less the rows that have changed since** | The receiver has those from the entries. The pieces are what 0.2.0 sends and takes, so the [argument for safety](copier.md#why-it-is-safe) stands |
+
+The changed keys are noted on the reading thread, and forgotten for a new view at 8 MiB. The store is read 2,048 rows at a time, where it took three or more seeks for each object.
+
+## The receiver
+
+- An object of over 512 bytes became a tree, at about four times its bytes. A space's first edits now stay packed up to 8 KiB.
+- Copies ran up to four checkpoints ahead of the one in flight. They now run one ahead, and count twice.
+- Each of twenty streams had 4 MiB in flight. Each now has twice what its round trip needs, and 256 KiB at least.
+
+## Measured
+
+Five nodes on a quiet 32-core machine with one disk. 2.4 million keyed appends to 640,000 ids made a store of about 410 MiB. One node was then emptied, while the other
+four took 2,080 writes a second. Latencies are the median second's. Each row is one run, of a trial build with the pace and the bounds as variables, before shard threads were on.
+All but the first have the reading thread, the packed layers and the counting twice.
+
+| Pace | Window | Checkpoints ahead | Healthy after | Peak memory | Others' p50 and p99 | The worst second's p99 |
+|---|---|---|---|---|---|---|
+| No rebuild | | | | | 4.3 to 4.7, and 8.3 to 10.1 ms | |
+| Before | 4 MiB | 4 | 10.5 s | 467 MiB | 29.7, 67.8 | 112.5 |
+| 1 | 4 MiB | 4 | 6.5 s, for 330 MiB | 366 MiB | 5.3, 11.3 | 12.4 |
+| 1 | 4 MiB | 1 | 9.2 s | 268 MiB | 5.5, 13.2 | 14.1 |
+| 1 | 256 KiB | 1 | 8.7 and 7.9 s | 299 and 285 MiB | 5.6, 12.4 | 13.8 |
+| **2** | **256 KiB** | **1** | **6.8 s** | **313 MiB** | **4.6, 9.6** | **11.9** |
+| 4 | 256 KiB | 1 | 6.0 s | 312 MiB | 4.5, 9.4 | 9.7 |
+| 4 | 1 MiB | 1 | 7.3 s | 280 MiB | 4.6, 9.7 | 11.2 |
+
+The aim was three times as quick, and this is one and a half. The receiver's store thread is busy for 5 s of the 6.8, at about 1 µs a row, so no pace helps further.
+Writing each shard's tables on a thread of its own would. A faster pace was expected to hurt others more, and hurt them less. The receiver's driver also worked less, but why was not traced.
+
+## What went wrong
+
+Two stories with very slow copies failed. Eight pages were read ahead whatever the pace, so entries waited seconds behind them. A task now reads 8 ms of the pace.
+And rows that had been removed since the view were left out but still charged for, which slowed the copy of a shard with many short-lived rows.
+
+## A start
+
+It read every segment whole, and then kept every entry that it replayed, since nothing on the disk said which had been trimmed. Now it finds the frames a MiB at a time, and reads each again in its turn.
+A member also logs its trims, with its next entries, once they come to 256 KiB. Replay could not trim by itself: it cannot tell whether a stand-in helped to commit an entry, and such entries must be kept.
+0.2.0 could not read that record, so it waits for `finish-upgrade`.
