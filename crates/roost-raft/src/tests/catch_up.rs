@@ -216,7 +216,7 @@ fn a_copy_goes_on_as_soon_as_its_receiver_has_room_again() {
 
     rig.machine(3).is_disk_hung = true;
     rig.run_for(ms(100));
-    assert!(rig.process(3).unwrap().shards.storage().is_behind() && !rig.has_everything(3));
+    assert!(!rig.process(3).unwrap().shards.storage().takes_copies() && !rig.has_everything(3));
     let before = rig.messages;
     rig.run_for(ms(100));
     assert!(rig.messages - before < 20, "pieces are sent again to a member that has no room");
