@@ -54,6 +54,9 @@ All but the first have the reading thread, the packed layers and the counting tw
 The aim was three times as quick, and this is one and a half. The receiver's store thread is busy for 5 s of the 6.8, at about 1 µs a row, so no pace helps further.
 Writing each shard's tables on a thread of its own would. A faster pace was expected to hurt others more, and hurt them less. The receiver's driver also worked less, but why was not traced.
 
+With all five nodes and the load on eight cores of a busy machine, and a store of 200 MiB, 0.2.0 took 4.5 s and 355 MiB, with others' p50 and p99 at 13 and 31 ms.
+The final build took 2.7 and 2.0 s and 195 and 283 MiB, with others at 7.3 and 17 ms. A store of 1 GiB was not run.
+
 ## What went wrong
 
 Two stories with very slow copies failed. Eight pages were read ahead whatever the pace, so entries waited seconds behind them. A task now reads 8 ms of the pace.
@@ -64,3 +67,5 @@ And rows that had been removed since the view were left out but still charged fo
 It read every segment whole, and then kept every entry that it replayed, since nothing on the disk said which had been trimmed. Now it finds the frames a MiB at a time, and reads each again in its turn.
 A member also logs its trims, with its next entries, once they come to 256 KiB. Replay could not trim by itself: it cannot tell whether a stand-in helped to commit an entry, and such entries must be kept.
 0.2.0 could not read that record, so it waits for `finish-upgrade`.
+
+After 1,500 overwrites of one value of 200 KB, with 105 to 288 MiB of log, followers now start in 38 to 40 MiB and serve in 43 to 49. They had started in 312 to 454.
