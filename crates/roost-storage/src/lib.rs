@@ -65,7 +65,7 @@ use self::log::{NodeLog, SharedLog};
 pub use self::memory::{MemoryDisk, MemoryStore, SharedRows};
 pub use self::pins::PINS;
 pub use self::proofs::{ProvedRows, RowsProof};
-pub use self::reading::{ReadTask, Reading};
+pub use self::reading::{PendingRead, ReadTask};
 pub use self::reads::OpenReads;
 pub use self::segment::LogSegment;
 use self::shard_rows::{AppliedNews, ShardRows};

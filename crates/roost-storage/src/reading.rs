@@ -14,9 +14,9 @@ impl ReadTask {
 }
 
 /// Where a [`ReadTask`] leaves its result.
-pub struct Reading<T>(Arc<Mutex<Option<T>>>);
+pub struct PendingRead<T>(Arc<Mutex<Option<T>>>);
 
-impl<T: Send + 'static> Reading<T> {
+impl<T: Send + 'static> PendingRead<T> {
     /// Nothing is read until the task is given to [`Storage::read_aside`](super::Storage::read_aside).
     pub fn of(read: impl FnOnce() -> T + Send + 'static) -> (Self, ReadTask) {
         let result = Arc::new(Mutex::new(None));

@@ -11,11 +11,11 @@ use super::Damage;
 /// The least that is read at once. Tests cross many such parts with short logs.
 const PART_BYTES: usize = if cfg!(test) { 1000 } else { 1 << 20 };
 
-type Read = dyn Fn(Range<usize>) -> io::Result<Bytes> + Send + Sync;
+type ReadRange = dyn Fn(Range<usize>) -> io::Result<Bytes> + Send + Sync;
 
 pub struct LogSegment {
     length: usize,
-    read: Box<Read>,
+    read: Box<ReadRange>,
 }
 
 impl LogSegment {

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use roost_storage::copier::{Limits, ShardPage, ShardPages, Weight};
-use roost_storage::{ReadTask, Reading, ShardView, Storage, WriteSet};
+use roost_storage::{PendingRead, ReadTask, ShardView, Storage, WriteSet};
 use roost_types::ids::LogIndex;
 use roost_types::wire::raft::{CopyCursor, LogBase, LogEntry, Payload, Piece, RowKey};
 
@@ -27,7 +27,7 @@ pub struct PieceReader {
     outline: LogIndex,
     /// `None` while a task has them, and once the last page has been read.
     rows: Option<UnreadRows>,
-    reading: Option<Reading<(Pieces, Option<UnreadRows>)>>,
+    reading: Option<PendingRead<(Pieces, Option<UnreadRows>)>>,
     ready: Pieces,
 }
 
@@ -61,7 +61,7 @@ impl PieceReader {
     }
 
     pub fn has_piece(&mut self) -> bool {
-        if let Some((pieces, rows)) = self.reading.as_ref().and_then(Reading::take) {
+        if let Some((pieces, rows)) = self.reading.as_ref().and_then(PendingRead::take) {
             self.ready.extend(pieces);
             (self.rows, self.reading) = (rows, None);
         }
@@ -99,7 +99,8 @@ impl PieceReader {
         let (base, from, outline) = (self.base.take(), rows.next.clone(), self.outline);
         let first =
             Piece { base, prev, entries, rows: WriteSet::default(), from, to: None, outline };
-        let (reading, task) = Reading::of(move || rows.read(first, view, page_bytes, task_bytes));
+        let (reading, task) =
+            PendingRead::of(move || rows.read(first, view, page_bytes, task_bytes));
         self.reading = Some(reading);
         Some(task)
     }
