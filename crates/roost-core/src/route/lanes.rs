@@ -5,18 +5,26 @@
 
 use roost_types::Context;
 use roost_types::ids::NodeId;
+use roost_types::wire::Address;
 use roost_types::wire::envelope::Envelope;
 
 /// Where the envelope may go next, best first. With none of them alive, it goes to its target.
 pub(super) fn ways(cx: &Context, envelope: &Envelope) -> impl Iterator<Item = NodeId> + use<> {
+    // A request that goes by a holder may be an id's first. The sibling is a member of the shard that
+    // would take the id, so it can vouch for that, and the holder may be none.
+    let seeks_object = envelope.is_request() && matches!(envelope.to, Address::Node(_));
     // A question changes lane before it leaves its site and an answer after it arrives, so both
     // cross on one link.
-    let order = |[sibling, counterpart]: [NodeId; 2]| match envelope.is_question() {
+    let order = |[sibling, counterpart]: [NodeId; 2]| match envelope.is_question() || seeks_object {
         true => [sibling, counterpart],
         false => [counterpart, sibling],
     };
     let is_far = !cx.map.is_nearby(cx.site(), cx.map.node(envelope.target).site);
-    forwarders(cx, envelope.target).filter(|_| is_far).map(order).into_iter().flatten()
+    forwarders(cx, envelope.target)
+        .filter(|_| is_far || seeks_object)
+        .map(order)
+        .into_iter()
+        .flatten()
 }
 
 /// Whether an envelope for `target` would have gone to or through `peer`.

@@ -86,6 +86,21 @@ fn after_a_first_write_with_or_without_a_key_the_next_request_is_near() {
     }
 }
 
+// Half of the ids belong in the gateway's other lane, and some have holders that are no members.
+#[test]
+fn with_two_nodes_a_site_the_request_after_a_first_touch_is_near_too() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[8, 5]), 2);
+    let registers = Vec::from_iter(strangers(&sim, Class::Register).take(48));
+    for (nth, register) in registers.iter().enumerate() {
+        let site = format!("nyc{}", 1 + nth % 8);
+        let touch = if nth % 3 == 0 { Call::Get } else { Call::Put { value: 1 } };
+        let gateway = sim.node(&site);
+        assert!(time(&mut sim, gateway, Ask::new(register, touch)) > ms(50));
+        assert_near(&mut sim, &site, register, Call::Get);
+    }
+    sim.finish();
+}
+
 // The birth site is not the caller's, so its shard is asked first, and the reply cannot name it.
 #[test]
 fn an_object_that_had_to_wait_for_its_birth_site_is_near_there_once_it_has_come() {
