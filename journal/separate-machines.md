@@ -145,3 +145,8 @@ Five 8-core machines, for seven minutes, with nothing emulated. Writes' p50 / p9
 
 The generator sent every request, on about 1.5 cores at 50,000, but mostly missed its own bar of 1 ms. That hardly grew with the rate, and cores of its own (the last run of
 each lower row) did not cure it. The bare program's reads within one machine had a p99 of 1.4 to 17 ms, so the machines' stalls are the likely cause.
+
+## The question for five machines, with client and shard threads
+
+One 32-core machine can give five nodes only five cores each, and its generator is late from 40,000 requests/s a site. On 8-core machines of their own,
+does the gap to the bare hops and syncs close at peak, and what load does a site take?
