@@ -71,6 +71,8 @@ pub enum Input {
     AcceptTime(i64),
     /// Every node runs a build with these spans, which are this build's. It holds until the next start.
     Deployed(Agreement),
+    /// The node's classes have a [later deploy](roost_sdk::runtime::Classes::latest_deploy).
+    DeployLoaded,
 }
 
 pub enum Output {

@@ -177,6 +177,7 @@ impl Node {
                     .ids()
                     .for_each(|id| runners.post(id, OwnerMail::Deployed(agreement.clone())));
             }
+            Input::DeployLoaded => shards.wake_all_runners(),
             Input::AcceptTime(by_ms) => {
                 cx.clock.accept_jump(by_ms);
                 cx.now = cx.clock.now();

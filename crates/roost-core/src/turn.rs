@@ -5,7 +5,7 @@
 
 use roost_objects::OwnerTicket;
 use roost_raft::RunnerId;
-use roost_sdk::runtime::{Call, Caller, Classes, Completion, Failure, Invocation};
+use roost_sdk::runtime::{Call, Caller, Classes, Completion, Failure, Invocation, Release};
 use roost_types::ids::{ObjectKey, Version};
 use roost_types::request::Problem;
 use roost_types::trace::TraceId;
@@ -45,6 +45,11 @@ impl Turn {
 
     pub fn caller(&self) -> &Caller {
         &self.0.caller
+    }
+
+    /// `None` if its class is compiled in.
+    pub fn release(&self) -> Option<&Release> {
+        self.0.release.as_ref()
     }
 
     /// Of the state that it runs on.
@@ -119,6 +124,7 @@ impl Handler {
 
     pub fn run(&self, classes: &dyn Classes) -> Result<Completion, Failure> {
         let _span = self.0.ticket.map(|trace| trace.span().entered());
+        let classes = self.0.release.as_ref().map_or(classes, |it| &*it.classes);
         classes.invoke(Invocation {
             class: self.0.object.class(),
             id: self.0.object.id(),

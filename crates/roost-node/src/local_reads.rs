@@ -17,7 +17,7 @@ use std::{io, thread};
 use parking_lot::{Mutex, MutexGuard};
 use roost_core::request::{Request, Response};
 use roost_core::snapshot::{LocalReader, Moment};
-use roost_sdk::runtime::{Classes, Invocation};
+use roost_sdk::runtime::Invocation;
 use tokio::runtime::Runtime;
 
 use crate::blocks::MethodCall;
@@ -211,9 +211,10 @@ fn answer(
     if !node.shared().build.is_admitted() || node.shared().blocks.find(&work).is_some() {
         return None;
     }
-    reader.answer(moment, request, |invocation: Invocation<'_>| {
+    reader.answer(moment, request, |invocation: Invocation<'_>, deployed| {
         let started = clock::instant();
-        let result = crash::during(&work, || InCluster(node).invoke(invocation));
+        let result =
+            crash::during(&work, || deployed.unwrap_or(&InCluster(node)).invoke(invocation));
         Some((result, clock::instant() - started))
     })
 }

@@ -96,6 +96,7 @@ impl Owner<'_> {
                     object.demand = Demand::inherit(&txn.cx.map, history, txn.cx.now.wall);
                 });
             }
+            ChannelRecord::Deploy(deploy) => txn.raise_deploy(deploy),
             ChannelRecord::Probe => {}
         }
     }

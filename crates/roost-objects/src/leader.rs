@@ -24,7 +24,7 @@ use super::messages::EffectTicket;
 use super::migration::{MigrationState, Migrations};
 use super::node_shared::NodeShared;
 use super::object::{
-    Agreement, Alarms, LastLeap, Life, LifespanSweep, Object, Objects, RunQueue, save,
+    Agreement, Alarms, LastLeap, Life, LifespanSweep, Object, Objects, Rollout, RunQueue, save,
 };
 use super::rows::{ALARMS, Header, Presence};
 use super::tasks::{FailedCounts, TaskState, Tasks};
@@ -226,6 +226,11 @@ impl<'t> Owner<'t> {
         }
         state.last_leap.review(&mut txn);
         state.lifespans.review(&mut txn, agreed);
+        // The new code may run what the old could not.
+        if txn.review_deploy() {
+            state.alarms.rewind();
+            state.tasks.review_all_failed();
+        }
         Self { txn, state, node }
     }
 
@@ -258,8 +263,13 @@ impl<'t> Owner<'t> {
         Checkout(mut object): Checkout,
         work: impl FnOnce(&mut Self, &mut Object) -> T,
     ) -> T {
+        object.review_class(&mut self.txn);
         self.state.last_leap.apply(&mut object.header, self.txn.cx.now.wall);
-        object.rollout = self.state.lifespans.rollout(object.key.class());
+        // Nodes agree only on the spans of compiled-in classes.
+        object.rollout = match object.release {
+            Some(_) => Rollout::Unknown,
+            None => self.state.lifespans.rollout(object.key.class()),
+        };
         let result = work(self, &mut object);
         if let Life::Left(_) = object.life {
             self.tasks().index_failed(&object.key, FailedCounts::default());

@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use roost_sdk::runtime::{Classes, Rows};
-use roost_types::Context;
 use roost_types::ids::ObjectKey;
 use roost_types::time::Timestamp;
+use roost_types::{Code, Context};
 
 use crate::rows::{Header, LastWrite, RowsExt, TIMER, TaskId, decode};
 
@@ -58,6 +58,6 @@ pub(crate) fn expiry(
     (object, header): (&ObjectKey, &Header),
     space: &impl Rows,
 ) -> Option<Timestamp> {
-    let span = classes.class(object.class())?.expire_after?;
+    let span = Code::of(classes, object).class()?.expire_after?;
     header.expires_at(LastWrite::of(header, space).at, span)
 }

@@ -2,12 +2,14 @@
 //! runs it, records its answer and hands the reply to the output gate.
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Caller, Changes, Completion, Failure};
+use roost_sdk::runtime::{Caller, Changes, Completion, DeployNumber, Failure};
 use roost_storage::Patch;
 use roost_types::PreparedTurn;
 use roost_types::bugs::Bug;
 use roost_types::ids::Version;
-use roost_types::request::{Answer, AttemptId, Delivery, Operation, Problem, Timing, Verdict};
+use roost_types::request::{
+    Answer, AttemptId, Delivery, Operation, Problem, ProcessId, Timing, Verdict,
+};
 use roost_types::time::{Instant, Timestamp};
 
 use super::backup::is_bare_claim;
@@ -31,6 +33,8 @@ pub struct Serving {
     /// The version that it sees, if it is a read that other turns may pass. It takes effect as it
     /// begins, so its answer is of that version.
     pub reads_version: Option<Version>,
+    /// Of the code that runs it.
+    deploy: DeployNumber,
 }
 
 impl Owner<'_> {
@@ -39,7 +43,8 @@ impl Owner<'_> {
         let (arrived, delivery) = self.state.input.dequeue(&mut object.waiting)?;
         let (key, began) = (KeyRow::of(&delivery.request), self.txn.cx.now.instant);
         self.tell_if_behind(delivery.reply_to.gateway, Some(began - arrived));
-        let mut serving = Serving { delivery, key, arrived, began, reads_version: None };
+        let deploy = object.release.as_ref().map_or(DeployNumber::NONE, |it| it.deploy);
+        let mut serving = Serving { delivery, key, arrived, began, reads_version: None, deploy };
         self.lift_if_empty(object);
         if let Some(verdict) = self.verdict_on_repeat(object, &mut serving) {
             self.reply(object, &serving, verdict, false);
@@ -266,7 +271,8 @@ impl Owner<'_> {
         let (cx, location) = (&self.txn.cx, object.location(self.txn.shard));
         let verdict = match request.operation {
             Operation::SnapshotRead { .. } if !logged && cx.map.wire_6_in_force() => {
-                Verdict::ReadBy { answer, location, process: cx.incarnation.into() }
+                let process = ProcessId::from(cx.incarnation).under(serving.deploy);
+                Verdict::ReadBy { answer, location, process }
             }
             _ => Verdict::Answered { answer, recorded, location },
         };
@@ -279,6 +285,7 @@ impl Owner<'_> {
             Life::Unborn => self.txn.last_write_about(&object.key),
             Life::Here | Life::Left(_) => self.txn.last_write(&object.space),
         };
+        let index = index.max(self.txn.deploys().used_from());
         let timing = Timing {
             queue: serving.began - serving.arrived,
             turn: now - serving.began,

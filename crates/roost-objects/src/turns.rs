@@ -198,6 +198,7 @@ impl Owner<'_> {
                     Life::Here | Life::Left(_) => None,
                 },
             }),
+            release: object.release.clone(),
             ticket,
         }
     }

@@ -52,6 +52,32 @@ pub trait Classes: Send + Sync {
 
     /// Runs one turn. A panic in the handler is caught and returned as [`Failure::Panicked`].
     fn invoke(&self, invocation: Invocation<'_>) -> Result<Completion, Failure>;
+
+    /// The latest deploy that the host has loaded. It never falls while the host runs.
+    fn latest_deploy(&self) -> DeployNumber {
+        DeployNumber::NONE
+    }
+
+    /// The code that the latest deploy gives the object, unless its class is compiled in or unknown.
+    fn release_of(&self, _tenant: &str, _class: &str, _id: &str) -> Option<Release> {
+        None
+    }
+}
+
+/// Orders a cluster's deploys. A rollback is a deploy too, so it has a higher number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DeployNumber(pub u64);
+
+impl DeployNumber {
+    pub const NONE: Self = Self(0);
+}
+
+/// Deployed classes, which stay as they are whatever is deployed later.
+#[derive(Clone)]
+pub struct Release {
+    /// The deploy that chose them.
+    pub deploy: DeployNumber,
+    pub classes: Arc<dyn Classes>,
 }
 
 #[derive(Clone, Debug)]

@@ -26,6 +26,7 @@ mod cpu;
 mod cue;
 pub mod decoders;
 mod departures;
+mod deploys;
 pub mod diarist;
 mod dice;
 mod durability;

@@ -8,7 +8,6 @@ use std::time::Duration;
 use roost_core::ids::NodeId;
 use roost_core::io::Input;
 use roost_core::request::{Operation, Request, Response};
-use roost_sdk::runtime::Classes;
 
 use crate::Sim;
 use crate::flaws::Build;
@@ -54,8 +53,9 @@ impl Sim {
         let process = machine.process.as_mut().filter(|process| !process.paused)?;
         let moment = process.reader.begin_batch(|| machine.clock.read(self.now))?;
         let build = Build { classes: &*process.classes, flaw: process.flaw };
-        let response =
-            process.reader.answer(moment, request, |it| Some((build.invoke(it), Duration::ZERO)));
+        let response = process.reader.answer(moment, request, |call, deployed| {
+            Some((deployed.unwrap_or(&build).invoke(call), Duration::ZERO))
+        });
         process.reader.end_batch();
         response
     }

@@ -60,6 +60,7 @@ pub struct Machine {
     pub packets: u64,
     /// Of the build that it last started with, if a test installed that.
     lifespans: Option<Lifespans>,
+    pub deploy: crate::deploys::Loaded,
 }
 
 pub struct Process {
@@ -152,6 +153,7 @@ impl Machine {
             refuses: false,
             packets: 0,
             lifespans: None,
+            deploy: Default::default(),
         }
     }
 }
@@ -192,13 +194,14 @@ impl Sim {
         }
         let setting = machine.boot.get_or_insert_default().setting;
         let incarnation = Incarnation(self.dice.u128(..));
+        let classes = machine.deploy.beside(&self.classes);
         let start = |machine: &Machine| {
             Node::start(Start {
                 cluster: ClusterId(self.seed.0),
                 me: id,
                 incarnation,
                 map: machine.map.clone(),
-                classes: self.classes.clone(),
+                classes: classes.clone(),
                 disk: Disk { checkpoint_bytes: self.checkpoint_bytes, ..machine.disk.open() },
                 now: machine.clock.read(self.now),
             })
@@ -217,7 +220,7 @@ impl Sim {
             node,
             shard_threads: runners.into_iter().map(ShardThread::new).collect(),
             watches: Watches::default(),
-            classes: self.classes.clone(),
+            classes,
             flaw: None,
             paused: false,
             missed_a_pause: false,

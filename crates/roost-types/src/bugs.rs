@@ -95,6 +95,12 @@ pub enum Bug {
     UnwatchedRemoval,
     /// A leader goes on proving a resting copy though its object has changed.
     UnwokenCopy,
+    /// A leader runs objects with an earlier deploy than its shard has used.
+    UnheededDeploy,
+    /// A shard hands an object over without saying which deploy it has used.
+    UntoldDeploy,
+    /// An answer from a new deploy leaves before its shard has committed that deploy's number.
+    UncommittedDeploy,
 }
 
 #[cfg(debug_assertions)]

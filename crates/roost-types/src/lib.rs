@@ -8,6 +8,7 @@
 pub mod background;
 pub mod bugs;
 pub mod cluster;
+mod code;
 pub mod codec;
 pub mod collections;
 mod context;
@@ -23,6 +24,7 @@ pub mod trace;
 mod turn;
 pub mod wire;
 
+pub use self::code::Code;
 pub use context::{Context, NodeView};
 pub use counters::Counters;
 pub use overwork::HoldUp;

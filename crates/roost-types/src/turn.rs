@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roost_sdk::runtime::{Call, Caller, Completion, Failure, Rows};
+use roost_sdk::runtime::{Call, Caller, Completion, Failure, Release, Rows};
 
 use crate::ids::{ObjectKey, Version};
 use crate::request::Problem;
@@ -19,13 +19,25 @@ pub struct PreparedTurn<T> {
     pub version: Version,
     pub schema: Option<u32>,
     pub rows: Arc<dyn Rows>,
+    /// What to run it with, unless its class is compiled in.
+    pub release: Option<Release>,
     /// Goes back with the result to the layer that asked for the turn.
     pub ticket: T,
 }
 
 impl<T> PreparedTurn<T> {
     pub fn map_ticket<U>(self, convert: impl FnOnce(T) -> U) -> PreparedTurn<U> {
-        let Self { object, call, caller, time, version, schema, rows, ticket } = self;
-        PreparedTurn { object, call, caller, time, version, schema, rows, ticket: convert(ticket) }
+        let Self { object, call, caller, time, version, schema, rows, release, ticket } = self;
+        PreparedTurn {
+            object,
+            call,
+            caller,
+            time,
+            version,
+            schema,
+            rows,
+            release,
+            ticket: convert(ticket),
+        }
     }
 }

@@ -8,7 +8,7 @@ use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::request::{Answer, Location, Outcome, Problem, Response, Timing};
 use roost_types::wire::snapshot::{Origin, RegionalAnswer, RegionalRead, SnapshotMessage};
 use roost_types::wire::{Address, Message};
-use roost_types::{Context, PreparedTurn, TurnResult};
+use roost_types::{Code, Context, PreparedTurn, TurnResult};
 
 use super::Snapshots;
 use super::freshness::Moment;
@@ -35,13 +35,15 @@ impl Snapshots {
         while let Some(read) = self.reads.ready.pop(cx.now.instant) {
             let object = &read.question.object;
             let call = &read.question.call;
-            let may_run = |state: &ServableState| can_run(&*cx.classes, object, call, state.schema);
+            let may_run =
+                |it: &ServableState| can_run(&Code::of(&*cx.classes, object), call, it.schema);
             let (state, holder) = self.find(cx, shards, router, &read);
             let location = state.as_ref().map(|state| state.origin.location);
             let unanswered = match state.filter(may_run) {
                 _ if self.turns.is_running(object) => Some(read),
                 Some(state) if state.version >= read.min_version => {
-                    let Some(answer) = self.turns.remembered(&read.question, state.version) else {
+                    let Some(answer) = self.turns.remembered(cx, &read.question, state.version)
+                    else {
                         let asker = (read.reader, read.arrived);
                         return Some(self.turns.start(cx, asker, read.question, state));
                     };
@@ -228,7 +230,7 @@ impl Snapshots {
             .map(|result| Answer { result: result.map(|it| it.result), version: turn.version });
         match (turn.asker, answer) {
             (Some((reader, _)), Ok(answer)) => {
-                self.turns.remember(turn.question, &answer);
+                self.turns.remember(turn.question, turn.deploy, &answer);
                 let timing = Timing { turn: took, ..Timing::default() };
                 respond(cx, out, reader, answer, turn.origin, timing);
             }

@@ -6,7 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_sdk::runtime::{Caller, Completion, Failure, Invocation};
+use roost_sdk::runtime::{Caller, Classes, Completion, Failure, Invocation};
+use roost_types::Code;
 use roost_types::bugs::Bug;
 use roost_types::ids::ObjectKey;
 use roost_types::request::{Answer, Location, Operation, Request, Response, Timing};
@@ -43,37 +44,38 @@ impl LocalReader {
         Some(Moment { now: now?, paused_at: clock.paused_at })
     }
 
-    /// `None` leaves the request to the core, and so may `run`, which calls the handler.
+    /// `None` leaves the request to the core, and so may `run`, which calls the handler. It gets
+    /// the deployed classes to call, unless the class is compiled in.
     ///
     /// The caller must have been authorised, since it may be given an answer that was made for another.
     pub fn answer(
         &mut self,
         moment: Moment,
         Request { object, operation, caller, .. }: &Request,
-        run: impl FnOnce(Invocation<'_>) -> Option<Handled>,
+        run: impl FnOnce(Invocation<'_>, Option<&dyn Classes>) -> Option<Handled>,
     ) -> Option<Response> {
         let Operation::SnapshotRead { call, min_version } = operation else { return None };
-        let state = self.views.find(moment, object).filter(|state| {
-            state.version >= *min_version
-                && can_run(&*self.views.classes, object, call, state.schema)
-        })?;
+        let code = Code::of(&*self.views.classes, object);
+        let state = self.views.find(moment, object);
+        let state =
+            state.filter(|it| it.version >= *min_version && can_run(&code, call, it.schema))?;
         let (question, version, mut timing) =
             ((object, call, &ANY_CALLER), state.version, Timing::default());
-        let answer = match self.cache.get(question, version) {
+        let answer = match self.cache.get(question, version, code.deploy()) {
             Some(answer) => answer,
             None => {
                 let (class, id, time) = (object.class(), object.id(), moment.now.wall);
                 let (schema, rows) = (state.schema, state.rows);
                 let invocation =
                     Invocation { class, id, call, caller, time, version: version.0, schema, rows };
-                let (result, took) = run(invocation)?;
+                let (result, took) = run(invocation, code.release.as_ref().map(|it| &*it.classes))?;
                 // Another build may have what this one lacks.
                 if matches!(result, Err(Failure::NoSuchMethod)) {
                     return None;
                 }
                 timing.turn = took;
                 let answer = Answer { result: result.map(|it| it.result), version };
-                self.cache.insert(question, &answer);
+                self.cache.insert(question, code.deploy(), &answer);
                 answer
             }
         };

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_sdk::runtime::{Call, Classes, Rows};
+use roost_sdk::runtime::{Call, DeployNumber, Rows};
 use roost_types::ids::{ObjectKey, Version};
 use roost_types::request::Answer;
 use roost_types::time::Instant;
 use roost_types::wire::snapshot::Origin;
-use roost_types::{Context, PreparedTurn};
+use roost_types::{Code, Context, PreparedTurn};
 
 use super::answers::AnswerCache;
 use super::copy::LocalCopy;
@@ -44,6 +44,7 @@ pub struct Running {
     pub asker: Option<(Reader, Instant)>,
     pub question: Watch,
     pub version: Version,
+    pub deploy: DeployNumber,
     pub origin: Origin,
     pub since: Instant,
 }
@@ -59,8 +60,9 @@ pub struct Turns {
 }
 
 impl Turns {
-    pub fn remembered(&self, question: &Watch, version: Version) -> Option<Answer> {
-        self.answers.get((&question.object, &question.call, &question.caller), version)
+    pub fn remembered(&self, cx: &Context, question: &Watch, version: Version) -> Option<Answer> {
+        let deploy = Code::of(&*cx.classes, &question.object).deploy();
+        self.answers.get((&question.object, &question.call, &question.caller), version, deploy)
     }
 
     /// No read gets a turn while one of its object runs, so a handler that hangs ties up few threads.
@@ -79,11 +81,13 @@ impl Turns {
         let ServableState { version, schema, origin, rows } = state;
         self.started += 1;
         let (ticket, asker, since) = (self.started, Some(asker), cx.now.instant);
-        self.running.push(Running { ticket, asker, question, version, origin, since });
+        let code = Code::of(&*cx.classes, &object);
+        let (deploy, release) = (code.deploy(), code.release);
+        self.running.push(Running { ticket, asker, question, version, deploy, origin, since });
         let ticket = SnapshotTicket(ticket);
         // While it is out, other reads of the object go to the owner.
         let time = cx.now.wall;
-        PreparedTurn { object, call, caller, time, version, schema, rows, ticket }
+        PreparedTurn { object, call, caller, time, version, schema, rows, release, ticket }
     }
 
     pub fn finish(&mut self, ticket: SnapshotTicket) -> Running {
@@ -91,8 +95,8 @@ impl Turns {
         self.running.swap_remove(position.expect("a ticket is used once"))
     }
 
-    pub fn remember(&mut self, question: Watch, answer: &Answer) {
-        self.answers.insert((&question.object, &question.call, &question.caller), answer);
+    pub fn remember(&mut self, question: Watch, deploy: DeployNumber, answer: &Answer) {
+        self.answers.insert((&question.object, &question.call, &question.caller), deploy, answer);
     }
 
     /// A reader who has waited too long for a handler, and is now the caller's to answer.
@@ -112,13 +116,8 @@ impl Turns {
 }
 
 /// Whether this build can answer from rows of that schema. During an upgrade, only the owner may.
-pub fn can_run(
-    classes: &dyn Classes,
-    object: &ObjectKey,
-    call: &Call,
-    schema: Option<u32>,
-) -> bool {
-    classes.class(object.class()).is_some_and(|class| {
+pub fn can_run(code: &Code<'_>, call: &Call, schema: Option<u32>) -> bool {
+    code.class().is_some_and(|class| {
         schema <= Some(class.schema)
             && class.method(&call.method).is_some_and(|method| method.read_only)
     })

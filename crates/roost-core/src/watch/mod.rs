@@ -124,6 +124,7 @@ impl Watches {
             }
             WatchInput::Finished(turn) => self.finish_turn(now, *turn),
             WatchInput::Deployed => {
+                parts.watchers.values_mut().for_each(|watcher| watcher.find_method(classes));
                 audiences.values_mut().for_each(|audience| audience.run_all_again(parts));
             }
         }
@@ -156,7 +157,18 @@ impl Watches {
             self.running.insert(self.runs, run);
             let Watch { object, call, caller } = watcher.watch.clone();
             let (time, schema, ticket) = (now.wall, copy.schema, Ticket::Watch(self.runs));
-            Some(Turn(PreparedTurn { object, call, caller, time, version, schema, rows, ticket }))
+            let release = watcher.release.clone();
+            Some(Turn(PreparedTurn {
+                object,
+                call,
+                caller,
+                time,
+                version,
+                schema,
+                rows,
+                release,
+                ticket,
+            }))
         })
     }
 

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use roost_sdk::runtime::Classes;
+use roost_sdk::runtime::{Classes, Release};
+use roost_types::Code;
 use roost_types::ids::Version;
 use roost_types::request::{Answer, ProcessId};
 use roost_types::time::Instant;
@@ -17,6 +18,7 @@ pub struct Watcher {
     pub watch: Watch,
     /// The method's name and its class's schema, if this build has the method.
     pub local: Option<(&'static str, u32)>,
+    pub release: Option<Release>,
     pub sent: Option<SentAnswer>,
     /// Not kept up while it is settled.
     pub currency: Currency,
@@ -58,14 +60,11 @@ pub enum WatchState {
 
 impl Watcher {
     pub fn new(now: Instant, classes: &dyn Classes, client: ClientId, watch: Watch) -> Self {
-        let local = classes.class(watch.object.class()).and_then(|class| {
-            let method = class.method(&watch.call.method).filter(|method| method.read_only)?;
-            Some((method.name, class.schema))
-        });
-        Self {
+        let mut watcher = Self {
             client,
             watch,
-            local,
+            local: None,
+            release: None,
             sent: None,
             currency: Currency::new(now),
             is_stalled: None,
@@ -73,7 +72,18 @@ impl Watcher {
             is_polling: false,
             has_failed: false,
             took: Duration::ZERO,
-        }
+        };
+        watcher.find_method(classes);
+        watcher
+    }
+
+    pub fn find_method(&mut self, classes: &dyn Classes) {
+        let code = Code::of(classes, &self.watch.object);
+        self.local = code.class().and_then(|class| {
+            let method = class.method(&self.watch.call.method).filter(|method| method.read_only)?;
+            Some((method.name, class.schema))
+        });
+        self.release = code.release;
     }
 
     /// During an upgrade only the owner may know the rows' schema. And a first answer passes for

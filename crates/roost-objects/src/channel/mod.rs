@@ -123,6 +123,9 @@ impl Channels {
     }
 
     pub fn send_record(&mut self, txn: &mut Txn<'_>, peer: ShardId, record: &ChannelRecord) -> Via {
+        if let Some(deploy) = txn.take_untold_deploy(peer) {
+            self.send_record(txn, peer, &ChannelRecord::Deploy(deploy));
+        }
         let seq = txn.read::<ChannelSeq>(&CHANNELS, &sent_row(peer)).unwrap_or_default().next();
         txn.put(&CHANNELS, sent_row(peer), &seq);
         let record = codec::encode(record);

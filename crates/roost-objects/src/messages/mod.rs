@@ -65,4 +65,6 @@ pub enum ChannelRecord {
         object: ObjectKey,
         history: Tally,
     },
+    /// The records that follow may come from turns under this deploy. From wire version 6 on.
+    Deploy(roost_sdk::runtime::DeployNumber),
 }

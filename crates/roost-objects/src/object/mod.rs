@@ -5,6 +5,7 @@
 
 mod alarms;
 mod call_share;
+mod class;
 mod clock_survey;
 mod leap;
 mod lifespans;
@@ -20,6 +21,7 @@ mod table;
 use std::time::Duration;
 
 use bytes::Bytes;
+use roost_sdk::runtime::Release;
 use roost_storage::Space;
 use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::request::{Location, Operation};
@@ -28,8 +30,7 @@ use roost_types::time::{Instant, Timestamp};
 pub use self::alarms::{Alarms, disarm, object_of_alarm};
 use self::call_share::CallShare;
 pub use self::leap::LastLeap;
-use self::lifespans::Rollout;
-pub use self::lifespans::{Agreement, LifespanSweep, Lifespans};
+pub use self::lifespans::{Agreement, LifespanSweep, Lifespans, Rollout};
 use self::mail_queue::MailQueue;
 pub use self::precedence::Precedence;
 use self::rate::TurnRate;
@@ -42,6 +43,7 @@ pub use self::table::Objects;
 use crate::gates::FairQueue;
 use crate::placement::Demand;
 use crate::rows::{Header, LastWrite, TaskId};
+use crate::txn::Deploys;
 
 /// Requests that wait behind timers for this long are not shed, since they are not the overload.
 const LONG_RUN_OF_TIMERS: Duration = Duration::from_millis(2);
@@ -77,6 +79,10 @@ pub struct Object {
     pub reservation: Option<Reservation>,
     /// Tells this instance from an earlier one under the same leader.
     pub instance: u64,
+    /// When the next three were worked out.
+    class_as_of: Option<Deploys>,
+    /// `None` if its class is compiled in, or this node may not run it.
+    pub release: Option<Release>,
     /// Of its class in this build, which may lack the class.
     pub class_schema: Option<u32>,
     pub expire_after: Option<Duration>,

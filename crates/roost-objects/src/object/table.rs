@@ -82,12 +82,9 @@ impl Objects {
     ) -> Box<Object> {
         self.instances += 1;
         self.checks.push_back((txn.cx.now.instant, key.clone(), self.instances));
-        let class = txn.cx.classes.class(key.class());
         let space = Space::from(key);
         let may_be_reserved = life == Life::Here && header.schema.is_none();
         let reservation = may_be_reserved.then(|| Reservation::of(&txn.space(&space)));
-        let expire_after = class.and_then(|class| class.expire_after);
-        let last_write = expire_after.map(|_| LastWrite::of(&header, &txn.space(&space)));
         Box::new(Object {
             key: key.clone(),
             space,
@@ -95,10 +92,12 @@ impl Objects {
             header,
             life,
             instance: self.instances,
-            class_schema: class.map(|class| class.schema),
-            expire_after,
+            class_as_of: None,
+            release: None,
+            class_schema: None,
+            expire_after: None,
             rollout: Rollout::Unknown,
-            last_write: last_write.unwrap_or_default(),
+            last_write: LastWrite::default(),
             waiting: FairQueue::default(),
             running: false,
             queued: None,

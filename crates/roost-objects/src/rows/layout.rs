@@ -142,6 +142,10 @@ pub static LAST_ALARM_SET: Space = space(b"T");
 /// The empty key: each class's `expire_after`, as far as the nodes have agreed on it.
 pub static LIFESPANS: Space = space(b"U");
 
+/// The empty key: the latest deploy that the shard's objects may have run with. A shard: the latest
+/// that it has been told of. From disk format 5 on.
+pub static DEPLOYS: Space = space(b"Y");
+
 /// The first slot's space sorts after this, and nothing else does.
 pub static BEFORE_SLOTS: Space = space(b"s");
 

@@ -63,6 +63,10 @@ impl FailedIndex {
         Self { total, waking: (total.total() > 0).then_some(None) }
     }
 
+    pub(super) fn wake_all(&mut self) {
+        self.waking = (self.total.total() > 0).then_some(None);
+    }
+
     pub fn validate(&self, index: &SpaceView) {
         let rows = index.under(&[ObjectKey::TAG], None, usize::MAX);
         assert_eq!(self.total, rows.iter().map(|(_, counts)| decode::<FailedCounts>(counts)).sum());

@@ -68,6 +68,11 @@ impl TaskState {
         }
     }
 
+    /// Tries all failed work again, as a new leader does.
+    pub fn review_all_failed(&mut self) {
+        self.failed.wake_all();
+    }
+
     pub fn failed_work(&self) -> FailedCounts {
         self.failed.total()
     }

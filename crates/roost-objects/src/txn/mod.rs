@@ -3,6 +3,7 @@
 //! This is the only way to the log, so no write to a migrating object can miss its copy.
 
 mod capture;
+mod deploy;
 mod outputs;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::capture::ChangeBuffer;
+pub use self::deploy::Deploys;
 pub use self::outputs::{EffectRun, OwnerOutputs};
 use crate::rows::{Floor, PatchExt, RowsExt, VERSION_FLOOR, floor_in, slot_space, version_floor};
 
@@ -35,12 +37,18 @@ pub struct TxnState {
     pub unsealed_bytes: usize,
     /// As stored. Every write needs it.
     version_floor: Version,
+    pub deploys: Deploys,
 }
 
 impl TxnState {
     pub fn load(log: &Leader<'_>) -> Self {
         let version_floor = version_floor(&log.space(&VERSION_FLOOR));
-        Self { captures: BTreeMap::new(), unsealed_bytes: 0, version_floor }
+        Self {
+            captures: BTreeMap::new(),
+            unsealed_bytes: 0,
+            version_floor,
+            deploys: Deploys::load(log),
+        }
     }
 
     pub fn start_capture(&mut self, space: Space) -> &mut ChangeBuffer {

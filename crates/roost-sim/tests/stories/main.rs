@@ -14,6 +14,7 @@ mod decoders;
 mod demand;
 mod departures;
 mod deployed_answers;
+mod deploys;
 mod directory;
 mod distant_members;
 mod effect_backlogs;

@@ -347,9 +347,16 @@ impl Verdict {
     }
 }
 
-/// Names one run of a node. Two answers from one process are from one build of the app.
+/// Names one run of a node, and any deploy that it answered with. Two answers under one name are
+/// from the same code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProcessId(u64);
+
+impl ProcessId {
+    pub fn under(self, deploy: roost_sdk::runtime::DeployNumber) -> Self {
+        Self(self.0.wrapping_add(deploy.0))
+    }
+}
 
 impl From<Incarnation> for ProcessId {
     fn from(incarnation: Incarnation) -> Self {
