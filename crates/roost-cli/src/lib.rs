@@ -8,6 +8,7 @@
 
 mod accept_time;
 mod allocator;
+mod apps;
 mod backup;
 mod block;
 mod demo;
@@ -50,8 +51,18 @@ enum Command {
     Demo,
     /// Run a cluster on this machine: real processes and disks, emulated distances
     Dev(dev::Args),
-    /// Make a crate whose binary is this command with your own classes
+    /// Make an app: in TypeScript, or a crate whose binary is this command with your own classes
     New(new::Args),
+    /// Put a TypeScript app on a running cluster
+    Deploy(apps::deploy::DeployArgs),
+    /// Go back to an earlier release of the app, or end a trial
+    Rollback(apps::deploy::RollbackArgs),
+    /// List the app's releases, and compare those in use by errors and CPU time
+    Releases(apps::releases::Args),
+    /// Serve the tests of a TypeScript app, on standard input and output
+    #[cfg(feature = "typescript")]
+    #[command(hide = true)]
+    World,
     /// Found a real cluster: write a folder for each node, and the operator's keys
     Init(founding::init::Args),
     /// Run one node
@@ -135,6 +146,11 @@ fn run(command: Command, app: App) -> Result<ExitCode> {
         Command::Demo => return block_on(demo::run()),
         Command::Dev(args) => block_on(dev::run(args)),
         Command::New(args) => new::run(args),
+        Command::Deploy(args) => block_on(apps::deploy::deploy(args)),
+        Command::Rollback(args) => block_on(apps::deploy::rollback(args)),
+        Command::Releases(args) => block_on(apps::releases::run(args)),
+        #[cfg(feature = "typescript")]
+        Command::World => apps::serve_worlds(),
         Command::Init(args) => block_on(founding::init::run(args)),
         Command::Node(args) => node::run(args, app),
         Command::Status(args) => block_on(status::run(args)),

@@ -24,6 +24,7 @@ use crate::counters::Metrics;
 use crate::faults::FaultsInForce;
 use crate::inbox::{Event, Inbox};
 use crate::local_reads::LocalReads;
+use crate::releases::Releases;
 use crate::tenant::Tenant;
 use crate::turns::Turns;
 use crate::watch::Watches;
@@ -36,7 +37,7 @@ pub struct Handle(&'static Shared);
 /// Its locks are held briefly, but for the core's, which no client's call takes.
 pub(crate) struct Shared {
     folder: NodeFolder,
-    app: Arc<App>,
+    pub releases: Arc<Releases>,
     pub build: Arc<Build>,
     pub blocks: Blocks,
     is_open: bool,
@@ -59,7 +60,7 @@ pub(crate) struct Shared {
 impl Handle {
     pub(crate) fn new(
         folder: NodeFolder,
-        app: Arc<App>,
+        releases: Arc<Releases>,
         build: Arc<Build>,
         blocks: Blocks,
         core: Node,
@@ -78,7 +79,7 @@ impl Handle {
             client_threads,
             local_reads: LocalReads::start(runtimes)?,
             folder,
-            app,
+            releases,
             build,
             blocks,
             is_open,
@@ -101,8 +102,9 @@ impl Handle {
         &self.0.folder
     }
 
+    /// What is compiled in.
     pub fn app(&self) -> &App {
-        &self.0.app
+        &self.0.releases.compiled
     }
 
     pub fn me(&self) -> NodeId {

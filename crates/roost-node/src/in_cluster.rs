@@ -4,13 +4,18 @@
 //! is missing here, which is retried, and never as bad arguments, which would be final and kept
 //! under the call's key.
 
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_sdk::runtime::{ClassInfo, Classes, Completion, Failure, Invocation};
+use http::Method;
+use roost_core::ids::ObjectKey;
+use roost_sdk::App;
+use roost_sdk::runtime::{ClassInfo, Classes, Completion, DeployNumber, Failure, Invocation};
 use roost_sdk::shape::Gaps;
 
 use crate::Handle;
+use crate::releases::Running;
 
 pub struct InCluster<'a>(pub &'a Handle);
 
@@ -26,13 +31,62 @@ impl Classes for InCluster<'_> {
     }
 }
 
+/// The code for one object or route.
+pub(crate) struct AppOf<'a> {
+    node: &'a Handle,
+    /// `None` for what is compiled in.
+    release: Option<Arc<Running>>,
+}
+
+impl Deref for AppOf<'_> {
+    type Target = App;
+
+    fn deref(&self) -> &App {
+        self.release.as_ref().map_or(self.node.app(), |it| &it.app)
+    }
+}
+
+impl AppOf<'_> {
+    /// What it lacks of the cluster's other builds, or of its tenant's other releases.
+    pub fn gaps(&self) -> Arc<Gaps> {
+        self.release.as_ref().map_or_else(|| self.node.gaps(), |it| Arc::clone(&it.gaps))
+    }
+
+    pub fn release(&self) -> Option<&Arc<Running>> {
+        self.release.as_ref()
+    }
+}
+
 impl Handle {
+    pub(crate) fn app_of(&self, object: &ObjectKey) -> AppOf<'_> {
+        let releases = &self.shared().releases;
+        let find = || releases.of_object(object.tenant(), object.class(), object.id());
+        let release = (releases.latest_deploy() > DeployNumber::NONE).then(find).flatten();
+        AppOf { node: self, release }
+    }
+
+    /// A route that is compiled in comes first.
+    pub(crate) fn app_of_route(&self, tenant: &str, method: &Method, path: &str) -> AppOf<'_> {
+        let has_it = |app: &App| app.has_route(method, path);
+        let live = self.shared().releases.live(tenant);
+        AppOf { node: self, release: live.filter(|it| has_it(&it.app) && !has_it(self.app())) }
+    }
+
+    /// Whether the node has heard of a deploy that it has yet to load.
+    pub(crate) fn lacks_deploy(&self) -> bool {
+        self.folder().glance().latest_deploy() > self.shared().releases.latest_deploy()
+    }
+
     /// Waits until the record has noted each retired member that is back in an effect's output.
-    pub(crate) async fn record_returns_in(&self, output: &[u8]) {
-        while let gaps = self.gaps()
+    pub(crate) async fn record_returns_in(&self, object: &ObjectKey, output: &[u8]) {
+        while let app = self.app_of(object)
+            && let gaps = app.gaps()
             && gaps.check_output(output).is_err()
         {
-            self.shared().build.ask_for_returns(&gaps);
+            match app.release {
+                Some(release) => release.ask_for_returns(),
+                None => self.shared().build.ask_for_returns(&gaps),
+            }
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     }

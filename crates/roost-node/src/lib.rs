@@ -37,6 +37,7 @@ mod link;
 mod local_reads;
 mod metrics;
 mod process;
+pub mod releases;
 mod run;
 mod shard;
 mod slow_reads;

@@ -23,6 +23,7 @@ use crate::inbox::{Event, Inbox};
 use crate::process::descriptors::Descriptors;
 use crate::process::random::random;
 use crate::process::{listen, side_thread, startup};
+use crate::releases::Releases;
 use crate::{Barred, Handle, admin, clock, driver, http, link};
 
 /// How many client tasks run between two polls of the driver, at most.
@@ -50,8 +51,8 @@ pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
     }
     let driver = {
         let _inside = runtime.enter();
-        let app = Arc::new(admin::with_system_classes(app));
-        start(folder, app, Arc::clone(&build), blocks, &crashes)?
+        let releases = Arc::new(Releases::open(&folder, admin::with_system_classes(app)));
+        start(folder, releases, Arc::clone(&build), blocks, &crashes)?
     };
     driver::drive(runtime, driver)?;
     crashes.restart_if_due()?;
@@ -67,7 +68,7 @@ fn log_panic(panic: &PanicHookInfo<'_>) {
 
 fn start(
     folder: NodeFolder,
-    app: Arc<App>,
+    releases: Arc<Releases>,
     build: Arc<Build>,
     blocks: Blocks,
     crashes: &Crashes,
@@ -76,7 +77,7 @@ fn start(
     let hangups = signal(SignalKind::hangup())?;
     let inbox = Arc::new(Inbox::default());
     let faults = crate::faults::FaultsInForce::resume(&folder)?;
-    let (mut core, disks) = open_core(&folder, &app, &inbox)?;
+    let (mut core, disks) = open_core(&folder, &releases, &inbox)?;
     let clock_file = clock::SettingFile::open(&folder.settings.data_dir, &folder.config().id)?;
     clock_file.saved().into_iter().for_each(|setting| core.carry_on_time(setting));
     clock::follow(core.context().clock.latest());
@@ -91,7 +92,7 @@ fn start(
     let peers = listen(folder.settings.peer_listen, &known_as.peer)?;
     tracing::info!(node = folder.settings.name, listen = %clients.local_addr()?, "started");
 
-    let node = Handle::new(folder, app, build, blocks, core, inbox, faults)?;
+    let node = Handle::new(folder, releases, build, blocks, core, inbox, faults)?;
     tokio::spawn(link::accept(node.clone(), peers));
     tokio::spawn(renewal::follow_https_files(node.clone(), hangups));
     tokio::spawn(wake_on_new_configs(node.clone()));
@@ -136,7 +137,7 @@ async fn stop_cleanly(node: &Handle) {
 /// A damaged disk is set aside, and the node starts empty and catches up from its peers.
 fn open_core(
     folder: &NodeFolder,
-    app: &Arc<App>,
+    releases: &Arc<Releases>,
     inbox: &Arc<Inbox>,
 ) -> anyhow::Result<(Node, Disks)> {
     let (config, inbox) = (folder.config(), Arc::clone(inbox));
@@ -147,7 +148,7 @@ fn open_core(
             me: folder.me,
             incarnation: Incarnation(random()),
             map: Arc::clone(&config.map),
-            classes: app.clone(),
+            classes: releases.clone(),
             disk,
             now: clock::now(),
         })

@@ -70,5 +70,9 @@ impl SlowReads {
 }
 
 fn method_of(node: &Handle, request: &Request) -> Option<Method> {
-    method_named(node, request.object.class(), &request.operation.call()?.method)
+    method_named(
+        &*node.app_of(&request.object),
+        request.object.class(),
+        &request.operation.call()?.method,
+    )
 }

@@ -365,10 +365,11 @@ fn reason_to_block(node: &Handle, work: &MethodCall<'_>) -> Option<String> {
 }
 
 fn method_of(node: &Handle, turn: &Turn) -> Option<Method> {
-    method_named(node, turn.object().class(), &turn.call().method)
+    let classes = turn.release().map_or(node.app() as &dyn Classes, |it| &*it.classes);
+    method_named(classes, turn.object().class(), &turn.call().method)
 }
 
-pub fn method_named(node: &Handle, class: &str, method: &str) -> Option<Method> {
-    let class = node.app().class(class)?;
+pub fn method_named(classes: &dyn Classes, class: &str, method: &str) -> Option<Method> {
+    let class = classes.class(class)?;
     Some((class.name, class.method(method)?.name))
 }

@@ -32,7 +32,7 @@ fn run(node: &Handle, seat: Seat) {
             inputs.push(WatchInput::Deployed);
         }
         let began = clock::instant();
-        inputs.drain(..).for_each(|input| core.handle(began, node.app(), input));
+        inputs.drain(..).for_each(|input| core.handle(began, &*node.shared().releases, input));
 
         let mut now = clock::now();
         let ends = now.instant + TURNS_PER_ROUND;

@@ -13,7 +13,7 @@ mod types;
 mod vm;
 pub mod world;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use roost_sdk::App;
@@ -40,22 +40,39 @@ impl From<wasmtime::Error> for LoadError {
     }
 }
 
+/// Gives the path of a bundle's file, by its name.
+pub type Locate<'a> = dyn Fn(&str) -> PathBuf + 'a;
+
+fn read(locate: &Locate<'_>, name: &str) -> wasmtime::Result<Vec<u8>> {
+    let path = locate(name);
+    std::fs::read(&path).with_context(|| format!("cannot read {name} at {path:?}"))
+}
+
 impl Sandbox {
     /// Compiles the engine that `roost-bundle` has put in `folder`.
     ///
     /// wasmtime takes over the signals of a crash, and passes on those that are not its own. So a node
     /// must have called `roost_node::catch_crash_signals` first, or a stack overflow here would end it.
     pub fn compile(folder: &Path) -> Result<Self, LoadError> {
-        Ok(Self(vm::Engine::compile(folder)?))
+        Self::compile_from(&|name| folder.join(name))
+    }
+
+    /// As [`Self::compile`], with each file wherever `locate` says.
+    pub fn compile_from(locate: &Locate<'_>) -> Result<Self, LoadError> {
+        Ok(Self(vm::Engine::compile(&|name| read(locate, name))?))
     }
 
     /// Runs the top-level code of the bundle in `folder`, and returns the app that it describes.
     ///
     /// Any thread with 2 MiB of stack may run its turns. Its effects and routes need a Tokio runtime.
     pub fn load(&self, folder: &Path, fetch: Arc<dyn Fetch>) -> Result<App, LoadError> {
+        self.load_from(&|name| folder.join(name), fetch)
+    }
+
+    /// As [`Self::load`], with each file wherever `locate` says.
+    pub fn load_from(&self, locate: &Locate<'_>, fetch: Arc<dyn Fetch>) -> Result<App, LoadError> {
         let read = |name: &str| {
-            let path = folder.join(name);
-            std::fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"))
+            String::from_utf8(read(locate, name)?).with_context(|| format!("{name} is not UTF-8"))
         };
         let (code, source_map) = (read(BUNDLE)?, read(&format!("{BUNDLE}.map"))?);
         let source_map = SourceMap::parse(&source_map).context("the source map is not valid")?;

@@ -93,6 +93,7 @@ async fn write(
 ) -> Result<()> {
     let (only_class, missing) = (filter.class.clone(), &cut.shards.missing);
     let partial = Partial { missing: missing.clone(), only_tenant: filter.tenant.clone() };
+    let apps = super::apps::gather(&cut.shards.remote, &filter, !missing.is_empty()).await?;
     let reading = Reading {
         cut,
         shards: cut.shards.ids(),
@@ -101,7 +102,8 @@ async fn write(
     reading.round(None).await?;
     let floor = reading.export.borrow().version_floor();
     let header = Header::of_cut(&cut.shards.remote.config, cut.epoch, cut.time, floor, only_class);
-    let header = if missing.is_empty() { header } else { header.marked(partial) };
+    let mut header = if missing.is_empty() { header } else { header.marked(partial) };
+    header.apps = apps;
     let began = header.began.clone();
     let (output, written) = Output::begin(output, folder, header, progress);
     let read = async {

@@ -18,6 +18,7 @@ use roost_node::config::ClusterConfig;
 use roost_sdk::shape::ShapeRecord;
 use serde::{Deserialize, Serialize};
 
+use super::apps::ExportedApps;
 use crate::operator::hex;
 use crate::status::Outage;
 
@@ -37,6 +38,9 @@ pub struct Header {
     pub version_floor: Version,
     /// What the cluster's builds had stored. Format 1 does not say.
     pub shapes: Option<ShapeRecord>,
+    /// From format 4 on.
+    #[serde(default, skip_serializing_if = "ExportedApps::is_empty")]
+    pub apps: ExportedApps,
     /// The only class that was exported.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub only_class: Option<String>,
@@ -71,6 +75,7 @@ impl Header {
             cut: Some(cut),
             version_floor,
             shapes: Some(config.shapes_in_use()),
+            apps: ExportedApps::new(),
             all_classes: only_class.is_none(),
             only_class,
             partial: None,

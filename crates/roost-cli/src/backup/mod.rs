@@ -1,5 +1,6 @@
 //! Copying objects to a file and back, in bounded memory, while the cluster serves.
 
+mod apps;
 mod cut;
 mod draft;
 pub mod export;

@@ -20,8 +20,8 @@ use roost_node::admin::cuts::Packed;
 use roost_sdk::shape::ShapeRecord;
 use serde::de::DeserializeOwned;
 
-use super::shapes;
 use super::spool::Spool;
+use super::{apps, shapes};
 use crate::operator::random_bytes;
 use crate::remote::{Gateways, Remote};
 
@@ -30,7 +30,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 const NOTHING_CHANGED: &str = "nothing was changed";
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Options {
     /// Overwrite the data that the object has now
     #[arg(long)]
@@ -63,6 +63,8 @@ pub struct Source {
     /// When the object was so, in RFC 3339.
     pub time: String,
     pub shapes: Option<ShapeRecord>,
+    /// Those are of the tenant's deployed app, and not of what is compiled in.
+    pub is_deployed: bool,
 }
 
 type Pages = Spool<Packed<Vec<(Bytes, Bytes)>>>;
@@ -110,7 +112,12 @@ impl PutBack {
         source: Source,
         options: &Options,
     ) -> Result<Self> {
-        let Source { object: PastObject { record, inventory, pages }, time, mut shapes } = source;
+        let Source {
+            object: PastObject { record, inventory, pages },
+            time,
+            mut shapes,
+            is_deployed,
+        } = source;
         let (schema, record) = (record.and_then(|record| Some((record.page.schema?, record))))
             .with_context(|| {
                 format!("{NOTHING_CHANGED}: the backup of {time} has no data of {name}")
@@ -140,7 +147,11 @@ impl PutBack {
             )
         })?;
         shapes.iter_mut().for_each(|shapes| shapes.keep_only_class(&name.class));
-        shapes::admit(remote, shapes, options).await.context(NOTHING_CHANGED)?;
+        let admitted = match shapes {
+            Some(shapes) if is_deployed => apps::admit(remote, &name.tenant, shapes, options).await,
+            shapes => shapes::admit(remote, shapes, options).await,
+        };
+        admitted.context(NOTHING_CHANGED)?;
         Ok(Self { live, time, terms, placement, pages })
     }
 

@@ -23,7 +23,7 @@ use self::ports::Ports;
 use self::processes::{Ended, Processes};
 use crate::remote::{DEFAULT_DIR, Remote};
 use crate::signals::StopSignals;
-use crate::{accept_time, founding, listing};
+use crate::{accept_time, apps, founding, listing};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,6 +42,9 @@ pub struct Args {
     /// The first node's port, or 0 for free ports [default: 7100, or those of the last run]
     #[arg(long, value_name = "FIRST")]
     port: Option<u16>,
+    /// The folder of a TypeScript app, to deploy at the start and at each save
+    #[arg(long, value_name = "APP")]
+    app: Option<PathBuf>,
 }
 
 impl Args {
@@ -53,24 +56,45 @@ impl Args {
             cores_per_node: None,
             dir: dir.to_owned(),
             port: Some(0),
+            app: None,
         }
     }
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let mut stop = StopSignals::listen()?;
+    if let Some(app) = args.app.as_ref().filter(|app| !app.is_dir()) {
+        bail!("{} is not a folder; `roost new NAME --typescript` makes an app", app.display());
+    }
     let mut cluster = LocalCluster::start(&args)?;
     tokio::select! {
         () = stop.arrive() => Ok(()),
-        ended = async {
-            cluster.publish_once_serving().await?;
-            cluster.greet();
-            loop {
-                let Ended { log, status } = cluster.next_end().await;
-                say(format!("A node has ended ({status}). Its log: {}", log.display()));
-            }
-        } => ended,
+        ended = serve(&mut cluster, args.app.as_deref()) => ended,
     }
+}
+
+async fn serve(cluster: &mut LocalCluster, app: Option<&Path>) -> Result<()> {
+    cluster.until_serving().await?;
+    let dir = cluster.dir.clone();
+    let mut saves = app.map(|app| apps::Saves::of(app, &dir, &cluster.config));
+    // Whoever waits for `cluster.json` can then call the app.
+    if let Some(saves) = &mut saves {
+        say(saves.deploy_next().await);
+    }
+    cluster.publish()?;
+    cluster.greet();
+    let deploys = async {
+        while let Some(saves) = &mut saves {
+            say(saves.deploy_next().await);
+        }
+    };
+    let ends = async {
+        loop {
+            let Ended { log, status } = cluster.next_end().await;
+            say(format!("A node has ended ({status}). Its log: {}", log.display()));
+        }
+    };
+    tokio::join!(deploys, ends).1
 }
 
 /// Prints a line, if anyone still reads: a closed pipe must not end the cluster.
@@ -126,11 +150,20 @@ impl LocalCluster {
 
     /// Waits until every shard serves, and writes `cluster.json`.
     pub async fn publish_once_serving(&mut self) -> Result<()> {
+        self.until_serving().await?;
+        self.publish()
+    }
+
+    fn publish(&self) -> Result<()> {
+        listing::write(&self.dir, &self.nodes)
+    }
+
+    async fn until_serving(&mut self) -> Result<()> {
         let remote = Remote::new(Target::default(), self.config.clone());
         tokio::select! {
             () = until_serving(&remote) => {
                 count_the_outage(&remote).await;
-                listing::write(&self.dir, &self.nodes)
+                Ok(())
             }
             Ended { log, status } = self.next_end() => {
                 let tail = last_lines(&log)?;

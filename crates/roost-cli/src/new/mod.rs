@@ -1,6 +1,8 @@
 //! `roost new`: a crate whose binary is the `roost` command with the tenant's own classes. It
 //! builds and passes its test as it is, and nothing that exists is overwritten.
 
+mod typescript;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -20,10 +22,16 @@ pub struct Args {
     /// The checkout of Roost to build against [default: the one that built this command]
     #[arg(long, value_name = "DIR")]
     checkout: Option<PathBuf>,
+    /// Make a TypeScript app for `roost deploy`, which needs only Node.js
+    #[arg(long, conflicts_with = "checkout")]
+    typescript: bool,
 }
 
-pub fn run(Args { folder, checkout }: Args) -> Result<()> {
+pub fn run(Args { folder, checkout, typescript }: Args) -> Result<()> {
     let name = crate_name(&folder)?;
+    if typescript {
+        return typescript::create(&folder, name);
+    }
     let checkout = find_checkout(checkout)?;
     let manifest = MANIFEST.replace("$NAME", name);
 
@@ -68,14 +76,14 @@ mod tests {
     use super::*;
 
     fn failure(folder: PathBuf, checkout: Option<PathBuf>) -> String {
-        format!("{:#}", run(Args { folder, checkout }).unwrap_err())
+        format!("{:#}", run(Args { folder, checkout, typescript: false }).unwrap_err())
     }
 
     #[test]
     fn existing_folder_is_left_alone() {
         let parent = tempfile::tempdir().unwrap();
         let folder = parent.path().join("shop");
-        run(Args { folder: folder.clone(), checkout: None }).unwrap();
+        run(Args { folder: folder.clone(), checkout: None, typescript: false }).unwrap();
         fs::write(folder.join("src/main.rs"), "mine").unwrap();
         assert!(failure(folder.clone(), None).contains("exists"));
         assert_eq!(fs::read_to_string(folder.join("src/main.rs")).unwrap(), "mine");
@@ -85,7 +93,7 @@ mod tests {
     fn manifest_holds_no_path_of_this_machine() {
         let parent = tempfile::tempdir().unwrap();
         let folder = parent.path().join("shop");
-        run(Args { folder: folder.clone(), checkout: None }).unwrap();
+        run(Args { folder: folder.clone(), checkout: None, typescript: false }).unwrap();
         let manifest = fs::read_to_string(folder.join("Cargo.toml")).unwrap();
         assert!(!manifest.contains(find_checkout(None).unwrap().to_str().unwrap()));
         assert!(folder.join("roost/crates/roost-sdk/Cargo.toml").is_file());

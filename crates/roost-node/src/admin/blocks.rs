@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use roost_sdk::App;
 use roost_sdk::runtime::Classes;
+use roost_sdk::shape::Manifest;
 
 use crate::Handle;
 use crate::inbox::Event;
@@ -39,7 +41,12 @@ pub(super) async fn save(node: &Handle) -> Result<()> {
 
 /// Whether the tenant's app has a handler by that name. Roost's own classes cannot be blocked.
 pub(super) fn has_handler(node: &Handle, name: &str) -> bool {
-    let (app, manifest) = (node.app(), &node.shared().build.description.manifest);
+    let mut deployed = node.shared().releases.all().into_iter();
+    is_in(node.app(), &node.shared().build.description.manifest, name)
+        || deployed.any(|it| is_in(&it.app, &it.app.manifest(), name))
+}
+
+fn is_in(app: &App, manifest: &Manifest, name: &str) -> bool {
     let is_method = |(class, method): (&str, &str)| {
         manifest.classes.contains_key(class)
             && app.class(class).is_some_and(|class| class.method(method).is_some())

@@ -196,10 +196,7 @@ async fn call<R: DeserializeOwned>(
     args: Value,
 ) -> Result<R, Problem> {
     let object = ObjectKey::new(SYSTEM_TENANT, Ledger::NAME, "charter").expect("a plain name");
-    let call = Call { method: method.to_owned(), args: args.to_string().into() };
-    let request = super::own_request(object, operation(call));
-    let (result, _) = Problem::check(node.request(request).await)?;
-    serde_json::from_slice(&result).map_err(|error| Problem::new(500, "bad_ledger", error))
+    super::call_own_object(node, object, operation, method, args).await
 }
 
 #[cfg(test)]

@@ -9,9 +9,11 @@ use roost_core::cluster::{ClusterMap, NodeState};
 use roost_core::ids::NodeId;
 use roost_core::io::{Agreement, Input, Lifespans};
 use roost_core::time::Timestamp;
+use roost_sdk::Class;
 use tokio::time::sleep;
 
 use super::ledger::{self, SpanCensus};
+use super::release_files::StoredFile;
 use crate::Handle;
 use crate::client::Problem;
 
@@ -21,7 +23,8 @@ const PAUSE_ONCE_AGREED: Duration = Duration::from_secs(20);
 
 /// For a build that has been admitted.
 pub async fn announce_agreements(node: Handle) {
-    let spans = Lifespans::of(node.app().classes());
+    // A node of 0.2.0 lacks that class, and must still agree with one that has the same app.
+    let spans = Lifespans::of(node.app().classes().filter(|it| it.name != StoredFile::NAME));
     let text = serde_json::to_string(&spans).expect("its keys are strings");
     let (mut pause, mut announced) = (FIRST_PAUSE, None);
     loop {

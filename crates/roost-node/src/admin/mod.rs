@@ -11,6 +11,7 @@ pub mod catalog;
 pub mod confinements;
 mod console;
 pub mod cuts;
+mod deploys;
 mod drains;
 pub mod failed;
 mod fences;
@@ -18,6 +19,9 @@ mod landmarks;
 mod ledger;
 mod lifespans;
 mod reach;
+mod release_files;
+mod release_loading;
+pub mod releases;
 mod report;
 mod upkeep;
 
@@ -30,7 +34,7 @@ use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::io::Input;
 use roost_core::request::{Operation, Request};
 use roost_sdk::App;
-use roost_sdk::runtime::Caller;
+use roost_sdk::runtime::{Call, Caller};
 use rustix::process::{Signal, getpid, kill_process};
 use serde::{Deserialize, Serialize};
 
@@ -69,12 +73,13 @@ pub struct Welcome {
 }
 
 pub(crate) fn with_system_classes(app: App) -> App {
-    app.with_class::<ledger::Ledger>()
+    app.with_class::<ledger::Ledger>().with_class::<release_files::StoredFile>()
 }
 
 /// Starts the background tasks.
 pub(crate) fn start(node: &Handle) {
     tokio::spawn(upkeep::enlist(node.clone()));
+    tokio::spawn(deploys::follow_deploys(node.clone()));
     tokio::spawn(blocks::follow_changes(node.clone()));
     tokio::spawn(drains::watch_members(node.clone()));
     tokio::spawn(landmarks::note_changes_of_voters(node.clone()));
@@ -170,6 +175,19 @@ pub(crate) async fn serve(
         "/v1/admin/has-handler" if methods.take(Method::POST) => {
             json(&blocks::has_handler(node, &parse::<String>(body)?))
         }
+        "/v1/admin/releases" if methods.take(Method::GET) => json(&node.shared().releases.report()),
+        "/v1/admin/releases/stored" if methods.take(Method::PUT) => {
+            json(&releases::are_stored(node, parse(body)?).await?)
+        }
+        "/v1/admin/releases/upload" if methods.take(Method::PUT) => {
+            json(&releases::upload(node, parse(body)?).await?)
+        }
+        "/v1/admin/releases/download" if methods.take(Method::PUT) => {
+            json(&releases::download(node, parse(body)?).await?)
+        }
+        "/v1/admin/releases/load" if methods.take(Method::PUT) => {
+            json(&releases::load(node, parse(body)?).await)
+        }
         "/v1/admin/time" if methods.take(Method::PUT) => {
             node.input(Input::AcceptTime(parse(body)?));
             json(&())
@@ -240,6 +258,19 @@ async fn welcome(node: &Handle, id: String) -> Result<Welcome, Problem> {
 /// A request in Roost's own name.
 fn own_request(object: ObjectKey, operation: Operation) -> Request {
     Request::new(object, operation, Caller::Itself)
+}
+
+/// Calls an object of Roost's own tenant.
+async fn call_own_object<R: serde::de::DeserializeOwned>(
+    node: &Handle,
+    object: ObjectKey,
+    operation: fn(Call) -> Operation,
+    method: &str,
+    args: serde_json::Value,
+) -> Result<R, Problem> {
+    let call = Call { method: method.to_owned(), args: args.to_string().into() };
+    let (result, _) = Problem::check(node.request(own_request(object, operation(call))).await)?;
+    serde_json::from_slice(&result).map_err(|error| Problem::new(500, "bad_ledger", error))
 }
 
 /// A 422 that gives the error's whole chain of causes.

@@ -210,7 +210,11 @@ async fn propose(node: &Handle, change: ConfigChange) -> bool {
     propose_after(node, &node.folder().config(), change).await
 }
 
-async fn propose_after(node: &Handle, config: &ClusterConfig, change: ConfigChange) -> bool {
+pub(super) async fn propose_after(
+    node: &Handle,
+    config: &ClusterConfig,
+    change: ConfigChange,
+) -> bool {
     let result = ledger::propose(node, config.change_count(), change).await;
     result.inspect_err(|problem| tracing::info!(%problem, "a change must wait")).is_ok()
 }

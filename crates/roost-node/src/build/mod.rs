@@ -109,6 +109,9 @@ impl Build {
         if self.start == Start::SameBuild && record.has(manifest) {
             return Some(Ok(()));
         }
+        if let taken @ [_, ..] = &config.classes_taken_from(&self.description)[..] {
+            return Some(Err(Misfit(taken.to_vec())));
+        }
         let mut with_it = record.clone();
         let fits = with_it.deploy(&self.description);
         let is_recorded = with_it == *record && (is_current || self.start != Start::OtherBuild);

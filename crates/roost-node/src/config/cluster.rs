@@ -15,10 +15,10 @@ use roost_core::cluster::{ClusterMap, Landmarks, MapChange, NodeState};
 use roost_core::codec::OLDEST_WIRE_VERSION;
 use roost_core::ids::{NodeId, ShardId, SiteId};
 use roost_core::owner::backup::FileId;
-use roost_sdk::shape::{Description, Manifest, ShapeRecord};
+use roost_sdk::shape::{Description, Manifest, Misfit, ShapeRecord};
 use serde::{Deserialize, Serialize};
 
-use super::{ImportOutcome, ImportedFile, files};
+use super::{AppChange, ImportOutcome, ImportedFile, TenantApp, files};
 
 /// Format 1 had no shapes.
 const FORMAT: u16 = 4;
@@ -49,6 +49,9 @@ pub struct ClusterConfig {
     /// What the builds of the app have stored.
     #[serde(default)]
     pub shapes: ShapeRecord,
+    /// By tenant. One stays after its tenant is removed, as the objects do.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub apps: BTreeMap<String, TenantApp>,
     #[serde(rename = "amendments")]
     changes: Vec<ConfigChange>,
     lost: BTreeSet<NodeId>,
@@ -145,6 +148,11 @@ pub enum ConfigChange {
         file: FileId,
         outcome: ImportOutcome,
     },
+    /// From wire version 6 on.
+    App {
+        tenant: String,
+        change: AppChange,
+    },
 }
 
 /// Tells configurations of one cluster apart.
@@ -188,6 +196,7 @@ impl ClusterConfig {
             token_keys: Vec::new(),
             tenants: BTreeMap::from([(DEFAULT_TENANT.to_owned(), Quota::default())]),
             shapes: ShapeRecord::default(),
+            apps: BTreeMap::new(),
             changes: Vec::new(),
             lost: BTreeSet::new(),
         }
@@ -351,7 +360,12 @@ impl ClusterConfig {
             ConfigChange::SetTenant { name, quota } => self.set_tenant(name, quota)?,
             ConfigChange::RemoveTenant(name) => self.remove_tenant(name)?,
             ConfigChange::RecordBuild(manifest) => self.shapes.admit(manifest)?,
-            ConfigChange::RecordDeploy(build) => self.shapes.deploy(build)?,
+            ConfigChange::RecordDeploy(build) => {
+                let taken = self.classes_taken_from(build);
+                ensure!(taken.is_empty(), Misfit(taken));
+                self.shapes.deploy(build)?;
+            }
+            ConfigChange::App { tenant, change } => self.change_app(tenant, change)?,
             ConfigChange::RecordRunning(build) => self.shapes.add_running(build),
             ConfigChange::RecordImport(shapes) => self.shapes.import(shapes)?,
             ConfigChange::BeginImport(file) => ensure!(

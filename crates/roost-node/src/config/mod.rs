@@ -4,6 +4,7 @@
 //! All of it lies in the node's folder, outside `data_dir`, so a node whose data is lost still
 //! knows who it is. The folder names nothing outside itself, and can be copied to any machine.
 
+mod apps;
 mod authority;
 mod cluster;
 pub mod files;
@@ -17,6 +18,7 @@ mod tickets;
 mod tls;
 mod token_key;
 
+pub use apps::{AppChange, Bundle, Deploy, FileHash, TenantApp, Trial};
 pub use authority::{Authority, Identity, expiry_of};
 pub use cluster::{
     Addresses, ClusterConfig, ConfigChange, ConfigVersion, DEFAULT_AUDIENCE, DEFAULT_TENANT, Mode,

@@ -59,7 +59,7 @@ pub fn run_effect(node: &Handle, effect: EffectRun) {
     {
         return;
     }
-    let is_known = node.app().has_effect(&effect.name);
+    let is_known = node.app_of(&work.object).has_effect(&effect.name);
     let name = if is_known { &effect.name } else { "" };
     let pool = shared.tenant.effects.pool(name, |name| format!("effect({name})"));
     let attempt = Witnessed::new(Arc::new(work), attempt(node.clone(), effect));
@@ -75,14 +75,14 @@ pub fn run_effect(node: &Handle, effect: EffectRun) {
 }
 
 async fn attempt(node: Handle, effect: EffectRun) -> Result<Bytes, Failure> {
-    let EffectRun { name, key, args, is_awaited, trace, .. } = effect;
-    node.app().check_effect(&node.gaps(), &name, &args)?;
-    let attempt = node
-        .app()
+    let EffectRun { name, key, args, is_awaited, trace, ticket } = effect;
+    let app = node.app_of(&ticket.object);
+    app.check_effect(&app.gaps(), &name, &args)?;
+    let attempt = app
         .attempt_effect(&name, key, args, is_awaited)
         .instrument(trace.map_or_else(Span::none, |trace| trace.span()));
     let output = in_time(attempt).await?;
-    node.record_returns_in(&output).await;
+    node.record_returns_in(&ticket.object, &output).await;
     Ok(output)
 }
 

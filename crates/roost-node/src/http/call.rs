@@ -25,7 +25,8 @@ pub fn object_key(
     class: &str,
     id: &str,
 ) -> Result<ObjectKey, Problem> {
-    if node.app().class(class).is_none() {
+    let deployed = || node.shared().releases.of_object(tenant, class, id);
+    if node.app().class(class).is_none() && deployed().is_none() {
         let missing = Problem::new(404, "no_such_class", format!("there is no class {class:.64?}"));
         return Err(unless_another_build_has(node, class, None, missing));
     }
@@ -33,8 +34,9 @@ pub fn object_key(
 }
 
 /// Whether the method is read-only, if clients can call it at all.
-pub fn is_read_only(node: &Handle, class: &str, method: &str) -> Result<bool, Problem> {
-    let found = node.app().class(class).and_then(|class| class.method(method));
+pub fn is_read_only(node: &Handle, object: &ObjectKey, method: &str) -> Result<bool, Problem> {
+    let (app, class) = (node.app_of(object), object.class());
+    let found = app.class(class).and_then(|class| class.method(method));
     let found = found.filter(|method| method.access != Access::Internal);
     found.map(|method| method.read_only).ok_or_else(|| {
         let detail = format!("{class} has no method {method:.64?}");
@@ -55,10 +57,9 @@ fn unless_another_build_has(
     }
     let config = node.folder().config();
     let recorded = config.shapes.class(class);
-    if !recorded.is_some_and(|it| method.is_none_or(|method| it.methods.contains_key(method))) {
-        return missing;
-    }
-    old_build(&missing.detail)
+    let is_recorded =
+        recorded.is_some_and(|it| method.is_none_or(|of| it.methods.contains_key(of)));
+    if is_recorded || node.lacks_deploy() { old_build(&missing.detail) } else { missing }
 }
 
 /// `lack` says what is wrong with the request, as far as this node's build knows.
@@ -82,9 +83,9 @@ pub fn authorize(
     if !matches!(caller, Caller::User(_)) {
         return Ok(());
     }
-    let class = object.class();
-    let is_newer = || node.gaps().may_be_for_newer_build(class, call);
-    node.app().authorize(class, object.id(), call, caller).map_err(|failure| match failure {
+    let (app, class) = (node.app_of(object), object.class());
+    let is_newer = || node.lacks_deploy() || app.gaps().may_be_for_newer_build(class, call);
+    app.authorize(class, object.id(), call, caller).map_err(|failure| match failure {
         Failure::BadArguments(_) if is_newer() => old_build("the method lacks such an argument"),
         failure => failure.into(),
     })

@@ -29,6 +29,7 @@ use crate::client::token::Grant;
 use crate::client::{Account, Place, Problem, Response, call_log};
 use crate::config::DEFAULT_TENANT;
 use crate::crash::Witnessed;
+use crate::releases::Running;
 use crate::tenant::Unfinished;
 
 const ANSWERS_WITHIN: Duration = Duration::from_secs(30);
@@ -44,15 +45,18 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         return Err(call::build_pending());
     }
     let (method, path) = (&exchange.head.method, exchange.head.uri.path());
-    if !node.app().has_route(method, path) && node.folder().config().shapes.has_route(method, path)
+    let tenant = identity.as_ref().map_or(DEFAULT_TENANT, |identity| &identity.tenant);
+    let app = node.app_of_route(tenant, method, path);
+    if !app.has_route(method, path)
+        && (node.lacks_deploy() || node.folder().config().shapes.has_route(method, path))
     {
         return Err(call::old_build("no route matches"));
     }
     let asker = identity.as_ref().map(|it| it.caller.clone());
     // The router words the refusal, for which it needs no body.
-    let is_admitted = node.app().route_admits(method, path, asker.as_ref());
+    let is_admitted = app.route_admits(method, path, asker.as_ref());
     let routes = &node.shared().tenant.routes;
-    let route = node.app().route_name(method, path).filter(|_| is_admitted).unwrap_or("");
+    let route = app.route_name(method, path).filter(|_| is_admitted).unwrap_or("");
     let pool = routes.pool(route, str::to_owned);
     if is_admitted && !method.is_safe() {
         exchange.account().admit_write()?;
@@ -67,12 +71,12 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let trace = call_log::trace_in(&exchange.head.headers);
     let has_session = exchange.head.headers.contains_key(&objects::MIN_VERSION);
     let request = exchange.take_request(body);
-    let tenant = identity.as_ref().map_or(DEFAULT_TENANT, |identity| &identity.tenant);
     let work = Arc::new(RouteWork::new(route, tenant, asker.clone(), &request));
     call::require_unblocked(&node, &*work)?;
     let has_written = Arc::new(AtomicBool::new(false));
     let objects = TenantObjects {
         node: node.clone(),
+        release: app.release().cloned(),
         place: exchange.place.clone(),
         grant,
         tenant: tenant.into(),
@@ -83,7 +87,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         account: exchange.account(),
         has_written: Arc::clone(&has_written),
     };
-    let handler = node.app().serve(request, asker, Arc::new(objects));
+    let handler = app.serve(request, asker, Arc::new(objects));
     let handler = Witnessed::new(Arc::clone(&work), handler);
     let run = pool.spawn(handler.instrument(trace.map_or_else(Span::none, |it| it.span())));
     // The inner timeout frees the handler's memory, and goes on if the client leaves. The outer one
@@ -115,6 +119,8 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
 
 struct TenantObjects {
     node: Handle,
+    /// Of the handler, unless that is compiled in.
+    release: Option<Arc<Running>>,
     place: Place,
     grant: Option<Grant>,
     tenant: String,
@@ -136,7 +142,7 @@ impl TenantObjects {
         self.grant.iter().try_for_each(|grant| grant.check_not_withdrawn(&config))?;
         let ObjectCall { to, call, caller, idempotency_key, snapshot } = asked;
         let object = call::object_key(&self.node, &self.tenant, &to.class, &to.id)?;
-        let read_only = call::is_read_only(&self.node, &to.class, &call.method)?;
+        let read_only = call::is_read_only(&self.node, &object, &call.method)?;
         call::authorize(&self.node, &object, &call, &caller)?;
         if !read_only && !self.has_written.load(Relaxed) {
             self.account.admit_write()?;
@@ -170,7 +176,10 @@ impl Objects for TenantObjects {
     }
 
     fn writes(&self, asked: &ObjectCall) -> bool {
-        matches!(call::is_read_only(&self.node, &asked.to.class, &asked.call.method), Ok(false))
+        let object = ObjectKey::new(&self.tenant, &asked.to.class, &asked.to.id);
+        object.is_ok_and(|it| {
+            matches!(call::is_read_only(&self.node, &it, &asked.call.method), Ok(false))
+        })
     }
 
     fn mint_id(&self) -> String {
@@ -178,7 +187,7 @@ impl Objects for TenantObjects {
     }
 
     fn gaps(&self) -> Arc<Gaps> {
-        self.node.gaps()
+        self.release.as_ref().map_or_else(|| self.node.gaps(), |it| Arc::clone(&it.gaps))
     }
 }
 

@@ -43,18 +43,20 @@ pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
         access::require_server(&grant.identity)?;
         return send(exchange, &grant, object, Operation::Delete)?.await;
     };
-    let read_only = call::is_read_only(&exchange.node, object.class(), &method)?;
+    let read_only = call::is_read_only(&exchange.node, &object, &method)?;
     let args = match exchange.head.method {
         ref verb if verb == Method::POST || verb == Method::QUERY && read_only => {
-            let (app, caller) = (exchange.node.app(), &grant.identity.caller);
-            app.authorize_unread(object.class(), object.id(), &method, caller)?;
+            let (class, id, caller) = (object.class(), object.id(), &grant.identity.caller);
+            exchange.node.app_of(&object).authorize_unread(class, id, &method, caller)?;
             exchange.may_overdraw = !read_only;
             arguments(exchange.body(MAX_BODY_BYTES).await?)?
         }
         Method::GET | Method::HEAD if read_only => match exchange.head.uri.query() {
-            Some(query) => {
-                exchange.node.app().arguments_from_query(object.class(), &method, query)?
-            }
+            Some(query) => exchange.node.app_of(&object).arguments_from_query(
+                object.class(),
+                &method,
+                query,
+            )?,
             None => NO_ARGUMENTS,
         },
         Method::GET | Method::HEAD | Method::QUERY => return Err(Problem::not_read_only()),

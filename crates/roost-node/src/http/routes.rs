@@ -193,8 +193,10 @@ async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {
             Ok(json(&object!({ "id": call::mint_id(node) })))
         }
         "/v1/openapi.json" => {
-            exchange.admit().and_then(|_| exchange.require(Method::GET))?;
-            Ok(json(&node.app().openapi()))
+            let grant = exchange.admit()?;
+            exchange.require(Method::GET)?;
+            let deployed = node.shared().releases.live(&grant.identity.tenant);
+            Ok(json(&node.app().openapi_with(deployed.as_ref().map(|it| &*it.app))))
         }
         "/v1/cluster" => {
             exchange.admit()?;

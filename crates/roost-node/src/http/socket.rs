@@ -329,7 +329,7 @@ impl Session {
         self.check_token()?;
         access::charge(node, identity)?;
         let object = call::object_key(node, &identity.tenant, &command.class, &command.object)?;
-        let read_only = call::is_read_only(node, &command.class, &command.method)?;
+        let read_only = call::is_read_only(node, &object, &command.method)?;
         let args = match command.args {
             Some(args) => self.account.hold(Vec::from(args.get()))?,
             None => objects::NO_ARGUMENTS,

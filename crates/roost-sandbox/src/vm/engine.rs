@@ -1,7 +1,5 @@
 //! The JavaScript engine, compiled for this machine.
 
-use std::path::Path;
-
 use wasmtime::error::Context;
 use wasmtime::{Config, Module, Result};
 
@@ -23,17 +21,16 @@ pub struct Engine {
 }
 
 impl Engine {
-    pub(crate) fn compile(folder: &Path) -> Result<Self> {
+    pub(crate) fn compile(read: &dyn Fn(&str) -> Result<Vec<u8>>) -> Result<Self> {
         let mut config = Config::new();
         config.max_wasm_stack(NATIVE_STACK_BYTES);
         // A failure shows the JavaScript stack, so the engine's own frames are never wanted.
         config.wasm_backtrace_max_frames(None).generate_address_map(false);
         let compiler = wasmtime::Engine::new(&config)?;
         let compile = |name: &str| -> Result<(Module, Vec<u8>)> {
-            let path = folder.join(name);
-            let wasm = std::fs::read(&path).with_context(|| format!("cannot read {path:?}"))?;
+            let wasm = read(name)?;
             let module = instrument(&wasm).and_then(|it| Module::from_binary(&compiler, &it));
-            Ok((module.with_context(|| format!("{path:?} is not a usable module"))?, wasm))
+            Ok((module.with_context(|| format!("{name:?} is not a usable module"))?, wasm))
         };
         let extensions = EXTENSIONS.into_iter().map(|name| {
             let (module, wasm) = compile(&format!("{name}.so"))?;

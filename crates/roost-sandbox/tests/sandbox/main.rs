@@ -3,6 +3,8 @@
 
 mod cluster;
 mod containment;
+mod deployment;
+mod deploys;
 mod effects;
 mod parity;
 mod rust_seats;

@@ -12,12 +12,19 @@ use crate::runtime::Access;
 
 impl App {
     pub fn openapi(&self) -> Value {
+        self.openapi_with(None)
+    }
+
+    /// With the classes of a deployed app too.
+    #[doc(hidden)]
+    pub fn openapi_with(&self, other: Option<&Self>) -> Value {
+        let classes = || self.classes.iter().chain(other.into_iter().flat_map(|it| &it.classes));
         let mut schemas = SchemaSettings::draft2020_12()
             .for_serialize()
             .with(|settings| settings.definitions_path = "/components/schemas".into())
             .into_generator();
         let mut paths = Map::new();
-        for (info, class) in &self.classes {
+        for (info, class) in classes() {
             for method in &class.methods {
                 let Some(signature) = &method.signature else { continue };
                 let path = format!("/v1/objects/{}/{{id}}/{}", info.name, method.name);
@@ -25,7 +32,7 @@ impl App {
             }
         }
         let reachable = |method: &MethodDefinition| method.signature.is_some();
-        let tags = self.classes.iter().filter(|(_, class)| class.methods.iter().any(reachable));
+        let tags = classes().filter(|(_, class)| class.methods.iter().any(reachable));
         let tags = tags.map(|(info, class)| json!({"name": info.name, "description": class.doc}));
         json!({
             "openapi": "3.1.0",

@@ -2,15 +2,24 @@
 // `crates/roost-sandbox/src/world.rs` has its commands.
 
 import { spawn } from "node:child_process";
+import { existsSync, readFileSync } from "node:fs";
 import type { Socket } from "node:net";
 import { createInterface } from "node:readline";
 import { Problem } from "../route.js";
 
 type Answer = { Ok: unknown } | { Err: { status?: number; code?: string; detail: string } };
 
+/** `roost new` writes its own path here. */
+const NOTED_COMMAND = ".roost-command";
+
+function findRoost(): string {
+  const noted = existsSync(NOTED_COMMAND) ? readFileSync(NOTED_COMMAND, "utf8").trim() : "";
+  return process.env.ROOST ?? (existsSync(noted) ? noted : "roost");
+}
+
 class WorldProcess {
-  readonly #binary = process.env.ROOST_WORLD ?? "roost-world";
-  readonly #child = spawn(this.#binary, { stdio: ["pipe", "pipe", "inherit"] });
+  readonly #binary = findRoost();
+  readonly #child = spawn(this.#binary, ["world"], { stdio: ["pipe", "pipe", "inherit"] });
   /** One for each command that has yet to be answered, oldest first. */
   readonly #waiting: ((answer: Answer) => void)[] = [];
   #ended?: Answer;
@@ -20,7 +29,7 @@ class WorldProcess {
       this.#waiting.shift()?.(JSON.parse(line));
       this.#holdNodeOpen();
     });
-    this.#child.on("error", (error) => this.#end(`${error.message}. Set ROOST_WORLD to its path`));
+    this.#child.on("error", (error) => this.#end(`${error.message}. Set ROOST to its path`));
     this.#child.stdin.on("error", (error) => this.#end(error.message));
     this.#child.on("close", (status, signal) => this.#end(`it ended with ${signal ?? status}`));
   }

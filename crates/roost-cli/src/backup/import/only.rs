@@ -26,13 +26,16 @@ pub async fn import(args: &Args) -> Result<()> {
         objects.len() == 1 || args.options.if_version.is_none(),
         "--if-version is for one object"
     );
-    let Header { began, shapes, .. } = read(args, &mut objects)
+    let Header { began, shapes, mut apps, .. } = read(args, &mut objects)
         .with_context(|| format!("cannot import {}", args.file.display()))?;
 
     let (mut remote, mut prepared) = (super::connect(&args.target).await?, Vec::new());
+    let options = crate::backup::apps::retire_in(&mut apps, &args.options);
     for (name, object) in objects {
-        let source = Source { object, time: began.clone(), shapes: shapes.clone() };
-        prepared.push((PutBack::prepare(&mut remote, &name, source, &args.options).await?, name));
+        let app = apps.get(&name.tenant).filter(|it| it.shapes.class(&name.class).is_some());
+        let shapes = app.map(|it| it.shapes.clone()).or_else(|| shapes.clone());
+        let source = Source { object, time: began.clone(), shapes, is_deployed: app.is_some() };
+        prepared.push((PutBack::prepare(&mut remote, &name, source, &options).await?, name));
     }
     if args.options.dry_run {
         println!("This was a dry run: nothing was changed.");

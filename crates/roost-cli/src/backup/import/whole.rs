@@ -14,6 +14,7 @@ use roost_node::config::{ImportOutcome, ImportedFile};
 use super::filling::Filling;
 use super::sending::{Sending, Tally};
 use super::{Args, fresh};
+use crate::backup::apps;
 use crate::backup::format::{Contents, Header, Reader};
 use crate::backup::put_back::Timers;
 use crate::backup::shards::Shards;
@@ -32,7 +33,7 @@ pub async fn import(args: &Args) -> Result<()> {
         !options.replace && options.if_version.is_none(),
         "--replace and --if-version are for one object: name it with --only CLASS/ID"
     );
-    let (header, input, mut contents) = open_checked(&args.file)
+    let (mut header, input, mut contents) = open_checked(&args.file)
         .with_context(|| format!("cannot import {}", args.file.display()))?;
     let open_filling = |path: &Path| {
         Filling::open(path, options.timers, (&header, &input), &mut contents)
@@ -67,8 +68,10 @@ pub async fn import(args: &Args) -> Result<()> {
             partial.missing
         );
     }
+    let options = &apps::retire_in(&mut header.apps, options);
     // The cluster's record of shapes only grows, so this covers an earlier export's data too.
     shapes::admit(&mut remote, header.shapes.clone(), options).await.context(NOTHING_IMPORTED)?;
+    apps::restore(&mut remote, &header.apps, options).await.context(NOTHING_IMPORTED)?;
     if options.dry_run {
         println!("Would import {} objects as of {}.", contents.objects, header.began);
         return Ok(());

@@ -1,0 +1,115 @@
+//! Puts a stored release in force. Nothing changes until most nodes have loaded it and the cluster has
+//! agreed that it fits the stored data. Nodes that are away catch up by themselves.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use roost_client::Method;
+use roost_core::ids::NodeId;
+use roost_node::admin::releases::LoadState;
+use roost_node::config::{AppChange, Bundle, ConfigChange, Deploy};
+use roost_node::releases::{LoadFailure, ReleaseReport};
+use roost_sdk::shape::Description;
+
+use crate::remote::Remote;
+
+/// A node's first release has it compile the engine, which takes seconds even on an idle machine.
+const LOADS_WITHIN: Duration = Duration::from_secs(120);
+const SWITCHES_WITHIN: Duration = Duration::from_secs(20);
+const POLL: Duration = Duration::from_millis(10);
+
+pub struct Rollout<'a> {
+    pub tenant: &'a str,
+    pub bundle: Bundle,
+    pub percent: u8,
+    pub is_rollback: bool,
+}
+
+impl Rollout<'_> {
+    /// Fails early where the cluster would refuse any release.
+    pub fn check_cluster(remote: &Remote, tenant: &str) -> Result<()> {
+        ensure!(remote.config.map.wire_6_in_force(), "run `roost finish-upgrade` first");
+        remote.config.require_tenant(tenant)
+    }
+
+    /// Returns the nodes that do not serve it yet.
+    pub async fn carry_out(self, remote: &mut Remote) -> Result<Vec<NodeId>> {
+        const UNCHANGED: &str = "nothing was changed";
+
+        let (description, ready) =
+            load_everywhere(remote, &self.bundle).await.context(UNCHANGED)?;
+        let change = self.change(remote, description).context(UNCHANGED)?;
+        let unknown = "it may or may not have been deployed: `roost releases` tells";
+        remote.propose(change).await.context(unknown)?;
+        let serving = until_serving(remote, ready).await;
+        Ok(remote.config.nodes().filter(|it| !serving.contains(it)).collect())
+    }
+
+    fn change(self, remote: &Remote, description: Description) -> Result<ConfigChange> {
+        let Self { tenant, bundle, percent, is_rollback } = self;
+        let app = remote.config.apps.get(tenant).cloned().unwrap_or_default();
+        let change = |description| {
+            let deploy = Deploy {
+                after: app.deploy,
+                bundle: bundle.clone(),
+                description,
+                percent,
+                is_rollback,
+            };
+            ConfigChange::App { tenant: tenant.into(), change: AppChange::Deploy(deploy.into()) }
+        };
+        let (described, mut with_it) = (change(Some(description)), remote.config.clone());
+        with_it.apply(described.clone())?;
+        Ok(if with_it.apps[tenant].shapes == app.shapes { change(None) } else { described })
+    }
+}
+
+/// Returns what the release stores, and the nodes that have it ready.
+async fn load_everywhere(remote: &Remote, bundle: &Bundle) -> Result<(Description, Vec<NodeId>)> {
+    let (mut loading, began) = (Vec::from_iter(remote.config.nodes()), Instant::now());
+    let (mut described, mut ready, mut absence, count) = (None, Vec::new(), None, loading.len());
+    while !loading.is_empty() && began.elapsed() < LOADS_WITHIN {
+        let asked = std::mem::take(&mut loading);
+        for (node, state) in
+            remote.call_each(asked, Method::PUT, "/v1/admin/releases/load", bundle).await
+        {
+            let name = remote.name(node);
+            match state {
+                Ok(LoadState::Loading) => loading.push(node),
+                Ok(LoadState::Loaded(description)) => {
+                    described = Some(*description);
+                    ready.push(node);
+                }
+                Ok(LoadState::Failed(LoadFailure::Unusable(why))) => {
+                    bail!("the release does not load on {name}: {why}")
+                }
+                Ok(LoadState::Failed(why)) => absence = Some(format!("{name}: {why}")),
+                Err(why) => absence = Some(format!("{name}: {why}")),
+            }
+        }
+    }
+    let absence = absence.unwrap_or_else(|| format!("the others take over {LOADS_WITHIN:?}"));
+    let described = described.filter(|_| 2 * ready.len() > count);
+    let too_few = || format!("only {} of {count} nodes have loaded it ({absence})", ready.len());
+    Ok((described.with_context(too_few)?, ready))
+}
+
+/// Returns those of the nodes that have switched.
+async fn until_serving(remote: &Remote, mut waiting: Vec<NodeId>) -> Vec<NodeId> {
+    let (deploy, began, mut serving) = (remote.config.latest_deploy(), Instant::now(), Vec::new());
+    loop {
+        let asked = std::mem::take(&mut waiting);
+        for (node, report) in remote.call_each(asked, Method::GET, "/v1/admin/releases", &()).await
+        {
+            match report {
+                Ok(ReleaseReport { deploy: theirs, .. }) if theirs >= deploy => serving.push(node),
+                Ok(_) => waiting.push(node),
+                Err(_) => {}
+            }
+        }
+        if waiting.is_empty() || began.elapsed() > SWITCHES_WITHIN {
+            return serving;
+        }
+        tokio::time::sleep(POLL).await;
+    }
+}

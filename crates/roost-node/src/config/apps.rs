@@ -1,0 +1,222 @@
+//! The app that each tenant has deployed, as the cluster has agreed it.
+//!
+//! A change's place in the ledger is its deploy number. So every node that has one number runs each
+//! object with the same release, and holds it to the same record of shapes.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail, ensure};
+use ring::digest::{SHA256, digest};
+use roost_sdk::runtime::DeployNumber;
+use roost_sdk::shape::{Description, ShapeRecord};
+use serde::{Deserialize, Serialize};
+
+use super::ClusterConfig;
+
+/// How far back `roost rollback` can go.
+const EARLIER_KEPT: usize = 20;
+const ID_DIGITS: usize = 12;
+
+/// The files of a release, by name.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Bundle(pub BTreeMap<String, FileHash>);
+
+/// SHA-256, in lower-case hex. It names a file on each node, so nothing else is accepted.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct FileHash(String);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TenantApp {
+    /// Of its last change.
+    pub deploy: DeployNumber,
+    pub shapes: ShapeRecord,
+    /// `None` while only an import has told of the app.
+    pub live: Option<Bundle>,
+    pub trial: Option<Trial>,
+    /// Those that were live before, oldest first.
+    pub earlier: Vec<Bundle>,
+}
+
+/// A release that some objects run in place of the live one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Trial {
+    pub bundle: Bundle,
+    pub percent: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AppChange {
+    Deploy(Box<Deploy>),
+    /// A class, field, member or method that releases may leave out.
+    Retire(String),
+    /// The shapes of an export, or news of members that no shape shows.
+    Import(Box<ShapeRecord>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Deploy {
+    /// The app's last change when this one was worked out. It holds only if none has followed.
+    pub after: DeployNumber,
+    pub bundle: Bundle,
+    /// Left out if it would not change the record, since the ledger keeps every change.
+    pub description: Option<Description>,
+    /// Of the objects. At 100 the release is live, and otherwise on trial.
+    pub percent: u8,
+    pub is_rollback: bool,
+}
+
+impl FileHash {
+    pub fn of(contents: &[u8]) -> Self {
+        Self(digest(&SHA256, contents).as_ref().iter().map(|byte| format!("{byte:02x}")).collect())
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl TryFrom<String> for FileHash {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let is_hex = text.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f'));
+        let is_hash = is_hex && text.len() == 2 * SHA256.output_len();
+        is_hash.then_some(Self(text)).ok_or("that is not a SHA-256 hash in hex")
+    }
+}
+
+impl Bundle {
+    /// What operators know the release by.
+    pub fn id(&self) -> String {
+        let hash = FileHash::of(&serde_json::to_vec(self).expect("its keys are strings"));
+        hash.0[..ID_DIGITS].into()
+    }
+}
+
+impl TenantApp {
+    pub fn running(&self) -> impl Iterator<Item = &Bundle> {
+        self.live.iter().chain(self.trial.iter().map(|it| &it.bundle))
+    }
+
+    fn apply(&mut self, change: &AppChange) -> Result<()> {
+        match change {
+            AppChange::Deploy(deploy) => self.take_in(deploy)?,
+            AppChange::Retire(name) => ensure!(
+                self.shapes.retire(name),
+                "no release has had a class, field, member, method or effect named {name:?}"
+            ),
+            AppChange::Import(shapes) => self.shapes.import(shapes)?,
+        }
+        Ok(())
+    }
+
+    fn take_in(&mut self, deploy: &Deploy) -> Result<()> {
+        let Deploy { after, bundle, description, percent, is_rollback } = deploy;
+        ensure!(*after == self.deploy, "the app changed meanwhile; run the command again");
+        ensure!((1..=100).contains(percent), "a share is 1% to 100%");
+        if let Some(description) = description {
+            for (name, class) in description.manifest.classes.iter().filter(|_| *percent < 100) {
+                ensure!(
+                    self.shapes.class(name).is_none_or(|it| it.schema >= class.schema),
+                    "it raises the schema of `{name}`, and objects that have migrated cannot go \
+                     back: deploy it without --share"
+                );
+            }
+            self.shapes.deploy(description)?;
+        }
+        self.trial = None;
+        if *percent < 100 {
+            let live = self.live.as_ref().context("the first release needs all objects")?;
+            ensure!(live != bundle, "that release has all objects already");
+            self.trial = Some(Trial { bundle: bundle.clone(), percent: *percent });
+        } else if let Some(last) = self.live.replace(bundle.clone()).filter(|it| it != bundle) {
+            // A second rollback goes further back, and not to the release that the first one left.
+            match self.earlier.iter().rposition(|it| it == bundle).filter(|_| *is_rollback) {
+                Some(position) => self.earlier.truncate(position),
+                None => self.earlier.push(last),
+            }
+            self.earlier.drain(..self.earlier.len().saturating_sub(EARLIER_KEPT));
+        }
+        Ok(())
+    }
+}
+
+impl ClusterConfig {
+    /// Of all tenants.
+    pub fn latest_deploy(&self) -> DeployNumber {
+        self.apps.values().map(|it| it.deploy).max().unwrap_or_default()
+    }
+
+    pub(super) fn change_app(&mut self, tenant: &str, change: &AppChange) -> Result<()> {
+        ensure!(self.map.wire_6_in_force(), "deploys must wait for `roost finish-upgrade`");
+        self.require_tenant(tenant)?;
+        if let AppChange::Deploy(deploy) = change {
+            let mut classes = deploy.description.iter().flat_map(|it| it.manifest.classes.keys());
+            let is_taken =
+                |it: &&String| self.shapes.class(it).is_some() || it.starts_with("roost_");
+            if let Some(name) = classes.find(is_taken) {
+                bail!("the name `{name}` belongs to a class that is compiled into the nodes");
+            }
+        }
+        let mut app = self.apps.get(tenant).cloned().unwrap_or_default();
+        app.apply(change)?;
+        app.deploy = DeployNumber(self.change_count() as u64 + 1);
+        self.apps.insert(tenant.into(), app);
+        Ok(())
+    }
+
+    /// A sentence for each class of the build that would read the objects of a deployed one.
+    pub fn classes_taken_from(&self, build: &Description) -> Vec<String> {
+        let taken = |name: &String| {
+            let (tenant, _) = self.apps.iter().find(|(_, it)| it.shapes.class(name).is_some())?;
+            Some(format!("the tenant `{tenant}` has deployed a class `{name}`: use another name"))
+        };
+        build.manifest.classes.keys().filter_map(taken).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn bundle(code: &str) -> Bundle {
+        Bundle([("app.js".into(), FileHash::of(code.as_bytes()))].into())
+    }
+
+    fn deploy(app: &mut TenantApp, code: &str, percent: u8, is_rollback: bool) -> Result<()> {
+        let (after, bundle) = (app.deploy, bundle(code));
+        app.take_in(&Deploy { after, bundle, description: None, percent, is_rollback })
+    }
+
+    #[test]
+    fn each_rollback_goes_further_back() {
+        let mut app = TenantApp::default();
+        for code in ["a", "b", "b", "a", "c"] {
+            deploy(&mut app, code, 100, false).unwrap();
+        }
+        assert_eq!(app.earlier, ["a", "b", "a"].map(bundle));
+        deploy(&mut app, "a", 100, true).unwrap();
+        assert_eq!(app.earlier, ["a", "b"].map(bundle));
+    }
+
+    #[test]
+    fn a_trial_needs_another_release_and_ends_with_the_next_deploy() {
+        let mut app = TenantApp::default();
+        assert!(deploy(&mut app, "a", 5, false).is_err());
+        deploy(&mut app, "a", 100, false).unwrap();
+        assert!(deploy(&mut app, "a", 5, false).is_err());
+        deploy(&mut app, "b", 5, false).unwrap();
+        assert!(app.running().eq(&["a", "b"].map(bundle)));
+        deploy(&mut app, "a", 100, true).unwrap();
+        assert_eq!((app.trial, app.earlier), (None, Vec::new()));
+    }
+
+    #[test]
+    fn only_a_hash_can_name_a_file() {
+        let hash = FileHash::of(b"");
+        assert_eq!(FileHash::try_from(hash.0.clone()), Ok(hash));
+        assert!(FileHash::try_from(format!("../{}", "a".repeat(61))).is_err());
+    }
+}

@@ -1,0 +1,157 @@
+//! Turns a release's files into an app that can run.
+//!
+//! A node keeps the files in its folder, so a restart needs no peer. A release is loaded once, however
+//! many ask for it.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use futures_util::future::{BoxFuture, FutureExt, Shared};
+use parking_lot::Mutex;
+use roost_sdk::App;
+use serde::{Deserialize, Serialize};
+
+use self::engine::Engines;
+use crate::config::{Bundle, FileHash, NodeFolder, files};
+
+/// In the node's folder.
+const FOLDER: &str = "releases";
+/// Besides those in use: the ones that are about to be deployed, or have just been replaced.
+const RECENT_KEPT: usize = 4;
+type Loading = Shared<BoxFuture<'static, Result<Arc<App>, LoadFailure>>>;
+
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum LoadFailure {
+    /// The node is cut off, or its disk has failed. That says nothing of the release.
+    #[error("cannot get the files: {0}")]
+    NoFiles(String),
+    #[error("{0}")]
+    Unusable(String),
+}
+
+pub struct Loader {
+    folder: PathBuf,
+    /// Oldest first.
+    recent: Mutex<Vec<(Bundle, Loading)>>,
+    engines: Mutex<Engines>,
+}
+
+impl Loader {
+    pub fn of(folder: &NodeFolder) -> Self {
+        Self { folder: folder.path_of(FOLDER), recent: Mutex::default(), engines: Mutex::default() }
+    }
+
+    /// Calls `start` unless the release is loaded or on its way. After a failure the next call tries again.
+    pub async fn join_or(
+        &self,
+        bundle: &Bundle,
+        start: impl FnOnce() -> BoxFuture<'static, Result<Arc<App>, LoadFailure>>,
+    ) -> Result<Arc<App>, LoadFailure> {
+        let loading = self.find_or_add(bundle, start);
+        let loaded = loading.clone().await;
+        loaded.inspect_err(|_| self.recent.lock().retain(|(_, it)| !it.ptr_eq(&loading)))
+    }
+
+    /// From the node's own files, on this thread.
+    pub fn load_local(&self, bundle: &Bundle) -> Result<Arc<App>> {
+        for hash in bundle.0.values() {
+            ensure!(self.has(hash), "this node lacks the file {}", hash.as_str());
+        }
+        let locate = |name: &str| self.folder.join(bundle.0.get(name).map_or("", FileHash::as_str));
+        let app = Arc::new(self.engines.lock().load(bundle, &locate)?);
+        drop(self.find_or_add(bundle, || std::future::ready(Ok(Arc::clone(&app))).boxed()));
+        Ok(app)
+    }
+
+    fn find_or_add(
+        &self,
+        bundle: &Bundle,
+        start: impl FnOnce() -> BoxFuture<'static, Result<Arc<App>, LoadFailure>>,
+    ) -> Loading {
+        let mut recent = self.recent.lock();
+        if let Some((_, loading)) = recent.iter().find(|(known, _)| known == bundle) {
+            return loading.clone();
+        }
+        let loading = start().shared();
+        recent.push((bundle.clone(), loading.clone()));
+        loading
+    }
+
+    /// It waits for the disk, as [`Self::has`] does.
+    pub fn keep(&self, hash: &FileHash, contents: &[u8]) -> Result<()> {
+        std::fs::create_dir_all(&self.folder)?;
+        files::write(&self.folder.join(hash.as_str()), contents)
+    }
+
+    pub fn has(&self, hash: &FileHash) -> bool {
+        std::fs::read(self.folder.join(hash.as_str())).is_ok_and(|it| FileHash::of(&it) == *hash)
+    }
+
+    /// Lets go of all releases but those in use and the last few.
+    pub fn forget_others(&self, in_use: &BTreeSet<&Bundle>) {
+        let mut recent = self.recent.lock();
+        let mut others = recent.iter().filter(|(it, _)| !in_use.contains(it)).count();
+        recent.retain(|(bundle, _)| {
+            let is_dropped = !in_use.contains(bundle) && others > RECENT_KEPT;
+            others -= usize::from(is_dropped);
+            !is_dropped
+        });
+    }
+
+    /// Removes the files of the releases that it has let go of. It waits for the disk.
+    pub fn remove_unused_files(&self) {
+        let files = Vec::from_iter(std::fs::read_dir(&self.folder).into_iter().flatten().flatten());
+        let hashes = |(bundle, _): &(Bundle, _)| Vec::from_iter(bundle.0.values().cloned());
+        let used = Vec::from_iter(self.recent.lock().iter().flat_map(hashes));
+        for file in
+            files.iter().filter(|it| used.iter().all(|hash| it.file_name() != hash.as_str()))
+        {
+            let _ = std::fs::remove_file(file.path());
+        }
+    }
+}
+
+#[cfg(feature = "typescript")]
+mod engine {
+    use roost_sandbox::{Locate, NoFetch, Sandbox};
+
+    use super::*;
+
+    /// Two releases run at once while one is on trial.
+    const KEPT: usize = 2;
+
+    /// The latest last, each with the hashes of its modules.
+    #[derive(Default)]
+    pub struct Engines(Vec<(Vec<FileHash>, Sandbox)>);
+
+    impl Engines {
+        pub fn load(&mut self, bundle: &Bundle, locate: &Locate<'_>) -> Result<App> {
+            let modules = bundle.0.iter().filter(|(name, _)| !name.starts_with("app."));
+            let modules = Vec::from_iter(modules.map(|(_, hash)| hash.clone()));
+            let sandbox = match self.0.iter().position(|(known, _)| *known == modules) {
+                Some(position) => self.0.remove(position).1,
+                None => Sandbox::compile_from(locate)?,
+            };
+            self.0.drain(..self.0.len().saturating_sub(KEPT - 1));
+            self.0.push((modules, sandbox.clone()));
+            Ok(sandbox.load_from(locate, Arc::new(NoFetch))?)
+        }
+    }
+}
+
+#[cfg(not(feature = "typescript"))]
+mod engine {
+    use super::*;
+
+    #[derive(Default)]
+    pub struct Engines;
+
+    impl Engines {
+        pub fn load(&mut self, _: &Bundle, _: &dyn Fn(&str) -> PathBuf) -> Result<App> {
+            anyhow::bail!("this node was built without the feature `typescript` of `roost-cli`")
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! `roost deploy`, `rollback` and `releases` on real nodes, and a new user's first five minutes.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::fs;
+
+use futures_util::future::join_all;
+use roost_client::Client;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::process::Command;
+
+use crate::deployment::{Cluster, outcome, roost, until};
+
+/// Each answer says which edition gave it.
+fn meter(edition: u64) -> String {
+    format!(
+        r#"
+        import {{ app, cell, migration, read, t, write }} from "roost-sdk";
+        class Meter {{
+          count = cell(t.int(), 0);
+          add = write({{}}, () => [{edition}, this.count.update((it) => it + 1)]);
+          get = read({{}}, () => [{edition}, this.count.get()]);
+          later = write({{}}, (_, turn) => turn.setTimer("add", Date.now(), this.add));
+        }}
+        export default app({{ classes: {{ meter: Meter }} }});
+        "#
+    )
+}
+
+async fn add(client: &Client, id: &str) -> (u64, u64) {
+    client.object("meter", id).call("add", &()).await.unwrap().result
+}
+
+async fn get(client: &Client, id: &str) -> (u64, u64) {
+    client.object("meter", id).read("get", &()).await.unwrap().result
+}
+
+#[tokio::test]
+async fn no_call_fails_and_no_object_goes_back_while_deploys_and_crashes_go_on() {
+    let mut cluster = Cluster::start(&[]).await;
+    cluster.deploy(&meter(1), &[]).await.unwrap();
+    let (client, live, is_over) = (cluster.client.clone(), Cell::new(1), Cell::new(false));
+    let mut watch = client.object("meter", "idle").watch::<(u64, u64)>("get", &()).unwrap();
+    add(&client, "idle").await;
+
+    let call = async |id: usize| {
+        let mut last = (0, 0);
+        while !is_over.get() {
+            let least = live.get();
+            let (edition, count) = add(&client, &id.to_string()).await;
+            assert!(edition >= last.0.max(least), "{id} went back to {edition} after {last:?}");
+            assert_eq!(count, last.1 + 1);
+            last = (edition, count);
+        }
+        last.1
+    };
+    let deploy = async {
+        for (node, edition) in (0..3).zip((2..).step_by(2)) {
+            cluster.deploy(&meter(edition), &[]).await.unwrap();
+            live.set(edition);
+            cluster.kill(node);
+            let told = cluster.deploy(&meter(edition + 1), &[]).await.unwrap();
+            assert!(
+                told.contains("on 4 nodes") && told.contains(&cluster.nodes[node].name),
+                "{told}"
+            );
+            live.set(edition + 1);
+            cluster.restart(node);
+            until("the node has caught up", async || {
+                cluster.releases().await["nodes_behind"] == json!([])
+            })
+            .await;
+        }
+        is_over.set(true);
+    };
+    let (counts, ()) = tokio::join!(join_all((0..8).map(call)), deploy);
+    assert!(counts.iter().all(|&it| it > 10), "{counts:?}");
+    while watch.next().await.unwrap().result != (7, 1) {}
+
+    for edition in [6, 5] {
+        cluster.run(&["rollback"]).await.unwrap();
+        assert_eq!(get(&client, "0").await, (edition, counts[0]));
+    }
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn a_release_that_cannot_run_or_would_misread_the_data_changes_nothing() {
+    let cluster = Cluster::start(&[]).await;
+    cluster.deploy(&meter(1), &[]).await.unwrap();
+    add(&cluster.client, "gas").await;
+    let before = fs::read(cluster.path(&cluster.nodes[0].name).join("charter.json")).unwrap();
+    let raised = meter(2).replace("count = ", "up = migration({ schema: 2 }, () => {}); count = ");
+    let huge = format!("{}\nglobalThis.padding = '{}';", meter(2), "x".repeat(13 << 20));
+    for (source, options, cause) in [
+        ("export default {".into(), &[][..], "src/app.ts:1:"),
+        (format!("throw new Error('not today');{}", meter(2)), &[], "not today"),
+        (format!("for (;;);{}", meter(2)), &[], "CPU time"),
+        (huge, &[], "the limit is 12 MiB"),
+        (meter(2).replace("t.int(), 0", "t.string(), ''"), &[], "`meter.count` is stored as int64"),
+        (meter(2).replace("meter: Meter", "gauge: Meter"), &[], "roost retire meter"),
+        (raised.clone(), &["--share", "5%"], "without --share"),
+        (meter(2), &["--tenant", "nobody"], "no tenant named"),
+    ] {
+        let refusal = cluster.deploy(&source, options).await.unwrap_err();
+        assert!(refusal.contains(cause), "{refusal}");
+    }
+    assert_eq!(
+        fs::read(cluster.path(&cluster.nodes[0].name).join("charter.json")).unwrap(),
+        before
+    );
+    assert_eq!(get(&cluster.client, "gas").await, (1, 1));
+
+    cluster.deploy(&raised, &[]).await.unwrap();
+    assert_eq!(add(&cluster.client, "gas").await, (2, 2));
+    assert!(cluster.run(&["rollback"]).await.unwrap_err().contains("A schema never goes back"));
+    cluster.run(&["retire", "meter"]).await.unwrap();
+    cluster.deploy(&meter(3).replace("meter: Meter", "gauge: Meter"), &[]).await.unwrap();
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn a_trial_runs_some_objects_shows_their_errors_and_ends_with_a_rollback() {
+    let cluster = Cluster::start(&[]).await;
+    let client = &cluster.client;
+    cluster.deploy(&meter(1), &[]).await.unwrap();
+    let broken = meter(2).replace("this.count.update((it) => it + 1)", "undefinedName");
+    let mut tried = BTreeSet::new();
+    for share in ["20%", "60%"] {
+        cluster.deploy(&broken, &["--share", share]).await.unwrap();
+        let earlier = std::mem::take(&mut tried);
+        for id in (0..100).map(|id| id.to_string()) {
+            tried.extend((get(client, &id).await.0 == 2).then_some(id));
+        }
+        assert!(earlier.is_subset(&tried) && tried.len() > earlier.len() && tried.len() < 90);
+    }
+
+    let id = tried.first().unwrap();
+    client.object("meter", id).call::<Value>("later", &()).await.unwrap();
+    until("the timer has failed", async || {
+        cluster.releases().await["releases"][0]["errors"].as_u64() > Some(0)
+    })
+    .await;
+    let releases = &cluster.releases().await["releases"];
+    let facts = |nth: usize| ["state", "percent"].map(|it| releases[nth][it].clone());
+    assert_eq!(json!([facts(0), facts(1)]), json!([["trial", 60], ["live", 40]]));
+    assert_eq!(releases[1]["errors"], 0);
+
+    cluster.run(&["rollback"]).await.unwrap();
+    until("the timer has run", async || get(client, id).await == (1, 1)).await;
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn an_export_brings_its_release_to_a_fresh_cluster() {
+    let (old, new) = tokio::join!(Cluster::start(&[]), Cluster::start(&[]));
+    old.deploy(&meter(7), &[]).await.unwrap();
+    add(&old.client, "gas").await;
+    let file = new.path("export").display().to_string();
+    old.run(&["export", &file]).await.unwrap();
+    old.stop().await;
+
+    new.run(&["import", &file]).await.unwrap();
+    assert_eq!(add(&new.client, "gas").await, (7, 2));
+    new.run(&["import", &file, "--only", "meter/gas", "--replace"]).await.unwrap();
+    assert_eq!(get(&new.client, "gas").await, (7, 1));
+    new.stop().await;
+}
+
+#[tokio::test]
+async fn a_new_app_passes_its_test_and_each_save_goes_live() {
+    let parent = TempDir::new().unwrap();
+    let app = parent.path().join("shop");
+    outcome(roost().arg("new").arg(&app).arg("--typescript")).await.unwrap();
+    for step in ["install", "test"] {
+        outcome(Command::new("npm").arg(step).current_dir(&app).env_remove("ROOST")).await.unwrap();
+    }
+    let cluster = Cluster::start(&["--app", app.to_str().unwrap()]).await;
+    let counter = cluster.client.object("counter", "a");
+    assert_eq!(counter.call::<u64>("increment", &()).await.unwrap().result, 1);
+
+    let path = app.join("src/counter.ts");
+    let source = fs::read_to_string(&path).unwrap();
+    let has_said = |text| fs::read_to_string(cluster.path("dev.log")).unwrap().contains(text);
+    fs::write(&path, source.replace("count + 1", "count +")).unwrap();
+    until("the mistake is reported", async || has_said("src/counter.ts:8:")).await;
+    assert_eq!(counter.call::<u64>("increment", &()).await.unwrap().result, 2);
+
+    fs::write(&path, source.replace("this.count.get()", "this.count.get() * 10")).unwrap();
+    until("the save is live", async || counter.read::<u64>("get", &()).await.unwrap().result == 20)
+        .await;
+    cluster.stop().await;
+}
