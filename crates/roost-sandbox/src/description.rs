@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::{NonZeroU32, NonZeroU64};
 use std::sync::{Mutex, OnceLock};
 
+use http::uri::Authority;
 use roost_sdk::glue::FieldType;
 use roost_sdk::shape::Carried;
 use serde::Deserialize;
@@ -34,6 +35,8 @@ pub struct Description {
     pub effects: Vec<Effect>,
     #[serde(deserialize_with = "parts")]
     pub routes: Vec<Route>,
+    /// The only ones that `fetch` may call.
+    pub hosts: Vec<String>,
     /// Those of all members of all its types.
     #[serde(skip)]
     pub names: Vec<String>,
@@ -172,6 +175,10 @@ impl Description {
         }
         for method in &self.methods {
             method.validate().with_context(|| format!("`{}.{}`", method.class, method.name))?;
+        }
+        for host in &self.hosts {
+            let is_bare = host.parse::<Authority>().is_ok_and(|it| it.host() == host);
+            ensure!(is_bare, "`hosts` has {host:?}, but takes names such as \"api.stripe.com\"");
         }
         let mut effects = BTreeSet::new();
         for Effect { name, args, returns, .. } in &self.effects {

@@ -8,6 +8,8 @@ export interface App<Classes extends Record<string, Class> = Record<string, Clas
   readonly classes: Classes;
   readonly effects?: readonly Effect<never, unknown>[];
   readonly routes?: readonly Route[];
+  /** The only hosts that `fetch` may call, such as `api.stripe.com`. */
+  readonly hosts?: readonly string[];
 }
 
 /** The entry file's default export. */

@@ -32,6 +32,9 @@ pub struct Settings {
     /// Left out unless set, since earlier releases refuse a file that has it.
     #[serde(default, skip_serializing_if = "Threads::is_default")]
     pub threads: Threads,
+    /// The hosts that a deployed app's `fetch` may reach though their addresses are not public.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub private_hosts: Vec<String>,
 }
 
 /// PEM files.
@@ -57,6 +60,7 @@ impl Settings {
             https: None,
             limits: Limits::default(),
             threads: Threads::default(),
+            private_hosts: Vec::new(),
         }
     }
 

@@ -41,7 +41,11 @@ pub struct Loader {
 
 impl Loader {
     pub fn of(folder: &NodeFolder) -> Self {
-        Self { folder: folder.path_of(FOLDER), recent: Mutex::default(), engines: Mutex::default() }
+        Self {
+            folder: folder.path_of(FOLDER),
+            recent: Mutex::default(),
+            engines: Engines::of(folder).into(),
+        }
     }
 
     /// Calls `start` unless the release is loaded or on its way. After a failure the next call tries again.
@@ -116,28 +120,35 @@ impl Loader {
 
 #[cfg(feature = "typescript")]
 mod engine {
-    use roost_sandbox::{Locate, NoFetch, Sandbox};
+    use roost_sandbox::{Locate, Sandbox};
 
     use super::*;
+    use crate::releases::fetch::GuardedFetch;
 
     /// Two releases run at once while one is on trial.
     const KEPT: usize = 2;
 
-    /// The latest last, each with the hashes of its modules.
-    #[derive(Default)]
-    pub struct Engines(Vec<(Vec<FileHash>, Sandbox)>);
+    pub struct Engines {
+        /// The latest last, each with the hashes of its modules.
+        kept: Vec<(Vec<FileHash>, Sandbox)>,
+        fetch: Arc<GuardedFetch>,
+    }
 
     impl Engines {
+        pub fn of(folder: &NodeFolder) -> Self {
+            Self { kept: Vec::new(), fetch: GuardedFetch::of(folder).into() }
+        }
+
         pub fn load(&mut self, bundle: &Bundle, locate: &Locate<'_>) -> Result<App> {
             let modules = bundle.0.iter().filter(|(name, _)| !name.starts_with("app."));
             let modules = Vec::from_iter(modules.map(|(_, hash)| hash.clone()));
-            let sandbox = match self.0.iter().position(|(known, _)| *known == modules) {
-                Some(position) => self.0.remove(position).1,
+            let sandbox = match self.kept.iter().position(|(known, _)| *known == modules) {
+                Some(position) => self.kept.remove(position).1,
                 None => Sandbox::compile_from(locate)?,
             };
-            self.0.drain(..self.0.len().saturating_sub(KEPT - 1));
-            self.0.push((modules, sandbox.clone()));
-            Ok(sandbox.load_from(locate, Arc::new(NoFetch))?)
+            self.kept.drain(..self.kept.len().saturating_sub(KEPT - 1));
+            self.kept.push((modules, sandbox.clone()));
+            Ok(sandbox.load_from(locate, self.fetch.clone())?)
         }
     }
 }
@@ -146,10 +157,13 @@ mod engine {
 mod engine {
     use super::*;
 
-    #[derive(Default)]
     pub struct Engines;
 
     impl Engines {
+        pub fn of(_: &NodeFolder) -> Self {
+            Self
+        }
+
         pub fn load(&mut self, _: &Bundle, _: &dyn Fn(&str) -> PathBuf) -> Result<App> {
             anyhow::bail!("this node was built without the feature `typescript` of `roost-cli`")
         }

@@ -4,6 +4,8 @@
 //! so it is always at exactly one deploy number. The core keeps each object from going back to a
 //! lower one. Until the node has switched, it serves with the releases that it had.
 
+#[cfg(feature = "typescript")]
+mod fetch;
 mod loader;
 mod returns;
 mod serving;

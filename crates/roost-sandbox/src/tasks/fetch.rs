@@ -6,14 +6,14 @@ use http::{HeaderMap, HeaderName, HeaderValue, Request, Response};
 use roost_sdk::EffectError;
 use serde::Deserialize;
 use serde_json::json;
-use wasmtime::Result;
+use wasmtime::{Result, ensure};
 
 use super::TaskScope;
 use crate::types::{Data, Type};
 use crate::vm::{Arguments, Js, Value};
 
-/// Makes an app's HTTP requests. It alone decides where they may go, whether redirects are followed
-/// and how large an answer may be.
+/// Makes an app's HTTP requests. Each is for a host that the app lists. This decides which addresses
+/// they may reach, and how large an answer may be.
 pub trait Fetch: Send + Sync {
     /// An error rejects the promise of `fetch` with a `TypeError`. An abort drops the future.
     fn fetch(
@@ -66,10 +66,14 @@ pub fn fetch(js: &mut Js, [head, body, ..]: Arguments) -> Result<Value> {
     let (body, fetcher) = (js.contents(body)?, scope.fetch.clone());
     let mut operations = scope.operations.borrow_mut();
     operations.count_sent(head.len() + body.len())?;
+    let hosts = &scope.program.description.hosts;
     let exchange = async move {
         let RequestHead { method, url, headers } = serde_json::from_slice(&head)?;
         let mut request = Request::builder().method(&*method).uri(url).body(body.into())?;
         *request.headers_mut() = headers.parse()?;
+        let host = request.uri().host().unwrap_or_default();
+        let is_listed = hosts.iter().any(|it| it.eq_ignore_ascii_case(host));
+        ensure!(is_listed, "the app's `hosts` do not list `{host}`");
         let response = fetcher.fetch(request).await.map_err(wasmtime::Error::from_boxed)?;
         let (status, headers) = (response.status(), Headers::json_of(response.headers()));
         let head = json!({"status": status.as_u16(), "statusText": status.canonical_reason(), "headers": headers});

@@ -192,3 +192,39 @@ async fn a_new_app_passes_its_test_and_each_save_goes_live() {
         .await;
     cluster.stop().await;
 }
+
+#[tokio::test]
+async fn an_effect_calls_the_hosts_that_its_app_lists_and_no_other() {
+    const TILL: &str = r#"
+        import { app, callback, effect, list, read, t, write } from "roost-sdk";
+        const args = { url: t.string() };
+        const post = effect({ name: "post", args, returns: t.string(), maxAttempts: 1 }, async ({ url }) =>
+          (await fetch(url, { method: "POST", body: "né", headers: { host: "other.test" } })).text());
+        class Till {
+          heard = list(t.string());
+          pay = write({ args }, (given, turn) => turn.run(post, given, this.paid));
+          paid = callback({ outcome: t.string() }, ({ outcome }) => {
+            this.heard.push(outcome.ok ? outcome.value : outcome.detail);
+          });
+          all = read({}, () => [...this.heard]);
+        }
+        export default app({ classes: { till: Till }, effects: [post], hosts: ["127.0.0.1"] });
+    "#;
+    let (cluster, (mock, received)) = tokio::join!(Cluster::start(&[]), crate::effects::mock(200));
+    cluster.deploy(TILL, &[]).await.unwrap();
+    for (host, expected) in [("localhost", "do not list `localhost`"), ("127.0.0.1", "pi_1")] {
+        let (till, url) = (
+            cluster.client.object("till", host),
+            format!("http://{host}:{}/pay?a=b", mock["port"]),
+        );
+        till.call::<()>("pay", &json!({"url": url})).await.unwrap();
+        let heard = async || till.read::<Vec<String>>("all", &()).await.unwrap().result;
+        until("the callback has run", async || !heard().await.is_empty()).await;
+        assert!(heard().await[0].contains(expected), "{:?}", heard().await);
+    }
+    let requests = std::mem::take(&mut *received.lock().unwrap());
+    let [request] = &requests[..] else { panic!("{requests:?}") };
+    assert_eq!((request.uri().to_string(), request.body()), ("/pay?a=b".into(), &"né".into()));
+    assert_eq!(request.headers()["host"], format!("127.0.0.1:{}", mock["port"]));
+    cluster.stop().await;
+}

@@ -37,7 +37,7 @@ impl Fetch for Loopback {
 type Received = Arc<Mutex<Vec<Request<Bytes>>>>;
 
 /// Serves one connection, answering each request with `status` and an object whose id is `pi_1`.
-async fn mock(status: u16) -> (Value, Received) {
+pub async fn mock(status: u16) -> (Value, Received) {
     let (listener, received) =
         (TcpListener::bind("127.0.0.1:0").await.unwrap(), Received::default());
     let (args, log) = (json!({"port": listener.local_addr().unwrap().port()}), received.clone());

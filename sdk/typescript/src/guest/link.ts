@@ -66,7 +66,7 @@ export function link(app: App | undefined) {
   if (!app?.classes) throw new TypeError("the entry file must `export default app({ classes })`");
   const listing = new Listing();
   const classes = Object.entries(app.classes).map(([name, it]) => listing.addClass(name, it));
-  const { effects = [], routes = [] } = app;
+  const { effects = [], routes = [], hosts = [] } = app;
   const listedEffects: object[] = [];
   for (const effect of effects) place(effect, effect.name, listedEffects, {});
   const { fields, methods, handlers, migrations } = listing;
@@ -77,6 +77,7 @@ export function link(app: App | undefined) {
       methods,
       effects: listedEffects,
       routes: routes.map((route) => route.declared),
+      hosts,
     }),
     methods: handlers,
     migrations,

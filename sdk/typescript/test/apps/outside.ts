@@ -85,4 +85,4 @@ const effects = [
   }),
 ];
 
-export default app({ classes: {}, effects });
+export default app({ classes: {}, effects, hosts: ["127.0.0.1"] });
