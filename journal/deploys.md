@@ -1,0 +1,48 @@
+# Deploying to a running cluster
+
+## The problem
+
+A change of one line took a rolling restart: four steps on each of 240 nodes, as root. The [sandbox](sandbox.md) can load an app in
+milliseconds, so what was left was to get the code to every node and to switch safely. Nodes cannot all switch at one instant. So an
+object could answer with the new code, fail over or move to a node that has yet to switch, and then answer with the old code.
+
+## Never going back
+
+The options were weighed by reading the code. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Rely on links, which tell configuration news ahead of any message | News counts once it is heard, but is passed on only once it is saved. A relay or a crash between the two loses the order. The simulator has no configuration, so it could not check this |
+| Stamp each object's header at its first write under a deploy | Reads and refusals write nothing, so they could go back. Stamping them would cost a write for each object |
+| A number in every message between shards, as the export's epoch has | It changes the encoding of each message, which must wait for a wire version, and costs bytes for ever |
+| **One row in each shard, and one record in each channel** | Chosen |
+
+A leader writes its node's deploy number to the row before any turn under it, and answers wait for that entry. A channel sends a `Deploy` record ahead of
+its next record, once for each peer and deploy. Births, moves, messages and slots all travel by channel, so one rule covers them. A leader whose node
+is below the row treats the class as missing, which the core already handled for rolling upgrades: calls are sent again, and timers wait.
+
+Each of the three parts has a planted bug that a story catches (`stories/deploys.rs`). The first version of the story for the third passed with its bug in:
+on slow disks, a read took 69 ms even without the wait. It now hangs the disks.
+
+The compiled-in path gains a few loads of one atomic number for each call, and a comparison for each use of an instance.
+
+## Where things are kept
+
+- **Files are objects,** named by their hash, in pieces of 96 KiB. They get five copies, repair and regional snapshot copies with no new code, and the
+  engine is stored once. They are never removed.
+- **The ledger has one change for each deploy.** The first design also recorded a staging step. The command must ask every node anyway, to learn that the release loads, so
+  it asks them directly, and a refused release leaves no trace in the configuration. A description is recorded only if it changes the record of shapes.
+- **Everything is by tenant:** the record of shapes, the releases and the lookup of a class. The number is the cluster's, so that a shard needs only one row. The price is that
+  a node which cannot load one tenant's release holds back every tenant's next deploy on that node. Secrets and quotas would be further kinds of `AppChange`.
+- **A deployed class may not have a compiled-in one's name,** in either order. Otherwise one would read the other's objects under another record of shapes.
+
+## Smaller choices
+
+- **Expiry.** Compiled-in classes shorten lives only once all nodes agree on the span. Deployed ones use the older rule, by which an object keeps its writer's span. It needs no
+  agreement, and a deploy that is rolled back deletes nothing that it did not write.
+- **A rollback pops a stack.** If it were one more deploy, a second rollback would bring the bad release back.
+- **A majority must load a release.** Requiring all would let one node that is cut off block an urgent fix. With only a few, most objects would wait.
+- **A restart compiles the engine before it listens,** so that it never leads a shard that it cannot serve. Caching the machine code would save those seconds, and needs `unsafe`.
+- **wasmtime is behind a feature,** so a tenant's own Rust binary builds no slower than before.
+- **The SDK is copied into each new app.** It is not published, and a copy always matches the command that made it.
+- **`fetch` has no pool.** The guard checks the very addresses that are dialled, and a second answer on an old connection cannot pass for the next request's.
