@@ -1,7 +1,7 @@
 //! Which client thread gets a new connection.
 //!
 //! Connections that open together are most often one server's pool, and share its load evenly. Older ones
-//! may be idle. So those of the last moment are spread first, and the number of all decides only between equals.
+//! may be idle. So those of the last moment are spread first, and the number of all decides only where they begin.
 
 use std::time::Duration;
 
@@ -31,7 +31,7 @@ impl Seating {
         Self(Mutex::new(State { threads, began: Instant::default(), last_chosen: 0 }))
     }
 
-    /// Threads that are equal in both take turns.
+    /// Equal threads take turns, so a pool is even whatever opened just before it.
     pub fn choose(&self, now: Instant) -> (usize, ThreadShare) {
         let State { threads, began, last_chosen } = &mut *self.0.lock();
         if now - *began > TOGETHER {
@@ -39,7 +39,10 @@ impl Seating {
             threads.iter_mut().for_each(|(_, recent)| *recent = unbounded());
         }
         let in_turn = (1..=threads.len()).map(|step| (*last_chosen + step) % threads.len());
-        let load = |&thread: &usize| (threads[thread].1.used(), threads[thread].0.used());
+        let load = |&thread: &usize| match &threads[thread] {
+            (all, recent) if recent.used() == 0 => (0, all.used()),
+            (_, recent) => (recent.used(), 0),
+        };
         *last_chosen = in_turn.min_by_key(load).unwrap_or(0);
         let (all, recent) = &threads[*last_chosen];
         (*last_chosen, [all.overdraw(1), recent.overdraw(1)])
@@ -78,9 +81,12 @@ mod tests {
 
     #[test]
     fn a_pool_spreads_evenly_wherever_older_connections_are() {
-        let seating = Seating::new(2);
-        let mut older = Vec::from_iter((0..6).map(|_| seating.choose(at(1))));
-        older.retain(|(thread, _)| *thread == 0);
-        assert_eq!(threads_of([(); 6].map(|()| seating.choose(at(2)))), [0, 0, 0, 1, 1, 1]);
+        for just_before in 0..3 {
+            let seating = Seating::new(2);
+            let mut older = Vec::from_iter((0..6).map(|_| seating.choose(at(1))));
+            older.retain(|(thread, _)| *thread == 0);
+            older.extend((0..just_before).map(|_| seating.choose(at(2))));
+            assert_eq!(threads_of([(); 6].map(|()| seating.choose(at(2)))), [0, 0, 0, 1, 1, 1]);
+        }
     }
 }
