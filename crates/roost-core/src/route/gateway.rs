@@ -106,7 +106,7 @@ impl Gateway {
     ) {
         let now = cx.now.instant;
         request.sent.get_or_insert(SendTime::After(cx.now));
-        let pending = PendingRequest::new(client, request, arrived + DEADLINE);
+        let pending = Box::new(PendingRequest::new(client, request, arrived + DEADLINE));
         self.bytes += pending.bytes();
         let is_full = if is_large(&pending.request) {
             let excess = self.large.excess(&pending.request);
@@ -232,12 +232,12 @@ impl Gateway {
         for Held { pending, .. } in
             self.windows.shed(now, self.bytes - self.large.bytes() > MAX_BYTES / 2)
         {
-            self.shed(cx, out, *pending);
+            self.shed(cx, out, pending);
         }
         while let Some(Held { id, pending, .. }) = self.windows.release() {
             match pending.deadline <= now {
-                true => self.shed(cx, out, *pending),
-                false => self.send(cx, out, shards, dispatcher, id, *pending),
+                true => self.shed(cx, out, pending),
+                false => self.send(cx, out, shards, dispatcher, id, pending),
             }
         }
         for (id, mut pending) in self.requests.take_due(now) {
@@ -327,7 +327,7 @@ impl Gateway {
         shards: &Shards,
         dispatcher: &mut Dispatcher,
         id: u64,
-        mut pending: PendingRequest,
+        mut pending: Box<PendingRequest>,
     ) {
         let object = &pending.request.object;
         let registrar = || cx.map.registrar(Slot::of(object));
@@ -439,7 +439,13 @@ impl Gateway {
         }
     }
 
-    fn hold(&mut self, cx: &mut Context, out: &mut Outbox, id: u64, mut pending: PendingRequest) {
+    fn hold(
+        &mut self,
+        cx: &mut Context,
+        out: &mut Outbox,
+        id: u64,
+        mut pending: Box<PendingRequest>,
+    ) {
         if self.bytes_like(&pending) > MAX_BYTES / 4 * 3 {
             return self.shed(cx, out, pending);
         }
@@ -454,7 +460,7 @@ impl Gateway {
         out: &mut Outbox,
         dispatcher: &mut Dispatcher,
         id: u64,
-        mut pending: PendingRequest,
+        mut pending: Box<PendingRequest>,
     ) {
         self.windows.on_leaderless(cx.now.instant, &mut pending);
         dispatcher.search(cx, pending.shard);
@@ -470,17 +476,17 @@ impl Gateway {
         if is_large(&pending.request) { large } else { self.bytes - large }
     }
 
-    fn shed(&mut self, cx: &mut Context, out: &mut Outbox, pending: PendingRequest) {
+    fn shed(&mut self, cx: &mut Context, out: &mut Outbox, pending: Box<PendingRequest>) {
         cx.counters.shed += 1;
         self.fail(out, pending, Problem::Overloaded);
     }
 
-    fn fail(&mut self, out: &mut Outbox, pending: PendingRequest, problem: Problem) {
+    fn fail(&mut self, out: &mut Outbox, pending: Box<PendingRequest>, problem: Problem) {
         let response = Response::failed(pending.cause_of(problem), pending.outcome(problem));
         self.respond(out, pending, response);
     }
 
-    fn respond(&mut self, out: &mut Outbox, mut pending: PendingRequest, response: Response) {
+    fn respond(&mut self, out: &mut Outbox, mut pending: Box<PendingRequest>, response: Response) {
         self.windows.leave(&mut pending);
         self.bytes -= pending.bytes();
         if is_large(&pending.request) {

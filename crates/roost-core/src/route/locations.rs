@@ -61,6 +61,9 @@ impl Locations {
         let Some(location) = location.filter(|location| cx.map.has_shard(location.shard)) else {
             return self.forget(hash);
         };
+        if self.young.get(&hash) == Some(&location) {
+            return;
+        }
         let newer = self.cached(object).filter(|known| known.move_number > location.move_number);
         if self.young.len() >= TABLE_ENTRIES {
             mem::swap(&mut self.young, &mut self.old);

@@ -16,8 +16,9 @@ const LONGEST_BACKLOG: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
 pub(super) struct RequestTable {
-    /// By the name of the first try.
-    waiting: Map<u64, PendingRequest>,
+    /// By the name of the first try. Boxed, since a place in the table is cold in the processor's cache,
+    /// and the block that was freed last is not.
+    waiting: Map<u64, Box<PendingRequest>>,
     sweep_at: Option<Instant>,
     /// Whatever it counts as in flight is in `waiting`.
     backlog: Backlog,
@@ -25,14 +26,14 @@ pub(super) struct RequestTable {
 
 impl RequestTable {
     pub fn get(&self, id: u64) -> Option<&PendingRequest> {
-        self.waiting.get(&id)
+        self.waiting.get(&id).map(Box::as_ref)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &PendingRequest> {
-        self.waiting.values()
+        self.waiting.values().map(Box::as_ref)
     }
 
-    pub fn take(&mut self, id: u64) -> Option<PendingRequest> {
+    pub fn take(&mut self, id: u64) -> Option<Box<PendingRequest>> {
         self.backlog.on_ended(id);
         self.waiting.remove(&id)
     }
@@ -42,7 +43,7 @@ impl RequestTable {
         &mut self,
         cx: &Context,
         id: u64,
-        mut pending: PendingRequest,
+        mut pending: Box<PendingRequest>,
         stage: Stage,
         span: Duration,
     ) {
@@ -52,7 +53,7 @@ impl RequestTable {
     }
 
     /// For a request that was taken, and goes on waiting as it was.
-    pub fn put_back(&mut self, id: u64, pending: PendingRequest) {
+    pub fn put_back(&mut self, id: u64, pending: Box<PendingRequest>) {
         assert!(self.waiting.insert(id, pending).is_none(), "a client would get no response");
     }
 
@@ -88,7 +89,7 @@ impl RequestTable {
     }
 
     /// The next request that may leave the backlog. The caller then calls [`Self::on_released`].
-    pub fn release(&mut self) -> Option<(u64, PendingRequest, Pace)> {
+    pub fn release(&mut self) -> Option<(u64, Box<PendingRequest>, Pace)> {
         loop {
             let (id, pace) = self.backlog.pop()?;
             if self.is_at(id, Stage::InBacklog) {
@@ -105,7 +106,7 @@ impl RequestTable {
     }
 
     /// The requests whose wait is over, oldest first.
-    pub fn take_due(&mut self, now: Instant) -> Vec<(u64, PendingRequest)> {
+    pub fn take_due(&mut self, now: Instant) -> Vec<(u64, Box<PendingRequest>)> {
         if self.sweep_at.is_none_or(|at| now < at) {
             return Vec::new();
         }
@@ -130,7 +131,7 @@ impl RequestTable {
             assert!(pending.due <= pending.deadline, "a request waits beyond its deadline");
             assert!(pending.stage != Stage::InBacklog || self.backlog.is_queued(id));
         }
-        self.waiting.values().map(PendingRequest::bytes).sum()
+        self.iter().map(PendingRequest::bytes).sum()
     }
 
     fn is_at(&self, id: u64, stage: Stage) -> bool {

@@ -116,14 +116,14 @@ impl Windows {
     }
 
     /// For a call that is not [admitted](Self::admits).
-    pub fn hold(&mut self, now: Instant, id: u64, pending: PendingRequest) {
+    pub fn hold(&mut self, now: Instant, id: u64, pending: Box<PendingRequest>) {
         let limit = self.limits.get_mut(&pending.shard).expect("only a limit can be full");
         if limit.held.is_empty() {
             limit.holds_since = now;
             limit.shedder.on_empty();
         }
         let (object, flow) = (pending.request.object.stable_hash(), pending.request.flow());
-        let held = Held { since: now, id, pending: Box::new(pending) };
+        let held = Held { since: now, id, pending };
         limit.held.join(object).join(flow).push_back(held);
     }
 

@@ -35,7 +35,12 @@ impl Outbox {
             Some((sent, chunk)) if *sent == now && chunk.len() < CHUNK_BYTES => {
                 chunk.extend_from_slice(frame);
             }
-            _ => queue.chunks.push_back((now, frame.to_vec())),
+            _ => {
+                // A batch most often has a second frame for the same queue.
+                let room = frame.len() + frame.len().clamp(512, 4096);
+                let (_, chunk) = queue.chunks.push_back_mut((now, Vec::with_capacity(room)));
+                chunk.extend_from_slice(frame);
+            }
         }
         queue.bytes += frame.len();
         true
