@@ -56,6 +56,13 @@ impl Cadence {
         Self { has_shard_threads: shard_threads > 0, ..Self::default() }
     }
 
+    /// Whether to [start a sync and answer](crate::Node::start_sync_and_answer) as soon as peers'
+    /// messages are in. A node that runs its own turns seals their writes only later, and one sync
+    /// serves both.
+    pub fn answers_early(&self) -> bool {
+        self.has_shard_threads
+    }
+
     /// Asked after a round that `began` then and brought requests. If the batch stays open, another
     /// round must follow at once.
     pub fn stays_open(&mut self, began: Instant, now: Instant, commit_rtt: Duration) -> bool {

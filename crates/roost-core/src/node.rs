@@ -257,6 +257,15 @@ impl Node {
         self.hand_over(outputs);
     }
 
+    /// Starts any sync that is due and gives the answers that are ready, so that neither waits for the
+    /// rest of the round. The driver owes a [`flush`](Self::flush).
+    pub fn start_sync_and_answer(&mut self, outputs: &mut Vec<Output>) {
+        let storage = self.shards.storage_mut();
+        storage.flush(self.cx.now.instant);
+        self.out.pass_on(storage.drain_tasks().map(Output::Disk));
+        self.hand_over(outputs);
+    }
+
     fn hand_over(&mut self, outputs: &mut Vec<Output>) {
         self.snapshots.end_batch(&mut self.shards);
         self.snapshots.publish_time(&self.cx);

@@ -322,11 +322,14 @@ impl Sim {
         let counters = &process.node.context().counters;
         let (writes_before, turns_before) = (counters.writes, counters.turns);
         let had_input = process.take_in(now, &mut work);
+        let mut outputs = Vec::new();
+        if had_input && process.cadence.answers_early() {
+            process.node.start_sync_and_answer(&mut outputs);
+        }
         self.post_parcels(id);
         let worked = self.run_turns(id, now, &work) || had_input;
 
         let Some(process) = &mut self.machines[id.0 as usize].process else { return };
-        let mut outputs = Vec::new();
         if self.hazards.fickle_promise == 0.0 {
             process.node.knobs().force_promises(None);
         } else if self.dice.chance(self.hazards.fickle_promise) {

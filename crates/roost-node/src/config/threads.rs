@@ -26,12 +26,10 @@ pub struct Threads {
 }
 
 impl Threads {
-    /// Those that serve clients' connections. With none, the driver's thread does.
+    /// Those that serve clients' connections. With none, the driver's thread does. They do about half
+    /// of a busy node's work.
     pub fn client(&self) -> usize {
-        self.client.unwrap_or(match self.cores() {
-            1 => 0,
-            cores => (cores.saturating_mul(2) / 5).clamp(1, MAX_CLIENT_THREADS),
-        })
+        self.client.unwrap_or((self.cores() / 2).min(MAX_CLIENT_THREADS))
     }
 
     /// Those that lead shards. With none, the driver's thread does. A node leads four as a rule, which
@@ -83,7 +81,7 @@ mod tests {
     fn client_threads_follow_from_the_cores_unless_their_number_is_given() {
         let on = |cores, client| Threads { cores: NonZero::new(cores), client, shard: None };
         let counts = [1, 2, 4, 8, 16, 256].map(|cores| on(cores, None).client());
-        assert_eq!(counts, [0, 1, 1, 3, 6, MAX_CLIENT_THREADS]);
+        assert_eq!(counts, [0, 1, 2, 4, 8, MAX_CLIENT_THREADS]);
         assert_eq!([on(1, Some(2)).client(), on(8, Some(0)).client()], [2, 0]);
         assert!(on(8, Some(MAX_CLIENT_THREADS + 1)).check().is_err());
     }

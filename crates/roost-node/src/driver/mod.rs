@@ -153,7 +153,12 @@ impl Driver {
 
     fn begin_round(&mut self, core: &mut Node) -> Option<Pause> {
         let (now, mut events) = (clock::now(), std::mem::take(&mut self.events));
+        let goes_ahead = !self.inputs.is_empty() && self.cadence.answers_early();
         self.handle_inputs(now, core);
+        if goes_ahead {
+            core.start_sync_and_answer(&mut self.outputs);
+            self.act_on_outputs(now.instant, core);
+        }
         for event in events.drain(..) {
             if matches!(event, Event::Stop) {
                 return Some(Pause::Stop);
@@ -220,6 +225,10 @@ impl Driver {
             self.core_due = self.shards.wake_at().into_iter().fold(core.wake_at(), Instant::min);
             self.cadence.on_batch(began, &self.outputs);
         }
+        self.act_on_outputs(now.instant, core);
+    }
+
+    fn act_on_outputs(&mut self, now: Instant, core: &Node) {
         self.disks.follow(&core.context().map);
         self.clock_file.follow(core.context().clock.setting());
         clock::follow(core.context().clock.latest());
@@ -228,7 +237,7 @@ impl Driver {
         for output in self.outputs.drain(..) {
             trace::on_output(&output);
             match output {
-                Output::Send(peer, message) => self.links.send(now.instant, peer, &message),
+                Output::Send(peer, message) => self.links.send(now, peer, &message),
                 Output::Disk(task) => self.disks.submit(task),
                 Output::Respond(poll, response) if poll.is_poll() => {
                     watches.push(WatchInput::Polled(poll, response.into()));
