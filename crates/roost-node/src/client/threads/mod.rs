@@ -6,19 +6,16 @@
 
 mod answers;
 mod per_thread;
-mod rest;
 mod seating;
 mod turnstile;
 
 use std::cell::Cell;
 use std::io;
-use std::sync::Arc;
 
 use tokio::runtime::{self, Runtime};
 
 pub use self::answers::{Answers, Asker};
 pub use self::per_thread::PerThread;
-use self::rest::Rest;
 use self::seating::Seating;
 pub use self::seating::ThreadShare;
 pub use self::turnstile::Turnstile;
@@ -52,24 +49,18 @@ pub struct ClientThreads {
 struct Thread {
     runtime: runtime::Handle,
     newcomers: Turnstile,
-    rest: Arc<Rest>,
 }
 
 impl ClientThreads {
     /// Called inside the driver's runtime. Each of the returned runtimes is to be given a thread.
     pub fn new(count: usize) -> io::Result<(Self, Vec<Runtime>)> {
-        let rests = Vec::from_iter((0..count.max(1)).map(|_| Arc::default()));
-        let own: Vec<_> = rests[..count].iter().map(new_runtime).collect::<io::Result<_>>()?;
+        let own: Vec<_> = (0..count).map(|_| new_runtime()).collect::<io::Result<_>>()?;
         let runtimes = match count {
             0 => vec![runtime::Handle::current()],
             _ => own.iter().map(|runtime| runtime.handle().clone()).collect(),
         };
-        let thread = |(runtime, rest)| Thread {
-            runtime,
-            newcomers: Turnstile::new(NEWCOMERS_AT_ONCE),
-            rest,
-        };
-        let threads = runtimes.into_iter().zip(rests).map(thread).collect();
+        let thread = |runtime| Thread { runtime, newcomers: Turnstile::new(NEWCOMERS_AT_ONCE) };
+        let threads = runtimes.into_iter().map(thread).collect();
         Ok((Self { threads, count, seating: Seating::new(count.max(1)) }, own))
     }
 
@@ -94,9 +85,6 @@ impl ClientThreads {
     /// Thread 0 always exists, since it is the driver's if there is no other.
     pub fn spawn_on(&self, thread: usize, task: impl Future<Output = ()> + Send + 'static) {
         self.threads[thread].runtime.spawn(task);
-        if this_thread() != Some(thread) {
-            self.threads[thread].rest.end();
-        }
     }
 
     pub fn runtime(&self, thread: usize) -> &runtime::Handle {
@@ -114,10 +102,8 @@ impl ClientThreads {
     }
 }
 
-fn new_runtime(rest: &Arc<Rest>) -> io::Result<Runtime> {
+fn new_runtime() -> io::Result<Runtime> {
     let mut builder = runtime::Builder::new_current_thread();
-    let (before, after) = (Arc::clone(rest), Arc::clone(rest));
-    builder.on_thread_park(move || before.take()).on_thread_unpark(move || after.on_woken());
     // Answers are woken from the driver's thread, and must not wait behind new requests.
     builder.enable_all().global_queue_interval(2).max_blocking_threads(BLOCKING_THREADS).build()
 }
