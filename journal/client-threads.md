@@ -22,6 +22,15 @@ cost CPU at peak, and they are what lets a node take several times that.
   It stays, since a token's signature was checked under one of those locks.
 - **A system call for each task woken from outside.** Tokio makes none while the runtime is awake. Answers are still handed over by the batch, so that the driver touches nothing of a client thread's.
 
+- **Rests.** A busy thread slept where no socket could wake it, until the driver's next answers or for 0.4 ms ("Try resting a busy client thread"). At peak the threads took 75, 70 and 75% of a core with rests, and 72, 75 and 72% without.
+  Snapshot reads' median rose by 0.3 ms. Probably the driver's answers wake each thread in most rounds anyway.
+
+## A pool of connections
+
+At 40,000 requests/s a site the two client threads had 156% of a core between them, and the busiest had 96%. A new connection went to the thread with the fewest, and idle ones counted. So the generator's pool of six
+could be split four to two, as any server's could. Connections that open within 0.2 s are now dealt in turn. A first version broke ties by the number of all connections, and one that opened just before the pool still skewed it.
+The gain in time was not measured. Moving busy connections between threads would also mend pools that grow slowly, but that is the adaptive rule that was deleted.
+
 ## Cheaper calls
 
 None of these was timed by itself.

@@ -5,7 +5,7 @@ part, at 15 points. It is nearly all cache misses in the trees of recent rows. N
 
 | Option | |
 |---|---|
-| A thread of its own, woken every 4 ms, from 4 MiB of entries a second | Built, as "Apply followed shards' entries on another thread under heavy load", and not kept. It was one more rule that comes and goes with load, and one more thread than the node has cores. Readers saw rows that lagged, so proofs and hints each needed a case for that |
+| A thread of its own, woken every 4 ms, from 4 MiB of entries a second | Built, never timed, and not kept. It was one more rule that comes and goes with load, and one more thread than the node has cores. Readers saw rows that lagged, so proofs and hints each needed a case for that |
 | Follow whole shards on shard threads | Not built. Each acknowledgement would wait for two more hand-offs |
 | **The driver queues an entry, and the first thread to come applies it** | Built |
 
@@ -26,4 +26,12 @@ Shares of each kind of thread's time, from `perf` on a busy machine, with one me
 | Before, less the work that is now the shard threads' | About 15% | 0 | 0 |
 | After | 4% | 12% | 3% |
 
-The work has moved and has not shrunk. Those threads were not yet the limit.
+On a 32-core machine with five cores for each node, at 40,000 requests/s a site, in three shuffled runs of 4 s each. Its host was contended, so times did not compare. A busier driver makes larger
+batches, so these are the runs whose batches were alike, at 0.46 packets a write:
+
+| % of a core | The driver | Shard threads | Client threads | Requests/s for each core |
+|---|---|---|---|---|
+| Applied at once | 90 | 101 | 154 | 11,163 |
+| Queued | 77 | 115 | 156 | 11,015 |
+
+So the work has moved and has not shrunk. The filter was in that build, and was not timed by itself.
