@@ -203,7 +203,11 @@ impl Generator<'_> {
     ) -> Result<T> {
         let live = &self.run.live;
         std::thread::scope(|scope| {
-            let sender = scope.spawn(|| send().inspect_err(|_| live.interrupt()));
+            let sender = scope.spawn(|| {
+                let sent = send().inspect_err(|_| live.interrupt());
+                live.note_load_ended();
+                sent
+            });
             let result = self.runtime.block_on(beside);
             let sent = sender.join().expect("sending does not panic");
             // A script's own error says more than the interruption that it caused.

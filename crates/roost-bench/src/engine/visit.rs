@@ -1,5 +1,8 @@
 //! One buyer's way through a sale, in which each step follows from the answer before it.
 
+use std::pin::pin;
+use std::time::Duration;
+
 use fastrand::Rng;
 use roost_check::{Call, Counts, Micros, Reply};
 use roost_client::Error;
@@ -16,8 +19,10 @@ pub struct Buyer<'a> {
     pub caller: &'a Caller,
     pub join: Job,
     pub visit: Visit,
-    /// It waits for no watch beyond this. A write is always waited for, or it would go unrecorded.
-    pub leaves: Micros,
+    /// When the scheduled admissions end.
+    pub closes: Micros,
+    /// It waits for a watch this much longer. A write is always waited for, or it would go unrecorded.
+    pub patience: Duration,
 }
 
 impl Buyer<'_> {
@@ -44,10 +49,18 @@ impl Buyer<'_> {
     }
 
     async fn wait_for_admission(&self, buyer: u64) -> Option<()> {
-        let place = Job::new(self.join.site, self.join.object, Call::Position { buyer });
-        let mut places = self.caller.events(place.watched());
-        while !matches!(self.in_time(places.next()).await?, Reply::Place { admitted: true, .. }) {}
-        Some(())
+        let (clock, at_queue) = (&self.caller.run.clock, |call| Job { call, ..self.join.clone() });
+        let mut places = self.caller.events(at_queue(Call::Position { buyer }).watched());
+        let mut admission = pin!(async {
+            while !matches!(places.next().await?, Reply::Place { admitted: true, .. }) {}
+            Some(())
+        });
+        if let Ok(outcome) = timeout(clock.until(self.closes), &mut admission).await {
+            return outcome;
+        }
+        // One who is left opens the door, so that a slow run still sells every seat.
+        self.caller.ask(&at_queue(Call::Admit { count: u32::MAX.into() }), clock.now()).await?;
+        self.in_time(admission).await
     }
 
     /// Gives up once the chart shows no free seat.
@@ -71,8 +84,8 @@ impl Buyer<'_> {
         }
     }
 
-    async fn in_time(&self, event: impl Future<Output = Option<Reply>>) -> Option<Reply> {
-        timeout(self.caller.run.clock.until(self.leaves), event).await.ok()?
+    async fn in_time<T>(&self, event: impl Future<Output = Option<T>>) -> Option<T> {
+        timeout(self.caller.run.clock.until(self.closes) + self.patience, event).await.ok()?
     }
 
     async fn ask_hall(&self, call: Call) -> Option<Reply> {

@@ -128,9 +128,11 @@ impl<'a> Worker<'a> {
         } else if calls.len() >= MAX_IN_FLIGHT {
             caller.give_up(&job, due);
         } else if let (Pace::OpenLoop(window), Some(visit)) = (pace, job.visit.take()) {
-            let leaves = window.end + WATCH_GRACE.as_micros() as Micros;
+            let (closes, patience) = (window.end, self.senders.patience);
             calls.push(Box::pin(async move {
-                Buyer { caller: &caller, join: job, visit: *visit, leaves }.attend(due).await;
+                Buyer { caller: &caller, join: job, visit: *visit, closes, patience }
+                    .attend(due)
+                    .await;
             }));
         } else {
             calls.push(Box::pin(async move { caller.perform(job, due).await }));

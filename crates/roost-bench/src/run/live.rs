@@ -15,6 +15,7 @@ pub struct Live {
     slowest_micros: AtomicU64,
     troubles: Mutex<Troubles>,
     interrupted: watch::Sender<bool>,
+    load_ended: watch::Sender<bool>,
 }
 
 /// What went wrong short of a wrong answer.
@@ -63,6 +64,15 @@ impl Live {
 
     pub fn troubles(&self) -> MutexGuard<'_, Troubles> {
         self.troubles.lock().expect("nothing panics under this lock")
+    }
+
+    pub fn note_load_ended(&self) {
+        self.load_ended.send_replace(true);
+    }
+
+    /// Waits until each request of this generator's load has its outcome.
+    pub async fn load_ended(&self) {
+        let _ = self.load_ended.subscribe().wait_for(|ended| *ended).await;
     }
 
     /// Ends the load and the scripts early.

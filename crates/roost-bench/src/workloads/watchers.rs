@@ -21,7 +21,7 @@ const WATCHERS_PER_CLIENT: usize = 500;
 /// The part of the warm-up over which the watchers arrive.
 const ARRIVING: f64 = 0.5;
 /// An event costs a generator about this much of what a request does.
-pub const EVENT_COST: f64 = 0.4;
+const EVENT_COST: f64 = 0.4;
 /// To parse and check this much of a value costs it a request more.
 const BYTES_PER_REQUEST: f64 = 8_000.0;
 

@@ -80,11 +80,12 @@ async fn the_workloads_of_background_work_give_no_wrong_answer() {
 #[tokio::test]
 async fn buyers_see_every_change_rightly_and_their_chart_takes_a_twentieth_of_its_bytes() {
     let cluster = Cluster::dev().await;
-    let command = "watchers --buyers 20 --watchers 400 --rate 20 --seconds 3";
+    let command = "watchers --buyers 20 --watchers 400 --rate 20 --seconds 3 --seed 1";
     let findings = &bench(&cluster, command).await["findings"];
     assert_eq!(findings["watches"], 400.0);
     for kind in ["a cart", "a place", "the chart", "the counts"] {
-        assert!(findings[format!("ms until a change of {kind} is seen, worst")].is_number());
+        let worst_ms = findings[format!("ms until a change of {kind} is seen, worst")].as_f64();
+        assert!(worst_ms > Some(0.0), "{kind}: {findings}");
     }
     let of_chart = |what| findings[format!("{what} a second for each buyer's chart")].as_f64();
     assert!(of_chart("kB").unwrap() / of_chart("updates").unwrap() < 10.0 / 20.0, "{findings}");
@@ -100,7 +101,7 @@ async fn a_stadium_sells_each_buyer_one_seat_though_its_queues_site_is_lost() {
             (&report["passed"], &report["findings"]["seats sold"]),
             (&true.into(), &60.0.into())
         );
-        assert!(report["groups"]["the queue"]["owner_changes"].as_u64() > Some(0), "{report}");
+        assert!(report["events"][0]["what"].as_str().unwrap().starts_with("lost"), "{report}");
         assert!(
             report["findings"]["ms beyond the path until an admission is seen, worst"].is_number()
         );

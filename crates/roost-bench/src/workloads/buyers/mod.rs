@@ -29,7 +29,8 @@ const SEAT_STRIDE: u64 = 3_821;
 const RATE: f64 = 500.0;
 const CART_RATE: f64 = 200.0;
 const ADMISSION_RATE: f64 = 10.0;
-const ADMITTED_AT_ONCE: u64 = 100;
+/// Fewer in a small crowd, so that some are left to admit while the run is measured.
+const MOST_ADMITTED_AT_ONCE: u32 = 100;
 /// The counts, the chart and the cart.
 const WATCHES_BESIDE_PLACES: u32 = 3;
 
@@ -94,7 +95,8 @@ pub fn plan(brief: &Brief<'_>, home: Site, buyers: u32, watches: u32) -> Result<
     };
     let join = move |buyer| sale.job(queue, Call::Join { buyer });
     let add = move |buyer| sale.job(Subject::Cart(buyer), Call::Add { item: 1, qty: 1 });
-    let admit = move |_, _: &mut Rng| sale.job(queue, Call::Admit { count: ADMITTED_AT_ONCE });
+    let count = (places / 100).clamp(1, MOST_ADMITTED_AT_ONCE).into();
+    let admit = move |_, _: &mut Rng| sale.job(queue, Call::Admit { count });
     let streams = vec![
         sale.stream([sale.job(hall, Call::Create { seats: SEATS })], rate, hold),
         sale.stream((0..places.into()).map(join), rate, move |nth, _| {

@@ -2,14 +2,14 @@
 //! more cores for such a crowd than its node does.
 
 use std::hash::BuildHasher;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use foldhash::HashMap;
 use foldhash::fast::FixedState;
 use futures_util::future::{LocalBoxFuture, try_join_all};
-use futures_util::{SinkExt, StreamExt};
+use futures_util::{SinkExt, StreamExt, TryStreamExt, stream};
 use roost_sdk::difference::{Edit, apply};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -18,20 +18,22 @@ use serde_json::value::RawValue;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, interval_at, sleep_until};
+use tokio::time::{Instant, interval_at, sleep, sleep_until};
 use tokio_tungstenite::client_async_with_config;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 
 use super::{SEATS, Sale, Subject};
+use crate::job::Object;
 use crate::run::{Script, Stage};
 
 const BUYERS_PER_THREAD: u32 = 2_500;
 const MAX_THREADS: u32 = 16;
 /// The part of the warm-up over which the buyers arrive.
 const ARRIVING: f64 = 0.6;
-/// How long they stay after the load, so that the last change can reach them.
-const STAY_SECONDS: f64 = 2.0;
+/// How long they wait after the load for their watches to reach the last versions, at most.
+const STAY: Duration = Duration::from_secs(30);
+const READS_AT_ONCE: usize = 256;
 /// As both clients do.
 const PING_EVERY: Duration = Duration::from_secs(3);
 
@@ -63,6 +65,9 @@ pub struct Sighting {
     pub digest: u32,
 }
 
+/// Each object's version once the load has ended.
+type LastVersions = Arc<HashMap<Object, u64>>;
+
 pub fn digest_of(result: &[u8]) -> u32 {
     FixedState::default().hash_one(result) as u32
 }
@@ -82,9 +87,19 @@ impl Timeline {
 }
 
 struct Buyer {
+    sale: Sale,
     arrives: Instant,
     /// Each with the frame that asks for it. Its id is its place here.
     watches: Vec<(Subject, String)>,
+}
+
+impl Buyer {
+    fn is_behind(&self, watched: &[Watched], last: &LastVersions) -> bool {
+        self.watches.iter().zip(watched).any(|((subject, _), watched)| {
+            let seen = watched.updates.last().map(|update| &update.version);
+            seen < last.get(&self.sale.object_of(*subject))
+        })
+    }
 }
 
 impl Script for Sockets {
@@ -99,10 +114,10 @@ impl Script for Sockets {
                 let wait = self.warmup * ARRIVING * f64::from(nth) / f64::from(sale.buyers);
                 let ask = |(id, subject)| (subject, frame(stage, sale, id, subject));
                 let watches = sale.subjects_of(nth).enumerate().map(ask).collect();
-                Buyer { arrives: time.began + Duration::from_secs_f64(wait), watches }
+                Buyer { sale, arrives: time.began + Duration::from_secs_f64(wait), watches }
             };
             let (leave, threads) = (
-                watch::Sender::new(false),
+                watch::Sender::new(None),
                 sale.buyers.div_ceil(BUYERS_PER_THREAD).min(MAX_THREADS),
             );
             let crowds = try_join_all((0..threads).map(|first| {
@@ -114,8 +129,11 @@ impl Script for Sockets {
                 async { crowd.await? }
             }));
             let stay = async {
-                stage.reach(seconds + STAY_SECONDS).await;
-                leave.send_replace(true);
+                stage.live().load_ended().await;
+                let is_whole = stage.reach(seconds).await;
+                let last =
+                    if is_whole { last_versions(stage, sale).await? } else { Arc::default() };
+                leave.send_replace(Some(last));
                 Ok(())
             };
             let (crowds, ()) = tokio::try_join!(crowds, stay)?;
@@ -126,6 +144,23 @@ impl Script for Sockets {
             Ok(())
         })
     }
+}
+
+async fn last_versions(stage: &Stage<'_>, sale: Sale) -> Result<LastVersions> {
+    let client = stage.world().client_in(sale.home, 0).build()?;
+    let read = async |subject| {
+        let object = sale.object_of(subject);
+        let (call, id) = (object.final_read().call, stage.id_of(object));
+        let (method, args) =
+            (call.method().unwrap_or_default(), RawValue::from_string(call.args())?);
+        let reply =
+            client.object(object.class.name(), &id).read::<IgnoredAny>(method, &args).await?;
+        anyhow::Ok((object, reply.version))
+    };
+    let carts = (0..sale.buyers).map(Subject::Cart);
+    let reads =
+        stream::iter([Subject::Counts, Subject::Place(0)].into_iter().chain(carts).map(read));
+    Ok(Arc::new(reads.buffer_unordered(READS_AT_ONCE).try_collect().await?))
 }
 
 fn frame(stage: &Stage<'_>, sale: Sale, id: usize, subject: Subject) -> String {
@@ -141,22 +176,31 @@ fn frame(stage: &Stage<'_>, sale: Sale, id: usize, subject: Subject) -> String {
         .to_string()
 }
 
-/// Runs one thread's buyers until they are told to leave, or nobody is left to tell them.
+/// Runs one thread's buyers until they have seen the last versions, or nobody is left to name those.
 fn attend(
     buyers: Vec<Buyer>,
     address: Arc<str>,
     time: Timeline,
-    leave: watch::Receiver<bool>,
+    leave: watch::Receiver<Option<LastVersions>>,
 ) -> Result<Vec<(Subject, Watched)>> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let visit = |buyer: Buyer| {
             let (address, mut leave) = (address.clone(), leave.clone());
             async move {
                 let mut watched = Vec::from_iter(buyer.watches.iter().map(|_| Watched::default()));
+                let last = OnceLock::new();
+                let stay = async {
+                    let Ok(named) = leave.wait_for(Option::is_some).await.map(|it| it.clone())
+                    else {
+                        return;
+                    };
+                    last.get_or_init(|| named.unwrap_or_default());
+                    sleep(STAY).await;
+                };
                 tokio::select! {
                     biased;
-                    ended = follow(&buyer, &address, time, &mut watched) => ended?,
-                    _ = leave.wait_for(|&leaves| leaves) => {}
+                    ended = follow(&buyer, &address, time, &mut watched, &last) => ended?,
+                    () = stay => {}
                 }
                 anyhow::Ok(buyer.watches.into_iter().map(|(subject, _)| subject).zip(watched))
             }
@@ -174,6 +218,7 @@ async fn follow(
     address: &str,
     time: Timeline,
     watched: &mut [Watched],
+    last: &OnceLock<LastVersions>,
 ) -> Result<()> {
     sleep_until(buyer.arrives).await;
     let stream = TcpStream::connect(address).await?;
@@ -188,7 +233,7 @@ async fn follow(
     socket.flush().await?;
     let ping = format!(r#"{{"id":{},"op":"ping"}}"#, watched.len());
     let mut pings = interval_at(Instant::now() + PING_EVERY, PING_EVERY);
-    loop {
+    while last.get().is_none_or(|last| buyer.is_behind(watched, last)) {
         tokio::select! {
             biased;
             message = socket.next() => match message.context("it ended")?? {
@@ -199,6 +244,7 @@ async fn follow(
             _ = pings.tick() => socket.send(Message::text(&ping)).await?,
         }
     }
+    Ok(())
 }
 
 #[derive(Deserialize)]

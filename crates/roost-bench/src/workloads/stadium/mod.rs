@@ -13,7 +13,6 @@ use serde_json::json;
 
 use self::waits::Waits;
 use super::register::Registers;
-use super::watchers::EVENT_COST;
 use super::{Audience, continents};
 use crate::faults::Losses;
 use crate::job::{Job, Object, Visit};
@@ -31,8 +30,9 @@ const ADMISSION_RATE: f64 = 10.0;
 /// The part of the run over which everybody is admitted.
 const ADMITTING: f64 = 0.7;
 const NEIGHBOUR_RATE: f64 = 1_000.0;
-/// About how many updates a second a buyer is sent.
-const UPDATE_RATE: f64 = 10.0;
+/// A buyer's updates each come in a packet of their own, and cost the generator about as much as this
+/// many requests a second.
+const BUYER_COST: f64 = 20.0;
 
 #[derive(Debug, clap::Args)]
 pub struct Stadium {
@@ -82,7 +82,7 @@ impl Workload for Stadium {
         let plan = Plan {
             fresh_keys: true,
             own_tokens: true,
-            hidden_rate: f64::from(self.buyers) * UPDATE_RATE * EVENT_COST,
+            hidden_rate: f64::from(self.buyers) * BUYER_COST,
             ..Plan::of(arrivals).with_stream(door).with_stream(neighbours)
         };
         if self.no_loss {
