@@ -28,5 +28,6 @@ mod socket_meter;
 mod stamps;
 mod upload;
 mod watching;
+mod when_woken;
 
 pub(crate) use door::serve;
