@@ -28,6 +28,5 @@ mod socket_meter;
 mod stamps;
 mod upload;
 mod watching;
-mod when_woken;
 
 pub(crate) use door::serve;

@@ -5,7 +5,6 @@
 //! So a slow client costs a bounded amount of memory.
 
 use std::borrow::Cow;
-use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::pin::pin;
 use std::sync::Arc;
@@ -41,7 +40,6 @@ use super::socket_calls::Calls;
 use super::socket_meter::Meter;
 use super::upload::MAX_BODY_BYTES;
 use super::watching::{self, Watching};
-use super::when_woken::WhenWoken;
 use super::{access, events, objects, stamps};
 use crate::client::token::Grant;
 use crate::client::{Account, Busy, Place, Problem, Response, parse, response, write_success};
@@ -83,7 +81,6 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
             watches: HashMap::default(),
             takes_differences,
             unsent: Bytes::new(),
-            reads: WhenWoken::new().await,
         };
         loop {
             tokio::select! {
@@ -95,7 +92,6 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
                 }
             }
             socket = socket_over(socket.into_inner().renewed()).await;
-            session.reads = WhenWoken::new().await;
         }
     };
     tokio::spawn(conversation);
@@ -155,8 +151,6 @@ struct Session {
     takes_differences: bool,
     /// The rest of the message that is being sent. No other message may come between its fragments.
     unsent: Bytes,
-    /// Of the socket.
-    reads: WhenWoken,
 }
 
 enum WatchFrame {
@@ -252,11 +246,10 @@ impl Session {
     /// Takes the client's commands until there is something to send.
     async fn next_to_send(&mut self, socket: &mut Socket) -> Result<Message, Ending> {
         loop {
-            let read = poll_fn(|_| self.reads.poll(|cx| socket.poll_next_unpin(cx)));
             tokio::select! {
                 biased;
                 Some(answer) = self.calls.next() => return Ok(self.begin_answer(answer)),
-                message = read => match message.ok_or(Ending::ByClient)?? {
+                message = socket.next() => match message.ok_or(Ending::ByClient)?? {
                     message @ (Message::Text(_) | Message::Binary(_)) => {
                         socket.get_mut().on_message();
                         if let Err(refusal) = self.on_frame(&message.into_data()) {
