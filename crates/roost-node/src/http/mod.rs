@@ -25,6 +25,7 @@ mod server;
 mod socket;
 mod socket_calls;
 mod socket_meter;
+mod socket_watches;
 mod stamps;
 mod upload;
 mod watching;
