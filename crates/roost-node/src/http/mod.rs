@@ -25,7 +25,6 @@ mod server;
 mod socket;
 mod socket_calls;
 mod socket_meter;
-mod socket_watches;
 mod stamps;
 mod upload;
 mod watching;

@@ -5,14 +5,14 @@
 //! So a slow client costs a bounded amount of memory.
 
 use std::borrow::Cow;
-use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
 use bytes::Bytes;
-use futures_util::stream::{self, BoxStream};
+use foldhash::HashMap;
+use futures_util::stream::{self, AbortHandle, BoxStream, SelectAll};
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use http::{Method, Request};
 use hyper::upgrade::{OnUpgrade, Upgraded};
@@ -38,7 +38,6 @@ use super::closing::{self, Ending, Socket};
 use super::routes::Exchange;
 use super::socket_calls::Calls;
 use super::socket_meter::Meter;
-use super::socket_watches::SocketWatches;
 use super::upload::MAX_BODY_BYTES;
 use super::watching::{self, Watching};
 use super::{access, events, objects, stamps};
@@ -78,7 +77,8 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
             grant,
             account,
             place: place.clone(),
-            watches: SocketWatches::new(),
+            updates: SelectAll::new(),
+            watches: HashMap::default(),
             takes_differences,
             unsent: Bytes::new(),
         };
@@ -146,7 +146,8 @@ struct Session {
     place: Place,
     account: Account,
     calls: Calls,
-    watches: SocketWatches<WatchFrame>,
+    updates: SelectAll<BoxStream<'static, WatchFrame>>,
+    watches: HashMap<u64, AbortHandle>,
     takes_differences: bool,
     /// The rest of the message that is being sent. No other message may come between its fragments.
     unsent: Bytes,
@@ -187,7 +188,7 @@ impl Session {
                 return ControlFlow::Continue(());
             }
         };
-        self.watches.clear();
+        self.updates.clear();
         // An update may have been refused after it was split.
         self.unsent = Bytes::new();
         // Nothing may follow a client's Close but its echo.
@@ -210,10 +211,11 @@ impl Session {
         for sent in 1.. {
             self.feed(socket, next?).await?;
             // Updates come first here, since to look for a command costs more than one of them.
-            let more = (sent < FRAMES_PER_WRITE).then(|| match self.watches.take_ready() {
-                Some(frame) => Some(self.begin_update(frame)),
-                None => self.next_to_send(socket).now_or_never(),
-            });
+            let more =
+                (sent < FRAMES_PER_WRITE).then(|| match self.updates.next().now_or_never() {
+                    Some(Some(frame)) => Some(self.begin_update(frame)),
+                    _ => self.next_to_send(socket).now_or_never(),
+                });
             let Some(more) = more.flatten() else { break };
             next = more;
         }
@@ -261,7 +263,7 @@ impl Session {
                     Message::Close(_) => return Err(Ending::ByClient),
                     Message::Ping(_) | Message::Pong(_) | Message::Frame(_) => {}
                 },
-                frame = poll_fn(|cx| self.watches.poll_next(cx)) => return self.begin_update(frame),
+                Some(frame) = self.updates.next() => return self.begin_update(frame),
             }
         }
     }
@@ -273,7 +275,10 @@ impl Session {
                 self.unsent = rest;
                 self.while_authorized(fragment(first, Data::Text, false))
             }
-            WatchFrame::Failed(id, problem) => Ok(self.error(Some(id), &problem)),
+            WatchFrame::Failed(id, problem) => {
+                self.watches.remove(&id);
+                Ok(self.error(Some(id), &problem))
+            }
         }
     }
 
@@ -307,7 +312,7 @@ impl Session {
             Op::Call => self.call(command),
             Op::Watch => self.watch(command),
             Op::Cancel => {
-                self.watches.remove(id);
+                self.watches.remove(&id).inspect(AbortHandle::abort);
                 Ok(())
             }
             Op::Ping => {
@@ -395,7 +400,10 @@ impl Session {
             Ok(watching) => watch_frames(id, watching.with_differences(takes_differences), busy),
             Err(problem) => stream::iter([WatchFrame::Failed(id, problem)]).boxed(),
         });
-        self.watches.insert(id, frames.flatten_stream().boxed());
+        let (frames, cancel) = stream::abortable(frames.flatten_stream());
+        // An id that is used again names the newer watch.
+        self.watches.insert(id, cancel).inspect(AbortHandle::abort);
+        self.updates.push(frames.boxed());
         Ok(())
     }
 }
