@@ -1,0 +1,44 @@
+# The stadium benchmark
+
+**Problem.** Each cause of a sale's collapse had a load of its own, and none had buyers who act on what they see. A rush of connections, one hot queue, watches, races for seats and a lost site had never met.
+
+**Choice.** The engine sends every request on a schedule. A buyer cannot: a hold follows from a chart. So only arrivals are scheduled, and a visit is one job that goes on by its answers.
+All of them go to the same checker as any other load's. The checker knows no charts, so a chart is recorded as the counts that it adds up to, which must equal every other count at that version.
+A separate program for the crowd, as `watchers --buyers` has, would cost less CPU, but would not use the client library or its three protocols.
+
+The TypeScript client has a program of its own, which checks positions, admissions, counts, each letter of each chart and the final list of sales.
+
+## Figures
+
+Milliseconds beyond the network path, p50 and p99, one run each. Every buyer got a seat and no answer was wrong. Each run lost the queue's site midway.
+
+| | HTTP/2 | HTTP/1.1 | WebSocket |
+|---|---|---|---|
+| **300 buyers**, 30 sites on 22 quiet cores | | | |
+| A join, with its connection | 4, 110 | 2, 16 | 3, 58 |
+| A hold | 2, 4 | 2, 418 | 2, 6 |
+| A change of the hall is seen | 38, 122 | 40, 105 | 44, 97 |
+| An admission is seen | 16, 605 | 26, 730 | 34, 840 |
+| **4,000 buyers**, the same, with too few threads in the generator | | | |
+| A join | 366, 488 | 174, 294 | 52, 129 |
+| A hold | 6, 131 | 15, 109 | 7, 53 |
+| A change of the hall is seen | 50, 214 | 426, 1,313 | 55, 176 |
+| An admission is seen | 32, 807 | 57, 893 | 40, 291 |
+| **1,500 buyers**, 10 sites and the mended generator on 8 cores of a busy machine | | | |
+| A join | 45, 163 | 19, 81 | 16, 63 |
+| A hold | 7, 73 | 4, 59 | 4, 27 |
+| A change of the hall is seen | 31, 227 | 20, 114 | 17, 92 |
+| An admission is seen | 43, 941 | 32, 279 | 23, 978 |
+
+HTTP/1.1's 426 ms looked like a fault of event streams. It was the generator: a buyer was reckoned as 4 requests a second, and costs 20, since each update wakes a connection of its own.
+With 1,500 buyers, one thread gave 370 ms and four gave 20.
+
+The TypeScript program, on 10 sites, with the path included: a join took 48 and 126 ms with 100 buyers, 1,498 and 2,038 with 500, and 6,775 and 7,404 with 1,000.
+Its one thread is the limit, at about 20 ms of CPU for a buyer's whole visit. The largest parts are Node's `fetch`, garbage collection and opening connections. A real buyer has a browser alone.
+
+## Open
+
+- **Watches recover from a lost site later than calls.** Calls in these runs waited 0.5 s at most, and the slowest admissions were seen after 0.5 to 1.3 s. The cause was not traced.
+  A likely one is that a watching node renews its stream only once a proof is overdue, and not when it hears of a new leader.
+- **The neighbours feel the rush.** Their near writes' p99 in the worst second before the loss was 9 to 50 ms with 300 buyers, and 105 to 274 with 4,000. Each node had one thread, and the generator was
+  itself 37 to 115 ms late in the larger runs, so this bed cannot say how much of that is the nodes'.
