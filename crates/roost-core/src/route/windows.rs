@@ -104,7 +104,13 @@ impl Windows {
 
     /// Whether a new call may be sent. One whose object has no held calls may pass a full window, so
     /// that a hot neighbour, which takes each place as it comes free, does not delay it.
-    pub fn admits(&self, pending: &mut PendingRequest) -> bool {
+    ///
+    /// One that waited for a leader may have a place already. It keeps that, unless its shard is another now.
+    pub fn admits(&mut self, pending: &mut PendingRequest) -> bool {
+        if pending.in_flight.is_some_and(|(shard, _)| shard == pending.shard) {
+            return true;
+        }
+        self.leave(pending);
         let Some(limit) = self.limits.get(&pending.shard) else { return true };
         if limit.held.is_empty() && limit.has_room(&self.in_flight, pending.shard) {
             return true;

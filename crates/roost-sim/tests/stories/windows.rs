@@ -245,6 +245,33 @@ fn nor_do_its_successors_when_it_is_lost() {
     bed.assert_all_answered();
 }
 
+/// The simulator checks throughout that each place in a window is one call's, and that each call ends.
+#[test]
+fn a_flood_through_pauses_and_restarts_leaves_every_window_rightly_counted() {
+    for seed in [1, 3] {
+        let mut random = Rng::with_seed(seed);
+        let mut sim = Sim::threaded(Seed(seed), &metros(&[5, 2]), 1, random.usize(..3));
+        sim.wait_until_healthy();
+        let mut bed = Bed::of(sim);
+        let mut hot = bed.stream("nyc1", random.usize(1..30), 3 * CAPACITY);
+        let mut others = bed.stream("nyc1", 40, 600);
+        [&mut hot, &mut others].into_iter().for_each(|it| drop(it.gateways.drain(..2)));
+        for _ in 0..4 {
+            bed.run(ms(random.u64(600..1500)), [&hot, &others]);
+            let victim = bed.sim.node(["nyc1", "nyc1", "nyc2", "nyc3"][random.usize(..4)]);
+            let is_paused = random.bool();
+            if is_paused {
+                bed.sim.pause(victim)
+            } else {
+                bed.sim.crash(victim)
+            }
+            bed.run(ms(random.u64(100..1500)), [&hot, &others]);
+            if is_paused { bed.sim.resume(victim) } else { bed.sim.restart(victim) }
+        }
+        assert!(bed.tally(0).answered > 0 && bed.sim.total(|counters| counters.held) > 0);
+    }
+}
+
 #[test]
 fn a_rush_from_every_continent_that_a_node_can_work_off_is_only_delayed() {
     let mut bed = Bed::new(&first_sites(30));
