@@ -25,6 +25,9 @@ const POINTER_LIFETIME: Duration = Duration::from_secs(60);
 /// An object of less than this may move in one record.
 const SMALL_BYTES: usize = 16 << 10;
 
+/// Or than this, if it follows its users. A rush adds that much before it is known where it is from.
+const SMALL_TO_FOLLOW_BYTES: usize = 64 << 10;
+
 /// A request that has been forwarded this often is chasing a moving object. The first forward may
 /// be just the registrar's.
 const CHASING_FORWARDS: u8 = 2;
@@ -97,14 +100,18 @@ impl Migrations<'_, '_> {
         if is_caught || self.state.misses.is_on(self.txn.cx.now.instant, &object.key) {
             return false;
         }
-        let page = self.txn.space(&object.space).page(b"", None, SMALL_BYTES);
+        let small_bytes = match destination.reason {
+            MoveReason::Demand(Evidence { follows: true, .. }) => SMALL_TO_FOLLOW_BYTES,
+            _ => SMALL_BYTES,
+        };
+        let page = self.txn.space(&object.space).page(b"", None, small_bytes);
         let mut chunk = MigrationChunk { patch: Patch::of_rows(page.rows), attempts: Vec::new() };
         let mut bytes = chunk.bytes();
         chunk.attempts.extend(self.attempts.of(&object.key, None).take_while(|attempt| {
             bytes += attempt.bytes();
-            bytes < SMALL_BYTES
+            bytes < small_bytes
         }));
-        let is_small = page.more_after.is_none() && bytes < SMALL_BYTES;
+        let is_small = page.more_after.is_none() && bytes < small_bytes;
         let goes = is_small && destination.confined_to.is_empty();
         if goes {
             self.supersede_transfer(&object.key, destination.shard);

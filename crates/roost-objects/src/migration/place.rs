@@ -100,12 +100,14 @@ impl Migrations<'_, '_> {
 
     /// Spares a small object the rest of its invitation, once its target is seen to commit.
     fn hasten(&mut self, object: &mut Object, origin: SiteId, delivery: &Delivery) {
-        let invited = self.state.transfer(&object.key).filter(|it| it.copied_bytes == 0);
+        let invited =
+            self.state.transfer(&object.key).filter(|it| it.copied_bytes == 0 && !it.must_copy);
         let destination = invited.map(|transfer| transfer.destination.clone());
         if let Some(to) = destination.filter(|it| matches!(it.reason, MoveReason::Demand(_)))
             && self.may_go_uninvited(to.shard, origin, delivery)
+            && !self.depart_if_small(object, &to)
         {
-            self.depart_if_small(object, &to);
+            self.state.transfers.entry(object.key.clone()).and_modify(|it| it.must_copy = true);
         }
     }
 

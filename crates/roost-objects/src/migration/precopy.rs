@@ -62,6 +62,8 @@ pub struct Transfer {
     id: TransferId,
     /// Requests that wait for the object to be there.
     pub orders: Vec<Delivery>,
+    /// It could not leave in one record. Finding that out again would cost each request a page.
+    pub(super) must_copy: bool,
     reader: ChunkReader,
     copier: Copier<NumberedChunk>,
     chunks_read: u32,
@@ -153,6 +155,7 @@ impl Migrations<'_, '_> {
             destination,
             id,
             orders: Vec::new(),
+            must_copy: false,
             reader,
             chunks_read: 0,
             copied_bytes: 0,

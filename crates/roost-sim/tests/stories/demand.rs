@@ -110,6 +110,13 @@ fn a_rush_on_a_new_object_overseas_is_followed_within_two_round_trips() {
 }
 
 #[test]
+fn so_is_one_of_ten_thousand_writes_a_second() {
+    let mut crowd = Crowd::after_first_write(7, &metros(&[3; 5]), "nyc1");
+    let waited = last_over(ms(20), &crowd.write(ms(500), 10_000, |_| "lon"));
+    assert!(waited < ms(200), "{waited:?}");
+}
+
+#[test]
 fn a_rush_from_several_continents_takes_a_new_object_to_most_of_its_buyers_in_one_move() {
     let world = Topology::parse(include_str!("../../../../topologies/world-30.json")).unwrap();
     // Of each ten buyers a few are nearer to the office than the rest, and so are heard first.
