@@ -2,6 +2,27 @@
 
 The target is 150,000 durable keyed writes a second to one queue, under 10 ms. **It is missed.** One object's turns run on one thread, so that allows 6.7 µs for each.
 
+## What it takes
+
+On a quiet 32-core machine, with five nodes in one metro and no link-time optimisation. One run each.
+
+| Load | Answered | Shard thread for a join | Neighbours' p50 and p99 |
+|---|---|---|---|
+| 50,000 joins/s over WebSocket, never retried | 26,000 a second | 41 µs | 7.1 and 9.9 ms |
+| 80,000 | 32,000 | 32 µs | 7.2 and 10.3 ms |
+| 120,000 for 170 s | 38,000, with no trend up to 6.45 million buyers | | |
+| `roost bench hot-object --fresh-keys` at 50,000 | All, with a median of 1.4 s | Full | 7.2 and 13.8 ms |
+
+A node with one core and no shard thread did about 40,000 on another machine, so the thread gains one object nothing that these runs could show. Its profile has the same shape as the one below,
+and I did not find out why it is no quicker. The two were not timed side by side.
+
+With 6.45 million in the queue, every acknowledged join was counted. Under 5,000 joins a second:
+
+- A move to the next site copied 967 MiB in 38 s. It slowed the writers, as an ordered move may, and a fifth of them got 429. The slowest took 1.4 s, about when it cut over, where the target is 20 ms. That was not traced.
+- Its owner was then killed. No join failed, and the slowest took 295 ms.
+
+Thirteen million were not reached in the time of one run.
+
 ## Where a join's time goes
 
 An owner on one core took joins with fresh keys and random buyers from four gateways. A busy machine made its time for a join swing between 22 and 30 µs from one run to the next,

@@ -37,6 +37,36 @@ Long batches also made round trips late, which the links took for a full network
 
 **After a failover** the calls that waited are a burst of seconds of work. Held calls may wait 1 s then, or a node at 70% of its capacity would refuse some.
 
+## On real processes
+
+One node of five owns the objects, on one core. Keyed writes enter at the other four over WebSocket for 5 s, and are never retried. The gateways share six cores.
+The machine was busy, and a core's speed swung by a third between runs. At 55,000 offered the owner was 93 to 96% busy, and itself made 56,000, 42,000 and 43,000 writes a second for the three rows. So 220,000 is four to five times its capacity.
+
+| Objects | Thousands answered within 1 s, in the median second of three runs | Later than 1 s | Refused by the owner itself | p99 from 1 s after the end, ms | Other nodes' objects: p99, ms; refused |
+|---|---|---|---|---|---|
+| 1 | 62 · 66 · 70 | 0 | 0 | 11.5 · 7.7 · 6.3 | 24 · 22 · 21; none |
+| 10 | 89 · 117 · 90, with a shard handed over | 0 | 0 | 6.2 · 9.7 · 7.7 | 147 · 111 · 200; 2 to 3% |
+| 2,000 | 35 · 36 · 51 | 0 · 62 · 0 | Under 0.6% of the refusals | 10.7 · 6.8 · 12.7 | 49 · 51 · 79; none |
+
+**Two parts of the target are missed.** With 2,000 objects two runs answered about 83% of the capacity, not 90. Other nodes' objects were harmed: their nodes' threads were 78 to 95% busy
+as gateways, and with 10 objects one of them took a flooded shard too.
+
+**A handover undid the window.** A new leader lifted it, and held calls could then wait 1 s. So a flood followed its shard, and with 2,000 objects 27,000 to 59,000 answers came after 1 s and the owner refused up to 45,000 itself.
+A window whose held calls are late now outlasts a change of leader.
+
+That change made nodes panic. A call that waited for the leader kept its place, and was then admitted a second time. One of the 300 random stories showed it, but I had run only the others.
+
+## A story that passed by luck
+
+A hot object's neighbours were answered in 83 ms, against a limit of 100, so any stall of the store failed their story. Those 83 ms were the simulator's: it ran 64 turns in a round however dear they were,
+where a driver stops after 1 ms. It now does the same, and they take 8 ms. Most seeds also draw checkpoints of a few KiB, with which the store sets the capacity, so the story for other seeds puts them off.
+
+## What was left
+
+- **Timers are not slowed.** A timer that is put off either lets calls pass it, which could show a hold that has lapsed, or stops its object for as long as some server hangs. A longer backlog seemed the least harm.
+- **No limit was deleted.** The limit for each object still holds back callers of a slow handler, which closes no window, and all callers until `finish-upgrade`. The failover's pace is skipped while a window binds, and is needed otherwise.
+- Full disks and narrow networks are as they were, and so is a flood that fills the gateways themselves.
+
 ## Whole shards go to idle neighbours (`fba8bc66`)
 
 Objects moved at 0 to 9 a second while half of their writes were refused. A follower has a shard's rows already, so handing it the lead moves any number of objects and copies nothing.
