@@ -30,12 +30,3 @@ pub use counters::Counters;
 pub use overwork::HoldUp;
 pub use spreading::Spreading;
 pub use turn::{PreparedTurn, TurnResult};
-
-/// For a trial only: a number from the environment, read once.
-#[macro_export]
-macro_rules! trial {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()))
-    }};
-}

@@ -33,16 +33,6 @@ impl<'a> Costs<'a> {
     }
 
     pub fn of_request_from(self, client: SiteId) -> f32 {
-        if roost_types::trial!("K_PLACE", 0) > 0 {
-            let (map, owner) = (self.map, self.owner);
-            let mut ways = [Duration::MAX; 4];
-            for (way, &it) in ways.iter_mut().zip(&map.site(owner).nearest) {
-                *way = map.rtt(owner, it) + map.rtt(it, client);
-            }
-            ways.sort_unstable();
-            let direct = map.rtt(client, owner);
-            return with_lateness((direct + ways[1].max(direct)) / 2) + self.surcharge;
-        }
         let read = with_lateness(self.map.rtt(client, self.owner));
         let write = with_lateness(write_time(self.map, client, self.owner));
         read + (write - read) * self.write_share + self.surcharge

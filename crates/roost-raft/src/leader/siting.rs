@@ -22,9 +22,7 @@ const LATE: Duration = Duration::from_micros(9500);
 
 /// A handover must spare this share of the requests. It and the handover back each hold requests
 /// up for 25 ms, and a fault may last no more than a second.
-fn margin() -> f32 {
-    roost_types::trial!("K_MARGIN", 50) as f32 / 1000.0
-}
+const MARGIN: f32 = 0.05;
 
 /// Fewer requests do not say where the users are.
 const SAMPLE: f32 = 12.0;
@@ -100,13 +98,13 @@ impl Siting {
         }
         let late = |leader| self.late_share(leader, members, |a, b| cx.measured_rtt(a, b));
         let harm = late(home) - self.late_share(home, members, |a, b| cx.map.rtt(a, b));
-        if harm < if home == here { margin() } else { margin() / 2.0 } {
+        if harm < if home == here { MARGIN } else { MARGIN / 2.0 } {
             return None;
         }
         if self.requests < SAMPLE {
             return Some(here);
         }
-        let cost = |site| late(site) + if site == here { 0.0 } else { margin() };
+        let cost = |site| late(site) + if site == here { 0.0 } else { MARGIN };
         let trusted = members.iter().filter(|&&it| it == here || !cx.distances.doubts(&cx.map, it));
         let costs = trusted.map(|&site| (cost(site), site));
         costs.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, site)| site)
@@ -121,9 +119,7 @@ impl Siting {
     ) -> f32 {
         let assumed = members.iter().map(|&site| GatewayLoad { site, reads: 0.0, writes: 1.0 });
         let late = |GatewayLoad { site, reads, writes }| {
-            let write = risk(write_time(site, leader, members, &rtt));
-            let read = if roost_types::trial!("K_READS", 0) == 1 { write } else { risk(rtt(site, leader)) };
-            reads * read + writes * write
+            reads * risk(rtt(site, leader)) + writes * risk(write_time(site, leader, members, &rtt))
         };
         let late: f32 = self.gateways.iter().copied().chain(assumed).map(late).sum();
         late / (self.requests + members.len() as f32)
@@ -146,5 +142,5 @@ fn write_time(
 }
 
 fn risk(time: Duration) -> f32 {
-    (time + Duration::from_micros(roost_types::trial!("K_EARLY", 0))).saturating_sub(SAFE).div_duration_f32(LATE - SAFE).min(1.0)
+    time.saturating_sub(SAFE).div_duration_f32(LATE - SAFE).min(1.0)
 }

@@ -86,17 +86,10 @@ impl Fanout {
     }
 
     pub fn racers(&self, cx: &Context, peers: &Peers, followers: &Followers, log: &Log) -> Racers {
-        if cx.must_spare_network() {
+        if !self.rate.exceeds(cx.now.instant, RACING) || cx.must_spare_network() {
             return Racers::new();
         }
         let ranked = followers.ranked(cx, peers, log);
-        if !self.rate.exceeds(cx.now.instant, RACING) {
-            let from = Duration::from_micros(roost_types::trial!("K_SPARE", 1_000_000));
-            let [_, (_, second), (third, _), ..] = ranked[..] else { return Racers::new() };
-            let helps = third <= Duration::from_micros(8500)
-                && peers.ack_timeout(cx, second) + third > from;
-            return ranked.iter().take(if helps { QUORUM } else { 0 }).map(|it| it.1).collect();
-        }
         let limit = ranked.get(QUORUM - 2).map(|&(latency, _)| latency + OUT_OF_THE_RACE);
         ranked.into_iter().filter(|&(latency, _)| Some(latency) <= limit).map(|it| it.1).collect()
     }
