@@ -26,6 +26,10 @@ const LATE_VOTE_REMEMBERED: Duration = Duration::from_secs(3);
 /// Assumed of a peer's disk until it has been timed.
 pub const TYPICAL_SYNC: Duration = Duration::from_micros(500);
 
+/// Only entries time a peer's disk. After so long without one, any prompt answer lowers its latency,
+/// or a shard that is only read would shun for ever a follower whose link was once slow.
+const LATENCY_LASTS: Duration = Duration::from_millis(500);
+
 /// Bounds on how much longer than usual an ack may take. The upper one is what a link that has just
 /// turned slow can cost, beyond the round trip to another member.
 const MIN_SLACK: Duration = Duration::from_micros(750);
@@ -87,6 +91,7 @@ struct Peer {
     missed: Option<Instant>,
     /// From sending an entry to learning that it is synced, smoothed.
     latency: Option<Duration>,
+    timed_at: Instant,
     /// How far samples stray from `latency`, smoothed.
     jitter: Duration,
     stalls: StallScore,
@@ -121,6 +126,9 @@ impl Peers {
                 peer.outages.on_return(now);
             }
             peer.answering.hear(at);
+            if now - peer.timed_at >= LATENCY_LASTS {
+                peer.latency = peer.latency.map(|it| it.min(2 * (now - at) + TYPICAL_SYNC));
+            }
             peer.stalls.on_answer(now, at);
         }
     }
@@ -146,6 +154,7 @@ impl Peers {
                 let usual = peer.latency.unwrap_or(expected);
                 // Once a slow link heals it is trusted again at once: the next member may be far away.
                 peer.latency = Some(((usual * 7 + sample) / 8).min(sample * 2));
+                peer.timed_at = at;
                 peer.jitter = (peer.jitter * 7 + sample.abs_diff(usual)) / 8;
             }
             Observation::Silent(waited) => peer.missed = peer.missed.or(Some(at - waited)),

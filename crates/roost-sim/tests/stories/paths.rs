@@ -10,7 +10,7 @@ use roost_sim::{
 };
 
 use crate::raw::pinned;
-use crate::{put, time_to_put};
+use crate::{get, put, time_to_put};
 
 /// Two metros, in which these links of nyc1, where the register is pinned, take 21 ms.
 fn cluster_with_poor_links(sites: &[usize], poor: &[usize]) -> (Sim, Object, NodeId) {
@@ -86,6 +86,23 @@ fn an_entry_that_is_caught_by_a_link_turning_slow_goes_round() {
     sim.slow_link(owner, sim.node("nyc3"), ms(200));
     let took = time_to_put(&mut sim, owner, &register, 2);
     assert!(took < ms(12), "{took:?}");
+    sim.finish();
+}
+
+// Only entries time a follower, and none is written after the link has healed.
+#[test]
+fn owner_reads_are_near_again_after_a_slow_link_though_nothing_is_written() {
+    let (mut sim, register, owner) = cluster_with_poor_links(&[3, 5], &[]);
+    for (a, b) in [("nyc1", "nyc3"), ("nyc2", "nyc3")] {
+        sim.slow_link(sim.node(a), sim.node(b), ms(200));
+    }
+    times(&mut sim, owner, &register, 30);
+    sim.run_for(ms(500));
+    sim.mend_links();
+    sim.run_for(secs(3));
+    let start = sim.now();
+    assert!(get(&mut sim, owner, &register).is_some());
+    assert!(sim.now() - start < ms(10), "{:?}", sim.now() - start);
     sim.finish();
 }
 
