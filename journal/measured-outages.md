@@ -61,7 +61,7 @@ So the node must now have *heard* every founder's time. One that dies in that mo
 | Trust a site unless one of its gateways' stamps was refused | Built next. But a client that has just changed gateways brings the old one's time, which the new one lets pass for 45 s. |
 | **Ping, unless a write's stamp has shown the time** (built) | A member of the target already vouches, in a passing request, that its shard commits. Now it does not if the stamp is over 5 s from its time, and the sender compares the same stamp with its own. Births and rushes of writes are as quick as before. |
 
-Reads have no stamp, and a keyed write that its client did not stamp is backdated, so those wait for the ping.
+Reads have no stamp, so they wait for the ping. By mistake so did every keyed write, [until it carried its gateway's time](rough-misses.md).
 
 A shard that spanned both metros all along still passes the later time on. Its members could ignore a peer that has rebooted, but then one shard would have two times, and a failover would cut its holds.
 

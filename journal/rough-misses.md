@@ -1,0 +1,87 @@
+# What the rough on-sale's near requests still miss 10 ms by
+
+The target is that under 0.5% of near writes, refusals and owner reads miss avoidably. It is **still missed** on `rough-30.json`.
+Figures are from the simulator, in % of near requests, unless they say otherwise.
+
+## Method
+
+`--history` now gives each miss its second and the slow links of that moment. A script then worked out the least network time by the owner that answered, and by the best one.
+That tells a badly placed leader from noise and from a hard fault, which the benchmark's own causes do not.
+
+## Four faults that were mended
+
+| Cause | How it showed | Rule |
+|---|---|---|
+| A keyed first write's object waited for a probe, and its next request crossed to the registrar again | `move` was 0.8% of writes on every topology, each one ocean's round trip | The write carries its gateway's time. An object that does wait tells its caller's site where it went |
+| With two nodes a site, nobody vouched for the site of a request that went by a holder | `move` and `unborn` were twice those of one node a site | Such a request changes lane before it leaves its site |
+| A follower whose link had been slow was shunned until the next write | Reads in a metro of three took 35 to 52 ms for seconds after the link had healed | A latency that no entry has renewed for 500 ms yields to any prompt answer |
+| A slow link was known to have healed only after half a second | Misses went on for 460 ms after a fault, since nothing used the link | It is probed every 50 ms, within the budget |
+
+The first came with the [check of times before a move](measured-outages.md). It asked whether the client had stamped the write, which is not on the wire, so at a registrar the answer was always no.
+No story had a first write with a key. My first mend told the whole neighbourhood of each waiting birth, and a full network's p99 after a surge rose from 60-150 ms to 110-220.
+
+Seeds and drawn topologies that nothing was tuned on, at 3,000 requests/s for 30 s. *Before* is `4866c411`. *After* is `36de64b8`, which lacks the third mend and also has other work, such as racing followers.
+
+| | Writes | Refusals | Owner reads | Writes' p99, ms |
+|---|---|---|---|---|
+| `rough-30.json`, before | 2.22 · 2.17 · 1.91 | 0 · 1.7 · 2.3 | 2.56 · 1.92 · 2.00 | 88 · 78 · 81 |
+| After | 0.97 · 1.10 · 0.94 | 0 · 1.7 · 2.3 | 1.55 · 0.72 · 0.78 | 12.5 · 10.2 · 10.5 |
+| 30 sites from seed 9417, before | 1.42 | 1.1 | 1.39 | 111 |
+| After | 0.18 | 1.1 | 0.09 | 6.0 |
+| 30 from seed 9418, two nodes each, before | 1.27 | 0.7 | 5.46 | 108 |
+| After | 0.60 | 0.7 | 4.66 | 94 |
+
+A run has only about 160 refusals, so one miss is 0.6%.
+
+## What is left
+
+The three runs on `rough-30.json`, with 51,000 near writes and refusals:
+
+| Avoidable misses | Count | |
+|---|---|---|
+| In the first 0.7 s after the slow links change | 206 | Hedges, and handovers that hold a shard for 15 to 30 ms |
+| Jitter and loss, on a path of under 7.3 ms | 136 | Many have members that are worse placed than the floor's followers, which may be any two sites |
+| The floor is 7.3 to 8.5 ms | 78 | Four hops and a sync take more than the rest, whoever leads |
+| An ocean away | 63 | A rush's first round trips, carts that a stray created, an overseas buyer's second request |
+| The leader is over 7.3 ms away, and another site is not | 33 | Too few users to be worth a handover, or that site is no member |
+
+**An owner read's floor is zero, but it needs a [roll call](roll-calls.md).** So wherever slow links put a write out of reach, every read misses avoidably. That is 364 of about 900 reads
+in those runs, and most of the 4.66% in the topology with three metros of three. Only reads on a lease would mend it, and those rest on a clock.
+
+## What each remedy gains
+
+Metros cut out of `rough-30.json` (Europe, the eastern United States, Japan), with 5% of links slow and the model of CPU, at 2,500 requests/s for 24 s. One seed, on which they were tuned; I take differences under a tenth for noise.
+The losers are in the commit "Try a spare follower and other measures of lateness, chosen by variables".
+
+| | Writes | Mean of reads | Cost | |
+|---|---|---|---|---|
+| None | 2.45 · 2.17 · 4.55 | 1.26 | | |
+| Probes every 50 ms | 2.50 · 2.30 · 3.79 | 1.27 | 2% more packets | Kept, but within the budget, which this trial ignored |
+| The leader syncs at once for every three-hop write | 2.36 · 1.74 · 4.08 | 1.29 | 5 to 8% more syncs | Kept only for writes that are expected to take 6.5 ms |
+| A node is busy from 5,000 packets/s, not 2,000 | 2.35 · 1.71 · 2.65 | 1.25 | 6% more CPU | Not confirmed on real processes |
+| A third follower, where a second try would be too late | 2.67 · 2.72 · 4.92 | 1.04 | 27% more packets | Lost |
+| Leaders are chosen as if reads took as long as writes, and 1 ms sooner | 2.75 · 1.86 · 7.49 | 1.85 | | Lost |
+| A handover must spare 2% of requests, not 5 | 2.58 · 2.20 · 4.30 | 1.39 | | No gain |
+
+The three remedies at the top together took a second seed from 1.77 · 1.61 · 1.34 to 1.25 · 0.96 · 0.87. Placing objects by three hops in place of four changed nothing on either seed.
+
+I had expected most of the third follower. Its packets make nodes rest, and with no rests it did help, by 17% for writes and 30% for reads. Counting reads as writes kept Osaka's shards at home, since every leader then seemed late.
+
+## Real processes
+
+Thirty nodes on 28 cores, at 10,000 requests/s for 18 s. Counts of near writes and refusals that missed avoidably, of about 34,000. Each is one run, of a trial build with the first mend.
+
+| | Seed 801 | Seed 802 |
+|---|---|---|
+| No remedy | 8,292, on a starved host | 217 |
+| Probes and syncs | 1,805, on a starved host | 210 |
+| And busy from 4,000 packets/s | 1,008 | 206 |
+| Probes and syncs, a third follower and no rests | 645 | 177 |
+
+So about 0.6% with a kind seed and 2 to 3% or more with a hard one. The host grew quieter through the runs of seed 801, so they rank nothing, and seed 802 shows no gain from the two remedies that were kept.
+
+## The cost of a rough request
+
+The release served less than half as many rough requests for each core as smooth ones. On one metro at peak, with five cores a node, this build served 4,500 rough and 4,770 smooth, at 2.42 and 2.49 packets a write.
+That is one run each, on a contended host, with no release beside it. The simulator finds no gap either: 2.9 and 3.0 packets. So the traffic was not the cause. The likely one is the release's adaptive threads,
+which have been deleted, but I did not prove that.
