@@ -8,19 +8,18 @@ Figures are from the simulator, in % of near requests, unless they say otherwise
 `--history` now gives each miss its second and the slow links of that moment. A script then worked out the least network time by the owner that answered, and by the best one.
 That tells a badly placed leader from noise and from a hard fault, which the benchmark's own causes do not.
 
-## Four faults that were mended
+## Three faults that were mended
 
 | Cause | How it showed | Rule |
 |---|---|---|
 | A keyed first write's object waited for a probe, and its next request crossed to the registrar again | `move` was 0.8% of writes on every topology, each one ocean's round trip | The write carries its gateway's time. An object that does wait tells its caller's site where it went |
 | With two nodes a site, nobody vouched for the site of a request that went by a holder | `move` and `unborn` were twice those of one node a site | Such a request changes lane before it leaves its site |
 | A follower whose link had been slow was shunned until the next write | Reads in a metro of three took 35 to 52 ms for seconds after the link had healed | A latency that no entry has renewed for 500 ms yields to any prompt answer |
-| A slow link was known to have healed only after half a second | Misses went on for 460 ms after a fault, since nothing used the link | It is probed every 50 ms, within the budget |
 
 The first came with the [check of times before a move](measured-outages.md). It asked whether the client had stamped the write, which is not on the wire, so at a registrar the answer was always no.
 No story had a first write with a key. My first mend told the whole neighbourhood of each waiting birth, and a full network's p99 after a surge rose from 60-150 ms to 110-220.
 
-Seeds and drawn topologies that nothing was tuned on, at 3,000 requests/s for 30 s. *Before* is `4866c411`. *After* is `36de64b8`, which lacks the third mend and also has other work, such as racing followers.
+Seeds and drawn topologies that nothing was tuned on, at 3,000 requests/s for 30 s. *Before* is `4866c411`. *After* is `36de64b8`, which lacks the third mend, has the quick probes that were later removed, and also has other work, such as racing followers.
 
 | | Writes | Refusals | Owner reads | Writes' p99, ms |
 |---|---|---|---|---|
@@ -56,7 +55,7 @@ The losers are in the commit "Try a spare follower and other measures of latenes
 | | Writes | Mean of reads | Cost | |
 |---|---|---|---|---|
 | None | 2.45 · 2.17 · 4.55 | 1.26 | | |
-| Probes every 50 ms | 2.50 · 2.30 · 3.79 | 1.27 | 2% more packets | Kept, but within the budget, which this trial ignored |
+| Probes every 50 ms | 2.50 · 2.30 · 3.79 | 1.27 | 2% more packets | Built in `92e7fb85` and removed. Misses go on for up to half a second after a link heals, but it broke the rule that an unused link is not probed, and real processes showed no gain |
 | The leader syncs at once for every three-hop write | 2.36 · 1.74 · 4.08 | 1.29 | 5 to 8% more syncs | Kept only for writes that are expected to take 6.5 ms |
 | A node is busy from 5,000 packets/s, not 2,000 | 2.35 · 1.71 · 2.65 | 1.25 | 6% more CPU | Not confirmed on real processes |
 | A third follower, where a second try would be too late | 2.67 · 2.72 · 4.92 | 1.04 | 27% more packets | Lost |
@@ -78,7 +77,7 @@ Thirty nodes on 28 cores, at 10,000 requests/s for 18 s. Counts of near writes a
 | And busy from 4,000 packets/s | 1,008 | 206 |
 | Probes and syncs, a third follower and no rests | 645 | 177 |
 
-So about 0.6% with a kind seed and 2 to 3% or more with a hard one. The host grew quieter through the runs of seed 801, so they rank nothing, and seed 802 shows no gain from the two remedies that were kept.
+So about 0.6% with a kind seed and 2 to 3% or more with a hard one. The host grew quieter through the runs of seed 801, so they rank nothing, and seed 802 shows no gain from probes and syncs.
 
 ## The cost of a rough request
 

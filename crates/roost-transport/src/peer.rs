@@ -377,13 +377,9 @@ impl Link {
             }
         }
         if is_due(self.trial_at(cx)) {
-            let is_allowed = match self.selector.trial {
-                Trial::Slow => shared.budget.allows_probe(now),
-                _ => shared.budget.allows_hedge(now),
-            };
-            match is_allowed {
+            match shared.budget.allows_hedge(now) {
                 true => self.nudge(now),
-                false => self.selector.postpone_trial(now, RACE_COST),
+                false => self.selector.postpone_trial(now + RACE_COST),
             }
         }
         if is_due(self.search_at(cx)) {

@@ -33,7 +33,7 @@ impl Reporter {
     }
 
     /// Makes the reports that are due. Each tests the link that it takes, since a site's links
-    /// are often slow together.
+    /// are often slow together. The one for the slow link's own peer is that link's next probe.
     pub fn tick(&mut self, cx: &Context, budget: &mut HedgeBudget) {
         let now = cx.now.instant;
         self.links.retain(|&to, DueReport { rtt, due }| {

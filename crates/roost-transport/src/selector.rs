@@ -26,10 +26,6 @@ const MAX_RIVALS: usize = 6;
 /// The gap between probes doubles from the first to the last.
 const FIRST_GAP: Duration = Duration::from_millis(10);
 const LAST_GAP: Duration = Duration::from_millis(500);
-/// Leaders and followers avoid a link that is known to be slow, so only probes can show that it has
-/// healed. Their gap is a small part of the fault's age, and at least this.
-const SLOW_GAP: Duration = Duration::from_millis(50);
-const GAPS_PER_AGE: u32 = 64;
 /// A busy link does not wait for the gap.
 const PACKETS_PER_PROBE: u32 = 16;
 
@@ -56,7 +52,6 @@ impl SelectorContext {
 pub(super) struct PathSelector {
     pub table: PathTable,
     pub path: Path,
-    taken_at: Instant,
     hedge: Option<Hedge>,
     /// Races of earlier packets no longer count.
     judged_from: u64,
@@ -86,8 +81,8 @@ impl PathSelector {
     pub fn new(cx: &Context, peer: NodeId, shared: &SelectorContext) -> Self {
         let (table, probes) = (PathTable::new(cx, peer), Probes::default());
         let path = Self::best(cx, table, shared);
-        let (taken_at, waits_from, trial) = (cx.now.instant, cx.now.instant, Trial::Idle);
-        Self { table, path, taken_at, hedge: None, judged_from: 0, waits_from, probes, trial }
+        let (waits_from, trial) = (cx.now.instant, Trial::Idle);
+        Self { table, path, hedge: None, judged_from: 0, waits_from, probes, trial }
     }
 
     /// The planned path, or if its relay is unfit the shortest other.
@@ -151,36 +146,23 @@ impl PathSelector {
     pub fn take(&mut self, now: Instant, path: Path, seq: u64) {
         tracing::debug!(peer = %self.table.peer, ?path, "a link changes its path");
         (self.path, self.hedge, self.judged_from, self.waits_from) = (path, None, seq, now);
-        (self.taken_at, self.probes) = (now, Probes { last_at: now, ..Probes::default() });
+        self.probes = Probes { last_at: now, ..Probes::default() };
     }
 
-    /// When a short link that has left its planned path needs a packet: for its [`Trial`], or to learn
-    /// that it has healed.
+    /// When a short link that has left its planned path needs a packet for its [`Trial`].
     pub fn trial_at(&self, cx: &Context) -> Option<Instant> {
         let is_untried = self.probes.count == 0 && self.trial == Trial::Idle;
-        let needs_probe = is_untried || self.trial == Trial::Slow;
-        let at = self.trial.chase_at().or_else(|| needs_probe.then(|| self.probe_at()))?;
+        let at = self.trial.chase_at().or_else(|| is_untried.then(|| self.probe_at()))?;
         (self.hedge.is_none() && self.path != self.table.planned(cx))
             .then(|| at.max(cx.now.instant))
     }
 
-    /// One that is under way starts again after the `pause`. A verdict stands until the next probe.
-    pub fn postpone_trial(&mut self, now: Instant, pause: Duration) {
-        if self.trial == Trial::Slow {
-            self.probes.last_at = now;
-        } else {
-            self.trial = Trial::Idle;
-            self.probes = Probes { last_at: now + pause, ..Probes::default() };
-        }
+    pub fn postpone_trial(&mut self, until: Instant) {
+        (self.trial, self.probes) = (Trial::Idle, Probes { last_at: until, ..Probes::default() });
     }
 
     pub fn probe_at(&self) -> Instant {
-        let Probes { count, last_at, .. } = self.probes;
-        let longest = match self.trial {
-            Trial::Slow => ((last_at - self.taken_at) / GAPS_PER_AGE).clamp(SLOW_GAP, LAST_GAP),
-            _ => LAST_GAP,
-        };
-        last_at + backoff(FIRST_GAP, count, longest)
+        self.probes.last_at + backoff(FIRST_GAP, self.probes.count, LAST_GAP)
     }
 
     /// The rival for the packet `seq`, which is leaving, if it is to be a probe. The path takes

@@ -191,22 +191,6 @@ fn a_shard_is_led_from_next_door_while_the_way_round_its_slow_link_leaves_the_me
     }
 }
 
-// With the lead next door, nothing but probes crosses the link.
-#[test]
-fn a_link_that_nobody_uses_is_known_to_have_healed_within_a_quarter_of_a_second() {
-    for lasts in [2000, 2150, 2300, 2450] {
-        let mut sale = Sale::new(7, "osa1", &["osa1", "osa2"]);
-        sale.slow("osa1", "osa2");
-        sale.write(ms(300));
-        sale.sim.run_for(ms(lasts));
-        let refuge = sale.sim.node("tyo1");
-        let is_calm = |sim: &Sim| sim.core(refuge).unwrap().context().distances.is_calm();
-        assert!(!is_calm(&sale.sim));
-        sale.sim.mend_links();
-        assert!(sale.sim.run_until(ms(250), is_calm), "after a fault of {lasts} ms");
-    }
-}
-
 #[test]
 fn a_slow_link_that_is_gone_round_within_the_metro_changes_no_leader() {
     let mut sale = Sale::new(7, "nyc3", &["nyc3", "nyc4", "nyc5"]);
