@@ -45,3 +45,19 @@ I expected the allocations to matter, and then the 23 row reads of a new id. All
 - Boxing deliveries and replies would halve an envelope's 312 bytes, which are moved about eight times. That is at most 5% of the driver, less two allocations that another thread frees.
 - A reply's eight headers are about a tenth of a client thread. Programs may rely on all of them.
 - The only large part is HTTP/2 itself, a fifth of all the time. The WebSocket already avoids it.
+
+## Beside etcd
+
+The register load, by `wrk` on 64 connections, with five nodes or members on six cores of a busy machine. So each node had one thread. Release builds, in turn, 5 s each:
+
+| | Requests/s for each core | p99 ms |
+|---|---|---|
+| etcd 3.4.16 | 1,947 · 1,995 · 2,090 | 19 · 19 · 18 |
+| 0.2.0 | 7,578 · 6,303 · 8,249 | 7.1 · 19 · 6.2 |
+| Now | 7,529 · 3,405 · 7,360 | 7.4 · 338 · 8.1 |
+| Now, six more runs by itself | 6,411 to 10,205 | 5.8 to 9.7 |
+
+That is about 3.7 times etcd, as 0.2.0 is here, and **ten times is missed**. The slow run did not come again, and its cause is unknown. Compilers shared the disk.
+
+Clients that each wait for their answer make small batches: about twelve requests each at the gateway. Socket writes and waits for events took about a quarter of the time, and handlers 3%. Only longer batches would help, and
+[those were tried](cadence.md#the-open-batch-came-back).
