@@ -75,3 +75,34 @@ I cannot say why early answers help writes more than reads, and the last two row
 I had guessed that the syncs' p99 of 3 ms was a wait for a core. But the driver waits for one under 1% of the time, and the ring's worker about 0.1 ms a sync.
 I also took the driver's 90% at peak for system calls. Three quarters of it is our own code, with no function over 1%: a round runs much code once, from cold caches.
 So a busy driver is not a full one, and the alert now asks for long rounds too.
+
+## Beside the release, and what is missed
+
+The build with all of the above, in turn with 7224fecd. The host spoilt two of the three pairs, so each figure here is **one run**, from the third. The first row has 100,000 objects.
+
+| At peak | 7224fecd | Now | Ratios | Requests/s for each core |
+|---|---|---|---|---|
+| Five cores | 5.8/9.9 | 5.6/8.7 | 0.97 and 0.88, where 0.75 and 0.8 were the targets | 3,850 to 4,520 |
+| Two cores | 7.2/10.9 | 6.1/8.7 | 0.84 and 0.80 | 6,980 to 6,390 |
+
+With five cores owner reads' p99 went from 10.5 to 7.4 ms, and packets from 5.1 a write to 3.4. The release's links' thread had started there, which buys its p50 with processor time.
+The spoilt pairs had 9 and 19% more for each core with five cores, and 7 and 14% less with two. The only pair under `roost dev` was spoilt too: 13.8 ms at p50 for the release, and 26.5 now, with the generator 35 ms late.
+
+| Cores a node | Highest rate tried with a p99 under 10 ms | The next | What was full then |
+|---|---|---|---|
+| 1 | 4,000: 6.8/9.9 | 8,333: 8.3/13.2 | The only thread |
+| 2 | 8,333: 6.1/8.7 | 16,667: 8.7/28.5 | The client thread, at 94% |
+| 4 | 16,667: 6.5/9.5 | 25,000: 8.1/44.4 | The busier client thread, at 94% |
+
+So the load doubles with the cores, at about 4,200 requests/s for each. Five nodes of eight cores do not fit on that machine. If the line holds they take about 33,000, and **50,000 is missed**.
+With five cores, 50,000 takes seconds over HTTP/2, where a client thread is full and the generator 370 ms late. Over WebSockets it gives 8.8/50, and 35,000 gives 7.2/12.1.
+
+The driver is no longer the first to fill. At 40,000, before followers' entries moved to shard threads, a node's threads took these shares of a core:
+
+| Threads | In all | The largest parts |
+|---|---|---|
+| Client | 174% | Snapshot reads 38. Nearly all the rest is HTTP/2 |
+| Shard | 120% | Handlers 40, ending turns 25, starting them 18 |
+| Driver | 93% | Applying 15, routing 15, encoding and writing 14, reading and decoding 11, the flush 9 |
+
+So client threads went from two fifths of the cores to half, which was not timed by itself. Next to try: a cheaper HTTP/2 call, and on eight cores a thread that encodes and writes packets.
