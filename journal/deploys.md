@@ -33,8 +33,16 @@ The compiled-in path gains a few loads of one atomic number for each call, and a
 - **The ledger has one change for each deploy.** The first design also recorded a staging step. The command must ask every node anyway, to learn that the release loads, so
   it asks them directly, and a refused release leaves no trace in the configuration. A description is recorded only if it changes the record of shapes.
 - **Everything is by tenant:** the record of shapes, the releases and the lookup of a class. The number is the cluster's, so that a shard needs only one row. The price is that
-  a node which cannot load one tenant's release holds back every tenant's next deploy on that node. Secrets and quotas would be further kinds of `AppChange`.
+  a node which cannot load one tenant's release holds back every tenant's next deploy on that node.
 - **A deployed class may not have a compiled-in one's name,** in either order. Otherwise one would read the other's objects under another record of shapes.
+
+## Secrets
+
+They are an object of Roost's own, which exports skip, and the ledger records only that they have changed. In the ledger they would be in every node's configuration for ever.
+A change counts as a deploy, so work that failed for want of a key is tried again at once. They are not sealed: nodes share no key, and one that all had would lie on the same disks.
+
+A handler finds them in a thread-local that is set around each poll. So one loaded release serves any tenant, and Rust effects get them with no change of signature. The price is that a
+task which a Rust handler spawns has none.
 
 ## Smaller choices
 

@@ -59,6 +59,8 @@ enum Command {
     Rollback(apps::deploy::RollbackArgs),
     /// List the app's releases, and compare those in use by errors and CPU time
     Releases(apps::releases::Args),
+    /// Set, list or remove the secrets that effects and routes read
+    Secret(Targeted<apps::secrets::Action>),
     /// Serve the tests of a TypeScript app, on standard input and output
     #[cfg(feature = "typescript")]
     #[command(hide = true)]
@@ -148,6 +150,7 @@ fn run(command: Command, app: App) -> Result<ExitCode> {
         Command::New(args) => new::run(args),
         Command::Deploy(args) => block_on(apps::deploy::deploy(args)),
         Command::Rollback(args) => block_on(apps::deploy::rollback(args)),
+        Command::Secret(args) => block_on(apps::secrets::run(args)),
         Command::Releases(args) => block_on(apps::releases::run(args)),
         #[cfg(feature = "typescript")]
         Command::World => apps::serve_worlds(),

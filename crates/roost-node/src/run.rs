@@ -8,7 +8,7 @@ use std::time::Duration;
 use roost_core::ids::{ClusterId, Incarnation};
 use roost_core::io::Input;
 use roost_core::{Node, Start};
-use roost_sdk::App;
+use roost_sdk::{App, Secrets};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::field::display;
 
@@ -63,6 +63,7 @@ fn log_panic(panic: &PanicHookInfo<'_>) {
     let backtrace = Backtrace::capture();
     let backtrace = (backtrace.status() == BacktraceStatus::Captured).then(|| display(backtrace));
     let (at, why) = (panic.location().map(display), panic.payload_as_str());
+    let why = why.map(|why| Secrets::current().unwrap_or_default().hide_in(why.into()));
     tracing::error!(at, why, backtrace, "a panic");
 }
 

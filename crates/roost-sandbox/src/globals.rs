@@ -3,6 +3,7 @@
 use wasmtime::Result;
 
 use crate::classes::TurnScope;
+use crate::program::without_secrets;
 use crate::tasks::TaskScope;
 use crate::vm::{Arguments, HostFunction, Js, Value};
 
@@ -16,7 +17,7 @@ fn random(js: &mut Js, _: Arguments) -> Result<Value> {
 }
 
 fn log(js: &mut Js, [level, line, ..]: Arguments) -> Result<Value> {
-    let mut line = js.lossy_text(line)?;
+    let mut line = without_secrets(js.lossy_text(line)?);
     line.truncate(line.floor_char_boundary(MAX_LINE_BYTES));
     let (turn, task) = (js.scope::<TurnScope>(), js.scope::<TaskScope>());
     if let Some(program) =

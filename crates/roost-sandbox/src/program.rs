@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use roost_sdk::runtime::{Address, Call};
-use roost_sdk::{Caller, Failure};
+use roost_sdk::{Caller, Failure, Secrets};
 use serde_json::json;
 use wasmtime::Result;
 use wasmtime::error::Context;
@@ -92,7 +92,12 @@ impl Program {
 }
 
 fn report(source_map: &SourceMap, Fault { message, stack, .. }: &Fault) -> String {
-    format!("{message}\n{}", source_map.translate(stack)).trim_end().to_owned()
+    without_secrets(format!("{message}\n{}", source_map.translate(stack))).trim_end().to_owned()
+}
+
+/// For any text of the app's that is logged or stored.
+pub fn without_secrets(text: String) -> String {
+    Secrets::current().unwrap_or_default().hide_in(text)
 }
 
 fn read_exports(js: &mut Js) -> Result<(&'static Description, Exports)> {

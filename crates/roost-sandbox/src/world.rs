@@ -4,7 +4,7 @@
 //!
 //! `sdk/typescript/src/tools/testing.ts` is the other end.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::{self, BufRead, Write};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
@@ -15,7 +15,7 @@ use bytes::Bytes;
 use roost_sdk::edge::Problem;
 use roost_sdk::guest::{panic_message, to_json};
 use roost_sdk::testing::{FailedWork, StartedEffect, World};
-use roost_sdk::{App, Failure};
+use roost_sdk::{App, Failure, Secrets};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -53,6 +53,10 @@ enum Command {
         url: String,
         headers: Headers,
         body: Vec<u8>,
+    },
+    SetSecret {
+        name: String,
+        value: String,
     },
     Now,
     Advance {
@@ -92,6 +96,7 @@ enum Command {
 struct Session {
     sandbox: Option<Sandbox>,
     worlds: HashMap<u32, World>,
+    secrets: HashMap<u32, BTreeMap<String, String>>,
     /// The test names these by their places. An effect has the number of its world.
     effects: Vec<Option<(u32, StartedEffect<Bytes>)>>,
     failed: Vec<FailedWork>,
@@ -141,9 +146,14 @@ impl Session {
             Command::Request { method, url, headers, body } => {
                 let mut request = http::Request::builder().method(&*method).uri(url).body(body)?;
                 *request.headers_mut() = headers.parse()?;
-                let (head, body) = world?.request(request).into_parts();
+                let secrets = Secrets::from(self.secrets.get(&number).cloned().unwrap_or_default());
+                let (head, body) =
+                    secrets.during(|| world.map(|it| it.request(request)))?.into_parts();
                 let headers = Headers::json_of(&head.headers);
                 answer = json!({"status": head.status.as_u16(), "headers": headers, "body": body});
+            }
+            Command::SetSecret { name, value } => {
+                self.secrets.entry(number).or_default().insert(name, value);
             }
             Command::Now => answer = json!(world?.now()),
             Command::Advance { milliseconds } => {

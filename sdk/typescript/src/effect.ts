@@ -1,5 +1,6 @@
 // Work in the outside world, which a turn records and a handler later performs.
 
+import { host } from "./host.js";
 import { Callable } from "./methods.js";
 import type {
   Input,
@@ -45,4 +46,12 @@ export function effect<M extends Members = NoMembers>(
 ): Effect<ObjectInput<M>, null>;
 export function effect(options: EffectOptions<Members>, handler: (...all: never[]) => unknown) {
   return new Effect<unknown, never>(options, handler);
+}
+
+/**
+ * The value that `roost secret set` has given the name. Only an effect or a route may ask. If it is not
+ * set, the route fails, or the effect is kept until it is.
+ */
+export function secret(name: string): string {
+  return host.secret(name);
 }

@@ -47,6 +47,7 @@ interface Host {
   call(method: number, id: string, args: unknown, options: unknown): Operation;
   cancel(operation: Operation): void;
   mintId(): string;
+  secret(name: string): string;
 
   random(): number;
   log(level: string, text: string): void;

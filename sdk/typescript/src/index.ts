@@ -1,5 +1,5 @@
 export { type App, app } from "./app.js";
-export { type Attempt, type Effect, effect } from "./effect.js";
+export { type Attempt, type Effect, effect, secret } from "./effect.js";
 export type { Caller } from "./host.js";
 export {
   type Callback,

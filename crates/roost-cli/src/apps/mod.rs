@@ -4,6 +4,7 @@ mod bundle;
 pub mod deploy;
 pub mod releases;
 mod rollout;
+pub mod secrets;
 mod watch;
 
 pub use self::bundle::{Files, download};

@@ -26,7 +26,8 @@ pub struct ExportedApp {
 pub async fn gather(remote: &Remote, filter: &Filter, is_partial: bool) -> Result<ExportedApps> {
     let mut apps = ExportedApps::new();
     for (tenant, app) in &remote.config.apps {
-        if filter.tenant.as_ref().is_some_and(|only| only != tenant) {
+        let is_left_out = filter.tenant.as_ref().is_some_and(|only| only != tenant);
+        if is_left_out || app.shapes == ShapeRecord::default() {
             continue;
         }
         let (mut shapes, mut files) = (app.shapes.clone(), None);

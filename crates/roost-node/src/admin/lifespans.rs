@@ -14,6 +14,7 @@ use tokio::time::sleep;
 
 use super::ledger::{self, SpanCensus};
 use super::release_files::StoredFile;
+use super::secrets::Vault;
 use crate::Handle;
 use crate::client::Problem;
 
@@ -23,8 +24,9 @@ const PAUSE_ONCE_AGREED: Duration = Duration::from_secs(20);
 
 /// For a build that has been admitted.
 pub async fn announce_agreements(node: Handle) {
-    // A node of 0.2.0 lacks that class, and must still agree with one that has the same app.
-    let spans = Lifespans::of(node.app().classes().filter(|it| it.name != StoredFile::NAME));
+    // A node of 0.2.0 lacks these classes, and must still agree with one that has the same app.
+    let newer = [StoredFile::NAME, Vault::NAME];
+    let spans = Lifespans::of(node.app().classes().filter(|it| !newer.contains(&it.name)));
     let text = serde_json::to_string(&spans).expect("its keys are strings");
     let (mut pause, mut announced) = (FIRST_PAUSE, None);
     loop {

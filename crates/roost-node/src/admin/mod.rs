@@ -23,6 +23,7 @@ mod release_files;
 mod release_loading;
 pub mod releases;
 mod report;
+pub mod secrets;
 mod upkeep;
 
 use std::fmt::Display;
@@ -73,13 +74,16 @@ pub struct Welcome {
 }
 
 pub(crate) fn with_system_classes(app: App) -> App {
-    app.with_class::<ledger::Ledger>().with_class::<release_files::StoredFile>()
+    app.with_class::<ledger::Ledger>()
+        .with_class::<release_files::StoredFile>()
+        .with_class::<secrets::Vault>()
 }
 
 /// Starts the background tasks.
 pub(crate) fn start(node: &Handle) {
     tokio::spawn(upkeep::enlist(node.clone()));
     tokio::spawn(deploys::follow_deploys(node.clone()));
+    tokio::spawn(secrets::keep_ready(node.clone()));
     tokio::spawn(blocks::follow_changes(node.clone()));
     tokio::spawn(drains::watch_members(node.clone()));
     tokio::spawn(landmarks::note_changes_of_voters(node.clone()));
@@ -187,6 +191,12 @@ pub(crate) async fn serve(
         }
         "/v1/admin/releases/load" if methods.take(Method::PUT) => {
             json(&releases::load(node, parse(body)?).await)
+        }
+        "/v1/admin/secrets" if methods.take(Method::PUT) => {
+            json(&secrets::set(node, parse(body)?).await?)
+        }
+        "/v1/admin/secrets/names" if methods.take(Method::PUT) => {
+            json(&secrets::names(node, parse(body)?).await?)
         }
         "/v1/admin/time" if methods.take(Method::PUT) => {
             node.input(Input::AcceptTime(parse(body)?));

@@ -31,11 +31,13 @@ pub struct TenantApp {
     /// Of its last change.
     pub deploy: DeployNumber,
     pub shapes: ShapeRecord,
-    /// `None` while only an import has told of the app.
+    /// `None` until the first deploy.
     pub live: Option<Bundle>,
     pub trial: Option<Trial>,
     /// Those that were live before, oldest first.
     pub earlier: Vec<Bundle>,
+    /// How often its secrets have changed. They are never in the configuration.
+    pub secret_changes: u64,
 }
 
 /// A release that some objects run in place of the live one.
@@ -53,6 +55,10 @@ pub enum AppChange {
     Retire(String),
     /// The shapes of an export, or news of members that no shape shows.
     Import(Box<ShapeRecord>),
+    /// Has nodes read the secrets again. The ledger takes an equal change for a repeat, hence the nonce.
+    NewSecrets {
+        nonce: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -108,6 +114,7 @@ impl TenantApp {
                 "no release has had a class, field, member, method or effect named {name:?}"
             ),
             AppChange::Import(shapes) => self.shapes.import(shapes)?,
+            AppChange::NewSecrets { .. } => self.secret_changes += 1,
         }
         Ok(())
     }

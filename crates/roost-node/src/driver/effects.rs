@@ -14,9 +14,9 @@ use tokio::time::timeout;
 use tracing::{Instrument, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Handle;
 use crate::blocks::Work;
 use crate::crash::Witnessed;
+use crate::{Handle, admin};
 
 struct EffectWork {
     object: ObjectKey,
@@ -78,10 +78,12 @@ async fn attempt(node: Handle, effect: EffectRun) -> Result<Bytes, Failure> {
     let EffectRun { name, key, args, is_awaited, trace, ticket } = effect;
     let app = node.app_of(&ticket.object);
     app.check_effect(&app.gaps(), &name, &args)?;
-    let attempt = app
-        .attempt_effect(&name, key, args, is_awaited)
+    // As after a panic, the effect is then kept, and uses up no attempt.
+    let secrets = (admin::secrets::of_tenant(&node, ticket.object.tenant()).await)
+        .map_err(|problem| Failure::Panicked(format!("cannot read the secrets: {problem}")))?;
+    let attempt = (secrets.clone().around(app.attempt_effect(&name, key, args, is_awaited)))
         .instrument(trace.map_or_else(Span::none, |trace| trace.span()));
-    let output = in_time(attempt).await?;
+    let output = in_time(attempt).await.map_err(|it| secrets.hide_in_failure(it))?;
     node.record_returns_in(&ticket.object, &output).await;
     Ok(output)
 }

@@ -15,6 +15,7 @@ use roost_core::ids::{ObjectKey, Version};
 use roost_core::request::{self, Outcome, Request, SendTime};
 use roost_core::trace::TraceId;
 use roost_sdk::Caller;
+use roost_sdk::Secrets;
 use roost_sdk::edge::{self, ObjectCall, Objects};
 use roost_sdk::shape::Gaps;
 use tokio::time::timeout;
@@ -24,13 +25,13 @@ use super::route_work::RouteWork;
 use super::routes::Exchange;
 use super::upload::MAX_BODY_BYTES;
 use super::{access, call, objects, stamps};
-use crate::Handle;
 use crate::client::token::Grant;
 use crate::client::{Account, Place, Problem, Response, call_log};
 use crate::config::DEFAULT_TENANT;
 use crate::crash::Witnessed;
 use crate::releases::Running;
 use crate::tenant::Unfinished;
+use crate::{Handle, admin};
 
 const ANSWERS_WITHIN: Duration = Duration::from_secs(30);
 /// A handler waits this long for a thread, if others of its route keep them all busy or blocked.
@@ -73,6 +74,10 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let request = exchange.take_request(body);
     let work = Arc::new(RouteWork::new(route, tenant, asker.clone(), &request));
     call::require_unblocked(&node, &*work)?;
+    let secrets = match is_admitted {
+        true => admin::secrets::of_tenant(&node, tenant).await.map_err(|_| no_secrets())?,
+        false => Secrets::default(),
+    };
     let has_written = Arc::new(AtomicBool::new(false));
     let objects = TenantObjects {
         node: node.clone(),
@@ -87,7 +92,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         account: exchange.account(),
         has_written: Arc::clone(&has_written),
     };
-    let handler = app.serve(request, asker, Arc::new(objects));
+    let handler = secrets.around(app.serve(request, asker, Arc::new(objects)));
     let handler = Witnessed::new(Arc::clone(&work), handler);
     let run = pool.spawn(handler.instrument(trace.map_or_else(Span::none, |it| it.span())));
     // The inner timeout frees the handler's memory, and goes on if the client leaves. The outer one
@@ -115,6 +120,10 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     };
     exchange.may_overdraw |= has_written.load(Relaxed);
     Ok(response.map(|body| Either::Left(Full::new(body))))
+}
+
+fn no_secrets() -> Problem {
+    Problem::new(503, "unavailable", "this node has yet to read the app's secrets")
 }
 
 struct TenantObjects {

@@ -23,6 +23,8 @@ pub struct Tenant {
     pub effects: Handlers,
     pub routes: Handlers,
     /// By object and key, each with the ticket under which its result will be reported.
+    /// By tenant, each as of that many changes.
+    pub secrets: Mutex<HashMap<String, (u64, roost_sdk::Secrets)>>,
     pub effects_running: Mutex<HashMap<(ObjectKey, String), EffectTicket>>,
 }
 

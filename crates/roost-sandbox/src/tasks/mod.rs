@@ -14,8 +14,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_sdk::App;
 use roost_sdk::edge::Edge;
+use roost_sdk::{App, NoSecret};
 use wasmtime::error::Context;
 use wasmtime::{Result, format_err};
 
@@ -34,6 +34,7 @@ pub const FUNCTIONS: &[HostFunction] = &[
     ("fetch", fetch::fetch),
     ("call", route::call),
     ("mintId", route::mint_id),
+    ("secret", secret),
 ];
 
 pub fn add_handlers(app: App, program: &Arc<Program>, fetch: Arc<dyn Fetch>) -> Result<App> {
@@ -119,4 +120,11 @@ fn sleep(js: &mut Js, [milliseconds, ..]: Arguments) -> Result<Value> {
 fn cancel(js: &mut Js, [operation, ..]: Arguments) -> Result<Value> {
     TaskScope::of(js)?.operations.borrow_mut().cancel(place(operation));
     Ok(Value::UNDEFINED)
+}
+
+/// A secret that is not set stops the run. So an effect uses up no attempt, and waits until it is.
+fn secret(js: &mut Js, [name, ..]: Arguments) -> Result<Value> {
+    let name = js.lossy_text(name)?;
+    let in_task = js.scope::<TaskScope>().ok_or(NoSecret::OutsideHandler);
+    Data::Text(in_task.and_then(|_| roost_sdk::secret(&name))?).give(js, &[])
 }

@@ -94,6 +94,14 @@ impl Cluster {
         self.run(&[&["deploy", AppFolder::with(source).path()], options].concat()).await
     }
 
+    pub async fn set_secret(&self, name: &str, value: &str) {
+        let path = self.path("input");
+        fs::write(&path, format!("{value}\n")).unwrap();
+        let mut command = roost();
+        command.args(["secret", "set", name, "--dir"]).arg(self.folder.path());
+        assert!(command.stdin(fs::File::open(path).unwrap()).status().await.unwrap().success());
+    }
+
     pub async fn releases(&self) -> Value {
         serde_json::from_str(&self.run(&["releases", "--json"]).await.unwrap()).unwrap()
     }

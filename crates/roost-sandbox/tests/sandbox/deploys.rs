@@ -228,3 +228,61 @@ async fn an_effect_calls_the_hosts_that_its_app_lists_and_no_other() {
     assert_eq!(request.headers()["host"], format!("127.0.0.1:{}", mock["port"]));
     cluster.stop().await;
 }
+
+#[tokio::test]
+async fn a_secret_changes_with_no_deploy_and_is_in_no_log_export_or_configuration() {
+    const LEAKY: &str = r#"
+        import { app, callback, cell, effect, read, route, secret, t, write } from "roost-sdk";
+        const leak = effect({ name: "leak", maxAttempts: 1 }, async () => {
+          console.log("using", secret("KEY"));
+          throw new Error(`${secret("KEY")} was refused`);
+        });
+        class Till {
+          heard = cell(t.string(), "");
+          pay = write({}, (_, turn) => turn.run(leak, {}, this.paid));
+          paid = callback({ outcome: t.json() }, ({ outcome }) => this.heard.set(JSON.stringify(outcome)));
+          last = read({}, () => this.heard.get());
+        }
+        const length = route({ method: "GET", path: "/length" }, () => Response.json(secret("KEY").length));
+        export default app({ classes: { till: Till }, effects: [leak], routes: [length] });
+    "#;
+    let mut cluster = Cluster::start(&[]).await;
+    cluster.deploy(LEAKY, &[]).await.unwrap();
+    let till = cluster.client.object("till", "a");
+    till.call::<()>("pay", &()).await.unwrap();
+    until("the effect waits for its secret", async || {
+        cluster.run(&["failed", "list"]).await.unwrap().contains("leak")
+    })
+    .await;
+    cluster.set_secret("KEY", "sk_first").await;
+    let heard = async || till.read::<String>("last", &()).await.unwrap().result;
+    until("the effect has run", async || heard().await.contains("[KEY] was refused")).await;
+
+    let length_at = async |url: &String| {
+        let client = roost_client::Target::default().client([url]).build().unwrap();
+        client.request::<u64>(roost_client::Method::GET, "/length", &()).await.ok()
+    };
+    cluster.kill(0);
+    cluster.set_secret("KEY", "sk_second").await;
+    for node in &cluster.nodes[1..] {
+        assert_eq!(length_at(&node.url).await, Some(9));
+    }
+    cluster.restart(0);
+    until("the node has the new value", async || length_at(&cluster.nodes[0].url).await == Some(9))
+        .await;
+
+    let export = cluster.path("export");
+    cluster.run(&["export", export.to_str().unwrap()]).await.unwrap();
+    let read = |path| fs::read_to_string(path).unwrap();
+    let of_nodes = |file| {
+        String::from_iter(cluster.nodes.iter().map(|it| read(cluster.path(&it.name).join(file))))
+    };
+    assert!(of_nodes("node.log").contains("using [KEY]"));
+    for text in [of_nodes("node.log"), of_nodes("charter.json"), read(export)] {
+        assert!(["sk_first", "sk_second", "roost_secrets"].iter().all(|it| !text.contains(it)));
+    }
+    assert_eq!(cluster.run(&["secret", "list"]).await.unwrap(), "KEY\n");
+    cluster.run(&["secret", "remove", "KEY"]).await.unwrap();
+    assert_eq!(length_at(&cluster.nodes[1].url).await, None);
+    cluster.stop().await;
+}

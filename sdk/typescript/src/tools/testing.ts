@@ -98,6 +98,11 @@ export class World<A extends App> {
     return new Response(body.length > 0 ? new Uint8Array(body) : null, head);
   }
 
+  /** For the routes of this world. */
+  setSecret(name: string, value: string): Promise<void> {
+    return this.#send("setSecret", { name, value });
+  }
+
   now(): Promise<number> {
     return this.#send("now");
   }

@@ -1,0 +1,132 @@
+//! Each tenant's secrets. They are one of Roost's own objects, so no export or listing has them.
+//!
+//! A node keeps them in memory, and reads them again when the configuration says that they have changed.
+//! It runs no handler with ones that it knows to be old.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use roost_core::ids::ObjectKey;
+use roost_core::request::Operation;
+use roost_sdk::runtime::Call;
+use roost_sdk::{Class, Refusal, Secrets, State, Table, class};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::ledger::SYSTEM_TENANT;
+use crate::Handle;
+use crate::client::Problem;
+
+const MAX_SECRETS: usize = 128;
+const MAX_NAME_BYTES: usize = 64;
+pub const MAX_VALUE_BYTES: usize = 16 << 10;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// Its field and its methods' arguments are stored and sent by name, so they keep their names.
+#[derive(State)]
+pub(super) struct Vault {
+    values: Table<String, String>,
+}
+
+#[derive(Debug, thiserror::Error, Refusal)]
+pub(super) enum VaultRefusal {
+    #[error("a tenant has at most {MAX_SECRETS} secrets")]
+    TooMany,
+}
+
+/// One tenant's secrets.
+#[class(name = "roost_secrets")]
+impl Vault {
+    #[roost(internal)]
+    pub fn set(&mut self, name: String, value: Option<String>) -> Result<(), VaultRefusal> {
+        match value {
+            Some(value) => self.values.insert(&name, &value),
+            None => self.values.remove(&name),
+        }
+        if self.values.iter().count() > MAX_SECRETS { Err(VaultRefusal::TooMany) } else { Ok(()) }
+    }
+
+    #[roost(internal)]
+    pub fn all(&self) -> BTreeMap<String, String> {
+        self.values.iter().collect()
+    }
+}
+
+/// Nodes see it once the command has recorded that the secrets have changed.
+#[derive(Serialize, Deserialize)]
+pub struct SecretOrder {
+    pub tenant: String,
+    pub name: String,
+    /// `None` removes it.
+    pub value: Option<String>,
+}
+
+pub(super) async fn set(node: &Handle, order: SecretOrder) -> Result<(), Problem> {
+    let SecretOrder { tenant, name, value } = order;
+    let is_plain = name.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'_');
+    if !is_plain || !(1..=MAX_NAME_BYTES).contains(&name.len()) {
+        let detail = format!("a secret's name has 1 to {MAX_NAME_BYTES} letters, digits or `_`");
+        return Err(Problem::new(422, "bad_name", detail));
+    }
+    if value.as_ref().is_some_and(|it| it.len() > MAX_VALUE_BYTES) {
+        let detail = format!("a secret has at most {MAX_VALUE_BYTES} bytes");
+        return Err(Problem::new(413, "too_large", detail));
+    }
+    call(node, &tenant, Operation::Write, "set", json!({"name": name, "value": value})).await
+}
+
+/// No call gives the values.
+pub(super) async fn names(node: &Handle, tenant: String) -> Result<Vec<String>, Problem> {
+    Ok(read(node, &tenant).await?.into_keys().collect())
+}
+
+/// It waits for the cluster only just after a start or a change.
+pub(crate) async fn of_tenant(node: &Handle, tenant: &str) -> Result<Secrets, Problem> {
+    let changes = node.folder().glance().apps.get(tenant).map_or(0, |it| it.secret_changes);
+    if changes == 0 {
+        return Ok(Secrets::default());
+    }
+    let known = &node.shared().tenant.secrets;
+    if let Some((_, secrets)) = known.lock().get(tenant).filter(|(as_of, _)| *as_of >= changes) {
+        return Ok(secrets.clone());
+    }
+    let secrets = Secrets::from(read(node, tenant).await?);
+    let mut known = known.lock();
+    if known.get(tenant).is_none_or(|(as_of, _)| *as_of < changes) {
+        known.insert(tenant.into(), (changes, secrets.clone()));
+    }
+    Ok(secrets)
+}
+
+/// Reads them before a handler needs them, since their object may be out of reach by then.
+pub(super) async fn keep_ready(node: Handle) {
+    let mut configs = node.folder().configs();
+    loop {
+        let config = configs.borrow_and_update().clone();
+        for tenant in config.apps.keys() {
+            while of_tenant(&node, tenant).await.is_err() {
+                tokio::time::sleep(RETRY_AFTER).await;
+            }
+        }
+        if configs.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+async fn read(node: &Handle, tenant: &str) -> Result<BTreeMap<String, String>, Problem> {
+    call(node, tenant, Operation::Read, "all", json!({})).await
+}
+
+async fn call<R: DeserializeOwned>(
+    node: &Handle,
+    tenant: &str,
+    operation: fn(Call) -> Operation,
+    method: &str,
+    args: Value,
+) -> Result<R, Problem> {
+    let object = ObjectKey::new(SYSTEM_TENANT, Vault::NAME, tenant);
+    let object = object.map_err(|why| Problem::new(422, "bad_name", why))?;
+    super::call_own_object(node, object, operation, method, args).await
+}
