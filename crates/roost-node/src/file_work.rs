@@ -15,10 +15,15 @@ impl Handle {
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
         let (turn, node) = (TURN.lock().await, self.clone());
-        match spawn_blocking(move || (work(&node), turn).0).await {
-            Ok(result) => result,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            Err(_) => std::future::pending().await, // The node is stopping.
-        }
+        beside(move || (work(&node), turn).0).await
+    }
+}
+
+/// For work that would hold up the calls of this thread.
+pub async fn beside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match spawn_blocking(work).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        Err(_) => std::future::pending().await, // The node is stopping.
     }
 }

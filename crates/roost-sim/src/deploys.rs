@@ -60,6 +60,6 @@ impl Sim {
         );
         *loaded.0.lock().expect("one thread uses it") = Some(release);
         self.deliver_after(Duration::ZERO, id, Input::DeployLoaded.into());
-        self.deliver_after(Duration::ZERO, id, Arrival::Watch(WatchInput::Deployed.into()));
+        self.deliver_after(Duration::ZERO, id, Arrival::Watch(WatchInput::DeployLoaded.into()));
     }
 }

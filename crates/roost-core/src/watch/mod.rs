@@ -51,6 +51,8 @@ pub enum WatchInput {
     Finished(Box<FinishedTurn>),
     /// Methods may now answer otherwise for the same rows.
     Deployed,
+    /// The same, of the classes that are not compiled in.
+    DeployLoaded,
 }
 
 /// The driver acts on these in order.
@@ -124,8 +126,15 @@ impl Watches {
             }
             WatchInput::Finished(turn) => self.finish_turn(now, *turn),
             WatchInput::Deployed => {
-                parts.watchers.values_mut().for_each(|watcher| watcher.find_method(classes));
                 audiences.values_mut().for_each(|audience| audience.run_all_again(parts));
+            }
+            WatchInput::DeployLoaded => {
+                let is_deployed = |object: &ObjectKey| classes.class(object.class()).is_none();
+                let watchers =
+                    parts.watchers.values_mut().filter(|it| is_deployed(&it.watch.object));
+                watchers.for_each(|watcher| watcher.find_method(classes));
+                let audiences = audiences.iter_mut().filter(|(object, _)| is_deployed(object));
+                audiences.for_each(|(_, audience)| audience.run_all_again(parts));
             }
         }
     }

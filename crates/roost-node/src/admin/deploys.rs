@@ -1,6 +1,7 @@
 //! Keeps a node at the latest deploy that it has heard of, however many it has missed.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use roost_core::io::Input;
@@ -12,6 +13,7 @@ use super::release_loading;
 use super::upkeep::propose_after;
 use crate::Handle;
 use crate::config::{AppChange, ClusterConfig, ConfigChange};
+use crate::file_work::beside;
 use crate::releases::{LoadFailure, LoadedApps};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
@@ -37,15 +39,17 @@ pub async fn follow_deploys(node: Handle) {
     }
 }
 
-async fn switch_to(node: &Handle, config: &ClusterConfig) -> Result<(), LoadFailure> {
+async fn switch_to(node: &Handle, config: &Arc<ClusterConfig>) -> Result<(), LoadFailure> {
     let (releases, mut apps) = (&node.shared().releases, LoadedApps::new());
     let in_use = BTreeSet::from_iter(config.apps.values().flat_map(|it| it.running()));
     for &bundle in &in_use {
         apps.insert(bundle.clone(), release_loading::load(node, bundle).await?);
     }
-    releases.switch(config, &apps);
+    // Working out what a large app lacks takes milliseconds.
+    let (own, agreed) = (Arc::clone(releases), Arc::clone(config));
+    beside(move || own.switch(&agreed, &apps)).await;
     node.input(Input::DeployLoaded);
-    node.shared().watches.mailbox.push(WatchInput::Deployed);
+    node.shared().watches.mailbox.push(WatchInput::DeployLoaded);
     tracing::info!(deploy = config.latest_deploy().0, "a deploy is in force");
     releases.loader.forget_others(&in_use);
     node.with_files(|node| node.shared().releases.loader.remove_unused_files()).await;

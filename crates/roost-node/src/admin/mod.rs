@@ -142,10 +142,10 @@ pub(crate) async fn serve(
         "/v1/admin/put-back" if methods.take(Method::PUT) => {
             backup::put_back(node, parse(body)?).await?
         }
-        "/v1/admin/charter" if methods.take(Method::GET) => json(&*folder.config()),
+        "/v1/admin/charter" if methods.take(Method::GET) => charter(node).await,
         "/v1/admin/charter/agreed" if methods.take(Method::GET) => {
             ledger::refresh(node).await?;
-            json(&*folder.config())
+            charter(node).await
         }
         "/v1/admin/amendments" if methods.take(Method::PUT) => {
             json(&propose(node, parse(body)?).await?)
@@ -218,6 +218,11 @@ pub(crate) async fn serve(
             .filter(|_| methods.take(Method::GET))
             .ok_or_else(|| methods.refusal())?,
     })
+}
+
+async fn charter(node: &Handle) -> Response {
+    let config = node.folder().config();
+    crate::file_work::beside(move || json(&*config)).await
 }
 
 /// The path of a request that is meant for one node, and not for another that has its address now.

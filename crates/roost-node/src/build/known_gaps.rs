@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use roost_sdk::shape::{Description, Gaps};
 
-use crate::config::ClusterConfig;
+use crate::config::{ClusterConfig, ConfigChange};
 
 #[derive(Default)]
 pub struct KnownGaps {
@@ -25,14 +25,16 @@ impl KnownGaps {
         let known = heard.change_count();
         // Whoever saves the news reports what is wrong with it.
         let _ = heard.learn(news);
-        if heard.change_count() > known {
+        if may_change_gaps(heard, known) {
             self.gaps = None;
         }
     }
 
     pub fn of(&mut self, build: &Description, saved: &ClusterConfig) -> Arc<Gaps> {
         let changes = saved.change_count();
-        self.gaps.take_if(|(as_of, _)| *as_of < changes);
+        self.gaps.take_if(|(as_of, _)| {
+            may_change_gaps(saved, std::mem::replace(as_of, changes.max(*as_of)))
+        });
         let find = || {
             let newest = self.heard.as_ref().filter(|it| it.change_count() > changes);
             let mut gaps = newest.unwrap_or(saved).shapes_in_use().gaps_of(build);
@@ -44,4 +46,9 @@ impl KnownGaps {
         };
         Arc::clone(&self.gaps.get_or_insert_with(find).1)
     }
+}
+
+/// A tenant's app has a record of its own. Working the gaps out again would hold up every turn.
+fn may_change_gaps(config: &ClusterConfig, since: usize) -> bool {
+    config.changes_after(since).iter().any(|change| !matches!(change, ConfigChange::App { .. }))
 }

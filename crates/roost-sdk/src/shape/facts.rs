@@ -4,14 +4,16 @@
 //! sides have one, so a source that sees less than another causes no refusal.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::{Member, Shape, Views, is_long_array};
 
 /// By path, as `roost retire` names it, and then by the variants and collections on the way.
+/// Clones share them, since a node copies its whole configuration at each change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Facts(BTreeMap<String, BTreeMap<String, Spot>>);
+pub struct Facts(Arc<BTreeMap<String, BTreeMap<String, Spot>>>);
 
 type Spot = BTreeSet<Fact>;
 
@@ -163,7 +165,8 @@ impl Facts {
 
     fn extend_spot(&mut self, path: &str, way: &str, spot: Spot) {
         if !spot.is_empty() {
-            self.0.entry(path.into()).or_default().entry(way.into()).or_default().extend(spot);
+            let ways = Arc::make_mut(&mut self.0).entry(path.into()).or_default();
+            ways.entry(way.into()).or_default().extend(spot);
         }
     }
 
