@@ -24,7 +24,8 @@ is below the row treats the class as missing, which the core already handled for
 Each of the three parts has a planted bug that a story catches (`stories/deploys.rs`). The first version of the story for the third passed with its bug in:
 on slow disks, a read took 69 ms even without the wait. It now hangs the disks.
 
-The compiled-in path gains a few loads of one atomic number for each call, and a comparison for each use of an instance.
+The compiled-in path gains a few loads of one atomic number for each call, and a comparison for each use of an instance. In a profile of the on-sale the new
+functions had 38 of 23,000 samples, or 0.2%. The builds before and after were not timed side by side.
 
 ## Where things are kept
 
@@ -54,3 +55,22 @@ task which a Rust handler spawns has none.
 - **wasmtime is behind a feature,** so a tenant's own Rust binary builds no slower than before.
 - **The SDK is copied into each new app.** It is not published, and a copy always matches the command that made it.
 - **`fetch` has no pool.** The guard checks the very addresses that are dialled, and a second answer on an old connection cannot pass for the next request's.
+
+## What a deploy costs the calls around it
+
+With eight deploys in a run of 6 s, the p99 of near writes rose from 8.0, 8.2 and 12.0 ms to 15.7, 15.5 and 15.9. A profile of deploys alone showed the serving threads copying,
+dropping and encoding the configuration, which holds every build's description. Reading the code showed that each change also recomputed the compiled-in app's gaps, and ran every watch again.
+
+So copies now share their facts, a deploy leaves compiled-in gaps and watches alone, and the configuration is encoded on another thread. The same runs then gave 17.4, 19.8 and 13.6 ms, against
+10.4, 11.0 and 10.4 with no deploy: **no gain that the noise would show.** The guess had been wrong, or at least not the main cause. The generator was late for up to 1.7% of writes, because Node.js and esbuild ran on
+the same eight cores. With the command on other cores, runs with and without deploys cannot be told apart ([figures](../docs/releases.md#speed)). The changes stayed, since the work that they remove grows with the app and with
+the number of watches. The first deploy still doubles the p99 here, where five nodes compile on eight cores.
+
+The compiling thread first had a niceness of 10. On a machine with a load of 130, ten nodes then took 81 s to load their first release. It now has 5.
+
+## Not done: checking shapes by schema alone
+
+TypeScript types are checked by schema. Rust types with none are still probed, and values are still written again to find members that a build ignores. Requiring a schema is a small change, but it would break
+released programs and delete little. The round trip, where most of the bugs were, also guards three things that would remain: rows that a build with no schema once wrote, all waiting work, and writes of
+untagged enums. A replacement would walk the JSON beside the schema and count each member that the schema lacks. It must still know aliases in types that derive their schema without `#[data]`, and an opaque
+wrapper would have no guard at all. That rewrites the tests of those losses, and needs a review of its own.
