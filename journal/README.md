@@ -22,12 +22,16 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [limping](limping.md) | Who judges a leader that limps, and by what |
 | [two-followers-first](two-followers-first.md) | Entries go to two followers first, not all four |
 | [three-hops](three-hops.md) | Followers tell the gateway of a commit: the rules, why they are safe, and what they cost |
+| [reads-in-three-hops](reads-in-three-hops.md) | Followers answer a roll call to the gateway |
 | [write-ahead-log](write-ahead-log.md) | The log goes by record numbers, so that files can be reused |
+| [syncs-by-io-uring](syncs-by-io-uring.md) | The event loop writes the log itself, and what each part of that gains |
 | [torn-sectors](torn-sectors.md) | No write touches the only copy of a synced record, and a full disk keeps its data |
 | [layered-rows](layered-rows.md) | Only changes live in memory |
+| [held-views](held-views.md) | Persistent trees for recent rows, and the locks that threads share |
 | [store](store.md) | A merge tree, measured against a B-tree |
 | [giving-space-back](giving-space-back.md) | The store lists parts of tables, measured against RocksDB |
 | [copier](copier.md) | A copy streams the log beside its rows, resumes under any leader, and slows writers before it gives up |
+| [rebuilding-a-node](rebuilding-a-node.md) | Copies are read on a thread of their own, a receiver's bounds, and replay a frame at a time |
 | [stand-ins](stand-ins.md) | A sibling with only the log restores a near quorum, and why a write still survives two more losses |
 | [no-more-stand-ins](no-more-stand-ins.md) | None is started any more, and what that costs |
 | [clean-stops](clean-stops.md) | Members that stayed up vouch for one that stopped cleanly: the argument, and a model that needs each rule |
@@ -43,7 +47,9 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [full-networks](full-networks.md) | A congested node spaces its packets, and sheds nothing |
 | [overload](overload.md) | Where to shed, and what one hot object can take |
 | [one-rule-for-load](one-rule-for-load.md) | One shedder and one adaptive limit; a surge of plain clients, a greedy caller, and what each cost |
+| [windows](windows.md) | A full node keeps its excess at the gateways, and hands shards to its neighbours |
 | [many-watchers](many-watchers.md) | Watchers are woken in slices, and share one copy of each update |
+| [crowds-that-watch](crowds-that-watch.md) | Read sets, a thread for watches, differences, resting copies and a beat for crowds |
 | [trace-ids](trace-ids.md) | A client's id follows its request into the logs, and the alerts for latency |
 | **The node** | |
 | [wire-versions](wire-versions.md) | One wire version is in force for the whole cluster, so a release works beside the next |
@@ -54,13 +60,17 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [crashing-handlers](crashing-handlers.md) | The thread that crashes names its work, which every node then refuses |
 | [membership](membership.md) | Changes to the cluster are a log of amendments, carried by the links |
 | [health](health.md) | A shard serves only if it can commit, and `drain` asks every member before it lets one go |
+| [ordinary-plumbing](ordinary-plumbing.md) | Proxies without HTTP/2, keys that a group can read, effects that block, and partitions that look healthy |
 | [backup](backup.md) | Objects are listed by their registrars, so that moves hide none, and imported a page at a time |
 | [restores](restores.md) | An export is one cut, and a restore keeps effects' keys and raises every version |
 | [one-rule-for-restores](one-rule-for-restores.md) | Work is restored only with all of a cut; a live object gets its old data as a new write |
+| [partial-exports](partial-exports.md) | What can be restored from a cut that lacks a metro |
 | [stalled-watches](stalled-watches.md) | The gateway says when a watch cannot reach its object |
 | [keys-and-tokens](keys-and-tokens.md) | Stricter idempotency keys and tokens that leave the old ones working |
 | **For tenants** | |
 | [sdk](sdk.md) | The shape of a class |
+| [sandbox](sandbox.md) | QuickJS in wasmtime, with only the written memory restored after each turn |
+| [deploys](deploys.md) | One row in each shard and one record in each channel keep an object from going back to earlier code |
 | [failed-work](failed-work.md) | Work that a build lacks or fails is kept in order, and its sender hears nothing until it ends |
 | [stored-shapes](stored-shapes.md) | The charter records what builds store, and a rewrite keeps what its build does not know |
 | [checkout](checkout.md) | Each charge ends in one sale or one refund, with no transaction |
@@ -107,7 +117,12 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [ci-time](ci-time.md) | Stages run side by side, in two phases |
 | **Speed** | |
 | [load-generator](load-generator.md) | A load generator whose figures can be trusted |
+| [generator-rounds](generator-rounds.md) | A generator for six times a site's peak, and buyers with a connection each |
+| [emulated-arrivals](emulated-arrivals.md) | Emulated packets travel while their sender is busy, and what that alone gains |
+| [hop-trace](hop-trace.md) | A trace of a write's hops that stays in the product |
 | [rough-benchmark](rough-benchmark.md) | A benchmark as rough as a customer, and what it found in the first release |
+| [rough-misses](rough-misses.md) | The rough on-sale's misses by cause, three mends, and the remedies that lost |
+| [stadium](stadium.md) | A benchmark whose buyers act on what they see |
 | [baseline](baseline.md) | The first commit that did the whole job, and its figures |
 | [first-release](first-release/README.md) | Every figure of 0.1.0, with its method |
 | [per-core-cost](per-core-cost.md) | What a request costs, and each attempt to lower it |
@@ -116,6 +131,13 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [cold-turns](cold-turns.md) | Why three times the peak took seconds, and the helper thread that runs cold objects' turns |
 | [pacing](pacing.md) | Busy links send together, the simulator pays for its work, and why that saved packets but little CPU |
 | [threads](threads.md) | Clients move to worker threads when rounds grow long; the arrangements that lost, and what was deleted |
+| [client-threads](client-threads.md) | Fixed client threads replace those workers; what a request and a wake-up cost there |
+| [opening-second](opening-second.md) | Handshake threads, and TLS tickets that any node opens |
+| [local-reads](local-reads.md) | Snapshot reads on client threads |
+| [shard-threads](shard-threads.md) | What they gain, who steps a runner, the cadence, and the order within a round |
+| [followed-entries](followed-entries.md) | The driver queues followed shards' entries, and the first thread to come applies them |
+| [request-costs](request-costs.md) | The flat profile of each kind of thread, the roofline, and what each cut gained |
+| [hot-object](hot-object.md) | Where a hot queue's time goes, and why a rush waits for the farthest site |
 | [sustained-load](sustained-load.md) | A busy node draws no object, and checkpoints are larger: what only a run of minutes showed |
 | [separate-machines](separate-machines.md) | Second copies get a budget: a congestion collapse, and what else only 240 real machines showed |
 | [layers](layers.md) | The core becomes six crates that keep their own outputs, with one home for messages; what that cost |

@@ -150,3 +150,21 @@ each lower row) did not cure it. The bare program's reads within one machine had
 
 One 32-core machine can give five nodes only five cores each, and its generator is late from 40,000 requests/s a site. On 8-core machines of their own,
 does the gap to the bare hops and syncs close at peak, and what load does a site take?
+
+Five 8-core machines, with nothing emulated and no link-time optimisation in either build. Writes' p50 / p99 in ms over 8 s, in turn, with `03ff1fcf` as the new build:
+
+| For each site | Bare hops and syncs | 7224fecd | With the threads |
+|---|---|---|---|
+| 8,333 | 4.7 / 18 · 4.1 / 12 · 4.3 / 30 | 8.1 / 19 · 10.1 / 39 · 10.7 / 49 | 7.1 / 17 · 10.4 / 43 · 7.3 / 23 |
+| 25,000 | 3.7 / 15 | 22 / 120 | 10.0 / 32 · 9.9 / 29 |
+| 50,000 | 3.1 / 8.2 | 302 / 10,043 | 18 / 149 · 23 / 157, and 10.6 / 42 over WebSocket |
+
+**The gap at peak did not close.** The median is still 1.5 to 2.5 times the bare one, and a core serves 5,000 to 5,500 requests/s where the release's serves 6,000 to 8,000. The threads pay from three times the peak.
+
+The hosts kept 2 to 30% of the time that these machines wanted to run, and 15 to 40% on a second set, which we took for a profile. That set's bare median swung from 3.6 to 8.6 ms, so its times rank nothing. It did show three things.
+
+- At peak the driver's time is three fifths our own code and a third the kernel's, and none of our functions has 1% of it. I had expected socket writes and wake-ups, which are about a tenth each.
+- At peak an owner took 1.5 to 1.8 ms to reply with no shard threads, and 2.9 to 4.8 with them, though the gateway then waited less for the copies. A hand-off may be dear where waking a core means asking a busy host for it. These runs are too noisy to prove that.
+- At 1,000 requests/s a site the median was no better than at peak, so at peak the gap is not a queue.
+
+Both sets also found a crash that no local run had: under overload, nodes panicked in the count of a [window](windows.md). `6b01c989` fixed it.
