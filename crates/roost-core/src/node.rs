@@ -345,6 +345,11 @@ impl Node {
         joining.refounding(&self.cx, &mut self.shards)
     }
 
+    /// The next step towards wide shards, if it is this node's to propose.
+    pub fn widening(&mut self, widening: &mut roost_raft::Widening) -> Option<MapChange> {
+        widening.next_change(&self.cx, &mut self.shards)
+    }
+
     /// For background work that the driver does itself.
     pub fn scheduler(&mut self) -> &mut Scheduler {
         &mut self.cx.scheduler

@@ -23,7 +23,8 @@ impl Owner<'_> {
         self.send_newborns();
         self.advance_transfers();
         let Self { txn, state, .. } = self;
-        if let Some(stray) = state.stray_slots.next_to_send(txn, &mut state.channels) {
+        state.stray_slots.sweep(txn);
+        while let Some(stray) = state.stray_slots.next_to_send(txn, &mut state.channels) {
             state.send_slot(txn, stray);
         }
         self.review_held_mail();

@@ -89,7 +89,10 @@ impl Owner<'_> {
             ChannelRecord::Retire { object, floor, horizon, receipts } => {
                 on_retire(txn, channels, attempts, object, floor, horizon, receipts)
             }
-            ChannelRecord::Slot(slot) => on_slot(txn, attempts, slot),
+            ChannelRecord::Slot(slot) => {
+                on_slot(txn, attempts, slot);
+                self.state.stray_slots.on_arrival();
+            }
             ChannelRecord::Mail(mail) => self.on_mail(mail),
             ChannelRecord::Demand { object, history } => {
                 self.with_object(&object, |Owner { txn, .. }, object| {

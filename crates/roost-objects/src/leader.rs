@@ -156,7 +156,8 @@ impl LeaderState {
     }
 
     pub fn send_slot(&mut self, txn: &mut Txn<'_>, stray: (Slot, ShardId)) {
-        send_slot(txn, &mut self.channels, &self.attempts, &self.objects, stray);
+        let entries = send_slot(txn, &mut self.channels, &self.attempts, &self.objects, stray);
+        self.stray_slots.on_sent(txn.cx.now.instant, entries);
     }
 
     /// Tells every waiting request what is known of it.

@@ -51,6 +51,7 @@ mod stop;
 mod tests;
 mod timekeeping;
 mod timing;
+mod widening;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -85,6 +86,7 @@ pub use self::status::{ShardRole, ShardStatus, Status};
 use self::stop::{Stop, carry_receipts_over};
 use self::timekeeping::TimeNotes;
 use self::timing::{HEARTBEAT, HEARTBEATS_PER_BROADCAST, SILENCE};
+pub use self::widening::Widening;
 
 pub struct Shards {
     /// All but those that are lent.
@@ -434,7 +436,8 @@ impl Shards {
     pub fn anchored_serve(&self, cx: &Context) -> bool {
         let mut anchored =
             cx.map.live_shards().filter(|&shard| cx.map.shard(shard).anchor == cx.me);
-        anchored.all(|shard| self.is_served(shard, cx.now.instant))
+        let is_spare = |shard| cx.map.is_wide(shard) && cx.map.awaits_enlistment(shard);
+        anchored.all(|shard| is_spare(shard) || self.is_served(shard, cx.now.instant))
     }
 
     /// Whether this node is a member of the shard, and its leader, here or elsewhere, can commit.

@@ -83,7 +83,10 @@ fn ordinal(map: &ClusterMap, shard: ShardId) -> usize {
 }
 
 /// Whether the shard is of another node that has been added, and cannot begin until that node runs.
+/// A wide shard that has yet to be enlisted counts for as little.
 pub fn awaits_anchor(cx: &Context, shard: ShardId) -> bool {
-    let shard = cx.map.shards.get(shard.0 as usize);
-    shard.is_some_and(|shard| shard.anchor != cx.me && cx.map.is_joining(shard.anchor))
+    let map = &cx.map;
+    map.has_shard(shard)
+        && map.awaits_enlistment(shard)
+        && (map.is_wide(shard) || map.shard(shard).anchor != cx.me)
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use roost_storage::Storage;
 use roost_types::Context;
+use roost_types::bugs::Bug;
 use roost_types::cluster::ClusterMap;
 use roost_types::ids::NodeId;
 use roost_types::time::TimeNote;
@@ -48,7 +49,9 @@ impl Shards {
         let (map, me) = (&*cx.map, cx.me);
         // Until a new node is enlisted, its shards must not pass one founder's time to another.
         let counts = |shard| map.is_joining(me) || !map.may_void(map.shard(shard).anchor);
-        let memberships = self.memberships().filter(|&(shard, _)| counts(shard));
+        // A wide shard's members keep the time of their own metros, and do not go by each other.
+        let links_metros = |shard| map.is_wide(shard) && !Bug::WideFellows.is_planted();
+        let memberships = self.memberships().filter(|&(it, _)| counts(it) && !links_metros(it));
         cx.clock.set_shards(memberships.flat_map(|(_, membership)| membership.sides()));
         cx.clock.set_joining(map.is_joining(me));
         cx.clock.set_lost(|node| !roster::is_present(map, node));

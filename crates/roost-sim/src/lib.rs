@@ -39,6 +39,7 @@ mod inspect;
 mod invariants;
 mod link;
 mod local_reads;
+mod lost_metros;
 mod machine;
 mod membership;
 mod nemesis;
@@ -74,6 +75,7 @@ pub use faults::Hazards;
 pub use flaws::Flaw;
 pub use flood::Flood;
 pub use link::Packet;
+pub use lost_metros::{run_lost_metro, run_widening};
 pub use nemesis::Nemesis;
 pub use network::NetworkFaults;
 pub use restores::run_restore;
@@ -136,6 +138,7 @@ pub struct Sim {
     tapped: Option<Vec<Packet>>,
     /// How much log makes a checkpoint due.
     checkpoint_bytes: usize,
+    widenings: BTreeMap<NodeId, roost_core::shard::Widening>,
     /// The shards that a partial export goes without.
     unexported: std::collections::BTreeSet<roost_core::ids::ShardId>,
 }
@@ -175,6 +178,12 @@ impl Sim {
     /// As [`Self::cold`], with this many shard threads in each node.
     pub fn threaded(seed: Seed, topology: &Topology, nodes_per_site: u16, threads: usize) -> Self {
         Self::founded_at(Duration::ZERO, seed, ClusterMap::found(topology, nodes_per_site), threads)
+    }
+
+    /// As [`Self::threaded`], with wide shards if it has three metros, as `roost init` founds it.
+    pub fn wide(seed: Seed, topology: &Topology, nodes_per_site: u16, threads: usize) -> Self {
+        let map = ClusterMap::found(topology, nodes_per_site).founded_wide();
+        Self::founded_at(Duration::ZERO, seed, map, threads)
     }
 
     /// A cluster none of whose nodes has heard of `finish-upgrade`.
@@ -230,6 +239,7 @@ impl Sim {
             packets: 0,
             bytes_sent: 0,
             tapped: None,
+            widenings: BTreeMap::new(),
             unexported: Default::default(),
             checkpoint_bytes: 1 << (11 + seed.0 % 8),
         };

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use roost_core::Node;
 use roost_core::cluster::{MapChange, NodeState, TopologySite};
 use roost_core::ids::{NodeId, ShardId, SiteId};
 use roost_core::io::Input;
@@ -54,6 +55,25 @@ impl Sim {
             self.try_change_map(&change);
         }
         !self.map.is_joining(id)
+    }
+
+    /// Does what `roost finish-upgrade` does.
+    pub fn put_new_wire_version_in_force(&mut self) {
+        self.change_map(&MapChange::RaiseWireVersion(roost_core::codec::WIRE_VERSION));
+    }
+
+    /// Has each node propose its next step towards wide shards. Returns whether none is left.
+    pub fn try_widen(&mut self) -> bool {
+        for id in self.nodes() {
+            let process = self.machines[id.0 as usize].process.as_mut();
+            let is_informed = |it: &&mut Node| it.context().map.wire_6_in_force();
+            let node = process.map(|process| &mut process.node).filter(is_informed);
+            let widening = self.widenings.entry(id).or_default();
+            if let Some(change) = node.and_then(|node| node.widening(widening)) {
+                self.try_change_map(&change);
+            }
+        }
+        !roost_core::shard::Widening::is_due(&self.map)
     }
 
     /// Takes a node out of service, so that every shard replaces it, if five sites are left then.

@@ -61,6 +61,8 @@ pub fn run_seed(seed: Seed) -> Tally {
         (|sim, traffic| storm_after(departures, sim, traffic), dice.pick(&ROOMY_WORLDS))
     } else if dice.chance(0.05) {
         return run_hindered_outage(seed);
+    } else if Dice::new(Seed(seed.0.rotate_left(16))).chance(0.06) {
+        return crate::run_lost_metro(seed);
     } else {
         (|sim, mut traffic| storm(sim, &mut traffic), world)
     };
@@ -95,7 +97,7 @@ fn hinder(sim: &mut Sim) {
 }
 
 /// Any faults at all. Requests may fail while they last, but not once they are over.
-fn storm(sim: &mut Sim, traffic: &mut Traffic) {
+pub(crate) fn storm(sim: &mut Sim, traffic: &mut Traffic) {
     if sim.dice.chance(0.9) {
         sim.wait_until_healthy();
     }

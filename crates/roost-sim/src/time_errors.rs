@@ -163,7 +163,7 @@ impl Sim {
         let has_run = |it: NodeId| {
             keeps(it) && self.machines[it.0 as usize].boot.as_ref().is_some_and(|it| !it.was_paused)
         };
-        let shards = Vec::from_iter(self.statuses(id).into_iter().flat_map(|it| it.voters));
+        let shards = self.fellows_by_shard(id);
         let most = |counts: &dyn Fn(NodeId) -> bool| {
             shards.iter().map(|voters| voters.iter().filter(|&&it| counts(it)).count()).max()
         };
@@ -233,8 +233,14 @@ impl Sim {
         let wrong: BTreeSet<_> = self.wrong_offsets().into_iter().map(|(id, _)| id).collect();
         let is_outvoted =
             |voters: &[NodeId]| voters.iter().filter(|it| wrong.contains(it)).count() > HARMLESS;
-        let mut shards = self.nodes().flat_map(|id| self.statuses(id));
-        wrong.len() > HARMLESS && shards.any(|shard| shard.voters.iter().any(|it| is_outvoted(it)))
+        let mut shards = self.nodes().flat_map(|id| self.fellows_by_shard(id));
+        wrong.len() > HARMLESS && shards.any(|voters| is_outvoted(&voters))
+    }
+
+    /// The voters of the node's shards, but for the wide ones, which have no say in its time.
+    fn fellows_by_shard(&self, id: NodeId) -> Vec<Vec<NodeId>> {
+        let shards = self.statuses(id).into_iter().filter(|it| !self.map().is_wide(it.shard));
+        shards.flat_map(|it| it.voters).collect()
     }
 
     /// What the clocks show that are wrong, and what they showed in readings that may still count.

@@ -101,6 +101,10 @@ pub enum Bug {
     UntoldDeploy,
     /// An answer from a new deploy leaves before its shard has committed that deploy's number.
     UncommittedDeploy,
+    /// The members of a wide shard go by each other's time.
+    WideFellows,
+    /// One of them serves though its time is foreign to most.
+    ForeignWideLeader,
 }
 
 #[cfg(debug_assertions)]

@@ -85,6 +85,11 @@ impl ObjectKey {
         self.part(0)
     }
 
+    /// No tenant's name starts with an underscore.
+    pub fn is_roosts_own(&self) -> bool {
+        self.as_bytes().get(1) == Some(&b'_')
+    }
+
     pub fn class(&self) -> &str {
         self.part(1)
     }

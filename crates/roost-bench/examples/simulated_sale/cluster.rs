@@ -41,8 +41,9 @@ pub struct Costs {
 }
 
 impl Cluster {
-    pub fn start(topology: &Topology, nodes_per_site: u16, seed: u64) -> Self {
-        let mut sim = Sim::cold(Seed(seed), topology, nodes_per_site);
+    pub fn start(topology: &Topology, nodes_per_site: u16, seed: u64, is_wide: bool) -> Self {
+        let found = if is_wide { Sim::wide } else { Sim::threaded };
+        let mut sim = found(Seed(seed), topology, nodes_per_site, 0);
         sim.set_checkpoint_bytes(32 << 20);
         sim.nodes().for_each(|id| sim.restart(id));
         sim.wait_until_healthy();

@@ -41,6 +41,9 @@ struct Options {
     /// The most packets that a node can send in a second, beyond which they queue
     #[arg(long, value_name = "PACKETS")]
     network_cap: Option<NonZeroU32>,
+    /// Keep the registrars in ordinary shards, as before `roost finish-upgrade`
+    #[arg(long)]
+    no_wide_shards: bool,
     /// [default: a fresh one]
     #[arg(long)]
     seed: Option<u64>,
@@ -66,7 +69,8 @@ fn main() -> Result<ExitCode> {
     let json = std::fs::read_to_string(&options.topology).with_context(|| format!("{path}"))?;
     let topology = Topology::parse(&json).with_context(|| format!("{path}"))?;
     let seed = options.seed.unwrap_or_else(|| fastrand::u32(..).into());
-    let mut cluster = Cluster::start(&topology, options.nodes_per_site, seed);
+    let mut cluster =
+        Cluster::start(&topology, options.nodes_per_site, seed, !options.no_wide_shards);
     cluster.limit(options.cpu.map(|it| CpuCosts::DETAILED.scaled(it)), options.network_cap);
     let rehearsal = Rehearsal {
         sale: &options.sale,

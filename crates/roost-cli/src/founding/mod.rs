@@ -38,7 +38,8 @@ pub fn found(
     ensure!(!operator.exists(), "{} already holds a cluster; name an empty folder", dir.display());
     fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
 
-    let mut config = ClusterConfig::found(hex(&random_bytes::<8>()?), mode, map, addresses);
+    let mut config =
+        ClusterConfig::found(hex(&random_bytes::<8>()?), mode, map.founded_wide(), addresses);
     let (authority, signer) = (Authority::generate(&config.id)?, TokenSigner::generate()?);
     config.authorities.push(authority.0.certificate.clone());
     config.token_keys.push(signer.public_key());

@@ -50,7 +50,10 @@ impl Outage {
                 ensure!(some_serve, "no shard serves; `roost status` says why");
                 let map = &remote.config.map;
                 let shards = BTreeSet::from_iter(stopped.into_iter().map(|(&shard, _)| shard));
-                let sites = shards.iter().map(|&it| map.site(map.shard_site(it)).name.clone());
+                let sites = shards
+                    .iter()
+                    .filter(|&&it| !map.is_wide(it))
+                    .map(|&it| map.site(map.shard_site(it)).name.clone());
                 return Ok(Self { sites: sites.collect(), shards });
             }
             tokio::time::sleep(PAUSE).await;

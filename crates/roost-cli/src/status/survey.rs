@@ -87,7 +87,7 @@ impl Survey {
         };
         let mut shards: BTreeMap<_, _> =
             map.live_shards().map(|shard| (shard, view(shard))).collect();
-        shards.retain(|&shard, view| view.serving || !map.is_joining(map.shard(shard).anchor));
+        shards.retain(|&shard, view| view.serving || !map.awaits_enlistment(shard));
         Self { shards, reports }
     }
 }

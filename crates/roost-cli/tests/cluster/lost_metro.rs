@@ -1,4 +1,4 @@
-//! A metro that is lost for good traps none of the others' data.
+//! A metro that is lost traps none of the others' data, and stops nothing of theirs if there are three.
 
 use std::collections::BTreeSet;
 use std::os::unix::fs::symlink;
@@ -7,6 +7,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::harness::{Cluster, NYC, call, get, put, read, shell, until};
+use crate::membership::start_added_node;
 
 const LONDON: [&str; 5] = ["lon1-0", "lon2-0", "lon3-0", "lon4-0", "lon5-0"];
 
@@ -98,4 +99,41 @@ async fn follow_the_runbook(survivors: [&str; 5], lost: [&str; 5]) {
     );
     let has_lapsed = async || read::<Value>(&client, "seatmap", &hall, "counts").await["free"] == 2;
     until("the survivors' timers ring", async || has_lapsed().await.then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_cluster_that_gains_a_third_metro_comes_to_outlast_each_of_the_others() {
+    /// Each is counted where it leaves and where it arrives.
+    const SLOT_MOVES: f64 = 2.0 * 1024.0 * 240.0;
+    let mut cluster = Cluster::dev().await;
+    for (id, node) in [("in-nyc", NYC[0]), ("in-lon", LONDON[0])] {
+        put(&cluster.client(node), id, "kept").await;
+    }
+    let address = cluster.free_address();
+    cluster.roost(&["add", "mad1", &address, "--lat", "40.4", "--lon", "-3.7"]).await.ok();
+    start_added_node(&mut cluster, "mad1-0").await;
+    let mut moved = 0.0;
+    while moved < SLOT_MOVES {
+        moved = until("more slots have gone to wide shards", async || {
+            let mut sum = 0.0;
+            for name in cluster.names() {
+                sum += cluster.metric(&name, "roost_slot_moves_total").await;
+            }
+            (sum > moved).then_some(sum)
+        })
+        .await;
+    }
+
+    for (lost, survivors, kept) in [(NYC, LONDON, "in-lon"), (LONDON, NYC, "in-nyc")] {
+        let is_healthy = async || (cluster.status().await["healthy"] == true).then_some(());
+        until("the cluster is healthy", is_healthy).await;
+        lost.iter().for_each(|name| cluster.signal(name, Signal::STOP));
+        let client = cluster.client(survivors[1]);
+        for number in 0..12 {
+            put(&client, &format!("{kept}-{number}"), number).await;
+        }
+        assert_eq!(get(&cluster.client("mad1-0"), kept).await, "kept");
+        cluster.roost(&["tenant", "set", kept]).await.ok();
+        lost.iter().for_each(|name| cluster.signal(name, Signal::CONT));
+    }
 }

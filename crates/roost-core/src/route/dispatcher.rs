@@ -10,7 +10,7 @@ use roost_raft::Shards;
 use roost_transport::{Break, Links};
 use roost_types::Context;
 use roost_types::bugs::Bug;
-use roost_types::cluster::{MEMBERS, NodeState, Slot};
+use roost_types::cluster::{NodeState, Slot};
 use roost_types::ids::{NodeId, ShardId, SiteId};
 use roost_types::request::{Delivery, Verdict};
 use roost_types::time::Instant;
@@ -340,7 +340,7 @@ impl Dispatcher {
     /// The leader may have changed long ago, and then any member knows. So the envelope that starts
     /// a search does not wait for it.
     fn try_a_member(&mut self, cx: &Context, out: &mut Outbox, shard: ShardId, envelope: Envelope) {
-        let members: Vec<_> = cx.map.candidates(cx.map.shard(shard).anchor).take(MEMBERS).collect();
+        let members = cx.map.usual_members(shard);
         let member = members.iter().copied().find(|&node| !self.is_dead(cx, node));
         match member.filter(|_| !members.contains(&cx.me)) {
             Some(target) => {

@@ -241,5 +241,8 @@ fn asked(map: &ClusterMap, shard: ShardId, round: usize) -> impl Iterator<Item =
         let group = turn.checked_rem(others.len().div_ceil(ASKED_FURTHER));
         further.extend(group.and_then(|it| others.chunks(ASKED_FURTHER).nth(it)).unwrap_or(&[]));
     }
+    if map.is_wide(shard) {
+        further.extend(map.usual_members(shard));
+    }
     map.candidates(*anchor).take(nearest).chain(further).chain(founders.iter().copied())
 }

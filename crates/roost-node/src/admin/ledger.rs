@@ -1,6 +1,6 @@
 //! The one object through which the cluster agrees on changes to its configuration.
 //!
-//! It is an ordinary object, and as durable as any. Only changes touch it: nodes hear of them from
+//! It is an ordinary object, and lies in a wide shard if the cluster has any. Only changes touch it: nodes hear of them from
 //! their peers, so neither requests nor failovers wait for it.
 
 use std::time::Duration;
@@ -189,14 +189,17 @@ pub async fn span_census(node: &Handle, spans: &str) -> Result<SpanCensus, Probl
     call(node, Operation::Read, "span_census", json!({"spans": spans})).await
 }
 
+pub fn key() -> ObjectKey {
+    ObjectKey::new(SYSTEM_TENANT, Ledger::NAME, "charter").expect("a plain name")
+}
+
 async fn call<R: DeserializeOwned>(
     node: &Handle,
     operation: fn(Call) -> Operation,
     method: &str,
     args: Value,
 ) -> Result<R, Problem> {
-    let object = ObjectKey::new(SYSTEM_TENANT, Ledger::NAME, "charter").expect("a plain name");
-    super::call_own_object(node, object, operation, method, args).await
+    super::call_own_object(node, key(), operation, method, args).await
 }
 
 #[cfg(test)]

@@ -25,6 +25,7 @@ pub mod releases;
 mod report;
 pub mod secrets;
 mod upkeep;
+mod widening;
 
 use std::fmt::Display;
 
@@ -84,6 +85,7 @@ pub(crate) fn start(node: &Handle) {
     tokio::spawn(upkeep::enlist(node.clone()));
     tokio::spawn(deploys::follow_deploys(node.clone()));
     tokio::spawn(secrets::keep_ready(node.clone()));
+    tokio::spawn(widening::widen(node.clone()));
     tokio::spawn(blocks::follow_changes(node.clone()));
     tokio::spawn(drains::watch_members(node.clone()));
     tokio::spawn(landmarks::note_changes_of_voters(node.clone()));

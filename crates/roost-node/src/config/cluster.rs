@@ -271,7 +271,7 @@ impl ClusterConfig {
     pub fn is_in_use(&self, shard: ShardId) -> bool {
         let info = self.map.shard(shard);
         !info.is_void
-            && !self.map.is_joining(info.anchor)
+            && !self.map.awaits_enlistment(shard)
             && self.voiding(info.founders[0]).is_none()
     }
 

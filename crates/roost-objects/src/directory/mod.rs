@@ -7,6 +7,7 @@
 mod locate;
 mod residents;
 mod slots;
+mod sweep;
 
 use roost_storage::{Patch, Space, SpaceView};
 use roost_types::cluster::{ClusterMap, Slot};

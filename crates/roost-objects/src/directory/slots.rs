@@ -11,6 +11,7 @@ use roost_types::ids::{ChannelSeq, ShardId};
 use roost_types::time::Instant;
 use serde::{Deserialize, Serialize};
 
+use super::sweep::SlotSweep;
 use crate::channel::Channels;
 use crate::dedup::Attempts;
 use crate::messages::{ChannelRecord, SlotTransfer};
@@ -18,8 +19,15 @@ use crate::object::{Life, Object, Objects};
 use crate::rows::{HEADER_ROW, PatchExt, RowsExt, SLOT_TRAFFIC, SlotState, slot_space};
 use crate::txn::Txn;
 
-/// A shard hands over one slot in this time at most.
+/// A shard hands over one batch of slots in this time at most.
 const SLOT_PACE: Duration = Duration::from_millis(20);
+
+/// A batch ends with the slot that brings it to this many entries. An empty slot counts as 16.
+const BATCH_ENTRIES: usize = 1024;
+const ENTRIES_PER_SLOT: usize = 16;
+
+/// How many slots a sweep looks at for each batch.
+const SWEPT_AT_ONCE: usize = 256;
 
 /// A slot with more entries would not fit one record, so it stays, and costs a hop.
 const MAX_ENTRIES_MOVED: usize = 10_000;
@@ -27,13 +35,17 @@ const MAX_ENTRIES_MOVED: usize = 10_000;
 const MAX_STRAY_SLOTS: usize = 1024;
 
 /// Slots that were used here although the map now names another registrar. A slot moves when it is
-/// used, so the many that nobody uses need not be listed.
+/// used, so the many that nobody uses need not be listed. Only those that are due to a wide shard are
+/// sought out, since the loss of this metro must not find them still here.
 #[derive(Default)]
 pub struct StraySlots {
     /// With the probe that must be acknowledged first, so that the slot does not go to a shard that
     /// is down.
     queue: BTreeMap<Slot, Option<(ShardId, ChannelSeq)>>,
     next_at: Instant,
+    /// What the present batch has had.
+    batch_entries: usize,
+    sweep: SlotSweep,
 }
 
 /// The slots that a shard has ever sent and received. A listing of all shards is whole if none is
@@ -53,9 +65,40 @@ impl SlotTraffic {
 impl StraySlots {
     pub fn notice_if_stray(&mut self, txn: &Txn<'_>, slot: Slot) {
         let is_stray = txn.cx.map.registrar(slot) != txn.shard && txn.holds_slot(slot);
-        let strays = &mut self.queue;
-        if is_stray && strays.len() < MAX_STRAY_SLOTS {
-            strays.entry(slot).or_default();
+        if is_stray && txn.cx.map.is_wide(txn.cx.map.registrar(slot)) {
+            self.sweep.on_stray();
+        }
+        if is_stray && self.queue.len() < MAX_STRAY_SLOTS {
+            self.queue.entry(slot).or_default();
+        }
+    }
+
+    /// A slot has come, perhaps from a shard whose map is old.
+    pub fn on_arrival(&mut self) {
+        self.sweep.on_stray();
+    }
+
+    pub fn sweep(&mut self, txn: &mut Txn<'_>) {
+        let now = txn.cx.now.instant;
+        for _ in self.queue.len()..SWEPT_AT_ONCE {
+            if now < self.next_at || !txn.cx.scheduler.allows(Job::Reviews, now) {
+                return;
+            }
+            let Some(slot) = self.sweep.next(txn) else { return };
+            txn.cx.scheduler.charge(Job::Reviews, now, ROW_COST);
+            if txn.cx.map.is_wide(txn.cx.map.registrar(slot)) {
+                self.notice_if_stray(txn, slot);
+            }
+        }
+    }
+
+    /// The last slot had this many entries. Its batch goes on if it has room.
+    pub fn on_sent(&mut self, now: Instant, entries: usize) {
+        self.batch_entries += ENTRIES_PER_SLOT + entries;
+        if self.batch_entries < BATCH_ENTRIES {
+            self.next_at = now;
+        } else {
+            self.batch_entries = 0;
         }
     }
 
@@ -73,7 +116,12 @@ impl StraySlots {
         self.next_at = now + SLOT_PACE;
         let target = txn.cx.map.registrar(slot);
         if target == txn.shard || channels.is_stalled(target) {
+            // The next ones may be for shards that answer.
+            self.queue.retain(|&other, _| txn.cx.map.registrar(other) != target);
             return None;
+        }
+        if txn.cx.map.is_wide(target) && channels.has_just_answered(target, now) {
+            return Some((slot, target));
         }
         let seq = match probe {
             Some((probed, seq)) if probed == target => seq,
@@ -87,15 +135,16 @@ impl StraySlots {
     }
 }
 
+/// Returns how many entries it has read.
 pub fn send_slot(
     txn: &mut Txn<'_>,
     channels: &mut Channels,
     attempts: &Attempts,
     objects: &Objects,
     (slot, target): (Slot, ShardId),
-) {
+) -> usize {
     let space = &slot_space(slot);
-    let Ok(floor) = txn.floor(slot) else { return };
+    let Ok(floor) = txn.floor(slot) else { return 0 };
     let entries = txn.space(space).under(b"", Some(HEADER_ROW), MAX_ENTRIES_MOVED + 1);
     let passed = entries.len() + objects.len();
     txn.cx.scheduler.charge(Job::Reviews, txn.cx.now.instant, ROW_COST * passed as u32);
@@ -103,12 +152,14 @@ pub fn send_slot(
     let is_unborn_here =
         |object: &Object| object.life == Life::Unborn && Slot::of(&object.key) == slot;
     if entries.len() > MAX_ENTRIES_MOVED || objects.iter().any(is_unborn_here) {
-        return;
+        return entries.len();
     }
+    let count = entries.len();
     let transfer = SlotTransfer { slot, floor, entries, horizon: attempts.horizon() };
     let via = channels.send_record(txn, target, &ChannelRecord::Slot(transfer));
     txn.write(space, Patch::clearing(b"").with(HEADER_ROW.into(), &SlotState::Left(target, via)));
     count_slot(txn, |traffic| &mut traffic.sent);
+    count
 }
 
 pub fn on_slot(

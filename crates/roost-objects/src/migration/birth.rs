@@ -95,6 +95,7 @@ impl Migrations<'_, '_> {
         let (map, here) = (&self.txn.cx.map, self.txn.site());
         let mut reservation = object.reservation.unwrap_or_default();
         let is_drawn = match hints.is_first {
+            _ if self.txn.is_wide() => true,
             true => hints.is_delayed || !map.writes_locally(origin, here),
             false => reservation.on_call(!map.is_nearby(origin, here)),
         };
@@ -139,10 +140,10 @@ impl Migrations<'_, '_> {
         let choices = [hints.hint, named, hints.origin].into_iter().flatten();
         let mut places = choices.filter_map(|site| Some((site, shard_in(map, site, key, &[])?)));
         let is_decided = object.header.placed || object.header.importing && !hints.is_first;
-        places.next().filter(|_| !is_decided)
+        places.next().filter(|_| !is_decided && !map.keeps_wide(key))
     }
 
     fn is_worth_leaving_for(&self, site: SiteId) -> bool {
-        site != self.txn.site() && !self.txn.cx.clock.is_late()
+        (site != self.txn.site() || self.txn.is_wide()) && !self.txn.cx.clock.is_late()
     }
 }

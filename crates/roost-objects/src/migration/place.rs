@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use roost_sdk::runtime::Failure;
 use roost_storage::Patch;
-use roost_types::cluster::ClusterMap;
+use roost_types::cluster::{ClusterMap, Slot};
 use roost_types::ids::{ObjectKey, ShardId, SiteId};
 use roost_types::request::{Delivery, Location, Operation, Placement, Problem, Verdict};
 use roost_types::time::age;
@@ -46,7 +46,11 @@ impl Migrations<'_, '_> {
             return;
         }
         // A retry must not count as more demand.
-        if header.pinned || is_set_up || delivery.has_open_try {
+        if header.pinned
+            || is_set_up
+            || self.txn.cx.map.keeps_wide(&object.key)
+            || delivery.has_open_try
+        {
             return object.demand.note_bystander(origin);
         }
         let map = &*self.txn.cx.map;
@@ -112,16 +116,21 @@ impl Migrations<'_, '_> {
     }
 
     /// When a site gains or loses a node, its lanes are reassigned. Objects follow as they are
-    /// used, so idle ones cost nothing.
+    /// used, so idle ones cost nothing. In the same way Roost's own enter a wide shard, and others leave it.
     pub fn return_to_lane(&mut self, object: &Object) {
         let (map, now) = (&self.txn.cx.map, self.txn.cx.now);
         if object.life != Life::Here || !self.budget.lock().may_rebalance(now.instant) {
             return;
         }
         let site = if object.header.pinned { self.founding_site() } else { self.txn.site() };
-        let home = shard_in(map, site, &object.key, &object.header.confined_to);
-        let anchor = map.shard(self.txn.shard).anchor;
-        let Some(home) = home.filter(|&home| map.shard(home).anchor != anchor) else { return };
+        let home = if map.keeps_wide(&object.key) {
+            Some(map.registrar(Slot::of(&object.key))).filter(|&home| home != self.txn.shard)
+        } else {
+            let anchor = map.shard(self.txn.shard).anchor;
+            shard_in(map, site, &object.key, &object.header.confined_to)
+                .filter(|&home| map.shard(home).anchor != anchor || self.txn.is_wide())
+        };
+        let Some(home) = home else { return };
         self.budget.lock().count_rebalance(now.instant);
         if self.may_move(object) && !self.channels.is_stalled(home) {
             self.begin_transfer(
@@ -237,6 +246,10 @@ impl Migrations<'_, '_> {
         // In a shard that was made for another site, a pin would mean that one.
         let must_leave = is_new_pin && self.founding_site() != here;
         let shard = match placement.site {
+            None if self.txn.is_wide() => {
+                [here].iter().chain(&map.site(here).nearest).find_map(|&site| shard_for(site))
+            }
+            Some(site) if self.txn.is_wide() => shard_for(site),
             site if site.is_none_or(|site| site == here) && lies_within(self.txn, &confined_to) => {
                 shard_for(here).filter(|_| must_leave).or(Some(self.txn.shard))
             }

@@ -158,6 +158,12 @@ pub fn slot_space(slot: Slot) -> Space {
     Space(format!("s{:x}.{:x}", slot.group, slot.spread).into())
 }
 
+pub fn slot_of_space(space: &Space) -> Option<Slot> {
+    let (group, spread) = str::from_utf8(&space.0).ok()?.strip_prefix('s')?.split_once('.')?;
+    let group = u64::from_str_radix(group, 16).ok()?;
+    Some(Slot { group, spread: u8::from_str_radix(spread, 16).ok()? })
+}
+
 pub fn row(parts: &[&[u8]]) -> Bytes {
     parts.concat().into()
 }

@@ -26,7 +26,7 @@ pub use self::layout::{
     IMPORT_ROW, KEY, KEY_GENERATION, LAST_ALARM_SET, LAST_WRITE_ROW, LIFESPANS, LIVES_ROW,
     NEWBORNS, OLD_THROUGH, OUTBOX, OWED, PASSING, PAST_MOVES_ROW, PatchExt, RECEIPTS, REPLACEMENT,
     REPLACEMENT_ROW, RESERVATION_ROW, RESIDENTS, RowsExt, SLOT_TRAFFIC, STAGING_ROW, TASK, TIMER,
-    TRANSFERS, UNADDRESSED, UNSENT, VERSION_FLOOR, decode, number, row, slot_space,
+    TRANSFERS, UNADDRESSED, UNSENT, VERSION_FLOOR, decode, number, row, slot_of_space, slot_space,
 };
 pub use self::lineage::{Descendants, Lineage, LineageStep};
 pub use self::turn_rows::TurnRows;

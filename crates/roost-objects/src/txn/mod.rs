@@ -171,6 +171,10 @@ impl<'a> Txn<'a> {
         self.cx.map.shard_site(self.shard)
     }
 
+    pub fn is_wide(&self) -> bool {
+        self.cx.map.is_wide(self.shard)
+    }
+
     /// The site where a request came in, unless this node's map is too old to know it.
     pub fn origin(&self, delivery: &Delivery) -> Option<SiteId> {
         self.cx.map.find_node(delivery.reply_to.gateway).map(|node| node.site)

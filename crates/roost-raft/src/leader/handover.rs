@@ -87,7 +87,10 @@ impl Handover {
         siting: &Siting,
         backoff: &mut HandoverBackoff,
     ) -> Option<Self> {
-        let (now, order) = (cx.now.instant, member.succession(cx));
+        let (now, mut order) = (cx.now.instant, member.succession(cx));
+        if let Some(fit) = member.fit_leaders(cx).filter(|fit| !fit.is_empty()) {
+            order.retain(|node| fit.contains(node));
+        }
         let eligible_since = |node| followers.get(node)?.eligible_since;
         let is_eligible = |&node: &NodeId| eligible_since(node).is_some();
         let has_room = |&node: &NodeId| cx.spreading.has_room(member.state.shard, node);

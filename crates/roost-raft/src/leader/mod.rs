@@ -194,7 +194,11 @@ impl Leadership {
         {
             self.roll_calls.on_quorum(sent_at);
         }
-        let is_ready = || member.state.commit() >= self.first && cx.clock.is_confirmed();
+        let is_ready = || {
+            member.state.commit() >= self.first
+                && cx.clock.is_confirmed()
+                && member.fit_leaders(cx).is_none_or(|fit| fit.contains(&cx.me))
+        };
         if !self.lease.is_serving() && is_ready() && self.lease.start_serving(cx.now.instant) {
             self.needs_broadcast = true;
             let (shard, term) = (member.state.shard, member.state.term());
@@ -269,7 +273,7 @@ impl Leadership {
         if needs_review {
             self.review_members(cx, host, member);
             self.followers.review_eligibility(cx, member.state.log());
-            if self.may_reconfigure(&member.state) {
+            if self.may_reconfigure(&member.state) || self.must_make_way(cx, member) {
                 self.handover =
                     Handover::begin(cx, host, member, &self.followers, &self.siting, backoff);
             }
@@ -301,6 +305,14 @@ impl Leadership {
     /// Changes of the members and of the leader go one at a time.
     fn may_reconfigure(&self, state: &PersistentState) -> bool {
         self.lease.is_serving() && state.is_settled() && self.handover.is_none()
+    }
+
+    /// It was elected for its log, but its time keeps it from serving, and another's would not.
+    fn must_make_way(&self, cx: &Context, member: &Member) -> bool {
+        let is_free = self.recovery.is_none() && self.handover.is_none();
+        is_free
+            && member.state.commit() >= self.first
+            && member.fit_leaders(cx).is_some_and(|fit| !fit.is_empty() && !fit.contains(&cx.me))
     }
 
     fn review_members(&mut self, cx: &Context, host: &mut Host<'_>, member: &mut Member) {

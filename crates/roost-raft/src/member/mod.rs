@@ -87,6 +87,16 @@ impl Member {
         SLACK + rtts.max().unwrap_or_default()
     }
 
+    /// Those whose time lets them lead, if it is a wide shard. No metro has a quorum of its voters,
+    /// so one whose time has gone wrong follows, but serves no object.
+    pub fn fit_leaders(&self, cx: &Context) -> Option<Vec<NodeId>> {
+        (cx.map.is_wide(self.state.shard) && !Bug::ForeignWideLeader.is_planted()).then(|| {
+            let voters = self.state.log().membership().voters.iter().copied();
+            cx.clock
+                .on_time_among(&Vec::from_iter(voters.filter(|&it| !roster::is_lost(&cx.map, it))))
+        })
+    }
+
     pub fn awaits_its_anchor(&self, cx: &Context) -> bool {
         roster::awaits_anchor(cx, self.state.shard)
     }

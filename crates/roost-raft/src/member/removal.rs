@@ -5,7 +5,6 @@
 //! it misses the heartbeats, and anyone who has applied its removal tells it.
 
 use roost_types::Context;
-use roost_types::cluster::MEMBERS;
 use roost_types::ids::NodeId;
 use roost_types::wire::raft::{Holding, LogBase, Rpc};
 
@@ -20,7 +19,7 @@ impl Member {
     pub fn ask_members(&self, cx: &Context, host: &mut Host<'_>, is_pre_voting: bool) {
         let electorate = self.state.electorate();
         let mut nodes = electorate.clone();
-        nodes.extend(cx.map.candidates(cx.map.shard(self.state.shard).anchor).take(MEMBERS));
+        nodes.extend(cx.map.usual_members(self.state.shard));
         nodes.retain(|node| *node != cx.me && !(is_pre_voting && electorate.contains(node)));
         nodes.sort_unstable();
         nodes.dedup();

@@ -1,8 +1,8 @@
 //! Confirming members that have restarted, and replacing members.
 //!
 //! One rule covers a dead member, a node that returns and a changed map. The shard should have a
-//! working node in each of the five sites nearest its anchor, and moves towards that one member at
-//! a time: a learner, then a joint membership, then the new one. A [stand-in](super::stand_in) goes
+//! working node in each of the five sites nearest its anchor, of which a wide shard takes only two
+//! in a metro. It moves towards that one member at a time: a learner, then a joint membership, then the new one. A [stand-in](super::stand_in) goes
 //! the same way, and goes first, but only once while failed voters are being replaced.
 //!
 //! While a voter has failed, ending a copy matters more than where it goes. So the shard keeps the
@@ -12,7 +12,7 @@
 
 use roost_types::Context;
 use roost_types::bugs::Bug;
-use roost_types::cluster::{ClusterMap, MEMBERS};
+use roost_types::cluster::ClusterMap;
 use roost_types::ids::{LogIndex, NodeId, SiteId};
 use roost_types::wire::raft::Membership;
 
@@ -238,8 +238,9 @@ impl<'a> Repair<'a> {
         let map = &*self.cx.map;
         let anchor = map.shard(self.state.shard).anchor;
         voters.max_by_key(|&voter| {
-            let shares_site = map.node(voter).site == map.node(incoming).site;
-            (shares_site, self.has_failed(voter), roster::rtt(map, anchor, voter))
+            let (site, new_site) = (map.node(voter).site, map.node(incoming).site);
+            let would_crowd = map.is_wide(self.state.shard) && map.share_a_metro(site, new_site);
+            (site == new_site, self.has_failed(voter), would_crowd, roster::rtt(map, anchor, voter))
         })
     }
 
@@ -274,12 +275,8 @@ impl<'a> Repair<'a> {
         };
 
         let anchor = map.shard(self.state.shard).anchor;
-        let home = map.node(anchor).site;
-        let sites = std::iter::once(home).chain(map.site(home).nearest.iter().copied());
-        let wanted: Vec<_> = sites
-            .filter_map(|site| best_in_site(map, anchor, site, voters, &mut reach))
-            .take(MEMBERS)
-            .collect();
+        let best = |site| best_in_site(map, anchor, site, voters, &mut reach);
+        let wanted = map.choose_members(self.state.shard, best);
         if wanted.iter().any(|&(_, reach)| reach == Reachability::Unknown) {
             return RepairPlan::Wait;
         }

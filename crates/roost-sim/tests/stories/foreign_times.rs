@@ -35,7 +35,7 @@ fn two_metros_that_are_hours_apart() -> (Sim, ObjectKey) {
 }
 
 /// All clocks jump while the machines reboot. With no other in reach, they take that for an outage.
-fn reboot_into_a_jump(sim: &mut Sim, machines: &[NodeId]) {
+pub fn reboot_into_a_jump(sim: &mut Sim, machines: &[NodeId]) {
     machines.iter().for_each(|&id| sim.crash(id));
     sim.nodes().for_each(|id| sim.step_clock(id, JUMP_MS));
     sim.isolate(machines);

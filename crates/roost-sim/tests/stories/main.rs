@@ -86,6 +86,7 @@ mod trusted_keys;
 mod upgrades;
 mod watched_rows;
 mod watches;
+mod wide_shards;
 mod windows;
 mod wrong_clocks;
 

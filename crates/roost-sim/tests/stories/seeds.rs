@@ -1,6 +1,6 @@
 //! Random stories. `roost-sim SEED` repeats one that fails.
 
-use roost_sim::{Seed, run_hindered_outage, run_seed, run_seeds};
+use roost_sim::{Seed, run_hindered_outage, run_lost_metro, run_seed, run_seeds, run_widening};
 
 fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
@@ -21,4 +21,20 @@ fn a_seed_repeats_exactly() {
 #[test]
 fn an_outage_beside_a_cut_link_or_slow_disks_fails_no_request() {
     assert_eq!(run_seeds(0..40, cores(), 1, run_hindered_outage).failures, []);
+}
+
+/// Set `ROOST_LOST_METROS` for more seeds.
+#[test]
+fn the_others_create_ids_whichever_metro_is_lost() {
+    let count = std::env::var("ROOST_LOST_METROS").map_or(30, |count| count.parse().unwrap());
+    assert_eq!(run_seeds(0..count, cores(), 20, run_lost_metro).failures, []);
+}
+
+/// Set `ROOST_WIDENINGS` for more seeds.
+#[test]
+fn a_cluster_gets_its_wide_shards_under_faults() {
+    let count = std::env::var("ROOST_WIDENINGS").map_or(4, |count| count.parse().unwrap());
+    let summary = run_seeds(0..count, cores(), 20, run_widening);
+    assert_eq!(summary.failures, []);
+    assert!(summary.tally.get("slot moves") > 10_000);
 }

@@ -37,6 +37,12 @@ pub struct ClusterMap {
     /// Each only rises. Nodes need not agree on them.
     #[serde(default, skip_serializing_if = "Landmarks::is_empty")]
     pub(super) landmarks: Landmarks,
+    /// Set once.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) wide_shards: Vec<ShardId>,
+    /// The wide shards were the first to hold their slots. Never changes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) was_founded_wide: bool,
 }
 
 /// For some shards, an entry that is known to be committed. No log that ends before it may lead.
@@ -89,7 +95,7 @@ pub struct ShardInfo {
     pub anchor: NodeId,
     /// The first members. The shard's own log says who they are now.
     pub founders: Vec<NodeId>,
-    /// Its node was added and then enlisted, so every founder that is not fenced has logged an entry.
+    /// It was added and then enlisted, so every founder that is not fenced has logged an entry.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_enlisted: bool,
     /// It never held anything and never will, so no node takes part in it.
@@ -248,15 +254,27 @@ impl ClusterMap {
     pub fn founding_registrar(&self, slot: Slot) -> ShardId {
         let founding_sites = self.founding_shards.len();
         let named = self.named_groups.get(&slot.group).map(|site| usize::from(site.0));
-        let site = named
-            .filter(|&site| site < founding_sites)
-            .unwrap_or((slot.group % founding_sites as u64) as usize);
+        let named = named.filter(|&site| site < founding_sites);
+        if named.is_none() && self.was_founded_wide {
+            return self.wide_registrar(slot).expect("they serve from the start");
+        }
+        let site = named.unwrap_or((slot.group % founding_sites as u64) as usize);
         slot.pick(&self.founding_shards[site]).expect("a founding site has shards")
+    }
+
+    /// Those of which it is the [founding registrar](Self::founding_registrar), unless it is wide.
+    pub fn plain_slots_founded_in(&self, shard: ShardId) -> Vec<Slot> {
+        let site = self.founding_shards.iter().position(|shards| shards.contains(&shard));
+        let slots = site.into_iter().flat_map(|site| Slot::plain(site, self.founding_shards.len()));
+        slots.filter(|&slot| self.founding_registrar(slot) == shard).collect()
     }
 
     /// The shard that should hold the slot. One that lacks it passes requests on.
     pub fn registrar(&self, slot: Slot) -> ShardId {
         let named = self.named_groups.get(&slot.group).copied();
+        if let Some(wide) = self.wide_registrar(slot).filter(|_| named.is_none()) {
+            return wide;
+        }
         let site = named.unwrap_or_else(|| slot.site(self.founding_shards.len(), self.sites.len()));
         let shards = &self.site(self.site_in_service(site)).shards;
         slot.pick(shards).expect("a site in service has shards")

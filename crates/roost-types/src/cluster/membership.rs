@@ -43,6 +43,10 @@ pub enum MapChange {
     /// Voids the shards of a node that was never enlisted, which therefore
     /// hold nothing. Unless it has been retired, it gets new ones, founded without the `absent`.
     Refound { node: NodeId, absent: Vec<NodeId> },
+    /// The founders of each [wide shard](ClusterMap::plan_wide_shards), with its anchor first.
+    AddWideShards(Vec<Vec<NodeId>>),
+    /// Makes a wide shard a registrar, once it is founded.
+    EnlistWideShard(ShardId),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -81,6 +85,8 @@ impl ClusterMap {
             named_groups: BTreeMap::new(),
             next_hops: Some(Vec::new()),
             landmarks: Landmarks::new(),
+            wide_shards: Vec::new(),
+            was_founded_wide: false,
         };
         for (site, rtt_ms) in topology.sites.iter().zip(&topology.rtt_ms) {
             map.push_site(site, rtt_ms.iter().map(|ms| (ms * 1000.0).round() as u32).collect());
@@ -110,8 +116,12 @@ impl ClusterMap {
             MapChange::UseRelays => self.next_hops = Some(Vec::new()),
             &MapChange::RaiseWireVersion(to) => self.wire_version = self.wire_version.max(to),
             MapChange::Refound { node, absent } => self.refound(*node, absent)?,
+            MapChange::AddWideShards(plan) => self.add_wide_shards(plan)?,
+            &MapChange::EnlistWideShard(shard) => self.enlist_wide_shard(shard)?,
         }
-        self.rank_sites();
+        if !matches!(change, MapChange::AddWideShards(_) | MapChange::EnlistWideShard(_)) {
+            self.rank_sites();
+        }
         self.version += 1;
         Ok(())
     }
@@ -143,6 +153,15 @@ impl ClusterMap {
     /// nothing waits for them.
     pub fn is_joining(&self, node: NodeId) -> bool {
         self.node(node).state == NodeState::Active && !self.is_in_service(node)
+    }
+
+    /// Whether the shard has yet to be put in service. Until then it is empty, and nothing waits for it.
+    pub fn awaits_enlistment(&self, shard: ShardId) -> bool {
+        let info = self.shard(shard);
+        match self.is_wide(shard) {
+            true => !self.was_founded_wide && !info.was_enlisted,
+            false => self.is_joining(info.anchor),
+        }
     }
 
     /// Whether the shard may hold data now or later. Its node may yet have to join.
@@ -249,8 +268,9 @@ impl ClusterMap {
         }
         if !self.is_in_service(node) {
             self.set_service(site, [&self.site(site).nodes[..], &[node]].concat());
-            let own = self.shards.iter_mut().filter(|shard| shard.founders[0] == node);
-            own.for_each(|shard| shard.was_enlisted = true);
+            for shard in Vec::from_iter(self.own_shards(node)) {
+                self.shards[shard.0 as usize].was_enlisted = true;
+            }
         }
         Ok(())
     }
@@ -306,7 +326,8 @@ impl ClusterMap {
 
     /// The shards that were founded for the node, void ones included.
     fn own_shards(&self, node: NodeId) -> impl Iterator<Item = ShardId> {
-        self.shard_ids().filter(move |&shard| self.shard(shard).founders[0] == node)
+        self.shard_ids()
+            .filter(move |&shard| self.shard(shard).founders[0] == node && !self.is_wide(shard))
     }
 
     fn push_site(&mut self, site: &TopologySite, rtt_micros: Vec<u32>) {

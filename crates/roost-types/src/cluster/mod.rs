@@ -10,6 +10,7 @@ mod slot;
 #[cfg(test)]
 mod tests;
 mod topology;
+mod wide;
 
 pub use distances::{Distances, LinkReport, REPORT_EVERY};
 pub use map::{ClusterMap, Landmarks, MEMBERS, NodeInfo, NodeState, ShardInfo, SiteInfo};

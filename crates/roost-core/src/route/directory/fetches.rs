@@ -146,7 +146,7 @@ impl Fetches {
             let is_other_lane = map.site_of(anchor).nodes.len() == map.site(here).nodes.len()
                 && map.counterpart(anchor, here) != Some(cx.me);
             let scope = match () {
-                () if !map.is_live(shard) => ListScope::Nothing,
+                () if !map.is_live(shard) || map.is_wide(shard) => ListScope::Nothing,
                 () if near.contains(&map.shard_site(shard)) => ListScope::Whole,
                 () if holders.contains(&cx.me) && !is_other_lane => ListScope::Held,
                 () => ListScope::Nothing,

@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::{ClusterClock, READING_LIFE};
 use crate::ids::NodeId;
 use crate::time::Instant;
-use crate::time::clock_quorum::Range;
+use crate::time::clock_quorum::{QUORUM, Range};
 use crate::time::clock_report::{Reading, signed};
 
 /// So that a large cluster does not open every link at once after a power cut.
@@ -76,6 +76,29 @@ impl ClusterClock {
             }
         }
         None
+    }
+
+    /// Those of the voters, and this node, whose time is shared by three voters. If every voter has
+    /// been heard and no three agree, those with the earliest, since a late time rings nothing early.
+    pub fn on_time_among(&self, voters: &[NodeId]) -> Vec<NodeId> {
+        let time_of = |node| match node == self.me {
+            true => self.keeps_time().then(|| Range::at(self.time_ms())),
+            false => self.lately_heard(node)?.time_at(self.machine.instant),
+        };
+        let times = Vec::from_iter(voters.iter().filter_map(|&voter| time_of(voter)));
+        let nodes = voters.iter().copied().chain([self.me]);
+        let those = |test: &dyn Fn(Range) -> bool| {
+            Vec::from_iter(nodes.clone().filter(|&node| time_of(node).is_some_and(test)))
+        };
+        let is_behind = |one: Range, other: Range| one.is_far_behind(other.earliest);
+        let shared = those(&|time| {
+            let same = times.iter().filter(|&&it| !is_behind(it, time) && !is_behind(time, it));
+            same.count() >= QUORUM
+        });
+        if !shared.is_empty() || times.len() < voters.len() {
+            return shared;
+        }
+        those(&|time| !times.iter().any(|&it| is_behind(it, time)))
     }
 
     /// Keeps a reading whether or not it counts for this node's time.

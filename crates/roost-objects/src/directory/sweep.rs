@@ -1,0 +1,72 @@
+//! Finds the slots that a shard should hand to a wide one, so that none waits until it is used.
+//!
+//! Nothing of it is stored: a new leader goes over them all once more.
+
+use std::ops::Bound;
+use std::time::Duration;
+
+use roost_storage::Space;
+use roost_types::cluster::Slot;
+use roost_types::time::Instant;
+
+use crate::rows::{BEFORE_SLOTS, slot_of_space};
+use crate::txn::Txn;
+
+/// Between two passes, of which the first found slots that may have been unable to leave.
+const REST: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct SlotSweep {
+    /// How many wide registrars there were at the start of a pass that found nothing.
+    clean_for: usize,
+    pass: Option<SweepPass>,
+    rests_until: Instant,
+}
+
+struct SweepPass {
+    registrars: usize,
+    /// A founder holds these without any row.
+    founded: std::vec::IntoIter<Slot>,
+    after: Space,
+    is_clean: bool,
+}
+
+impl SlotSweep {
+    /// The next slot that may be here. The caller says if it [has to go](Self::on_stray).
+    pub fn next(&mut self, txn: &Txn<'_>) -> Option<Slot> {
+        let (map, now) = (&txn.cx.map, txn.cx.now.instant);
+        if self.pass.is_none() {
+            if now < self.rests_until {
+                return None;
+            }
+            self.rests_until = now + REST;
+            let registrars = map.late_wide_registrars();
+            if registrars == self.clean_for || txn.is_wide() {
+                return None;
+            }
+            let founded = map.plain_slots_founded_in(txn.shard).into_iter();
+            self.pass = Some(SweepPass {
+                registrars,
+                founded,
+                after: BEFORE_SLOTS.clone(),
+                is_clean: true,
+            });
+        }
+        let pass = self.pass.as_mut()?;
+        let slot = pass.founded.next().or_else(|| {
+            pass.after = txn.log().next_committed_space(Bound::Excluded(&pass.after))?;
+            slot_of_space(&pass.after)
+        });
+        if slot.is_none() {
+            self.clean_for = if pass.is_clean { pass.registrars } else { 0 };
+            (self.pass, self.rests_until) = (None, now + REST);
+        }
+        slot
+    }
+
+    /// Calls for another pass.
+    pub fn on_stray(&mut self) {
+        self.clean_for = 0;
+        self.pass.iter_mut().for_each(|pass| pass.is_clean = false);
+    }
+}

@@ -1,0 +1,215 @@
+//! Wide shards, which no one metro's loss can stop. They are the registrars of the ids that name no
+//! site, and hold Roost's own objects. Every other object leaves them, since they commit slowly.
+//!
+//! A cluster gets them once: as it is founded, or else as soon as it has three metros. They are then
+//! added empty, and each takes over its slots when it has been enlisted.
+
+use std::time::Duration;
+
+use super::{ClusterMap, MEMBERS, MembershipError, ShardInfo, Slot};
+use crate::ids::{NodeId, ObjectKey, ShardId, SiteId};
+
+/// Sites count as one metro if their link is this quick, or one of about 150 km would be as long.
+const METRO_RTT: Duration = Duration::from_millis(4);
+const METRO_ESTIMATE_MS: f64 = 3.0;
+
+/// The most members that a shard can lose at once.
+const MOST_IN_A_METRO: usize = MEMBERS / 2;
+
+/// Each then has four groups of slots or more, so their loads are about even.
+const MAX_WIDE_SHARDS: usize = 256;
+
+impl ClusterMap {
+    pub fn wide_shards(&self) -> &[ShardId] {
+        &self.wide_shards
+    }
+
+    pub fn is_wide(&self, shard: ShardId) -> bool {
+        // They were added together.
+        let ends = self.wide_shards.first().zip(self.wide_shards.last());
+        ends.is_some_and(|(&first, &last)| (first..=last).contains(&shard))
+    }
+
+    /// Whether the object belongs in its registrar, whoever uses it.
+    pub fn keeps_wide(&self, object: &ObjectKey) -> bool {
+        object.is_roosts_own() && self.is_wide(self.registrar(Slot::of(object)))
+    }
+
+    /// How many wide shards have slots to take over from the others. It only rises.
+    pub fn late_wide_registrars(&self) -> usize {
+        self.wide_shards.iter().filter(|&&shard| self.shard(shard).was_enlisted).count()
+    }
+
+    /// For a slot that is named after no site.
+    pub(super) fn wide_registrar(&self, slot: Slot) -> Option<ShardId> {
+        let position = slot.group.checked_rem(self.wide_shards.len() as u64)?;
+        Some(self.wide_shards[position as usize]).filter(|&shard| !self.awaits_enlistment(shard))
+    }
+
+    pub fn share_a_metro(&self, one: SiteId, other: SiteId) -> bool {
+        self.rtt(one, other) <= METRO_RTT
+            || self.site(one).place().estimate_rtt_ms(&self.site(other).place())
+                <= METRO_ESTIMATE_MS
+    }
+
+    /// What `member_in` finds in each of the five nearest sites where it finds any. A wide shard
+    /// passes over a metro of which it has two, unless too few sites are left.
+    pub fn choose_members<T>(
+        &self,
+        shard: ShardId,
+        mut member_in: impl FnMut(SiteId) -> Option<T>,
+    ) -> Vec<T> {
+        let home = self.shard_site(shard);
+        if !self.is_wide(shard) {
+            return self.sites_from(home).filter_map(member_in).take(MEMBERS).collect();
+        }
+        let (mut members, passed_over) = self.spread_over_metros(home, &mut member_in);
+        let lacking = MEMBERS - members.len();
+        members.extend(passed_over.into_iter().filter_map(member_in).take(lacking));
+        members
+    }
+
+    /// The members that the shard would choose if every node were up.
+    pub fn usual_members(&self, shard: ShardId) -> Vec<NodeId> {
+        let anchor = self.shard(shard).anchor;
+        let is_home = |site| site == self.node(anchor).site;
+        self.choose_members(shard, |site| {
+            if is_home(site) { Some(anchor) } else { self.counterpart(anchor, site) }
+        })
+    }
+
+    /// The founders of each wide shard that the cluster should have. `None` if it has them, if it has
+    /// too few metros without the `absent` nodes, or if no metro holds most of any shard anyway.
+    ///
+    /// A first write goes to an anchor and waits for its commit. The half of the sites where that
+    /// is quickest, on average over all callers, get a wide shard on each node.
+    pub fn plan_wide_shards(&self, absent: &[NodeId]) -> Option<Vec<Vec<NodeId>>> {
+        if !self.wire_6_in_force() || !self.wide_shards.is_empty() {
+            return None;
+        }
+        let sites = Vec::from_iter(self.site_ids().filter(|&it| !self.site(it).nodes.is_empty()));
+        let is_crowded = |&home: &SiteId| {
+            let five = Vec::from_iter(self.sites_from(home).take(MEMBERS));
+            (0..five.len()).any(|last| self.is_metro_full(&five[..last], five[last]))
+        };
+        if !sites.iter().any(is_crowded) {
+            return None;
+        }
+        let present =
+            |site| self.site(site).nodes.iter().copied().filter(|it| !absent.contains(it));
+        let founders = |anchor: NodeId| {
+            let founder_in = |site| {
+                let same_lane = self.counterpart(anchor, site).filter(|it| !absent.contains(it));
+                same_lane.or_else(|| present(site).next())
+            };
+            let (founders, _) = self.spread_over_metros(self.node(anchor).site, founder_in);
+            (founders.len() == MEMBERS).then_some(founders)
+        };
+        let cost = |site| {
+            let second_follower = self.node(founders(present(site).next()?)?[MOST_IN_A_METRO]).site;
+            let ways: Duration = sites.iter().map(|&caller| self.rtt(caller, site)).sum();
+            Some((ways / sites.len() as u32 + self.rtt(site, second_follower), site))
+        };
+        let mut ranked = Vec::from_iter(sites.iter().copied().filter_map(cost));
+        ranked.sort_unstable();
+        let anchors = ranked.into_iter().take(sites.len() / 2).flat_map(|(_, site)| present(site));
+        let plan = Vec::from_iter(anchors.filter_map(founders).take(MAX_WIDE_SHARDS));
+        (!plan.is_empty()).then_some(plan)
+    }
+
+    /// For a cluster that has yet to start. Its wide shards hold their slots from the beginning.
+    #[must_use]
+    pub fn founded_wide(mut self) -> Self {
+        if let Some(plan) = self.plan_wide_shards(&[]) {
+            self.add_wide_shards(&plan).expect("the plan was made for this map");
+            self.was_founded_wide = true;
+        }
+        self
+    }
+
+    pub(super) fn add_wide_shards(&mut self, plan: &[Vec<NodeId>]) -> Result<(), MembershipError> {
+        let fits = |founders: &Vec<NodeId>| {
+            let site = |&node| self.has_node(node).then(|| self.node(node).site);
+            let sites: std::collections::BTreeSet<_> = founders.iter().filter_map(site).collect();
+            founders.len() == MEMBERS && sites.len() == MEMBERS && self.is_in_service(founders[0])
+        };
+        if !self.wire_6_in_force() || !self.wide_shards.is_empty() || !plan.iter().all(fits) {
+            return Err(MembershipError::Misfit);
+        }
+        for founders in plan.iter().cloned() {
+            self.wide_shards.push(ShardId(self.shards.len() as u32));
+            self.shards.push(ShardInfo {
+                anchor: founders[0],
+                founders,
+                was_enlisted: false,
+                is_void: false,
+            });
+        }
+        Ok(())
+    }
+
+    pub(super) fn enlist_wide_shard(&mut self, shard: ShardId) -> Result<(), MembershipError> {
+        self.is_wide(shard).then_some(()).ok_or(MembershipError::Misfit)?;
+        self.shards[shard.0 as usize].was_enlisted = true;
+        Ok(())
+    }
+
+    /// Up to five members, nearest first, and the sites that were passed over.
+    fn spread_over_metros<T>(
+        &self,
+        home: SiteId,
+        mut member_in: impl FnMut(SiteId) -> Option<T>,
+    ) -> (Vec<T>, Vec<SiteId>) {
+        let (mut members, mut taken, mut passed_over) = (Vec::new(), Vec::new(), Vec::new());
+        for site in self.sites_from(home) {
+            if members.len() == MEMBERS {
+                break;
+            } else if self.is_metro_full(&taken, site) {
+                passed_over.push(site);
+            } else if let Some(member) = member_in(site) {
+                members.push(member);
+                taken.push(site);
+            }
+        }
+        (members, passed_over)
+    }
+
+    fn is_metro_full(&self, taken: &[SiteId], site: SiteId) -> bool {
+        taken.iter().filter(|&&other| self.share_a_metro(site, other)).count() >= MOST_IN_A_METRO
+    }
+
+    fn sites_from(&self, home: SiteId) -> impl Iterator<Item = SiteId> {
+        std::iter::once(home).chain(self.site(home).nearest.iter().copied())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cluster::Topology;
+
+    fn founded(topology: &str, nodes_per_site: u16) -> ClusterMap {
+        ClusterMap::found(&Topology::parse(topology).unwrap(), nodes_per_site).founded_wide()
+    }
+
+    #[test]
+    fn no_metro_of_a_bundled_world_has_three_members_of_a_wide_shard() {
+        let worlds = [
+            (include_str!("../../../../topologies/world-10.json"), 0),
+            (include_str!("../../../../topologies/world-30.json"), 30),
+            (include_str!("../../../../topologies/rough-30.json"), 30),
+            (include_str!("../../../../topologies/rough-240.json"), 240),
+        ];
+        for (world, shards) in worlds {
+            let map = founded(world, 2);
+            assert_eq!(map.wide_shards().len(), shards);
+            for &shard in map.wide_shards() {
+                let founders = &map.shard(shard).founders;
+                assert_eq!(map.usual_members(shard), *founders);
+                let metro = |&node| map.site_of(node).name.trim_end_matches(char::is_numeric);
+                let beside = |one| founders.iter().filter(|it| metro(it) == metro(one)).count();
+                assert!(founders.iter().all(|it| beside(it) <= 2), "{founders:?}");
+            }
+        }
+    }
+}
