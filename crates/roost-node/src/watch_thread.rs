@@ -25,6 +25,7 @@ fn run(node: &Handle, seat: Seat) {
     let (mut inputs, mut outputs) = (Vec::new(), Vec::new());
     loop {
         let mut core = watches.core.lock();
+        let round = watches.last_round();
         watches.mailbox.take(&mut inputs);
         // What this build lacks of the others decides which members an answer has.
         let gaps = node.gaps();
@@ -50,6 +51,7 @@ fn run(node: &Handle, seat: Seat) {
 
         core.flush(now.instant, &mut outputs);
         outputs.drain(..).for_each(|output| watches.act_on(output));
+        watches.on_caught_up(round);
         watches.runs.store(core.runs(), Relaxed);
         drop(core);
         if now.instant < ends {

@@ -216,7 +216,8 @@ impl Driver {
         self.handle_inputs(now, core);
         let commit_rtt = || commit_rtt(&core.context().map, self.node.me());
         let has_request = std::mem::take(&mut self.has_request);
-        if has_request && self.cadence.stays_open(began, now.instant, commit_rtt()) {
+        let stays_open = has_request && self.cadence.stays_open(began, now.instant, commit_rtt());
+        if stays_open {
             core.flush_answers(now, &mut self.outputs);
             self.core_due = now.instant;
         } else {
@@ -226,6 +227,9 @@ impl Driver {
             self.cadence.on_batch(began, &self.outputs);
         }
         self.act_on_outputs(now.instant, core);
+        if !stays_open {
+            self.node.shared().watches.on_round(now.instant);
+        }
     }
 
     fn act_on_outputs(&mut self, now: Instant, core: &Node) {
@@ -251,7 +255,6 @@ impl Driver {
                 Output::RunEffect(effect) => effects::run_effect(&self.node, effect),
             }
         }
-        self.node.shared().watches.on_round();
         self.answers.deliver(&self.node.shared().client_threads);
         self.node.shared().metrics.fsyncs.set(self.disks.fsyncs());
     }

@@ -43,7 +43,7 @@ pub struct Status {
     is_settled: bool,
     is_unproved: bool,
     pub lacks_room: bool,
-    pub lacks_driver: bool,
+    lacks_driver: bool,
     /// How many stalls have begun.
     pub stalls: u64,
     pub watchers: usize,
@@ -109,8 +109,16 @@ impl Feed {
         }
     }
 
+    /// Stalls it while the core's word is overdue.
+    pub fn check_recency(&self, status: &mut Status) {
+        let is_overdue = self.watches.recency.is_overdue();
+        if status.lacks_driver != is_overdue {
+            self.change(status, |status| status.lacks_driver = is_overdue);
+        }
+    }
+
     /// Has the watchers look again afterwards.
-    pub fn change(&self, status: &mut Status, change: impl FnOnce(&mut Status)) {
+    fn change(&self, status: &mut Status, change: impl FnOnce(&mut Status)) {
         let was_stalled = status.is_stalled();
         change(status);
         status.stalls += u64::from(status.is_stalled() && !was_stalled);

@@ -1,40 +1,85 @@
 //! Stalls every watch while the driver or the watches' thread stands still, as on a hung disk.
 //!
 //! The core says when a watch is stalled, but only while both run. Clients on other threads would
-//! go on getting pongs and heartbeats, and take the silence for no change.
+//! go on getting pongs and heartbeats, and take the silence for no change. After a pause of the whole
+//! process those threads run first, so each watcher checks the time itself before it is shown anything.
 
 use std::sync::Weak;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use std::time::Duration;
 
+use roost_core::time::Instant;
+
 use super::Watches;
+use crate::clock;
 
 /// The core wants a round more often than this.
 const TICK: Duration = Duration::from_millis(500);
-/// Ticks are counted, so that a pause of the whole process raises no alarm here.
-const STUCK_TICKS: u32 = 4;
+const LONGEST_SILENCE: Duration = Duration::from_secs(2);
+
+/// How recent the core's word on the watches is.
+#[derive(Default)]
+pub struct Recency {
+    /// The driver has passed on all that the core had to say at this time.
+    said: AtomicU64,
+    /// The feeds show all that it had to say at this one.
+    shown: AtomicU64,
+}
+
+impl Recency {
+    /// For when nothing is watched, so that no feed can be out of date.
+    pub(super) fn start(&self) {
+        self.shown.fetch_max(clock::instant().0, SeqCst);
+    }
+
+    pub(super) fn is_overdue(&self) -> bool {
+        // The clock is read first, so that whoever stores a later time finds the old one overdue too.
+        let now = clock::instant();
+        now - Instant(self.shown.load(SeqCst)) >= LONGEST_SILENCE
+    }
+}
+
+impl Watches {
+    /// Called by the driver once it has passed on all that the core had to say at `now`.
+    pub fn on_round(&self, now: Instant) {
+        self.recency.said.store(now.0, SeqCst);
+    }
+
+    /// To be read before the mailbox is emptied.
+    pub fn last_round(&self) -> Instant {
+        Instant(self.recency.said.load(SeqCst))
+    }
+
+    /// Called by the watches' thread once it has acted on all that came by that [round](Self::last_round).
+    pub fn on_caught_up(&self, round: Instant) {
+        let before = Instant(self.recency.shown.fetch_max(round.0, SeqCst));
+        if before < round && clock::instant() - before >= LONGEST_SILENCE {
+            self.review_feeds();
+        }
+    }
+
+    fn review_feeds(&self) {
+        for (feed, _) in self.state.lock().feeds.values() {
+            feed.check_recency(&mut feed.status.lock());
+        }
+    }
+}
 
 /// Returns once nothing is watched.
 pub fn run(watches: &Weak<Watches>) {
-    let (mut last_round, mut idle_ticks) = (None, 0);
     loop {
         thread::sleep(TICK);
         let Some(watches) = watches.upgrade() else { return };
-        let (round, was_stuck) = (Some(watches.rounds.load(Relaxed)), idle_ticks >= STUCK_TICKS);
-        let is_unheard = watches.mailbox.knock();
-        idle_ticks = if is_unheard || round == last_round { idle_ticks + 1 } else { 0 };
-        last_round = round;
+        watches.mailbox.knock();
+        if watches.recency.is_overdue() {
+            watches.review_feeds();
+        }
         let state = &mut *watches.state.lock();
         if state.feeds.is_empty() {
             state.is_guarded = false;
             return;
-        }
-        let is_stuck = idle_ticks >= STUCK_TICKS;
-        if is_stuck != was_stuck {
-            for (feed, _) in state.feeds.values() {
-                feed.change(&mut feed.status.lock(), |status| status.lacks_driver = is_stuck);
-            }
         }
     }
 }
@@ -54,22 +99,39 @@ mod tests {
     use crate::client::threads::ClientThreads;
     use crate::watch::{News, Watcher};
 
-    #[tokio::test]
-    async fn watches_are_stalled_for_as_long_as_the_driver_runs_no_round() {
-        let watches =
-            Arc::new(Watches::new(Arc::default(), Arc::new(ClientThreads::start(0).unwrap())));
+    fn watches_with_a_hall() -> (Arc<Watches>, Watch) {
+        let watches = Watches::new(Arc::default(), Arc::new(ClientThreads::start(0).unwrap()));
         let object = ObjectKey::new("t", "hall", "h").unwrap();
         let call = Call { method: "counts".to_owned(), args: "{}".into() };
-        let mut watcher = Watcher::new(&watches, 0, Watch { object, call, caller: Caller::Itself });
-        let answer = Answer { result: Ok("1".into()), version: Version(1) };
-        watches.act_on(WatchOutput::Update(ClientId(1), answer));
+        (Arc::new(watches), Watch { object, call, caller: Caller::Itself })
+    }
+
+    fn first_answer() -> WatchOutput {
+        WatchOutput::Update(ClientId(1), Answer { result: Ok("1".into()), version: Version(1) })
+    }
+
+    #[tokio::test]
+    async fn watches_are_stalled_for_as_long_as_the_driver_runs_no_round() {
+        let (watches, watch) = watches_with_a_hall();
+        let mut watcher = Watcher::new(&watches, 0, watch);
+        watches.act_on(first_answer());
         watcher.start_after(Some(Version(1)));
 
         let at_last = Duration::from_secs(60);
         let mut next = async || timeout(at_last, watcher.next()).await.unwrap();
         assert!(matches!(next().await, News::Stalled));
-        watches.on_round();
-        watches.mailbox.take(&mut Vec::new());
+        watches.on_round(clock::instant());
+        watches.on_caught_up(watches.last_round());
         assert!(matches!(next().await, News::Current));
+    }
+
+    #[tokio::test]
+    async fn a_watcher_that_runs_first_after_a_pause_of_the_process_is_shown_no_old_answer() {
+        let (watches, watch) = watches_with_a_hall();
+        let _first = Watcher::new(&watches, 0, watch.clone());
+        watches.act_on(first_answer());
+
+        watches.recency.shown.fetch_sub(LONGEST_SILENCE.as_nanos() as u64, SeqCst);
+        assert!(matches!(Watcher::new(&watches, 1, watch).next().await, News::Stalled));
     }
 }

@@ -20,11 +20,11 @@ impl Mailbox {
         self.filled.notify_one();
     }
 
-    /// Has its thread look, and says whether that has failed to since the last time.
-    pub fn knock(&self) -> bool {
+    /// Has its thread run a round, even with no input.
+    pub fn knock(&self) {
         let _inputs = self.inputs.lock();
         self.filled.notify_one();
-        self.has_knock.swap(true, Relaxed)
+        self.has_knock.store(true, Relaxed);
     }
 
     pub fn wait(&self) {

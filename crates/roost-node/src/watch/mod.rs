@@ -20,7 +20,6 @@ mod watcher;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -33,6 +32,7 @@ use self::beats::Beats;
 pub use self::beats::REPORT_EVERY;
 use self::fan_out::FanOut;
 use self::feed::{Feed, Progress};
+use self::guard::Recency;
 use self::mailbox::Mailbox;
 use self::memory::UpdateMemory;
 pub use self::update::Update;
@@ -57,8 +57,7 @@ pub struct Watches {
     /// By thread.
     beats: [Arc<Beats>; MAX_CLIENT_THREADS],
     memory: UpdateMemory,
-    /// How many the driver has ended.
-    rounds: AtomicU64,
+    recency: Recency,
 }
 
 /// Is locked before any feed's status, if both are.
@@ -77,13 +76,9 @@ struct State {
 
 impl Watches {
     pub fn new(inbox: Arc<Inbox>, threads: Arc<ClientThreads>) -> Self {
-        let (mailbox, core, gaps, runs, state, fan_out, beats, memory, rounds) = Default::default();
-        Self { mailbox, core, gaps, runs, inbox, threads, state, fan_out, beats, memory, rounds }
-    }
-
-    /// Called by the driver once it has passed on all that the core had to say.
-    pub fn on_round(&self) {
-        self.rounds.fetch_add(1, Relaxed);
+        let (mailbox, core, gaps, runs, state, fan_out, beats, memory, recency) =
+            Default::default();
+        Self { mailbox, core, gaps, runs, inbox, threads, state, fan_out, beats, memory, recency }
     }
 
     pub fn act_on(&self, output: WatchOutput) {
@@ -110,6 +105,7 @@ impl Watches {
     fn join(self: &Arc<Self>, watch: Watch) -> (Arc<Feed>, u64) {
         let state = &mut *self.state.lock();
         if !state.is_guarded {
+            self.recency.start();
             let watches = Arc::downgrade(self);
             state.is_guarded = side_thread::spawn("guard", move || guard::run(&watches)).is_ok();
         }

@@ -159,6 +159,7 @@ impl Watcher {
 
 impl View {
     fn take_news(&mut self, feed: &Feed, status: &mut Status, wants_version: bool) -> Option<News> {
+        feed.check_recency(status);
         if status.is_stalled() {
             (std::mem::replace(&mut self.stalls_told, status.stalls) < status.stalls)
                 .then_some(())?;
