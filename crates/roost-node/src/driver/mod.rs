@@ -71,8 +71,11 @@ pub struct Driver {
 /// Why the driver has left the runtime.
 #[expect(clippy::large_enum_variant, reason = "nearly every one is the large variant")]
 enum Pause {
-    /// To run the node's own turns, starting with this one, and to step these runners.
-    Work(Option<Turn>, Steps),
+    /// To run the node's own turns, starting with this one.
+    Turns(Turn),
+    /// To step these runners, and then run its own turns. It takes none of those beforehand, since a
+    /// slow handler may have the thread replaced, and that turn would then never end.
+    Steps(Steps),
     Stop,
 }
 
@@ -168,8 +171,10 @@ impl Driver {
         self.events = events;
         self.take_reports(core);
         let steps = self.shards.post(now.instant, core.take_parcels());
-        let turn = core.next_turn(now);
-        (turn.is_some() || !steps.is_empty()).then_some(Pause::Work(turn, steps))
+        match steps.is_empty() {
+            true => core.next_turn(now).map(Pause::Turns),
+            false => Some(Pause::Steps(steps)),
+        }
     }
 
     fn handle_inputs(&mut self, now: Now, core: &mut Node) {

@@ -16,7 +16,7 @@ use tokio::task::coop::unconstrained;
 use super::{Driver, Pause, rest, run_own_turns};
 use crate::shard::ShardThreads;
 use crate::turns::Seat;
-use crate::{Handle, watch_thread};
+use crate::{Handle, clock, watch_thread};
 
 /// How long a stopping node waits for its disk, which may have hung.
 const DISK_CLOSES_WITHIN: Duration = Duration::from_secs(2);
@@ -57,12 +57,17 @@ impl Engine {
                 Some(driver) => driver.poll(cx),
                 None => Poll::Ready(Pause::Stop),
             });
-            let Pause::Work(turn, steps) = self.runtime.block_on(unconstrained(batches)) else {
-                return self.node.shared().turns.stop();
+            let turn = match self.runtime.block_on(unconstrained(batches)) {
+                Pause::Stop => return self.node.shared().turns.stop(),
+                Pause::Turns(first) => Some(first),
+                Pause::Steps(steps) => {
+                    if !steps.into_iter().all(|id| self.shards.step_here(id, seat)) {
+                        return;
+                    }
+                    self.node.shared().core.lock().next_turn(clock::now())
+                }
             };
-            if !steps.into_iter().all(|id| self.shards.step_here(id, seat))
-                || turn.is_some_and(|turn| !run_own_turns(&self.node, seat, turn, &mut backlog))
-            {
+            if turn.is_some_and(|turn| !run_own_turns(&self.node, seat, turn, &mut backlog)) {
                 return;
             }
         }

@@ -76,6 +76,13 @@ impl Socket {
         self.0.send(Message::text(text)).await.unwrap();
     }
 
+    pub async fn send_together(&mut self, commands: &[Value]) {
+        for command in commands {
+            self.0.feed(Message::text(command.to_string())).await.unwrap();
+        }
+        self.0.flush().await.unwrap();
+    }
+
     pub async fn send_raw(&mut self, bytes: &[u8]) {
         self.0.get_mut().write_all(bytes).await.unwrap();
         self.0.get_mut().flush().await.unwrap();

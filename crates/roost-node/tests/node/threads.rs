@@ -96,6 +96,27 @@ async fn a_shard_thread_that_hangs_is_replaced_and_its_other_objects_are_served(
 }
 
 #[tokio::test]
+async fn a_snapshot_read_is_answered_though_a_slow_write_of_its_round_has_the_driver_replaced() {
+    let mut cluster = Cluster::plan(Mode::Dev, 2.0);
+    (cluster.settings[0].threads.client, cluster.settings[0].threads.shard) = (Some(0), Some(1));
+    let cluster = cluster.launch().await;
+    let owner = cluster.client(0);
+    owner.add("c@a", 7).await;
+    owner.add("slow@a", 0).await;
+
+    // One write to the socket makes them one round, and so few calls are left to the driver.
+    let commands = [
+        json!({ "id": 1, "op": "call", "class": "counter", "object": "slow@a", "method": "stall", "args": { "millis": 500 } }),
+        json!({ "id": 2, "op": "call", "class": "counter", "object": "c@a", "method": "total", "read": "snapshot" }),
+    ];
+    let mut socket = Socket::open(&owner, "").await;
+    socket.send_together(&commands).await;
+    let answers = [socket.next().await, socket.next().await];
+    let read = answers.iter().find(|answer| answer["id"] == 2).unwrap();
+    assert_eq!(read["result"], 7, "{read}");
+}
+
+#[tokio::test]
 async fn writes_that_race_an_objects_first_turn_each_apply_once() {
     let cluster = launch().await;
     let owner = cluster.client(0);
