@@ -190,12 +190,18 @@ fn so_does_one_whose_gateways_are_all_over_the_world() {
     five_times_its_capacity(&first_sites(60), 100);
 }
 
-fn neighbours_keep_their_calls(mut bed: Bed) {
+fn neighbours_keep_their_calls(bed: Bed) {
+    let hot = flood_beside_neighbours(bed);
+    assert!(hot.refused > hot.answered && hot.answered > 2 * CAPACITY * 3 / 4, "{hot:?}");
+}
+
+/// Checks the neighbours' calls, and returns the hot object's.
+fn flood_beside_neighbours(mut bed: Bed) -> Tally {
     let (hot, neighbours) = (bed.narrow_stream(1, 5 * CAPACITY), bed.narrow_stream(40, 400));
     bed.run(secs(1), [&hot, &neighbours]);
     let [hot, neighbours] = bed.run(secs(2), [&hot, &neighbours]).map(|it| bed.tally(it));
-    assert!(hot.refused > hot.answered && hot.answered > 2 * CAPACITY * 3 / 4, "{hot:?}");
     assert!(neighbours.answered == 800 && neighbours.slowest < ms(100), "{neighbours:?}");
+    hot
 }
 
 #[test]
@@ -213,6 +219,16 @@ fn so_it_does_whatever_the_seed_and_when_reads_and_followers_cost_time() {
         sim.run_for(secs(3));
         let (random, costs) = (Rng::with_seed(seed), CpuCosts::DETAILED);
         neighbours_keep_their_calls(Bed { random, costs, ..Bed::of(sim) });
+    }
+}
+
+#[test]
+fn so_it_does_when_small_checkpoints_let_the_store_set_the_capacity() {
+    for seed in 1..=3 {
+        let sim = Sim::in_world(Seed(seed), &metros(&[5]), 1);
+        let (random, costs) = (Rng::with_seed(seed), CpuCosts::DETAILED);
+        let hot = flood_beside_neighbours(Bed { random, costs, ..Bed::of(sim) });
+        assert!(hot.refused > hot.answered, "{hot:?}");
     }
 }
 
