@@ -43,6 +43,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [funnels](funnels.md) | Far requests are gathered beside their owner, not in their own region. Since [deleted](threads.md) |
 | [introductions](introductions.md) | An object is introduced to the sites near it, so that their first request need not ask |
 | [regional-directory](regional-directory.md) | A first request for a far object goes by its holder in the region, which has a hint |
+| [wide-shards](wide-shards.md) | Registrars that outlast a metro, what they cost, and how they keep times apart |
 | [neighbours](neighbours.md) | Nodes keep lists of the objects near them, which replaces witnesses and introductions |
 | [full-networks](full-networks.md) | A congested node spaces its packets, and sheds nothing |
 | [overload](overload.md) | Where to shed, and what one hot object can take |
