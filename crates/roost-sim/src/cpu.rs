@@ -3,9 +3,11 @@
 //! Fault runs leave it out and draw each step's length at random. With it, a step takes as long as
 //! its work, nothing that it sends leaves before it ends, and what arrives meanwhile waits.
 
+use std::collections::BTreeMap;
 use std::ops::AddAssign;
 use std::time::Duration;
 
+use roost_core::Counters;
 use roost_core::io::{Output, PeerMessage};
 use roost_core::placement::Load;
 use roost_core::storage::DiskTask;
@@ -17,8 +19,10 @@ use crate::dice::{ms, us};
 const MEASURE_EVERY: Duration = ms(100);
 /// As long as a real driver gives turns in a round, at least.
 const MIN_TURNS: Duration = ms(1);
+/// The same for a shard thread.
+const SLICE: Duration = us(250);
 
-/// What each piece of work costs the thread that drives the node.
+/// What each piece of work costs the thread that does it.
 #[derive(Clone, Copy, Debug)]
 pub struct CpuCosts {
     /// Sleeping, waking and going round once.
@@ -33,6 +37,8 @@ pub struct CpuCosts {
     pub read: Duration,
     /// Logging and applying a row of another node's write.
     pub followed_row: Duration,
+    /// A parcel for a shard thread or a report from one, at each end. It was not fitted.
+    pub hand_off: Duration,
     /// On the log's thread, so it delays nothing else.
     pub sync: Duration,
 }
@@ -47,6 +53,7 @@ impl CpuCosts {
         write: us(6),
         read: Duration::ZERO,
         followed_row: Duration::ZERO,
+        hand_off: us(10),
         sync: us(125),
     };
 
@@ -57,15 +64,15 @@ impl CpuCosts {
 
     /// The same work on a machine that takes `factor` times as long.
     pub fn scaled(self, factor: f64) -> Self {
-        let Self { wake_up, packet, request, write, read, followed_row, sync } = self;
-        let [wake_up, packet, request, write, read, followed_row, sync] =
-            [wake_up, packet, request, write, read, followed_row, sync]
+        let Self { wake_up, packet, request, write, read, followed_row, hand_off, sync } = self;
+        let [wake_up, packet, request, write, read, followed_row, hand_off, sync] =
+            [wake_up, packet, request, write, read, followed_row, hand_off, sync]
                 .map(|it| it.mul_f64(factor));
-        Self { wake_up, packet, request, write, read, followed_row, sync }
+        Self { wake_up, packet, request, write, read, followed_row, hand_off, sync }
     }
 
-    /// How long the driving thread is busy.
-    pub(crate) fn of_driver(&self, work: &Work) -> Duration {
+    /// How long the driver or a shard thread is busy with its own work.
+    pub(crate) fn of_thread(&self, work: &Work) -> Duration {
         let packets = work.packets_sent + work.packets_received;
         let parts = [
             (self.wake_up, work.wake_ups),
@@ -74,38 +81,55 @@ impl CpuCosts {
             (self.write, work.writes),
             (self.read, work.reads),
             (self.followed_row, work.followed_rows),
+            (self.hand_off, work.hand_offs),
         ];
         parts.into_iter().map(|(cost, count)| cost.mul_f64(count as f64)).sum()
     }
 
     /// How many turns a round has time for. A real driver gives them as long as the rest took.
     pub(crate) fn turns_after(&self, intake: &Work) -> usize {
-        self.of_driver(intake).max(MIN_TURNS).div_duration_f64(self.write).ceil() as usize
+        self.turns_in(self.of_thread(intake).max(MIN_TURNS))
+    }
+
+    pub(crate) fn turns_in_slice(&self) -> usize {
+        self.turns_in(SLICE)
+    }
+
+    fn turns_in(&self, span: Duration) -> usize {
+        span.div_duration_f64(self.write).ceil() as usize
     }
 
     pub fn of_all_threads(&self, work: &Work) -> Duration {
-        self.of_driver(work) + self.sync.mul_f64(work.syncs as f64)
+        self.of_thread(work) + self.sync.mul_f64(work.syncs as f64)
     }
 }
 
-/// Measures a node's load as its driver would.
+/// Measures a node's load as its driver would: that of its busiest thread.
 #[derive(Default)]
 pub(crate) struct Meter {
     since: Duration,
-    ran: Duration,
-    rounds: u32,
+    /// How long each thread has run, and in how many rounds. The driver is `None`.
+    efforts: BTreeMap<Option<usize>, (Duration, u32)>,
     calls: u64,
 }
 
 impl Meter {
+    pub fn count_round(&mut self, shard_thread: Option<usize>, took: Duration) {
+        let (ran, rounds) = self.efforts.entry(shard_thread).or_default();
+        (*ran, *rounds) = (*ran + took, *rounds + 1);
+    }
+
+    /// For a round of the driver.
     pub fn on_round(&mut self, now: Duration, took: Duration, calls: u64) -> Option<Load> {
-        (self.ran, self.rounds, self.calls) =
-            (self.ran + took, self.rounds + 1, self.calls + calls);
+        self.count_round(None, took);
+        self.calls += calls;
         let span = Some(now + took - self.since).filter(|&span| span >= MEASURE_EVERY)?;
-        let Self { ran, rounds, calls, .. } =
+        let Self { efforts, calls, .. } =
             std::mem::replace(self, Self { since: now + took, ..Self::default() });
-        let calls_per_second = calls as f32 / span.as_secs_f32();
-        Some(Load { busy: ran.div_duration_f32(span), round: ran / rounds, calls_per_second })
+        let (ran, rounds) = efforts.into_values().max()?;
+        let (busy, calls_per_second) =
+            (ran.min(span).div_duration_f32(span), calls as f32 / span.as_secs_f32());
+        Some(Load { busy, round: ran / rounds, calls_per_second })
     }
 }
 
@@ -119,10 +143,17 @@ pub struct Work {
     pub writes: u64,
     pub reads: u64,
     pub followed_rows: u64,
+    pub hand_offs: u64,
     pub syncs: u64,
 }
 
 impl Work {
+    /// The turns that the counters show.
+    pub(crate) fn of_turns(counters: &Counters) -> Self {
+        let reads = counters.turns.saturating_sub(counters.writes);
+        Self { writes: counters.writes, reads, ..Self::default() }
+    }
+
     /// Counts the rows that a message brings to a follower.
     pub(crate) fn count_rows(&mut self, message: &PeerMessage) {
         for message in message.between_members().iter().flat_map(|it| &it.messages) {
@@ -160,6 +191,7 @@ impl AddAssign for Work {
         self.writes += more.writes;
         self.reads += more.reads;
         self.followed_rows += more.followed_rows;
+        self.hand_offs += more.hand_offs;
         self.syncs += more.syncs;
     }
 }

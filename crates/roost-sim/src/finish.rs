@@ -99,6 +99,8 @@ impl Sim {
         self.tally.add("moves", counters.moves);
         self.tally.add("moves aborted", counters.moves_aborted);
         self.tally.add("elections", counters.elections);
+        self.tally.add("calls held at gateways", counters.held);
+        self.tally.add("calls shed", counters.shed);
         self.tally.add("writes", counters.writes);
     }
 }

@@ -86,7 +86,7 @@ use roost_core::io::ClientId;
 use roost_core::storage::MemoryDisk;
 use roost_sdk::runtime::Classes;
 pub use run::{Summary, run_seeds};
-pub use scenario::{run_hindered_outage, run_seed};
+pub use scenario::{run_hindered_outage, run_rush, run_seed};
 pub use strangers::{Second, Strangers};
 pub use tally::Tally;
 pub use traffic::Traffic;

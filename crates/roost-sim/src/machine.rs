@@ -90,7 +90,7 @@ pub struct Process {
     /// It has left a batch open.
     owes_flush: bool,
     idle_steps: u32,
-    meter: Meter,
+    pub meter: Meter,
 }
 
 pub enum Arrival {
@@ -113,13 +113,24 @@ impl From<Input> for Arrival {
 }
 
 impl Process {
+    /// The turns that the reports in the inbox tell of, and the writes among them.
+    fn reported_turns(&self) -> (u64, u64) {
+        self.inbox.iter().fold((0, 0), |(turns, writes), arrival| match arrival {
+            Arrival::Report(it) => (turns + it.counters().turns, writes + it.counters().writes),
+            _ => (turns, writes),
+        })
+    }
+
     /// Hands the node all that has arrived, and says whether anything had.
     fn take_in(&mut self, now: Now, work: &mut Work) -> bool {
         let had_input = !self.inbox.is_empty();
         for arrival in self.inbox.drain(..) {
             match arrival {
                 Arrival::Input(input) => self.node.handle(now, *input),
-                Arrival::Report(report) => self.node.on_report(now, *report),
+                Arrival::Report(report) => {
+                    work.hand_offs += 1;
+                    self.node.on_report(now, *report);
+                }
                 Arrival::SlowTurn(turn) => self.node.finish_turn(now, *turn),
                 Arrival::Watch(input) => self.watches.handle(now.instant, &*self.classes, *input),
                 Arrival::Packet { from, bytes, .. } => {
@@ -321,12 +332,13 @@ impl Sim {
             Work { wake_ups: 1, packets_received: packets.count() as u64, ..Work::default() };
         let counters = &process.node.context().counters;
         let (writes_before, turns_before) = (counters.writes, counters.turns);
+        let (turns_elsewhere, writes_elsewhere) = process.reported_turns();
         let had_input = process.take_in(now, &mut work);
         let mut outputs = Vec::new();
         if had_input && process.cadence.answers_early() {
             process.node.start_sync_and_answer(&mut outputs);
         }
-        self.post_parcels(id);
+        work.hand_offs += self.post_parcels(id);
         let worked = self.run_turns(id, now, &work) || had_input;
 
         let Some(process) = &mut self.machines[id.0 as usize].process else { return };
@@ -344,15 +356,15 @@ impl Sim {
             process.node.flush(now, &mut outputs);
             process.cadence.on_batch(now.instant, &outputs);
         }
-        self.post_parcels(id);
+        work.hand_offs += self.post_parcels(id);
         let process = self.machines[id.0 as usize].process.as_mut().expect("it is running");
         let longest_us = if is_held { 2000 } else { 100 };
-        work.writes = process.node.context().counters.writes - writes_before;
+        work.writes = process.node.context().counters.writes - writes_before - writes_elsewhere;
         let turns = process.node.context().counters.turns - turns_before;
-        work.reads = turns.saturating_sub(work.writes);
+        work.reads = (turns - turns_elsewhere).saturating_sub(work.writes);
         work.count(&outputs);
         self.work += work;
-        let took = self.cpu_costs.map(|costs| costs.of_driver(&work));
+        let took = self.cpu_costs.map(|costs| costs.of_thread(&work));
         process.busy_until = self.now + took.unwrap_or_else(|| us(self.dice.u64(10..longest_us)));
         let calls = work.requests + turns;
         let load = took.and_then(|took| process.meter.on_round(self.now, took, calls));

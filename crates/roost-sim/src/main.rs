@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use roost_sim::{Seed, run_seed, run_seeds};
+use roost_sim::{Seed, run_rush, run_seed, run_seeds};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -24,16 +24,20 @@ struct Options {
     /// Stop once this many seeds have failed
     #[arg(long, default_value_t = 20)]
     max_failures: usize,
+    /// Give every seed the story of a node that is offered too much
+    #[arg(long)]
+    rushes: bool,
 }
 
 fn main() -> ExitCode {
-    let Options { seed, count, threads, max_failures } = Options::parse();
+    let Options { seed, count, threads, max_failures, rushes } = Options::parse();
     let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     if count > 1 {
         std::panic::set_hook(Box::new(|_| {}));
     }
     let began = Instant::now();
-    let summary = run_seeds(seed..seed.saturating_add(count), threads, max_failures, run_seed);
+    let story = if rushes { run_rush } else { run_seed };
+    let summary = run_seeds(seed..seed.saturating_add(count), threads, max_failures, story);
 
     for (name, count) in summary.tally.iter() {
         println!("{count:>14}  {name}");

@@ -147,6 +147,11 @@ impl Nemesis {
         nemesis
     }
 
+    /// For a story that can afford only a few seconds.
+    pub fn hurried(self) -> Self {
+        Self { max_gap: ms(800), max_outage: self.max_outage.min(secs(2)), ..self }
+    }
+
     /// Runs the traffic under faults. Some are still in force at the end.
     pub fn run_for(&mut self, sim: &mut Sim, traffic: &mut Traffic, span: Duration) {
         let end = sim.now() + span;

@@ -10,7 +10,7 @@ use crate::departures::{ROOMY_WORLDS, departures};
 use crate::dice::{Dice, ms, secs, us};
 use crate::shard_threads::SHARD_THREADS;
 use crate::thin_quorums::{SMALL_METROS, clean_stops, stand_ins};
-use crate::{Cue, Flood, Nemesis, Seed, Sim, Tally, Traffic, metros};
+use crate::{CpuCosts, Cue, Flood, Nemesis, Seed, Sim, Tally, Traffic, metros};
 
 /// The sites in each metro, and the nodes in each site. Small worlds meet the most faults for the
 /// time that they take.
@@ -33,6 +33,9 @@ const FAR_WORLDS: [(&[usize], u16); 3] = [(&[3, 2, 1], 1), (&[6, 3], 1), (&[3, 2
 
 /// Worlds with regions that have no replica of each other's shards.
 const READING_WORLDS: [(&[usize], u16); 3] = [(&[5, 5], 1), (&[6, 2, 1], 1), (&[5, 3], 2)];
+
+/// Worlds in which a full node has neighbours to hand shards to, and some gateways are far.
+const RUSHED_WORLDS: [(&[usize], u16); 4] = [(&[5], 1), (&[5], 1), (&[5, 2], 1), (&[5], 2)];
 
 /// Long enough for idempotency keys to expire, and for deleted objects to be forgotten.
 const LULL: Duration = Duration::from_mins(35);
@@ -63,11 +66,16 @@ pub fn run_seed(seed: Seed) -> Tally {
         return run_hindered_outage(seed);
     } else if Dice::new(Seed(seed.0.rotate_left(16))).chance(0.06) {
         return crate::run_lost_metro(seed);
+    } else if dice.chance(0.1) {
+        return run_rush(seed);
     } else {
         (|sim, mut traffic| storm(sim, &mut traffic), world)
     };
     let mut sim = Sim::threaded(seed, &metros(sites), nodes_per_site, dice.pick(&SHARD_THREADS));
     sim.draw_reboots();
+    if dice.chance(0.1) {
+        sim.charge_for_cpu(CpuCosts::DETAILED);
+    }
     let traffic = Traffic::random(&mut sim);
     story(&mut sim, traffic);
     sim.finish()
@@ -80,6 +88,17 @@ pub fn run_hindered_outage(seed: Seed) -> Tally {
     let mut sim = Sim::threaded(seed, &metros(sites), nodes_per_site, dice.pick(&SHARD_THREADS));
     let mut traffic = Traffic::random(&mut sim);
     outage(&mut sim, &mut traffic, hinder);
+    sim.finish()
+}
+
+/// A node that is offered too much, under random faults.
+pub fn run_rush(seed: Seed) -> Tally {
+    let mut dice = Dice::new(Seed(seed.0.rotate_left(32)));
+    let (sites, nodes_per_site) = dice.pick(&RUSHED_WORLDS);
+    let mut sim = Sim::threaded(seed, &metros(sites), nodes_per_site, dice.pick(&SHARD_THREADS));
+    sim.draw_reboots();
+    let traffic = Traffic::random(&mut sim);
+    rush(&mut sim, traffic);
     sim.finish()
 }
 
@@ -156,6 +175,31 @@ fn far_readers(sim: &mut Sim, mut traffic: Traffic) {
     sim.set_copy_limits(Limits { page_bytes, snapshot_bytes, ..Limits::default() });
     (traffic.mix.snapshots, traffic.mix.bulky, traffic.max_gap) = (0.9, 0.0, ms(60));
     traffic.run_for(sim, secs(3));
+    storm(sim, &mut traffic);
+}
+
+/// A site's objects are offered more than its node can do, so gateways hold calls back and shards go
+/// to neighbours. Faults come meanwhile. Turns are made dear, since a few calls are quicker to run.
+fn rush(sim: &mut Sim, mut traffic: Traffic) {
+    sim.wait_until_healthy();
+    let (node, count) = (sim.any_node(), sim.dice.pick(&[3, 12, 30]));
+    traffic.add_objects_in(sim, sim.site_of(node), count);
+    let turn = sim.dice.pick(&[ms(2), ms(4)]);
+    sim.charge_for_cpu(CpuCosts { write: turn, read: turn / 2, ..CpuCosts::DETAILED });
+    let (calm_mix, calm_gap) = (traffic.mix, traffic.max_gap);
+    traffic.mix = calm_mix.for_a_rush();
+    traffic.max_gap = sim.dice.pick(&[ms(2), ms(5)]);
+    let elections = sim.total(|counters| counters.elections);
+    let onset = sim.dice.span(ms(300)..secs(3));
+    traffic.run_for(sim, onset);
+    let is_handed_over = sim.total(|counters| counters.elections) > elections;
+    sim.tally.add("rushes with a handover for load", is_handed_over.into());
+    Nemesis::random(sim).hurried().run_for(sim, &mut traffic, secs(2));
+    (traffic.mix, traffic.max_gap) = (calm_mix, calm_gap);
+    traffic.stop_retrying();
+    sim.tally.note("rushes");
+    sim.charge_for_cpu(CpuCosts::DETAILED);
+    sim.heal();
     storm(sim, &mut traffic);
 }
 

@@ -6,14 +6,16 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use roost_core::HoldUp;
 use roost_core::ids::NodeId;
+use roost_core::io::Input;
 use roost_core::runner::{Parcel, SharedRunner};
 use roost_core::time::Now;
 use roost_core::turn::FinishedTurn;
 
 use crate::dice::{ms, us};
 use crate::machine::{Arrival, MAX_IDLE_STEPS, TURNS_PER_STEP};
-use crate::{Event, Sim, trace};
+use crate::{Event, Sim, Work, trace};
 
 /// Random stories give each node one of these many shard threads.
 pub const SHARD_THREADS: [usize; 4] = [0, 1, 2, 3];
@@ -33,6 +35,8 @@ pub struct ShardThread {
     /// While this is set, its reports stay here.
     held_reports: Option<Vec<Arrival>>,
     idle_rounds: u32,
+    /// In this round.
+    parcels_taken: u64,
 }
 
 /// What a thread asks of its runner next.
@@ -55,6 +59,7 @@ impl ShardThread {
             is_held_up: false,
             held_reports: None,
             idle_rounds: 0,
+            parcels_taken: 0,
         }
     }
 
@@ -93,13 +98,17 @@ impl Sim {
     }
 
     /// Takes what the node has for its runners. A thread may begin on it before the node goes on.
-    pub(crate) fn post_parcels(&mut self, id: NodeId) {
-        let Some(process) = self.process(id) else { return };
-        for (runner, parcel) in Vec::from_iter(process.node.take_parcels()) {
+    /// Returns how many parcels there were.
+    pub(crate) fn post_parcels(&mut self, id: NodeId) -> u64 {
+        let Some(process) = self.process(id) else { return 0 };
+        let parcels = Vec::from_iter(process.node.take_parcels());
+        let count = parcels.len() as u64;
+        for (runner, parcel) in parcels {
             let seen_at = self.now + self.time_in_post();
             self.threads(id)[runner.0].parcels.push_back((seen_at, parcel));
         }
         self.race_shard_threads(id);
+        count
     }
 
     /// Lets some of the threads that have work get ahead of their node.
@@ -172,10 +181,11 @@ impl Sim {
             Call::Handle => {
                 while let Some((_, parcel)) = thread.parcels.pop_front_if(|it| it.0 <= time) {
                     runner.lock().handle(now, parcel);
-                    thread.idle_rounds = 0;
+                    (thread.idle_rounds, thread.parcels_taken) = (0, thread.parcels_taken + 1);
                 }
+                let most = self.cpu_costs.map_or(usize::MAX, |costs| costs.turns_in_slice());
                 let is_cut_short = self.dice.chance(self.hazards.held_batch);
-                Call::NextTurn { left: if is_cut_short { 1 } else { TURNS_PER_STEP } }
+                Call::NextTurn { left: if is_cut_short { 1 } else { most.min(TURNS_PER_STEP) } }
             }
             Call::NextTurn { left: 0 } => Call::Flush,
             Call::NextTurn { left } => match runner.lock().next_turn(now) {
@@ -198,8 +208,6 @@ impl Sim {
     }
 
     fn end_round(&mut self, id: NodeId, at: usize, now: Now) {
-        let ends = self.now + us(self.dice.u64(5..50));
-        let (arrives, life) = (ends + self.time_in_post(), self.machines[id.0 as usize].life);
         let thread = &mut self.threads(id)[at];
         let mut runner = thread.runner.lock();
         let report = runner.flush(now);
@@ -209,12 +217,29 @@ impl Sim {
         thread.idle_rounds =
             if is_idle && thread.parcels.is_empty() { thread.idle_rounds + 1 } else { 0 };
         assert!(thread.idle_rounds < MAX_IDLE_STEPS, "a shard thread of node {id} spins");
+        let hand_offs = std::mem::take(&mut thread.parcels_taken) + 1;
+        let work = Work { hand_offs, ..Work::of_turns(report.counters()) };
+        let ends = self.now + self.charge_thread(id, at, work);
+        let (arrives, life) = (ends + self.time_in_post(), self.machines[id.0 as usize].life);
+        let thread = &mut self.threads(id)[at];
         (thread.busy_until, thread.reported_by) = (ends, thread.reported_by.max(arrives));
         if let Some(held) = &mut thread.held_reports {
             return held.push(Arrival::Report(Box::new(report)));
         }
         let (arrives, arrival) = (thread.reported_by, Arrival::Report(Box::new(report)));
         self.events.plan(arrives, Event::Arrive { to: id, life: Some(life), arrival });
+    }
+
+    /// Returns how long the round takes.
+    fn charge_thread(&mut self, id: NodeId, at: usize, work: Work) -> Duration {
+        self.work += work;
+        let Some(costs) = self.cpu_costs else { return us(self.dice.u64(5..50)) };
+        let took = costs.of_thread(&work);
+        self.process(id).expect("it is running").meter.count_round(Some(at), took);
+        if let Some(hold_up) = HoldUp::of(took, Duration::ZERO) {
+            self.deliver_after(took, id, Input::HeldUp(hold_up).into());
+        }
+        took
     }
 
     fn time_in_post(&mut self) -> Duration {

@@ -46,6 +46,25 @@ pub struct Mix {
     pub keyed: f64,
 }
 
+impl Mix {
+    /// For a hundred times as many acts. Those that are not plain calls become only a few times as many.
+    pub fn for_a_rush(self) -> Self {
+        let [moves, deletes, tasks, watches] =
+            [self.moves, self.deletes, self.tasks, self.watches].map(|share| share / 20.0);
+        Self {
+            moves,
+            deletes,
+            tasks,
+            watches,
+            bursts: 0.3,
+            chases: 0.0,
+            bulky: 0.0,
+            rereads: 0,
+            ..self
+        }
+    }
+}
+
 pub struct Traffic {
     objects: Vec<Object>,
     pub mix: Mix,
@@ -114,6 +133,13 @@ impl Traffic {
 
     pub fn objects(&self) -> &[Object] {
         &self.objects
+    }
+
+    pub fn add_objects_in(&mut self, sim: &mut Sim, site: SiteId, count: usize) {
+        for _ in 0..count {
+            let id = format!("o{}@{}", self.objects.len(), sim.map.site(site).name);
+            self.objects.push(Object::new(sim.dice.pick(&Class::ALL), &id));
+        }
     }
 
     /// Adds ids that nothing has touched, and reads the diarists, which messages then find reserved.

@@ -46,6 +46,11 @@ pub struct Report {
 }
 
 impl Report {
+    /// What its runner has done since the last one.
+    pub fn counters(&self) -> &Counters {
+        &self.counters
+    }
+
     /// Whether it has anything for the node to send.
     pub fn has_outputs(&self) -> bool {
         self.raft.has_outputs() || !self.outputs.is_empty()

@@ -16,6 +16,7 @@ const COSTS: CpuCosts = CpuCosts {
     write: us(500),
     read: us(0),
     followed_row: us(0),
+    hand_off: us(0),
     sync: us(125),
 };
 

@@ -1,6 +1,8 @@
 //! Random stories. `roost-sim SEED` repeats one that fails.
 
-use roost_sim::{Seed, run_hindered_outage, run_lost_metro, run_seed, run_seeds, run_widening};
+use roost_sim::{
+    Seed, run_hindered_outage, run_lost_metro, run_rush, run_seed, run_seeds, run_widening,
+};
 
 fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
@@ -9,6 +11,15 @@ fn cores() -> usize {
 #[test]
 fn three_hundred_random_stories_keep_every_promise() {
     assert_eq!(run_seeds(0..300, cores(), 1, run_seed).failures, []);
+}
+
+#[test]
+fn random_rushes_close_windows_and_have_shards_handed_over() {
+    let summary = run_seeds(1000..1016, cores(), 1, run_rush);
+    assert_eq!(summary.failures, []);
+    for sign in ["calls held at gateways", "calls shed", "rushes with a handover for load"] {
+        assert!(summary.tally.get(sign) > 0, "no {sign}");
+    }
 }
 
 #[test]

@@ -264,7 +264,7 @@ fn nor_do_its_successors_when_it_is_lost() {
 /// The simulator checks throughout that each place in a window is one call's, and that each call ends.
 #[test]
 fn a_flood_through_pauses_and_restarts_leaves_every_window_rightly_counted() {
-    for seed in [1, 3] {
+    for seed in [1, 3, 6] {
         let mut random = Rng::with_seed(seed);
         let mut sim = Sim::threaded(Seed(seed), &metros(&[5, 2]), 1, random.usize(..3));
         sim.wait_until_healthy();
