@@ -29,6 +29,19 @@ We ran all 695 with two, once. 681 passed unchanged. Of the others:
 
 So stories stay inline unless they ask for threads, and the random ones carry the weight.
 
+## Each thread pays for its own work
+
+With costs for the processor, a runner's round took a few microseconds whatever it did, and the driver was charged for the writes that its report told of. So a flood's steps grew to 2 s, and leases were lost
+on nodes that real threads would have kept well. A runner now pays for its turns, in slices of 250 µs, and both ends pay for each parcel and report. The load is that of the busiest thread, as on real nodes.
+A driver that steps a sleeping thread's runner itself is not modelled, and nor are followed entries on shard threads.
+
+**That fault hid a real one.** Seed 6 of the flood through pauses and restarts had a gateway answer after 5.5 s. One guess blamed the long steps, and another a call that was held near its deadline. The second
+was dropped, since the seed still failed with a remedy for it. A trace of that one call showed both: it was held with 198 ms left, and kept for 1.05 s. Nothing looked at a held call's deadline, so a real gateway could take 5.03 s,
+and more on a slow clock. A call is now held only if its deadline allows the longest hold. With only the simulator mended, that story passed on its first 30 seeds, so the held call has a story of its own.
+
+**Rushes.** No random story had drawn costs, so no window had closed for load in one. A rush makes a turn cost 2 or 4 ms, so that a few thousand calls fill a node, and runs the usual traffic, faults and checks.
+It takes about 1.9 s of a core. Of 400, 138 had a shard handed over before their first fault.
+
 ## The traps
 
 | Trap | Planted bug | What catches it |

@@ -27,7 +27,7 @@ use super::pending::{Next, PendingRequest, Stage, TRY_BITS};
 use super::rechecks::Rechecks;
 use super::request_table::RequestTable;
 use super::throttle::Throttles;
-use super::windows::{Held, Windows};
+use super::windows::{Held, LONGEST_HOLD, Windows};
 use crate::io::ClientId;
 use crate::outbox::Outbox;
 
@@ -446,7 +446,9 @@ impl Gateway {
         id: u64,
         mut pending: Box<PendingRequest>,
     ) {
-        if self.bytes_like(&pending) > MAX_BYTES / 4 * 3 {
+        // Held calls are shed by their wait here, and not by their deadline.
+        let is_too_old = pending.deadline < cx.now.instant + LONGEST_HOLD;
+        if is_too_old || self.bytes_like(&pending) > MAX_BYTES / 4 * 3 {
             return self.shed(cx, out, pending);
         }
         cx.counters.held += 1;

@@ -28,6 +28,7 @@ const UNSEEN_WAIT_LASTS: Duration = Duration::from_millis(200);
 const CATCHES_UP_FOR: Duration = Duration::from_secs(3);
 const LONGEST_HOLD_IN_CATCH_UP: Duration = Duration::from_secs(1);
 const SHED_EVERY: Duration = Duration::from_millis(25);
+pub(super) const LONGEST_HOLD: Duration = LONGEST_HOLD_IN_CATCH_UP.saturating_add(SHED_EVERY);
 
 #[derive(Default)]
 pub(super) struct Windows {

@@ -35,6 +35,8 @@ struct Tally {
     refused: u32,
     unavailable: u32,
     slowest: Duration,
+    /// As `slowest`, of the calls that failed too.
+    longest_wait: Duration,
 }
 
 struct Bed {
@@ -112,6 +114,7 @@ impl Bed {
         for (client, response) in self.sim.poll_all() {
             let (tally, sent) = self.open.remove(&client).unwrap();
             let tally = &mut self.tallies[tally];
+            tally.longest_wait = tally.longest_wait.max(self.sim.now() - sent);
             match response.unwrap().answer {
                 Ok(_) => {
                     tally.answered += 1;
@@ -259,6 +262,28 @@ fn nor_do_its_successors_when_it_is_lost() {
     bed.sim.crash(bed.owner);
     bed.run(secs(3), [&load]);
     bed.assert_all_answered();
+}
+
+/// The deadline is 4 s, which leaves the rest of the promised 5 s for a slow clock or a starved node.
+#[test]
+fn a_call_that_waited_for_a_leader_is_not_then_held_beyond_its_deadline() {
+    let mut bed = Bed::new(&metros(&[5, 2]));
+    let mut load = bed.narrow_stream(10, CAPACITY);
+    load.gateways.drain(..4);
+    let members = bed.sim.members(&load.objects[0]);
+    members.iter().for_each(|&it| bed.sim.kill(it));
+    let [outage] = bed.run(secs(4), [&load]);
+    members.iter().for_each(|&it| bed.sim.revive(it));
+    load.rate = 2 * CAPACITY;
+    let is_held = (0..300).any(|_| {
+        bed.run(ms(10), [&load]);
+        bed.sim.total(|counters| counters.held) > 0
+    });
+    assert!(is_held, "no window was ever full");
+    // Dearer writes keep the held calls waiting.
+    bed.sim.charge_for_cpu(CpuCosts { write: 10 * WRITE, ..bed.costs.scaled(0.02) });
+    let outage = bed.tally(outage);
+    assert!(outage.answered > 0 && outage.longest_wait < ms(4030), "{outage:?}");
 }
 
 /// The simulator checks throughout that each place in a window is one call's, and that each call ends.
