@@ -5,4 +5,5 @@ pub mod confinements;
 mod hidden_pauses;
 mod loads;
 mod repairs;
+mod retired_gateways;
 pub mod setup;
