@@ -10,7 +10,7 @@ With one of five metros down, 22% of new plain ids failed everywhere, and if it 
 | Let another shard take over a dead one's slots | No. Only a registrar knows which ids exist, so a second one could give an id a second owner. |
 | **Extra shards with two members in a metro at most, which hold only slots and Roost's own objects** | Chosen. Slots already move by the channel, so no new handover was needed. |
 
-The map has no metros, and clustering sites into them chains across Europe. But the promise needs only that no three members are all close to each other. So a site is passed over if two members that were already chosen are close to it. The founders are written into the change, since "close" uses trigonometry, which need not round alike on all machines.
+The map has no metros, and clustering sites into them chains across Europe. I first thought that the promise needs only that no three members are all close to each other. But on `rough-240` that took both ends of New York, 200 km apart and poorly peered, and its middle. So a site is passed over if any member would then have two others close to it. The figures below are from before that change. The founders are written into the change, since "close" uses trigonometry, which need not round alike on all machines.
 
 ## What a first write costs
 

@@ -174,8 +174,12 @@ impl ClusterMap {
         (members, passed_over)
     }
 
+    /// Whether any member would then have two others close to it. The far ends of a large metro are
+    /// not close to each other, but both are to its middle.
     fn is_metro_full(&self, taken: &[SiteId], site: SiteId) -> bool {
-        taken.iter().filter(|&&other| self.share_a_metro(site, other)).count() >= MOST_IN_A_METRO
+        let all = || taken.iter().copied().chain([site]);
+        let metro_of = |middle| all().filter(move |&it| self.share_a_metro(middle, it));
+        metro_of(site).any(|middle| metro_of(middle).count() > MOST_IN_A_METRO)
     }
 
     fn sites_from(&self, home: SiteId) -> impl Iterator<Item = SiteId> {
