@@ -208,6 +208,38 @@ fn no_copy_keeps_an_answer_of_the_last_deploy() {
     sim.finish();
 }
 
+/// A copy does not know its shard's deploy number, and an owner's answer does not tell it. So a
+/// watch that turns from the owner to such a copy goes back too.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_copy_on_a_node_that_lacks_a_deploy_answers_with_the_earlier_code() {
+    let (mut sim, meter, _) = cluster_with_meter();
+    let behind = sim.node("nyc2");
+    sim.nodes().filter(|&id| id != behind).for_each(|id| sim.load_deploy(id, release(2)));
+    assert_eq!(signed(sim.request(behind, owner_read(&meter))), Some((2, 1)));
+    sim.run_for(secs(3));
+    for _ in 0..50 {
+        let read = Operation::SnapshotRead { call: get(), min_version: Version(0) };
+        let answer = signed(sim.request(behind, plain_request(&meter, read)));
+        assert_ne!(answer, Some((1, 1)), "KNOWN BUG: it went back");
+    }
+}
+
+/// Neither the deploy nor the count may be below `before`. Returns whether the meter answered.
+fn check_and_note<'a>(
+    seen: &mut BTreeMap<&'a ObjectKey, (u64, u64)>,
+    meter: &'a ObjectKey,
+    before: Option<(u64, u64)>,
+    response: Option<Response>,
+) -> bool {
+    let Some((deploy, count)) = signed(response) else { return false };
+    let least = before.unwrap_or_default();
+    assert!(deploy >= least.0 && count >= least.1, "{meter:?} went back from {least:?}");
+    let highest = seen.entry(meter).or_default();
+    *highest = (highest.0.max(deploy), highest.1.max(count));
+    true
+}
+
 /// Calls and moves go on while nodes crash, are cut off, and load deploys in any order.
 fn storm(seed: Seed) -> Tally {
     let mut dice = fastrand::Rng::with_seed(seed.0);
@@ -241,16 +273,7 @@ fn storm(seed: Seed) -> Tally {
         sim.run_for(ms(10));
         open.retain(|&(client, meter, before)| {
             let Some(response) = sim.poll(client) else { return true };
-            if let Some((deploy, count)) = signed(response) {
-                let least = before.unwrap_or_default();
-                assert!(
-                    deploy >= least.0 && count >= least.1,
-                    "{meter:?} went back from {least:?}"
-                );
-                let highest = seen.entry(meter).or_default();
-                *highest = (highest.0.max(deploy), highest.1.max(count));
-                answered += 1;
-            }
+            answered += usize::from(check_and_note(&mut seen, meter, before, response));
             false
         });
     }
@@ -260,8 +283,7 @@ fn storm(seed: Seed) -> Tally {
     sim.wait_until_healthy();
     // While the calls that have piled up are served, a new one may be shed.
     for (client, meter, before) in open {
-        let answer = signed(sim.wait_for(client));
-        assert!(answer.is_none() || answer >= before, "{meter:?} went back from {before:?}");
+        check_and_note(&mut seen, meter, before, sim.wait_for(client));
     }
     for meter in &meters {
         let gateway = sim.node("nyc1");
