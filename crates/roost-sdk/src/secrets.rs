@@ -70,12 +70,18 @@ impl Secrets {
         poll_fn(|cx| self.during(|| handler.as_mut().poll(cx))).await
     }
 
-    /// Puts each secret's name in place of its value. It cannot find one that has been encoded.
+    /// Puts each secret's name in place of its value, as it is or as a JSON string has it. `console`
+    /// writes an object as JSON. It cannot find a value that has been encoded in another way.
     pub fn hide_in(&self, text: String) -> String {
         let mut all = Vec::from_iter(self.0.iter().filter(|it| it.1.len() >= SHORTEST_HIDDEN));
         // One value may hold another.
         all.sort_by_key(|(_, value)| Reverse(value.len()));
-        all.into_iter().fold(text, |text, (name, value)| text.replace(value, &format!("[{name}]")))
+        all.into_iter().fold(text, |text, (name, value)| {
+            let (mark, quoted) = (format!("[{name}]"), serde_json::json!(value).to_string());
+            let escaped = &quoted[1..quoted.len() - 1];
+            let text = if escaped == value { text } else { text.replace(escaped, &mark) };
+            text.replace(value, &mark)
+        })
     }
 
     /// A failure's text is logged, and is stored with its work.
@@ -122,6 +128,13 @@ mod tests {
         let panics = || secrets(&[("KEY", "value")]).during(|| panic!("a bug"));
         assert!(std::panic::catch_unwind(panics).is_err());
         assert_eq!(secret("KEY"), Err(NoSecret::OutsideHandler));
+    }
+
+    #[test]
+    fn a_key_of_several_lines_is_hidden_in_json_too() {
+        let key = "BEGIN\n\"a\\b\"\nEND";
+        let line = format!("{} {key}", serde_json::json!({"key": key}));
+        assert_eq!(secrets(&[("PEM", key)]).hide_in(line), r#"{"key":"[PEM]"} [PEM]"#);
     }
 
     #[test]
