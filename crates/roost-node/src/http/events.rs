@@ -163,6 +163,7 @@ impl Events {
             Some(News::Stalled | News::Current) | None => [Some(self.status()), None],
         };
         self.grant.check(&self.node.folder().config(), clock::wall()).ok()?;
+        self.watching.check_right().ok()?;
         Some((stream::iter(chunks.into_iter().flatten()), self))
     }
 

@@ -442,7 +442,9 @@ fn watch_frames(id: u64, mut watching: Watching, busy: Busy) -> BoxStream<'stati
     let (mut is_first, mut has_failed) = (true, false);
     let frames = stream::poll_fn(move |cx| {
         while !has_failed {
-            let frame = match ready!(watching.poll_with_reports(cx)) {
+            let news = ready!(watching.poll_with_reports(cx));
+            let frame = match news {
+                _ if let Err(refusal) = watching.check_right() => WatchFrame::Failed(id, refusal),
                 News::Update(update) => match update.fault().filter(|_| is_first) {
                     Some(problem) => WatchFrame::Failed(id, problem.clone()),
                     None => update_frame(id, &update, busy.place()),

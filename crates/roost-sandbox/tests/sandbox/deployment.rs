@@ -1,14 +1,16 @@
 //! Real nodes and the real `roost` command, with an app in a folder of its own.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
-use roost_client::{Client, Node, Target};
+use roost_client::{Client, Node, Protocol, Target};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 use tokio::process::{Child, Command};
 
 use crate::support::SDK;
@@ -56,10 +58,12 @@ impl AppFolder {
     }
 }
 
-/// Five nodes under `roost dev`. They end with the test's process at the latest.
+/// Five nodes, under `roost dev` or in production mode. They end with the test at the latest.
 pub struct Cluster {
-    dev: Child,
-    restarted: Vec<Child>,
+    dev: Option<Child>,
+    started: Vec<Child>,
+    /// Keeps other tests from the nodes' ports, where `roost dev` does not.
+    _ports: Vec<TcpSocket>,
     pub nodes: Vec<Node>,
     pub client: Client,
     folder: TempDir,
@@ -79,7 +83,56 @@ impl Cluster {
         .await;
         let found = Target::dev(folder.path()).discover().await.unwrap();
         let client = found.client().patience(DEADLINE).build().unwrap();
-        Self { dev, restarted: Vec::new(), nodes: found.nodes, client, folder }
+        let (started, _ports) = Default::default();
+        Self { dev: Some(dev), started, _ports, nodes: found.nodes, client, folder }
+    }
+
+    /// With tokens and TLS. `settings` go at the top of each `node.toml`. Its `client` is an admin's.
+    pub async fn start_production(settings: &str) -> Self {
+        let (folder, lists) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        let (world, mut _ports) = (fs::read(FIVE_SITES).unwrap(), Vec::new());
+        let world: Value = serde_json::from_slice(&world).unwrap();
+        let line = |site: &Value| {
+            format!("{} {}\n", site["name"].as_str().unwrap(), reserve_two_ports(&mut _ports))
+        };
+        let lines = String::from_iter(world["sites"].as_array().unwrap().iter().map(line));
+        let list = lists.path().join("nodes.txt");
+        fs::write(&list, lines).unwrap();
+        let run = async |line: &[&str]| {
+            outcome(roost().args(line).arg("--dir").arg(folder.path())).await.unwrap()
+        };
+        run(&["init", "--topology", FIVE_SITES, "--nodes", list.to_str().unwrap()]).await;
+
+        let token = run(&["token", "admin", "test"]).await;
+        let found = target_with(folder.path(), &token).discover().await.unwrap();
+        let start = |node: &Node| {
+            let own = folder.path().join(&node.name);
+            let written = fs::read_to_string(own.join("node.toml")).unwrap();
+            fs::write(own.join("node.toml"), format!("{settings}\n{written}")).unwrap();
+            let log = fs::File::create(own.join("node.log")).unwrap();
+            let mut command = roost();
+            command.args(["node", "--cores", "4", "--dir"]).arg(own);
+            command.stderr(log).kill_on_drop(true).spawn().unwrap()
+        };
+        let started = found.nodes.iter().map(start).collect();
+        let client = found.client().patience(DEADLINE).build().unwrap();
+        let cluster = Self { dev: None, started, _ports, nodes: found.nodes, client, folder };
+        until("the cluster is healthy", async || {
+            let status = cluster.run(&["status", "--json"]).await;
+            status.is_ok_and(|it| serde_json::from_str::<Value>(&it).unwrap()["healthy"] == true)
+        })
+        .await;
+        cluster
+    }
+
+    /// The way in for the bearer of a new token, which `roost token` makes from `claims`.
+    pub async fn target_of(&self, claims: &[&str]) -> Target {
+        target_with(self.folder.path(), &self.run(&[&["token"], claims].concat()).await.unwrap())
+    }
+
+    pub async fn client_of(&self, claims: &[&str], protocol: Protocol) -> Client {
+        let client = self.target_of(claims).await.client(self.nodes.iter().map(|it| &it.url));
+        client.protocol(protocol).patience(DEADLINE).build().unwrap()
     }
 
     pub fn path(&self, file: impl AsRef<Path>) -> PathBuf {
@@ -94,11 +147,11 @@ impl Cluster {
         self.run(&[&["deploy", AppFolder::with(source).path()], options].concat()).await
     }
 
-    pub async fn set_secret(&self, name: &str, value: &str) {
+    pub async fn set_secret(&self, tenant: &str, name: &str, value: &str) {
         let path = self.path("input");
         fs::write(&path, format!("{value}\n")).unwrap();
         let mut command = roost();
-        command.args(["secret", "set", name, "--dir"]).arg(self.folder.path());
+        command.args(["secret", "set", name, "--tenant", tenant, "--dir"]).arg(self.folder.path());
         assert!(command.stdin(fs::File::open(path).unwrap()).status().await.unwrap().success());
     }
 
@@ -120,12 +173,40 @@ impl Cluster {
         command.args(&process.command[1..]).stderr(Stdio::null()).kill_on_drop(true);
         let child = command.spawn().unwrap();
         process.pid = child.id().unwrap();
-        self.restarted.push(child);
+        self.started.push(child);
     }
 
     pub async fn stop(mut self) {
-        signal(self.dev.id().unwrap(), Signal::TERM);
-        self.dev.wait().await.unwrap();
+        if let Some(dev) = &mut self.dev {
+            signal(dev.id().unwrap(), Signal::TERM);
+            dev.wait().await.unwrap();
+        }
+        for node in &mut self.started {
+            node.kill().await.unwrap();
+        }
+    }
+}
+
+fn target_with(folder: &Path, token: &str) -> Target {
+    let (token, authority) = (Some(token.trim().into()), Some(folder.join("operator/trusted.pem")));
+    Target { token, authority, ..Target::dev(folder) }
+}
+
+/// Returns the first's address. A node can still listen on both, since these sockets never do.
+fn reserve_two_ports(held: &mut Vec<TcpSocket>) -> SocketAddr {
+    let hold = |port| {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], port).into()).ok()?;
+        socket.set_reuseaddr(true).unwrap();
+        Some(socket)
+    };
+    loop {
+        let first = hold(0).unwrap();
+        let address = first.local_addr().unwrap();
+        if let Some(second) = address.port().checked_add(1).and_then(hold) {
+            held.extend([first, second]);
+            return address;
+        }
     }
 }
 

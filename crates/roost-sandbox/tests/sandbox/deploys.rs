@@ -153,6 +153,22 @@ async fn a_trial_runs_some_objects_shows_their_errors_and_ends_with_a_rollback()
 }
 
 #[tokio::test]
+async fn a_rollback_names_the_members_for_which_writes_now_wait() {
+    let with = |members: &str| {
+        meter(1)
+            .replace("count = ", &format!("tag = cell(t.object({{ {members} }}), {{}}); count = "))
+    };
+    let cluster = Cluster::start(&[]).await;
+    for members in ["", "colour: t.optional(t.string())"] {
+        let told = cluster.deploy(&with(members), &[]).await.unwrap();
+        assert!(!told.contains("lacks"), "{told}");
+    }
+    let told = cluster.run(&["rollback"]).await.unwrap();
+    assert!(told.contains("member meter.tag.colour"), "{told}");
+    cluster.stop().await;
+}
+
+#[tokio::test]
 async fn an_export_brings_its_release_to_a_fresh_cluster() {
     let (old, new) = tokio::join!(Cluster::start(&[]), Cluster::start(&[]));
     old.deploy(&meter(7), &[]).await.unwrap();
@@ -190,6 +206,20 @@ async fn a_new_app_passes_its_test_and_each_save_goes_live() {
     fs::write(&path, source.replace("this.count.get()", "this.count.get() * 10")).unwrap();
     until("the save is live", async || counter.read::<u64>("get", &()).await.unwrap().result == 20)
         .await;
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn a_deployed_route_comes_before_one_that_is_compiled_in() {
+    const HOME: &str = r#"
+        import { app, route } from "roost-sdk";
+        const home = route({ method: "GET", path: "/", allow: "anyone" }, () => Response.json("ours"));
+        export default app({ classes: {}, routes: [home] });
+    "#;
+    let cluster = Cluster::start(&[]).await;
+    cluster.deploy(HOME, &[]).await.unwrap();
+    let home = cluster.client.request::<Value>(roost_client::Method::GET, "/", &()).await;
+    assert_eq!(home.unwrap(), "ours");
     cluster.stop().await;
 }
 
@@ -254,7 +284,7 @@ async fn a_secret_changes_with_no_deploy_and_is_in_no_log_export_or_configuratio
         cluster.run(&["failed", "list"]).await.unwrap().contains("leak")
     })
     .await;
-    cluster.set_secret("KEY", "sk_first").await;
+    cluster.set_secret("default", "KEY", "sk_first").await;
     let heard = async || till.read::<String>("last", &()).await.unwrap().result;
     until("the effect has run", async || heard().await.contains("[KEY] was refused")).await;
 
@@ -263,7 +293,7 @@ async fn a_secret_changes_with_no_deploy_and_is_in_no_log_export_or_configuratio
         client.request::<u64>(roost_client::Method::GET, "/length", &()).await.ok()
     };
     cluster.kill(0);
-    cluster.set_secret("KEY", "sk_second").await;
+    cluster.set_secret("default", "KEY", "sk_second").await;
     for node in &cluster.nodes[1..] {
         assert_eq!(length_at(&node.url).await, Some(9));
     }

@@ -9,3 +9,4 @@ mod effects;
 mod parity;
 mod rust_seats;
 mod support;
+mod tenants;
