@@ -15,6 +15,7 @@ use roost_sdk::runtime::{ClassInfo, Classes, Completion, DeployNumber, Failure, 
 use roost_sdk::shape::Gaps;
 
 use crate::Handle;
+use crate::config::TenantApp;
 use crate::releases::Running;
 
 pub struct InCluster<'a>(pub &'a Handle);
@@ -65,16 +66,28 @@ impl Handle {
         AppOf { node: self, release }
     }
 
-    /// A route that is compiled in comes first.
+    /// The tenant's own route comes first, or it could not have a path that the binary has, such as `/`.
     pub(crate) fn app_of_route(&self, tenant: &str, method: &Method, path: &str) -> AppOf<'_> {
-        let has_it = |app: &App| app.has_route(method, path);
         let live = self.shared().releases.live(tenant);
-        AppOf { node: self, release: live.filter(|it| has_it(&it.app) && !has_it(self.app())) }
+        AppOf { node: self, release: live.filter(|it| it.app.has_route(method, path)) }
     }
 
     /// Whether the node has heard of a deploy that it has yet to load.
     pub(crate) fn lacks_deploy(&self) -> bool {
         self.folder().glance().latest_deploy() > self.shared().releases.latest_deploy()
+    }
+
+    /// Whether a compiled-in route would answer only because the node has none of the tenant's app yet.
+    pub(crate) fn lacks_first_release_with(
+        &self,
+        tenant: &str,
+        method: &Method,
+        path: &str,
+    ) -> bool {
+        let has_it = |app: &TenantApp| app.shapes.has_route(method, path);
+        self.lacks_deploy()
+            && self.shared().releases.live(tenant).is_none()
+            && self.folder().glance().apps.get(tenant).is_some_and(has_it)
     }
 
     /// Waits until the record has noted each retired member that is back in an effect's output.

@@ -75,15 +75,19 @@ pub async fn rollback(RollbackArgs { target, release, tenant }: RollbackArgs) ->
 }
 
 async fn roll_out(remote: &mut Remote, rollout: Rollout<'_>, began: Instant) -> Result<String> {
-    let (id, percent) = (rollout.bundle.id(), rollout.percent);
-    let absent = rollout.carry_out(remote).await?;
+    let (id, percent, tenant) = (rollout.bundle.id(), rollout.percent, rollout.tenant);
+    let done = rollout.carry_out(remote).await?;
+    let absent = &done.absent;
     let (nodes, seconds) =
         (remote.config.nodes().count() - absent.len(), began.elapsed().as_secs_f64());
     let state =
         if percent < 100 { format!("runs {percent}% of the objects") } else { "is live".into() };
     let mut told = format!("Release {id} {state} on {nodes} nodes, after {seconds:.1} s.");
     if !absent.is_empty() {
-        told += &format!("\nThese will load it when they can: {}", remote.names(&absent));
+        told += &format!("\nThese will load it when they can: {}", remote.names(absent));
+    }
+    if let Some(lacks) = done.lacks(remote, tenant) {
+        told += &format!("\n{lacks}");
     }
     Ok(told)
 }

@@ -25,6 +25,26 @@ pub struct Rollout<'a> {
     pub is_rollback: bool,
 }
 
+pub struct RolledOut {
+    /// The nodes that do not serve it yet.
+    pub absent: Vec<NodeId>,
+    description: Description,
+}
+
+impl RolledOut {
+    /// What the tenant's other releases have brought and this one lacks. Nothing else tells of it until work waits.
+    pub fn lacks(&self, remote: &Remote, tenant: &str) -> Option<String> {
+        let missing = remote.config.apps.get(tenant)?.shapes.gaps_of(&self.description).missing();
+        (!missing.is_empty()).then(|| {
+            format!(
+                "It lacks what other releases have: {}. Work for those, and writes to rows with such a \
+                 member, wait for a release that has them or for `roost retire`.",
+                missing.join(", ")
+            )
+        })
+    }
+}
+
 impl Rollout<'_> {
     /// Fails early where the cluster would refuse any release.
     pub fn check_cluster(remote: &Remote, tenant: &str) -> Result<()> {
@@ -32,17 +52,17 @@ impl Rollout<'_> {
         remote.config.require_tenant(tenant)
     }
 
-    /// Returns the nodes that do not serve it yet.
-    pub async fn carry_out(self, remote: &mut Remote) -> Result<Vec<NodeId>> {
+    pub async fn carry_out(self, remote: &mut Remote) -> Result<RolledOut> {
         const UNCHANGED: &str = "nothing was changed";
 
         let (description, ready) =
             load_everywhere(remote, &self.bundle).await.context(UNCHANGED)?;
-        let change = self.change(remote, description).context(UNCHANGED)?;
+        let change = self.change(remote, description.clone()).context(UNCHANGED)?;
         let unknown = "it may or may not have been deployed: `roost releases` tells";
         remote.propose(change).await.context(unknown)?;
         let serving = until_serving(remote, ready).await;
-        Ok(remote.config.nodes().filter(|it| !serving.contains(it)).collect())
+        let absent = remote.config.nodes().filter(|it| !serving.contains(it)).collect();
+        Ok(RolledOut { absent, description })
     }
 
     fn change(self, remote: &Remote, description: Description) -> Result<ConfigChange> {

@@ -68,6 +68,7 @@ pub async fn restore(remote: &mut Remote, apps: &ExportedApps, options: &Options
         }
         Rollout::check_cluster(remote, tenant)?;
         let has_none = remote.config.apps.get(tenant).is_none_or(|it| it.live.is_none());
+        let mut deployed = None;
         if let Some(files) = files.as_ref().filter(|_| has_none) {
             let id = files.bundle().id();
             if options.dry_run {
@@ -75,10 +76,14 @@ pub async fn restore(remote: &mut Remote, apps: &ExportedApps, options: &Options
                 continue;
             }
             let bundle = files.upload(remote).await?;
-            Rollout { tenant, bundle, percent: 100, is_rollback: false }.carry_out(remote).await?;
+            let rollout = Rollout { tenant, bundle, percent: 100, is_rollback: false };
+            deployed = Some(rollout.carry_out(remote).await?);
             eprintln!("Deployed the release {id} for `{tenant}`.");
         }
         admit(remote, tenant, shapes.clone(), options).await?;
+        if let Some(lacks) = deployed.and_then(|it| it.lacks(remote, tenant)) {
+            eprintln!("{lacks}");
+        }
     }
     Ok(())
 }

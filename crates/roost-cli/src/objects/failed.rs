@@ -235,6 +235,8 @@ impl Display for List {
             Table::new(["TENANT", "CLASS", "ID", "NUMBER", "WORK", "CAUSE", "TRIES", "SINCE", ""]);
         for Entry { object: Name { tenant, class, id }, work, .. } in &self.0 {
             let FailedReport { number, kind, name, cause, tries, since, error, .. } = work;
+            // A stack may follow, which `roost failed show` has.
+            let error = error.lines().next().unwrap_or_default();
             let (work, error) = (format!("{kind} {name}"), format!("{error:.LISTED_ERROR_CHARS$}"));
             table.row([tenant, class, id, number, &work, cause, tries, &date(*since), &error]);
         }

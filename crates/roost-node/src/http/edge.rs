@@ -48,9 +48,11 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let (method, path) = (&exchange.head.method, exchange.head.uri.path());
     let tenant = identity.as_ref().map_or(DEFAULT_TENANT, |identity| &identity.tenant);
     let app = node.app_of_route(tenant, method, path);
-    if !app.has_route(method, path)
-        && (node.lacks_deploy() || node.folder().config().shapes.has_route(method, path))
-    {
+    let is_another_builds = match app.has_route(method, path) {
+        true => node.lacks_first_release_with(tenant, method, path),
+        false => node.lacks_deploy() || node.folder().config().shapes.has_route(method, path),
+    };
+    if is_another_builds {
         return Err(call::old_build("no route matches"));
     }
     let asker = identity.as_ref().map(|it| it.caller.clone());

@@ -80,7 +80,8 @@ impl Differences {
                     if member.required && !stored.get(name).is_some_and(|it| it.required) {
                         self.conflicts.push(format!(
                             "`{path}` is required, and stored values may lack it: make it an \
-                             `Option`, or give it `#[serde(default)]`"
+                             `Option`, or give it `#[serde(default)]` (in TypeScript, `t.optional` \
+                             or `t.withDefault`)"
                         ));
                     }
                     if let Some(stored) = stored.get_mut(name) {
