@@ -68,6 +68,19 @@ the number of watches. The first deploy still doubles the p99 here, where five n
 
 The compiling thread first had a niceness of 10. On a machine with a load of 130, ten nodes then took 81 s to load their first release. It now has 5.
 
+## What an outside test found
+
+A model that wrote none of this built a seat map from the manual, and recorded 48 clients of it on five and ten nodes. Six runs had 162,000 answers, 185 deploys and rollbacks, 876 moves and 69 faults,
+among them kills of every node with one disk lost. No seat was sold twice, no acknowledged write was lost, and no owner went back. In the two runs without faults no call failed. It found these:
+
+- **A watch outlived its user's right.** It was authorised once, which sufficed while rights changed only with a restart. Now a user's watch of a deployed class is authorised again at its first news under each deploy.
+  Closing the whole socket would have been simpler, but would end its other watches.
+- **A key of several lines reached the log** inside an object, since `console` writes JSON and the search was for the raw value.
+- **A deployed `GET /` was accepted and never ran,** since compiled-in routes came first. Refusing the release would leave an app no home page on the stock binary, so the deployed route now wins. Routes share no data, as classes of one name would.
+- **Ending a trial can stop paid seats** whose rows have the trial's member, and nothing said so. The commands now list what the release lacks.
+- **Still open: a copy does not know its shard's deploy number.** In three of the four runs with faults, a watch on a node that had just restarted showed the owner's new answer, then its own copy's under the old release, and then the new one.
+  Hiding copies while a node lacks a deploy would send every watch to its owner at every deploy. The sound fix is a number in each answer and each copy.
+
 ## Not done: checking shapes by schema alone
 
 TypeScript types are checked by schema. Rust types with none are still probed, and values are still written again to find members that a build ignores. Requiring a schema is a small change, but it would break
