@@ -40,7 +40,7 @@ was dropped, since the seed still failed with a remedy for it. A trace of that o
 and more on a slow clock. A call is now held only if its deadline allows the longest hold. With only the simulator mended, that story passed on its first 30 seeds, so the held call has a story of its own.
 
 **Rushes.** No random story had drawn costs, so no window had closed for load in one. A rush makes a turn cost 2 or 4 ms, so that a few thousand calls fill a node, and runs the usual traffic, faults and checks.
-It takes about 1.9 s of a core. Of 400, 138 had a shard handed over before their first fault.
+It takes about 1.9 s of a core. Of 400, 138 had a shard handed over before their first fault. With the fix for the panic in the windows taken out, 6 of 60 fail.
 
 ## The traps
 
