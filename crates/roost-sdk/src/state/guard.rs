@@ -22,7 +22,7 @@ pub struct Unreadable(pub String);
 
 impl Guard {
     pub fn new(gaps: Arc<Gaps>, class: &'static str) -> Self {
-        Self { gaps, class, ..Self::default() }
+        Self { gaps, class, met: OnceCell::new(), is_migrating: Cell::new(false) }
     }
 
     pub fn gaps(&self) -> &Gaps {
