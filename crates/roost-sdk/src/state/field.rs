@@ -1,6 +1,5 @@
 //! The rows of one field of a class, which no other field can reach.
 
-use std::cell::Cell;
 use std::fmt::Display;
 use std::ops::{Bound, RangeBounds};
 use std::rc::Rc;
@@ -38,17 +37,15 @@ pub struct Field {
     draft: Rc<Draft>,
     name: &'static str,
     views: &'static Views,
-    /// The stored row that was read last, with its key. A rewrite most often needs both again.
-    last_read: Cell<Option<(Bytes, Option<Bytes>)>>,
 }
 
 impl Field {
     pub fn new(draft: &Rc<Draft>, FieldType { name, views, .. }: &'static FieldType) -> Self {
-        Self { draft: Rc::clone(draft), name, views, last_read: Cell::new(None) }
+        Self { draft: Rc::clone(draft), name, views }
     }
 
     pub(super) fn contains(&self, key: &(impl KeyRef + ?Sized)) -> bool {
-        self.row(self.lasting_key(key)).is_some()
+        self.get_json(key).is_some()
     }
 
     pub(super) fn get<V: Serialize + DeserializeOwned>(
@@ -60,8 +57,11 @@ impl Field {
 
     /// With the length of the row's key.
     pub(super) fn get_json(&self, key: &(impl KeyRef + ?Sized)) -> Option<(usize, Bytes)> {
-        let row_key = self.lasting_key(key);
-        Some((row_key.len(), self.row(row_key)?))
+        with_scratch(|row_key| {
+            self.write_key(key, row_key);
+            let row = self.draft.written(row_key).unwrap_or_else(|| self.draft.stored(row_key));
+            Some((row_key.len(), row?))
+        })
     }
 
     pub(super) fn set<V: Serialize + DeserializeOwned>(
@@ -79,11 +79,11 @@ impl Field {
         json: Bytes,
         rewrite: Option<Rewrite>,
     ) {
-        let (row_key, read) = self.key_to_write(key);
+        let row_key = self.lasting_key(key);
         // The new value may be an edit of the old one, made by a client that read it earlier.
         if let Some(rewrite) = rewrite.filter(|_| self.is_watched())
             && self.draft.written(&row_key).is_none()
-            && let Some(old) = read.unwrap_or_else(|| self.draft.stored(&row_key))
+            && let Some(old) = self.draft.stored(&row_key)
         {
             self.draft.guard.inspect(self.name, self.views, &old, rewrite);
         }
@@ -104,7 +104,7 @@ impl Field {
     }
 
     pub(super) fn remove(&mut self, key: &(impl KeyRef + ?Sized)) {
-        self.draft.set_row(self.key_to_write(key).0, None);
+        self.draft.set_row(self.lasting_key(key), None);
     }
 
     pub(super) fn range<K: Key, V: Serialize + DeserializeOwned>(
@@ -138,25 +138,6 @@ impl Field {
         let mut rest = &row_key[self.name.len() + 1..];
         let key = decode(&mut rest).filter(|_| rest.is_empty());
         key.ok_or_else(|| format!("`{}` has a key of another type", self.name))
-    }
-
-    fn row(&self, row_key: Bytes) -> Option<Bytes> {
-        self.draft.written(&row_key).unwrap_or_else(|| {
-            let stored = self.draft.stored(&row_key);
-            self.last_read.set(Some((row_key, stored.clone())));
-            stored
-        })
-    }
-
-    /// The row's key, and what was stored under it if that was the last read.
-    fn key_to_write(&self, key: &(impl KeyRef + ?Sized)) -> (Bytes, Option<Option<Bytes>>) {
-        with_scratch(|row_key| {
-            self.write_key(key, row_key);
-            match self.last_read.take() {
-                Some((key, stored)) if key == *row_key => (key, Some(stored)),
-                _ => (Bytes::copy_from_slice(row_key), None),
-            }
-        })
     }
 
     fn write_key(&self, key: &(impl KeyRef + ?Sized), row_key: &mut Vec<u8>) {
