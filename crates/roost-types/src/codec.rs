@@ -4,6 +4,8 @@
 //! format. So an encoded type only gains variants, at its end, and they are used only once the
 //! cluster's map has the [`WIRE_VERSION`] that added them. `docs/links.md` has the steps.
 
+use std::cell::Cell;
+
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -21,10 +23,22 @@ pub const MAX_FRAME_BYTES: usize = 64 << 20;
 
 pub use postcard::Error as DecodeError;
 
+/// A longer value keeps the buffer that it was written in.
+const MAX_COPIED_BYTES: usize = 4 << 10;
+
+/// A short value is written in a buffer that is used again, so that it takes one allocation.
 pub fn encode(value: &impl Serialize) -> Bytes {
-    let mut buffer = Vec::with_capacity(64);
+    thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
+
+    let mut buffer = SCRATCH.take();
+    buffer.clear();
     encode_into(value, &mut buffer);
-    buffer.into()
+    if buffer.len() > MAX_COPIED_BYTES {
+        return buffer.into();
+    }
+    let bytes = Bytes::copy_from_slice(&buffer);
+    SCRATCH.set(buffer);
+    bytes
 }
 
 pub fn encode_into(value: &impl Serialize, buffer: &mut Vec<u8>) {
