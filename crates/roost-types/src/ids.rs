@@ -112,9 +112,13 @@ impl ObjectKey {
         &self.0
     }
 
+    #[inline]
     fn part(&self, position: usize) -> &str {
-        let part = self.0[1..].splitn(3, |&byte| byte == b'/').nth(position);
-        part.and_then(|part| str::from_utf8(part).ok()).expect("checked on construction")
+        let mut rest = &self.0[1..];
+        let slash = |rest: &[u8]| rest.iter().position(|&byte| byte == b'/').unwrap_or_default();
+        (0..position).for_each(|_| rest = &rest[slash(rest) + 1..]);
+        let part = if position < 2 { &rest[..slash(rest)] } else { rest };
+        str::from_utf8(part).expect("checked on construction")
     }
 }
 

@@ -7,7 +7,9 @@ use roost_sdk::runtime::{Direction, KeyRange};
 use smallvec::SmallVec;
 
 /// A key that is put together for one read. Most need no allocation.
-pub type ShortKey = SmallVec<[u8; 128]>;
+pub type ShortKey = SmallVec<[u8; SHORT_KEY_BYTES]>;
+
+const SHORT_KEY_BYTES: usize = 128;
 
 /// The keys from `start` up to but not including `end`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -116,8 +118,16 @@ pub fn successor(key: &[u8]) -> Bytes {
     [key, &[0]].concat().into()
 }
 
+#[inline]
 pub fn join(parts: &[&[u8]]) -> ShortKey {
-    let mut key = ShortKey::new();
-    parts.iter().for_each(|part| key.extend_from_slice(part));
-    key
+    // Extending a `SmallVec` part by part takes four times the instructions.
+    let (mut bytes, mut length) = ([0; SHORT_KEY_BYTES], 0);
+    for part in parts {
+        match bytes.get_mut(length..length + part.len()) {
+            Some(room) => room.copy_from_slice(part),
+            None => return parts.concat().into(),
+        }
+        length += part.len();
+    }
+    ShortKey::from_buf_and_len(bytes, length)
 }
