@@ -21,11 +21,13 @@ pub(super) enum Compact {
 
 impl Compact {
     /// `share` is asked for the same bytes if they are too long to lie inline.
+    #[inline]
     pub fn new(bytes: &[u8], share: impl FnOnce() -> Bytes) -> Self {
         Self::inline(bytes).unwrap_or_else(|| Self::Shared(share()))
     }
 
     /// `None` if the bytes are too long.
+    #[inline]
     pub fn inline(bytes: &[u8]) -> Option<Self> {
         let mut inline = [0; INLINE_BYTES];
         inline.get_mut(..bytes.len())?.copy_from_slice(bytes);
@@ -46,9 +48,17 @@ impl From<&Bytes> for Compact {
     }
 }
 
+impl From<Bytes> for Compact {
+    #[inline]
+    fn from(bytes: Bytes) -> Self {
+        Self::inline(&bytes).unwrap_or(Self::Shared(bytes))
+    }
+}
+
 impl Deref for Compact {
     type Target = [u8];
 
+    #[inline]
     fn deref(&self) -> &[u8] {
         match self {
             Self::Inline(length, bytes) => &bytes[..usize::from(*length)],
@@ -70,14 +80,15 @@ impl Hash for Compact {
 }
 
 impl Ord for Compact {
+    #[inline(always)]
     fn cmp(&self, other: &Self) -> Ordering {
         let (Self::Inline(own_length, own), Self::Inline(length, bytes)) = (self, other) else {
             return (**self).cmp(other);
         };
         // Inline bytes are padded with zeros, so whole words can be compared, with no call. The keys
         // of one collection share their first bytes. The last word overlaps the one before.
-        for start in [0, 16, INLINE_BYTES - 16] {
-            let word = |it: &[u8]| it[start..].first_chunk().copied().map(u128::from_be_bytes);
+        for start in [0, 8, 16, 24, INLINE_BYTES - 8] {
+            let word = |it: &[u8]| it[start..].first_chunk().copied().map(u64::from_be_bytes);
             if word(own) != word(bytes) {
                 return word(own).cmp(&word(bytes));
             }

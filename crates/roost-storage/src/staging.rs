@@ -43,7 +43,7 @@ impl Staging {
             self.open.insert(position, space.clone());
         }
         let layer = Arc::make_mut(&mut staged.layer);
-        patch.edits().for_each(|edit| layer.edit(edit.map(Compact::from), index));
+        patch.into_edits().for_each(|edit| layer.edit(edit.map(Compact::from), index));
     }
 
     /// However often the entry wrote a row, it carries the row once.

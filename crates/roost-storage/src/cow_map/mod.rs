@@ -23,6 +23,10 @@ use triomphe::Arc;
 const LEAF_ENTRIES: usize = 11;
 const BRANCH_ENTRIES: usize = 18;
 
+/// A search of a node first passes over this many entries at a time. Halving would compare a little
+/// less, but would wait for memory at each step in a node that is cold.
+const SEARCH_STRIDE: usize = 4;
+
 type Bounds<'a, Q> = (Bound<&'a Q>, Bound<&'a Q>);
 
 /// In rising order of keys, and never empty.
@@ -357,10 +361,17 @@ fn insert_at<K: Clone, V, T, const N: usize>(
 }
 
 /// Where the key is, or else where it would go.
+#[inline]
 fn search<K: Borrow<Q>, T, Q: Ord + ?Sized>(entries: &[(K, T)], key: &Q) -> Result<usize, usize> {
-    for (at, (own, _)) in entries.iter().enumerate() {
+    let mut at = 0;
+    while let Some((own, _)) = entries.get(at + SEARCH_STRIDE - 1)
+        && key.cmp(own.borrow()).is_gt()
+    {
+        at += SEARCH_STRIDE;
+    }
+    while let Some((own, _)) = entries.get(at) {
         match key.cmp(own.borrow()) {
-            Ordering::Greater => {}
+            Ordering::Greater => at += 1,
             Ordering::Equal => return Ok(at),
             Ordering::Less => return Err(at),
         }
