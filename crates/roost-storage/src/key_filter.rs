@@ -3,6 +3,7 @@
 //! A fresh idempotency key, or a new buyer's row, is looked for and not found. In a tree that has
 //! outgrown the processor's caches, that search waits for memory at each level.
 
+use std::hint::black_box;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -36,6 +37,12 @@ impl KeyFilter {
         word.load(Relaxed) & bits == bits
     }
 
+    /// Reads the words of these keys together, where adding them would wait for each in turn.
+    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
+        black_box(keys.fold(0, |all, key| all | self.place_of(key).0.load(Relaxed)));
+    }
+
+    #[inline]
     fn place_of(&self, key: &[u8]) -> (&AtomicU64, u64) {
         let hash = xxh3_64(key);
         let bits = (0..BITS_PER_KEY).fold(0, |bits, nth| bits | 1 << (hash >> (6 * nth) & 63));

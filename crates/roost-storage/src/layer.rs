@@ -97,9 +97,8 @@ impl Layer {
 
 fn grow(tree: &mut Tree, edits: Edits<'_>, arena: &mut Arena) -> usize {
     let rows_before = tree.len();
-    for edit in edits {
-        tree.edit(edit.map(|part| Compact::new(part, || arena.copy(part))), LogIndex::default());
-    }
+    let owned = edits.map(|edit| edit.map(|part| Compact::new(part, || arena.copy(part))));
+    tree.edit_all(owned, LogIndex::default());
     let new_rows = tree.len().saturating_sub(rows_before);
     edits.0.len() + new_rows * ROW_OVERHEAD_BYTES + tree.filter_if_large()
 }

@@ -3,6 +3,7 @@
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
+use arrayvec::ArrayVec;
 use bytes::Bytes;
 use roost_sdk::runtime::Direction;
 use roost_types::ids::LogIndex;
@@ -10,7 +11,7 @@ use roost_types::rows::Span;
 use roost_types::rows::edit::Edit;
 
 use super::compact::Compact;
-use super::cow_map::{CowMap, Cuttings};
+use super::cow_map::{CowMap, Cuttings, PREFETCHED_KEYS};
 use super::cursor::{Cursor, overlay, uncleared};
 use super::empty_spans::EmptySpans;
 use super::key_filter::KeyFilter;
@@ -66,6 +67,22 @@ impl Tree {
                 self.rows.insert(key, (value, index));
             }
         }
+    }
+
+    /// As [`Self::edit`] for each in turn, with fewer waits for memory.
+    pub fn edit_all(&mut self, mut edits: impl Iterator<Item = Edit<Compact>>, index: LogIndex) {
+        while self.len() >= FILTERED_FROM_ROWS {
+            let mut batch = ArrayVec::<_, PREFETCHED_KEYS>::new();
+            batch.extend(edits.by_ref().take(PREFETCHED_KEYS));
+            if batch.is_empty() {
+                return;
+            }
+            let keys = || batch.iter().map(|(Edit::Clear(key) | Edit::Set(key, _))| key);
+            self.filter.iter().for_each(|filter| filter.prefetch(keys().map(|key| &**key)));
+            self.rows.prefetch(keys());
+            batch.drain(..).for_each(|edit| self.edit(edit, index));
+        }
+        edits.for_each(|edit| self.edit(edit, index));
     }
 
     /// Returns how many bytes of memory that took.

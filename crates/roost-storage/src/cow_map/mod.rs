@@ -7,6 +7,8 @@
 //! `imbl`'s persistent map can drop a range only an entry at a time, so clearing a large collection
 //! would hold its shard up for milliseconds. `journal/held-views.md` has the figures.
 
+mod prefetch;
+
 use std::borrow::Borrow;
 use std::cmp::Ordering;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
@@ -18,6 +20,8 @@ use roost_sdk::runtime::Direction;
 use smallvec::SmallVec;
 // It has no weak references, so it can tell that a node is not shared without an atomic write.
 use triomphe::Arc;
+
+pub(crate) use self::prefetch::PREFETCHED_KEYS;
 
 /// With a layer's rows, each kind of node then just fits in 1 KiB.
 const LEAF_ENTRIES: usize = 11;
