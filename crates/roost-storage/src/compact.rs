@@ -68,6 +68,7 @@ impl Deref for Compact {
 }
 
 impl Borrow<[u8]> for Compact {
+    #[inline]
     fn borrow(&self) -> &[u8] {
         self
     }

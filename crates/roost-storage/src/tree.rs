@@ -190,3 +190,31 @@ impl Tree {
         }))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_tree_takes_many_edits_as_it_takes_each() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let (mut together, mut apart) = (Tree::default(), Tree::default());
+        for _ in 0..1000 {
+            let edit = |_| {
+                let key = format!("{:0<1$}", random.u16(..), [5, 50][random.usize(..2)]);
+                match random.u8(..) {
+                    0 => Edit::Clear(Bytes::from(key).slice(..3)),
+                    1..20 => Edit::Set(key.into(), None),
+                    value => Edit::Set(key.into(), Some(vec![value].into())),
+                }
+            };
+            let edits = Vec::from_iter((0..37).map(edit).map(|it| it.map(Compact::from)));
+            together.edit_all(edits.iter().cloned(), LogIndex(1));
+            together.filter_if_large();
+            edits.into_iter().for_each(|edit| apart.edit(edit, LogIndex(1)));
+        }
+        assert!(together.len() > 2 * FILTERED_FROM_ROWS);
+        assert!(together.rows().eq(apart.rows()) && together.cleared().eq(apart.cleared()));
+        assert!(apart.rows().all(|(key, value)| together.get(key) == Some(value)));
+    }
+}
