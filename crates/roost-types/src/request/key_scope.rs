@@ -30,7 +30,7 @@ impl Request {
     pub fn unscoped_caller(&self) -> Option<Caller> {
         let Caller::Server(name) = &self.caller else { return None };
         let unscoped = without_scope(name);
-        (unscoped != name).then(|| Caller::Server(unscoped.into()))
+        (unscoped.len() < name.len()).then(|| Caller::Server(unscoped.into()))
     }
 }
 
