@@ -18,6 +18,8 @@ use roost_types::wire::raft::Condition;
 use crate::messages::{Epoch, OwnerMessage, OwnerPayload};
 use crate::txn::{EffectRun, OwnerOutputs};
 
+const RECENT_FORECASTS: usize = 16;
+
 pub enum HeldOutput {
     Reply(HeldReply),
     /// The gateway has the reply. It needs a verdict only if the leader steps down.
@@ -168,8 +170,13 @@ impl OutputGate {
 
     /// Asks for a shortcut for each new answer. Comes before [`Self::send_provisional`].
     pub fn take_shortcuts(&mut self, mut try_shortcut: impl FnMut(LogIndex, NodeId) -> bool) {
+        // A forecast is dear, and most answers share their entry and their gateway with a recent one.
+        let mut recent = [None; RECENT_FORECASTS];
         for (until, reply) in self.new_answers.drain(..) {
-            if try_shortcut(until, reply.to.gateway) {
+            let asked = (until, reply.to.gateway);
+            let slot = &mut recent[asked.1.0 as usize % RECENT_FORECASTS];
+            slot.take_if(|(known, _)| *known != asked);
+            if slot.get_or_insert_with(|| (asked, try_shortcut(until, asked.1))).1 {
                 insert(&mut self.unsynced, until, reply);
             } else {
                 insert(&mut self.held, until, HeldOutput::Reply(reply));
