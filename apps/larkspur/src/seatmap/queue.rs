@@ -50,13 +50,11 @@ impl Queue {
     /// Returns the buyer's position, the same one if they have joined before.
     #[roost(user = buyer)]
     pub fn join(&mut self, turn: &mut Turn<Self>, buyer: String) -> u64 {
-        if self.is_run_by_server() {
-            self.seek_hall(turn);
-        }
+        let Progress { joined: position, admitted } = self.progress.get();
+        self.seek_hall_if_run(turn, admitted);
         if let Some(position) = self.positions.get(&buyer) {
             return position;
         }
-        let Progress { joined: position, admitted } = self.progress.get();
         self.progress.set(&Progress { joined: position + 1, admitted });
         self.positions.insert(&buyer, &position);
         if self.roll.get().is_some() {

@@ -69,15 +69,28 @@ pub struct Roll {
 impl Queue {
     /// Any user can join any queue, so only this shows that the hall is meant to have one.
     pub(super) fn is_run_by_server(&self) -> bool {
-        self.search.get().is_some()
-            || self.admitted_per_second.get().is_some()
-            || self.progress.get().admitted > 0
+        self.search.get().is_some() || self.has_opened(self.progress.get().admitted)
+    }
+
+    fn has_opened(&self, admitted: u64) -> bool {
+        admitted > 0 || self.admitted_per_second.get().is_some()
+    }
+
+    /// Does [`Self::seek_hall`] if a server runs the queue. Every join does, so it reads no row twice.
+    pub(super) fn seek_hall_if_run(&mut self, turn: &mut Turn<Self>, admitted: u64) {
+        let search = self.search.get();
+        if search.is_some() || self.has_opened(admitted) {
+            self.continue_search(turn, search);
+        }
     }
 
     /// Tells a hall that may have asked before a server ran the queue. Says whether admissions
     /// must wait, since such a hall could still refuse those whom the queue shows as admitted.
     pub(super) fn seek_hall(&mut self, turn: &mut Turn<Self>) -> bool {
-        let search = self.search.get();
+        self.continue_search(turn, self.search.get())
+    }
+
+    fn continue_search(&mut self, turn: &mut Turn<Self>, search: Option<Search>) -> bool {
         let is_answered = search.as_ref().is_some_and(|it| it.is_answered);
         if is_answered || self.roll.get().is_some() {
             return false;
