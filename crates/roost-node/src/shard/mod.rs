@@ -29,11 +29,6 @@ const FEW_CALLS: usize = 6;
 /// How long turns run before their writes are sealed and newer mail is read.
 const SLICE: Duration = Duration::from_micros(250);
 
-/// A thread that has long been behind takes this part of that time for a slice, up to the longest. Its
-/// calls wait anyway, and each slice costs an entry and a wake-up. See journal/hot-object.md.
-const SLICES_PER_LAG: u32 = 8;
-const LONGEST_SLICE: Duration = Duration::from_millis(1);
-
 pub struct ShardThreads {
     node: Handle,
     runners: Vec<SharedRunner>,
@@ -56,8 +51,6 @@ struct Mailbox {
     due: Option<Instant>,
     /// Its last step left work undone, or never ended.
     is_behind: bool,
-    /// When it last began a step that followed no such one.
-    caught_up: Instant,
     /// Since the driver last asked.
     effort: Effort,
 }
@@ -150,21 +143,19 @@ impl ShardThreads {
     /// Gives the runner its parcels and a slice of turns, and posts its report. `None` if a turn took
     /// so long that this thread has been replaced.
     fn step(&self, id: RunnerId, seat: Seat) -> Option<MutexGuard<'_, State>> {
-        let (parcels, behind_since) = {
+        let parcels = {
             let mailbox = &mut self.state.lock().mailboxes[id.0];
-            let was_behind = std::mem::replace(&mut mailbox.is_behind, true);
-            (std::mem::take(&mut mailbox.parcels), was_behind.then_some(mailbox.caught_up))
+            mailbox.is_behind = true;
+            std::mem::take(&mut mailbox.parcels)
         };
         // Read after the parcels are taken, so that nothing in them is timed from before it came.
         let began = clock::now();
-        let caught_up = behind_since.unwrap_or(began.instant);
         let mut runner = self.runners[id.0].lock();
         parcels.into_iter().for_each(|parcel| runner.handle(began, parcel));
         if let Some(first) = runner.next_turn(began) {
             drop(runner);
-            let slice = ((began.instant - caught_up) / SLICES_PER_LAG).clamp(SLICE, LONGEST_SLICE);
             // In a flood, turns get as long as it took to queue and shed the calls.
-            let slice = slice.max(clock::instant() - began.instant);
+            let slice = SLICE.max(clock::instant() - began.instant);
             let next = |now, finished: Option<_>, goes_on: bool| {
                 let mut runner = self.runners[id.0].lock();
                 finished.into_iter().for_each(|turn| runner.finish_turn(now, turn));
@@ -180,7 +171,6 @@ impl ShardThreads {
         let mut state = self.state.lock();
         state.reports.push(report);
         let mailbox = &mut state.mailboxes[id.0];
-        mailbox.caught_up = caught_up;
         (mailbox.due, mailbox.is_behind) = (due, due.is_some_and(|due| due <= now.instant));
         Some(state)
     }
