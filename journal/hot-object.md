@@ -52,19 +52,19 @@ Thirteen million were not reached in the time of one run.
 `crates/roost-sim/examples/call_costs.rs` makes 12,000 joins in the simulator, and says how to count them under callgrind. The counts repeat to 0.1%. They leave out the node's watchdog, its clocks and
 its store, and the build inlines nothing between its units, so a release takes fewer. The shares of time are from `perf` on a real owner, after the first six cuts.
 
-| Part | Instructions before | After all but the last cut | Share of time |
+| Part | Instructions before | After | Share of time |
 |---|---|---|---|
 | Beginning the turn, with the search for its key | 10,800 | 9,800 | 17% |
-| The handler | 25,200 | 18,400 | 25% |
+| The handler | 25,200 | 15,900 | 25% |
 | Ending it: the key's record, the header, and staging the rows | 27,300 | 24,900 | 17% |
 | Queueing the call, and applying its entry | 9,600 | 10,200 | 21% |
 | Sealing the entry and releasing the reply | 7,500 | 7,300 | 10% |
-| All | 80,400 | 70,700 | |
-| Allocations | 58 | 48 | |
+| All | 80,400 | 68,200 | |
+| Allocations | 58 | 47 | |
 
 I had taken a handler to cost 2 µs, and expected routing and headers to be the waste. A handler takes 5, and no part is large.
 
-**The roofline.** At two instructions a cycle and 3 GHz, 6.7 µs allows 40,000 instructions with no wait for memory at all. A join takes 70,000, and waits for a quarter of its time besides:
+**The roofline.** At two instructions a cycle and 3 GHz, 6.7 µs allows 40,000 instructions with no wait for memory at all. A join takes 68,000, and waits for a quarter of its time besides:
 it adds two rows to a tree of up to 100 MB. What a join must do is far less. It parses 25 bytes, probes two tables, adds two rows and encodes about 150 bytes, which I put at 5,000 instructions
 and four waits for memory, or under 2 µs. So the design is the limit. The owner's driver takes 8 to 12 µs a join and each follower's 9 to 14, so those would have to halve too.
 
