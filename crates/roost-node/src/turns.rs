@@ -152,11 +152,12 @@ impl Turns {
             return Ran::Aside;
         }
         self.wake_watchdog(&mut state);
-        match state.aside.get_mut(&method) {
+        let State { aside, watched, .. } = &mut *state;
+        match aside.get_mut(&method) {
             Some(aside) if aside.still_hangs(&turn) => return Ran::Here(turn.split().0.abandon()),
             Some(aside) if aside.is_in_force() => {
                 aside.push(turn, now);
-                add_thread(node, method, aside);
+                add_thread(node, method, aside, watched);
                 return Ran::Aside;
             }
             Some(aside) => aside.on_turn_elsewhere(),
@@ -197,10 +198,11 @@ impl Turns {
     pub fn release(&self, node: &Handle) {
         let mut state = self.state.lock();
         self.wake_watchdog(&mut state);
-        for (method, turn) in std::mem::take(&mut state.held) {
-            let aside = state.aside.entry(method).or_default();
+        let State { aside, watched, held, .. } = &mut *state;
+        for (method, turn) in std::mem::take(held) {
+            let aside = aside.entry(method).or_default();
             aside.push(turn, clock::instant());
-            add_thread(node, method, aside);
+            add_thread(node, method, aside, watched);
         }
     }
 
@@ -314,7 +316,7 @@ impl State {
                 let slow = self.slow.entry((class, method)).or_default();
                 slow.note((class, method), turn, SURELY_SLOW);
             }
-            add_thread(node, (class, method), aside);
+            add_thread(node, (class, method), aside, &self.watched);
         }
     }
 }
@@ -347,8 +349,9 @@ fn hand_back(node: &Handle, turn: FinishedTurn) {
 }
 
 /// If no thread can be had, the turns wait for one that exists, and the watchdog tries again.
-fn add_thread(node: &Handle, method: Method, aside: &mut Aside) {
-    aside.add_thread(|| {
+fn add_thread(node: &Handle, method: Method, aside: &mut Aside, watched: &[Watched]) {
+    let runs_it = |seat: &&Watched| seat.running.as_ref().is_some_and(|(it, _)| *it == method);
+    aside.add_thread(watched.iter().filter(runs_it).count(), || {
         let node = node.clone();
         side_thread::spawn("slow", move || node.shared().turns.work_aside(&node, method)).is_ok()
     });

@@ -152,10 +152,11 @@ impl Aside {
         self.running.push(Running { is_stuck: true, ..running });
     }
 
-    /// `start` starts a thread if one is wanted, and says whether it could.
-    pub fn add_thread(&mut self, start: impl FnOnce() -> bool) {
-        let has_room =
-            self.threads < THREADS && self.threads + self.lost_threads() < THREADS_IN_ALL;
+    /// `start` starts a thread if one is wanted, and says whether it could. Room is kept for the
+    /// `shared_threads` that are in this method now, since each may have to be [adopted](Self::adopt).
+    pub fn add_thread(&mut self, shared_threads: usize, start: impl FnOnce() -> bool) {
+        let threads = self.threads + shared_threads;
+        let has_room = threads < THREADS && threads + self.lost_threads() < THREADS_IN_ALL;
         self.threads += usize::from(has_room && self.has_waiting() && start());
     }
 
