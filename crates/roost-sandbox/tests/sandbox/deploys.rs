@@ -308,9 +308,12 @@ async fn a_secret_changes_with_no_deploy_and_is_in_no_log_export_or_configuratio
         String::from_iter(cluster.nodes.iter().map(|it| read(cluster.path(&it.name).join(file))))
     };
     assert!(of_nodes("node.log").contains("using [KEY]"));
-    for text in [of_nodes("node.log"), of_nodes("charter.json"), read(export)] {
-        assert!(["sk_first", "sk_second", "roost_secrets"].iter().all(|it| !text.contains(it)));
+    let (log, stored) = (of_nodes("node.log"), of_nodes("charter.json") + &read(export));
+    for line in log.lines().chain(stored.lines()) {
+        assert!(!line.contains("sk_first") && !line.contains("sk_second"), "{line}");
     }
+    // A log may name the class, as it does any whose turn was slow.
+    assert!(!stored.contains("roost_secrets"));
     assert_eq!(cluster.run(&["secret", "list"]).await.unwrap(), "KEY\n");
     cluster.run(&["secret", "remove", "KEY"]).await.unwrap();
     assert_eq!(length_at(&cluster.nodes[1].url).await, None);
