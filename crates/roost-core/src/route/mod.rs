@@ -58,6 +58,8 @@ pub struct Router {
     commit_gate: CommitGate,
     dispatcher: Dispatcher,
     arrivals: Arrivals,
+    /// The shards for which a search or an inquiry has just found another leader.
+    newly_led: Vec<ShardId>,
 }
 
 impl Router {
@@ -67,6 +69,7 @@ impl Router {
             commit_gate: CommitGate::default(),
             dispatcher: Dispatcher::new(cx),
             arrivals: Arrivals::default(),
+            newly_led: Vec::new(),
         }
     }
 
@@ -210,7 +213,7 @@ impl Router {
         out: &mut Outbox,
         shards: &Shards,
     ) -> Option<(Address, Message)> {
-        let Self { gateway, dispatcher, arrivals, .. } = self;
+        let Self { gateway, dispatcher, arrivals, newly_led, .. } = self;
         loop {
             match dispatcher.next_arrival(cx, out, shards)? {
                 Inbound::Message(to, message) => {
@@ -227,6 +230,7 @@ impl Router {
                 }
                 Inbound::LeaderFound { shard, is_new } => {
                     gateway.on_leader_found(cx, shard, is_new);
+                    newly_led.extend(is_new.then_some(shard));
                 }
                 Inbound::Break(peer) => gateway.on_break(cx, shards, dispatcher, peer),
             }
@@ -256,7 +260,19 @@ impl Router {
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        self.gateway.wake_at().into_iter().chain(self.dispatcher.wake_at()).min()
+        let has_news = (!self.newly_led.is_empty()).then(Instant::default);
+        [has_news, self.gateway.wake_at(), self.dispatcher.wake_at()].into_iter().flatten().min()
+    }
+
+    /// Asks who leads a shard from which something is late. If it is another node, now or within a few
+    /// seconds, the shard will be among [`Self::take_newly_led`].
+    pub fn inquire(&mut self, cx: &Context, shards: &Shards, shard: ShardId) {
+        self.dispatcher.inquire(cx, shards, shard);
+    }
+
+    /// Must be called in every flush.
+    pub fn take_newly_led(&mut self) -> Vec<ShardId> {
+        std::mem::take(&mut self.newly_led)
     }
 
     /// Where the object was last seen, by a reply or in this node's replicas. With `None`, ask its

@@ -2,7 +2,8 @@
 //!
 //! A stream whose proofs stop, or do not match, is mended by an *inventory* of what the holder has.
 //! That one mechanism recovers from a lost batch, a lost distributor, a new leader and a leader's
-//! restart.
+//! restart. It is sent at once to a new leader that the node hears of, and a node whose proof is
+//! late asks whether there is one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -38,12 +39,16 @@ const LARGE_PROOF_GAP: Duration = Duration::from_millis(300);
 
 /// How late a proof may be. It doubles with each inventory that goes unanswered.
 const PROOF_TIMEOUT: Duration = Duration::from_millis(300);
+/// A proof that is this late makes the node ask who leads. A question costs less than an inventory.
+const INQUIRE_AFTER: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Inflows {
     by_shard: BTreeMap<ShardId, Inflow>,
     /// Exactly the `wake_at` of each.
     timers: BTreeSet<(Instant, ShardId)>,
+    /// Exactly the `doubt_at` of each that has one.
+    doubts: BTreeSet<(Instant, ShardId)>,
 }
 
 #[derive(Default)]
@@ -66,6 +71,10 @@ pub struct Inflow {
     told_at: Instant,
     /// When a proof will be overdue.
     proof_by: Option<Instant>,
+    /// When to ask who leads, if no proof has come.
+    doubt_at: Option<Instant>,
+    /// It has been told of since the last renewal.
+    has_new_leader: bool,
     /// Until then, a large stream needs no other proof.
     next_proof_at: Instant,
     /// Inventories since the last good proof that were sent because none came.
@@ -79,6 +88,8 @@ pub struct DueRenewal {
     pub is_urgent: bool,
     /// Nothing has been proved for too long. The distributor may be at fault.
     pub is_overdue: bool,
+    /// The distributor may not have heard of it yet.
+    pub has_new_leader: bool,
 }
 
 impl Inflow {
@@ -122,10 +133,18 @@ impl Inflow {
         self.renew_at = self.renew_at.min(now.max(self.inventory_at + gap));
     }
 
+    /// It knows nothing of the stream, and the last inventory may have gone to the old one.
+    fn on_new_leader(&mut self, now: Instant) {
+        (self.is_known, self.is_urgent, self.has_new_leader) = (false, true, true);
+        self.silences = 0;
+        self.renew_at = self.renew_at.min(now.max(self.inventory_at + RENEWAL_GAP + self.slack()));
+    }
+
     pub fn on_proved(&mut self, now: Instant, next_in: Duration) {
         self.next_proof_at = now + LARGE_PROOF_GAP;
-        (self.proof_by, self.silences) =
-            (Some(now + next_in + DISTRIBUTE_EVERY + PROOF_TIMEOUT + self.slack()), 0);
+        let due = now + next_in + DISTRIBUTE_EVERY + self.slack();
+        (self.proof_by, self.doubt_at) = (Some(due + PROOF_TIMEOUT), Some(due + INQUIRE_AFTER));
+        self.silences = 0;
     }
 
     pub fn on_mismatch(&mut self, now: Instant, stamp: Stamp) {
@@ -152,9 +171,30 @@ impl Inflows {
     pub fn update<T>(&mut self, shard: ShardId, change: impl FnOnce(&mut Inflow) -> T) -> T {
         let inflow = self.by_shard.entry(shard).or_default();
         self.timers.remove(&(inflow.wake_at(), shard));
+        inflow.doubt_at.inspect(|&at| _ = self.doubts.remove(&(at, shard)));
         let result = change(inflow);
         self.timers.insert((inflow.wake_at(), shard));
+        inflow.doubt_at.take_if(|_| inflow.members.is_empty() && inflow.resting.is_empty());
+        self.doubts.extend(inflow.doubt_at.map(|at| (at, shard)));
         result
+    }
+
+    pub fn on_new_leader(&mut self, now: Instant, shard: ShardId) {
+        if self.get(shard).is_some_and(|inflow| !inflow.is_empty()) {
+            self.update(shard, |inflow| inflow.on_new_leader(now));
+        }
+    }
+
+    /// A stream whose proof has just become late.
+    pub fn pop_doubted(&mut self, now: Instant) -> Option<(ShardId, &Inflow)> {
+        let shard = pop_due(&mut self.doubts, now)?;
+        let inflow = self.by_shard.get_mut(&shard).expect("a stream that ends has no members");
+        inflow.doubt_at = None;
+        Some((shard, inflow))
+    }
+
+    pub fn doubt_at(&self) -> Option<Instant> {
+        self.doubts.first().map(|&(at, _)| at)
     }
 
     /// Renews with every shard soon, to ask for a new class.
@@ -181,7 +221,8 @@ impl Inflows {
         let is_overdue = !inflow.is_empty() && inflow.proof_by.is_some_and(|at| at <= now);
         let (is_inventory, is_urgent) =
             (is_overdue || !inflow.is_known, is_overdue || inflow.is_urgent);
-        Some(DueRenewal { shard, is_inventory, is_urgent, is_overdue })
+        let has_new_leader = inflow.has_new_leader;
+        Some(DueRenewal { shard, is_inventory, is_urgent, is_overdue, has_new_leader })
     }
 
     /// The stream ends here unless it `has_classes` or members.
@@ -200,7 +241,7 @@ impl Inflows {
         }
         self.update(shard, |inflow| {
             (inflow.renew_at, inflow.renewed_at) = (next_renewal(cx, regions, shard), now);
-            (inflow.is_known, inflow.is_urgent) = (true, false);
+            (inflow.is_known, inflow.is_urgent, inflow.has_new_leader) = (true, false, false);
             if due.is_urgent {
                 inflow.told_at = now;
             }
@@ -217,6 +258,8 @@ impl Inflows {
     pub fn validate(&self) -> usize {
         let timers = self.by_shard.iter().map(|(&shard, inflow)| (inflow.wake_at(), shard));
         assert_eq!(self.timers, timers.collect());
+        let doubts = self.by_shard.iter().filter_map(|(&shard, it)| Some((it.doubt_at?, shard)));
+        assert_eq!(self.doubts, doubts.collect());
         self.by_shard.values().map(|inflow| inflow.members.len()).sum::<usize>() + self.resting()
     }
 

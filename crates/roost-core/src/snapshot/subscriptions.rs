@@ -299,6 +299,7 @@ impl Subscriptions {
 
     pub fn flush(&mut self, cx: &mut Context, out: &mut Outbox, parts: &mut NodeParts) {
         let now = cx.now.instant;
+        self.follow_leaders(cx, parts);
         while self.review_pace.allows(now)
             && let Some(&(due, _)) = self.reviews.first()
             && let Some(object) = pop_due(&mut self.reviews, now)
@@ -326,6 +327,21 @@ impl Subscriptions {
                 subscription.feed.send_page(cx, out, &object, &offer)
             });
             self.pages.end_turn(&mut cx.scheduler, object, cost);
+        }
+    }
+
+    /// Only a stream with objects that are asked for by name is worth a question. A region's holders
+    /// have a stream from every shard, and would all ask at once.
+    fn follow_leaders(&mut self, cx: &Context, parts: &mut NodeParts) {
+        let now = cx.now.instant;
+        for shard in parts.router.take_newly_led() {
+            self.inflows.on_new_leader(now, shard);
+        }
+        while let Some((shard, inflow)) = self.inflows.pop_doubted(now) {
+            let is_named = |object| self.by_object[object].is_named;
+            if !inflow.resting.is_empty() || inflow.members.iter().any(is_named) {
+                parts.router.inquire(cx, parts.shards, shard);
+            }
         }
     }
 
@@ -389,7 +405,7 @@ impl Subscriptions {
         parts: &mut NodeParts,
         due: &DueRenewal,
     ) {
-        let &DueRenewal { shard, is_inventory, is_urgent, is_overdue } = due;
+        let &DueRenewal { shard, is_inventory, is_urgent, is_overdue, has_new_leader } = due;
         let (woken, left) = self.inflows.update(shard, |inflow| {
             let wakes_all = is_inventory || !is_fresh(cx, inflow.fresh_until);
             (wakes_all.then(|| inflow.resting.take_all()), std::mem::take(&mut inflow.left))
@@ -416,7 +432,8 @@ impl Subscriptions {
         let anchor = cx.map.shard(shard).anchor;
         let distributors: Vec<_> = parts.regions.distributors(&cx.map, cx.site(), anchor).collect();
         let is_fit = |&node: &NodeId| node == cx.me || parts.router.is_responsive(cx, node);
-        let distributor = distributors.into_iter().find(is_fit).filter(|_| !is_overdue);
+        let distributor =
+            distributors.into_iter().find(is_fit).filter(|_| !is_overdue && !has_new_leader);
         let (holder, classes) = (cx.me, self.interest.classes(cx.now.instant));
         self.inflows.on_renewed(cx, due, parts.regions, !classes.is_empty());
         let renewal = Renewal {
@@ -446,7 +463,10 @@ impl Subscriptions {
         let review = self.reviews.first().map(|&(at, _)| self.review_pace.wake_at(at));
         let urgent = self.urgent.first().map(|_| self.urgent_pace.wake_at(Instant::default()));
         let stream = self.inflows.wake_at().map(|at| self.stream_pace.wake_at(at));
-        [review, urgent, stream, self.pages.wake_at()].into_iter().flatten().min()
+        [review, urgent, stream, self.inflows.doubt_at(), self.pages.wake_at()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn validate(&self) {

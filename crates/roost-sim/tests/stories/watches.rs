@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use roost_core::io::ClientId;
-use roost_sim::{Call, Class, Object, Reply, Seed, Sim, metros, ms, secs};
+use roost_sim::{Ask, Call, Class, Object, Reply, Seed, Sim, metros, ms, secs};
 
 use crate::raw::confine_to_nyc;
 use crate::{cluster_with_register, holds, put};
@@ -78,6 +78,43 @@ fn a_watch_outlives_the_owners_site() {
     put(&mut sim, survivor, &register, 2);
     assert_shows(&mut sim, watch, holds(2), PROMPTLY);
     sim.finish();
+}
+
+/// Silences the owner of a busy register that all other nodes watch, and writes to it. Gives how long
+/// after the write's answer the last watch showed it.
+fn lag_after_losing_the_owner(seed: u64, every_node_calls: bool) -> Duration {
+    let mut sim = Sim::in_world(Seed(seed), &metros(&[6, 5, 5]), 1);
+    let (register, owner) = (Object::new(Class::Register, "price@nyc1"), sim.node("nyc1"));
+    put(&mut sim, owner, &register, 1);
+    let others = Vec::from_iter(sim.nodes().filter(|&it| it != owner));
+    let watches = Vec::from_iter(others.iter().map(|&it| sim.watch(it, &register, Call::Get)));
+    // Each seed loses the owner at another point between two beats.
+    for _ in 0..400 + 5 * seed {
+        sim.begin(owner, Ask::new(&register, Call::Put { value: 1 }));
+        sim.run_for(ms(10));
+    }
+    sim.crash(owner);
+    for &gateway in others.iter().filter(|_| every_node_calls) {
+        sim.begin(gateway, Ask::new(&register, Call::Get));
+    }
+    put(&mut sim, others[0], &register, 2);
+    let written_at = sim.now();
+    assert!(sim.run_until(secs(3), |sim| watches.iter().all(|&it| sim.watched(it) == holds(2))));
+    sim.now() - written_at
+}
+
+#[test]
+fn watches_turn_to_a_new_leader_as_soon_as_a_call_has_found_it() {
+    let lags = Vec::from_iter((0..7).map(|seed| lag_after_losing_the_owner(seed, true)));
+    println!("{lags:?}");
+    assert!(lags.iter().all(|&lag| lag < ms(250)), "{lags:?}");
+}
+
+#[test]
+fn a_node_that_only_watches_asks_who_leads_once_a_proof_is_late() {
+    let lags = Vec::from_iter((0..7).map(|seed| lag_after_losing_the_owner(seed, false)));
+    println!("{lags:?}");
+    assert!(lags.iter().all(|&lag| lag < ms(600)), "{lags:?}");
 }
 
 #[test]
