@@ -160,6 +160,11 @@ impl Storage {
         self.0.log.change(|log| log.tasks.push(DiskTask::Read(task)));
     }
 
+    /// Has another thread free it.
+    pub fn discard(&self, garbage: impl Send + 'static) {
+        self.0.log.change(|log| log.garbage.push(Box::new(garbage)));
+    }
+
     pub fn on_disk(&self, now: Instant, event: DiskEvent) {
         match event {
             DiskEvent::Synced => self.0.log.change(|log| log.wal.on_synced(now)),

@@ -12,6 +12,7 @@ mod claim;
 mod confinement;
 mod handoff;
 mod newborns;
+mod pages;
 mod place;
 mod precopy;
 mod reader;

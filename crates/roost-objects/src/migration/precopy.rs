@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roost_storage::copier::{Backpressure, Copier, Limits};
+use roost_types::background::Job;
 use roost_types::ids::{LogIndex, ObjectKey, ShardId};
 use roost_types::request::Delivery;
 use roost_types::time::Instant;
@@ -29,6 +30,13 @@ const FIRST_STALL: Duration = Duration::from_secs(4);
 
 /// A copy that has begun is worth keeping through a failover or two of its target.
 const STALL: Duration = Duration::from_secs(15);
+
+/// Of sending a row, and of staging and applying it at the target. Paced by their bytes alone, small
+/// rows fill the threads at both ends. `journal/large-moves.md` has the figures.
+const COPIED_ROW_COST: Duration = Duration::from_micros(3);
+
+/// How often to look whether a read on another thread has ended.
+const AWAIT_PAGES_EVERY: Duration = Duration::from_millis(1);
 
 /// Why a move was given up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -191,6 +199,7 @@ impl Migrations<'_, '_> {
         if let Some(transfer) = self.state.transfers.remove(key) {
             self.log_abort(key.clone(), transfer.destination.shard, transfer.id, abort_reason);
             self.fail_orders(transfer.orders);
+            self.txn.log().discard(transfer.reader);
         }
     }
 
@@ -265,10 +274,10 @@ impl Migrations<'_, '_> {
         let slowed_until = transfer.review_backpressure(now, limits, changed_bytes);
         let was_slowing = std::mem::replace(&mut transfer.is_slowing, slowed_until.is_some());
         self.txn.cx.counters.writers_slowed += u64::from(transfer.is_slowing && !was_slowing);
-        self.send_chunks(key, &mut transfer);
+        let pages_at = self.send_chunks(key, &mut transfer);
         self.write_bookmark(key, &mut transfer);
         let check_at = now + self.txn.resend_timeout(transfer.destination.shard);
-        let timers = transfer.copier.wake_at().into_iter().chain(slowed_until);
+        let timers = transfer.copier.wake_at().into_iter().chain(slowed_until).chain(pages_at);
         transfer.wake_at = timers.fold(check_at, Instant::min);
         let abort_reason = transfer.abort_reason(now, limits, changes(self.txn.state, key).bytes());
         self.state.transfers.insert(key.clone(), transfer);
@@ -289,16 +298,18 @@ impl Migrations<'_, '_> {
     }
 
     /// There is always a first chunk, even if empty, since its answer is the target's consent.
-    fn send_chunks(&mut self, key: &ObjectKey, transfer: &mut Transfer) {
+    /// Returns when to look again for pages that are being read.
+    fn send_chunks(&mut self, key: &ObjectKey, transfer: &mut Transfer) -> Option<Instant> {
         let Transfer { reader, copier, chunks_read, id, destination, .. } = transfer;
         let (now, target, space) = (self.txn.cx.now.instant, destination.shard, key.into());
         if !self.channels.is_acknowledged(target, id.invitation) {
-            return;
+            return None;
         }
         let committed = self.txn.log().committed();
-        loop {
+        let awaits_pages = loop {
+            let awaits_pages = reader.awaits_pages();
             let (rows, changes) = (self.txn.space(&space), changes(self.txn.state, key));
-            let read = reader.has_more().then_some(|limits| {
+            let read = (reader.has_more() && !awaits_pages).then_some(|limits| {
                 let (chunk, weight) = reader.read(key, rows, changes, self.attempts, limits);
                 let mark = changes.is_empty().then(|| reader.mark(committed));
                 *chunks_read += 1;
@@ -307,13 +318,18 @@ impl Migrations<'_, '_> {
             let Some((pass, NumberedChunk { number, chunk, .. })) =
                 copier.poll(now, &mut self.txn.cx.scheduler, read)
             else {
-                break;
+                break awaits_pages;
             };
+            reader.take_task().into_iter().for_each(|task| self.txn.log().read_aside(task));
+            if let rows @ 1.. = reader.take_row_count() {
+                self.txn.cx.scheduler.charge(Job::Copies, now, COPIED_ROW_COST * rows);
+            }
             let object = key.clone();
             let body = OwnerPayload::Chunk { object, transfer: *id, number, pass, chunk };
             self.output.hold(self.txn.last_write(&space), HeldOutput::Message(target, body));
-        }
+        };
         transfer.charged_bytes = changes(self.txn.state, key).bytes();
+        awaits_pages.then_some(now + AWAIT_PAGES_EVERY)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Bound;
 
-use roost_storage::{Patch, Room, Space, SpaceView, Storage};
+use roost_storage::{Patch, ReadTask, Room, Space, SpaceView, Storage};
 use roost_types::Context;
 use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, NodeId, SiteId, Term};
@@ -70,6 +70,15 @@ impl<'a> Leader<'a> {
     /// With uncommitted writes.
     pub fn space(&self, space: &Space) -> SpaceView {
         self.storage.latest(self.member.state.shard, space)
+    }
+
+    /// The task begins when the node next flushes.
+    pub fn read_aside(&self, task: ReadTask) {
+        self.storage.read_aside(task);
+    }
+
+    pub fn discard(&self, garbage: impl Send + 'static) {
+        self.storage.discard(garbage);
     }
 
     /// The first space at or after `from` that has, or lately had, committed rows.

@@ -101,6 +101,30 @@ fn a_large_object_that_is_written_throughout_its_move_arrives_whole() {
     assert!(read(&mut sim, home, &log, "read", json!({})) == json!(expected));
 }
 
+/// A row costs the threads at both ends some microseconds, however small it is.
+#[test]
+fn a_move_of_small_rows_is_paced_by_their_number() {
+    const ROWS: u32 = 20_000;
+    let (mut sim, log) = (Sim::new(Seed(7)), object_key("log", "ticks@nyc1"));
+    let home = sim.node("nyc1");
+    for _ in 0..ROWS / 200 {
+        for value in 0..200 {
+            sim.begin_request(home, write_request(&log, "append", json!({"value": value})));
+        }
+        assert!(sim.run_until(secs(1), |sim| sim.requests_in_flight() == 0));
+    }
+    // The next write forgets their attempts, which would move too.
+    for _ in 0..100 {
+        sim.run_for(ms(100));
+        write(&mut sim, home, &log, "append", json!({"value": 0}));
+    }
+    let (order, began) = (sim.begin_move(home, &log, sim.site("nyc2")), sim.now());
+    assert!(sim.wait_for(order).unwrap().answer.is_ok());
+    let rows_per_second = f64::from(ROWS) / (sim.now() - began).as_secs_f64();
+    assert!((80_000.0..150_000.0).contains(&rows_per_second), "{rows_per_second} rows a second");
+    assert_eq!(write(&mut sim, home, &log, "append", json!({"value": 0})), json!(ROWS + 100));
+}
+
 #[test]
 fn large_objects_that_reach_a_shard_together_make_no_entry_too_large_to_send() {
     let mut sim = Sim::in_world(Seed(7), &metros(&[20, 5]), 1);

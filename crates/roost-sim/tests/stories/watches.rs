@@ -106,14 +106,12 @@ fn lag_after_losing_the_owner(seed: u64, every_node_calls: bool) -> Duration {
 #[test]
 fn watches_turn_to_a_new_leader_as_soon_as_a_call_has_found_it() {
     let lags = Vec::from_iter((0..7).map(|seed| lag_after_losing_the_owner(seed, true)));
-    println!("{lags:?}");
     assert!(lags.iter().all(|&lag| lag < ms(250)), "{lags:?}");
 }
 
 #[test]
 fn a_node_that_only_watches_asks_who_leads_once_a_proof_is_late() {
     let lags = Vec::from_iter((0..7).map(|seed| lag_after_losing_the_owner(seed, false)));
-    println!("{lags:?}");
     assert!(lags.iter().all(|&lag| lag < ms(600)), "{lags:?}");
 }
 
