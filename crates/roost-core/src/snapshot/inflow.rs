@@ -11,7 +11,7 @@ use std::time::Duration;
 use roost_types::Context;
 use roost_types::cluster::Regions;
 use roost_types::ids::{ObjectKey, ShardId};
-use roost_types::time::{Instant, backoff, pop_due};
+use roost_types::time::{Instant, backoff, earliest, pop_due};
 use roost_types::wire::snapshot::Stamp;
 
 use super::bundles::DISTRIBUTE_EVERY;
@@ -41,6 +41,8 @@ const LARGE_PROOF_GAP: Duration = Duration::from_millis(300);
 const PROOF_TIMEOUT: Duration = Duration::from_millis(300);
 /// A proof that is this late makes the node ask who leads. A question costs less than an inventory.
 const INQUIRE_AFTER: Duration = Duration::from_millis(20);
+/// How long after the news of a leader its answer to an earlier inventory may come.
+const ANSWER_MARGIN: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Inflows {
@@ -73,8 +75,6 @@ pub struct Inflow {
     proof_by: Option<Instant>,
     /// When to ask who leads, if no proof has come.
     doubt_at: Option<Instant>,
-    /// It has been told of since the last renewal.
-    has_new_leader: bool,
     /// Until then, a large stream needs no other proof.
     next_proof_at: Instant,
     /// Inventories since the last good proof that were sent because none came.
@@ -88,8 +88,6 @@ pub struct DueRenewal {
     pub is_urgent: bool,
     /// Nothing has been proved for too long. The distributor may be at fault.
     pub is_overdue: bool,
-    /// The distributor may not have heard of it yet.
-    pub has_new_leader: bool,
 }
 
 impl Inflow {
@@ -133,11 +131,14 @@ impl Inflow {
         self.renew_at = self.renew_at.min(now.max(self.inventory_at + gap));
     }
 
-    /// It knows nothing of the stream, and the last inventory may have gone to the old one.
-    fn on_new_leader(&mut self, now: Instant) {
-        (self.is_known, self.is_urgent, self.has_new_leader) = (false, true, true);
-        self.silences = 0;
-        self.renew_at = self.renew_at.min(now.max(self.inventory_at + RENEWAL_GAP + self.slack()));
+    /// No proof will come unasked. But an unanswered inventory may have reached that leader, and a
+    /// second would have a large copy mended twice.
+    fn on_new_leader(&mut self, now: Instant, round_trip: Duration) {
+        let overdue = match std::mem::take(&mut self.silences) {
+            0 => now,
+            _ => now.max(self.inventory_at + round_trip) + ANSWER_MARGIN,
+        };
+        self.proof_by = earliest(self.proof_by, overdue.max(self.inventory_at + self.slack()));
     }
 
     pub fn on_proved(&mut self, now: Instant, next_in: Duration) {
@@ -179,9 +180,10 @@ impl Inflows {
         result
     }
 
-    pub fn on_new_leader(&mut self, now: Instant, shard: ShardId) {
+    pub fn on_new_leader(&mut self, cx: &Context, shard: ShardId) {
         if self.get(shard).is_some_and(|inflow| !inflow.is_empty()) {
-            self.update(shard, |inflow| inflow.on_new_leader(now));
+            let round_trip = cx.map.rtt(cx.site(), cx.map.shard_site(shard));
+            self.update(shard, |inflow| inflow.on_new_leader(cx.now.instant, round_trip));
         }
     }
 
@@ -221,8 +223,7 @@ impl Inflows {
         let is_overdue = !inflow.is_empty() && inflow.proof_by.is_some_and(|at| at <= now);
         let (is_inventory, is_urgent) =
             (is_overdue || !inflow.is_known, is_overdue || inflow.is_urgent);
-        let has_new_leader = inflow.has_new_leader;
-        Some(DueRenewal { shard, is_inventory, is_urgent, is_overdue, has_new_leader })
+        Some(DueRenewal { shard, is_inventory, is_urgent, is_overdue })
     }
 
     /// The stream ends here unless it `has_classes` or members.
@@ -241,7 +242,7 @@ impl Inflows {
         }
         self.update(shard, |inflow| {
             (inflow.renew_at, inflow.renewed_at) = (next_renewal(cx, regions, shard), now);
-            (inflow.is_known, inflow.is_urgent, inflow.has_new_leader) = (true, false, false);
+            (inflow.is_known, inflow.is_urgent) = (true, false);
             if due.is_urgent {
                 inflow.told_at = now;
             }

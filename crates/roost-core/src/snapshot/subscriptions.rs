@@ -335,7 +335,7 @@ impl Subscriptions {
     fn follow_leaders(&mut self, cx: &Context, parts: &mut NodeParts) {
         let now = cx.now.instant;
         for shard in parts.router.take_newly_led() {
-            self.inflows.on_new_leader(now, shard);
+            self.inflows.on_new_leader(cx, shard);
         }
         while let Some((shard, inflow)) = self.inflows.pop_doubted(now) {
             let is_named = |object| self.by_object[object].is_named;
@@ -405,7 +405,7 @@ impl Subscriptions {
         parts: &mut NodeParts,
         due: &DueRenewal,
     ) {
-        let &DueRenewal { shard, is_inventory, is_urgent, is_overdue, has_new_leader } = due;
+        let &DueRenewal { shard, is_inventory, is_urgent, is_overdue } = due;
         let (woken, left) = self.inflows.update(shard, |inflow| {
             let wakes_all = is_inventory || !is_fresh(cx, inflow.fresh_until);
             (wakes_all.then(|| inflow.resting.take_all()), std::mem::take(&mut inflow.left))
@@ -432,8 +432,7 @@ impl Subscriptions {
         let anchor = cx.map.shard(shard).anchor;
         let distributors: Vec<_> = parts.regions.distributors(&cx.map, cx.site(), anchor).collect();
         let is_fit = |&node: &NodeId| node == cx.me || parts.router.is_responsive(cx, node);
-        let distributor =
-            distributors.into_iter().find(is_fit).filter(|_| !is_overdue && !has_new_leader);
+        let distributor = distributors.into_iter().find(is_fit).filter(|_| !is_overdue);
         let (holder, classes) = (cx.me, self.interest.classes(cx.now.instant));
         self.inflows.on_renewed(cx, due, parts.regions, !classes.is_empty());
         let renewal = Renewal {
