@@ -51,7 +51,16 @@ TOPOLOGY=topologies/one-metro.json CORES_PER_NODE=8,2 scripts/bench watchers \
 | Three client threads, cores | 2.74 | 2.60 | 2.78 | |
 
 No watch stalled, and every update was right. A change should take 205 ms at most: 5 to commit, 50 until the push and 150 until the beat. The rest is beats that came late on full threads.
-They come late by design, so that calls still pass, and the writes' figure shows that they did. An 8-core node has since been given four client threads. That should leave each about 70% busy, and **has not been measured**.
+They come late by design, so that calls still pass, and the writes' figure shows that they did. An 8-core node has since been given four client threads. I expected that to leave each about 70% busy and meet the target. It does so only at the p99, and only on a quiet host:
+
+| Four client threads, no link-time optimisation | | | |
+|---|---|---|---|
+| The host kept the machine waiting, s | 0.1 | 16 | 44 |
+| Near writes' p99 in the worst second, ms | 6.4 | 7.4 | 21 |
+| A change of a place is seen, p99 and worst ms | 98, 156 | 231, 339 | 261, 406 |
+| The same for a cart | 115, 168 | 273, 344 | 234, 376 |
+| The same for the chart and the counts | 230, 331 | 377, 592 | 315, 558 |
+| The whole node, cores | 3.4 | 4.2 | 3.8 |
 
 **170,000 real connections would miss by far,** if all watch an answer that keeps changing. A connection's beat costs 28 µs, all included. At 150 ms that is 1.1 million beats a second, or 32 cores.
 Four threads would give each buyer an update about every 1.2 s. So an 8-core node serves about 20,000 such buyers on time. Buyers who watch only their place need one report and one ping in 3 s.

@@ -42,7 +42,7 @@ Those do not add up to the whole difference, and I did not find the rest.
 Before the cuts, 120,000 joins a second for 170 s showed no trend up to 6.45 million buyers.
 Every acknowledged join was counted. Under 5,000 joins a second:
 
-- A move to the next site copied 967 MiB in 38 s. It slowed the writers, as an ordered move may, and a fifth of them got 429. The slowest took 1.4 s, about when it cut over, where the target is 20 ms. That was not traced.
+- A move to the next site copied 967 MiB in 38 s. It slowed the writers, as an ordered move may, and a fifth of them got 429. The slowest took 1.4 s, about when it cut over, where the target is 20 ms. [Moving a large, busy object](large-moves.md) has the causes that were found.
 - Its owner was then killed. No join failed, and the slowest took 295 ms.
 
 Thirteen million were not reached in the time of one run.

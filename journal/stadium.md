@@ -36,9 +36,28 @@ With 1,500 buyers, one thread gave 370 ms and four gave 20.
 The TypeScript program, on 10 sites, with the path included: a join took 48 and 126 ms with 100 buyers, 1,498 and 2,038 with 500, and 6,775 and 7,404 with 1,000.
 Its one thread is the limit, at about 20 ms of CPU for a buyer's whole visit. The largest parts are Node's `fetch`, garbage collection and opening connections. A real buyer has a browser alone.
 
+## Watches after a lost site
+
+Calls in these runs waited 0.5 s at most, and the slowest admissions were seen after 0.5 to 1.3 s. The guess was that a node renews a stream only once a proof is overdue, and the simulator bore it out.
+A proof is overdue 500 to 850 ms after the loss, and a busy shard has a new leader after 250. A node that had made no call then sent its inventory to the dead leader, and waited again.
+
+My first story hid half of this. Its shard was idle, so its election took longer than the proof, and nodes that made calls were not late at all.
+
+Now a proof is overdue as soon as the node hears of a new leader, and a node whose proof is 20 ms late asks who leads, as a gateway does for a late answer.
+In the simulator, with 15 watching nodes on three continents and seven moments of loss, this is how long after a write's answer the last watch showed it:
+
+| | Before | With the first design |
+|---|---|---|
+| Every node also makes a call | 440 to 655 ms | 230, as the farthest call |
+| They only watch | 813 to 1,103 ms | 280 to 540 |
+
+The first design sent an inventory at the news, whatever had gone before. One that was already on its way could reach the new leader too, and a large copy then sent its outline twice, which a story caught.
+Now an unanswered inventory gets its round trip first. The stories hold that design to 250 and 600 ms. The benchmark above has not been run again.
+
+A node that only watches cannot know sooner, since an idle stream's proofs are 350 ms apart and may wait 200 ms at a distributor. A new leader could tell every node instead. That was not built:
+each handover would pay for it, and after a power cut every shard would write to every node.
+
 ## Open
 
-- **Watches recover from a lost site later than calls.** Calls in these runs waited 0.5 s at most, and the slowest admissions were seen after 0.5 to 1.3 s. The cause was not traced.
-  A likely one is that a watching node renews its stream only once a proof is overdue, and not when it hears of a new leader.
 - **The neighbours feel the rush.** Their near writes' p99 in the worst second before the loss was 9 to 50 ms with 300 buyers, and 105 to 274 with 4,000. Each node had one thread, and the generator was
   itself 37 to 115 ms late in the larger runs, so this bed cannot say how much of that is the nodes'.
