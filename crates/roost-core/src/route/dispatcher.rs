@@ -114,7 +114,10 @@ impl Dispatcher {
             if matches!(message, Message::Behind(..)) {
                 self.balance.on_behind();
             }
-            if is_here(cx, shards, to) {
+            // A wide shard sends a newborn off even to its own site, so it too needs to hear from
+            // `route` whether that commits.
+            let is_wide = matches!(to, Address::Shard(shard) if cx.map.is_wide(shard));
+            if is_here(cx, shards, to) && !is_wide {
                 return Some(Inbound::Message(to, message));
             }
             let from_leader = answering_shard(&message).is_some_and(|shard| shards.leads(shard));

@@ -80,6 +80,20 @@ fn the_others_go_on_within_five_seconds_of_losing_any_metro_of_thirty_sites() {
     }
 }
 
+/// One caller in thirty is at the very node that leads its id's registrar.
+#[test]
+fn a_write_that_follows_an_ids_first_at_once_is_near() {
+    let mut sim = wide(&Topology::parse(WORLD_30).unwrap());
+    sim.run_for(secs(2));
+    for (number, gateway) in Vec::from_iter(sim.nodes()).into_iter().cycle().take(150).enumerate() {
+        let object = register(number);
+        put(&mut sim, gateway, &object);
+        let began = sim.now();
+        put(&mut sim, gateway, &object);
+        assert!(sim.now() - began < ms(10), "{:?} at node {gateway}", sim.now() - began);
+    }
+}
+
 #[test]
 fn members_are_replaced_in_other_metros_and_come_back() {
     let mut sim = wide(&metros(&[5, 5, 5, 5]));
