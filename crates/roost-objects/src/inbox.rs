@@ -9,7 +9,7 @@ use roost_types::request::Via;
 
 use super::backup::Barred;
 use super::channel::has_received;
-use super::directory::{list_resident, on_located, on_retire, on_slot};
+use super::directory::{list_resident, on_located, on_retire, on_slot, on_unused_slots};
 use super::gates::HeldOutput;
 use super::leader::{LeaderState, Lookup, Owner};
 use super::messages::{
@@ -92,6 +92,10 @@ impl Owner<'_> {
             ChannelRecord::Slot(slot) => {
                 on_slot(txn, attempts, slot);
                 self.state.stray_slots.on_arrival();
+            }
+            ChannelRecord::UnusedSlots { group, spreads, floor, horizon } => {
+                attempts.raise_horizon(horizon);
+                on_unused_slots(txn, group, spreads, floor);
             }
             ChannelRecord::Mail(mail) => self.on_mail(mail),
             ChannelRecord::Demand { object, history } => {

@@ -12,7 +12,7 @@ use crate::dice::{ms, secs};
 use crate::{Sim, Tally};
 
 /// How long after healing, even from a power cut everywhere, every node must be confirmed.
-pub(crate) const RECOVERY_LIMIT: Duration = secs(15);
+const RECOVERY_LIMIT: Duration = secs(15);
 /// Covers the longest backoff of a timer, a message or an effect.
 const TASK_LIMIT: Duration = secs(300);
 /// Covers the longest slow turn and a hold that lapses late.

@@ -3,7 +3,6 @@
 use roost_core::ids::NodeId;
 
 use crate::dice::{Dice, ms, secs, us};
-use crate::finish::RECOVERY_LIMIT;
 use crate::scenario::storm;
 use crate::shard_threads::SHARD_THREADS;
 use crate::{Call, Class, Cue, Nemesis, Object, Reply, Seed, Sim, Tally, Traffic, metros};
@@ -80,7 +79,6 @@ pub fn run_widening(seed: Seed) -> Tally {
         nemesis.run_for(&mut sim, &mut traffic, ms(100));
     }
     sim.heal();
-    wait_while_disks_are_filled(&mut sim);
     sim.wait_until_healthy();
     sim.restore_time();
     // A real node asks this often. Its pings would not stay fresh across longer gaps.
@@ -91,19 +89,6 @@ pub fn run_widening(seed: Seed) -> Tally {
     }
     sim.tally.add("slot moves", sim.total(|it| it.slot_moves));
     sim.finish()
-}
-
-/// The slots are far more rows than other stories have, and an emptied disk must be sent them all.
-/// So the usual limit for a recovery holds from each member that is confirmed to the next.
-fn wait_while_disks_are_filled(sim: &mut Sim) {
-    let unconfirmed =
-        |sim: &Sim| sim.nodes().flat_map(|id| sim.statuses(id)).filter(|it| !it.confirmed).count();
-    while sim.health().is_err() {
-        let before = unconfirmed(sim);
-        sim.eventually(RECOVERY_LIMIT, |sim| {
-            if unconfirmed(sim) < before { Ok(()) } else { sim.health() }
-        });
-    }
 }
 
 impl Sim {

@@ -8,6 +8,7 @@ mod locate;
 mod residents;
 mod slots;
 mod sweep;
+mod unused;
 
 use roost_storage::{Patch, Space, SpaceView};
 use roost_types::cluster::{ClusterMap, Slot};
@@ -20,6 +21,7 @@ pub use self::residents::{
     Bulletins, announce_retirement, list_resident, relist_resident, residents_page, unlist_resident,
 };
 pub use self::slots::{SlotTraffic, StraySlots, on_slot, send_slot};
+pub use self::unused::on_unused_slots;
 use crate::channel::Channels;
 use crate::dedup::Attempts;
 use crate::messages::ChannelRecord;
@@ -56,7 +58,7 @@ impl Standing {
         };
         let slot = Slot::of(key);
         let entries = view(&slot_space(slot));
-        match floor_in(&entries, slot, shard, map) {
+        match floor_in(&entries, &view, slot, shard, map) {
             Ok(floor) => {
                 entries.read::<Location>(key.as_bytes()).map_or(Self::Absent(floor), |entry| {
                     let newer = pointer.filter(|pointer| pointer.move_number > entry.move_number);

@@ -12,6 +12,7 @@ use roost_types::time::Instant;
 use serde::{Deserialize, Serialize};
 
 use super::sweep::SlotSweep;
+use super::unused::{is_unused, send_unused_slots};
 use crate::channel::Channels;
 use crate::dedup::Attempts;
 use crate::messages::{ChannelRecord, SlotTransfer};
@@ -112,7 +113,9 @@ impl StraySlots {
         if now < self.next_at || !txn.cx.scheduler.allows(Job::Reviews, now) {
             return None;
         }
-        let (slot, probe) = self.queue.pop_first()?;
+        // Unused slots leave with the first of their group.
+        let mut queued = std::iter::from_fn(|| self.queue.pop_first());
+        let (slot, probe) = queued.find(|&(slot, _)| txn.holds_slot(slot))?;
         self.next_at = now + SLOT_PACE;
         let target = txn.cx.map.registrar(slot);
         if target == txn.shard || channels.is_stalled(target) {
@@ -135,7 +138,7 @@ impl StraySlots {
     }
 }
 
-/// Returns how many entries it has read.
+/// Returns how many entries or slots it has read.
 pub fn send_slot(
     txn: &mut Txn<'_>,
     channels: &mut Channels,
@@ -145,6 +148,9 @@ pub fn send_slot(
 ) -> usize {
     let space = &slot_space(slot);
     let Ok(floor) = txn.floor(slot) else { return 0 };
+    if txn.cx.map.is_wide(target) && is_unused(txn, slot) {
+        return send_unused_slots(txn, channels, attempts, objects, (slot, target), floor);
+    }
     let entries = txn.space(space).under(b"", Some(HEADER_ROW), MAX_ENTRIES_MOVED + 1);
     let passed = entries.len() + objects.len();
     txn.cx.scheduler.charge(Job::Reviews, txn.cx.now.instant, ROW_COST * passed as u32);
@@ -158,7 +164,7 @@ pub fn send_slot(
     let transfer = SlotTransfer { slot, floor, entries, horizon: attempts.horizon() };
     let via = channels.send_record(txn, target, &ChannelRecord::Slot(transfer));
     txn.write(space, Patch::clearing(b"").with(HEADER_ROW.into(), &SlotState::Left(target, via)));
-    count_slot(txn, |traffic| &mut traffic.sent);
+    count_slots(txn, 1, |traffic| &mut traffic.sent);
     count
 }
 
@@ -172,12 +178,12 @@ pub fn on_slot(
         &slot_space(slot),
         Patch::of_rows(entries).with(HEADER_ROW.into(), &SlotState::Held(floor)),
     );
-    count_slot(txn, |traffic| &mut traffic.received);
+    count_slots(txn, 1, |traffic| &mut traffic.received);
 }
 
-fn count_slot(txn: &mut Txn<'_>, way: fn(&mut SlotTraffic) -> &mut u64) {
+pub(super) fn count_slots(txn: &mut Txn<'_>, count: usize, way: fn(&mut SlotTraffic) -> &mut u64) {
     let mut traffic = txn.read(&SLOT_TRAFFIC, b"").unwrap_or_default();
-    *way(&mut traffic) += 1;
+    *way(&mut traffic) += count as u64;
     txn.put(&SLOT_TRAFFIC, Bytes::new(), &traffic);
-    txn.cx.counters.slot_moves += 1;
+    txn.cx.counters.slot_moves += count as u64;
 }

@@ -67,4 +67,11 @@ pub enum ChannelRecord {
     },
     /// The records that follow may come from turns under this deploy. From wire version 6 on.
     Deploy(roost_sdk::runtime::DeployNumber),
+    /// Slots of one group that have no rows. Only for a wide shard, and so from wire version 6 on.
+    UnusedSlots {
+        group: u64,
+        spreads: bytes::Bytes,
+        floor: Floor,
+        horizon: Timestamp,
+    },
 }

@@ -1,12 +1,13 @@
 //! The lower bounds that keep an id's version rising when it is deleted or restored.
 
-use roost_storage::SpaceView;
+use bytes::Bytes;
+use roost_storage::{Space, SpaceView};
 use roost_types::cluster::{ClusterMap, Slot};
 use roost_types::ids::{MoveNumber, ShardId, Version};
 use roost_types::request::{Location, Via};
 use serde::{Deserialize, Serialize};
 
-use super::layout::{HEADER_ROW, RowsExt};
+use super::layout::{HEADER_ROW, RowsExt, UNUSED_SLOTS};
 
 /// Bounds every retired object of a slot, so that an id's numbers keep rising when it is reborn.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -21,15 +22,37 @@ pub enum SlotState {
     Left(ShardId, Via),
 }
 
-/// The slot's floor if `shard` holds it, and otherwise the way towards it.
+/// Slots of one group that left their founder together, before any had a row. They have this state
+/// until they get a header of their own, so the many that nobody has used cost no row each.
+#[derive(Serialize, Deserialize)]
+pub struct UnusedSlots {
+    pub spreads: Bytes,
+    pub state: SlotState,
+}
+
+impl UnusedSlots {
+    /// `space` is [`UNUSED_SLOTS`].
+    pub fn of_group(space: &SpaceView, group: u64) -> Vec<Self> {
+        space.read(&group.to_be_bytes()).unwrap_or_default()
+    }
+}
+
+/// The slot's floor if `shard` holds it, and otherwise the way towards it. `space` is the slot's,
+/// and `view` shows the shard's others.
 pub fn floor_in(
     space: &SpaceView,
+    view: impl Fn(&Space) -> SpaceView,
     slot: Slot,
     shard: ShardId,
     map: &ClusterMap,
 ) -> Result<Floor, Location> {
     let toward = |shard, via| Location { shard, move_number: MoveNumber(0), via };
-    match (space.read(HEADER_ROW), map.founding_registrar(slot)) {
+    let state = space.read(HEADER_ROW).or_else(|| {
+        let moved =
+            UnusedSlots::of_group(&slot.is_plain().then(|| view(&UNUSED_SLOTS))?, slot.group);
+        moved.into_iter().find(|it| it.spreads.contains(&slot.spread)).map(|it| it.state)
+    });
+    match (state, map.founding_registrar(slot)) {
         (Some(SlotState::Held(floor)), _) => Ok(floor),
         (Some(SlotState::Left(next, via)), _) => Err(toward(next, Some(via))),
         (None, founder) if founder == shard => Ok(Floor::default()),

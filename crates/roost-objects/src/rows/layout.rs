@@ -146,6 +146,10 @@ pub static LIFESPANS: Space = space(b"U");
 /// that it has been told of. From disk format 5 on.
 pub static DEPLOYS: Space = space(b"Y");
 
+/// A group of slots: those of it that have come or gone with no rows, each time that some did. From
+/// disk format 5 on.
+pub static UNUSED_SLOTS: Space = space(b"W");
+
 /// The first slot's space sorts after this, and nothing else does.
 pub static BEFORE_SLOTS: Space = space(b"s");
 

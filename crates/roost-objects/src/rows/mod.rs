@@ -16,7 +16,7 @@ use roost_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 pub use self::convergence::Convergence;
-pub use self::floor::{Floor, SlotState, floor_in, version_floor};
+pub use self::floor::{Floor, SlotState, UnusedSlots, floor_in, version_floor};
 pub use self::generations::{GenerationId, Generations, MARGIN, MIN_LIFETIME};
 pub use self::header::{Header, HeaderRow, Presence, TenantRows};
 pub use self::last_write::{LastWrite, LastWriteRow};
@@ -26,7 +26,8 @@ pub use self::layout::{
     IMPORT_ROW, KEY, KEY_GENERATION, LAST_ALARM_SET, LAST_WRITE_ROW, LIFESPANS, LIVES_ROW,
     NEWBORNS, OLD_THROUGH, OUTBOX, OWED, PASSING, PAST_MOVES_ROW, PatchExt, RECEIPTS, REPLACEMENT,
     REPLACEMENT_ROW, RESERVATION_ROW, RESIDENTS, RowsExt, SLOT_TRAFFIC, STAGING_ROW, TASK, TIMER,
-    TRANSFERS, UNADDRESSED, UNSENT, VERSION_FLOOR, decode, number, row, slot_of_space, slot_space,
+    TRANSFERS, UNADDRESSED, UNSENT, UNUSED_SLOTS, VERSION_FLOOR, decode, number, row,
+    slot_of_space, slot_space,
 };
 pub use self::lineage::{Descendants, Lineage, LineageStep};
 pub use self::turn_rows::TurnRows;

@@ -23,7 +23,9 @@ use serde::de::DeserializeOwned;
 pub use self::capture::ChangeBuffer;
 pub use self::deploy::Deploys;
 pub use self::outputs::{EffectRun, OwnerOutputs};
-use crate::rows::{Floor, PatchExt, RowsExt, VERSION_FLOOR, floor_in, slot_space, version_floor};
+use crate::rows::{
+    Floor, PatchExt, RowsExt, UNUSED_SLOTS, VERSION_FLOOR, floor_in, slot_space, version_floor,
+};
 
 /// An entry travels whole, so one that outgrew a frame would stop its shard for good. The rest of
 /// the frame is for the turn or record that passes this, which may hold a result twice.
@@ -134,7 +136,7 @@ impl<'a> Txn<'a> {
 
     /// Once this is committed, so is all that this shard knows of where the object is.
     pub fn last_write_about(&self, key: &ObjectKey) -> LogIndex {
-        let spaces = [&key.into(), &slot_space(Slot::of(key)), &VERSION_FLOOR];
+        let spaces = [&key.into(), &slot_space(Slot::of(key)), &UNUSED_SLOTS, &VERSION_FLOOR];
         spaces.into_iter().map(|space| self.last_write(space)).fold(LogIndex(0), LogIndex::max)
     }
 
@@ -157,7 +159,8 @@ impl<'a> Txn<'a> {
 
     /// The slot's floor if this shard holds it, and otherwise the way towards it.
     pub fn floor(&self, slot: Slot) -> Result<Floor, Location> {
-        let floor = floor_in(&self.space(&slot_space(slot)), slot, self.shard, &self.cx.map)?;
+        let space = self.space(&slot_space(slot));
+        let floor = floor_in(&space, |it| self.space(it), slot, self.shard, &self.cx.map)?;
         // A slot that moves must carry the restore's floor, since its new shard may have joined
         // later.
         Ok(Floor { version: floor.version.max(self.version_floor()), ..floor })

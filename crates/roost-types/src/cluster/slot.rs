@@ -40,7 +40,11 @@ impl Slot {
     /// The slots of every `step`th group of plain ids.
     pub(super) fn plain(first_group: usize, step: usize) -> impl Iterator<Item = Self> {
         let groups = (first_group as u64..PLAIN_GROUPS).step_by(step);
-        groups.flat_map(|group| (0..SPREAD as u8).map(move |spread| Self { group, spread }))
+        groups.flat_map(Self::in_group)
+    }
+
+    pub fn in_group(group: u64) -> impl Iterator<Item = Self> {
+        (0..SPREAD as u8).map(move |spread| Self { group, spread })
     }
 
     pub fn group_of_site(name: &str) -> u64 {
