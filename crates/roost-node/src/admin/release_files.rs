@@ -111,6 +111,9 @@ async fn call<R: DeserializeOwned>(
     method: &str,
     args: Value,
 ) -> Result<R, Problem> {
-    let object = ObjectKey::new(SYSTEM_TENANT, StoredFile::NAME, hash.as_str());
-    call_own_object(node, object.expect("a hash is a plain name"), operation, method, args).await
+    call_own_object(node, key(hash), operation, method, args).await
+}
+
+pub fn key(hash: &FileHash) -> ObjectKey {
+    ObjectKey::new(SYSTEM_TENANT, StoredFile::NAME, hash.as_str()).expect("a hash is a plain name")
 }

@@ -126,7 +126,10 @@ async fn call<R: DeserializeOwned>(
     method: &str,
     args: Value,
 ) -> Result<R, Problem> {
+    super::call_own_object(node, key(tenant)?, operation, method, args).await
+}
+
+pub(super) fn key(tenant: &str) -> Result<ObjectKey, Problem> {
     let object = ObjectKey::new(SYSTEM_TENANT, Vault::NAME, tenant);
-    let object = object.map_err(|why| Problem::new(422, "bad_name", why))?;
-    super::call_own_object(node, object, operation, method, args).await
+    object.map_err(|why| Problem::new(422, "bad_name", why))
 }

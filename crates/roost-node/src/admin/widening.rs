@@ -1,43 +1,84 @@
-//! Proposes the cluster's wide shards once it can have them, and brings the ledger into one.
+//! Proposes the cluster's wide shards once it can have them, and brings Roost's own objects into them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use roost_core::cluster::Slot;
+use roost_core::ids::ObjectKey;
 use roost_core::shard::Widening;
 use tokio::time::sleep;
 
-use super::{catalog, ledger};
+use super::{catalog, ledger, release_files, secrets};
 use crate::Handle;
-use crate::config::ConfigChange;
+use crate::config::{ClusterConfig, ConfigChange, FileHash};
 
 pub async fn widen(node: Handle) {
     let (mut configs, mut widening) = (node.folder().configs(), Widening::default());
-    let mut has_ledger_come = false;
+    let mut arrived = BTreeSet::new();
     loop {
         let config = configs.borrow_and_update().clone();
-        let (map, key) = (&config.map, ledger::key());
-        let registrar = map.registrar(Slot::of(&key));
-        let awaits_ledger = !has_ledger_come
-            && map.is_wide(registrar)
-            && map.late_wide_registrars() > 0
-            && map.usual_members(registrar).contains(&node.me());
-        if awaits_ledger {
-            // It moves as it is used.
-            _ = ledger::refresh(&node).await;
-            has_ledger_come =
-                catalog::inspect(&node, key).await.is_ok_and(|it| it.shard == registrar);
-        }
-        let is_due = Widening::is_due(map);
+        let is_due = Widening::is_due(&config.map);
         if is_due && let Some(change) = node.with_node(|core| core.widening(&mut widening)) {
             let after = config.change_count();
             if ledger::propose(&node, after, ConfigChange::Map(change)).await.is_err() {
                 widening = Widening::default();
             }
         }
-        if is_due || awaits_ledger {
+        let have_all_come = bring_own_objects(&node, &config, &mut arrived).await;
+        if is_due || !have_all_come {
             sleep(Duration::from_millis(fastrand::u64(250..750))).await;
         } else if configs.changed().await.is_err() {
             return;
         }
     }
+}
+
+/// An object moves only as it is used, and these may next be needed when their metro is down. So the
+/// members of each one's wide shard read it until it is there. Returns whether this node's all are.
+async fn bring_own_objects(
+    node: &Handle,
+    config: &ClusterConfig,
+    arrived: &mut BTreeSet<ObjectKey>,
+) -> bool {
+    let map = &config.map;
+    if map.late_wide_registrars() == 0 {
+        return true;
+    }
+    let mut objects = own_objects(config);
+    arrived.retain(|key| objects.remove(key).is_some());
+    let mut have_all_come = true;
+    for (key, object) in objects {
+        let registrar = map.registrar(Slot::of(&key));
+        if !map.is_wide(registrar) || !map.usual_members(registrar).contains(&node.me()) {
+            continue;
+        }
+        match object {
+            OwnObject::Ledger => drop(ledger::refresh(node).await),
+            OwnObject::Vault(tenant) => drop(secrets::names(node, tenant.into()).await),
+            OwnObject::File(hash) => drop(release_files::is_stored(node, hash).await),
+        }
+        if catalog::inspect(node, key.clone()).await.is_ok_and(|it| it.shard == registrar) {
+            arrived.insert(key);
+        } else {
+            have_all_come = false;
+        }
+    }
+    have_all_come
+}
+
+enum OwnObject<'a> {
+    Ledger,
+    Vault(&'a str),
+    File(&'a FileHash),
+}
+
+fn own_objects(config: &ClusterConfig) -> BTreeMap<ObjectKey, OwnObject<'_>> {
+    let mut objects = BTreeMap::from([(ledger::key(), OwnObject::Ledger)]);
+    for (tenant, app) in &config.apps {
+        let vault = secrets::key(tenant).ok().filter(|_| app.secret_changes > 0);
+        objects.extend(vault.map(|key| (key, OwnObject::Vault(tenant))));
+        let files = app.running().chain(&app.earlier).flat_map(|bundle| bundle.0.values());
+        objects.extend(files.map(|hash| (release_files::key(hash), OwnObject::File(hash))));
+    }
+    objects
 }
