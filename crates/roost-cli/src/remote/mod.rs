@@ -8,6 +8,7 @@ mod targeted;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::select_ok;
 use futures_util::{StreamExt, stream};
 use roost_client::{Builder, Client, Error, Method, Target};
 use roost_core::ids::{NodeId, SiteId};
@@ -24,6 +25,7 @@ pub use self::targeted::Targeted;
 use crate::operator::Operator;
 
 pub const CALLS_AT_ONCE: usize = 128;
+const AGREED_CHARTER: &str = "/v1/admin/charter/agreed";
 
 pub struct Remote {
     /// Its URL is that of a node that has answered.
@@ -46,12 +48,32 @@ impl Remote {
     /// serve.
     pub async fn connect_agreed(target: Target) -> Result<Self> {
         let mut remote = Self::connect(target).await?;
-        remote.config = remote.agreed_config().await?;
+        if let Some((url, config)) = remote.way_to_wide_ledger().await {
+            (remote.target.url, remote.config) = (Some(url), config);
+        } else {
+            remote.config = remote.agreed_config().await?;
+        }
         Ok(remote)
     }
 
+    /// The URL of a node that reaches the ledger, and what it read there. The first to answer may be
+    /// in a metro that is cut off, and then most members of any wide shard are not.
+    async fn way_to_wide_ledger(&self) -> Option<(String, ClusterConfig)> {
+        let map = &self.config.map;
+        let members = map.usual_members(*map.wide_shards().first()?);
+        let ask = async |url: &String| {
+            let config = call(self.target.client([url]), Method::GET, AGREED_CHARTER, &()).await;
+            config.map(|config| (url.clone(), config))
+        };
+        if let Ok(found) = ask(self.target.url.as_ref()?).await {
+            return Some(found);
+        }
+        let urls = members.iter().map(|&node| &self.config.addresses_of(node).url);
+        select_ok(urls.map(|url| Box::pin(ask(url)))).await.ok().map(|(found, _)| found)
+    }
+
     pub async fn agreed_config(&self) -> Result<ClusterConfig> {
-        let config = self.client()?.request(Method::GET, "/v1/admin/charter/agreed", &()).await;
+        let config = self.client()?.request(Method::GET, AGREED_CHARTER, &()).await;
         config.context("cannot read the cluster's ledger; `roost status` may say why")
     }
 

@@ -6,7 +6,7 @@ use std::os::unix::fs::symlink;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, NYC, call, get, put, read, shell, until};
+use crate::harness::{Cluster, NYC, call, get, put, read, roost, shell, until};
 use crate::membership::start_added_node;
 
 const LONDON: [&str; 5] = ["lon1-0", "lon2-0", "lon3-0", "lon4-0", "lon5-0"];
@@ -109,6 +109,7 @@ async fn a_cluster_that_gains_a_third_metro_comes_to_outlast_each_of_the_others(
     for (id, node) in [("in-nyc", NYC[0]), ("in-lon", LONDON[0])] {
         put(&cluster.client(node), id, "kept").await;
     }
+    shell(cluster.dir(), "echo hush | roost secret set OLD --dir .").await.ok();
     let address = cluster.free_address();
     cluster.roost(&["add", "mad1", &address, "--lat", "40.4", "--lon", "-3.7"]).await.ok();
     start_added_node(&mut cluster, "mad1-0").await;
@@ -134,6 +135,12 @@ async fn a_cluster_that_gains_a_third_metro_comes_to_outlast_each_of_the_others(
         }
         assert_eq!(get(&cluster.client("mad1-0"), kept).await, "kept");
         cluster.roost(&["tenant", "set", kept]).await.ok();
+        assert!(cluster.roost(&["secret", "list"]).await.ok().contains("OLD"));
         lost.iter().for_each(|name| cluster.signal(name, Signal::CONT));
     }
+
+    // A command that first meets a metro which is cut off finds its way to the others.
+    let sites = |nodes: [&str; 5]| nodes.map(|node| &node[..4]).join(",");
+    cluster.roost(&["fault", "partition", &sites(NYC), &(sites(LONDON) + ",mad1")]).await.ok();
+    roost(&["tenant", "set", "cut", "--url", &cluster.node(NYC[0]).url]).await.ok();
 }
