@@ -24,7 +24,7 @@ The simulator's `first_writes`, in ms, with 960 ids, or 240 on the largest world
 
 The guess was that every world would pay. But anchors go only to the half of the sites where the way there and the commit are shortest, which drops the lone sites that made the old tail. By round trips alone, anchors in every site would give a median of 205 on `world-30`, 106 on `rough-30` and 126 on `rough-240`. A smaller share than half would be quicker still, and would put more load on the busiest metros. It was not tried.
 
-A second write that follows at once is usually unchanged, but not always: its p99 on `world-30` went from 5.6 to 76 ms, and its p90 on `rough-240` from 4.0 to 8.5. The likely cause is a reply that reaches its caller before the object reaches its new shard. It was not traced.
+A second write that follows at once was usually unchanged, but not always: its p99 on `world-30` went from 5.6 to 76 ms, and its p90 on `rough-240` from 4.0 to 8.5. The guess was a reply that reaches its caller before the object reaches its new shard. That was wrong. A second model listed the slow ones: 16 of 480, each from the very node that led the id's registrar, and each as long as one more wide commit. A call for a shard that its own gateway leads took a short cut past the step that notes whether the caller's site commits. An ordinary registrar there keeps the object, so it had never mattered. A wide one sends it off, and so had to probe first. Calls for wide shards now take the usual way, and a story holds every second write under 10 ms.
 
 One run each of the simulated rough on-sale, 12 s at 4,000 requests/s, without and with:
 
@@ -45,7 +45,23 @@ A leader that already serves when an operator accepts a wrong jump in its metro 
 
 A founding can wait for a dead founder, so a late wide shard is added empty, and enlisted by its own leader once it serves. Slots used to move only when used, but an unused slot is just where the next new id falls. So each shard sweeps its slots, the 245,760 that have no row included. At one slot for each probe that would take many minutes, so they go in batches while the target keeps answering. Fifteen simulated sites take 15 s.
 
-Each moved slot leaves a row at both ends. In a cluster of six nodes that is some 400,000 small spaces on each, and an emptied disk then took over 15 s to fill in the simulator. That failed 2 of the first 10 seeds of the story that widens under faults. The guess that the simulator had scaled the copier down was wrong: copies went on steadily at their real pace, which charges 256 bytes for each space. The story now allows its 15 s for each next member, and the slower rebuild is a known issue. A cluster that is founded wide has no such rows.
+At first each moved slot left a row at both ends. In a cluster of six nodes that was some 400,000 small spaces on each, and an emptied disk then took over 15 s to fill in the simulator. That failed 2 of the first 10 seeds of the story that widens under faults. The guess that the simulator had scaled the copier down was wrong: copies went on steadily at their real pace, which charges 256 bytes for each space. The story was loosened to allow its 15 s for each next member. Its second reader, a model, put the limit back and changed the system:
+
+| Option | Verdict |
+|---|---|
+| One record for all that a shard founded and has no row of | No. The receiver cannot tell those from the slots that went elsewhere earlier, or that stay. |
+| **One record for each group, which lists the slots that have never had a row** | Chosen. Both ends keep one row for each of 1,024 groups, and a slot's own header overrides it. |
+
+A slot that has been used still moves alone and leaves its two rows, so the cost now grows with the ids that a cluster has had, up to the old one.
+
+The last slots came very slowly: 1% took 20 s on real nodes, and in one story 1,859 were left after 90 s. The channel allowed 100 ms for the receiver's commit, which is plenty in a metro. So every record for a wide shard with a longer commit timed out and was sent twice, the shard counted as stalled, and the sweep dropped its queue and rested. The timeout now includes the round trip to a wide shard's farthest founder.
+
+## What a second model found on real processes
+
+It upgraded clusters of 9 and 15 nodes in three metros from 0.2.0, under a recorded load that created, deleted and re-created plain ids, with kills while the slots moved. Then it killed and cut off each metro, put one two hours ahead, and restored whole and partial exports. It found no loss and no wrong answer, but two ways in which a lost metro still stopped the others:
+
+- Only the ledger was brought into a wide shard. A cluster that had deployed before it gained its third metro kept its secrets and its releases' files in one metro, and every release shares the engine's file. With that metro down, `roost deploy` and `roost secret` failed. All of Roost's own objects are now brought in.
+- A command used the first node that answered, and then tried the nodes in order. If the operator could still reach a metro that was cut off, five such tries used up its 30 s. It now asks a wide shard's members at once if the first node cannot read the ledger.
 
 ## Left open
 

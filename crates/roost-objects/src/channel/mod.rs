@@ -148,7 +148,8 @@ impl Channels {
             }
             if outbound.window.sent_bytes().is_some() && outbound.resend_at.is_none() {
                 let timeout = txn.resend_timeout(peer) * (outbound.timeouts + 1);
-                outbound.resend_at = Some(now + timeout.min(LONGEST_RESEND));
+                let longest = LONGEST_RESEND + txn.cx.map.longest_wide_commit(peer);
+                outbound.resend_at = Some(now + timeout.min(longest));
             }
         }
         let is_due = |(since, _): &mut (Instant, _)| {

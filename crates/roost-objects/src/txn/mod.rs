@@ -188,7 +188,8 @@ impl<'a> Txn<'a> {
         let map = &self.cx.map;
         // This node's map may be too old to know the shard.
         let round_trip = map.has_shard(peer).then(|| map.rtt(self.site(), map.shard_site(peer)));
-        round_trip.unwrap_or_default().mul_f32(1.5) + Duration::from_millis(100)
+        let way = round_trip.unwrap_or_default().mul_f32(1.5);
+        way + map.longest_wide_commit(peer) + Duration::from_millis(100)
     }
 
     pub fn try_shortcut(&mut self, index: LogIndex, gateway: NodeId) -> bool {

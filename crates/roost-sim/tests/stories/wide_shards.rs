@@ -193,6 +193,33 @@ fn wide_shards_recover_from_a_power_cut_beside_a_metro_whose_time_is_wrong() {
     assert_eq!(read(&mut sim, others[0], &hall, "chart", json!({})), "h.");
 }
 
+/// Slots and retiring objects carry their shard's horizon, below which no stamp is taken.
+#[test]
+fn what_a_metro_that_is_ahead_hands_to_wide_shards_stops_no_first_write() {
+    let mut sim = Sim::cold(Seed(7), &metros(&[5, 5, 5]), 1);
+    sim.wait_until_healthy();
+    let ahead = sim.metro_of(sim.node("lon1"));
+    let (others, cold) = (sim.others(&ahead), cold_objects(&mut sim, ahead[0]));
+    reboot_into_a_jump(&mut sim, &ahead);
+    sim.run_for(secs(20));
+    for object in &cold {
+        answer(&mut sim, ahead[0], plain_request(object, Operation::Delete)).result.unwrap();
+    }
+    let began = sim.now();
+    // The deleted objects retire meanwhile.
+    while !sim.try_widen() || sim.now() - began < secs(90) {
+        assert!(sim.now() - began < secs(180), "it never gets its wide shards");
+        let gateway = others[(sim.now().as_millis() as usize) % others.len()];
+        let newborn = register(format!("meanwhile-{:?}", sim.now()));
+        put(&mut sim, gateway, &newborn);
+        sim.run_for(ms(300));
+    }
+    assert_eq!(sim.total(|it| it.slot_moves), 2 * 1024 * 240);
+    cold.iter().for_each(|object| put(&mut sim, others[0], object));
+    let error = |&id| sim.core(id).unwrap().context().now.wall.since(sim.true_time());
+    assert!(others.iter().all(|it| error(it) < secs(1)));
+}
+
 #[test]
 fn it_would_if_wide_shards_were_like_any_other() {
     Bug::WideFellows.plant();

@@ -30,6 +30,14 @@ impl ClusterMap {
         ends.is_some_and(|(&first, &last)| (first..=last).contains(&shard))
     }
 
+    /// The round trip to its farthest founder, which a commit needs while a metro is down. Zero for
+    /// any other shard.
+    pub fn longest_wide_commit(&self, shard: ShardId) -> Duration {
+        let founders = self.is_wide(shard).then(|| &self.shard(shard).founders);
+        let round_trip = |&node| self.rtt(self.shard_site(shard), self.node(node).site);
+        founders.into_iter().flatten().map(round_trip).max().unwrap_or_default()
+    }
+
     /// Whether the object belongs in its registrar, whoever uses it.
     pub fn keeps_wide(&self, object: &ObjectKey) -> bool {
         object.is_roosts_own() && self.is_wide(self.registrar(Slot::of(object)))
