@@ -7,3 +7,4 @@ mod loads;
 mod repairs;
 mod retired_gateways;
 pub mod setup;
+mod slowed_writers;
