@@ -27,6 +27,8 @@ const REPORT_LASTS: Duration = Duration::from_secs(2);
 const WORK_OF_A_WRITE: u32 = 3;
 /// A thread that runs for this share of the time takes no shard. Its own objects would pay for that.
 const BUSY: f32 = 0.7;
+/// Below this a shard is behind for want of room in its log, which no other leader would have either.
+const IDLE: f32 = 0.4;
 /// A write waits for several rounds, so with these it cannot end in 10 ms.
 const LONG_ROUNDS: Duration = Duration::from_millis(3);
 /// A handover holds calls up, so it is not worth it for a burst or a pause.
@@ -93,7 +95,7 @@ impl Balance {
         self.measure(now, shards);
         self.filled_by.take_if(|(_, at)| now - *at >= FILLING_WORK_KEPT);
         self.neighbours.retain(|_, (_, at)| now - *at < REPORT_LASTS);
-        let strain = match std::mem::take(&mut self.was_behind) {
+        let strain = match std::mem::take(&mut self.was_behind) && load.busy >= IDLE {
             true => Strain::Behind,
             false if load.round.mul_f32(load.busy) >= LONG_ROUNDS => Strain::Slow,
             false if self.busy >= BUSY => Strain::Busy,

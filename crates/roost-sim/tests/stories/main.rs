@@ -75,6 +75,7 @@ mod seeds;
 mod shard_threads;
 mod shortcuts;
 mod slow_disks;
+mod slowed_writers;
 mod snapshots;
 mod stale_hints;
 mod stalled_watches;

@@ -7,4 +7,3 @@ mod loads;
 mod repairs;
 mod retired_gateways;
 pub mod setup;
-mod slowed_writers;

@@ -2,12 +2,11 @@
 
 use roost_sim::{Class, CpuCosts, Flood, Object, Traffic, ms, secs};
 
-use super::setup::cluster;
+use crate::known_bugs::setup::cluster;
 
 // Two members lose their disks while a log is written about as fast as it can be copied.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_an_idle_node_keeps_its_shards_while_writers_are_slowed_for_a_copy() {
+fn an_idle_node_keeps_its_shards_while_writers_are_slowed_for_a_copy() {
     let mut sim = cluster(&[5], 1);
     sim.charge_for_cpu(CpuCosts::DETAILED);
     let gateway = sim.node("nyc1");
@@ -24,5 +23,5 @@ fn known_bug_an_idle_node_keeps_its_shards_while_writers_are_slowed_for_a_copy()
     flood.run_for(&mut sim, secs(20));
     assert!(sim.total(|counters| counters.writers_slowed) > 0, "no writer was slowed");
     let spread = sim.total(|counters| counters.shards_spread);
-    assert!(spread == 0, "KNOWN BUG: {spread} shards were handed over for load");
+    assert!(spread == 0, "{spread} shards were handed over for load");
 }
