@@ -126,6 +126,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [stadium](stadium.md) | A benchmark whose buyers act on what they see |
 | [baseline](baseline.md) | The first commit that did the whole job, and its figures |
 | [first-release](first-release/README.md) | Every figure of 0.1.0, with its method |
+| [figures-before-threads](figures-before-threads.md) | Every figure of 0.2.0, with its method |
 | [per-core-cost](per-core-cost.md) | What a request costs, and each attempt to lower it |
 | [one-core-each](one-core-each.md) | A busy node claims a core; the allocator; and the seven wrong guesses before that |
 | [cadence](cadence.md) | A busy node rests between batches, its links get a thread, and why each core still serves too little |
@@ -139,6 +140,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [followed-entries](followed-entries.md) | The driver queues followed shards' entries, and the first thread to come applies them |
 | [request-costs](request-costs.md) | The flat profile of each kind of thread, the roofline, and what each cut gained |
 | [hot-object](hot-object.md) | Where a hot queue's time goes, and why a rush waits for the farthest site |
+| [large-moves](large-moves.md) | Pacing a move by its rows, and reading its pages on another thread |
 | [sustained-load](sustained-load.md) | A busy node draws no object, and checkpoints are larger: what only a run of minutes showed |
 | [separate-machines](separate-machines.md) | Second copies get a budget: a congestion collapse, and what else only 240 real machines showed |
 | [layers](layers.md) | The core becomes six crates that keep their own outputs, with one home for messages; what that cost |

@@ -109,7 +109,7 @@ kept the thirty generators in step, but did not keep their logs.
 
 ## The fourth time
 
-Thirty 8-core machines with one node each, at 250,000 requests/s. [Benchmarks](../docs/benchmarks.md#on-separate-machines) has the final figures.
+Thirty 8-core machines with one node each, at 250,000 requests/s. [Benchmarks](figures-before-threads.md#on-separate-machines) has the final figures.
 
 | Smooth, one run each | Near writes, p99 in ms | The release on the same machines | What we learnt |
 |---|---|---|---|
@@ -159,7 +159,7 @@ Five 8-core machines, with nothing emulated and no link-time optimisation in eit
 | 25,000 | 3.7 / 15 | 22 / 120 | 10.0 / 32 · 9.9 / 29 |
 | 50,000 | 3.1 / 8.2 | 302 / 10,043 | 18 / 149 · 23 / 157, and 10.6 / 42 over WebSocket |
 
-**The gap at peak did not close.** The median is still 1.5 to 2.5 times the bare one, and a core serves 5,000 to 5,500 requests/s where the release's serves 6,000 to 8,000. The threads pay from three times the peak.
+**The gap at peak did not close.** The median is still 1.5 to 2.6 times the bare one, and a core serves 5,000 to 5,500 requests/s where the release's serves 6,000 to 8,000. The threads pay from three times the peak.
 
 The hosts kept 2 to 30% of the time that these machines wanted to run, and 15 to 40% on a second set, which we took for a profile. That set's bare median swung from 3.6 to 8.6 ms, so its times rank nothing. It did show three things.
 
