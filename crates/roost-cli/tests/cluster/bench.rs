@@ -102,6 +102,7 @@ async fn a_stadium_sells_each_buyer_one_seat_though_its_queues_site_is_lost() {
             (&true.into(), &60.0.into())
         );
         assert!(report["events"][0]["what"].as_str().unwrap().starts_with("lost"), "{report}");
+        assert!(report["groups"]["the queue"]["owner_changes"].as_u64() > Some(0), "{report}");
         assert!(
             report["findings"]["ms beyond the path until an admission is seen, worst"].is_number()
         );
