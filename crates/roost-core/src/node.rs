@@ -409,6 +409,13 @@ impl Node {
                         runners.post(runner, OwnerMail::Message(shard, message));
                     }
                 }
+                (Address::Shard(shard), Message::Stamped(stamp, message)) => {
+                    if let Some(runner) = shards.runner_of(shard).filter(|&it| runners.has_room(it))
+                    {
+                        runners.post(runner, OwnerMail::Stamp(stamp));
+                        runners.post(runner, OwnerMail::Message(shard, message));
+                    }
+                }
                 (_, Message::Reply(reply)) => router.on_reply(cx, out, shards, reply),
                 (_, Message::Provisional(condition, reply)) => {
                     router.on_provisional(cx, out, shards, (condition, None), reply);
@@ -433,7 +440,7 @@ impl Node {
                 (Address::Node(_), Message::Delivery(delivery)) => {
                     router.on_cold_request(cx, out, shards, delivery);
                 }
-                (Address::Node(_), Message::Shard(_)) => {}
+                (Address::Node(_), Message::Shard(_) | Message::Stamped(..)) => {}
             }
         }
     }

@@ -123,6 +123,7 @@ impl Owners {
                     self.leaders.insert(shard, (TxnState::load(&log), state));
                 }
                 if let Some(mut owner) = self.owner(cx, shards, shard) {
+                    backup::inherit_stamp(&mut owner.txn);
                     owner.migrations().inherit_transfers();
                     owner.migrations().inherit_newborns();
                     publish_confinement(&mut owner.txn);
@@ -308,7 +309,9 @@ impl Owners {
     pub fn seal(&mut self, cx: &mut Context, shards: &mut LedShards) {
         for (&shard, (txn, state)) in &mut self.leaders {
             if let Some(log) = shards.leader(shard) {
-                state.attempts.seal(&mut Txn::new(cx, &mut self.outputs, shard, txn, log));
+                let txn = &mut Txn::new(cx, &mut self.outputs, shard, txn, log);
+                state.attempts.seal(txn);
+                backup::stamp_open_entry(txn);
             }
         }
     }

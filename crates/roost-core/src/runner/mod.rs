@@ -15,10 +15,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use roost_objects::{NodeShared, Owners};
-use roost_raft::LedShards;
 pub use roost_raft::RunnerId;
+use roost_raft::{Leader, LedShards};
 use roost_types::Context;
 use roost_types::bugs::Bug;
+use roost_types::ids::ShardId;
 use roost_types::time::{Instant, Now};
 
 pub use self::owners::AllOwners;
@@ -72,6 +73,8 @@ impl Runner {
             match mail {
                 OwnerMail::Delivery(shard, call) => owners.on_delivery(cx, shards, shard, call),
                 OwnerMail::Message(shard, message) => owners.on_message(cx, shards, shard, message),
+                OwnerMail::Stamp(_) if Bug::UnheededStamp.is_planted() => {}
+                OwnerMail::Stamp(stamp) => owners.outputs.raise_stamp(stamp),
                 OwnerMail::EffectDone(ticket, result) => {
                     owners.on_effect_done(cx, shards, ticket, result)
                 }
@@ -107,6 +110,15 @@ impl Runner {
         let replicas = self.shards.lock().wake_at();
         let outputs = (!self.owners.outputs.is_empty()).then(Instant::default);
         [replicas, self.owners.wake_at(&self.cx), outputs].into_iter().flatten().min()
+    }
+
+    /// For a continuous backup, on any thread. `read` must not write. `None` unless it leads the shard.
+    pub fn with_log<T>(
+        &self,
+        shard: ShardId,
+        read: impl FnOnce(&mut Leader<'_>) -> T,
+    ) -> Option<T> {
+        self.shards.lock().leader(shard).as_mut().map(read)
     }
 
     pub(crate) fn catch_up(&mut self, now: Now) {

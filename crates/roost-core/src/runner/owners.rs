@@ -7,7 +7,7 @@ use roost_raft::Shards;
 use roost_types::ids::ShardId;
 use roost_types::time::Instant;
 
-use super::Ports;
+use super::{Ports, SharedRunner};
 
 /// Each question waits for the runners' present steps to end, so it is not for the path of a request.
 pub struct AllOwners<'a>(pub(crate) &'a Ports);
@@ -18,6 +18,11 @@ impl AllOwners<'_> {
         let runner = self.0.runner(shards.runner_of(shard)?).lock();
         let led = &mut runner.shards.lock();
         led.leader(shard).and_then(|_| runner.owners.cut_status(shards.storage(), shard))
+    }
+
+    /// The caller can lock it after it has let go of the node, so that the node does not wait too.
+    pub fn runner_of(&self, shards: &Shards, shard: ShardId) -> Option<SharedRunner> {
+        Some(self.0.runner(shards.runner_of(shard)?).clone())
     }
 
     /// The objects with the most turns in the last second, busiest first.

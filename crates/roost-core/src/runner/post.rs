@@ -7,6 +7,7 @@ use roost_sdk::runtime::Failure;
 use roost_types::ids::ShardId;
 use roost_types::request::Delivery;
 use roost_types::time::{ClockNews, Instant};
+use roost_types::wire::objects::EntryStamp;
 use roost_types::{Counters, NodeView};
 
 use crate::turn::FinishedTurn;
@@ -29,6 +30,8 @@ pub(crate) enum OwnerMail {
     /// With when the node had it, so that its wait in the post counts as time in the queue.
     Delivery(ShardId, (Delivery, Instant)),
     Message(ShardId, OwnerMessage),
+    /// Of the message that follows.
+    Stamp(EntryStamp),
     EffectDone(EffectTicket, Result<Bytes, Failure>),
     Backup(ShardId, backup::Order),
     Deployed(Agreement),

@@ -8,10 +8,8 @@
 //! again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Bound;
 
 use bytes::Bytes;
-use roost_storage::Space;
 use roost_storage::copier::row_cost;
 use roost_types::bugs::Bug;
 use roost_types::codec;
@@ -92,6 +90,12 @@ impl Export {
         }
     }
 
+    pub(super) fn in_last_round(shard: ShardId, part: Part, arriving: Option<Handoff>) -> Self {
+        let (unread, arriving) = ([part].into(), arriving.into_iter().collect());
+        let shards = [(shard, ShardCursor { unread, arriving, is_in_object: false })].into();
+        Self { round: ExportRound::Objects, shards, ..Self::new([], Filter::default()) }
+    }
+
     /// The cluster has these shards too, but the cut does not. End with [`Self::remainder`].
     #[must_use]
     pub fn without(mut self, missing: BTreeSet<ShardId>) -> Self {
@@ -152,8 +156,7 @@ impl Export {
                     unread.push_back(Part::Outbox { received, after: None });
                 }
             } else {
-                let from = Bound::Included(Space(Bytes::from_static(&[ObjectKey::TAG])));
-                unread.push_back(Part::Objects { filter: self.filter.clone(), from, after: None });
+                unread.push_back(Part::all_objects(self.filter.clone()));
                 let staged = |it: &Handoff| Part::Staged { object: it.object.clone(), after: None };
                 unread.extend(arriving.iter().map(staged));
             }

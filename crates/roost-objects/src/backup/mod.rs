@@ -4,7 +4,11 @@
 //! (`reading`), and puts the parts together into pages of objects (`export`). A restore raises the
 //! version `floor`, and puts the pages back (`import`), with their work, into a fresh cluster. An object in a
 //! live cluster gets only its old data, as a new write (`replace`).
+//!
+//! A continuous backup needs no barrier, since it cuts the logs by their `stamps`. Its reader checks each
+//! cut's `balance`, and follows one object from `sighting` to sighting.
 
+mod balance;
 mod barrier;
 mod cut;
 mod errors;
@@ -16,7 +20,10 @@ mod orders;
 mod partial;
 mod reading;
 mod replace;
+mod sighting;
+mod stamps;
 
+pub use self::balance::ChannelBalance;
 pub(crate) use self::barrier::Barred;
 pub use self::barrier::{BarrierId, LONGEST_BARRIER};
 pub use self::cut::CUT_LIFETIME;
@@ -28,17 +35,22 @@ pub(crate) use self::import::{discard_import, import, is_at_first_page, is_bare_
 pub use self::listing::{registered, resident};
 pub use self::orders::{CutStatus, Order};
 pub use self::partial::Doubt;
-pub use self::reading::{CutAnswer, Filter, Query};
+pub use self::reading::{CutAnswer, Filter, Query, spaces_between_objects};
 pub use self::replace::{Inventory, MalformedRow, STAGING_LIFETIME, is_timer};
 pub(crate) use self::replace::{discard_staged_rows, move_staged_rows, replace};
+pub use self::sighting::{Departure, Sighting, spaces_about};
+pub use self::stamps::{
+    CommittedTail, ShippingOrder, confines_away_from, stamp_of_entry, stamp_of_view,
+};
+pub(crate) use self::stamps::{inherit_stamp, stamp_open_entry};
 pub use crate::directory::SlotTraffic;
 pub use crate::messages::{Epoch, ObjectPage, PageNumber};
-pub use crate::rows::FileId;
 pub use crate::rows::lives::first_life_row;
 use crate::rows::{
     AWAITED, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, KEY, KEY_GENERATION, LAST_WRITE_ROW,
     LIVES_ROW, REPLACEMENT, TASK, TIMER, UNSENT,
 };
+pub use crate::rows::{FileId, LogPoint, Shipping};
 
 /// The rows that mean the same in another cluster, apart from idempotency keys.
 pub const PORTABLE: [&[u8]; 10] = [

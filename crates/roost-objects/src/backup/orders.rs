@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::barrier::BarrierId;
 use super::cut::{CutSchedule, Cuts};
+use super::stamps::{ShippingOrder, on_shipping_order};
 use crate::messages::Epoch;
 use crate::rows::{RowsExt, VERSION_FLOOR, number, version_floor};
 use crate::txn::Txn;
@@ -26,6 +27,9 @@ pub enum Order {
     RaiseFloor(Version),
     /// Has new writes wait for that cut, for this long at most.
     RaiseBarrier(Epoch, Duration),
+    /// From the node itself, and never from a command.
+    #[serde(skip)]
+    Shipping(ShippingOrder),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,7 +71,7 @@ impl CutStatus {
     /// is then not among those that are kept.
     pub fn has_obeyed(&self, order: Order) -> bool {
         match order {
-            Order::Report => true,
+            Order::Report | Order::Shipping(_) => true,
             Order::KeepCut(epoch) => self.epoch >= epoch,
             Order::ReleaseCut(epoch) => self.epoch >= epoch && !self.kept.contains(&epoch),
             Order::RaiseFloor(floor) => self.version_floor >= floor,
@@ -85,6 +89,7 @@ impl Cuts {
                 self.enter_epoch(txn, epoch);
                 self.release(txn, epoch);
             }
+            Order::Shipping(order) => on_shipping_order(txn, order),
             Order::RaiseFloor(floor) => txn.raise_version_floor(floor),
             Order::RaiseBarrier(epoch, span) if epoch > self.epoch() => {
                 let id = BarrierId(txn.cx.random.u64(..));

@@ -16,13 +16,18 @@ use super::{PAGE_BYTES, is_portable};
 use crate::channel::{last_received, outbox_position};
 use crate::messages::{ChannelRecord, Handoff, Mail};
 use crate::rows::{
-    HELD_MAIL, Header, OUTBOX, Presence, RowsExt, VERSION_FLOOR, decode, version_floor,
+    CHANNELS, HELD_MAIL, Header, OUTBOX, Presence, RowsExt, VERSION_FLOOR, decode, version_floor,
 };
 
 /// An answer stops with the page that passes this.
 const ANSWER_BYTES: usize = 1 << 20;
 /// What finding an object costs, counted as bytes, so that many empty ones end an answer too.
 const OBJECT_BYTES: usize = 1 << 10;
+
+/// All that an export reads before its last round, which reads only objects' spaces.
+pub fn spaces_between_objects() -> Vec<Space> {
+    [&CHANNELS, &OUTBOX, &HELD_MAIL, &VERSION_FLOOR].map(Space::clone).into()
+}
 
 /// Which objects an export has.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -67,6 +72,13 @@ pub(super) enum Part {
         object: ObjectKey,
         after: Option<Bytes>,
     },
+}
+
+impl Part {
+    pub fn all_objects(filter: Filter) -> Self {
+        let from = Bound::Included(Space(Bytes::from_static(&[ObjectKey::TAG])));
+        Self::Objects { filter, from, after: None }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -36,6 +36,7 @@ const TRIM_AFTER: Duration = Duration::from_secs(10);
 const ANSWER_LASTS: Duration = Duration::from_millis(500);
 
 const RECEIVED: &[u8] = b"r";
+const SENT: &[u8] = b"s";
 
 #[derive(Default)]
 pub struct Channels {
@@ -252,13 +253,21 @@ pub fn outbox_position(row: &[u8]) -> (ShardId, ChannelSeq) {
 
 /// The last record that the shard has acted on, from each that has sent it any.
 pub fn last_received(shard: &ShardView) -> BTreeMap<ShardId, ChannelSeq> {
+    numbers_under(shard, RECEIVED)
+}
+
+pub fn last_sent(shard: &ShardView) -> BTreeMap<ShardId, ChannelSeq> {
+    numbers_under(shard, SENT)
+}
+
+fn numbers_under(shard: &ShardView, prefix: &[u8]) -> BTreeMap<ShardId, ChannelSeq> {
     let peer = |row: &[u8]| u32::from_be_bytes(*row.last_chunk().expect("it ends with a shard"));
-    let rows = shard.space(&CHANNELS).under(RECEIVED, None, usize::MAX);
+    let rows = shard.space(&CHANNELS).under(prefix, None, usize::MAX);
     rows.iter().map(|(row, last)| (ShardId(peer(row)), decode(last))).collect()
 }
 
 fn sent_row(peer: ShardId) -> Bytes {
-    row(&[b"s", &peer.0.to_be_bytes()])
+    row(&[SENT, &peer.0.to_be_bytes()])
 }
 
 fn received_row(peer: ShardId) -> Bytes {

@@ -150,6 +150,12 @@ pub static DEPLOYS: Space = space(b"Y");
 /// disk format 5 on.
 pub static UNUSED_SLOTS: Space = space(b"W");
 
+/// The empty key: the stamp of the last entry, while a continuous backup runs. From disk format 5 on.
+pub static STAMP: Space = space(b"0");
+
+/// The empty key: how far that backup has come. From disk format 5 on.
+pub static SHIPPING: Space = space(b"1");
+
 /// The first slot's space sorts after this, and nothing else does.
 pub static BEFORE_SLOTS: Space = space(b"s");
 

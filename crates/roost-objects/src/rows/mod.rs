@@ -8,6 +8,7 @@ mod last_write;
 mod layout;
 mod lineage;
 pub mod lives;
+mod shipping;
 mod turn_rows;
 
 use bytes::Bytes;
@@ -25,11 +26,12 @@ pub use self::layout::{
     DEPLOYS, EFFECT, FAILED, FAILED_EFFECTS_ROW, FAILING_OBJECTS, HEADER_ROW, HELD_MAIL,
     IMPORT_ROW, KEY, KEY_GENERATION, LAST_ALARM_SET, LAST_WRITE_ROW, LIFESPANS, LIVES_ROW,
     NEWBORNS, OLD_THROUGH, OUTBOX, OWED, PASSING, PAST_MOVES_ROW, PatchExt, RECEIPTS, REPLACEMENT,
-    REPLACEMENT_ROW, RESERVATION_ROW, RESIDENTS, RowsExt, SLOT_TRAFFIC, STAGING_ROW, TASK, TIMER,
-    TRANSFERS, UNADDRESSED, UNSENT, UNUSED_SLOTS, VERSION_FLOOR, decode, number, row,
-    slot_of_space, slot_space,
+    REPLACEMENT_ROW, RESERVATION_ROW, RESIDENTS, RowsExt, SHIPPING, SLOT_TRAFFIC, STAGING_ROW,
+    STAMP, TASK, TIMER, TRANSFERS, UNADDRESSED, UNSENT, UNUSED_SLOTS, VERSION_FLOOR, decode,
+    number, row, slot_of_space, slot_space,
 };
 pub use self::lineage::{Descendants, Lineage, LineageStep};
+pub use self::shipping::{LogPoint, Shipping};
 pub use self::turn_rows::TurnRows;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -212,6 +212,10 @@ impl<'a> Txn<'a> {
         self.log.keep_log_after(index);
     }
 
+    pub fn keep_log_for_backup(&mut self, index: Option<LogIndex>) {
+        self.log.keep_log_for_backup(index);
+    }
+
     pub fn confine(&mut self, sites: Option<Vec<SiteId>>) {
         self.log.confine(sites);
     }

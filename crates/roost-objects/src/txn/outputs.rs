@@ -5,7 +5,7 @@ use roost_raft::RollCall;
 use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::request::{Delivery, Location, Reply, ReplyTo, Verdict};
 use roost_types::trace::TraceId;
-use roost_types::wire::objects::OwnerMessage;
+use roost_types::wire::objects::{EntryStamp, OwnerMessage};
 use roost_types::wire::raft::Condition;
 use roost_types::wire::residents::DirectoryMessage;
 use roost_types::wire::{Address, LoadReport, Message};
@@ -17,6 +17,8 @@ use crate::messages::EffectTicket;
 pub struct OwnerOutputs {
     messages: Vec<(Address, Message)>,
     pub effects: Vec<EffectRun>,
+    /// At least that of every entry of these leaders, and of every message that they have had.
+    stamp: EntryStamp,
 }
 
 impl OwnerOutputs {
@@ -27,7 +29,15 @@ impl OwnerOutputs {
     /// Leaves room for as many again.
     pub fn take(&mut self) -> Self {
         let messages = Vec::with_capacity(self.messages.len());
-        std::mem::replace(self, Self { messages, effects: Vec::new() })
+        std::mem::replace(self, Self { messages, effects: Vec::new(), stamp: self.stamp })
+    }
+
+    pub(crate) fn stamp(&self) -> EntryStamp {
+        self.stamp
+    }
+
+    pub fn raise_stamp(&mut self, stamp: EntryStamp) {
+        self.stamp = self.stamp.max(stamp);
     }
 
     pub fn drain_messages(&mut self) -> impl Iterator<Item = (Address, Message)> {
@@ -65,7 +75,11 @@ impl OwnerOutputs {
     }
 
     pub(crate) fn tell_leader(&mut self, shard: ShardId, message: OwnerMessage) {
-        self.messages.push((Address::Shard(shard), Message::Shard(message)));
+        let message = match self.stamp.run {
+            0 => Message::Shard(message),
+            _ => Message::Stamped(self.stamp, message),
+        };
+        self.messages.push((Address::Shard(shard), message));
     }
 
     pub(crate) fn tell_location(&mut self, gateway: NodeId, object: ObjectKey, location: Location) {

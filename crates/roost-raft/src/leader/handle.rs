@@ -2,12 +2,12 @@
 
 use std::ops::Bound;
 
-use roost_storage::{Patch, ReadTask, Room, Space, SpaceView, Storage};
+use roost_storage::{Patch, ReadTask, Room, ShardView, Space, SpaceView, Storage};
 use roost_types::Context;
 use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, NodeId, SiteId, Term};
 use roost_types::time::Instant;
-use roost_types::wire::raft::{Condition, Payload, QUORUM};
+use roost_types::wire::raft::{Condition, LogEntry, Payload, QUORUM};
 
 use super::Leadership;
 use crate::host::{Host, Peers};
@@ -210,6 +210,30 @@ impl<'a> Leader<'a> {
     /// Has all members keep the log after this entry, up to a backlog of it. It is not stored.
     pub fn keep_log_after(&mut self, index: Option<LogIndex>) {
         self.leadership.kept_after = index;
+    }
+
+    /// As [`Self::keep_log_after`], and apart from it.
+    pub fn keep_log_for_backup(&mut self, index: Option<LogIndex>) {
+        self.leadership.kept_for_backup = index;
+    }
+
+    /// All the committed entries after `index`, if the log reaches back so far.
+    pub fn committed_after(&self, index: LogIndex) -> Option<Vec<LogEntry>> {
+        let log = self.member.state.log();
+        log.position(index).filter(|_| index <= self.committed())?;
+        (index.0 + 1..=self.committed().0).map(|it| log.entry(LogIndex(it)).cloned()).collect()
+    }
+
+    pub fn committed_bytes_after(&self, index: LogIndex) -> u64 {
+        self.member.state.log().bytes_between(index, self.committed())
+    }
+
+    pub fn committed_space(&self, space: &Space) -> SpaceView {
+        self.committed_view().space(space)
+    }
+
+    pub fn committed_view(&self) -> ShardView {
+        self.storage.shard_view(self.member.state.shard)
     }
 
     /// What each sealed entry after `index` did to the space, if the log reaches back so far.

@@ -66,6 +66,8 @@ pub struct Leadership {
     open_bytes: Option<u64>,
     /// The owner needs the log after this entry, and so would the next leader's.
     kept_after: Option<LogIndex>,
+    /// Likewise for a continuous backup.
+    kept_for_backup: Option<LogIndex>,
     /// Something has happened that should not wait for the next heartbeat to be acted on.
     needs_review: bool,
     /// All members should hear at once that a membership has committed, or that the shard serves.
@@ -336,7 +338,8 @@ impl Leadership {
     ) {
         // Until it serves, the owner has had no chance to say what it needs.
         let base = member.state.log().base_index();
-        let kept = if self.lease.is_serving() { self.kept_after } else { Some(base) };
+        let wanted = self.kept_after.into_iter().chain(self.kept_for_backup).min();
+        let kept = if self.lease.is_serving() { wanted } else { Some(base) };
         let (floor, needed) = self.followers.trim_log(cx, &mut member.state, kept);
 
         let (state, followers) = (&member.state, &self.followers);

@@ -81,6 +81,8 @@ pub enum Message {
     /// A provisional reply that logged nothing. A quorum of the condition's voters must also have been
     /// [present](raft::TermPresence) for a message with a later stamp than this. From wire version 6 on.
     ProvisionalRead(Condition, Instant, Reply),
+    /// As [`Self::Shard`], once a continuous backup has been started. From wire version 6 on.
+    Stamped(objects::EntryStamp, OwnerMessage),
 }
 
 impl Message {
@@ -97,7 +99,7 @@ impl Message {
             | Self::Behind(..)
             | Self::Balance(_)
             | Self::Residents(_) => Priority::Request,
-            Self::Shard(message) => message.priority(),
+            Self::Shard(message) | Self::Stamped(_, message) => message.priority(),
             Self::Snapshot(message) => message.priority(),
         }
     }

@@ -10,6 +10,7 @@ use crate::codec;
 use crate::ids::{ChannelSeq, MoveNumber, ObjectKey, ShardId, Term};
 use crate::request::{Answer, AttemptId};
 use crate::rows::{Patch, row_cost};
+use crate::time::Timestamp;
 
 /// May be lost, repeated or reordered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,6 +89,26 @@ impl Epoch {
     /// The name of the view that the shard's members keep of the cut.
     pub fn pin(self) -> Bytes {
         Bytes::copy_from_slice(&self.0.to_be_bytes())
+    }
+}
+
+/// Orders the entries of all shards for a continuous backup: a cause has a lower one than its effects.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EntryStamp {
+    /// Rises each time that a backup starts or stops.
+    pub run: u32,
+    /// About the cluster's time. Zero while no backup runs.
+    pub micros: u64,
+}
+
+impl EntryStamp {
+    pub fn is_running(self) -> bool {
+        self.micros > 0
+    }
+
+    #[must_use]
+    pub fn next(self, now: Timestamp) -> Self {
+        Self { micros: self.micros.saturating_add(1).max(now.0.saturating_mul(1000)), ..self }
     }
 }
 

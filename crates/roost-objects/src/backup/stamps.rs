@@ -1,0 +1,125 @@
+//! What a continuous backup needs of a shard's leader: a [`EntryStamp`] in each entry, and the log kept
+//! until it has been shipped.
+//!
+//! The leaders on one thread share a hybrid logical clock. Each entry raises it, each message carries
+//! it, and it rises to any stamp that it hears or inherits. So an entry's stamp is above those of all
+//! its causes, and the entries up to any stamp are a state of the whole cluster.
+
+use bytes::Bytes;
+use roost_raft::Leader;
+use roost_storage::{ShardView, SpaceView, WriteSet};
+use roost_types::bugs::Bug;
+use roost_types::ids::{LogIndex, SiteId};
+use roost_types::wire::objects::EntryStamp;
+use roost_types::wire::raft::{LogEntry, Payload};
+
+use crate::rows::{CONFINEMENTS, LogPoint, RowsExt, SHIPPING, STAMP, Shipping, decode};
+use crate::txn::Txn;
+
+#[derive(Clone, Copy, Debug)]
+pub enum ShippingOrder {
+    /// It also makes an entry, whose stamp shows that an idle shard has had no other.
+    Note(Shipping),
+    /// Ends every run before this one.
+    Stop { run: u32 },
+}
+
+pub(super) fn on_shipping_order(txn: &mut Txn<'_>, order: ShippingOrder) {
+    match order {
+        ShippingOrder::Note(shipping) if shipping.run >= txn.outputs.stamp().run => {
+            txn.outputs.raise_stamp(EntryStamp { run: shipping.run, micros: 1 });
+            txn.put(&SHIPPING, Bytes::new(), &shipping);
+        }
+        ShippingOrder::Stop { run } if run >= txn.outputs.stamp().run => {
+            let end = EntryStamp { run, micros: 0 };
+            txn.outputs.raise_stamp(end);
+            txn.put(&STAMP, Bytes::new(), &end);
+            txn.remove(&SHIPPING, Bytes::new());
+            txn.keep_log_for_backup(None);
+        }
+        ShippingOrder::Note(_) | ShippingOrder::Stop { .. } => {}
+    }
+}
+
+/// Goes on where the shard's last leader stopped.
+pub(crate) fn inherit_stamp(txn: &mut Txn<'_>) {
+    if !Bug::ForgottenStamp.is_planted() {
+        txn.outputs.raise_stamp(stamp_in(&txn.space(&STAMP)));
+    }
+    let shipped = txn.read::<Shipping>(&SHIPPING, b"").and_then(|it| it.shipped);
+    txn.keep_log_for_backup(shipped.map(|it| it.index));
+}
+
+pub(crate) fn stamp_open_entry(txn: &mut Txn<'_>) {
+    let last = txn.outputs.stamp();
+    if last.is_running() && txn.log().open_bytes() > 0 {
+        let stamp = last.next(txn.cx.now.wall);
+        txn.outputs.raise_stamp(stamp);
+        txn.put(&STAMP, Bytes::new(), &stamp);
+    }
+}
+
+fn stamp_in(space: &SpaceView) -> EntryStamp {
+    space.read(b"").unwrap_or_default()
+}
+
+/// That of the last entry that the view shows.
+pub fn stamp_of_view(view: &ShardView) -> EntryStamp {
+    stamp_in(&view.space(&STAMP))
+}
+
+pub fn stamp_of_entry(writes: &WriteSet) -> Option<EntryStamp> {
+    let (_, edits) = writes.spaces().find(|(space, _)| **space == *STAMP.0)?;
+    edits.rows().find_map(|(_, value)| value.map(decode))
+}
+
+/// Whether the entry brings in an object whose rows may not go to a store in `site`.
+pub fn confines_away_from(writes: &WriteSet, site: Option<SiteId>) -> bool {
+    let edits = writes.spaces().filter(|(space, _)| **space == *CONFINEMENTS.0);
+    let mut rows = edits.flat_map(|(_, edits)| edits.rows());
+    rows.any(|(sites, _)| excludes(sites, site))
+}
+
+fn excludes(confinement: &[u8], site: Option<SiteId>) -> bool {
+    site.is_none_or(|site| !decode::<Vec<SiteId>>(confinement).contains(&site))
+}
+
+/// The committed end of a shard's log.
+pub struct CommittedTail {
+    pub committed: LogPoint,
+    /// `None` if the log does not reach back to where it was asked for.
+    entries: Option<Vec<LogEntry>>,
+    confinements: SpaceView,
+}
+
+impl CommittedTail {
+    /// Has the members keep all that the caller may ask for next.
+    pub fn read(log: &mut Leader<'_>, run: u32, shipped: &mut Option<LogPoint>) -> Self {
+        let noted = log.committed_space(&SHIPPING).read::<Shipping>(b"");
+        *shipped = (*shipped).max(noted.filter(|it| it.run == run).and_then(|it| it.shipped));
+        let stamp = stamp_in(&log.committed_space(&STAMP));
+        let committed = LogPoint { stamp, index: log.committed() };
+        let entries = shipped.and_then(|it| log.committed_after(it.index));
+        if stamp.run == run {
+            let needed = shipped.filter(|_| entries.is_some()).unwrap_or(committed);
+            log.keep_log_for_backup(Some(needed.index));
+        }
+        Self { committed, entries, confinements: log.committed_space(&CONFINEMENTS) }
+    }
+
+    /// Each with its index. `None` if some are no longer in the log.
+    pub fn writes(&self) -> Option<impl Iterator<Item = (LogIndex, &WriteSet)>> {
+        let entries = self.entries.as_ref()?;
+        let indexes = (self.committed.index.0 + 1 - entries.len() as u64..).map(LogIndex);
+        Some(indexes.zip(entries).filter_map(|(index, entry)| match &entry.payload {
+            Payload::Writes(writes) => Some((index, writes)),
+            Payload::Members(_) => None,
+        }))
+    }
+
+    /// Whether the shard now has an object whose rows may not go to a store in `site`.
+    pub fn is_confined_away_from(&self, site: Option<SiteId>) -> bool {
+        let rows = self.confinements.under(b"", None, usize::MAX);
+        rows.iter().any(|(sites, _)| excludes(sites, site))
+    }
+}
