@@ -30,12 +30,10 @@ functions had 38 of 23,000 samples, or 0.2%. The builds before and after were no
 ## Where things are kept
 
 - **Files are objects,** named by their hash, in pieces of 96 KiB. They get five copies, repair and regional snapshot copies with no new code, and the
-  engine is stored once. They are never removed.
+  engine is stored once.
 - **The ledger has one change for each deploy.** The first design also recorded a staging step. The command must ask every node anyway, to learn that the release loads, so
   it asks them directly, and a refused release leaves no trace in the configuration. A description is recorded only if it changes the record of shapes.
-- **Everything is by tenant:** the record of shapes, the releases and the lookup of a class. The number is the cluster's, so that a shard needs only one row. The price is that
-  a node which cannot load one tenant's release holds back every tenant's next deploy on that node.
-- **A deployed class may not have a compiled-in one's name,** in either order. Otherwise one would read the other's objects under another record of shapes.
+- **Everything is by tenant:** the record of shapes, the releases and the lookup of a class. The number is the cluster's, so that a shard needs only one row. [Tenants' apps](tenants-apps.md) has how they are kept apart.
 
 ## Secrets
 
@@ -51,7 +49,7 @@ task which a Rust handler spawns has none.
   agreement, and a deploy that is rolled back deletes nothing that it did not write.
 - **A rollback pops a stack.** If it were one more deploy, a second rollback would bring the bad release back.
 - **A majority must load a release.** Requiring all would let one node that is cut off block an urgent fix. With only a few, most objects would wait.
-- **A restart compiles the engine before it listens,** so that it never leads a shard that it cannot serve. Caching the machine code would save those seconds, and needs `unsafe`.
+- **A restart compiles the engine before it listens,** so that it never leads a shard that it cannot serve. Its machine code was [later kept on disk](tenants-apps.md#the-engine-and-the-files).
 - **wasmtime is behind a feature,** so a tenant's own Rust binary builds no slower than before.
 - **The SDK is copied into each new app.** It is not published, and a copy always matches the command that made it.
 - **`fetch` has no pool.** The guard checks the very addresses that are dialled, and a second answer on an old connection cannot pass for the next request's.

@@ -61,6 +61,8 @@ enum Command {
     Releases(apps::releases::Args),
     /// Set, list or remove the secrets that effects and routes read
     Secret(Targeted<apps::secrets::Action>),
+    /// Show what the app logs, on every node
+    Tail(apps::tail::Args),
     /// Serve the tests of a TypeScript app, on standard input and output
     #[cfg(feature = "typescript")]
     #[command(hide = true)]
@@ -115,7 +117,7 @@ enum Command {
     Token(security::token::Args),
     /// List, rotate, add or remove the keys that sign tokens
     Key(Targeted<security::keys::Action>),
-    /// List, add or remove tenants, and set their quotas
+    /// List, add or remove tenants, and set their quotas and rights
     Tenant(Targeted<security::tenants::Action>),
     /// Renew the nodes' certificates, or replace their authority
     Certs(Targeted<security::certificates::Action>),
@@ -151,6 +153,7 @@ fn run(command: Command, app: App) -> Result<ExitCode> {
         Command::Deploy(args) => block_on(apps::deploy::deploy(args)),
         Command::Rollback(args) => block_on(apps::deploy::rollback(args)),
         Command::Secret(args) => block_on(apps::secrets::run(args)),
+        Command::Tail(args) => block_on(apps::tail::run(args)),
         Command::Releases(args) => block_on(apps::releases::run(args)),
         #[cfg(feature = "typescript")]
         Command::World => apps::serve_worlds(),

@@ -117,6 +117,8 @@ impl Operator {
 pub enum Role {
     /// May make any call, admin calls too
     Admin,
+    /// May do what a server may, and change its tenant's app and secrets
+    Deployer,
     /// May call any method of its tenant's objects
     Server,
     /// May call only the methods that are open to users, as its subject

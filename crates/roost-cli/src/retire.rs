@@ -1,10 +1,10 @@
 //! `roost retire`: says that a part of the app is dropped on purpose, so builds may leave it out.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use roost_client::Target;
 use roost_node::config::{AppChange, ConfigChange};
 
-use crate::apps::Tenant;
+use crate::apps::{Tenant, changes};
 use crate::output;
 use crate::remote::Remote;
 
@@ -20,18 +20,24 @@ pub struct Args {
 
 pub async fn run(Args { target, name, tenant }: Args) -> Result<()> {
     let mut remote = Remote::connect_agreed(target).await?;
-    let is_known = remote.config.shapes.clone().retire(&name);
-    let app = remote.config.apps.get(&tenant.name);
-    let is_deployed = app.is_some_and(|app| app.shapes.clone().retire(&name));
-    let change = match remote.config.shapes_in_use().retirement_of_unseen(&name) {
-        _ if is_deployed => {
-            ConfigChange::App { tenant: tenant.name, change: AppChange::Retire(name.clone()) }
-        }
-        Some(retirement) if !is_known && !remote.config.shapes.has_noted_return_of(&name) => {
-            ConfigChange::RecordImport(retirement)
-        }
-        _ => ConfigChange::Retire(name.clone()),
-    };
-    remote.propose(change).await?;
+    let tenant = tenant.name_in(&remote.config)?;
+    if remote.config.apps.get(&tenant).is_some_and(|app| app.shapes.clone().retire(&name)) {
+        changes::make(&mut remote, &tenant, AppChange::Retire(name.clone())).await?;
+    } else {
+        let is_known = remote.config.shapes.clone().retire(&name);
+        let change = match remote.config.shapes_in_use().retirement_of_unseen(&name) {
+            Some(retirement) if !is_known && !remote.config.shapes.has_noted_return_of(&name) => {
+                ConfigChange::RecordImport(retirement)
+            }
+            _ => ConfigChange::Retire(name.clone()),
+        };
+        // A slip of the pen must not retire a part of the compiled-in class of that name.
+        let class = name.split('.').next().unwrap_or_default();
+        ensure!(
+            remote.config.apps.get(&tenant).is_none_or(|it| !it.names.is_own(class)),
+            "no release of `{tenant}` has had {name:?}. For the compiled-in `{class}`, name another --tenant"
+        );
+        remote.propose(change).await?;
+    }
     output::print(&format_args!("Builds may now leave out {name}. Nothing stored was removed.\n"))
 }

@@ -85,6 +85,10 @@ impl Turn {
         !self.0.ticket.is_for_task()
     }
 
+    pub fn is_for_watch(&self) -> bool {
+        matches!(self.0.ticket, Ticket::Watch(_))
+    }
+
     /// Ends the turn without running it. Its caller is told to try again.
     pub fn skip(self, problem: Problem) -> FinishedTurn {
         FinishedTurn { ticket: self.0.ticket, result: Err(problem) }

@@ -68,13 +68,16 @@ impl Handle {
 
     /// The tenant's own route comes first, or it could not have a path that the binary has, such as `/`.
     pub(crate) fn app_of_route(&self, tenant: &str, method: &Method, path: &str) -> AppOf<'_> {
-        let live = self.shared().releases.live(tenant);
-        AppOf { node: self, release: live.filter(|it| it.app.has_route(method, path)) }
+        let releases = &self.shared().releases;
+        let own = releases.live(tenant).filter(|it| it.app.has_route(method, path));
+        let is_closed = || !self.folder().glance().may_use_compiled_in(tenant);
+        AppOf { node: self, release: own.or_else(|| is_closed().then(|| releases.nothing())) }
     }
 
-    /// Whether the node has heard of a deploy that it has yet to load.
-    pub(crate) fn lacks_deploy(&self) -> bool {
-        self.folder().glance().latest_deploy() > self.shared().releases.latest_deploy()
+    /// Whether the node has heard of a deploy of the tenant's that it has yet to load.
+    pub(crate) fn lacks_deploy(&self, tenant: &str) -> bool {
+        let heard = self.folder().glance().apps.get(tenant).map(|it| it.deploy);
+        heard.is_some_and(|it| it > self.shared().releases.deploy_of(tenant))
     }
 
     /// Whether a compiled-in route would answer only because the node has none of the tenant's app yet.
@@ -85,7 +88,7 @@ impl Handle {
         path: &str,
     ) -> bool {
         let has_it = |app: &TenantApp| app.shapes.has_route(method, path);
-        self.lacks_deploy()
+        self.lacks_deploy(tenant)
             && self.shared().releases.live(tenant).is_none()
             && self.folder().glance().apps.get(tenant).is_some_and(has_it)
     }

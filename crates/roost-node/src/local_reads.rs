@@ -212,6 +212,11 @@ fn answer(
         return None;
     }
     reader.answer(moment, request, |invocation: Invocation<'_>, deployed| {
+        if deployed.is_some()
+            && node.shared().releases.over_quota(request.object.tenant()).is_some()
+        {
+            return None;
+        }
         let started = clock::instant();
         let result =
             crash::during(&work, || deployed.unwrap_or(&InCluster(node)).invoke(invocation));

@@ -26,6 +26,7 @@ use crate::in_cluster::InCluster;
 use crate::inbox::Event;
 use crate::process::side_thread;
 use crate::process::side_thread::exit_on_panic;
+use crate::releases::Tenant;
 use crate::{Handle, clock, crash};
 
 pub const WATCHDOG_TICK: Duration = Duration::from_millis(20);
@@ -141,6 +142,11 @@ impl Turns {
         };
         if let Some(why) = reason_to_block(node, &MethodCall::of(&turn)) {
             return Ran::Here(turn.split().0.block(why));
+        }
+        if turn.release().is_some()
+            && let Some(tenant) = node.shared().releases.over_quota(turn.object().tenant())
+        {
+            return put_off(node, tenant, turn).map_or(Ran::Aside, Ran::Here);
         }
         let mut state = self.state.lock();
         let build = &node.shared().build;
@@ -346,6 +352,22 @@ fn hand_back(node: &Handle, turn: FinishedTurn) {
         true => node.shared().watches.mailbox.push(WatchInput::Finished(turn.into())),
         false => node.shared().inbox.push(Event::Turn(turn)),
     }
+}
+
+/// A request of a tenant that is over its CPU quota is refused. Other turns wait for a thread that keeps
+/// to the quota's pace. It needs no watchdog, since the sandbox stops any turn that runs for long.
+fn put_off(node: &Handle, tenant: Arc<Tenant>, turn: Turn) -> Option<FinishedTurn> {
+    if turn.may_be_skipped() && !turn.is_for_watch() {
+        return Some(turn.skip(Problem::Overloaded));
+    }
+    let (node, own) = (node.clone(), Arc::clone(&tenant));
+    let work = move || {
+        while let Some((turn, handler)) = own.cpu.next_put_off().map(Turn::split) {
+            hand_back(&node, turn.finish(run_handler(&node, handler)));
+        }
+    };
+    tenant.cpu.put_off(turn, || side_thread::spawn("quota", || exit_on_panic(work)).is_ok());
+    None
 }
 
 /// If no thread can be had, the turns wait for one that exists, and the watchdog tries again.

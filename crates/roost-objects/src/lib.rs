@@ -271,7 +271,7 @@ impl Owners {
         for (&shard, (txn, state)) in &mut self.leaders {
             if let Some(log) = shards.leader(shard)
                 && log.term() == state.term
-                && (state.needs_flush(cx, &log) || txn.deploys.loaded < cx.classes.latest_deploy())
+                && (state.needs_flush(cx, &log) || txn.deploys.revision < cx.classes.revision())
             {
                 let txn = Txn::new(cx, &mut self.outputs, shard, txn, log);
                 Owner::new(txn, state, &self.shared, self.lifespans.as_ref()).flush();

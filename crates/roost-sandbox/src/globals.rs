@@ -1,13 +1,12 @@
 //! The host's functions that any code may call: `Math.random` and the log.
 
+use roost_sdk::console::{self, Level, MAX_LINE_BYTES};
 use wasmtime::Result;
 
 use crate::classes::TurnScope;
 use crate::program::without_secrets;
 use crate::tasks::TaskScope;
 use crate::vm::{Arguments, HostFunction, Js, Value};
-
-const MAX_LINE_BYTES: usize = 8 << 10;
 
 pub const FUNCTIONS: &[HostFunction] = &[("random", random), ("log", log)];
 
@@ -25,12 +24,19 @@ fn log(js: &mut Js, [level, line, ..]: Arguments) -> Result<Value> {
     {
         line = program.source_map.translate(&line);
     }
-    // As a field the text is quoted, so it cannot pass for a line of the node's own.
-    match js.lossy_text(level)?.as_str() {
-        "debug" => tracing::debug!(line, "console"),
-        "warn" => tracing::warn!(line, "console"),
-        "error" => tracing::error!(line, "console"),
-        _ => tracing::info!(line, "console"),
-    }
+    let level = match js.lossy_text(level)?.as_str() {
+        "debug" => Level::Debug,
+        "warn" => Level::Warn,
+        "error" => Level::Error,
+        _ => Level::Info,
+    };
+    console::log(level, &line);
     Ok(Value::UNDEFINED)
+}
+
+/// For the lines that no node takes: those of top-level code, and of tests.
+pub fn pass_lines_to_log() {
+    for (level, line) in console::take().unwrap_or_default().lines {
+        tracing::info!(?level, line, "console");
+    }
 }

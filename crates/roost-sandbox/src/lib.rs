@@ -54,12 +54,18 @@ impl Sandbox {
     /// wasmtime takes over the signals of a crash, and passes on those that are not its own. So a node
     /// must have called `roost_node::catch_crash_signals` first, or a stack overflow here would end it.
     pub fn compile(folder: &Path) -> Result<Self, LoadError> {
-        Self::compile_from(&|name| folder.join(name))
+        Self::compile_from(&|name| folder.join(name), None)
     }
 
     /// As [`Self::compile`], with each file wherever `locate` says.
-    pub fn compile_from(locate: &Locate<'_>) -> Result<Self, LoadError> {
-        Ok(Self(vm::Engine::compile(&|name| read(locate, name))?))
+    ///
+    /// It keeps the machine code in the folder `machine_code`, and runs what it finds there. So only those
+    /// who could replace this program may write to that folder.
+    pub fn compile_from(
+        locate: &Locate<'_>,
+        machine_code: Option<&Path>,
+    ) -> Result<Self, LoadError> {
+        Ok(Self(vm::Engine::compile(&|name| read(locate, name), machine_code)?))
     }
 
     /// Runs the top-level code of the bundle in `folder`, and returns the app that it describes.
@@ -77,7 +83,9 @@ impl Sandbox {
         let (code, source_map) = (read(BUNDLE)?, read(&format!("{BUNDLE}.map"))?);
         let source_map = SourceMap::parse(&source_map).context("the source map is not valid")?;
         let functions = [&classes::functions(), tasks::FUNCTIONS, globals::FUNCTIONS].concat();
-        let program = Arc::new(Program::load(&self.0, functions, &code, source_map)?);
+        let program = Program::load(&self.0, functions, &code, source_map);
+        globals::pass_lines_to_log();
+        let program = Arc::new(program?);
         Ok(tasks::add_handlers(classes::add_classes(App::new(), &program), &program, fetch)?)
     }
 }

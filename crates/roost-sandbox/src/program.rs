@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use roost_sdk::console::{self, Level};
 use roost_sdk::runtime::{Address, Call};
 use roost_sdk::{Caller, Failure, Secrets};
 use serde_json::json;
@@ -125,10 +126,9 @@ fn read_exports(js: &mut Js) -> Result<(&'static Description, Exports)> {
 }
 
 /// A client is told only to see the log, where a Rust handler's panic would be.
-pub fn log_if_fault(failure: &Failure, owner: &str, handler: &str) {
-    if let Failure::Panicked(_) = failure {
-        let error = failure.clone().within_limits().to_string();
-        tracing::error!(handler = format!("{owner}.{handler}"), error, "a handler failed");
+pub fn log_if_fault(failure: &Failure) {
+    if let Failure::Panicked(why) = failure {
+        console::log(Level::Error, why);
     }
 }
 

@@ -114,6 +114,7 @@ pub fn serve(input: impl BufRead, mut output: impl Write) -> io::Result<()> {
         // A `World` fails a test by panicking.
         let run = AssertUnwindSafe(|| session.run(serde_json::from_str(&line)?));
         let answer = catch_unwind(run).unwrap_or_else(|panic| Err(panic_message(&*panic).into()));
+        crate::globals::pass_lines_to_log();
         let answer = answer.map_err(|error| match error.downcast::<Failure>() {
             Ok(failure) => json!(Problem::from(*failure)),
             Err(error) => json!({"detail": error.to_string()}),

@@ -8,6 +8,8 @@ mod app;
 mod call;
 mod class;
 #[doc(hidden)]
+pub mod console;
+#[doc(hidden)]
 pub mod decimal;
 #[doc(hidden)]
 pub mod difference;

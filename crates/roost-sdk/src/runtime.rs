@@ -58,7 +58,12 @@ pub trait Classes: Send + Sync {
         DeployNumber::NONE
     }
 
-    /// The code that the latest deploy gives the object, unless its class is compiled in or unknown.
+    /// Rises whenever [`Self::release_of`] changes: with each deploy, and with each release that loads late.
+    fn revision(&self) -> u64 {
+        self.latest_deploy().0
+    }
+
+    /// The code that the latest deploy gives the object, unless that is compiled in. It may lack the class.
     fn release_of(&self, _tenant: &str, _class: &str, _id: &str) -> Option<Release> {
         None
     }

@@ -53,7 +53,7 @@ test("a signed-in user calls and watches over HTTPS, and nobody else does", asyn
 
   const { publicKey, privateKey } = generateKeyPairSync("ec", { namedCurve: "P-256" });
   const jwk = JSON.stringify({ ...publicKey.export({ format: "jwk" }), kid: "sign-in" });
-  roost("tenant", "set", "larkspur");
+  roost("tenant", "set", "larkspur", "--compiled-in", "yes");
   roost("key", "add", "larkspur", file("sign-in.json", jwk));
 
   // Node reads its extra authorities only as it starts.

@@ -82,14 +82,11 @@ impl Files {
     }
 
     /// Sends those that the cluster lacks. They are durable when this returns.
-    pub async fn upload(&self, remote: &Remote) -> Result<Bundle> {
-        let (client, bundle) = (remote.client()?, self.bundle());
-        let hashes = Vec::from_iter(bundle.0.values());
-        let stored = client.request::<Vec<bool>>(Method::PUT, "/v1/admin/releases/stored", &hashes);
-        let lacking = self.0.values().zip(stored.await?).filter(|&(_, is_stored)| !is_stored);
-        let upload = |(contents, _)| {
-            client.request::<FileHash>(Method::PUT, "/v1/admin/releases/upload", contents)
-        };
+    pub async fn upload(&self, remote: &Remote, tenant: &str) -> Result<Bundle> {
+        let bundle = self.bundle();
+        let stored: Vec<bool> = super::ask(remote, tenant, "stored", &bundle).await?;
+        let lacking = self.0.values().zip(stored).filter(|&(_, is_stored)| !is_stored);
+        let upload = |(contents, _)| super::ask::<FileHash>(remote, tenant, "upload", contents);
         try_join_all(lacking.map(upload)).await.context("cannot store the release")?;
         Ok(bundle)
     }

@@ -43,7 +43,8 @@ pub async fn deploy(DeployArgs { target, app, tenant, share }: DeployArgs) -> Re
     let began = Instant::now();
     let (files, mut remote) =
         tokio::try_join!(Files::of_app(&app), Remote::connect_agreed(target))?;
-    output::print(&(deploy_files(&mut remote, &tenant.name, &files, share, began).await? + "\n"))
+    let tenant = tenant.name_in(&remote.config)?;
+    output::print(&(deploy_files(&mut remote, &tenant, &files, share, began).await? + "\n"))
 }
 
 /// Returns what to tell the user.
@@ -55,13 +56,14 @@ pub(super) async fn deploy_files(
     began: Instant,
 ) -> Result<String> {
     Rollout::check_cluster(remote, tenant)?;
-    let bundle = files.upload(remote).await?;
+    let bundle = files.upload(remote, tenant).await?;
     roll_out(remote, Rollout { tenant, bundle, percent, is_rollback: false }, began).await
 }
 
 pub async fn rollback(RollbackArgs { target, release, tenant }: RollbackArgs) -> Result<()> {
-    let (began, tenant) = (Instant::now(), &tenant.name);
+    let began = Instant::now();
     let mut remote = Remote::connect_agreed(target).await?;
+    let tenant = &tenant.name_in(&remote.config)?;
     Rollout::check_cluster(&remote, tenant)?;
     let app = remote.config.apps.get(tenant).context("no app has been deployed")?;
     let bundle = match release {

@@ -1,14 +1,21 @@
 //! `roost releases`: which releases a tenant has, and how those in use are doing.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use roost_client::{Method, Target};
+use roost_node::admin::apps;
 use roost_node::config::Bundle;
 use roost_node::releases::{ReleaseReport, Usage};
+use roost_sdk::runtime::DeployNumber;
 use serde::Serialize;
+use tokio::time::timeout;
 
 use super::Tenant;
 use crate::output::{self, Table};
 use crate::remote::Remote;
+
+const LEDGER_ANSWERS_WITHIN: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,12 +49,14 @@ struct Line {
 
 pub async fn run(Args { target, tenant, json }: Args) -> Result<()> {
     let mut remote = Remote::connect(target).await?;
-    let reports = remote.reports_of(remote.config.nodes()).await;
-    remote.catch_up(&reports).await;
-    remote.config.require_tenant(&tenant.name)?;
-    let answering = reports.iter().filter(|it| it.1.is_ok()).map(|it| it.0);
-    let reports = remote.call_each(answering, Method::GET, "/v1/admin/releases", &()).await;
-    let listing = Listing::of(&remote, &tenant.name, &reports);
+    // With the ledger out of reach, the first node's own knowledge must do.
+    if let Ok(Ok(agreed)) = timeout(LEDGER_ANSWERS_WITHIN, remote.agreed_config()).await {
+        remote.config = agreed;
+    }
+    let tenant = tenant.name_in(&remote.config)?;
+    let (nodes, path) = (remote.config.nodes(), apps::path(&tenant, "report"));
+    let reports = remote.call_each(nodes, Method::PUT, &path, &DeployNumber::NONE).await;
+    let listing = Listing::of(&remote, &tenant, &reports);
     if json { output::print_json(&listing) } else { output::print(&listing.text()) }
 }
 
@@ -62,7 +71,7 @@ impl Listing {
         let current = Vec::from_iter(current.filter(|(_, it)| it.deploy >= app.deploy));
         let line = |bundle: &Bundle, state, percent| {
             let release = bundle.id();
-            let usages = current.iter().filter_map(|(_, it)| it.usage.get(tenant)?.get(&release));
+            let usages = current.iter().filter_map(|(_, it)| it.usage.get(&release));
             let Usage { turns, errors, timed_turns, cpu } =
                 usages.filter(|_| percent > 0).copied().sum();
             let cpu_micros_per_turn =

@@ -6,17 +6,17 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use roost_client::Method;
 use roost_core::ids::NodeId;
+use roost_node::admin::apps;
 use roost_node::admin::releases::LoadState;
-use roost_node::config::{AppChange, Bundle, ConfigChange, Deploy};
-use roost_node::releases::{LoadFailure, ReleaseReport};
+use roost_node::config::{AppChange, Bundle, ClusterConfig, ConfigChange, Deploy, TenantApp};
+use roost_node::releases::LoadFailure;
 use roost_sdk::shape::Description;
 
+use super::{changes, class_names};
 use crate::remote::Remote;
 
 /// A node's first release has it compile the engine, which takes seconds even on an idle machine.
 const LOADS_WITHIN: Duration = Duration::from_secs(120);
-const SWITCHES_WITHIN: Duration = Duration::from_secs(20);
-const POLL: Duration = Duration::from_millis(10);
 
 pub struct Rollout<'a> {
     pub tenant: &'a str,
@@ -56,42 +56,48 @@ impl Rollout<'_> {
         const UNCHANGED: &str = "nothing was changed";
 
         let (description, ready) =
-            load_everywhere(remote, &self.bundle).await.context(UNCHANGED)?;
-        let change = self.change(remote, description.clone()).context(UNCHANGED)?;
+            load_everywhere(remote, self.tenant, &self.bundle).await.context(UNCHANGED)?;
+        let (tenant, classes) = (self.tenant, description.manifest.classes.keys());
+        let contested = class_names::contested(&remote.config, tenant, classes.map(String::as_str));
+        let mut supposed = remote.config.clone();
+        class_names::suppose_taken(&mut supposed, tenant, &contested)?;
+        self.change(&supposed, &description).context(UNCHANGED)?;
+        class_names::take(remote, tenant, &contested).await.context("it was not deployed")?;
+
+        let change = self.change(&remote.config, &description).context(UNCHANGED)?;
         let unknown = "it may or may not have been deployed: `roost releases` tells";
-        remote.propose(change).await.context(unknown)?;
-        let serving = until_serving(remote, ready).await;
-        let absent = remote.config.nodes().filter(|it| !serving.contains(it)).collect();
-        Ok(RolledOut { absent, description })
+        changes::record(remote, tenant, change).await.context(unknown)?;
+        Ok(RolledOut { absent: changes::nodes_behind(remote, tenant, ready).await, description })
     }
 
-    fn change(self, remote: &Remote, description: Description) -> Result<ConfigChange> {
-        let Self { tenant, bundle, percent, is_rollback } = self;
-        let app = remote.config.apps.get(tenant).cloned().unwrap_or_default();
+    /// Fails if the cluster would refuse it.
+    fn change(&self, config: &ClusterConfig, description: &Description) -> Result<AppChange> {
+        let Self { tenant, ref bundle, percent, is_rollback } = *self;
+        let TenantApp { deploy: after, shapes, .. } =
+            config.apps.get(tenant).cloned().unwrap_or_default();
         let change = |description| {
-            let deploy = Deploy {
-                after: app.deploy,
-                bundle: bundle.clone(),
-                description,
-                percent,
-                is_rollback,
-            };
-            ConfigChange::App { tenant: tenant.into(), change: AppChange::Deploy(deploy.into()) }
+            AppChange::Deploy(
+                Deploy { after, bundle: bundle.clone(), description, percent, is_rollback }.into(),
+            )
         };
-        let (described, mut with_it) = (change(Some(description)), remote.config.clone());
-        with_it.apply(described.clone())?;
-        Ok(if with_it.apps[tenant].shapes == app.shapes { change(None) } else { described })
+        let (described, mut with_it) = (change(Some(description.clone())), config.clone());
+        with_it.apply(ConfigChange::App { tenant: tenant.into(), change: described.clone() })?;
+        Ok(if with_it.apps[tenant].shapes == shapes { change(None) } else { described })
     }
 }
 
 /// Returns what the release stores, and the nodes that have it ready.
-async fn load_everywhere(remote: &Remote, bundle: &Bundle) -> Result<(Description, Vec<NodeId>)> {
+async fn load_everywhere(
+    remote: &Remote,
+    tenant: &str,
+    bundle: &Bundle,
+) -> Result<(Description, Vec<NodeId>)> {
     let (mut loading, began) = (Vec::from_iter(remote.config.nodes()), Instant::now());
     let (mut described, mut ready, mut absence, count) = (None, Vec::new(), None, loading.len());
     while !loading.is_empty() && began.elapsed() < LOADS_WITHIN {
         let asked = std::mem::take(&mut loading);
         for (node, state) in
-            remote.call_each(asked, Method::PUT, "/v1/admin/releases/load", bundle).await
+            remote.call_each(asked, Method::PUT, &apps::path(tenant, "load"), bundle).await
         {
             let name = remote.name(node);
             match state {
@@ -112,24 +118,4 @@ async fn load_everywhere(remote: &Remote, bundle: &Bundle) -> Result<(Descriptio
     let described = described.filter(|_| 2 * ready.len() > count);
     let too_few = || format!("only {} of {count} nodes have loaded it ({absence})", ready.len());
     Ok((described.with_context(too_few)?, ready))
-}
-
-/// Returns those of the nodes that have switched.
-async fn until_serving(remote: &Remote, mut waiting: Vec<NodeId>) -> Vec<NodeId> {
-    let (deploy, began, mut serving) = (remote.config.latest_deploy(), Instant::now(), Vec::new());
-    loop {
-        let asked = std::mem::take(&mut waiting);
-        for (node, report) in remote.call_each(asked, Method::GET, "/v1/admin/releases", &()).await
-        {
-            match report {
-                Ok(ReleaseReport { deploy: theirs, .. }) if theirs >= deploy => serving.push(node),
-                Ok(_) => waiting.push(node),
-                Err(_) => {}
-            }
-        }
-        if waiting.is_empty() || began.elapsed() > SWITCHES_WITHIN {
-            return serving;
-        }
-        tokio::time::sleep(POLL).await;
-    }
 }

@@ -3,11 +3,11 @@
 use std::io::{self, IsTerminal, Read};
 
 use anyhow::{Context, Result, ensure};
-use roost_client::{Method, Target};
+use roost_client::Target;
 use roost_node::admin::secrets::{MAX_VALUE_BYTES, SecretOrder};
-use roost_node::config::{AppChange, ConfigChange};
+use roost_node::config::AppChange;
 
-use super::{Rollout, Tenant};
+use super::{Rollout, Tenant, ask, changes};
 use crate::output;
 use crate::remote::{Remote, Targeted};
 
@@ -33,7 +33,8 @@ pub async fn run(Targeted { target, action }: Targeted<Action>) -> Result<()> {
         Action::Set(named) => change(target, named, Some(read_value()?)).await,
         Action::Remove(named) => change(target, named, None).await,
         Action::List(tenant) => {
-            let names = names(&connect(target, &tenant).await?, &tenant).await?;
+            let (remote, tenant) = connect(target, tenant).await?;
+            let names = names(&remote, &tenant).await?;
             output::print(&String::from_iter(names.into_iter().map(|name| name + "\n")))
         }
     }
@@ -54,14 +55,15 @@ fn read_value() -> Result<String> {
     Ok(str::from_utf8(line).context("a secret is UTF-8 text; encode bytes as base64")?.into())
 }
 
-async fn connect(target: Target, tenant: &Tenant) -> Result<Remote> {
+async fn connect(target: Target, tenant: Tenant) -> Result<(Remote, String)> {
     let remote = Remote::connect_agreed(target).await?;
-    Rollout::check_cluster(&remote, &tenant.name)?;
-    Ok(remote)
+    let tenant = tenant.name_in(&remote.config)?;
+    Rollout::check_cluster(&remote, &tenant)?;
+    Ok((remote, tenant))
 }
 
-async fn names(remote: &Remote, tenant: &Tenant) -> Result<Vec<String>> {
-    Ok(remote.client()?.request(Method::PUT, "/v1/admin/secrets/names", &tenant.name).await?)
+async fn names(remote: &Remote, tenant: &str) -> Result<Vec<String>> {
+    ask(remote, tenant, "secret-names", &()).await
 }
 
 async fn change(
@@ -69,7 +71,7 @@ async fn change(
     Named { name, tenant }: Named,
     value: Option<String>,
 ) -> Result<()> {
-    let mut remote = connect(target, &tenant).await?;
+    let (mut remote, tenant) = connect(target, tenant).await?;
     // Removing one that is gone still tells the nodes, since an earlier run may have stopped halfway.
     let was_set = names(&remote, &tenant).await?.contains(&name);
     let done = match (&value, was_set) {
@@ -77,10 +79,9 @@ async fn change(
         (None, true) => format!("{name} is removed.\n"),
         (None, false) => format!("No secret is named {name:?}.\n"),
     };
-    let order = SecretOrder { tenant: tenant.name.clone(), name, value };
-    remote.client()?.request::<()>(Method::PUT, "/v1/admin/secrets", &order).await?;
+    ask::<()>(&remote, &tenant, "secret", &SecretOrder { name, value }).await?;
     let change = AppChange::NewSecrets { nonce: fastrand::u32(..).into() };
-    let told = remote.propose(ConfigChange::App { tenant: tenant.name, change }).await;
+    let told = changes::make(&mut remote, &tenant, change).await;
     told.context("some nodes may still use the old value; run the command again")?;
     output::print(&done)
 }

@@ -1,15 +1,15 @@
 //! The deployed apps in an export: what they have stored, and the code that reads it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail};
 use roost_core::owner::backup::Filter;
-use roost_node::config::{AppChange, ConfigChange};
+use roost_node::config::{AppChange, ClassNames, ConfigChange};
 use roost_sdk::shape::ShapeRecord;
 use serde::{Deserialize, Serialize};
 
 use super::put_back::Options;
-use crate::apps::{Files, Rollout, download};
+use crate::apps::{Files, Rollout, class_names, download};
 use crate::remote::Remote;
 
 /// By tenant.
@@ -20,6 +20,14 @@ pub struct ExportedApp {
     pub shapes: ShapeRecord,
     /// Of the live release. A file of one class has none.
     files: Option<Files>,
+    /// It has those of retired classes too, whose objects stay.
+    names: ClassNames,
+}
+
+impl ExportedApp {
+    pub fn has_class(&self, class: &str) -> bool {
+        self.names.is_own(class)
+    }
 }
 
 /// A partial export goes on without a release whose files are in the shards that it lacks.
@@ -45,7 +53,7 @@ pub async fn gather(remote: &Remote, filter: &Filter, is_partial: bool) -> Resul
             }
             (None, None) => {}
         }
-        apps.insert(tenant.clone(), ExportedApp { shapes, files });
+        apps.insert(tenant.clone(), ExportedApp { shapes, files, names: app.names.clone() });
     }
     Ok(apps)
 }
@@ -59,9 +67,22 @@ pub fn retire_in(apps: &mut ExportedApps, options: &Options) -> Options {
     rest
 }
 
+/// Fails unless compiled-in code would run each of the file's objects that such code has written.
+pub fn check_compiled_in(
+    remote: &Remote,
+    apps: &ExportedApps,
+    classes: &BTreeSet<(String, String)>,
+) -> Result<()> {
+    let is_deployed = |tenant, class| apps.get(tenant).is_some_and(|it| it.has_class(class));
+    let mut compiled = classes.iter().filter(|(tenant, class)| !is_deployed(tenant, class));
+    compiled.try_for_each(|(tenant, class)| {
+        class_names::require_compiled_in(&remote.config, tenant, class)
+    })
+}
+
 /// Deploys the file's release for each tenant that has none, and holds every other to the file's shapes.
 pub async fn restore(remote: &mut Remote, apps: &ExportedApps, options: &Options) -> Result<()> {
-    for (tenant, ExportedApp { shapes, files }) in apps {
+    for (tenant, ExportedApp { shapes, files, .. }) in apps {
         // The file then has none of the tenant's objects, or it would have been refused.
         if remote.config.require_tenant(tenant).is_err() {
             continue;
@@ -75,7 +96,7 @@ pub async fn restore(remote: &mut Remote, apps: &ExportedApps, options: &Options
                 println!("Would deploy the release {id} for `{tenant}`.");
                 continue;
             }
-            let bundle = files.upload(remote).await?;
+            let bundle = files.upload(remote, tenant).await?;
             let rollout = Rollout { tenant, bundle, percent: 100, is_rollback: false };
             deployed = Some(rollout.carry_out(remote).await?);
             eprintln!("Deployed the release {id} for `{tenant}`.");
@@ -103,6 +124,8 @@ pub async fn admit(
     if options.dry_run || with_the_file == ours {
         return Ok(());
     }
+    let contested = class_names::contested(&remote.config, tenant, shapes.class_names());
+    class_names::take(remote, tenant, &contested).await?;
     let change = AppChange::Import(shapes.into());
     remote.propose(ConfigChange::App { tenant: tenant.into(), change }).await
 }

@@ -188,6 +188,7 @@ pub struct Contents {
     pub objects: u64,
     pub tenants: BTreeSet<String>,
     classes: BTreeSet<String>,
+    pub tenant_classes: BTreeSet<(String, String)>,
     pub has_work: bool,
 }
 
@@ -235,6 +236,7 @@ impl<R: BufRead> Reader<R> {
         let mut contents = Contents::default();
         while let Some(record) = self.next()? {
             contents.has_work = contents.has_work || record.has_work();
+            contents.tenant_classes.insert((record.name.tenant.clone(), record.name.class.clone()));
             contents.tenants.insert(record.name.tenant);
             contents.classes.insert(record.name.class);
         }

@@ -22,6 +22,7 @@ use serde::de::DeserializeOwned;
 
 use super::spool::Spool;
 use super::{apps, shapes};
+use crate::apps::class_names::require_compiled_in;
 use crate::operator::random_bytes;
 use crate::remote::{Gateways, Remote};
 
@@ -123,6 +124,10 @@ impl PutBack {
                 format!("{NOTHING_CHANGED}: the backup of {time} has no data of {name}")
             })?;
         remote.config.require_tenant(&name.tenant).context(NOTHING_CHANGED)?;
+        if !is_deployed {
+            require_compiled_in(&remote.config, &name.tenant, &name.class)
+                .context(NOTHING_CHANGED)?;
+        }
         let terms = ReplacementTerms {
             schema,
             version: record.page.version,

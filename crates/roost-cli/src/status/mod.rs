@@ -1,5 +1,6 @@
 //! `roost status`: what serves, what waits for what, and what to do about it.
 
+mod apps;
 mod confinements;
 mod fence_check;
 mod node_line;
@@ -48,7 +49,7 @@ struct Status {
     cluster: String,
     mode: Mode,
     /// Every node is up, is confirmed and can run all that the others can, every shard serves
-    /// with five current copies, all regions reach each other, and no two sites share a machine.
+    /// with five current copies, all regions reach each other, no two sites share a machine, and no app is in trouble.
     healthy: bool,
     shards: usize,
     shards_serving: usize,
@@ -61,6 +62,8 @@ struct Status {
     /// The worst first.
     findings: Vec<Finding>,
     blocks: Vec<Block>,
+    /// Why work of deployed apps waits.
+    app_troubles: Vec<String>,
     /// Things to do that concern no one shard.
     advice: Vec<String>,
 }
@@ -96,11 +99,13 @@ impl Status {
         let serves_well = |it: &survey::ShardView| it.serving && it.copies.len() >= MEMBERS - 1;
         let is_safe = survey.shards.values().all(serves_well);
         let shared_machines = shared_machines(remote, survey);
+        let app_troubles = apps::troubles(remote, survey);
         Self {
             cluster: remote.config.id.clone(),
             mode: remote.config.mode,
             healthy: is_whole
                 && partitions.is_empty()
+                && app_troubles.is_empty()
                 && shared_machines.is_empty()
                 && nodes.iter().all(|node| node.is_up() && node.build_lacks.is_empty()),
             shards: survey.shards.len(),
@@ -116,6 +121,7 @@ impl Status {
                 .chain(general_advice(remote, survey, &nodes))
                 .collect(),
             nodes,
+            app_troubles,
             shared_machines,
             partitions,
         }
@@ -294,6 +300,9 @@ impl fmt::Display for Status {
             false if shards_serving == shards && !self.shared_machines.is_empty() => {
                 "serving, but SITES SHARE A MACHINE"
             }
+            false if shards_serving == shards && !self.app_troubles.is_empty() => {
+                "serving, but WORK OF AN APP WAITS"
+            }
             false if shards_serving == shards => "serving, but degraded",
             false => "NOT SERVING EVERYTHING",
         };
@@ -331,7 +340,10 @@ impl fmt::Display for Status {
             let block = output::printable(&block.to_string());
             writeln!(f, "\nBlock: {block}. `roost unblock` ends that{or_deploy}.")?;
         }
-        self.advice.iter().try_for_each(|advice| writeln!(f, "\n{advice}"))
+        self.app_troubles
+            .iter()
+            .chain(&self.advice)
+            .try_for_each(|advice| writeln!(f, "\n{advice}"))
     }
 }
 

@@ -36,7 +36,7 @@ async fn only_a_live_token_of_the_tenant_reaches_its_objects() {
 
     let rival = cluster.token(&["server", "shop", "--tenant", "rival"]).await;
     assert_eq!(get(&cluster, Some(&rival)).await, Err(403));
-    cluster.roost(&["tenant", "set", "rival"]).await.ok();
+    cluster.roost(&["tenant", "set", "rival", "--compiled-in", "yes"]).await.ok();
     assert_eq!(get(&cluster, Some(&rival)).await, Ok(Value::Null));
     assert_eq!(get(&cluster, cluster.target.token.as_deref()).await, Ok(json!(7)));
 }
@@ -110,7 +110,7 @@ async fn the_authority_and_the_token_key_are_replaced_while_the_cluster_serves()
 #[tokio::test]
 async fn the_operator_moves_and_inspects_the_objects_of_any_tenant() {
     let cluster = Cluster::production().await;
-    cluster.roost(&["tenant", "set", "rival"]).await.ok();
+    cluster.roost(&["tenant", "set", "rival", "--compiled-in", "yes"]).await.ok();
     let token = cluster.token(&["server", "shop", "--tenant", "rival"]).await;
     let client = cluster.builder("nyc1-0").token(token.clone()).build().unwrap();
     put(&client, "r", 1).await;
@@ -132,7 +132,7 @@ async fn a_removal_fails_until_every_node_has_heard_of_it() {
     let old_key = keys.lines().nth(1).unwrap().split(' ').next().unwrap();
     let old_token = cluster.target.token.clone().unwrap();
     cluster.roost(&["key", "rotate"]).await.ok();
-    cluster.roost(&["tenant", "set", "rival"]).await.ok();
+    cluster.roost(&["tenant", "set", "rival", "--compiled-in", "yes"]).await.ok();
     let removals = [["key", "remove", old_key], ["tenant", "remove", "rival"]];
 
     cluster.kill(&["nyc3-0"]).await;

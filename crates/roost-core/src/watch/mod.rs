@@ -129,9 +129,12 @@ impl Watches {
                 audiences.values_mut().for_each(|audience| audience.run_all_again(parts));
             }
             WatchInput::DeployLoaded => {
-                let is_deployed = |object: &ObjectKey| classes.class(object.class()).is_none();
-                let watchers =
-                    parts.watchers.values_mut().filter(|it| is_deployed(&it.watch.object));
+                let is_deployed =
+                    |object: &ObjectKey| roost_types::Code::of(classes, object).release.is_some();
+                let watchers = parts
+                    .watchers
+                    .values_mut()
+                    .filter(|it| it.release.is_some() || is_deployed(&it.watch.object));
                 watchers.for_each(|watcher| watcher.find_method(classes));
                 let audiences = audiences.iter_mut().filter(|(object, _)| is_deployed(object));
                 audiences.for_each(|(_, audience)| audience.run_all_again(parts));

@@ -1,20 +1,19 @@
 //! Keeps a node at the latest deploy that it has heard of, however many it has missed.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use roost_core::io::Input;
 use roost_core::watch::WatchInput;
-use roost_sdk::runtime::Classes;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
 use super::release_loading;
 use super::upkeep::propose_after;
 use crate::Handle;
-use crate::config::{AppChange, ClusterConfig, ConfigChange};
+use crate::config::{AppChange, Bundle, ClusterConfig, ConfigChange};
 use crate::file_work::beside;
-use crate::releases::{LoadFailure, LoadedApps};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
@@ -22,38 +21,58 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 pub async fn follow_deploys(node: Handle) {
     tokio::spawn(submit_returns(node.clone()));
     let (releases, mut configs) = (&node.shared().releases, node.folder().configs());
-    let mut pause = FIRST_PAUSE;
+    let (mut loads, mut loading) = (JoinSet::new(), BTreeMap::new());
     loop {
-        let is_news = |it: &_| ClusterConfig::latest_deploy(it) > releases.latest_deploy();
-        let Ok(config) = configs.wait_for(|it| is_news(it)).await.map(|it| it.clone()) else {
-            return;
-        };
-        match switch_to(&node, &config).await {
-            Ok(()) => pause = FIRST_PAUSE,
-            Err(why) => {
-                tracing::warn!(%why, "cannot load the latest deploy, so its objects wait here");
-                sleep(pause).await;
-                pause = LONGEST_PAUSE.min(2 * pause);
-            }
+        let config = configs.borrow_and_update().clone();
+        switch_to(&node, &config).await;
+        // A release is loaded before its deploy, unless the node was away or could not.
+        let mut earlier = std::mem::take(&mut loading);
+        for (tenant, app) in
+            config.apps.iter().filter(|(name, it)| releases.deploy_of(name) < it.deploy)
+        {
+            let going_on = earlier.remove(&app.deploy).filter(|it: &AbortHandle| !it.is_finished());
+            let load = || load_all(node.clone(), tenant.clone(), app.running().cloned().collect());
+            loading.insert(app.deploy, going_on.unwrap_or_else(|| loads.spawn(load())));
+        }
+        earlier.values().for_each(AbortHandle::abort);
+        tokio::select! {
+            changed = configs.changed() => if changed.is_err() { return },
+            Some(_) = loads.join_next() => {}
         }
     }
 }
 
-async fn switch_to(node: &Handle, config: &Arc<ClusterConfig>) -> Result<(), LoadFailure> {
-    let (releases, mut apps) = (&node.shared().releases, LoadedApps::new());
-    let in_use = BTreeSet::from_iter(config.apps.values().flat_map(|it| it.running()));
-    for &bundle in &in_use {
-        apps.insert(bundle.clone(), release_loading::load(node, bundle).await?);
-    }
+async fn switch_to(node: &Handle, config: &Arc<ClusterConfig>) {
     // Working out what a large app lacks takes milliseconds.
-    let (own, agreed) = (Arc::clone(releases), Arc::clone(config));
-    beside(move || own.switch(&agreed, &apps)).await;
+    let (releases, agreed) = (Arc::clone(&node.shared().releases), Arc::clone(config));
+    if config.apps.is_empty() || !beside(move || releases.switch(&agreed)).await {
+        return;
+    }
     node.input(Input::DeployLoaded);
     node.shared().watches.mailbox.push(WatchInput::DeployLoaded);
     tracing::info!(deploy = config.latest_deploy().0, "a deploy is in force");
-    releases.loader.forget_others(&in_use);
-    node.with_files(|node| node.shared().releases.loader.remove_unused_files()).await;
-    Ok(())
+    node.with_files(|node| {
+        release_loading::forget_unused(node);
+        node.shared().releases.loader.remove_unused_files();
+    })
+    .await;
+}
+
+async fn load_all(node: Handle, tenant: String, bundles: Vec<Bundle>) {
+    let (failures, mut pause) = (&node.shared().releases.failures, FIRST_PAUSE);
+    for bundle in &bundles {
+        while let Err(why) = release_loading::load(&node, &tenant, bundle).await {
+            tracing::warn!(
+                tenant,
+                why = why.to_string(),
+                "cannot load an app, so its objects wait here"
+            );
+            failures.lock().insert(tenant.clone(), why);
+            sleep(pause).await;
+            pause = LONGEST_PAUSE.min(2 * pause);
+        }
+    }
+    failures.lock().remove(&tenant);
 }
 
 async fn submit_returns(node: Handle) {

@@ -5,6 +5,7 @@
 
 pub mod activity;
 mod after_crash;
+pub mod apps;
 pub mod backup;
 mod blocks;
 pub mod catalog;
@@ -77,6 +78,7 @@ pub struct Welcome {
 pub(crate) fn with_system_classes(app: App) -> App {
     app.with_class::<ledger::Ledger>()
         .with_class::<release_files::StoredFile>()
+        .with_class::<release_files::FileList>()
         .with_class::<secrets::Vault>()
 }
 
@@ -103,6 +105,9 @@ pub(crate) async fn serve(
 ) -> Result<Response, Problem> {
     let (node, folder, body) = (&node, node.folder(), request.body());
     require_addressee(node, request.uri().query())?;
+    if let Some(parts) = apps::parts_of(request.uri().path()) {
+        return apps::serve(node, parts, &request).await;
+    }
     let mut methods = Methods::new(request.method());
     Ok(match request.uri().path() {
         "/v1/cluster" if methods.take(Method::GET) => json(&report::describe(&folder.config())),
@@ -181,24 +186,8 @@ pub(crate) async fn serve(
         "/v1/admin/has-handler" if methods.take(Method::POST) => {
             json(&blocks::has_handler(node, &parse::<String>(body)?))
         }
-        "/v1/admin/releases" if methods.take(Method::GET) => json(&node.shared().releases.report()),
-        "/v1/admin/releases/stored" if methods.take(Method::PUT) => {
-            json(&releases::are_stored(node, parse(body)?).await?)
-        }
-        "/v1/admin/releases/upload" if methods.take(Method::PUT) => {
-            json(&releases::upload(node, parse(body)?).await?)
-        }
         "/v1/admin/releases/download" if methods.take(Method::PUT) => {
             json(&releases::download(node, parse(body)?).await?)
-        }
-        "/v1/admin/releases/load" if methods.take(Method::PUT) => {
-            json(&releases::load(node, parse(body)?).await)
-        }
-        "/v1/admin/secrets" if methods.take(Method::PUT) => {
-            json(&secrets::set(node, parse(body)?).await?)
-        }
-        "/v1/admin/secrets/names" if methods.take(Method::PUT) => {
-            json(&secrets::names(node, parse(body)?).await?)
         }
         "/v1/admin/time" if methods.take(Method::PUT) => {
             node.input(Input::AcceptTime(parse(body)?));

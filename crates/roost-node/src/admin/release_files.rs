@@ -1,5 +1,10 @@
 //! The files of releases. Each is an object that is named by its hash, so it has five copies and is
 //! stored once, however many releases have it.
+//!
+//! A file that no release has is removed, unless a deploy that may still be under way has *wanted* it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use base64::Engine;
@@ -7,20 +12,23 @@ use base64::engine::general_purpose::STANDARD;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_core::ids::{ObjectKey, Version};
 use roost_core::request::Operation;
-use roost_sdk::{Cell, Class, State, Table, class};
+use roost_sdk::{Cell, Class, State, Table, Timestamp, Turn, class};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use super::call_own_object;
-use super::ledger::SYSTEM_TENANT;
-use crate::Handle;
+use super::ledger::{self, SYSTEM_TENANT};
 use crate::client::Problem;
-use crate::config::FileHash;
+use crate::config::{FileHash, TenantApp};
+use crate::{Handle, clock};
 
 pub const MAX_FILE_BYTES: usize = 12 << 20;
 /// Small enough that a piece holds up no other write or packet for long.
 const PIECE_BYTES: usize = 96 << 10;
 const PIECES_AT_ONCE: usize = 8;
+/// Far longer than any deploy takes.
+const WANTED_FOR: Duration = Duration::from_hours(1);
+const REMOVED_AT_ONCE: usize = 64;
 
 /// Its fields and its methods' arguments are stored and sent by name, so they keep their names.
 #[derive(State)]
@@ -29,19 +37,37 @@ pub struct StoredFile {
     pieces: Table<u32, String>,
     /// Set once all the pieces are in.
     count: Cell<Option<u32>>,
+    wanted: Cell<Timestamp>,
 }
 
 /// One of Roost's own files.
 #[class(name = "roost_file")]
 impl StoredFile {
     #[roost(internal)]
-    pub fn put(&mut self, number: u32, piece: String) {
+    pub fn put(&mut self, turn: &mut Turn<Self>, number: u32, piece: String) {
+        self.wanted.set(&turn.now());
         self.pieces.insert(&number, &piece);
     }
 
     #[roost(internal)]
     pub fn close(&mut self, count: u32) {
         self.count.set(&Some(count));
+    }
+
+    /// Returns whether the file is whole.
+    #[roost(internal)]
+    pub fn want(&mut self, turn: &mut Turn<Self>) -> bool {
+        self.count.get().inspect(|_| self.wanted.set(&turn.now())).is_some()
+    }
+
+    /// Returns whether the file is gone.
+    #[roost(internal)]
+    pub fn remove(&mut self, turn: &mut Turn<Self>, unless_wanted_since: Timestamp) -> bool {
+        let is_unwanted = self.wanted.get() < unless_wanted_since;
+        if is_unwanted {
+            turn.delete();
+        }
+        is_unwanted
     }
 
     #[roost(internal)]
@@ -53,6 +79,70 @@ impl StoredFile {
     pub fn piece(&self, number: u32) -> Option<String> {
         self.pieces.get(&number)
     }
+}
+
+#[derive(State)]
+pub struct FileList {
+    /// By hash: when its last upload began.
+    files: Table<String, Timestamp>,
+}
+
+/// The names of Roost's own files.
+#[class(name = "roost_files")]
+impl FileList {
+    #[roost(internal)]
+    pub fn add(&mut self, turn: &mut Turn<Self>, hash: String) {
+        self.files.insert(&hash, &turn.now());
+    }
+
+    #[roost(internal)]
+    pub fn remove(&mut self, hash: String, unless_added_since: Timestamp) {
+        if self.files.get(&hash) < Some(unless_added_since) {
+            self.files.remove(&hash);
+        }
+    }
+
+    #[roost(internal)]
+    pub fn added_before(&self, time: Timestamp, limit: usize) -> Vec<String> {
+        self.files.iter().filter(|&(_, added)| added < time).map(|it| it.0).take(limit).collect()
+    }
+}
+
+/// Keeps the file for a deploy. Returns whether the cluster has it.
+pub async fn want(node: &Handle, hash: &FileHash) -> Result<bool, Problem> {
+    call(node, hash, Operation::Write, "want", json!({})).await
+}
+
+/// Removes some of the files that no release has. Each deploy adds far fewer.
+pub async fn remove_unused(node: &Handle) -> Result<(), Problem> {
+    // The time comes first. A deploy that is recorded after the ledger is read has wanted its files since.
+    let since = Timestamp(clock::wall().0.saturating_sub(WANTED_FOR.as_millis() as u64));
+    ledger::refresh(node).await?;
+    let config = node.folder().config();
+    let used = BTreeSet::from_iter(config.apps.values().flat_map(TenantApp::files));
+    let query = json!({"time": since, "limit": used.len() + REMOVED_AT_ONCE});
+    let mut old: Vec<FileHash> =
+        call_own_object(node, list(), Operation::Read, "added_before", query).await?;
+    old.retain(|hash| !used.contains(hash));
+    for hash in &old {
+        if call(node, hash, Operation::Write, "remove", json!({"unless_wanted_since": since}))
+            .await?
+        {
+            let args = json!({"hash": hash, "unless_added_since": since});
+            call_own_object::<()>(node, list(), Operation::Write, "remove", args).await?;
+        }
+    }
+    Ok(())
+}
+
+pub fn list() -> ObjectKey {
+    ObjectKey::new(SYSTEM_TENANT, FileList::NAME, "all").expect("a plain name")
+}
+
+/// Uses the list, and changes nothing.
+pub async fn touch_list(node: &Handle) -> Result<Vec<FileHash>, Problem> {
+    call_own_object(node, list(), Operation::Read, "added_before", json!({"time": 0, "limit": 0}))
+        .await
 }
 
 pub async fn is_stored(node: &Handle, hash: &FileHash) -> Result<bool, Problem> {
@@ -71,7 +161,10 @@ pub async fn store(node: &Handle, contents: &[u8]) -> Result<FileHash, Problem> 
         let args = json!({"number": number, "piece": STANDARD.encode(piece)});
         call::<()>(node, &hash, Operation::Write, "put", args)
     };
-    stream::iter(0..count).map(put).buffered(PIECES_AT_ONCE).try_collect::<()>().await?;
+    tokio::try_join!(
+        call_own_object::<()>(node, list(), Operation::Write, "add", json!({"hash": hash})),
+        stream::iter(0..count).map(put).buffered(PIECES_AT_ONCE).try_collect::<()>(),
+    )?;
     call::<()>(node, &hash, Operation::Write, "close", json!({"count": count})).await?;
     Ok(hash)
 }

@@ -11,28 +11,41 @@ use super::release_files;
 use crate::Handle;
 use crate::config::{Bundle, FileHash};
 use crate::process::side_thread;
-use crate::releases::LoadFailure;
+use crate::releases::{LoadFailure, Tenant};
 
-const MAX_FILES: usize = 16;
+pub const MAX_FILES: usize = 16;
 /// Compiling takes seconds. Where calls want the same core, it then gets a quarter of it.
 const NICENESS: i32 = 5;
 
 /// It goes on if the caller leaves.
-pub async fn load(node: &Handle, bundle: &Bundle) -> Result<Arc<App>, LoadFailure> {
+pub async fn load(node: &Handle, tenant: &str, bundle: &Bundle) -> Result<Arc<App>, LoadFailure> {
     let start = || {
-        let task = tokio::spawn(fetch_and_load(node.clone(), bundle.clone()));
+        let tenant = node.shared().releases.tenant(tenant);
+        let task = tokio::spawn(fetch_and_load(node.clone(), tenant, bundle.clone()));
         async { task.await.unwrap_or_else(|it| Err(unusable(it))) }.boxed()
     };
     node.shared().releases.loader.join_or(bundle, start).await
 }
 
-async fn fetch_and_load(node: Handle, bundle: Bundle) -> Result<Arc<App>, LoadFailure> {
+async fn fetch_and_load(
+    node: Handle,
+    tenant: Arc<Tenant>,
+    bundle: Bundle,
+) -> Result<Arc<App>, LoadFailure> {
     if bundle.0.len() > MAX_FILES {
         return Err(LoadFailure::Unusable(format!("a release has at most {MAX_FILES} files")));
     }
+    let _only_one = tenant.loading.lock().await;
+    forget_unused(&node);
     let kept = try_join_all(bundle.0.values().map(|hash| keep_file(&node, hash.clone()))).await;
     kept.map_err(|why| LoadFailure::NoFiles(format!("{why:#}")))?;
     load_aside(node, bundle).await.map_err(unusable)
+}
+
+pub fn forget_unused(node: &Handle) {
+    let config = node.folder().config();
+    let in_use = config.apps.values().flat_map(|it| it.running()).collect();
+    node.shared().releases.loader.forget_others(&in_use);
 }
 
 async fn load_aside(node: Handle, bundle: Bundle) -> Result<Arc<App>> {

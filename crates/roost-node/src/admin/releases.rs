@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 pub use super::release_files::MAX_FILE_BYTES;
+use super::release_loading::MAX_FILES;
 use super::{release_files, release_loading};
 use crate::Handle;
 use crate::client::Problem;
@@ -28,9 +29,25 @@ pub enum LoadState {
     Failed(LoadFailure),
 }
 
-/// Whether the cluster has each of the files.
-pub(super) async fn are_stored(node: &Handle, files: Vec<FileHash>) -> Result<Vec<bool>, Problem> {
-    try_join_all(files.iter().map(|hash| release_files::is_stored(node, hash))).await
+/// Whether the cluster has each of the files. Those that it has are kept for the deploy.
+pub(super) async fn are_stored(
+    node: &Handle,
+    tenant: &str,
+    bundle: &Bundle,
+) -> Result<Vec<bool>, Problem> {
+    if bundle.0.len() > MAX_FILES {
+        return Err(Problem::new(
+            413,
+            "too_large",
+            format!("a release has at most {MAX_FILES} files"),
+        ));
+    }
+    let config = node.folder().config();
+    let is_stored = async |hash| {
+        let is_in_use = config.apps.get(tenant).is_some_and(|app| app.files().any(|it| it == hash));
+        Ok(is_in_use || release_files::want(node, hash).await?)
+    };
+    try_join_all(bundle.0.values().map(is_stored)).await
 }
 
 pub(super) async fn upload(node: &Handle, base64: String) -> Result<FileHash, Problem> {
@@ -44,8 +61,8 @@ pub(super) async fn download(node: &Handle, hash: FileHash) -> Result<String, Pr
     Ok(STANDARD.encode(contents.map_err(|why| Problem::new(503, "unavailable", why))?))
 }
 
-pub(super) async fn load(node: &Handle, bundle: Bundle) -> LoadState {
-    match timeout(LOAD_WAIT, release_loading::load(node, &bundle)).await {
+pub(super) async fn load(node: &Handle, tenant: &str, bundle: Bundle) -> LoadState {
+    match timeout(LOAD_WAIT, release_loading::load(node, tenant, &bundle)).await {
         Ok(Ok(app)) => LoadState::Loaded(app.description().into()),
         Ok(Err(why)) => LoadState::Failed(why),
         Err(_) => LoadState::Loading,

@@ -1,5 +1,7 @@
 //! What a node says of itself and of its cluster.
 
+use std::collections::BTreeMap;
+
 use roost_core::shard::Status;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -9,6 +11,7 @@ use crate::blocks::BlockList;
 use crate::config::{ClusterConfig, ConfigVersion, expiry_of};
 use crate::connection::WireVersions;
 use crate::disk::Usage;
+use crate::releases::AppTrouble;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
@@ -21,6 +24,9 @@ pub struct NodeReport {
     /// What other builds of the app can run, and this one cannot.
     #[serde(default)]
     pub build_lacks: Vec<String>,
+    /// By tenant.
+    #[serde(default)]
+    pub app_troubles: BTreeMap<String, AppTrouble>,
     /// `None` from a release that knows nothing of blocks.
     pub blocks: Option<BlockList>,
     /// What `/healthz` says.
@@ -55,6 +61,7 @@ impl NodeReport {
         let (config, build) = (node.folder().config(), &node.shared().build);
         let (config_version, build_lacks) =
             (config.config_version(), build.gaps(&config).missing());
+        let app_troubles = node.shared().releases.troubles();
         node.with_node(|core| {
             let has_handed_over =
                 core.shards().leads_nothing() && core.router().may_stop(crate::clock::instant());
@@ -67,6 +74,7 @@ impl NodeReport {
                 wire: Some(WireVersions::of_this_build(&config.map)),
                 build: build.name.clone(),
                 build_lacks,
+                app_troubles,
                 blocks: Some(node.shared().blocks.list()),
                 healthy: shards.healthy(cx) && build.is_admitted(),
                 serving: shards.anchored_serve(cx),

@@ -56,14 +56,13 @@ impl Vault {
 /// Nodes see it once the command has recorded that the secrets have changed.
 #[derive(Serialize, Deserialize)]
 pub struct SecretOrder {
-    pub tenant: String,
     pub name: String,
     /// `None` removes it.
     pub value: Option<String>,
 }
 
-pub(super) async fn set(node: &Handle, order: SecretOrder) -> Result<(), Problem> {
-    let SecretOrder { tenant, name, value } = order;
+pub(super) async fn set(node: &Handle, tenant: &str, order: SecretOrder) -> Result<(), Problem> {
+    let SecretOrder { name, value } = order;
     let is_plain = name.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'_');
     if !is_plain || !(1..=MAX_NAME_BYTES).contains(&name.len()) {
         let detail = format!("a secret's name has 1 to {MAX_NAME_BYTES} letters, digits or `_`");
@@ -73,12 +72,12 @@ pub(super) async fn set(node: &Handle, order: SecretOrder) -> Result<(), Problem
         let detail = format!("a secret has at most {MAX_VALUE_BYTES} bytes");
         return Err(Problem::new(413, "too_large", detail));
     }
-    call(node, &tenant, Operation::Write, "set", json!({"name": name, "value": value})).await
+    call(node, tenant, Operation::Write, "set", json!({"name": name, "value": value})).await
 }
 
 /// No call gives the values.
-pub(super) async fn names(node: &Handle, tenant: String) -> Result<Vec<String>, Problem> {
-    Ok(read(node, &tenant).await?.into_keys().collect())
+pub(super) async fn names(node: &Handle, tenant: &str) -> Result<Vec<String>, Problem> {
+    Ok(read(node, tenant).await?.into_keys().collect())
 }
 
 /// It waits for the cluster only just after a start or a change.

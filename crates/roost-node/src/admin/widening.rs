@@ -54,7 +54,8 @@ async fn bring_own_objects(
         }
         match object {
             OwnObject::Ledger => drop(ledger::refresh(node).await),
-            OwnObject::Vault(tenant) => drop(secrets::names(node, tenant.into()).await),
+            OwnObject::Vault(tenant) => drop(secrets::names(node, tenant).await),
+            OwnObject::FileList => drop(release_files::touch_list(node).await),
             OwnObject::File(hash) => drop(release_files::is_stored(node, hash).await),
         }
         if catalog::inspect(node, key.clone()).await.is_ok_and(|it| it.shard == registrar) {
@@ -70,6 +71,7 @@ enum OwnObject<'a> {
     Ledger,
     Vault(&'a str),
     File(&'a FileHash),
+    FileList,
 }
 
 fn own_objects(config: &ClusterConfig) -> BTreeMap<ObjectKey, OwnObject<'_>> {
@@ -77,8 +79,8 @@ fn own_objects(config: &ClusterConfig) -> BTreeMap<ObjectKey, OwnObject<'_>> {
     for (tenant, app) in &config.apps {
         let vault = secrets::key(tenant).ok().filter(|_| app.secret_changes > 0);
         objects.extend(vault.map(|key| (key, OwnObject::Vault(tenant))));
-        let files = app.running().chain(&app.earlier).flat_map(|bundle| bundle.0.values());
-        objects.extend(files.map(|hash| (release_files::key(hash), OwnObject::File(hash))));
+        objects.extend(app.live.as_ref().map(|_| (release_files::list(), OwnObject::FileList)));
+        objects.extend(app.files().map(|hash| (release_files::key(hash), OwnObject::File(hash))));
     }
     objects
 }

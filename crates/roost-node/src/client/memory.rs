@@ -324,7 +324,12 @@ mod tests {
     const MIB: usize = 1 << 20;
 
     fn account(memory: &Memory, tenant: &str, caller: Caller) -> Account {
-        memory.account(Some(&Arc::new(Identity { tenant: tenant.into(), caller, is_admin: false })))
+        memory.account(Some(&Arc::new(Identity {
+            tenant: tenant.into(),
+            caller,
+            is_admin: false,
+            is_deployer: false,
+        })))
     }
 
     fn user(memory: &Memory, name: usize) -> Account {

@@ -28,6 +28,8 @@ pub struct Identity {
     pub tenant: String,
     pub caller: Caller,
     pub is_admin: bool,
+    /// It may change its own tenant's app and secrets, and read that app's log.
+    pub is_deployer: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -67,6 +69,7 @@ struct Claims {
 #[serde(rename_all = "snake_case")]
 enum Role {
     Admin,
+    Deployer,
     Server,
     #[default]
     User,
@@ -76,7 +79,7 @@ impl Grant {
     /// Every caller's, where tokens are off.
     pub fn open() -> Self {
         let (tenant, caller) = (DEFAULT_TENANT.into(), Caller::Server(String::new()));
-        let identity = Arc::new(Identity { tenant, caller, is_admin: true });
+        let identity = Arc::new(Identity { tenant, caller, is_admin: true, is_deployer: false });
         Self { identity, expires: Timestamp(u64::MAX), signed_by: None }
     }
 
@@ -165,7 +168,8 @@ fn verify(config: &ClusterConfig, token: &str, now: Timestamp) -> Result<Grant, 
         return Err(bad_token(format!("`sub` has 1 to {MAX_SUBJECT_BYTES} bytes")));
     }
     let tenant = tenant.or(key.tenant.clone()).unwrap_or_else(|| DEFAULT_TENANT.into());
-    if key.tenant.as_ref().is_some_and(|own| *own != tenant || role == Role::Admin) {
+    let (is_admin, is_deployer) = (role == Role::Admin, role == Role::Deployer);
+    if key.tenant.as_ref().is_some_and(|own| *own != tenant || is_admin || is_deployer) {
         return Err(Problem::new(
             403,
             "wrong_tenant",
@@ -174,7 +178,7 @@ fn verify(config: &ClusterConfig, token: &str, now: Timestamp) -> Result<Grant, 
     }
     let caller = if role == Role::User { Caller::User(sub) } else { Caller::Server(sub) };
     Ok(Grant {
-        identity: Arc::new(Identity { tenant, caller, is_admin: role == Role::Admin }),
+        identity: Arc::new(Identity { tenant, caller, is_admin, is_deployer }),
         expires: timestamp(exp),
         signed_by: Some(SigningKey { key: key.clone(), changes: config.change_count() }.into()),
     })

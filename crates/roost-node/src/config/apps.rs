@@ -5,17 +5,18 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use ring::digest::{SHA256, digest};
 use roost_sdk::runtime::DeployNumber;
 use roost_sdk::shape::{Description, ShapeRecord};
 use serde::{Deserialize, Serialize};
 
-use super::ClusterConfig;
+use super::{Claim, ClassNames, ClusterConfig};
 
 /// How far back `roost rollback` can go.
 const EARLIER_KEPT: usize = 20;
 const ID_DIGITS: usize = 12;
+const OVERTAKEN: &str = "the app changed meanwhile; run the command again";
 
 /// The files of a release, by name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,6 +32,7 @@ pub struct TenantApp {
     /// Of its last change.
     pub deploy: DeployNumber,
     pub shapes: ShapeRecord,
+    pub names: ClassNames,
     /// `None` until the first deploy.
     pub live: Option<Bundle>,
     pub trial: Option<Trial>,
@@ -58,6 +60,13 @@ pub enum AppChange {
     /// Has nodes read the secrets again. The ledger takes an equal change for a repeat, hence the nonce.
     NewSecrets {
         nonce: u64,
+    },
+    /// A step towards the names of compiled-in classes. `None` gives them up.
+    Claim {
+        /// As in a deploy.
+        after: DeployNumber,
+        classes: Vec<String>,
+        claim: Option<Claim>,
     },
 }
 
@@ -106,6 +115,11 @@ impl TenantApp {
         self.live.iter().chain(self.trial.iter().map(|it| &it.bundle))
     }
 
+    /// Of each release that runs, or that a rollback can reach.
+    pub fn files(&self) -> impl Iterator<Item = &FileHash> {
+        self.running().chain(&self.earlier).flat_map(|bundle| bundle.0.values())
+    }
+
     fn apply(&mut self, change: &AppChange) -> Result<()> {
         match change {
             AppChange::Deploy(deploy) => self.take_in(deploy)?,
@@ -115,13 +129,17 @@ impl TenantApp {
             ),
             AppChange::Import(shapes) => self.shapes.import(shapes)?,
             AppChange::NewSecrets { .. } => self.secret_changes += 1,
+            AppChange::Claim { after, classes, claim } => {
+                ensure!(*after == self.deploy, OVERTAKEN);
+                classes.iter().try_for_each(|class| self.names.claim(class, *claim))?;
+            }
         }
         Ok(())
     }
 
     fn take_in(&mut self, deploy: &Deploy) -> Result<()> {
         let Deploy { after, bundle, description, percent, is_rollback } = deploy;
-        ensure!(*after == self.deploy, "the app changed meanwhile; run the command again");
+        ensure!(*after == self.deploy, OVERTAKEN);
         ensure!((1..=100).contains(percent), "a share is 1% to 100%");
         if let Some(description) = description {
             for (name, class) in description.manifest.classes.iter().filter(|_| *percent < 100) {
@@ -156,31 +174,50 @@ impl ClusterConfig {
         self.apps.values().map(|it| it.deploy).max().unwrap_or_default()
     }
 
+    /// Whether the tenant's objects of that class are for compiled-in code, if there is any.
+    pub fn is_compiled_in(&self, tenant: &str, class: &str) -> bool {
+        self.apps.get(tenant).is_none_or(|it| it.names.is_compiled_in(class))
+    }
+
+    pub fn may_use_compiled_in(&self, tenant: &str) -> bool {
+        self.apps.get(tenant).is_none_or(|it| !it.names.is_closed)
+    }
+
     pub(super) fn change_app(&mut self, tenant: &str, change: &AppChange) -> Result<()> {
         ensure!(self.map.wire_6_in_force(), "deploys must wait for `roost finish-upgrade`");
         self.require_tenant(tenant)?;
-        if let AppChange::Deploy(deploy) = change {
-            let mut classes = deploy.description.iter().flat_map(|it| it.manifest.classes.keys());
-            let is_taken =
-                |it: &&String| self.shapes.class(it).is_some() || it.starts_with("roost_");
-            if let Some(name) = classes.find(is_taken) {
-                bail!("the name `{name}` belongs to a class that is compiled into the nodes");
-            }
-        }
         let mut app = self.apps.get(tenant).cloned().unwrap_or_default();
         app.apply(change)?;
-        app.deploy = DeployNumber(self.change_count() as u64 + 1);
-        self.apps.insert(tenant.into(), app);
+        for class in app.shapes.class_names() {
+            app.names.take(class, self.shapes.class(class).is_some())?;
+        }
+        self.replace_app(tenant, app);
         Ok(())
     }
 
-    /// A sentence for each class of the build that would read the objects of a deployed one.
+    pub(super) fn open_compiled_in(&mut self, tenant: &str, is_open: bool) {
+        let mut app = self.apps.get(tenant).cloned().unwrap_or_default();
+        let before = app.names.clone();
+        app.names.set_open(is_open);
+        if app.names != before {
+            self.replace_app(tenant, app);
+        }
+    }
+
+    fn replace_app(&mut self, tenant: &str, app: TenantApp) {
+        let deploy = DeployNumber(self.change_count() as u64 + 1);
+        self.apps.insert(tenant.into(), TenantApp { deploy, ..app });
+    }
+
+    /// A sentence for each new class of the build that has a deployed one's name. A node that had yet to
+    /// hear of that deploy would run it on the tenant's objects.
     pub fn classes_taken_from(&self, build: &Description) -> Vec<String> {
         let taken = |name: &String| {
             let (tenant, _) = self.apps.iter().find(|(_, it)| it.shapes.class(name).is_some())?;
             Some(format!("the tenant `{tenant}` has deployed a class `{name}`: use another name"))
         };
-        build.manifest.classes.keys().filter_map(taken).collect()
+        let new = build.manifest.classes.keys().filter(|it| self.shapes.class(it).is_none());
+        new.filter_map(taken).collect()
     }
 }
 

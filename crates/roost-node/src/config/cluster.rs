@@ -6,6 +6,7 @@
 //! and news of either may come from any peer, late or twice.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -108,6 +109,9 @@ pub struct TokenKey {
 pub struct Quota {
     /// At each node.
     pub requests_per_second: Option<u32>,
+    /// Of one core, for its deployed app at each node. From wire version 6 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cpu_percent: Option<NonZeroU32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -129,6 +133,10 @@ pub enum ConfigChange {
     SetTenant {
         name: String,
         quota: Quota,
+        /// Whether it may use what is compiled in. With `None` it may, unless an earlier change has said
+        /// otherwise. From wire version 6 on.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        compiled_in: Option<bool>,
     },
     RemoveTenant(String),
     /// A build, as it was recorded before wire version 5. It is only replayed.
@@ -228,6 +236,17 @@ impl ClusterConfig {
     pub fn skip_to_oldest_wire_version(&mut self) {
         let map = Arc::make_mut(&mut self.map);
         map.wire_version = map.wire_version.max(OLDEST_WIRE_VERSION);
+    }
+
+    /// What a tenant's deployer may see: nothing of keys, or of other tenants.
+    pub fn as_seen_by(&self, tenant: &str) -> Self {
+        let mut seen =
+            Self::found(self.id.clone(), self.mode, (*self.map).clone(), self.addresses.clone());
+        seen.shapes = self.shapes.clone();
+        seen.tenants =
+            self.tenants.get(tenant).map(|it| (tenant.into(), it.clone())).into_iter().collect();
+        seen.apps.extend(self.apps.get(tenant).map(|it| (tenant.into(), it.clone())));
+        seen
     }
 
     /// The nodes that are not gone.
@@ -357,7 +376,14 @@ impl ClusterConfig {
             }
             ConfigChange::AddTokenKey(key) => self.add_token_key(key)?,
             ConfigChange::RemoveTokenKey(id) => self.remove_token_key(id)?,
-            ConfigChange::SetTenant { name, quota } => self.set_tenant(name, quota)?,
+            ConfigChange::SetTenant { name, quota, compiled_in } => {
+                ensure!(
+                    self.map.wire_6_in_force() || (*compiled_in, quota.cpu_percent) == (None, None),
+                    "limits on a tenant's classes and CPU time must wait for `roost finish-upgrade`"
+                );
+                self.set_tenant(name, quota)?;
+                compiled_in.inspect(|&is_open| self.open_compiled_in(name, is_open));
+            }
             ConfigChange::RemoveTenant(name) => self.remove_tenant(name)?,
             ConfigChange::RecordBuild(manifest) => self.shapes.admit(manifest)?,
             ConfigChange::RecordDeploy(build) => {

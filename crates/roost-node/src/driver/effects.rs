@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::blocks::Work;
 use crate::crash::Witnessed;
+use crate::releases::Running;
 use crate::{Handle, admin};
 
 struct EffectWork {
@@ -77,12 +78,18 @@ pub fn run_effect(node: &Handle, effect: EffectRun) {
 async fn attempt(node: Handle, effect: EffectRun) -> Result<Bytes, Failure> {
     let EffectRun { name, key, args, is_awaited, trace, ticket } = effect;
     let app = node.app_of(&ticket.object);
+    if let Some(release) = app.release() {
+        // Before its time begins to run, so that the wait uses up no attempt.
+        release.tenant.cpu.until_turn_of_effect().await;
+    }
     app.check_effect(&app.gaps(), &name, &args)?;
     // As after a panic, the effect is then kept, and uses up no attempt.
     let secrets = (admin::secrets::of_tenant(&node, ticket.object.tenant()).await)
         .map_err(|problem| Failure::Panicked(format!("cannot read the secrets: {problem}")))?;
     let attempt = (secrets.clone().around(app.attempt_effect(&name, key, args, is_awaited)))
         .instrument(trace.map_or_else(Span::none, |trace| trace.span()));
+    let source = || format!("{}/{} effect({name})", ticket.object.class(), ticket.object.id());
+    let attempt = Running::oversee(app.release().map(|it| (it.clone(), source())), attempt);
     let output = in_time(attempt).await.map_err(|it| secrets.hide_in_failure(it))?;
     node.record_returns_in(&ticket.object, &output).await;
     Ok(output)

@@ -121,7 +121,7 @@ pub fn charge_join(node: &Handle) -> Result<(), Problem> {
 }
 
 /// One of a caller's watches, until it is dropped.
-pub struct WatchPermit(Handle, Arc<Identity>);
+pub struct WatchPermit(pub Handle, pub Arc<Identity>);
 
 impl WatchPermit {
     pub fn take(node: &Handle, identity: &Arc<Identity>) -> Result<Self, Problem> {

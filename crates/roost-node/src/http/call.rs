@@ -25,10 +25,26 @@ pub fn object_key(
     class: &str,
     id: &str,
 ) -> Result<ObjectKey, Problem> {
-    let deployed = || node.shared().releases.of_object(tenant, class, id);
-    if node.app().class(class).is_none() && deployed().is_none() {
+    let config = node.folder().glance();
+    let is_compiled = node.app().class(class).is_some();
+    let exists = match config.is_compiled_in(tenant, class) {
+        true => is_compiled,
+        false => {
+            let release = node.shared().releases.of_object(tenant, class, id);
+            release.is_some_and(|it| it.class(class).is_some())
+        }
+    };
+    if !exists {
+        let names = config.apps.get(tenant).map(|it| &it.names);
+        if is_compiled && names.is_some_and(|it| it.is_closed && !it.is_own(class)) {
+            let detail = format!(
+                "the class `{class}` is compiled in, and such classes are closed to this tenant: \
+                 `roost tenant set {tenant} --compiled-in yes` opens them"
+            );
+            return Err(Problem::new(403, "forbidden", detail));
+        }
         let missing = Problem::new(404, "no_such_class", format!("there is no class {class:.64?}"));
-        return Err(unless_another_build_has(node, class, None, missing));
+        return Err(unless_another_build_has(node, (tenant, class), None, missing));
     }
     ObjectKey::new(tenant, class, id).map_err(|why| Problem::new(400, "bad_id", why))
 }
@@ -41,14 +57,14 @@ pub fn is_read_only(node: &Handle, object: &ObjectKey, method: &str) -> Result<b
     found.map(|method| method.read_only).ok_or_else(|| {
         let detail = format!("{class} has no method {method:.64?}");
         let missing = Problem::new(404, "no_such_method", detail);
-        unless_another_build_has(node, class, Some(method), missing)
+        unless_another_build_has(node, (object.tenant(), class), Some(method), missing)
     })
 }
 
 /// Clients do not retry a 404, so a class or method that another build has gets a retryable error.
 fn unless_another_build_has(
     node: &Handle,
-    class: &str,
+    (tenant, class): (&str, &str),
     method: Option<&str>,
     missing: Problem,
 ) -> Problem {
@@ -56,10 +72,10 @@ fn unless_another_build_has(
         return build_pending();
     }
     let config = node.folder().config();
-    let recorded = config.shapes.class(class);
+    let recorded = config.shapes.class(class).filter(|_| config.is_compiled_in(tenant, class));
     let is_recorded =
         recorded.is_some_and(|it| method.is_none_or(|of| it.methods.contains_key(of)));
-    if is_recorded || node.lacks_deploy() { old_build(&missing.detail) } else { missing }
+    if is_recorded || node.lacks_deploy(tenant) { old_build(&missing.detail) } else { missing }
 }
 
 /// `lack` says what is wrong with the request, as far as this node's build knows.
@@ -84,7 +100,8 @@ pub fn authorize(
         return Ok(());
     }
     let (app, class) = (node.app_of(object), object.class());
-    let is_newer = || node.lacks_deploy() || app.gaps().may_be_for_newer_build(class, call);
+    let is_newer =
+        || node.lacks_deploy(object.tenant()) || app.gaps().may_be_for_newer_build(class, call);
     app.authorize(class, object.id(), call, caller).map_err(|failure| match failure {
         Failure::BadArguments(_) if is_newer() => old_build("the method lacks such an argument"),
         failure => failure.into(),

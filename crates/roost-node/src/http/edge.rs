@@ -50,10 +50,17 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let app = node.app_of_route(tenant, method, path);
     let is_another_builds = match app.has_route(method, path) {
         true => node.lacks_first_release_with(tenant, method, path),
-        false => node.lacks_deploy() || node.folder().config().shapes.has_route(method, path),
+        false => {
+            node.lacks_deploy(tenant)
+                || app.release().is_none() && node.folder().config().shapes.has_route(method, path)
+        }
     };
     if is_another_builds {
         return Err(call::old_build("no route matches"));
+    }
+    if app.release().is_some_and(|it| it.tenant.cpu.is_used_up()) {
+        let detail = "the tenant's app has used up its share of this node's CPU time";
+        return Err(Problem::new(429, "over_quota", detail));
     }
     let asker = identity.as_ref().map(|it| it.caller.clone());
     // The router words the refusal, for which it needs no body.
@@ -95,6 +102,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         has_written: Arc::clone(&has_written),
     };
     let handler = secrets.around(app.serve(request, asker, Arc::new(objects)));
+    let handler = Running::oversee(app.release().map(|it| (it.clone(), route.into())), handler);
     let handler = Witnessed::new(Arc::clone(&work), handler);
     let run = pool.spawn(handler.instrument(trace.map_or_else(Span::none, |it| it.span())));
     // The inner timeout frees the handler's memory, and goes on if the client leaves. The outer one

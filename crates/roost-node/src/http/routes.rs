@@ -1,5 +1,7 @@
 //! Which request goes where, and what token it needs.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use http::request::Parts;
 use http::{Method, Request};
@@ -11,7 +13,7 @@ use super::server::MAX_HEAD_BYTES;
 use super::upload::{MAX_BODY_BYTES, Upload};
 use super::{access, call, cors, edge, events, health, objects, query_headers, socket, stamps};
 use crate::client::budget::attach;
-use crate::client::token::Grant;
+use crate::client::token::{Grant, Identity};
 use crate::client::{Account, Methods, Place, Problem, Response, json, parse, reply, response};
 use crate::faults::Faults;
 use crate::inbox::Event;
@@ -195,8 +197,10 @@ async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {
         "/v1/openapi.json" => {
             let grant = exchange.admit()?;
             exchange.require(Method::GET)?;
-            let deployed = node.shared().releases.live(&grant.identity.tenant);
-            Ok(json(&node.app().openapi_with(deployed.as_ref().map(|it| &*it.app))))
+            let (tenant, config) = (&grant.identity.tenant, node.folder().config());
+            let deployed = node.shared().releases.live(tenant);
+            let is_open = |class: &str| config.is_compiled_in(tenant, class);
+            Ok(json(&node.app().openapi_with(&is_open, deployed.as_ref().map(|it| &*it.app))))
         }
         "/v1/cluster" => {
             exchange.admit()?;
@@ -213,7 +217,11 @@ async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {
         path if path.starts_with(objects::PLACEMENTS) => objects::place(exchange).await,
         path if path.starts_with(objects::INSPECTIONS) => objects::inspect(exchange).await,
         path if path.starts_with("/v1/admin/") => {
-            access::require_admin(&exchange.require_token()?.identity)?;
+            let identity = exchange.require_token()?.identity;
+            if identity.is_deployer {
+                return serve_deployer(exchange, &identity).await;
+            }
+            access::require_admin(&identity)?;
             match path {
                 "/v1/admin/faults" => set_faults(exchange).await,
                 _ => administer(exchange, MAX_ADMIN_BODY_BYTES).await,
@@ -248,6 +256,17 @@ async fn administer(exchange: &mut Exchange, max_bytes: usize) -> Result<Respons
     let body = exchange.body(max_bytes).await?;
     let _busy = exchange.place.busy();
     admin::serve(exchange.node.clone(), exchange.take_request(body)).await
+}
+
+async fn serve_deployer(
+    exchange: &mut Exchange,
+    deployer: &Arc<Identity>,
+) -> Result<Response, Problem> {
+    let node = exchange.node.clone();
+    access::charge(&node, deployer)?;
+    let body = exchange.body(MAX_ADMIN_BODY_BYTES).await?;
+    let _busy = exchange.place.busy();
+    admin::apps::serve_deployer(&node, &deployer.tenant, &exchange.take_request(body)).await
 }
 
 /// The driver takes up the change before it next sends anything.

@@ -6,10 +6,10 @@ use std::time::Duration;
 use roost_core::ids::{ObjectKey, Version};
 use roost_core::io::Watch;
 use roost_sdk::Failure;
-use roost_sdk::runtime::{Call, Caller, Classes, DeployNumber};
+use roost_sdk::runtime::{Call, Caller, Classes};
 
 use super::access::WatchPermit;
-use super::call::require_unblocked;
+use super::call::{old_build, require_unblocked};
 use crate::Handle;
 use crate::blocks::MethodCall;
 use crate::client::token::Grant;
@@ -20,16 +20,9 @@ const STARTS_WITHIN: Duration = Duration::from_secs(4);
 
 pub struct Watching {
     watcher: Watcher,
-    /// Only of a user's watch of a deployed class, since other rights change only with a restart.
-    right: Option<Box<Right>>,
-    _permit: WatchPermit,
-}
-
-/// A user's right to a watch, which any deploy may take away.
-struct Right {
-    node: Handle,
-    asked: Watch,
-    held_at: DeployNumber,
+    /// The revision of the node's classes under which the caller was last found to have the right.
+    authorized_at: u64,
+    permit: WatchPermit,
 }
 
 impl Watching {
@@ -47,14 +40,6 @@ impl Watching {
         require_unblocked(node, &MethodCall(&object, &call, &grant.identity.caller))
             .map_err(|blocked| Problem::new(503, blocked.code, blocked.detail))?;
         let permit = WatchPermit::take(node, &grant.identity)?;
-        let caller = &grant.identity.caller;
-        let may_change =
-            matches!(caller, Caller::User(_)) && node.app().class(object.class()).is_none();
-        let right = may_change.then(|| {
-            let asked =
-                Watch { object: object.clone(), call: call.clone(), caller: caller.clone() };
-            Box::new(Right { node: node.clone(), asked, held_at: DeployNumber::NONE })
-        });
         // The caller has been authorised, and a read-only method never sees who it was.
         let caller = Caller::Server(String::new());
         let mut watcher =
@@ -69,18 +54,24 @@ impl Watching {
             Err(_) => watcher.assume_stalled(),
         }
         watcher.start_after(seen);
-        Ok(Self { watcher, right, _permit: permit })
+        Ok(Self { watcher, authorized_at: 0, permit })
     }
 
     /// Call it after taking news and before sending it. The watch must end if this fails.
     pub fn check_right(&mut self) -> Result<(), Problem> {
-        let Some(Right { node, asked, held_at }) = self.right.as_deref_mut() else { return Ok(()) };
-        let deploy = node.shared().releases.latest_deploy();
-        if deploy != *held_at {
-            let Watch { object, call, caller } = &*asked;
-            match node.app_of(object).authorize(object.class(), object.id(), call, caller) {
+        let WatchPermit(node, identity) = &self.permit;
+        let revision = node.shared().releases.revision();
+        // Any deploy may take a user's right away.
+        if revision != self.authorized_at && matches!(identity.caller, Caller::User(_)) {
+            let Watch { object, call, .. } = self.watcher.watch();
+            match node.app_of(object).authorize(object.class(), object.id(), call, &identity.caller)
+            {
+                // Its owner may answer by a release that this node has yet to load.
+                Err(Failure::NoSuchMethod) if node.lacks_deploy(object.tenant()) => {
+                    return Err(old_build("the watched method is missing"));
+                }
                 // A method that is gone answers nothing, and a rollback may bring it back.
-                Ok(()) | Err(Failure::NoSuchMethod) => *held_at = deploy,
+                Ok(()) | Err(Failure::NoSuchMethod) => self.authorized_at = revision,
                 Err(refusal) => return Err(refusal.into()),
             }
         }

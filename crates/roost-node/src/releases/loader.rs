@@ -36,7 +36,7 @@ pub struct Loader {
     folder: PathBuf,
     /// Oldest first.
     recent: Mutex<Vec<(Bundle, Loading)>>,
-    engines: Mutex<Engines>,
+    engines: Engines,
 }
 
 impl Loader {
@@ -44,7 +44,7 @@ impl Loader {
         Self {
             folder: folder.path_of(FOLDER),
             recent: Mutex::default(),
-            engines: Engines::of(folder).into(),
+            engines: Engines::of(folder),
         }
     }
 
@@ -65,9 +65,14 @@ impl Loader {
             ensure!(self.has(hash), "this node lacks the file {}", hash.as_str());
         }
         let locate = |name: &str| self.folder.join(bundle.0.get(name).map_or("", FileHash::as_str));
-        let app = Arc::new(self.engines.lock().load(bundle, &locate)?);
+        let app = Arc::new(self.engines.load(bundle, &locate)?);
         drop(self.find_or_add(bundle, || std::future::ready(Ok(Arc::clone(&app))).boxed()));
         Ok(app)
+    }
+
+    pub fn loaded(&self, bundle: &Bundle) -> Option<Arc<App>> {
+        let loading = self.recent.lock().iter().find(|(known, _)| known == bundle)?.1.clone();
+        loading.now_or_never()?.ok()
     }
 
     fn find_or_add(
@@ -98,8 +103,9 @@ impl Loader {
     pub fn forget_others(&self, in_use: &BTreeSet<&Bundle>) {
         let mut recent = self.recent.lock();
         let mut others = recent.iter().filter(|(it, _)| !in_use.contains(it)).count();
-        recent.retain(|(bundle, _)| {
-            let is_dropped = !in_use.contains(bundle) && others > RECENT_KEPT;
+        recent.retain(|(bundle, loading)| {
+            let has_ended = || loading.clone().now_or_never().is_some();
+            let is_dropped = !in_use.contains(bundle) && others > RECENT_KEPT && has_ended();
             others -= usize::from(is_dropped);
             !is_dropped
         });
@@ -123,32 +129,51 @@ mod engine {
     use roost_sandbox::{Locate, Sandbox};
 
     use super::*;
+    use crate::config::Mode;
     use crate::releases::fetch::GuardedFetch;
 
-    /// Two releases run at once while one is on trial.
-    const KEPT: usize = 2;
+    /// Another comes back from its machine code, in a fraction of a second.
+    const KEPT: usize = 4;
+
+    /// Locked while it is compiled, which holds up only the releases that have this engine.
+    type Slot = Arc<Mutex<Option<Sandbox>>>;
 
     pub struct Engines {
-        /// The latest last, each with the hashes of its modules.
-        kept: Vec<(Vec<FileHash>, Sandbox)>,
+        /// The latest last, each with its modules.
+        kept: Mutex<Vec<(Bundle, Slot)>>,
+        machine_code: PathBuf,
         fetch: Arc<GuardedFetch>,
     }
 
     impl Engines {
         pub fn of(folder: &NodeFolder) -> Self {
-            Self { kept: Vec::new(), fetch: GuardedFetch::of(folder).into() }
+            // The nodes of `roost dev` share a machine, so one compiles for all.
+            let is_dev = folder.config().mode == Mode::Dev;
+            let machine_code = folder.path_of(if is_dev { "../engines" } else { "engines" });
+            Self { kept: Mutex::default(), machine_code, fetch: GuardedFetch::of(folder).into() }
         }
 
-        pub fn load(&mut self, bundle: &Bundle, locate: &Locate<'_>) -> Result<App> {
-            let modules = bundle.0.iter().filter(|(name, _)| !name.starts_with("app."));
-            let modules = Vec::from_iter(modules.map(|(_, hash)| hash.clone()));
-            let sandbox = match self.kept.iter().position(|(known, _)| *known == modules) {
-                Some(position) => self.kept.remove(position).1,
-                None => Sandbox::compile_from(locate)?,
+        pub fn load(&self, bundle: &Bundle, locate: &Locate<'_>) -> Result<App> {
+            let slot = self.slot_of(bundle);
+            let sandbox = match &mut *slot.lock() {
+                Some(sandbox) => sandbox.clone(),
+                empty => {
+                    empty.insert(Sandbox::compile_from(locate, Some(&self.machine_code))?).clone()
+                }
             };
-            self.kept.drain(..self.kept.len().saturating_sub(KEPT - 1));
-            self.kept.push((modules, sandbox.clone()));
             Ok(sandbox.load_from(locate, self.fetch.clone())?)
+        }
+
+        fn slot_of(&self, bundle: &Bundle) -> Slot {
+            let (mut modules, mut kept) = (bundle.clone(), self.kept.lock());
+            modules.0.retain(|name, _| !name.starts_with("app."));
+            let position = kept.iter().position(|(known, _)| *known == modules);
+            let slot = position.map(|it| kept.remove(it).1).unwrap_or_default();
+            if kept.len() == KEPT {
+                kept.remove(0);
+            }
+            kept.push((modules, Arc::clone(&slot)));
+            slot
         }
     }
 }
@@ -164,7 +189,7 @@ mod engine {
             Self
         }
 
-        pub fn load(&mut self, _: &Bundle, _: &dyn Fn(&str) -> PathBuf) -> Result<App> {
+        pub fn load(&self, _: &Bundle, _: &dyn Fn(&str) -> PathBuf) -> Result<App> {
             anyhow::bail!("this node was built without the feature `typescript` of `roost-cli`")
         }
     }

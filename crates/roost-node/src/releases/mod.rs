@@ -1,13 +1,16 @@
 //! Runs the apps that tenants have deployed, beside the classes that are compiled in.
 //!
-//! The configuration says which releases are in use. A node loads them all and then switches at once,
-//! so it is always at exactly one deploy number. The core keeps each object from going back to a
-//! lower one. Until the node has switched, it serves with the releases that it had.
+//! The configuration says which releases are in use. A node switches to each deploy as it hears of it,
+//! and the core keeps each object from going back to an earlier one. A tenant whose release the node has
+//! not loaded runs no code there until it has, and holds up no other tenant.
 
+pub mod console;
+mod cpu_quota;
 #[cfg(feature = "typescript")]
 mod fetch;
 mod loader;
 mod returns;
+mod running;
 mod serving;
 
 use std::collections::BTreeMap;
@@ -15,18 +18,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
+use parking_lot::Mutex;
 use roost_sdk::App;
 use roost_sdk::runtime::{
     ClassInfo, Classes, Completion, DeployNumber, Failure, Invocation, Release,
 };
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 
 pub use self::loader::LoadFailure;
 use self::loader::Loader;
 use self::returns::Returns;
+pub use self::running::Usage;
+pub(crate) use self::running::{Running, Tenant};
 use self::serving::Serving;
-pub use self::serving::Usage;
-pub(crate) use self::serving::{LoadedApps, Running};
 use crate::config::{ClusterConfig, NodeFolder};
 
 pub(crate) struct Releases {
@@ -34,61 +39,151 @@ pub(crate) struct Releases {
     serving: ArcSwap<Serving>,
     /// That of `serving`, and set just after it. While nothing is deployed, this is all that a call reads.
     latest: AtomicU64,
+    /// How often `serving` has changed. It is set last.
+    revision: AtomicU64,
+    has_switched: Notify,
+    tenants: Mutex<BTreeMap<String, Arc<Tenant>>>,
+    /// By tenant: why a release that it runs could not be loaded.
+    pub failures: Mutex<BTreeMap<String, LoadFailure>>,
     pub loader: Loader,
     pub returns: Arc<Returns>,
 }
 
-/// What a node runs.
+/// What a node runs of one tenant's app.
 #[derive(Serialize, Deserialize)]
 pub struct ReleaseReport {
+    /// The app's last change, if the node serves that.
     pub deploy: DeployNumber,
-    /// By tenant and by release, since the tenant's last deploy or the node's start.
-    pub usage: BTreeMap<String, BTreeMap<String, Usage>>,
+    /// By release, since that change or the node's start.
+    pub usage: BTreeMap<String, Usage>,
+}
+
+/// Why some of a tenant's work waits on a node.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AppTrouble {
+    CannotLoad(String),
+    /// The release in use lacks these, which another has brought.
+    LacksMembers(Vec<String>),
 }
 
 impl Releases {
-    /// Loads the releases in use if the folder has their files, which takes seconds. So a node that has
-    /// only restarted never leads a shard without them.
+    /// Loads the releases in use whose files the folder has. So a node that has only restarted never
+    /// leads a shard without them.
     pub fn open(folder: &NodeFolder, compiled: App) -> Self {
-        let (serving, latest, returns) = Default::default();
-        let releases = Self { compiled, serving, latest, loader: Loader::of(folder), returns };
-        let config = folder.config();
-        let bundles = config.apps.values().flat_map(|it| it.running());
-        let apps = bundles.map(|it| Ok((it.clone(), releases.loader.load_local(it)?)));
-        match apps.collect::<anyhow::Result<_>>() {
-            Ok(apps) => releases.switch(&config, &apps),
-            Err(why) => tracing::info!(%why, "the deployed apps wait until peers have sent them"),
+        let (serving, latest, revision, has_switched, tenants, failures, returns) =
+            Default::default();
+        let (loader, config) = (Loader::of(folder), folder.config());
+        for (tenant, app) in &config.apps {
+            if let Err(why) = app.running().try_for_each(|it| loader.load_local(it).map(drop)) {
+                tracing::info!(tenant, %why, "an app waits until peers have sent it");
+            }
         }
+        let releases = Self {
+            compiled,
+            serving,
+            latest,
+            revision,
+            has_switched,
+            tenants,
+            failures,
+            loader,
+            returns,
+        };
+        releases.switch(&config);
         releases
     }
 
-    /// `apps` has each release that the configuration runs.
-    pub fn switch(&self, config: &ClusterConfig, apps: &LoadedApps) {
-        let serving = self.serving.load().next(config, apps, &self.returns);
-        self.serving.store(serving.into());
+    /// Runs what the configuration says, as far as that is loaded. Returns whether any code has changed.
+    /// One caller at a time may call it.
+    pub fn switch(&self, config: &ClusterConfig) -> bool {
+        for name in config.apps.keys() {
+            // A tenant that is removed keeps its last quota, since its timers go on.
+            config.tenants.get(name).inspect(|it| self.tenant(name).cpu.set(it.cpu_percent));
+        }
+        let old = self.serving.load_full();
+        let new = old.next(config, |it| self.loader.loaded(it), |it| self.tenant(it));
+        let deploys =
+            |it: &Serving| (it.deploy, Vec::from_iter(it.apps.values().map(|it| it.deploy)));
+        if deploys(&new) == deploys(&old) {
+            return false;
+        }
+        self.serving.store(new.into());
         self.latest.store(config.latest_deploy().0, Ordering::Release);
+        self.revision.fetch_add(1, Ordering::Release);
+        self.has_switched.notify_waiters();
+        true
     }
 
-    /// The release that runs the object, unless its class is compiled in or unknown.
+    /// The last change of the tenant's app that this node serves.
+    pub fn deploy_of(&self, tenant: &str) -> DeployNumber {
+        self.serving.load().apps.get(tenant).map_or(DeployNumber::NONE, |it| it.deploy)
+    }
+
+    pub async fn until_serving(&self, tenant: &str, deploy: DeployNumber) {
+        while let has_switched = self.has_switched.notified()
+            && self.deploy_of(tenant) < deploy
+        {
+            has_switched.await;
+        }
+    }
+
+    pub fn tenant(&self, name: &str) -> Arc<Tenant> {
+        let returns = Arc::clone(&self.returns);
+        let new = || Tenant { name: name.into(), returns, ..Tenant::default() }.into();
+        Arc::clone(self.tenants.lock().entry(name.into()).or_insert_with(new))
+    }
+
+    /// The tenant, if its app has used up its share of CPU time for now.
+    pub fn over_quota(&self, tenant: &str) -> Option<Arc<Tenant>> {
+        let serving = self.serving.load();
+        Some(&serving.apps.get(tenant)?.live.as_ref()?.tenant)
+            .filter(|it| it.cpu.is_used_up())
+            .cloned()
+    }
+
+    /// The release for the object, which may lack its class. `None` if it is for compiled-in code.
     pub fn of_object(&self, tenant: &str, class: &str, id: &str) -> Option<Arc<Running>> {
         self.choose(tenant, class, id).map(|(_, running)| running)
     }
 
     /// The release that serves the tenant's routes.
     pub fn live(&self, tenant: &str) -> Option<Arc<Running>> {
-        self.serving.load().live(tenant).cloned()
+        self.serving.load().apps.get(tenant)?.live.clone()
+    }
+
+    /// A release with no code.
+    pub fn nothing(&self) -> Arc<Running> {
+        Arc::clone(&self.serving.load().nothing)
     }
 
     pub fn all(&self) -> Vec<Arc<Running>> {
-        self.serving.load().all().map(|(_, running)| Arc::clone(running)).collect()
+        self.serving.load().apps.values().flat_map(|it| it.running().cloned()).collect()
     }
 
-    pub fn report(&self) -> ReleaseReport {
-        let (deploy, mut usage) = (self.latest_deploy(), BTreeMap::<_, BTreeMap<_, _>>::new());
-        for (tenant, running) in self.serving.load().all() {
-            usage.entry(tenant.clone()).or_default().insert(running.id.clone(), running.usage());
+    pub fn report(&self, tenant: &str) -> ReleaseReport {
+        let serving = self.serving.load();
+        let app = serving.apps.get(tenant);
+        let usage = app.iter().flat_map(|it| it.running()).map(|it| (it.id.clone(), it.usage()));
+        ReleaseReport {
+            deploy: app.map_or(DeployNumber::NONE, |it| it.deploy),
+            usage: usage.collect(),
         }
-        ReleaseReport { deploy, usage }
+    }
+
+    /// By tenant.
+    pub fn troubles(&self) -> BTreeMap<String, AppTrouble> {
+        let mut troubles = BTreeMap::new();
+        for (tenant, app) in &self.serving.load().apps {
+            let members = app.running().last().map(|it| it.gaps.missing_members());
+            let lack = members.filter(|it| !it.is_empty()).map(AppTrouble::LacksMembers);
+            let failure = self.failures.lock().get(tenant).map(ToString::to_string);
+            let failure = failure.filter(|_| app.deploy == DeployNumber::NONE);
+            troubles.extend(
+                failure.map(AppTrouble::CannotLoad).or(lack).map(|it| (tenant.clone(), it)),
+            );
+        }
+        troubles
     }
 
     fn choose(&self, tenant: &str, class: &str, id: &str) -> Option<(DeployNumber, Arc<Running>)> {
@@ -111,6 +206,10 @@ impl Classes for Releases {
 
     fn latest_deploy(&self) -> DeployNumber {
         DeployNumber(self.latest.load(Ordering::Acquire))
+    }
+
+    fn revision(&self) -> u64 {
+        self.revision.load(Ordering::Acquire)
     }
 
     fn release_of(&self, tenant: &str, class: &str, id: &str) -> Option<Release> {

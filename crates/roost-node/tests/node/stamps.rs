@@ -52,7 +52,9 @@ async fn a_node_without_the_time_refuses_a_stamp_that_no_owner_will_judge() {
 async fn asking_for_the_time_uses_up_no_rate() {
     let (mut plan, signer) = (Cluster::plan(Mode::Production, 0.0), Signer::new("ours"));
     plan.config.token_keys = vec![signer.public_key(None)];
-    plan.config.tenants.insert("frugal".into(), Quota { requests_per_second: Some(1) });
+    plan.config
+        .tenants
+        .insert("frugal".into(), Quota { requests_per_second: Some(1), cpu_percent: None });
     plan.settings[0].limits.server_requests_per_second = 1;
     let cluster = plan.launch().await;
     let asking = cluster.client(0).with("roost-stamp", 0);

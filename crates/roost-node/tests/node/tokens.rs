@@ -58,7 +58,9 @@ async fn production() -> (Cluster, Signer, Signer) {
     let mut plan = Cluster::plan(Mode::Production, 0.0);
     plan.config.token_keys = vec![ours.public_key(None), rivals.public_key(Some("rival"))];
     plan.config.tenants.insert("rival".into(), Quota::default());
-    plan.config.tenants.insert("frugal".into(), Quota { requests_per_second: Some(1) });
+    plan.config
+        .tenants
+        .insert("frugal".into(), Quota { requests_per_second: Some(1), cpu_percent: None });
     plan.settings[1].limits.user_requests_per_second = 1;
     plan.settings[2].limits.user_watches = 1;
     (plan.launch().await, ours, rivals)

@@ -184,7 +184,8 @@ pub fn record_key(
     answer: &Answer,
     patch: Patch,
 ) -> Patch {
-    let class = txn.cx.classes.class(object.key.class());
+    let classes = object.release.as_ref().map_or(&*txn.cx.classes, |it| &*it.classes);
+    let class = classes.class(object.key.class());
     let method =
         class.zip(request.operation.call()).and_then(|(class, call)| class.method(&call.method));
     let lifetime = method.map_or(MIN_LIFETIME, |method| method.key_lifetime.max(MIN_LIFETIME));

@@ -17,12 +17,12 @@ use crate::rows::{DEPLOYS, RowsExt, row};
 /// A leader's view of the deploys. What an instance knows of its class is good while this is the same.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Deploys {
-    /// As stored. Never below `loaded`.
+    /// As stored. Never below the node's own.
     used: DeployNumber,
     /// The entry that stored it, unless an earlier leader did.
     used_from: LogIndex,
-    /// By this node, as of the leader's last look.
-    pub loaded: DeployNumber,
+    /// Of this node's classes, as of the leader's last look.
+    pub revision: u64,
 }
 
 impl Deploys {
@@ -47,9 +47,9 @@ impl Txn<'_> {
 
     /// Takes up the deploy that the node has loaded. Returns whether it is new to this leader.
     pub fn review_deploy(&mut self) -> bool {
-        let loaded = self.cx.classes.latest_deploy();
-        self.raise_deploy(loaded);
-        std::mem::replace(&mut self.state.deploys.loaded, loaded) != loaded
+        let revision = self.cx.classes.revision();
+        self.raise_deploy(self.cx.classes.latest_deploy());
+        std::mem::replace(&mut self.state.deploys.revision, revision) != revision
     }
 
     pub fn raise_deploy(&mut self, deploy: DeployNumber) {

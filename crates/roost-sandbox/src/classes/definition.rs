@@ -37,8 +37,7 @@ pub fn add_classes(mut app: App, program: &Arc<Program>) -> App {
             fields,
             expire_after: described.expire_after_ms.map(|it| Duration::from_millis(it.get())),
             migrate: Box::new(move |draft, from| {
-                run::migration(&program, class, draft, from)
-                    .inspect_err(|it| log_if_fault(it, name, "migration"))
+                run::migration(&program, class, draft, from).inspect_err(log_if_fault)
             }),
             methods,
         };
@@ -69,8 +68,7 @@ fn method_definition(program: &Arc<Program>, class: Class, place: usize) -> Meth
         signature: (!matches!(method.allow, Allow::Internal)).then(|| signature(method)),
         arguments: Box::new(|| method.carried.get_or_init(|| carried(method))),
         run: Box::new(move |invocation, draft| {
-            run::method(&program, class, place, invocation, draft)
-                .inspect_err(|it| log_if_fault(it, class.name, &method.name))
+            run::method(&program, class, place, invocation, draft).inspect_err(log_if_fault)
         }),
     }
 }

@@ -4,10 +4,11 @@ use std::panic::{AssertUnwindSafe, resume_unwind};
 
 use bytes::Bytes;
 use futures_util::{FutureExt, TryFutureExt};
+use roost_sdk::console::{self, Level};
 use roost_sdk::{App, Failure, guest};
 
 use super::Runner;
-use crate::program::log_if_fault;
+use crate::program::without_secrets;
 use crate::types::Data;
 
 pub fn add_effects(mut app: App, runner: &Runner) -> App {
@@ -15,7 +16,9 @@ pub fn add_effects(mut app: App, runner: &Runner) -> App {
         let runner = runner.clone();
         let handler = move |key, args, is_awaited| {
             attempt(runner.clone(), place, key, args, is_awaited)
-                .inspect_err(|it| log_if_fault(it, "effect", &effect.name))
+                .inspect_err(|failure| {
+                    console::log(Level::Error, &without_secrets(failure.to_string()))
+                })
                 .boxed()
         };
         app = app.with_declared_effect(&effect.name, &effect.args, handler);

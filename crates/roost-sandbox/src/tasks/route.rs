@@ -46,8 +46,8 @@ async fn serve(runner: Runner, place: usize, edge: Edge) -> Result<Response, Pro
     let bytes = Data::Bytes(edge.request().body().clone());
     let start = (program.exports.routes[place], vec![head, bytes, body]);
     runner.run(Some(Arc::new(edge)), start, read_answer).await.unwrap_or_else(|fault| {
-        log_if_fault(&Failure::Panicked(program.report(&fault)), "route", &route.path);
-        Err(Problem::handler_failed("the handler failed; see the node's log"))
+        log_if_fault(&Failure::Panicked(program.report(&fault)));
+        Err(Problem::handler_failed("the handler failed; `roost tail` shows why"))
     })
 }
 

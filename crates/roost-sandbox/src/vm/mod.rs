@@ -12,6 +12,7 @@ mod imports;
 mod instance;
 mod instrument;
 mod js;
+mod machine_code;
 mod memory;
 mod stack;
 mod value;

@@ -9,8 +9,14 @@ use crate::support::SDK;
 async fn a_seat_that_typescript_sold_survives_runaway_code_and_the_loss_of_its_node() {
     let cluster = Cluster::start(&[]).await;
     let shop = std::fs::read_to_string(format!("{SDK}/test/apps/shop.ts")).unwrap();
+    cluster
+        .client
+        .object("cart", "in-rust")
+        .call::<()>("add", &json!({"item": "hat", "qty": 1}))
+        .await
+        .unwrap();
     let refusal = cluster.deploy(&shop, &[]).await.unwrap_err();
-    assert!(refusal.contains("`cart` belongs to a class that is compiled into"), "{refusal}");
+    assert!(refusal.contains("default/cart/in-rust exists"), "{refusal}");
     cluster.deploy(&shop.replace("cart: Cart", "basket: Cart"), &[]).await.unwrap();
     let client = &cluster.client;
     let (hall, wallet) = (client.object("hall", "gala"), client.object("wallet", "ann~main"));

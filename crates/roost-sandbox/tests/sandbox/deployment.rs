@@ -143,6 +143,15 @@ impl Cluster {
         outcome(roost().args(line).arg("--dir").arg(self.folder.path())).await
     }
 
+    /// The command as the bearer of a token runs it, with none of the operator's keys.
+    pub fn command_of(&self, bearer: &Target, line: &[&str]) -> Command {
+        let mut command = roost();
+        command.args(line).args(["--url", &self.nodes[0].url]);
+        command.env("ROOST_TOKEN", bearer.token.as_ref().unwrap());
+        command.env("ROOST_AUTHORITY", bearer.authority.as_ref().unwrap());
+        command
+    }
+
     pub async fn deploy(&self, source: &str, options: &[&str]) -> Result<String, String> {
         self.run(&[&["deploy", AppFolder::with(source).path()], options].concat()).await
     }

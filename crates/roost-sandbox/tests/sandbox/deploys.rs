@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use futures_util::future::join_all;
-use roost_client::Client;
+use roost_client::{Client, Method};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::process::Command;
@@ -165,6 +165,46 @@ async fn a_rollback_names_the_members_for_which_writes_now_wait() {
     }
     let told = cluster.run(&["rollback"]).await.unwrap();
     assert!(told.contains("member meter.tag.colour"), "{told}");
+    let status = cluster.run(&["status"]).await.unwrap();
+    assert!(status.contains("lacks meter.tag.colour") && !status.contains("healthy"), "{status}");
+    cluster.run(&["retire", "meter.tag.colour"]).await.unwrap();
+    assert!(!cluster.run(&["status"]).await.unwrap().contains("lacks"));
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn files_that_no_rollback_can_reach_are_removed_after_an_hour() {
+    let cluster = Cluster::start(&[]).await;
+    let (client, mut hashes) = (&cluster.client, Vec::new());
+    for edition in 1..=3 {
+        cluster.deploy(&meter(edition), &[]).await.unwrap();
+        let charter: Value = client.request(Method::GET, "/v1/admin/charter", &()).await.unwrap();
+        hashes.push(charter["apps"]["default"]["live"]["app.js"].clone());
+    }
+    let once = roost_client::Target::default().client([&cluster.nodes[0].url]);
+    let once = once.without_retries().build().unwrap();
+    let download = "/v1/admin/releases/download";
+    cluster.run(&["rollback"]).await.unwrap();
+    client.request::<String>(Method::PUT, download, &hashes[2]).await.unwrap();
+
+    for node in &cluster.nodes {
+        cluster.run(&["fault", "clock", &node.name, "--offset-ms", "7200000"]).await.unwrap();
+    }
+    until("two hours have passed", async || {
+        cluster.run(&["accept-time", "--by-seconds", "7200"]).await.is_ok()
+    })
+    .await;
+    until("a change of the app has removed the third release", async || {
+        cluster.run(&["secret", "remove", "KEY"]).await.unwrap();
+        let file = once.request::<String>(Method::PUT, download, &hashes[2]).await;
+        file.is_err_and(|why| why.to_string().contains("does not have the file"))
+    })
+    .await;
+    for hash in &hashes[..2] {
+        client.request::<String>(Method::PUT, download, hash).await.unwrap();
+    }
+    cluster.deploy(&meter(3), &[]).await.unwrap();
+    client.request::<String>(Method::PUT, download, &hashes[2]).await.unwrap();
     cluster.stop().await;
 }
 
@@ -218,7 +258,7 @@ async fn a_deployed_route_comes_before_one_that_is_compiled_in() {
     "#;
     let cluster = Cluster::start(&[]).await;
     cluster.deploy(HOME, &[]).await.unwrap();
-    let home = cluster.client.request::<Value>(roost_client::Method::GET, "/", &()).await;
+    let home = cluster.client.request::<Value>(Method::GET, "/", &()).await;
     assert_eq!(home.unwrap(), "ours");
     cluster.stop().await;
 }
@@ -290,7 +330,7 @@ async fn a_secret_changes_with_no_deploy_and_is_in_no_log_export_or_configuratio
 
     let length_at = async |url: &String| {
         let client = roost_client::Target::default().client([url]).build().unwrap();
-        client.request::<u64>(roost_client::Method::GET, "/length", &()).await.ok()
+        client.request::<u64>(Method::GET, "/length", &()).await.ok()
     };
     cluster.kill(0);
     cluster.set_secret("default", "KEY", "sk_second").await;

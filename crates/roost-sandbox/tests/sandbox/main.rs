@@ -9,4 +9,6 @@ mod effects;
 mod parity;
 mod rust_seats;
 mod support;
+mod tail;
+mod tenant_limits;
 mod tenants;

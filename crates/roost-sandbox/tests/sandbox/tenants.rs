@@ -5,7 +5,7 @@ use std::fs;
 use roost_client::{Client, Error, Method, Protocol};
 use serde_json::{Value, json};
 
-use crate::deployment::{AppFolder, Cluster, outcome, roost, until};
+use crate::deployment::{AppFolder, Cluster, outcome, until};
 
 /// Both tenants have the class `till`, the effect `post` and the route `/key`. Each answer says whose code gave it.
 fn shop(tenant: &str) -> String {
@@ -40,11 +40,11 @@ async fn notes(client: &Client, id: &str) -> Vec<String> {
     client.object("till", id).read("all", &()).await.unwrap().result
 }
 
-async fn get(client: &Client, path: &str) -> Result<Value, Error> {
+pub async fn get(client: &Client, path: &str) -> Result<Value, Error> {
     client.request(Method::GET, path, &()).await
 }
 
-fn status<T: std::fmt::Debug>(answer: Result<T, Error>) -> u16 {
+pub fn status<T: std::fmt::Debug>(answer: Result<T, Error>) -> u16 {
     answer.unwrap_err().problem().expect("a node has answered").status
 }
 
@@ -119,11 +119,8 @@ async fn no_tenant_reaches_the_classes_secrets_or_data_of_another() {
         AppFolder::with(&shop("bolt").replace(r#"["bolt","#, r#"["later","#)),
     );
     for line in [&["deploy", app.path()][..], &["secret", "list"], &["secret", "remove", "KEY"]] {
-        let mut command = roost();
-        command.args(line).args(["--tenant", "bolt", "--url", &cluster.nodes[0].url]);
-        command.env("ROOST_TOKEN", server.token.as_ref().unwrap());
-        command.env("ROOST_AUTHORITY", server.authority.as_ref().unwrap());
-        let refusal = outcome(&mut command).await.unwrap_err();
+        let mut command = cluster.command_of(&server, line);
+        let refusal = outcome(command.args(["--tenant", "bolt"])).await.unwrap_err();
         assert!(refusal.contains("admin"), "{refusal}");
     }
     cluster.run(&["deploy", app.path(), "--tenant", "bolt"]).await.unwrap();

@@ -12,13 +12,14 @@ use crate::runtime::Access;
 
 impl App {
     pub fn openapi(&self) -> Value {
-        self.openapi_with(None)
+        self.openapi_with(&|_| true, None)
     }
 
-    /// With the classes of a deployed app too.
+    /// With only the classes that are open, and with those of a deployed app too.
     #[doc(hidden)]
-    pub fn openapi_with(&self, other: Option<&Self>) -> Value {
-        let classes = || self.classes.iter().chain(other.into_iter().flat_map(|it| &it.classes));
+    pub fn openapi_with(&self, is_open: &dyn Fn(&str) -> bool, other: Option<&Self>) -> Value {
+        let own = || self.classes.iter().filter(|(info, _)| is_open(info.name));
+        let classes = || own().chain(other.into_iter().flat_map(|it| &it.classes));
         let mut schemas = SchemaSettings::draft2020_12()
             .for_serialize()
             .with(|settings| settings.definitions_path = "/components/schemas".into())

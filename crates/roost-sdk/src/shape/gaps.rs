@@ -65,6 +65,11 @@ impl Gaps {
         [&self.missing[..], &unrecorded].concat()
     }
 
+    /// The paths of those that are members, for which writes may wait.
+    pub fn missing_members(&self) -> Vec<String> {
+        self.missing().iter().filter_map(|it| Some(it.strip_prefix("member ")?.into())).collect()
+    }
+
     /// Whether the newest build might read arguments that this one cannot. To refuse them would be
     /// final, and kept under the call's key, though the caller is not at fault.
     pub fn may_be_for_newer_build(&self, class: &str, call: &Call) -> bool {

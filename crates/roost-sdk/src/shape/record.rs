@@ -65,6 +65,11 @@ impl ShapeRecord {
         self.classes.get(name).filter(|_| !self.retired.contains(name))
     }
 
+    /// But for the retired ones.
+    pub fn class_names(&self) -> impl Iterator<Item = &str> {
+        self.classes.keys().filter(|it| !self.retired.contains(*it)).map(String::as_str)
+    }
+
     /// Retired or not.
     pub fn has_class_besides(&self, name: &str) -> bool {
         self.classes.keys().any(|other| other != name)

@@ -16,7 +16,7 @@ use roost_sim::{
 };
 use serde_json::{Value, json};
 
-use crate::raw::{place, read, write, write_request};
+use crate::raw::{keyed_append, place, read, write, write_request};
 
 #[derive(State)]
 struct Meter {
@@ -34,6 +34,11 @@ impl Meter {
         turn.set_timer("add", turn.now() + secs(2), Self::CALL.add());
         self.count.set(&self.count.get());
         self.count.get()
+    }
+
+    #[roost(key_lifetime = secs(7200))]
+    pub fn add_once(&mut self) -> u64 {
+        self.add()
     }
 
     pub fn get(&self) -> u64 {
@@ -119,6 +124,22 @@ fn a_failover_to_a_node_that_lacks_the_deploy_takes_no_object_back() {
     sim.crash(owner);
     sim.run_for(secs(2));
     expect_wait_for_deploy_2(sim, &meter);
+}
+
+#[test]
+fn a_deployed_method_remembers_its_keys_for_as_long_as_it_says() {
+    let (mut sim, meter) = (Sim::in_world(Seed(1), &metros(&[5]), 1), object_key("meter", "gas"));
+    load_everywhere(&mut sim, &release(1));
+    let owner = sim.node("nyc1");
+    let keyed =
+        Request { key: keyed_append(&meter).key, ..write_request(&meter, "add_once", json!({})) };
+    // The other writes keep the meter from expiring.
+    for _ in 0..6 {
+        assert_eq!(signed(sim.request(owner, keyed.clone())), Some((1, 1)));
+        write(&mut sim, owner, &meter, "add", json!({}));
+        sim.run_for(secs(300));
+    }
+    sim.finish();
 }
 
 #[test]

@@ -49,6 +49,8 @@ pub async fn import(args: &Args) -> Result<()> {
         );
         return Ok(());
     }
+    apps::check_compiled_in(&remote, &header.apps, &contents.tenant_classes)
+        .context(NOTHING_IMPORTED)?;
     let file = ImportedFile {
         id,
         began: header.began.clone(),

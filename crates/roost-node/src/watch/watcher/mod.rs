@@ -69,6 +69,10 @@ impl Watcher {
         }
     }
 
+    pub fn watch(&self) -> &Watch {
+        &self.feed.watch
+    }
+
     /// The latest update, once that is another answer. Or word that a stall has begun or ended.
     pub fn next(&mut self) -> impl Future<Output = News> {
         poll_fn(move |cx| self.poll_next(cx))

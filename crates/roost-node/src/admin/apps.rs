@@ -1,0 +1,144 @@
+//! What may be asked about one tenant's app, under `/v1/admin/apps/TENANT/`, by an admin or its deployer.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::{Method, Request};
+use roost_sdk::runtime::DeployNumber;
+use tokio::time::timeout;
+
+use super::{ledger, release_files, releases, require_addressee, secrets};
+use crate::client::{Methods, Problem, Response, json, parse};
+use crate::config::{AppChange, ConfigChange, TenantApp};
+use crate::file_work::beside;
+use crate::releases::ReleaseReport;
+use crate::releases::console::{LogPage, LogQuery};
+use crate::{Handle, clock};
+
+const PREFIX: &str = "/v1/admin/apps/";
+/// Every node keeps every change.
+const MAX_CHANGE_BYTES: usize = 1 << 20;
+/// A command takes a node that is silent for much longer to be down.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+
+pub fn path(tenant: &str, action: &str) -> String {
+    format!("{PREFIX}{tenant}/{action}")
+}
+
+/// The tenant and the action.
+pub(super) fn parts_of(path: &str) -> Option<(&str, &str)> {
+    path.strip_prefix(PREFIX)?.split_once('/')
+}
+
+/// All that a deployer may ask under `/v1/admin/`.
+pub(crate) async fn serve_deployer(
+    node: &Handle,
+    own: &str,
+    request: &Request<Bytes>,
+) -> Result<Response, Problem> {
+    require_addressee(node, request.uri().query())?;
+    let forbidden = |detail: &str| Err(Problem::new(403, "forbidden", detail));
+    let path = request.uri().path();
+    match (path, parts_of(path)) {
+        ("/v1/admin/charter" | "/v1/admin/charter/agreed", _)
+            if request.method() == Method::GET =>
+        {
+            if path.ends_with("/agreed") {
+                ledger::refresh(node).await?;
+            }
+            let (config, own) = (node.folder().config(), own.to_owned());
+            Ok(beside(move || json(&config.as_seen_by(&own))).await)
+        }
+        (_, None) => forbidden("this request needs an admin token"),
+        (_, Some((tenant, _))) if tenant != own => forbidden("this token is for another tenant"),
+        (_, Some((_, "change"))) if is_for_admins(&parse(request.body())?) => {
+            forbidden("this change needs an admin token")
+        }
+        (_, Some(parts)) => serve(node, parts, request).await,
+    }
+}
+
+fn is_for_admins(change: &AppChange) -> bool {
+    match change {
+        AppChange::Deploy(_) | AppChange::Retire(_) | AppChange::NewSecrets { .. } => false,
+        AppChange::Import(_) | AppChange::Claim { .. } => true,
+    }
+}
+
+pub(super) async fn serve(
+    node: &Handle,
+    (tenant, action): (&str, &str),
+    request: &Request<Bytes>,
+) -> Result<Response, Problem> {
+    node.folder()
+        .glance()
+        .require_tenant(tenant)
+        .map_err(|why| Problem::new(404, "no_such_tenant", why))?;
+    let (mut methods, body) = (Methods::new(request.method()), request.body());
+    if !methods.take(Method::PUT) {
+        return Err(methods.refusal());
+    }
+    Ok(match action {
+        "stored" => json(&releases::are_stored(node, tenant, &parse(body)?).await?),
+        "upload" => json(&releases::upload(node, parse(body)?).await?),
+        "load" => json(&releases::load(node, tenant, parse(body)?).await),
+        "change" if body.len() > MAX_CHANGE_BYTES => {
+            let detail =
+                format!("an app's declarations take at most {} MiB", MAX_CHANGE_BYTES >> 20);
+            return Err(Problem::new(413, "too_large", detail));
+        }
+        "change" => json(&change(node, tenant, parse(body)?).await?),
+        "report" => json(&report(node, tenant, parse(body)?).await),
+        "log" => json(&read_log(node, tenant, parse(body)?).await),
+        "secret" => json(&secrets::set(node, tenant, parse(body)?).await?),
+        "secret-names" => json(&secrets::names(node, tenant).await?),
+        _ => return Err(Problem::not_found()),
+    })
+}
+
+/// Returns the app as it is afterwards. Repeating the call is harmless.
+async fn change(node: &Handle, tenant: &str, change: AppChange) -> Result<TenantApp, Problem> {
+    if let AppChange::Deploy(deploy) = &change
+        && releases::are_stored(node, tenant, &deploy.bundle).await?.contains(&false)
+    {
+        return Err(Problem::new(422, "bad_amendment", "the cluster lacks a file of the release"));
+    }
+    // A name may be retired more than once. Any other change has a nonce, or names the one before it.
+    let is_unique = !matches!(change, AppChange::Retire(_) | AppChange::Import(_));
+    let change = ConfigChange::App { tenant: tenant.into(), change };
+    while let config = node.folder().config()
+        && !(is_unique && config.has_made(&change))
+    {
+        match ledger::propose(node, config.change_count(), change.clone()).await {
+            Err(problem) if problem.code == "overtaken" => ledger::refresh(node).await?,
+            proposed => {
+                proposed?;
+                break;
+            }
+        }
+    }
+    let own = node.clone();
+    tokio::spawn(async move { release_files::remove_unused(&own).await });
+    Ok(node.folder().config().apps.get(tenant).cloned().unwrap_or_default())
+}
+
+/// Waits a little for the node to serve that deploy.
+async fn report(node: &Handle, tenant: &str, deploy: DeployNumber) -> ReleaseReport {
+    let releases = &node.shared().releases;
+    if node.folder().glance().latest_deploy() < deploy {
+        // Peers pass the news on too, but only with their next message.
+        let node = node.clone();
+        tokio::spawn(async move { ledger::refresh(&node).await });
+    }
+    let _ = timeout(LONGEST_WAIT, releases.until_serving(tenant, deploy)).await;
+    releases.report(tenant)
+}
+
+/// Waits a little for a line.
+async fn read_log(node: &Handle, tenant: &str, query: LogQuery) -> LogPage {
+    let console = &node.shared().releases.tenant(tenant).console;
+    if let Some(cursor) = query.after {
+        let _ = timeout(LONGEST_WAIT, console.until_past(cursor)).await;
+    }
+    console.read(&query, clock::now())
+}

@@ -1,0 +1,72 @@
+//! `roost tail` on real nodes.
+
+use std::fs::{self, File};
+
+use roost_client::{Method, Target};
+use serde_json::{Value, json};
+
+use crate::deployment::{Cluster, roost, until};
+
+const TALKER: &str = r#"
+    import { app, effect, route, secret, t, write } from "roost-sdk";
+    const pay = effect({ name: "pay" }, async () => console.warn("paying with", secret("KEY")));
+    class Till {
+      say = write({ args: { text: t.string(), times: t.int() } }, ({ text, times }) => {
+        for (let nth = 0; nth < times; nth++) console.log(text);
+      });
+      pay = write({}, (_, turn) => turn.run(pay, {}));
+      fail = write({}, () => { throw new Error("a bug"); });
+    }
+    const hello = route({ method: "GET", path: "/hello" }, () => (console.log("hello"), Response.json(1)));
+    export default app({ classes: { till: Till }, effects: [pay], routes: [hello] });
+"#;
+
+#[tokio::test]
+async fn tail_shows_one_tenants_lines_from_every_node_and_says_what_a_flood_has_cost() {
+    let mut cluster = Cluster::start(&[]).await;
+    cluster.run(&["tenant", "set", "acme"]).await.unwrap();
+    for tenant in ["default", "acme"] {
+        cluster.deploy(TALKER, &["--tenant", tenant]).await.unwrap();
+    }
+    cluster.set_secret("default", "KEY", "sk_live").await;
+    let (path, mut tail) = (cluster.path("tail"), roost());
+    let file = File::create(&path).unwrap();
+    tail.args(["tail", "--dir"]).arg(cluster.path("")).stderr(file.try_clone().unwrap());
+    let _tail = tail.stdout(file).kill_on_drop(true).spawn().unwrap();
+    let shown = || fs::read_to_string(&path).unwrap();
+    let until_shown = async |text: &str| until(text, async || shown().contains(text)).await;
+    until_shown("Following").await;
+
+    cluster.kill(0);
+    until_shown("does not answer").await;
+    cluster.restart(0);
+    for node in &cluster.nodes {
+        let client = Target::default().client([&node.url]).build().unwrap();
+        until("it answers", async || {
+            client.request::<u64>(Method::GET, "/hello", &()).await.is_ok()
+        })
+        .await;
+        until_shown(&format!("INFO  {} GET /hello: hello", node.name)).await;
+    }
+    let till = cluster.client.object("till", "a");
+    till.call::<()>("pay", &()).await.unwrap();
+    till.call::<()>("fail", &()).await.unwrap_err();
+    till.call::<()>("say", &json!({"text": "one\n\u{1b}[2Jtwo", "times": 1})).await.unwrap();
+    for text in [
+        "till/a effect(pay): paying with [KEY]",
+        "till/a.fail: Error: a bug",
+        "app.ts:9:",
+        "one\n    ",
+    ] {
+        until_shown(text).await;
+    }
+    assert!(!shown().contains('\u{1b}'));
+
+    till.call::<()>("say", &json!({"text": "flood", "times": 400})).await.unwrap();
+    until_shown("lines are left out").await;
+    let lines = cluster.run(&["tail", "--no-follow", "--json", "--since", "1h"]).await.unwrap();
+    let lines = lines.lines().map(|it| serde_json::from_str::<Value>(it).unwrap());
+    assert!((100..=200).contains(&lines.filter(|it| it["text"] == "flood").count()));
+    assert_eq!(cluster.run(&["tail", "--no-follow", "--tenant", "acme"]).await.unwrap(), "");
+    cluster.stop().await;
+}
