@@ -19,7 +19,7 @@ groups:
         expr: roost_healthy == 0
         for: 5m
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} has not caught up, or its shards cannot commit; run `roost status`" }
+        annotations: { summary: "{{ $labels.instance }} has not caught up, or its shards cannot commit; `roost status` says whom to start, or to name in `roost recover --without`" }
 
       # It may miss scrapes, or restart between two.
       - alert: RoostNodeLimps
@@ -63,6 +63,11 @@ groups:
         for: 5m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} will soon stop for lack of disk space" }
+
+      - alert: RoostWritesWereLost
+        expr: roost_set_aside_has_lost_writes > 0
+        labels: { severity: page }
+        annotations: { summary: "A shard recovered without {{ $labels.instance }} and lost writes; keep what that node set aside" }
 
       - alert: RoostDataSetAside
         expr: roost_set_aside_bytes > 0

@@ -105,6 +105,8 @@ enum Command {
     Join(membership::join::Args),
     /// Move everything off nodes or sites, then shut them out
     Remove(membership::remove::RemoveArgs),
+    /// Let shards recover without nodes that are away, which rejoin by themselves
+    Recover(membership::recover::Args),
     /// Fence nodes that will never return, so that their shards can recover without them
     DeclareLost(membership::remove::DeclareLostArgs),
     /// Let builds of the app leave out a class, a field or a method
@@ -176,6 +178,7 @@ fn run(command: Command, app: App) -> Result<ExitCode> {
         Command::Add(args) => block_on(membership::add::run(args)),
         Command::Join(args) => block_on(membership::join::run(args)),
         Command::Remove(args) => block_on(membership::remove::remove(args)),
+        Command::Recover(args) => block_on(membership::recover::run(args)),
         Command::DeclareLost(args) => block_on(membership::remove::declare_lost(args)),
         Command::Retire(args) => block_on(retire::run(args)),
         Command::Top(args) => block_on(top::run(args)),

@@ -8,7 +8,8 @@
 //! The protocol is Raft, with these additions:
 //!
 //! - A restarted member counts only once it is *confirmed*: by the log, or by those who saw it stop
-//!   cleanly. When too few are confirmed, all five *recover* in two rounds.
+//!   cleanly. When too few are confirmed, all five *recover* in two rounds. An operator's *waiver*
+//!   leaves some out, and begins a new generation of terms.
 //! - Followers *promise* not to vote for a while, which makes the lease.
 //! - Entries go first to the fastest two followers, who also tell a nearby gateway what they have
 //!   synced. That *shortcut* saves it a hop.
@@ -51,6 +52,7 @@ mod stop;
 mod tests;
 mod timekeeping;
 mod timing;
+mod waiving;
 mod widening;
 
 use std::collections::BTreeMap;
@@ -86,6 +88,7 @@ pub use self::status::{ShardRole, ShardStatus, Status};
 use self::stop::{Stop, carry_receipts_over};
 use self::timekeeping::TimeNotes;
 use self::timing::{HEARTBEAT, HEARTBEATS_PER_BROADCAST, SILENCE};
+pub use self::waiving::waiver_for;
 pub use self::widening::Widening;
 
 pub struct Shards {
@@ -114,6 +117,8 @@ pub struct Shards {
     /// The version of the map whose nodes the clock was last told of.
     clock_knows_map: Option<u64>,
     health: Health,
+    /// As of the last heartbeat.
+    forked: Option<ShardId>,
     stop: Option<Stop>,
 }
 
@@ -138,6 +143,7 @@ impl Shards {
             time_notes: TimeNotes { last: restored.time },
             clock_knows_map: None,
             health: Health::new(if restored.known_shards.is_some() { now } else { now + SILENCE }),
+            forked: None,
             stop: None,
         };
         shards.resume_mapped(cx);
@@ -308,6 +314,8 @@ impl Shards {
             self.tell_clock_of_peers(cx);
             cx.clock.witnesses().into_iter().for_each(|node| self.hub.batch.ping(node));
             self.health.sample(cx, Replicas { own: &self.replicas, lent: &self.loans });
+            let mut members = self.replicas.values().map(Replica::member);
+            self.forked = members.find(|it| it.has_forked()).map(|it| it.state.shard);
         }
     }
 
@@ -490,6 +498,7 @@ impl Shards {
     pub fn status(&self, cx: &Context) -> Status {
         Status {
             fault: self.health.fault().map(|fault| fault.to_string()),
+            incarnation: cx.incarnation.tag(),
             draining: self.hub.view.draining,
             limping: self.limps(),
             shards: self.read_all(|all| {
@@ -508,6 +517,12 @@ impl Shards {
                 members.filter(|it| it.is_confirmed() || it.state.holding() == Holding::Tombstone);
             sure.map(|it| (it.state.shard, it.state.committed_base())).collect()
         })
+    }
+
+    /// A shard that has recovered without this node, and lacks entries that it has applied. The node
+    /// can rejoin it only with an empty disk.
+    pub fn forked(&self) -> Option<ShardId> {
+        self.forked
     }
 
     /// The shards of which this node holds the log, but not all the rows.

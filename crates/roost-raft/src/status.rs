@@ -15,6 +15,9 @@ use crate::timing::REPAIR_GRACE;
 pub struct Status {
     /// Why the node takes no part in any shard, if it does not.
     pub fault: Option<String>,
+    /// The [tag](roost_types::ids::Incarnation::tag) of this start.
+    #[serde(default)]
+    pub incarnation: u64,
     pub draining: bool,
     /// It keeps its shards' leaders waiting again and again, so it leads only where no other can.
     #[serde(default)]

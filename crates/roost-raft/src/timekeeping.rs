@@ -54,7 +54,12 @@ impl Shards {
         let memberships = self.memberships().filter(|&(it, _)| counts(it) && !links_metros(it));
         cx.clock.set_shards(memberships.flat_map(|(_, membership)| membership.sides()));
         cx.clock.set_joining(map.is_joining(me));
-        cx.clock.set_lost(|node| !roster::is_present(map, node));
+        // A start that may recover without some nodes must not wait for their clocks either.
+        let is_starting = !cx.clock.is_confirmed();
+        let waivers =
+            || map.waivers().filter(|it| is_starting && it.has_witness(me, cx.incarnation));
+        let is_left_out = |node| waivers().any(|waiver| waiver.without.contains(&node));
+        cx.clock.set_lost(|node| !roster::is_present(map, node) || is_left_out(node));
         if self.clock_knows_map.replace(map.version) != Some(map.version) {
             cx.clock.set_other_nodes(across_regions(map, me));
         }

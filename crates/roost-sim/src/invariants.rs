@@ -79,6 +79,7 @@ impl Sim {
         let patrol = self.now.div_duration_f64(PATROL_PERIOD) as usize;
         for node in self.nodes().filter_map(|id| self.core(id)) {
             node.shards().validate();
+            assert_eq!(node.shards().forked(), None, "node {} has forked", node.context().me);
             if patrol.is_multiple_of(1 + node.owners().live_objects() / VALIDATED_PER_PATROL) {
                 node.owners().validate();
                 node.router().validate();

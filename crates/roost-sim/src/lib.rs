@@ -57,6 +57,7 @@ mod thin_quorums;
 mod time_errors;
 mod trace;
 mod traffic;
+mod waivers;
 mod wall_clocks;
 mod watches;
 mod world;
@@ -90,6 +91,7 @@ pub use scenario::{run_hindered_outage, run_rush, run_seed};
 pub use strangers::{Second, Strangers};
 pub use tally::Tally;
 pub use traffic::Traffic;
+pub use waivers::run_waiver;
 pub use world::{first_sites, metros};
 
 use crate::machine::{Arrival, Machine};

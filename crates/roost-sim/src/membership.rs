@@ -143,13 +143,17 @@ impl Sim {
     }
 
     fn fence(&mut self, id: NodeId) {
+        self.gather_landmarks();
+        Arc::make_mut(&mut self.map).fence(id);
+        self.publish_map();
+    }
+
+    pub(crate) fn gather_landmarks(&mut self) {
         let statuses: Vec<_> = self.nodes().flat_map(|node| self.statuses(node)).collect();
         let map = Arc::make_mut(&mut self.map);
         for status in statuses {
             map.raise_landmarks(&[(status.shard, (status.commit_term, status.commit))].into());
         }
-        map.fence(id);
-        self.publish_map();
     }
 
     fn change_map(&mut self, change: &MapChange) {
@@ -163,7 +167,7 @@ impl Sim {
         result.is_ok()
     }
 
-    fn publish_map(&mut self) {
+    pub(crate) fn publish_map(&mut self) {
         for id in self.nodes() {
             self.events.plan(self.now + self.dice.span(ms(1)..secs(4)), Event::MapNews(id));
         }

@@ -68,6 +68,8 @@ pub fn run_seed(seed: Seed) -> Tally {
         return crate::run_lost_metro(seed);
     } else if dice.chance(0.1) {
         return run_rush(seed);
+    } else if dice.chance(0.06) {
+        return crate::run_waiver(seed);
     } else {
         (|sim, mut traffic| storm(sim, &mut traffic), world)
     };

@@ -174,7 +174,8 @@ impl Sim {
         let is_measured = keepers > 0
             || self.time_errors.hindered_at.as_ref().is_none_or(is_past)
                 && self.nodes().any(|it| has_long_kept(it) && self.map().is_in_service(it));
-        let has_lost = self.nodes().any(|it| self.map().node(it).state == NodeState::Gone);
+        let has_lost = self.nodes().any(|it| self.map().node(it).state == NodeState::Gone)
+            || self.map().waivers().next().is_some();
         let is_outvoted = self.is_outvoted();
         if is_outvoted && !is_measured {
             self.excuse_fast_clocks_up_to_a_day();

@@ -54,6 +54,32 @@ numbers! {
 )]
 pub struct Incarnation(pub u128);
 
+impl Incarnation {
+    /// A name for it that JSON can hold.
+    pub fn tag(self) -> u64 {
+        xxh3_64(&self.0.to_le_bytes())
+    }
+}
+
+impl Term {
+    /// An election every second would take 136 years to use them up.
+    const GENERATION_BITS: u32 = 32;
+
+    /// Only a [waiver](crate::cluster::Waiver) begins a new one.
+    pub fn generation(self) -> u64 {
+        self.0 >> Self::GENERATION_BITS
+    }
+
+    pub fn first_of_generation(self) -> Self {
+        Self(self.generation() << Self::GENERATION_BITS)
+    }
+
+    /// The first term of the next.
+    pub fn next_generation(self) -> Self {
+        Self((self.generation() + 1) << Self::GENERATION_BITS)
+    }
+}
+
 /// Stands for the random id that a cluster is founded with.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ClusterId(pub u64);

@@ -1,4 +1,5 @@
-//! Shutting nodes out for good, once it is certain that every shard can go on without them.
+//! Shutting nodes out for good, or leaving them out of one recovery, once it is certain that every
+//! shard can go on without them.
 //!
 //! The check is made while the nodes that it counts on hold this command's [`FencePlan`]. So no
 //! other fence can come between the check and the act. It needs no shard to serve.
@@ -6,8 +7,9 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use roost_client::Method;
+use roost_core::cluster::Waiver;
 use roost_core::ids::NodeId;
 use roost_node::admin::{FenceOrder, FencePlan};
 use roost_node::config::{ClusterConfig, ConfigVersion};
@@ -34,12 +36,44 @@ impl fmt::Display for Refusal {
 }
 
 pub async fn fence(remote: &mut Remote, nodes: &[NodeId], caution: Caution) -> Result<()> {
+    let declare = |config: &mut ClusterConfig, _: &Survey| {
+        nodes.iter().try_for_each(|&node| config.declare_lost(node))
+    };
+    go_on_without(remote, nodes, caution, declare).await
+}
+
+/// `None` if no shard needs it.
+pub async fn waive(remote: &mut Remote, nodes: &[NodeId]) -> Result<Option<Waiver>> {
+    let grant = |config: &mut ClusterConfig, survey: &Survey| {
+        ensure!(
+            config.map.wire_6_in_force(),
+            "this waits for `roost finish-upgrade`; until then, start the nodes or declare them lost"
+        );
+        let waiver = survey.waiver_for(&config.map, nodes);
+        waiver.iter().for_each(|it| config.add_waiver(it.clone()));
+        Ok(waiver)
+    };
+    go_on_without(remote, nodes, Caution::Checked, grant).await.map_err(|error| {
+        match error.downcast_ref::<Refusal>() {
+            Some(Refusal(why)) => anyhow!("nothing was changed: {why}"),
+            None => error,
+        }
+    })
+}
+
+/// Makes `change` to every node's configuration, unless the check fails.
+async fn go_on_without<T>(
+    remote: &mut Remote,
+    nodes: &[NodeId],
+    caution: Caution,
+    change: impl FnOnce(&mut ClusterConfig, &Survey) -> Result<T>,
+) -> Result<T> {
     let survey = Survey::take_afresh(remote).await;
     check(&remote.config, &survey, nodes, caution)?;
     let witnesses: Vec<_> = survey.answers().map(|(node, _)| node).collect();
     ensure!(witnesses.iter().any(|it| !nodes.contains(it)), "no remaining node could be told");
     let mut fence = Fence { remote, nodes, caution, witnesses, plan: None };
-    let outcome = fence.attempt().await;
+    let outcome = fence.attempt(change).await;
     // A plan that is left behind does no harm while its decider answers: the next fence ends it.
     if let Some(plan) = fence.plan.clone() {
         _ = fence.end(&plan).await;
@@ -70,7 +104,10 @@ struct Fence<'a> {
 }
 
 impl Fence<'_> {
-    async fn attempt(&mut self) -> Result<()> {
+    async fn attempt<T>(
+        &mut self,
+        change: impl FnOnce(&mut ClusterConfig, &Survey) -> Result<T>,
+    ) -> Result<T> {
         let mut fenced = self.nodes.to_vec();
         let (FencePlan { run, decider, .. }, rivals) = self.leave_plan().await?;
         for rival in rivals {
@@ -93,8 +130,8 @@ impl Fence<'_> {
 
         let mut config = self.remote.config.clone();
         config.raise_landmarks(&survey.landmarks());
-        self.nodes.iter().try_for_each(|&node| config.declare_lost(node))?;
-        let news = config.news_since(ConfigVersion::default()).context("no node is named")?;
+        let outcome = change(&mut config, &survey)?;
+        let Some(news) = config.news_since(ConfigVersion::default()) else { return Ok(outcome) };
         let order = FenceOrder { run, news: serde_json::from_slice(&news)? };
         let done = self.remote.call::<()>(decider, Method::PUT, "/v1/admin/fence", &order).await;
         let name = self.remote.name(decider);
@@ -103,7 +140,7 @@ impl Fence<'_> {
         // The fenced nodes are told too, if they answer, so that they vouch for nobody.
         let absent = self.remote.tell_news(self.witnesses.iter().copied()).await?;
         self.witnesses.retain(|node| !absent.contains(node));
-        Ok(())
+        Ok(outcome)
     }
 
     /// Returns this plan and those of other commands. The decider takes it first, so that whoever

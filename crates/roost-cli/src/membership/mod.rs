@@ -4,6 +4,7 @@ pub mod add;
 pub mod drain;
 mod fence;
 pub mod join;
+pub mod recover;
 pub mod remove;
 mod stall;
 

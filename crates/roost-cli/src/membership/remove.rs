@@ -193,11 +193,7 @@ async fn stop(remote: &Remote, node: NodeId) -> Result<()> {
 /// Needs no shard to serve, since that is when it is needed.
 pub async fn declare_lost(args: DeclareLostArgs) -> Result<()> {
     let mut remote = Remote::connect(args.target).await?;
-    if named(&remote, &args.nodes).is_err() {
-        // The first node to answer may not have heard of one that was added.
-        Survey::take_afresh(&mut remote).await;
-    }
-    let nodes = named(&remote, &args.nodes)?;
+    let nodes = named_anywhere(&mut remote, &args.nodes).await?;
     let caution = if args.force { Caution::Forced } else { Caution::Checked };
     fence(&mut remote, &nodes, caution).await.map_err(|error| match error.is::<Refusal>() {
         true => anyhow!("{error:#}; --force fences them all the same"),
@@ -209,6 +205,14 @@ pub async fn declare_lost(args: DeclareLostArgs) -> Result<()> {
     };
     println!("Fenced {} for good. {outlook}", remote.names(&nodes));
     Ok(())
+}
+
+/// The first node to answer may not have heard of one that was added.
+pub(super) async fn named_anywhere(remote: &mut Remote, names: &[String]) -> Result<Vec<NodeId>> {
+    if named(remote, names).is_err() {
+        Survey::take_afresh(remote).await;
+    }
+    named(remote, names)
 }
 
 fn named(remote: &Remote, names: &[String]) -> Result<Vec<NodeId>> {

@@ -145,7 +145,7 @@ fn findings(remote: &Remote, survey: &Survey) -> Vec<Finding> {
     alike.into_iter().map(finding).collect()
 }
 
-/// Names the command only if it would be allowed, and would end some shard's wait.
+/// Names a command only if it would be allowed, and would end some shard's wait.
 fn advice_on_fence(remote: &Remote, survey: &Survey) -> Option<String> {
     let check = FenceCheck::of(&remote.config.map, survey);
     let is_down = |&node: &NodeId| remote.config.map.has_node(node) && !check.hears(node);
@@ -156,7 +156,12 @@ fn advice_on_fence(remote: &Remote, survey: &Survey) -> Option<String> {
     let nodes = BTreeSet::from_iter(awaited.flatten().copied());
     let nodes = Vec::from_iter(nodes.into_iter().filter(|&node| remote.config.admits(node)));
     let names = remote.names(&nodes);
+    let map = &remote.config.map;
     (!nodes.is_empty()).then(|| match check.objection(&nodes) {
+        None if map.wire_6_in_force() && survey.waiver_for(map, &nodes).is_some() => format!(
+            "If {names} cannot be started soon, run `roost recover --without {names}`, which fences \
+             nobody. If they will never return, run `roost declare-lost {names}`."
+        ),
         None => format!("If {names} will never return, run `roost declare-lost {names}`."),
         Some(why) => format!("Do not fence {names}: {why}."),
     })
@@ -199,14 +204,20 @@ fn advice_on_disks(nodes: &[NodeLine], is_safe: bool) -> Vec<String> {
         true => "Every shard serves with four or five current copies, so it is no longer needed.",
         false => "Keep it: it may hold the only copy of an acknowledged write.",
     };
-    let aside = names_where(|disk| disk.set_aside_bytes > 0);
+    let forked = names_where(|disk| disk.has_lost_writes).map(|names| {
+        format!(
+            "WRITES WERE LOST: a shard recovered without {names}, and lacks writes that were committed \
+             there. The data that was set aside there may be their only copy. See the runbook."
+        )
+    });
+    let aside = names_where(|disk| disk.set_aside_bytes > 0 && !disk.has_lost_writes);
     let aside = aside.map(|names| format!("Data was set aside on {names}. {verdict}"));
     let full = names_where(|disk| disk.free_bytes < disk.size_bytes / 10).map(|names| {
         format!(
             "Less than a tenth of the disk is free on {names}. Shards refuse new data before most of their disks are full, and a node stops if its own is."
         )
     });
-    aside.into_iter().chain(full).collect()
+    forked.into_iter().chain(aside).chain(full).collect()
 }
 
 fn general_advice(remote: &Remote, survey: &Survey, nodes: &[NodeLine]) -> Vec<String> {

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use roost_client::Error;
-use roost_core::cluster::{Landmarks, MEMBERS};
+use roost_core::cluster::{ClusterMap, Landmarks, MEMBERS, Waiver};
 use roost_core::ids::{NodeId, ShardId};
-use roost_core::shard::{ShardRole, ShardStatus, Status};
+use roost_core::shard::{ShardRole, ShardStatus, Status, waiver_for};
 use roost_node::admin::NodeReport;
 
 use crate::remote::Remote;
@@ -61,6 +61,11 @@ impl Survey {
     /// The latest entry of each shard that any member knows to be committed.
     pub fn landmarks(&self) -> Landmarks {
         landmarks_of(self.answers().flat_map(|(_, report)| &report.status.shards))
+    }
+
+    /// What `roost recover` would grant, if that would end any shard's wait.
+    pub fn waiver_for(&self, map: &ClusterMap, without: &[NodeId]) -> Option<Waiver> {
+        waiver_for(map, without, self.answers().map(|(node, report)| (node, &report.status)))
     }
 
     fn of(remote: &Remote, reports: Vec<(NodeId, Result<NodeReport, Error>)>) -> Self {

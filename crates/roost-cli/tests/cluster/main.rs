@@ -31,6 +31,7 @@ mod old_folders;
 mod on_sale;
 mod operating;
 mod payment_links;
+mod recover_without;
 mod recovery;
 mod restore_outcomes;
 mod security;

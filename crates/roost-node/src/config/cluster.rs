@@ -2,8 +2,8 @@
 //! the stored data.
 //!
 //! It is the founding state, plus a list of changes that the cluster agreed on in order,
-//! plus a set of nodes that are lost. Both only grow, so two configurations merge without conflict,
-//! and news of either may come from any peer, late or twice.
+//! plus the nodes that are lost and the waivers. All only grow, so two configurations merge without
+//! conflict, and news may come from any peer, late or twice.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
@@ -12,12 +12,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use roost_core::cluster::{ClusterMap, Landmarks, MapChange, NodeState};
+use roost_core::cluster::{ClusterMap, Landmarks, MapChange, NodeState, Waiver};
 use roost_core::codec::OLDEST_WIRE_VERSION;
 use roost_core::ids::{NodeId, ShardId, SiteId};
 use roost_core::owner::backup::FileId;
 use roost_sdk::shape::{Description, Manifest, Misfit, ShapeRecord};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{AppChange, ImportOutcome, ImportedFile, TenantApp, files};
 
@@ -168,6 +169,7 @@ pub enum ConfigChange {
 pub struct ConfigVersion {
     #[serde(rename = "amendments")]
     pub changes: usize,
+    /// Of the fences and the waivers.
     lost_digest: u64,
 }
 
@@ -186,7 +188,9 @@ struct News {
     #[serde(rename = "amendments")]
     changes: Vec<ConfigChange>,
     lost: BTreeSet<NodeId>,
-    /// They go with each fence, since it takes a witness away. Otherwise each node keeps its own.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    waivers: Vec<Waiver>,
+    /// They go with each fence or waiver, since it takes a witness away. Otherwise each node keeps its own.
     #[serde(default, skip_serializing_if = "Landmarks::is_empty")]
     landmarks: Landmarks,
 }
@@ -299,8 +303,9 @@ impl ClusterConfig {
     }
 
     pub fn config_version(&self) -> ConfigVersion {
-        let digest = |node: &NodeId| xxhash_rust::xxh3::xxh3_64(&node.0.to_le_bytes());
-        let lost_digest = self.lost.iter().map(digest).fold(0, u64::wrapping_add);
+        let digest = |node: &NodeId| xxh3_64(&node.0.to_le_bytes());
+        let waivers = self.map.waivers().map(|it| xxh3_64(&roost_core::codec::encode(it)));
+        let lost_digest = self.lost.iter().map(digest).chain(waivers).fold(0, u64::wrapping_add);
         ConfigVersion { changes: self.changes.len(), lost_digest }
     }
 
@@ -314,15 +319,17 @@ impl ClusterConfig {
         let changes = self.changes[after..].to_vec();
         let has_fence = ours.lost_digest != theirs.lost_digest;
         let landmarks = if has_fence { self.map.landmarks().clone() } else { Landmarks::new() };
-        let news = News { after, changes, lost: self.lost.clone(), landmarks };
+        let waivers = self.map.waivers().cloned().collect();
+        let news = News { after, changes, lost: self.lost.clone(), waivers, landmarks };
         Some(serde_json::to_vec(&news).expect("news has string keys").into())
     }
 
     /// Takes in the result of a peer's [`Self::news_since`].
     pub fn learn(&mut self, news: &[u8]) -> Result<()> {
-        let News { after, changes, lost, landmarks } = serde_json::from_slice(news)?;
+        let News { after, changes, lost, waivers, landmarks } = serde_json::from_slice(news)?;
         self.extend(after, changes)?;
         self.raise_landmarks(&landmarks);
+        waivers.into_iter().for_each(|waiver| self.add_waiver(waiver));
         lost.into_iter().try_for_each(|node| self.declare_lost(node))
     }
 
@@ -344,6 +351,12 @@ impl ClusterConfig {
             Arc::make_mut(&mut self.map).fence(node);
         }
         Ok(())
+    }
+
+    pub fn add_waiver(&mut self, waiver: Waiver) {
+        if !self.map.waivers().any(|known| *known == waiver) {
+            Arc::make_mut(&mut self.map).add_waiver(waiver);
+        }
     }
 
     pub fn raise_landmarks(&mut self, landmarks: &Landmarks) {

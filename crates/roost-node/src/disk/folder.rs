@@ -16,7 +16,9 @@ const FORMAT_PREFIX: &str = "roost disk format ";
 const LOG: &str = "log";
 const STORE: &str = "store";
 /// If this file exists, the data cannot be trusted, and the file says why.
-const CONDEMNED: &str = "condemned";
+pub(super) const CONDEMNED: &str = "condemned";
+/// In the reason for data that is set aside though nothing is wrong with it.
+pub(super) const LOST_WRITES: &str = "recovered without this node, and lacks writes that it has";
 /// Begins the line of that file which names the data that it is about.
 const CONDEMNED_DATA: &str = "data ";
 /// An operator makes this file to say that data with no label is the node's own.
@@ -218,6 +220,14 @@ impl Folder {
         if is_damage(&cause) {
             self.condemn(&reason);
         }
+        crate::process::log_queue::flush();
+        std::process::exit(FAILED_DISK_EXIT_CODE)
+    }
+
+    /// Ends the process, so that its next start sets the data aside.
+    pub fn give_up(&self, reason: &str) -> ! {
+        tracing::error!(reason, "stopping, to set the data aside");
+        self.condemn(reason);
         crate::process::log_queue::flush();
         std::process::exit(FAILED_DISK_EXIT_CODE)
     }

@@ -31,6 +31,7 @@ use std::task::Context;
 use bytes::Bytes;
 use roost_core::cluster::ClusterMap;
 use roost_core::codec::DISK_FORMAT;
+use roost_core::ids::ShardId;
 use roost_core::storage::{Checkpoint, Damage, Disk, DiskEvent, DiskTask, ReadTask};
 
 pub use self::admission::Claim;
@@ -144,6 +145,7 @@ fn load<T>(
 
 /// The running disk. Dropping it waits for the tasks that were submitted.
 pub struct Disks {
+    folder: Arc<Folder>,
     log: Log,
     background: Worker<StoreTask>,
     reader: Worker<ReadTask>,
@@ -160,9 +162,9 @@ impl Disks {
     ) -> io::Result<Self> {
         let job = StoreJob::new(folder.clone(), store, segments.trimmer(), on_event.clone());
         let reader = Worker::spawn("roost-reader", ReadJob(on_event.clone()))?;
-        let log = Log::start(folder, segments, on_event)?;
+        let log = Log::start(folder.clone(), segments, on_event)?;
         let background = Worker::spawn("roost-store", job)?;
-        Ok(Self { log, background, reader, format: claim.format })
+        Ok(Self { folder, log, background, reader, format: claim.format })
     }
 
     /// From now on the caller's event loop writes most frames itself, where the kernel allows that.
@@ -180,6 +182,11 @@ impl Disks {
     /// The end of a write that the event loop began. Other events go to `on_event`.
     pub fn take_event(&mut self) -> Option<DiskEvent> {
         self.log.take_event()
+    }
+
+    /// Ends the process, so that its next start sets the data aside and can rejoin the shard.
+    pub fn give_up_fork(&self, shard: ShardId) -> ! {
+        self.folder.give_up(&format!("shard {shard} {}", folder::LOST_WRITES))
     }
 
     /// Call it with the core's map before submitting the core's tasks. Once the upgrade is finished,

@@ -9,7 +9,7 @@ use std::{fs, io};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
-use super::folder::SET_ASIDE;
+use super::folder::{CONDEMNED, LOST_WRITES, SET_ASIDE};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 
@@ -20,6 +20,9 @@ pub struct Usage {
     pub size_bytes: u64,
     /// Of all data that was ever condemned, and that no operator has deleted.
     pub set_aside_bytes: u64,
+    /// Some of that has writes which a shard lost when it recovered without this node.
+    #[serde(default)]
+    pub has_lost_writes: bool,
 }
 
 /// Takes one reading at a time, so that a hung disk keeps one thread and no more.
@@ -44,10 +47,13 @@ fn usage_of(folder: &Path) -> io::Result<Usage> {
     let space = rustix::fs::statvfs(folder)?;
     let entries = fs::read_dir(folder)?.flatten();
     let aside = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(SET_ASIDE));
+    let aside = Vec::from_iter(aside);
+    let mut reasons = aside.iter().flat_map(|it| fs::read_to_string(it.path().join(CONDEMNED)));
     Ok(Usage {
+        has_lost_writes: reasons.any(|reason| reason.contains(LOST_WRITES)),
         free_bytes: space.f_bavail * space.f_frsize,
         size_bytes: space.f_blocks * space.f_frsize,
-        set_aside_bytes: aside.map(bytes_in).sum(),
+        set_aside_bytes: aside.into_iter().map(bytes_in).sum(),
     })
 }
 

@@ -239,6 +239,9 @@ impl Driver {
 
     fn act_on_outputs(&mut self, now: Instant, core: &Node) {
         self.disks.follow(&core.context().map);
+        if let Some(shard) = core.shards().forked() {
+            self.disks.give_up_fork(shard);
+        }
         self.clock_file.follow(core.context().clock.setting());
         clock::follow(core.context().clock.latest());
         self.node.shared().clients.time.follow(&core.context().clock);

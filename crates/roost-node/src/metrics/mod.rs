@@ -119,10 +119,14 @@ pub async fn disk_usage(node: &Handle) -> Option<Usage> {
 }
 
 fn disk(page: &mut Page, usage: Option<Usage>) {
-    let Some(Usage { free_bytes, size_bytes, set_aside_bytes }) = usage else { return };
+    let Some(Usage { free_bytes, size_bytes, set_aside_bytes, has_lost_writes }) = usage else {
+        return;
+    };
     page.gauge("roost_disk_free_bytes", "Room left on the data folder's file system.", free_bytes);
     page.gauge("roost_disk_size_bytes", "The size of that file system.", size_bytes);
     page.gauge("roost_set_aside_bytes", "Condemned data that is kept.", set_aside_bytes);
+    let help = "Whether that has writes which a shard lost when it recovered without this node.";
+    page.gauge("roost_set_aside_has_lost_writes", help, u32::from(has_lost_writes));
 }
 
 fn links(page: &mut Page, node: &Handle, open: usize) {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use roost_types::Context;
+use roost_types::cluster::Waiver;
 use roost_types::ids::{Incarnation, LogIndex, NodeId};
 use roost_types::time::Instant;
 use roost_types::wire::raft::{Incarnations, QUORUM, SenderInfo, Trust, VoteRound};
@@ -96,8 +97,27 @@ impl Campaign {
             return Some(Mandate::Quorum);
         }
 
-        let is_lost = |node| roster::is_lost(&cx.map, node);
-        let is_emptied = |node| trust(node) == Some(Trust::Blank);
+        let is_current = |it: &&Waiver| it.first_term == state.term().first_of_generation();
+        let under_waiver = |waiver: &Waiver| {
+            let voters = self.recovery_without(cx, member, &waiver.without)?;
+            let are_witnesses = voters.iter().all(|(&node, &it)| waiver.has_witness(node, it));
+            (are_witnesses && voters.contains_key(&cx.me)).then_some(voters)
+        };
+        self.recovery_without(cx, member, &[])
+            .or_else(|| cx.map.waivers_of(state.shard).filter(is_current).find_map(under_waiver))
+            .map(Mandate::Recovery)
+    }
+
+    /// The voters of a recovery, if all have voted but the fenced and those that are `left_out`.
+    fn recovery_without(
+        &self,
+        cx: &Context,
+        member: &Member,
+        left_out: &[NodeId],
+    ) -> Option<Incarnations> {
+        let state = &member.state;
+        let is_lost = |node| roster::is_lost(&cx.map, node) || left_out.contains(&node);
+        let is_emptied = |node| self.votes.get(&node).is_some_and(|it| it.trust == Trust::Blank);
         // Every founder syncs a shard's first entry before anything commits. So one whose log is
         // intact and empty shows that the emptied disks held nothing.
         let is_unfounded = state.log().last_index() == LogIndex::default()
@@ -111,7 +131,7 @@ impl Campaign {
         }
         let needed = state.electorate().into_iter().filter(|&node| !is_lost(node));
         let voters = needed.map(|node| Some((node, self.votes.get(&node)?.incarnation)));
-        voters.collect::<Option<_>>().map(Mandate::Recovery)
+        voters.collect()
     }
 
     pub fn validate(&self, me: NodeId) {

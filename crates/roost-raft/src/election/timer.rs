@@ -31,7 +31,8 @@ const MOST_DOUBLINGS: u64 = 4;
 /// with each term that has elected nobody. Every leader logs an entry, so all members count alike.
 pub fn vote_time(cx: &Context, member: &Member) -> Duration {
     let state = &member.state;
-    let failed_terms = state.term().0.saturating_sub(state.log().last().term.0 + 1);
+    let since = state.log().last().term.max(state.term().first_of_generation());
+    let failed_terms = state.term().0.saturating_sub(since.0 + 1);
     member.exchange_time(cx) + VOTE_SLACK * (1 << failed_terms.min(MOST_DOUBLINGS))
 }
 

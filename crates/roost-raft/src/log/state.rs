@@ -10,7 +10,9 @@ use roost_types::Context;
 use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, NodeId, ShardId, Term};
 use roost_types::time::{Instant, TimeNote, Timestamp};
-use roost_types::wire::raft::{CopyCursor, Holding, LogBase, LogEntry, Payload, QUORUM, RowKey};
+use roost_types::wire::raft::{
+    CopyCursor, Holding, LogBase, LogEntry, LogPosition, Payload, QUORUM, RowKey,
+};
 use serde::{Deserialize, Serialize};
 
 use super::Log;
@@ -239,6 +241,16 @@ impl PersistentState {
     /// Whether the membership in force is committed.
     pub fn is_settled(&self) -> bool {
         self.log.membership_index() <= self.commit
+    }
+
+    pub fn committed(&self) -> LogPosition {
+        self.log.position(self.commit).expect("the commit is in the log")
+    }
+
+    /// Whether it has applied nothing of its term's generation. The shard may then have recovered
+    /// without it.
+    pub fn is_left_behind(&self) -> bool {
+        self.term.generation() > self.committed().term.generation()
     }
 
     pub fn committed_base(&self) -> LogBase {

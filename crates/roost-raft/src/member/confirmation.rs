@@ -42,7 +42,8 @@ impl Confirmation {
         let needs_rows = membership.is_voter(cx.me) && !Bug::ConfirmedWithoutRows.is_planted();
         let has_enough = if needs_rows { state.is_whole() } else { state.takes_entries() };
         let is_named = has_enough && membership.incarnations.get(&cx.me) == Some(&cx.incarnation);
-        *named_by = is_named.then(|| named_by.unwrap_or(state.commit()));
+        let is_proved = is_named && !state.is_left_behind();
+        *named_by = is_proved.then(|| named_by.unwrap_or(state.commit()));
         named_by.is_some_and(|index| index <= state.durable())
     }
 
@@ -67,7 +68,7 @@ impl Confirmation {
         let Self::Pending { vouchers, seconders, .. } = self else { return };
         let is_seconded = vouchers.union(seconders).count() >= QUORUM;
         let is_vouched = vouchers.len() >= vouchers_needed(state.receipts().len());
-        if is_vouched && is_seconded && !state.receipts().is_empty() {
+        if is_vouched && is_seconded && !state.receipts().is_empty() && !state.is_left_behind() {
             assert!(state.is_whole(), "receipts are dropped with the rows");
             tracing::info!(shard = %state.shard, "confirmed by the attesters of a clean stop");
             *self = Self::Confirmed;

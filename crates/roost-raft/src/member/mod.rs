@@ -3,6 +3,7 @@
 
 mod confirmation;
 mod emptied;
+mod left_behind;
 mod removal;
 mod tail;
 mod vouching;
@@ -28,12 +29,13 @@ pub struct Member {
     emptied: EmptiedMark,
     /// The current term is durable once this record is.
     term_record: RecordSeq,
+    has_forked: bool,
 }
 
 impl Member {
     pub fn new(state: PersistentState) -> Self {
         let (confirmation, emptied) = (Confirmation::new(), EmptiedMark::default());
-        Self { state, confirmation, emptied, term_record: RecordSeq::default() }
+        Self { state, confirmation, emptied, term_record: RecordSeq::default(), has_forked: false }
     }
 
     pub fn is_confirmed(&self) -> bool {
@@ -120,6 +122,9 @@ impl Member {
 
     pub fn enter_term(&mut self, host: &mut Host<'_>, term: Term) {
         assert!(term > self.state.term(), "shard {} would go back a term", self.state.shard);
+        if term.generation() > self.state.term().generation() {
+            (self.confirmation, self.state.attested) = (Confirmation::NONE, Default::default());
+        }
         self.term_record = self.state.record(host.storage, StateChange::Term(term));
     }
 

@@ -50,12 +50,15 @@ impl Member {
         host: &mut Host<'_>,
         base: LogBase,
     ) -> Option<LogBase> {
+        // A node that was left out may tell of changes that the shard has since lost.
+        let is_bygone = base.position.term.generation() < self.state.log().last().term.generation();
         if self.state.holding() == Holding::Tombstone {
             return None;
         }
         if !self.state.log().contains(base.position) {
             // All that is committed here lies before `base`, and three others have that.
-            return (!base.membership.contains(cx.me)).then_some(base);
+            let is_removed = !base.membership.contains(cx.me) && !is_bygone;
+            return (is_removed && self.may_drop_data(cx)).then_some(base);
         }
         self.commit_through(cx, host, base.position.index);
         let state = &self.state;

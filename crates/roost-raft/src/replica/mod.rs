@@ -70,9 +70,7 @@ impl Replica {
         from: SenderInfo,
         RaftMessage { term, body, .. }: RaftMessage,
     ) {
-        if term > self.member.state.term() {
-            self.enter_term(cx, host, term);
-        }
+        self.keep_up_with(cx, host, term);
         if let Role::Leading(leadership) = &mut self.role {
             leadership.wake();
         }
@@ -150,8 +148,18 @@ impl Replica {
         self.timer.on_leader(self.voter.promise(term, cx.now.instant, append.promise));
         self.early.forget();
         self.member.remember_if_empty(cx, host);
-        if let Role::Following(follower) = &mut self.role {
+        if let Role::Following(follower) = &mut self.role
+            && self.member.may_take(cx, &append.kind)
+        {
             follower.on_append(cx, host, &mut self.member, from, append);
+        }
+    }
+
+    /// Enters the term, or the least that the map allows, if either is later than its own.
+    fn keep_up_with(&mut self, cx: &Context, host: &mut Host<'_>, term: Term) {
+        let term = term.max(cx.map.least_term(self.member.state.shard));
+        if term > self.member.state.term() {
+            self.enter_term(cx, host, term);
         }
     }
 
@@ -181,6 +189,7 @@ impl Replica {
 
     pub fn tick(&mut self, cx: &mut Context, host: &mut Host<'_>) {
         let now = cx.now.instant;
+        self.keep_up_with(cx, host, Term::default());
         if let Some(since) = self.syncs_term_since.take_if(|_| self.member.is_term_synced(host)) {
             self.on_term_synced(cx, host, now - since);
         }

@@ -52,10 +52,11 @@ pub struct Follower {
 impl Follower {
     pub fn new(leader: NodeId, state: &PersistentState) -> Self {
         let last = state.log().last();
+        let shared = if state.is_left_behind() { LogIndex::default() } else { state.commit() };
         Self {
             leader,
             grant: LeaseGrant { asked_at: Instant::default(), length: PromiseLength::SHORTEST },
-            verified: if last.term == state.term() { last.index } else { state.commit() },
+            verified: if last.term == state.term() { last.index } else { shared },
             commit: LogIndex::default(),
             is_served: false,
             is_heard: true,

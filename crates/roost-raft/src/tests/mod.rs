@@ -10,3 +10,4 @@ mod recovery;
 mod replication;
 mod rig;
 mod shortcut;
+mod waivers;

@@ -1,7 +1,8 @@
 //! Random stories. `roost-sim SEED` repeats one that fails.
 
 use roost_sim::{
-    Seed, run_hindered_outage, run_lost_metro, run_rush, run_seed, run_seeds, run_widening,
+    Seed, run_hindered_outage, run_lost_metro, run_rush, run_seed, run_seeds, run_waiver,
+    run_widening,
 };
 
 fn cores() -> usize {
@@ -39,6 +40,15 @@ fn an_outage_beside_a_cut_link_or_slow_disks_fails_no_request() {
 fn the_others_create_ids_whichever_metro_is_lost() {
     let count = std::env::var("ROOST_LOST_METROS").map_or(30, |count| count.parse().unwrap());
     assert_eq!(run_seeds(0..count, cores(), 20, run_lost_metro).failures, []);
+}
+
+/// Set `ROOST_WAIVERS` for more seeds.
+#[test]
+fn nodes_that_are_left_out_of_a_recovery_rejoin_whenever_they_return() {
+    let count = std::env::var("ROOST_WAIVERS").map_or(30, |count| count.parse().unwrap());
+    let summary = run_seeds(0..count, cores(), 20, run_waiver);
+    assert_eq!(summary.failures, []);
+    assert!(summary.tally.get("fault: left out of a recovery") >= count / 2);
 }
 
 /// Set `ROOST_WIDENINGS` for more seeds.

@@ -1,11 +1,11 @@
 //! The list of sites, nodes and shards. Every node has a copy, possibly an old one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Slot, Topology, TopologySite};
+use super::{Slot, Topology, TopologySite, Waiver};
 use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId, Term};
 
 /// A shard's members, each in its own site.
@@ -37,6 +37,9 @@ pub struct ClusterMap {
     /// Each only rises. Nodes need not agree on them.
     #[serde(default, skip_serializing_if = "Landmarks::is_empty")]
     pub(super) landmarks: Landmarks,
+    /// Only grows.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(super) waivers: BTreeSet<Waiver>,
     /// Set once.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) wide_shards: Vec<ShardId>,

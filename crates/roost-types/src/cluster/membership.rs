@@ -4,7 +4,7 @@
 //! have the same map. Ids are never reused, and no shard that has held anything ends, so an old map is only ever a
 //! worse hint, and never names the wrong thing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -85,6 +85,7 @@ impl ClusterMap {
             named_groups: BTreeMap::new(),
             next_hops: Some(Vec::new()),
             landmarks: Landmarks::new(),
+            waivers: BTreeSet::new(),
             wide_shards: Vec::new(),
             was_founded_wide: false,
         };

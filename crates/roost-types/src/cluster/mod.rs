@@ -10,6 +10,7 @@ mod slot;
 #[cfg(test)]
 mod tests;
 mod topology;
+mod waiver;
 mod wide;
 
 pub use distances::{Distances, LinkReport, REPORT_EVERY};
@@ -19,3 +20,4 @@ pub use noise::Noise;
 pub use regions::Regions;
 pub use slot::Slot;
 pub use topology::{Topology, TopologyError, TopologySite};
+pub use waiver::Waiver;

@@ -19,7 +19,7 @@ use roost_types::ids::{Incarnation, LogIndex, NodeId, ShardId};
 use roost_types::time::{Instant, Now, Timestamp};
 use roost_types::wire::raft::ShardMessage;
 
-use crate::{Shards, founding_preamble};
+use crate::{Shards, Status, founding_preamble, waiver_for};
 
 /// Anchored at node 0, and founded by the first node of each of the first five sites.
 pub const SHARD: ShardId = ShardId(0);
@@ -170,15 +170,31 @@ impl Rig {
         }
     }
 
-    /// As the commands do it, with the latest commit of each shard that any running node knows.
     pub fn fence(&mut self, node: u32) {
+        self.change_map_after_survey(|map, _| map.fence(NodeId(node)));
+    }
+
+    /// Lets the shards that wait for these nodes recover without them.
+    pub fn waive(&mut self, nodes: &[u32]) {
+        let away = Vec::from_iter(nodes.iter().map(|&node| self.machine(node).process.take()));
+        let without = Vec::from_iter(nodes.iter().copied().map(NodeId));
+        self.change_map_after_survey(|map, reports| {
+            let answers = reports.iter().map(|(node, status)| (*node, status));
+            map.add_waiver(waiver_for(map, &without, answers).expect("a shard waits for them"));
+        });
+        // Those that run hear of it only with the next change of the map.
+        nodes.iter().zip(away).for_each(|(&node, process)| self.machine(node).process = process);
+    }
+
+    /// As the commands do it, with the latest commit of each shard that any running node knows.
+    fn change_map_after_survey(&mut self, change: impl Fn(&mut ClusterMap, &[(NodeId, Status)])) {
         let running = self.nodes().filter_map(|node| self.process(node));
-        let statuses: Vec<_> = running.flat_map(|process| process.status().shards).collect();
+        let reports = Vec::from_iter(running.map(|process| (process.cx.me, process.status())));
         self.change_map(|map| {
-            for status in statuses {
+            for status in reports.iter().flat_map(|(_, report)| &report.shards) {
                 map.raise_landmarks(&[(status.shard, (status.commit_term, status.commit))].into());
             }
-            map.fence(NodeId(node));
+            change(map, &reports);
         });
     }
 

@@ -1,0 +1,99 @@
+//! Random stories in which an operator lets shards recover without nodes that are away.
+
+use std::sync::Arc;
+
+use roost_core::ids::NodeId;
+use roost_core::shard::waiver_for;
+
+use crate::dice::{Dice, ms, secs};
+use crate::scenario::storm;
+use crate::shard_threads::SHARD_THREADS;
+use crate::{Cue, Nemesis, Seed, Sim, Tally, Traffic, metros};
+
+const WORLDS: [(&[usize], u16); 6] =
+    [(&[5], 1), (&[5], 1), (&[7], 1), (&[5, 5], 1), (&[5], 2), (&[3, 2, 1], 1)];
+
+/// One or two nodes die, freeze or are cut off, and so many others lose power that shards wait for
+/// them. The operator leaves them out. They return at any moment after that, and other faults follow.
+///
+/// # Panics
+///
+/// If a promise is broken.
+pub fn run_waiver(seed: Seed) -> Tally {
+    let mut dice = Dice::new(Seed(seed.0.rotate_left(40)));
+    let (sites, nodes_per_site) = dice.pick(&WORLDS);
+    let found = if sites.len() >= 3 { Sim::wide } else { Sim::threaded };
+    let mut sim = found(seed, &metros(sites), nodes_per_site, dice.pick(&SHARD_THREADS));
+    sim.draw_reboots();
+    let mut traffic = Traffic::random(&mut sim);
+    for _ in 0..dice.pick(&[1, 1, 2]) {
+        sim.wait_until_healthy();
+        leave_some_out(&mut sim, &mut traffic);
+        sim.heal();
+    }
+    storm(&mut sim, &mut traffic);
+    sim.finish()
+}
+
+fn leave_some_out(sim: &mut Sim, traffic: &mut Traffic) {
+    const ABSENCES: [fn(&mut Sim, NodeId); 4] =
+        [Sim::crash, Sim::kill, Sim::pause, |sim, id| sim.isolate(&[id])];
+    let mut nodes = Vec::from_iter(sim.nodes());
+    sim.dice.shuffle(&mut nodes);
+    let old_disk = sim.copy_disk(nodes[1]);
+    traffic.run_for(sim, ms(500));
+    if !sim.may_spoil_disk(nodes[0]) || sim.invariants.bad_disks_left() < 2 {
+        return;
+    }
+    let cue = sim.dice.pick(&[Cue::Write, Cue::Move]).comes(sim);
+    traffic.run_until(sim, ms(500), cue);
+
+    let (away, rest) = nodes.split_at(sim.dice.pick(&[1, 1, 2]));
+    away.iter().for_each(|&id| sim.dice.pick(&ABSENCES)(sim, id));
+    let delay = sim.dice.pick(&[ms(0), ms(5), secs(2)]);
+    traffic.run_for(sim, delay);
+    let crashed = &rest[..sim.dice.pick(&[2, rest.len(), rest.len()])];
+    crashed.iter().for_each(|&id| sim.crash(id));
+    match sim.dice.u8(..3) {
+        0 if away.len() == 1 => sim.roll_back_disk(rest[0], old_disk),
+        1 if away.len() == 1 => sim.destroy(rest[0]),
+        _ => {}
+    }
+    crashed.iter().for_each(|&id| sim.revive(id));
+    traffic.run_for(sim, secs(2));
+
+    sim.recover_without(away);
+    match sim.dice.u8(..4) {
+        0 => {
+            let moment = sim.dice.span(ms(1)..ms(800));
+            traffic.run_for(sim, moment);
+        }
+        1 => Nemesis::random(sim).hurried().run_for(sim, traffic, secs(2)),
+        _ => {
+            let serves = |sim: &Sim| sim.leases().count() == sim.map.live_shards().count();
+            assert!(traffic.run_until(sim, secs(10), serves), "{}", sim.describe_shards());
+            let absence = sim.dice.pick(&[ms(100), secs(2), secs(13)]);
+            traffic.run_for(sim, absence);
+        }
+    }
+}
+
+impl Sim {
+    /// Does what `roost recover` does. Each node that is left out counts as a bad disk.
+    pub fn recover_without(&mut self, away: &[NodeId]) {
+        let others = self.others(away);
+        let running = others.iter().filter_map(|&id| Some((id, self.core(id)?)));
+        let reports =
+            Vec::from_iter(running.map(|(id, it)| (id, it.shards().status(it.context()))));
+        let answers = reports.iter().map(|(id, status)| (*id, status));
+        let Some(waiver) = waiver_for(&self.map, away, answers) else { return };
+        self.gather_landmarks();
+        Arc::make_mut(&mut self.map).add_waiver(waiver);
+        self.publish_map();
+        others.into_iter().for_each(|id| self.fetch_map(id));
+        for &id in away {
+            self.invariants.doubt(id);
+            self.fault(id, "fault: left out of a recovery");
+        }
+    }
+}
