@@ -21,8 +21,9 @@ Dropping `Roost-Read`, `Roost-Watch`, `Roost-Owner`, `Retry-After` or `Accept` c
 | The least version in the query too | Nodes of 0.2.0 take it for an argument of the read |
 
 **A wrong guess.** The parameters were first added to every path. A node of 0.2.0 reads all that follows the first name of an admin call's query as a node's id,
-so `roost drain` would have failed during the upgrade, and a tenant's handler may read its query likewise. So the Rust client's `request` leaves a path with a query alone,
-which can end once no node of 0.2.0 is supported.
+so `roost drain` would have failed during the upgrade, and a tenant's handler may read its query likewise. So the Rust client's `request` left every path with a query alone,
+and such a write could still apply twice. Now it spares only admin calls, which use no key. A handler on a node of 0.2.0 then sees two more parameters, as it already did on a path with no query.
+Asking the node first would not do: a balancer may send the write to another.
 
 **Cost.** About 80 bytes more in each write over HTTP, and none on a socket, where busy clients' calls go.
 A mock that matches a write's whole URL no longer matches. Our own page's tests did that, and failed until their patterns allowed a query.

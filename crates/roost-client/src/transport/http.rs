@@ -149,9 +149,11 @@ impl Http {
         ];
         let mut url = String::with_capacity(gateway.url.len() + path.len() + WRITE_QUERY_BYTES);
         url.extend([&gateway.url, path]);
-        let (has_query, mut separator) = (path.contains('?'), "?");
-        // A node of 0.2.0 would show a handler these as the end of its own query.
-        for (_, parameter, value) in fields.into_iter().filter(|_| !has_query) {
+        let has_query = path.contains('?');
+        let mut separator = if has_query { "&" } else { "?" };
+        // A node of 0.2.0 would read these as part of an admin call's last parameter. No such call uses a key.
+        let is_admins = has_query && path.starts_with("/v1/admin/");
+        for (_, parameter, value) in fields.into_iter().filter(|_| !is_admins) {
             let Some(value) = value else { continue };
             url.extend([std::mem::replace(&mut separator, "&"), parameter]);
             url.extend(utf8_percent_encode(value, ESCAPED));

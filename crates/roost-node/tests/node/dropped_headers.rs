@@ -61,6 +61,8 @@ async fn each_write_applies_once_though_no_header_reaches_the_node() {
 
     let seen: Value = client.request(Method::PUT, "/seen", &()).await.unwrap();
     assert_eq!(seen, json!([null, true, true]));
+    let seen: Value = client.request(Method::PUT, "/seen?a=%20&b", &()).await.unwrap();
+    assert_eq!(seen, json!(["a=%20&b", true, true]));
     let seen = cluster.client(0).send("PUT", "/seen?a=%20&roost-key=k&roost-b", "").await;
     assert_eq!(seen.json, json!(["a=%20&roost-b", true, false]));
 }
