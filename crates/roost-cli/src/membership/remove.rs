@@ -1,7 +1,7 @@
 //! Nodes leaving for good: in order with `roost remove`, or by force with `roost declare-lost`.
 //! Either way they end up fenced, and no peer accepts their certificates again.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::future::join_all;
@@ -14,6 +14,9 @@ use super::fence::{Caution, Refusal, fence};
 use super::stall::Stall;
 use crate::remote::Remote;
 use crate::status::{FenceCheck, Survey, confinements_in_the_way};
+
+/// How long a replacement is given that has only just been started.
+const JOINS_WITHIN: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("what").required(true).multiple(true))]
@@ -51,7 +54,7 @@ pub async fn remove(args: RemoveArgs) -> Result<()> {
         let site = remote.site_named(site)?;
         nodes.extend(map.node_ids().filter(|&node| map.node(node).site == site));
     }
-    require_five_sites_without(&remote.config, &nodes)?;
+    until_five_sites_would_stay(&mut remote, &nodes).await?;
     // Before anything is retired, since that cannot be undone.
     require_room(&remote, &Survey::take(&remote).await, &nodes).await?;
     if map.shards.iter().any(|shard| nodes.contains(&shard.anchor)) {
@@ -75,14 +78,35 @@ pub async fn remove(args: RemoveArgs) -> Result<()> {
     Ok(())
 }
 
+/// A replacement counts once it is in service, which is a moment after it calls itself healthy.
+async fn until_five_sites_would_stay(remote: &mut Remote, nodes: &[NodeId]) -> Result<()> {
+    let (deadline, mut has_told) = (Instant::now() + JOINS_WITHIN, false);
+    while !has_five_sites_without(&remote.config, nodes) {
+        let config = &remote.config;
+        let is_coming = |node: &NodeId| config.map.is_joining(*node) && !nodes.contains(node);
+        let coming = Vec::from_iter(config.nodes().filter(is_coming));
+        ensure!(!coming.is_empty(), MembershipError::TooFewSites);
+        let names = remote.names(&coming);
+        ensure!(
+            Instant::now() < deadline,
+            "fewer than five sites would be left, since {names} has yet to join; see `roost status`"
+        );
+        if !std::mem::replace(&mut has_told, true) {
+            eprintln!("Waiting for {names} to join.");
+        }
+        tokio::time::sleep(Duration::from_millis(250)).await;
+        remote.config = remote.agreed_config().await?;
+    }
+    Ok(())
+}
+
 /// The map counts sites too, but must not ask which are lost, since fences come in no order.
-fn require_five_sites_without(config: &ClusterConfig, nodes: &[NodeId]) -> Result<()> {
+fn has_five_sites_without(config: &ClusterConfig, nodes: &[NodeId]) -> bool {
     let sites_without = |leaving: &[NodeId]| {
         let stays = |node: &NodeId| config.admits(*node) && !leaving.contains(node);
         config.map.sites.iter().filter(|site| site.nodes.iter().any(stays)).count()
     };
-    ensure!(sites_without(nodes) >= MEMBERS.min(sites_without(&[])), MembershipError::TooFewSites);
-    Ok(())
+    sites_without(nodes) >= MEMBERS.min(sites_without(&[]))
 }
 
 async fn require_room(remote: &Remote, survey: &Survey, nodes: &[NodeId]) -> Result<()> {

@@ -73,6 +73,16 @@ async fn two_dead_nodes_of_five_are_replaced_and_removed() {
 }
 
 #[tokio::test]
+async fn a_removal_waits_for_a_replacement_that_has_only_just_started() {
+    let mut cluster = Cluster::production().await;
+    add(&mut cluster, "nyc5").await;
+    cluster.relist().await;
+    cluster.start(&["nyc5-1"]);
+    cluster.roost(&["remove", "nyc5-0"]).await.ok();
+    until_status_says(&cluster, "is healthy").await;
+}
+
+#[tokio::test]
 async fn the_cluster_can_be_changed_after_all_its_data_is_put_back_from_before_a_change() {
     let mut cluster = Cluster::production().await;
     let copy = |cluster: &Cluster, name: &str| cluster.dir().join(format!("copy-{name}"));
