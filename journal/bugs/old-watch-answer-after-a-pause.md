@@ -11,6 +11,12 @@ The simulator has no client threads or feeds, and the outside checker did not ju
 **Fix.** The watches' thread publishes the time of the last round that it has acted on. Each watcher compares that with the clock before it is shown anything, and so does the guard.
 One rule now covers a hung driver, a hung watches' thread and a pause.
 
-**Left open.** The answer to a WebSocket's `ping` does not look at the socket's watches, so it could still overtake their stall. It did not in three tries.
+**Pongs.** A WebSocket answered a `ping` without looking at its watches, so after a pause the pong could pass their stall, and a client took it as proof.
+Now the first ping after each silence polls every watch of its socket, and its pong comes last. A stall also waits for no beat any more.
 
-**Test.** `a_watcher_that_runs_first_after_a_pause_of_the_process_is_shown_no_old_answer`.
+| Option | Against it |
+|---|---|
+| Send no pong during a silence | The silence can end before the stalled watchers have been woken. |
+| Look at every watch for each ping | A flood of pings would cost their number times that of the watches. |
+
+**Tests.** `a_watcher_that_runs_first_after_a_pause_of_the_process_is_shown_no_old_answer`, and on real processes `a_pong_after_a_pause_does_not_vouch_for_an_old_answer`.

@@ -19,7 +19,7 @@ use hyper::upgrade::{OnUpgrade, Upgraded};
 use hyper_util::rt::TokioIo;
 use roost_core::ids::{ObjectKey, Version};
 use roost_core::request;
-use roost_core::time::Timestamp;
+use roost_core::time::{Instant, Timestamp};
 use roost_core::trace::TraceId;
 use roost_sdk::runtime::Call;
 use serde::Deserialize;
@@ -81,6 +81,8 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
             watches: HashMap::default(),
             takes_differences,
             unsent: Bytes::new(),
+            silence_seen: Instant::default(),
+            is_pong_queued: false,
         };
         loop {
             tokio::select! {
@@ -151,6 +153,10 @@ struct Session {
     takes_differences: bool,
     /// The rest of the message that is being sent. No other message may come between its fragments.
     unsent: Bytes,
+    /// The node's last silence, as of the last ping.
+    silence_seen: Instant,
+    /// A pong is among the updates. No command is read until it is sent, so no other pong passes it.
+    is_pong_queued: bool,
 }
 
 enum WatchFrame {
@@ -159,6 +165,7 @@ enum WatchFrame {
     LargeUpdate(Bytes, Bytes),
     /// The watch with this id could not start.
     Failed(u64, Problem),
+    Pong(Bytes),
 }
 
 impl Session {
@@ -249,7 +256,7 @@ impl Session {
             tokio::select! {
                 biased;
                 Some(answer) = self.calls.next() => return Ok(self.begin_answer(answer)),
-                message = socket.next() => match message.ok_or(Ending::ByClient)?? {
+                message = socket.next(), if !self.is_pong_queued => match message.ok_or(Ending::ByClient)?? {
                     message @ (Message::Text(_) | Message::Binary(_)) => {
                         socket.get_mut().on_message();
                         if let Err(refusal) = self.on_frame(&message.into_data()) {
@@ -274,6 +281,10 @@ impl Session {
             WatchFrame::LargeUpdate(first, rest) => {
                 self.unsent = rest;
                 self.while_authorized(fragment(first, Data::Text, false))
+            }
+            WatchFrame::Pong(pong) => {
+                self.is_pong_queued = false;
+                Ok(text(pong))
             }
             WatchFrame::Failed(id, problem) => {
                 self.watches.remove(&id);
@@ -316,11 +327,25 @@ impl Session {
                 Ok(())
             }
             Op::Ping => {
-                self.calls.push(Box::pin(std::future::ready(format!("{{\"id\":{id}}}").into())));
+                self.ping(id);
                 Ok(())
             }
         };
         done.map_err(|problem| self.error(Some(id), &problem))
+    }
+
+    /// A client takes a pong as proof of its watches. After a pause of the process this thread may run
+    /// before any that would wake them, so each is polled first, and tells of its stall.
+    fn ping(&mut self, id: u64) {
+        let pong = Bytes::from(format!("{{\"id\":{id}}}"));
+        let silence = self.node.shared().watches.last_silence();
+        if std::mem::replace(&mut self.silence_seen, silence) == silence {
+            return self.calls.push(Box::pin(std::future::ready(pong)));
+        }
+        // A new set polls all its streams, in this order.
+        let last = stream::iter([WatchFrame::Pong(pong)]).boxed();
+        self.updates = std::mem::take(&mut self.updates).into_iter().chain([last]).collect();
+        self.is_pong_queued = true;
     }
 
     /// Makes the checks of an HTTP request, and says whether the method is read-only.

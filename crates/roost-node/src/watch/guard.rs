@@ -26,6 +26,8 @@ pub struct Recency {
     said: AtomicU64,
     /// The feeds show all that it had to say at this one.
     shown: AtomicU64,
+    /// What `shown` was during the last silence that has ended.
+    silent_from: AtomicU64,
 }
 
 impl Recency {
@@ -54,9 +56,25 @@ impl Watches {
 
     /// Called by the watches' thread once it has acted on all that came by that [round](Self::last_round).
     pub fn on_caught_up(&self, round: Instant) {
-        let before = Instant(self.recency.shown.fetch_max(round.0, SeqCst));
-        if before < round && clock::instant() - before >= LONGEST_SILENCE {
+        let Recency { shown, silent_from, .. } = &self.recency;
+        let before = Instant(shown.load(SeqCst));
+        let ends_silence = || before < round && clock::instant() - before >= LONGEST_SILENCE;
+        if ends_silence() {
+            silent_from.store(before.0, SeqCst);
+        }
+        shown.fetch_max(round.0, SeqCst);
+        // Asked again, since another thread may have found it overdue just before that.
+        if ends_silence() {
             self.review_feeds();
+        }
+    }
+
+    /// When the latest silence began that stalled every watch, whether or not it has ended.
+    pub fn last_silence(&self) -> Instant {
+        let (now, shown) = (clock::instant(), Instant(self.recency.shown.load(SeqCst)));
+        match now - shown >= LONGEST_SILENCE {
+            true => shown,
+            false => Instant(self.recency.silent_from.load(SeqCst)),
         }
     }
 

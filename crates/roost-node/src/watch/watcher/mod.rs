@@ -142,8 +142,15 @@ impl Watcher {
         self.feed.status.lock().lacks_room
     }
 
+    /// That waits for no beat, since a pong would pass it.
+    fn has_untold_stall(&self) -> bool {
+        let status = &mut *self.feed.status.lock();
+        self.feed.check_recency(status);
+        status.is_stalled() && self.view.stalls_told < status.stalls
+    }
+
     fn poll_next(&mut self, cx: &Context<'_>) -> Poll<News> {
-        if !self.has_passed(self.beat) {
+        if !self.has_passed(self.beat) && !self.has_untold_stall() {
             self.park_until(self.beat, cx.waker());
             return Poll::Pending;
         }
