@@ -437,6 +437,10 @@ impl Node {
                 (to, Message::Snapshot(message)) => {
                     snapshots.on_message(cx, out, shards, router, to, message)
                 }
+                (to, Message::SnapshotUnder(deploy, message)) => {
+                    cx.known_deploy.raise(deploy);
+                    snapshots.on_message(cx, out, shards, router, to, message)
+                }
                 (Address::Node(_), Message::Delivery(delivery)) => {
                     router.on_cold_request(cx, out, shards, delivery);
                 }

@@ -5,7 +5,9 @@
 use std::collections::VecDeque;
 
 use roost_storage::DiskTask;
+use roost_types::Context;
 use roost_types::request::{ReplyTo, Response, Verdict};
+use roost_types::wire::snapshot::SnapshotMessage;
 use roost_types::wire::{Address, Message};
 
 use crate::io::{ClientId, Output, Served};
@@ -20,6 +22,10 @@ pub struct Outbox {
 impl Outbox {
     pub fn post(&mut self, to: Address, message: Message) {
         self.messages.push_back((to, message));
+    }
+
+    pub fn post_snapshot(&mut self, cx: &Context, to: Address, message: SnapshotMessage) {
+        self.post(to, Message::snapshot(cx.known_deploy.get(), message));
     }
 
     /// Tells a gateway what became of one try of its request.

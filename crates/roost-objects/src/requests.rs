@@ -271,7 +271,7 @@ impl Owner<'_> {
         let (cx, location) = (&self.txn.cx, object.location(self.txn.shard));
         let verdict = match request.operation {
             Operation::SnapshotRead { .. } if !logged && cx.map.wire_6_in_force() => {
-                let process = ProcessId::from(cx.incarnation).under(serving.deploy);
+                let process = ProcessId::new(cx.incarnation, serving.deploy);
                 Verdict::ReadBy { answer, location, process }
             }
             _ => Verdict::Answered { answer, recorded, location },

@@ -105,6 +105,8 @@ pub enum Bug {
     UntoldDeploy,
     /// An answer from a new deploy leaves before its shard has committed that deploy's number.
     UncommittedDeploy,
+    /// A node answers from its copies though it has heard of a deploy that it lacks.
+    OutdatedCopyCode,
     /// The members of a wide shard go by each other's time.
     WideFellows,
     /// One of them serves though its time is foreign to most.

@@ -1,7 +1,12 @@
 //! Finds the code that runs an object.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
 use roost_sdk::runtime::{ClassInfo, Classes, DeployNumber, Release};
 
+use crate::bugs::Bug;
 use crate::ids::ObjectKey;
 
 /// A class that is compiled in, or one of the latest deploy's.
@@ -25,5 +30,31 @@ impl<'a> Code<'a> {
     /// While this stays the same, so do the methods.
     pub fn deploy(&self) -> DeployNumber {
         self.release.as_ref().map_or(DeployNumber::NONE, |it| it.deploy)
+    }
+}
+
+/// The latest deploy that a node knows to be in use anywhere. Its threads share it.
+///
+/// It is raised before any proof that came with it is used. So a thread that finds a fresh copy, and
+/// then finds its code not outdated, answers as the owner would have at the time of the proof.
+#[derive(Clone, Default)]
+pub struct KnownDeploy(Arc<AtomicU64>);
+
+impl KnownDeploy {
+    pub fn get(&self) -> DeployNumber {
+        DeployNumber(self.0.load(SeqCst))
+    }
+
+    pub fn raise(&self, deploy: DeployNumber) {
+        // Nearly every call changes nothing, and a write would take the cache line from the readers.
+        if deploy > self.get() {
+            self.0.fetch_max(deploy.0, SeqCst);
+        }
+    }
+
+    /// Whether the code is a release's that may have been replaced.
+    pub fn outdates(&self, code: &Code<'_>) -> bool {
+        code.release.as_ref().is_some_and(|it| it.deploy < self.get())
+            && !Bug::OutdatedCopyCode.is_planted()
     }
 }

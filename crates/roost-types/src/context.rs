@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use roost_sdk::runtime::Classes;
 
-use crate::Counters;
 use crate::background::{Limits, Scheduler};
 use crate::cluster::{ClusterMap, Distances};
 use crate::collections::Set;
@@ -16,6 +15,7 @@ use crate::ids::{ClusterId, Incarnation, NodeId, SiteId};
 use crate::overwork::Overwork;
 use crate::spreading::Spreading;
 use crate::time::{ClusterClock, CopyMark, Instant, Now};
+use crate::{Counters, KnownDeploy};
 
 const SPARE_NETWORK_FOR: Duration = Duration::from_secs(5);
 
@@ -31,6 +31,7 @@ pub struct Context {
     pub clock: ClusterClock,
     pub map: Arc<ClusterMap>,
     pub classes: Arc<dyn Classes>,
+    pub known_deploy: KnownDeploy,
     pub random: fastrand::Rng,
     pub counters: Counters,
     pub scheduler: Scheduler,
@@ -75,6 +76,7 @@ impl Context {
             clock: ClusterClock::new(me, now),
             map,
             classes,
+            known_deploy: KnownDeploy::default(),
             random: fastrand::Rng::with_seed(incarnation.0 as u64),
             counters: Counters::default(),
             scheduler: Scheduler::default(),
@@ -93,6 +95,7 @@ impl Context {
         Self {
             cluster: self.cluster,
             clock: self.clock.clone(),
+            known_deploy: self.known_deploy.clone(),
             random: self.random.fork(),
             scheduler: self.scheduler.clone(),
             ..Self::new(self.me, self.incarnation, self.now, map, classes)

@@ -24,7 +24,7 @@ pub mod trace;
 mod turn;
 pub mod wire;
 
-pub use self::code::Code;
+pub use self::code::{Code, KnownDeploy};
 pub use context::{Context, NodeView};
 pub use counters::Counters;
 pub use overwork::HoldUp;

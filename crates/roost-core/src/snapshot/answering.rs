@@ -6,8 +6,8 @@ use roost_raft::Shards;
 use roost_types::cluster::Slot;
 use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::request::{Answer, Location, Outcome, Problem, Response, Timing};
+use roost_types::wire::Address;
 use roost_types::wire::snapshot::{Origin, RegionalAnswer, RegionalRead, SnapshotMessage};
-use roost_types::wire::{Address, Message};
 use roost_types::{Code, Context, PreparedTurn, TurnResult};
 
 use super::Snapshots;
@@ -35,8 +35,9 @@ impl Snapshots {
         while let Some(read) = self.reads.ready.pop(cx.now.instant) {
             let object = &read.question.object;
             let call = &read.question.call;
-            let may_run =
-                |it: &ServableState| can_run(&Code::of(&*cx.classes, object), call, it.schema);
+            let may_run = |it: &ServableState| {
+                can_run(&Code::of(&*cx.classes, object), &cx.known_deploy, call, it.schema)
+            };
             let (state, holder) = self.find(cx, shards, router, &read);
             let location = state.as_ref().map(|state| state.origin.location);
             let unanswered = match state.filter(may_run) {
@@ -234,7 +235,7 @@ impl Snapshots {
                 let timing = Timing { turn: took, ..Timing::default() };
                 respond(cx, out, reader, answer, turn.origin, timing);
             }
-            (Some((reader, _)), Err(problem)) => decline(out, reader, problem),
+            (Some((reader, _)), Err(problem)) => decline(cx, out, reader, problem),
             (None, _) => {}
         }
     }
@@ -263,7 +264,7 @@ pub fn leave_to_owner(
             router.on_request_since(cx, out, shards, (client, read.arrived), request);
         }
         Reader::Gateway(gateway, id) => {
-            tell_gateway(out, gateway, id, RegionalAnswer::AskOwner(location))
+            tell_gateway(cx, out, gateway, id, RegionalAnswer::AskOwner(location))
         }
     }
 }
@@ -282,7 +283,7 @@ fn respond(
             out.respond(client, response(cx, answer, origin, timing));
         }
         Reader::Gateway(gateway, id) => {
-            tell_gateway(out, gateway, id, RegionalAnswer::Answered(answer, origin))
+            tell_gateway(cx, out, gateway, id, RegionalAnswer::Answered(answer, origin))
         }
     }
 }
@@ -294,18 +295,18 @@ fn response(cx: &Context, answer: Answer, origin: Origin, timing: Timing) -> Res
 }
 
 /// For a read whose handler did not begin, or did not finish.
-pub fn decline(out: &mut Outbox, reader: Reader, problem: Problem) {
+pub fn decline(cx: &Context, out: &mut Outbox, reader: Reader, problem: Problem) {
     match reader {
         Reader::Client(client) => {
             let response = Response::failed(problem, Outcome::NotApplied);
             out.respond(client, response);
         }
         Reader::Gateway(gateway, id) => {
-            tell_gateway(out, gateway, id, RegionalAnswer::AskOwner(None))
+            tell_gateway(cx, out, gateway, id, RegionalAnswer::AskOwner(None))
         }
     }
 }
 
-fn tell_gateway(out: &mut Outbox, gateway: NodeId, id: u64, answer: RegionalAnswer) {
-    out.post(Address::Node(gateway), Message::Snapshot(SnapshotMessage::Answer { id, answer }));
+fn tell_gateway(cx: &Context, out: &mut Outbox, gateway: NodeId, id: u64, answer: RegionalAnswer) {
+    out.post_snapshot(cx, Address::Node(gateway), SnapshotMessage::Answer { id, answer });
 }

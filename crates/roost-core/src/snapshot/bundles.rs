@@ -11,8 +11,8 @@ use std::time::Duration;
 use roost_types::Context;
 use roost_types::ids::NodeId;
 use roost_types::time::{Instant, earliest};
+use roost_types::wire::Address;
 use roost_types::wire::snapshot::{Bundle, SnapshotMessage, StreamMessage};
-use roost_types::wire::{Address, Message};
 
 use super::freshness::next_beat;
 use crate::outbox::Outbox;
@@ -81,7 +81,7 @@ impl Bundles {
         }
         for (_, OpenBundle { to, bundle, .. }) in self.waiting.extract_if(.., |_, it| it.due <= now)
         {
-            out.post(to, Message::Snapshot(SnapshotMessage::Bundle(bundle)));
+            out.post_snapshot(cx, to, SnapshotMessage::Bundle(bundle));
         }
         self.wake_at = self.waiting.values().map(|waiting| waiting.due).min();
     }

@@ -9,8 +9,8 @@ use roost_storage::copier::{Page, RoundRobin};
 use roost_types::Context;
 use roost_types::ids::{NodeId, ObjectKey, SiteId, Version};
 use roost_types::time::Instant;
+use roost_types::wire::Address;
 use roost_types::wire::snapshot::{Delta, Head, News, SnapshotMessage, Subscribe, may_hold};
-use roost_types::wire::{Address, Message};
 
 use super::cursor::{History, SubscriberCursor};
 use super::freshness::Echo;
@@ -145,7 +145,7 @@ impl Feed {
                 ),
             };
             let message = SnapshotMessage::News { object: object.clone(), news };
-            out.post(Address::Node(*node), Message::Snapshot(message));
+            out.post_snapshot(cx, Address::Node(*node), message);
         }
     }
 }

@@ -57,8 +57,9 @@ impl LocalReader {
         let Operation::SnapshotRead { call, min_version } = operation else { return None };
         let code = Code::of(&*self.views.classes, object);
         let state = self.views.find(moment, object);
-        let state =
-            state.filter(|it| it.version >= *min_version && can_run(&code, call, it.schema))?;
+        let state = state.filter(|it| {
+            it.version >= *min_version && can_run(&code, &self.views.known_deploy, call, it.schema)
+        })?;
         let (question, version, mut timing) =
             ((object, call, &ANY_CALLER), state.version, Timing::default());
         let answer = match self.cache.get(question, version, code.deploy()) {

@@ -12,8 +12,8 @@ use roost_types::Context;
 use roost_types::collections::Map;
 use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::time::Instant;
+use roost_types::wire::Address;
 use roost_types::wire::snapshot::{SnapshotMessage, Stamp};
-use roost_types::wire::{Address, Message};
 
 use super::freshness::{Echo, next_renewal, own_proof, stamp_now};
 use crate::outbox::Outbox;
@@ -66,7 +66,7 @@ impl Members {
         let proof = Echo { stamp, heard_at: cx.now.instant }.proof(own_proof(cx, shards, shard));
         if let Some(index) = shards.committed(shard).filter(|_| !proof.fresh_for.is_zero()) {
             let message = SnapshotMessage::Committed { shard, index, proof };
-            out.post(Address::Node(from), Message::Snapshot(message));
+            out.post_snapshot(cx, Address::Node(from), message);
         }
     }
 
@@ -87,7 +87,7 @@ impl Members {
                     Self::prove_if_led(cx, shards, shard);
                 } else {
                     let message = SnapshotMessage::AskCommitted { from: cx.me, stamp, read };
-                    out.post(Address::Shard(shard), Message::Snapshot(message));
+                    out.post_snapshot(cx, Address::Shard(shard), message);
                 }
             }
             is_warm

@@ -298,11 +298,11 @@ impl Snapshots {
         let now = cx.now.instant;
         self.regions.follow(&cx.map);
         while let Some(reader) = self.turns.give_up(now) {
-            decline(out, reader, Problem::Unavailable);
+            decline(cx, out, reader, Problem::Unavailable);
         }
         for read in self.reads.ready.take_late(now) {
             cx.counters.shed += 1;
-            decline(out, read.reader, Problem::Overloaded);
+            decline(cx, out, read.reader, Problem::Overloaded);
         }
         self.reads.release_overdue(now);
         while let Some(read) = self.reads.take_unanswered(now) {
@@ -315,6 +315,7 @@ impl Snapshots {
         }
         self.publisher.take_renewals(cx, shards, (&self.regions, &mut self.bundles));
         self.publisher.flush(cx, out, shards, &mut self.bundles);
+        self.subscriptions.withdraw_outdated(cx, out);
         let mut parts =
             NodeParts { shards, router, regions: &self.regions, bundles: &mut self.bundles };
         self.subscriptions.flush(cx, out, &mut parts);

@@ -12,13 +12,13 @@ use parking_lot::{Mutex, RwLock};
 use roost_objects::{Presence, TenantRows, VERSION_FLOOR, has_overdue_work, predates_restore};
 use roost_sdk::runtime::Classes;
 use roost_storage::{ProvedRows, Space, Storage};
-use roost_types::Context;
 use roost_types::bugs::Bug;
 use roost_types::collections::Map;
 use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::request::Location;
 use roost_types::time::{ClockReading, Instant};
 use roost_types::wire::snapshot::Origin;
+use roost_types::{Context, KnownDeploy};
 
 use super::copy::LocalCopy;
 use super::freshness::{FRESH_FOR, Moment};
@@ -32,6 +32,7 @@ const SHARD_MASK: u32 = (1 << 22) - 1;
 pub struct PublishedViews {
     pub(super) storage: Storage,
     pub(super) classes: Arc<dyn Classes>,
+    pub(super) known_deploy: KnownDeploy,
     pub(super) clock: Mutex<ClockReading>,
     /// In which of the node's shards the core last found each object that was read.
     hints: OnceLock<Box<[AtomicU32]>>,
@@ -46,7 +47,8 @@ impl PublishedViews {
     pub(super) fn new(cx: &Context, storage: &Storage) -> Self {
         let (hints, copies, answered) = Default::default();
         let (classes, clock) = (cx.classes.clone(), Mutex::new(cx.clock.reading()));
-        Self { storage: storage.clone(), classes, clock, hints, copies, answered }
+        let known_deploy = cx.known_deploy.clone();
+        Self { storage: storage.clone(), classes, known_deploy, clock, hints, copies, answered }
     }
 
     pub fn storage(&self) -> &Storage {

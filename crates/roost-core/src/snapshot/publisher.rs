@@ -17,10 +17,10 @@ use roost_types::bugs::Bug;
 use roost_types::cluster::Regions;
 use roost_types::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId};
 use roost_types::time::{Instant, earliest};
+use roost_types::wire::Address;
 use roost_types::wire::snapshot::{
     ClassHash, News, Renewal, Seal, SnapshotMessage, StreamBatch, StreamMessage,
 };
-use roost_types::wire::{Address, Message};
 
 use super::bundles::Bundles;
 use super::demand::PUSH_EVERY;
@@ -459,7 +459,7 @@ impl PublishedShard {
             if let Err(News::Elsewhere(next)) = source.head {
                 if std::mem::take(&mut source.left_shared) {
                     let message = SnapshotMessage::Shared(object.clone());
-                    out.post(Address::Shard(next.shard), Message::Snapshot(message));
+                    out.post_snapshot(cx, Address::Shard(next.shard), message);
                 }
                 // These must turn to the new owner while their proofs last.
                 let told = self.outflows.iter().filter(|(_, it)| it.must_follow(cx, &object));

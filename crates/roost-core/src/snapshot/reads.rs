@@ -11,8 +11,8 @@ use roost_types::Context;
 use roost_types::collections::Map;
 use roost_types::ids::{NodeId, ObjectKey, SiteId, Version};
 use roost_types::time::{Instant, pop_due};
+use roost_types::wire::Address;
 use roost_types::wire::snapshot::{RegionalRead, SnapshotMessage};
-use roost_types::wire::{Address, Message};
 
 use super::ready::ReadyReads;
 use crate::io::{ClientId, Watch};
@@ -116,7 +116,7 @@ impl Reads {
         let (min_version, follows_owner) = (*min_version, *follows_owner);
         let ask =
             RegionalRead { gateway: cx.me, id, object, call, caller, min_version, follows_owner };
-        out.post(Address::Node(holder), Message::Snapshot(SnapshotMessage::Read(Box::new(ask))));
+        out.post_snapshot(cx, Address::Node(holder), SnapshotMessage::Read(Box::new(ask)));
         let round_trip = cx.map.rtt(cx.site(), cx.map.node(holder).site);
         let deadline = cx.now.instant + round_trip + LONGEST_WAIT + HOLDER_SLACK;
         self.ask_deadlines.insert((deadline, id));

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_types::Context;
 use roost_types::cluster::Slot;
 use roost_types::ids::{ObjectKey, ShardId, SiteId, Version};
 use roost_types::request::Location;
 use roost_types::time::Instant;
 use roost_types::wire::snapshot::{Delta, InventoryItem, News, Update, may_hold};
+use roost_types::{Code, Context};
 
 use super::copy::LocalCopy;
 use super::demand::{ReadDemand, SHARED_BYTES, push_interval};
@@ -284,13 +284,19 @@ impl Subscription {
         (self.current_version(), self.awaits_birth)
     }
 
+    /// Whether the node has yet to load the code that runs the object.
+    pub fn is_outdated(&self, cx: &Context) -> bool {
+        cx.known_deploy.outdates(&Code::of(&*cx.classes, &self.object))
+    }
+
     pub fn tell_watches(&mut self, cx: &Context, out: &mut Outbox) {
         let deltas = std::mem::take(&mut self.untold);
         let rested_until = std::mem::take(&mut self.rested_until);
         if !self.is_watched {
             return;
         }
-        let copy = self.live_copy(cx).map(|LocalCopy { head, rows, fresh_until, .. }| ServedCopy {
+        let copy = self.live_copy(cx).filter(|_| !self.is_outdated(cx));
+        let copy = copy.map(|LocalCopy { head, rows, fresh_until, .. }| ServedCopy {
             version: head.version,
             schema: head.schema,
             moves: head.location.move_number,

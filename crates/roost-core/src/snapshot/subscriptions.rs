@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use roost_raft::Shards;
+use roost_sdk::runtime::DeployNumber;
 use roost_storage::copier::RoundRobin;
 use roost_types::Context;
 use roost_types::bugs::Bug;
@@ -16,11 +17,11 @@ use roost_types::collections::Map;
 use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::request::Location;
 use roost_types::time::{Instant, pop_due};
+use roost_types::wire::Address;
 use roost_types::wire::snapshot::{
     ClassHash, InventoryItem, News, ObjectNews, Proof, Renewal, Seal, SnapshotMessage, StreamBatch,
     StreamMessage, Subscribe, VersionDigest, may_hold,
 };
-use roost_types::wire::{Address, Message};
 
 use super::bundles::Bundles;
 use super::demand::Candidates;
@@ -60,6 +61,8 @@ pub struct Subscriptions {
     pages: RoundRobin<ObjectKey>,
     /// The sum over `by_object`.
     held_bytes: usize,
+    /// As of the last [`Self::withdraw_outdated`].
+    known_deploy: DeployNumber,
 }
 
 /// The other parts of the node that a subscription needs, to choose its source and send to it.
@@ -103,6 +106,20 @@ impl Subscriptions {
             subscription.wake(inflow.fresh_until);
         });
         self.reviews.insert((now, object.clone()));
+    }
+
+    /// Takes their copies from the watches that a deploy has outdated, since one that rests would not ask.
+    pub fn withdraw_outdated(&mut self, cx: &Context, out: &mut Outbox) {
+        let known = cx.known_deploy.get();
+        if std::mem::replace(&mut self.known_deploy, known) == known
+            || cx.classes.latest_deploy() >= known
+        {
+            return;
+        }
+        let outdated = self.by_object.values().filter(|it| it.is_watched && it.is_outdated(cx));
+        for object in Vec::from_iter(outdated.map(|it| it.object.clone())) {
+            self.open(cx.now.instant, &object, None).tell_watches(cx, out);
+        }
     }
 
     /// Returns whether it now rests.
@@ -389,7 +406,7 @@ impl Subscriptions {
                 let (item, location) = (subscription.item(cx, room_bytes), subscription.location);
                 let request = Subscribe { from: cx.me, stamp: stamp_now(cx), item, location };
                 let message = SnapshotMessage::Subscribe(Box::new(request));
-                out.post(Address::Node(holder), Message::Snapshot(message));
+                out.post_snapshot(cx, Address::Node(holder), message);
             }
             None if subscription.has_news_for_leader(cx, room_bytes) => {
                 self.inflows.update(shard, |inflow| inflow.hurry_unless_silent(now));

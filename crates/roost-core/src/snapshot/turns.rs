@@ -8,7 +8,7 @@ use roost_types::ids::{ObjectKey, Version};
 use roost_types::request::Answer;
 use roost_types::time::Instant;
 use roost_types::wire::snapshot::Origin;
-use roost_types::{Code, Context, PreparedTurn};
+use roost_types::{Code, Context, KnownDeploy, PreparedTurn};
 
 use super::answers::AnswerCache;
 use super::copy::LocalCopy;
@@ -115,10 +115,11 @@ impl Turns {
     }
 }
 
-/// Whether this build can answer from rows of that schema. During an upgrade, only the owner may.
-pub fn can_run(code: &Code<'_>, call: &Call, schema: Option<u32>) -> bool {
-    code.class().is_some_and(|class| {
-        schema <= Some(class.schema)
-            && class.method(&call.method).is_some_and(|method| method.read_only)
-    })
+/// Whether this code can answer from rows of that schema. During an upgrade or a deploy, only the owner may.
+pub fn can_run(code: &Code<'_>, known: &KnownDeploy, call: &Call, schema: Option<u32>) -> bool {
+    !known.outdates(code)
+        && code.class().is_some_and(|class| {
+            schema <= Some(class.schema)
+                && class.method(&call.method).is_some_and(|method| method.read_only)
+        })
 }

@@ -14,6 +14,9 @@
 //! A version does not name an answer, since a deploy may change what a method says. So a polled
 //! answer is worked out again once there is a copy. Until then, another watch's poll proves it only
 //! if one process answered both. Otherwise it is asked for again, and sent again if it differs.
+//!
+//! A watch of a deployed class shows only what the node's own release would answer, since that release
+//! gave the right to it. An owner's answer under another deploy counts as a failed poll.
 
 mod audience;
 mod currency;
@@ -25,12 +28,12 @@ mod watcher;
 
 use std::sync::Arc;
 
-use roost_sdk::runtime::Classes;
-use roost_types::PreparedTurn;
+use roost_sdk::runtime::{Classes, DeployNumber};
 use roost_types::collections::Map;
 use roost_types::ids::{ObjectKey, Version};
 use roost_types::request::{Answer, Response};
 use roost_types::time::{Instant, Now};
+use roost_types::{Code, PreparedTurn};
 
 use self::audience::{Audience, WatchParts};
 use self::lines::LineId;
@@ -81,6 +84,8 @@ pub struct Watches {
     /// By the number in each one's ticket. More than one only while handlers are slow.
     running: Map<u64, WatchRun>,
     runs: u64,
+    /// Of the classes, when the watchers last took their releases.
+    revision: u64,
 }
 
 struct WatchRun {
@@ -88,6 +93,7 @@ struct WatchRun {
     line: LineId,
     rows: Arc<RecordingRows>,
     version: Version,
+    deploy: DeployNumber,
     state_number: u64,
     fresh_until: Instant,
     since: Instant,
@@ -95,6 +101,7 @@ struct WatchRun {
 
 impl Watches {
     pub fn handle(&mut self, now: Instant, classes: &dyn Classes, input: WatchInput) {
+        self.review_deploy(classes);
         let Self { audiences, parts, .. } = self;
         match input {
             WatchInput::Watch(client, watch) => {
@@ -119,8 +126,13 @@ impl Watches {
             WatchInput::Polled(id, response) => {
                 let Response { answer, read_by, timing, .. } = *response;
                 let poll = parts.polls.finish(id, answer.is_ok());
+                let code = Code::of(classes, &poll.question.object);
+                let is_loaded = code.release.is_none() || code.class().is_some();
+                let deploy = read_by.map_or(DeployNumber::NONE, |it| it.deploy);
+                let is_same_deploy = is_loaded && deploy == code.deploy();
                 if let Some(audience) = audiences.get_mut(&poll.question.object) {
-                    let answer = answer.ok().map(|answer| (answer, timing.turn));
+                    let answer =
+                        answer.ok().filter(|_| is_same_deploy).map(|answer| (answer, timing.turn));
                     audience.on_polled(now, parts, &poll, answer, read_by);
                 }
             }
@@ -128,18 +140,23 @@ impl Watches {
             WatchInput::Deployed => {
                 audiences.values_mut().for_each(|audience| audience.run_all_again(parts));
             }
-            WatchInput::DeployLoaded => {
-                let is_deployed =
-                    |object: &ObjectKey| roost_types::Code::of(classes, object).release.is_some();
-                let watchers = parts
-                    .watchers
-                    .values_mut()
-                    .filter(|it| it.release.is_some() || is_deployed(&it.watch.object));
-                watchers.for_each(|watcher| watcher.find_method(classes));
-                let audiences = audiences.iter_mut().filter(|(object, _)| is_deployed(object));
-                audiences.for_each(|(_, audience)| audience.run_all_again(parts));
-            }
+            WatchInput::DeployLoaded => {}
         }
+    }
+
+    /// Comes before every input, since a copy or an answer may overtake [`WatchInput::DeployLoaded`].
+    fn review_deploy(&mut self, classes: &dyn Classes) {
+        let Self { audiences, parts, revision, .. } = self;
+        let loaded = classes.revision();
+        if std::mem::replace(revision, loaded) == loaded {
+            return;
+        }
+        let is_deployed = |object: &ObjectKey| Code::of(classes, object).release.is_some();
+        let watchers = parts.watchers.values_mut();
+        let watchers = watchers.filter(|it| it.release.is_some() || is_deployed(&it.watch.object));
+        watchers.for_each(|watcher| watcher.find_method(classes));
+        let audiences = audiences.iter_mut().filter(|(object, _)| is_deployed(object));
+        audiences.for_each(|(_, audience)| audience.run_all_again(parts));
     }
 
     pub fn next_turn(&mut self, now: Now) -> Option<Turn> {
@@ -162,6 +179,7 @@ impl Watches {
                 line: line.clone(),
                 rows: rows.clone(),
                 version,
+                deploy: watcher.deploy(),
                 state_number: audience.state_number,
                 fresh_until: copy.fresh_until,
                 since: now.instant,
@@ -191,7 +209,10 @@ impl Watches {
         let watcher = self.parts.watchers.get_mut(&run.client);
         if let Some(watcher) = watcher.filter(|it| matches!(it.state, WatchState::Running)) {
             watcher.state = WatchState::Idle;
-            if let Ok(result) = turn.result {
+            // A slow run of the last release must not follow an owner's answer by this one.
+            if let Ok(result) = turn.result
+                && run.deploy == watcher.deploy()
+            {
                 let answer = Answer { result: result.map(|it| it.result), version: run.version };
                 self.on_answer(now, &run, answer);
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use roost_sdk::runtime::{Classes, Release};
+use roost_sdk::runtime::{Classes, DeployNumber, Release};
 use roost_types::Code;
 use roost_types::ids::Version;
 use roost_types::request::{Answer, ProcessId};
@@ -84,6 +84,10 @@ impl Watcher {
             Some((method.name, class.schema))
         });
         self.release = code.release;
+    }
+
+    pub fn deploy(&self) -> DeployNumber {
+        self.release.as_ref().map_or(DeployNumber::NONE, |it| it.deploy)
     }
 
     /// During an upgrade only the owner may know the rows' schema. And a first answer passes for

@@ -104,6 +104,11 @@ pub fn authorize(
         || node.lacks_deploy(object.tenant()) || app.gaps().may_be_for_newer_build(class, call);
     app.authorize(class, object.id(), call, caller).map_err(|failure| match failure {
         Failure::BadArguments(_) if is_newer() => old_build("the method lacks such an argument"),
+        Failure::Forbidden(_)
+            if node.lacks_deploy(object.tenant()) && node.app().class(class).is_none() =>
+        {
+            old_build("the user lacks the right")
+        }
         failure => failure.into(),
     })
 }

@@ -57,6 +57,7 @@ impl Txn<'_> {
             let used_from = self.put(&DEPLOYS, Bytes::new(), &deploy);
             self.state.deploys = Deploys { used: deploy, used_from, ..self.state.deploys };
         }
+        self.cx.known_deploy.raise(self.state.deploys.used);
     }
 
     /// The deploy that `peer` has yet to hear of. The caller must tell it in the same entry.

@@ -11,11 +11,12 @@ use roost_sdk::runtime::{
 };
 use roost_sdk::{App, Cell, Class, State, Turn, class};
 use roost_sim::{
-    Hazards, NetworkFaults, Seed, Sim, Tally, metros, ms, object_key, plain_request, run_seeds,
-    secs,
+    Hazards, NetworkFaults, Object, Seed, Sim, Tally, metros, ms, object_key, plain_request,
+    run_seeds, secs,
 };
 use serde_json::{Value, json};
 
+use crate::holds;
 use crate::raw::{keyed_append, place, read, write, write_request};
 
 #[derive(State)]
@@ -179,6 +180,10 @@ fn each_part_of_the_rule_is_needed() {
     assert_caught(Bug::UntoldDeploy, "went back", moving);
     let hung_disks = a_read_under_a_new_deploy_waits_until_its_shard_has_stored_the_number;
     assert_caught(Bug::UncommittedDeploy, "gone back", hung_disks);
+    let copies = no_copy_on_a_node_that_lacks_a_deploy_answers_with_the_earlier_code;
+    assert_caught(Bug::OutdatedCopyCode, "went back", copies);
+    let watches = a_watch_on_a_node_that_lacks_a_deploy_is_stalled_until_the_node_has_it;
+    assert_caught(Bug::OutdatedCopyCode, "passes for current", watches);
     assert_caught(Bug::UnheededDeploy, "went back", || (0..8).for_each(|it| drop(storm(Seed(it)))));
 }
 
@@ -229,21 +234,73 @@ fn no_copy_keeps_an_answer_of_the_last_deploy() {
     sim.finish();
 }
 
-/// A copy does not know its shard's deploy number, and an owner's answer does not tell it. So a
-/// watch that turns from the owner to such a copy goes back too.
+/// As a member of the shard, as a holder or the node that asks one, and as the shard's next leader.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_copy_on_a_node_that_lacks_a_deploy_answers_with_the_earlier_code() {
-    let (mut sim, meter, _) = cluster_with_meter();
-    let behind = sim.node("nyc2");
-    sim.nodes().filter(|&id| id != behind).for_each(|id| sim.load_deploy(id, release(2)));
-    assert_eq!(signed(sim.request(behind, owner_read(&meter))), Some((2, 1)));
-    sim.run_for(secs(3));
-    for _ in 0..50 {
-        let read = Operation::SnapshotRead { call: get(), min_version: Version(0) };
-        let answer = signed(sim.request(behind, plain_request(&meter, read)));
-        assert_ne!(answer, Some((1, 1)), "KNOWN BUG: it went back");
+fn no_copy_on_a_node_that_lacks_a_deploy_answers_with_the_earlier_code() {
+    for is_owner_lost in [false, true] {
+        let (mut sim, meter, owner) = cluster_with_meter();
+        let read_everywhere = |sim: &mut Sim| {
+            let read = Operation::SnapshotRead { call: get(), min_version: Version(0) };
+            let begin = |id| sim.begin_request(id, plain_request(&meter, read.clone()));
+            let gateways = (0..10).map(NodeId).filter(|&id| id != owner);
+            let reads = Vec::from_iter(gateways.map(begin));
+            Vec::from_iter(reads.into_iter().map(|it| signed(sim.wait_for(it))))
+        };
+        (0..20).for_each(|_| assert_eq!(read_everywhere(&mut sim), [Some((1, 1)); 9]));
+        sim.load_deploy(owner, release(2));
+        assert_eq!(read(&mut sim, owner, &meter, "get", json!({})), json!([2, 1]));
+        if is_owner_lost {
+            sim.crash(owner);
+        }
+        sim.run_for(secs(2));
+        let expected = [(!is_owner_lost).then_some((2, 1)); 9];
+        (0..10).for_each(|_| assert_eq!(read_everywhere(&mut sim), expected, "it went back"));
     }
+}
+
+/// Its reads give the deploy's number.
+struct Numbered(App, u64);
+
+impl Classes for Numbered {
+    fn class(&self, name: &str) -> Option<&ClassInfo> {
+        self.0.class(name)
+    }
+
+    fn invoke(&self, invocation: Invocation<'_>) -> Result<Completion, Failure> {
+        let is_read = invocation.call.method == "get";
+        let done = self.0.invoke(invocation)?;
+        Ok(if is_read { Completion { result: self.1.to_string().into(), ..done } } else { done })
+    }
+}
+
+fn numbered(deploy: u64) -> Release {
+    let classes = Arc::new(Numbered(App::new().with_class::<Meter>(), deploy));
+    Release { deploy: DeployNumber(deploy), classes }
+}
+
+#[test]
+fn a_watch_on_a_node_that_lacks_a_deploy_is_stalled_until_the_node_has_it() {
+    let (mut sim, meter, _) = cluster_with_meter();
+    load_everywhere(&mut sim, &numbered(2));
+    let (behind, class) = (sim.node("lon2"), roost_check::Class::Register);
+    let objects = [meter, object_key("meter", "unborn")].map(|key| Object { class, key });
+    let watch_both =
+        |sim: &mut Sim| objects.each_ref().map(|it| sim.watch(behind, it, roost_check::Call::Get));
+    let open = watch_both(&mut sim);
+    sim.run_for(secs(10));
+    assert!(open.iter().all(|&it| sim.watched(it) == holds(2) && !sim.is_stalled(it)));
+
+    sim.others(&[behind]).into_iter().for_each(|id| sim.load_deploy(id, numbered(3)));
+    let are_stalled = sim.run_until(secs(5), |sim| open.iter().all(|&it| sim.is_stalled(it)));
+    assert!(are_stalled, "an earlier release's answer passes for current");
+    // Only the earlier release has judged their rights, so they must not get the owner's answer.
+    let late = watch_both(&mut sim);
+    sim.run_for(secs(5));
+    assert_eq!(late.map(|it| sim.watched(it)), [None, None]);
+
+    sim.load_deploy(behind, numbered(3));
+    let is_current = |sim: &Sim, it| sim.watched(it) == holds(3) && !sim.is_stalled(it);
+    assert!(sim.run_until(secs(2), |sim| open.iter().chain(&late).all(|&it| is_current(sim, it))));
 }
 
 /// Neither the deploy nor the count may be below `before`. Returns whether the meter answered.

@@ -8,7 +8,7 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Call, Caller, Failure};
+use roost_sdk::runtime::{Call, Caller, DeployNumber, Failure};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -350,17 +350,14 @@ impl Verdict {
 /// Names one run of a node, and any deploy that it answered with. Two answers under one name are
 /// from the same code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ProcessId(u64);
-
-impl ProcessId {
-    pub fn under(self, deploy: roost_sdk::runtime::DeployNumber) -> Self {
-        Self(self.0.wrapping_add(deploy.0))
-    }
+pub struct ProcessId {
+    run: u64,
+    pub deploy: DeployNumber,
 }
 
-impl From<Incarnation> for ProcessId {
-    fn from(incarnation: Incarnation) -> Self {
-        Self(incarnation.0 as u64)
+impl ProcessId {
+    pub fn new(incarnation: Incarnation, deploy: DeployNumber) -> Self {
+        Self { run: incarnation.0 as u64, deploy }
     }
 }
 

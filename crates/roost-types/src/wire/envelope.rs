@@ -67,13 +67,15 @@ impl Envelope {
     pub fn is_question(&self) -> bool {
         matches!(self.to, Address::Shard(_))
             || matches!(self.content, Content::Lookup(LeaderLookup::WhoLeads { .. }))
-            || matches!(&self.content, Content::Message(Message::Snapshot(it)) if it.is_question())
+            || matches!(&self.content, Content::Message(Message::Snapshot(it) | Message::SnapshotUnder(_, it)) if it.is_question())
     }
 
     /// Whether losing it costs only time, so that it is not worth an acknowledgement.
     pub fn is_expendable(&self) -> bool {
         match &self.content {
-            Content::Message(Message::Snapshot(message)) => message.is_expendable(),
+            Content::Message(Message::Snapshot(message) | Message::SnapshotUnder(_, message)) => {
+                message.is_expendable()
+            }
             Content::Message(Message::CommitNews(news)) => !news.is_awaited(),
             Content::Message(message) => {
                 matches!(

@@ -18,6 +18,7 @@ pub mod snapshot;
 
 use std::time::Duration;
 
+use roost_sdk::runtime::DeployNumber;
 use serde::{Deserialize, Serialize};
 
 pub use self::common::{Address, Pass, Priority};
@@ -83,6 +84,8 @@ pub enum Message {
     ProvisionalRead(Condition, Instant, Reply),
     /// As [`Self::Shard`], once a continuous backup has been started. From wire version 6 on.
     Stamped(objects::EntryStamp, OwnerMessage),
+    /// Takes the place of `Snapshot` once its sender knows of a deploy, which needs wire version 6.
+    SnapshotUnder(DeployNumber, SnapshotMessage),
 }
 
 impl Message {
@@ -100,7 +103,7 @@ impl Message {
             | Self::Balance(_)
             | Self::Residents(_) => Priority::Request,
             Self::Shard(message) | Self::Stamped(_, message) => message.priority(),
-            Self::Snapshot(message) => message.priority(),
+            Self::Snapshot(message) | Self::SnapshotUnder(_, message) => message.priority(),
         }
     }
 
@@ -111,6 +114,14 @@ impl Message {
                 Some(reply)
             }
             _ => None,
+        }
+    }
+
+    /// No proof or copy reaches a node ahead of the latest deploy that its sender knows of.
+    pub fn snapshot(known: DeployNumber, message: SnapshotMessage) -> Self {
+        match known {
+            DeployNumber::NONE => Self::Snapshot(message),
+            _ => Self::SnapshotUnder(known, message),
         }
     }
 
