@@ -158,7 +158,12 @@ impl Followers {
 
     /// `None` unless there are two that would be enough.
     pub fn fastest(&self, cx: &Context, peers: &Peers, log: &Log) -> Option<Pair> {
-        let fastest: Pair = self.ranked(cx, peers, log).first_chunk()?.map(|(_, node)| node);
+        Self::fastest_of(&self.ranked(cx, peers, log), cx, log)
+    }
+
+    /// The same, for a caller that has [ranked](Self::ranked) them.
+    pub fn fastest_of(ranked: &[(Duration, NodeId)], cx: &Context, log: &Log) -> Option<Pair> {
+        let fastest: Pair = ranked.first_chunk()?.map(|(_, node)| node);
         let is_among = |node| node == cx.me || fastest.contains(&node);
         log.membership().has_quorum(is_among).then_some(fastest)
     }

@@ -113,25 +113,38 @@ impl Forecast<'_> {
         if way + back < TIGHT { back - way } else { Duration::ZERO }
     }
 
-    /// How long the longest of the waits is, from a request's leaving its gateway. Those who wait
-    /// at the leader count too, since any later read of the entry will.
-    fn longest_wait(&self, pair: Pair, gateways: &[NodeId]) -> Duration {
-        let wait = |&gateway| self.one_way(gateway, self.cx.me) + self.by_shortcut(pair, gateway);
-        gateways.iter().map(wait).fold(self.commit(pair), Duration::max)
-    }
-
-    /// The two followers that make the longest wait shortest.
-    fn best_pair(&self, gateways: &[NodeId]) -> Option<Pair> {
+    /// The two fastest followers, and the two that make the longest wait shortest. A wait counts from
+    /// a request's leaving its gateway. Those who wait at the leader count too, since any later read of
+    /// the entry will.
+    fn fastest_and_best(&self, gateways: &[NodeId]) -> Option<[Pair; 2]> {
         let Self { cx, peers, followers, state } = *self;
-        let fastest = followers.fastest(cx, peers, state.log())?;
+        let ranked = followers.ranked(cx, peers, state.log());
+        let fastest = Followers::fastest_of(&ranked, cx, state.log())?;
+        // A pair is as slow as its slower member, so each follower is timed once and not in each pair.
+        let mut waits = SmallVec::<[Duration; MEMBERS]>::new();
+        let mut synced = waits.clone();
+        for &(_, node) in &ranked {
+            let latency = peers.latency(cx, node);
+            waits.push(latency);
+            synced.push(latency.saturating_sub(self.one_way(node, cx.me)));
+        }
+        for &gateway in gateways {
+            let way_in = self.one_way(gateway, cx.me);
+            let reply = TYPICAL_SYNC + self.one_way(cx.me, gateway);
+            for ((wait, &synced), &(_, node)) in waits.iter_mut().zip(&synced).zip(&ranked) {
+                *wait = (way_in + reply.max(synced + self.one_way(node, gateway))).max(*wait);
+            }
+        }
         // One whose ack is overdue is passed over, whatever its usual latency.
-        let is_prompt =
-            |&(latency, node): &(Duration, NodeId)| latency <= peers.ack_timeout(cx, node);
-        let ranked = followers.ranked(cx, peers, state.log()).into_iter();
-        let able: SmallVec<[_; MEMBERS]> = ranked.filter(is_prompt).map(|it| it.1).collect();
-        let pairs = (0..able.len()).flat_map(|b| (0..b).map(move |a| (a, b)));
-        let pairs = [fastest].into_iter().chain(pairs.map(|(a, b)| [able[a], able[b]]));
-        pairs.min_by_key(|&pair| self.longest_wait(pair, gateways))
+        let is_prompt = |rank: usize| ranked[rank].0 <= peers.ack_timeout(cx, ranked[rank].1);
+        let wait_of = |[one, other]: [usize; 2]| waits[one].max(waits[other]);
+        let mut best = [0, 1];
+        for pair in (2..ranked.len()).flat_map(|slower| (0..slower).map(move |it| [it, slower])) {
+            if wait_of(pair) < wait_of(best) && pair.into_iter().all(is_prompt) {
+                best = pair;
+            }
+        }
+        Some([fastest, best.map(|rank| ranked[rank].1)])
     }
 }
 
@@ -144,7 +157,7 @@ impl Shortcuts {
         index: LogIndex,
         gateway: NodeId,
     ) -> bool {
-        let Forecast { cx, peers, followers, state } = *forecast;
+        let Forecast { cx, state, .. } = *forecast;
         if index <= state.commit()
             || state.log().membership().is_joint()
             || !forecast.is_near(gateway)
@@ -160,14 +173,12 @@ impl Shortcuts {
             return true;
         }
 
-        let (usual, age) = match sealed {
-            Some(entry) => (entry.pair, cx.now.instant - entry.sent_at),
-            None => (followers.fastest(cx, peers, state.log()), Duration::ZERO),
+        let (pairs, age) = match sealed {
+            Some(entry) => (entry.pair.map(|pair| [pair; 2]), cx.now.instant - entry.sent_at),
+            // The fastest followers may be far from the gateway, and an open entry can go to others.
+            None => (forecast.fastest_and_best(&[gateway]), Duration::ZERO),
         };
-        let Some(usual) = usual else { return false };
-        // The fastest followers may be far from the gateway, and an open entry can go to others.
-        let pair =
-            sealed.is_none().then(|| forecast.best_pair(&[gateway])).flatten().unwrap_or(usual);
+        let Some([usual, pair]) = pairs else { return false };
         // Followers that have had the entry for a while have synced it, but must still be asked.
         let by_shortcut = forecast.by_shortcut(pair, gateway) + age.saturating_sub(TYPICAL_SYNC);
         if by_shortcut + LEAST_GAIN > forecast.by_leader(usual, gateway) {
@@ -187,8 +198,8 @@ impl Shortcuts {
             return None;
         }
         let gateways = std::mem::take(&mut self.for_open_entry);
-        let (pair, index) =
-            (forecast.best_pair(&gateways)?, forecast.state.log().last_index().next());
+        let ([_, pair], index) =
+            (forecast.fastest_and_best(&gateways)?, forecast.state.log().last_index().next());
         gateways.into_iter().for_each(|gateway| self.add(index, gateway, pair));
         Some(pair)
     }

@@ -70,7 +70,8 @@ impl Membership {
     }
 
     pub fn has_quorum(&self, agrees: impl Fn(NodeId) -> bool) -> bool {
-        self.reached_by(QUORUM, agrees)
+        let count = |side: &[NodeId]| side.iter().take(MEMBERS).filter(|&&it| agrees(it)).count();
+        self.sides().all(|side| count(side) >= QUORUM)
     }
 
     pub fn with_learner(&self, learner: Option<NodeId>) -> Self {
