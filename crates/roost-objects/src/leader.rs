@@ -25,10 +25,11 @@ use super::migration::{MigrationState, Migrations};
 use super::node_shared::NodeShared;
 use super::object::{
     Agreement, Alarms, LastLeap, Life, LifespanSweep, Object, Objects, Rollout, RunQueue, save,
+    save_with,
 };
 use super::rows::{ALARMS, Header, Presence};
 use super::tasks::{FailedCounts, TaskState, Tasks};
-use super::txn::{OwnerOutputs, Txn};
+use super::txn::{OwnerOutputs, RowWriter, Txn};
 
 /// Chores such as evicting idle objects have no timer, and are done by a flush this often at least,
 /// if there is one.
@@ -255,6 +256,10 @@ impl<'t> Owner<'t> {
 
     pub fn save(&mut self, object: &mut Object, patch: Patch) -> LogIndex {
         save(&mut self.txn, &mut self.state.alarms, object, patch)
+    }
+
+    pub fn save_with(&mut self, object: &mut Object, write: impl FnOnce(&mut RowWriter<'_, '_>)) {
+        save_with(&mut self.txn, &mut self.state.alarms, object, write);
     }
 
     /// Lends the object to `work`, and then queues it if it has more to do. If it has left the

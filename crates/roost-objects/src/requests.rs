@@ -13,7 +13,7 @@ use roost_types::request::{
 use roost_types::time::{Instant, Timestamp};
 
 use super::backup::is_bare_claim;
-use super::dedup::{KeyRow, recall_key, record_key};
+use super::dedup::{KeyRow, file_key, recall_key};
 use super::directory::{predates_restore, relist_resident};
 use super::gates::{Excess, HeldOutput, HeldReply};
 use super::leader::Owner;
@@ -193,12 +193,12 @@ impl Owner<'_> {
     /// Records no answer, so the gateway's next try runs the call anew. A try that has changed
     /// something stays open there, so that the client is never told that nothing was applied.
     fn postpone(&mut self, object: &mut Object, delivery: &Delivery, applied: Option<Applied>) {
-        let Some(Applied { patch, filled }) = applied else {
+        let Some(applied) = applied else {
             return self.decline(delivery.reply_to, Verdict::Declined(Problem::Unavailable));
         };
         let hints = self.birth_hints(object, delivery);
-        self.save(object, patch);
-        if filled {
+        self.save_with(object, |rows| applied.write(rows));
+        if applied.filled {
             self.migrations().go_to_birth_site(object, hints);
         }
         self.decline(delivery.reply_to, Verdict::Unknown { shard: self.txn.shard });
@@ -227,7 +227,7 @@ impl Owner<'_> {
     pub fn conclude(
         &mut self,
         object: &mut Object,
-        mut serving: Serving,
+        serving: Serving,
         result: Result<Bytes, Failure>,
         applied: Option<Applied>,
     ) {
@@ -241,17 +241,20 @@ impl Owner<'_> {
         let hints = self.birth_hints(object, delivery);
         // What a write has just emptied is left to retire.
         let reserves = (applied.is_none() || hints.is_first) && is_use(&request.operation, &answer);
-        let Applied { mut patch, filled } = applied.unwrap_or_default();
+        let (applied @ Applied { filled, .. }, mut filed) = (applied.unwrap_or_default(), None);
         if recorded {
             object.header.time = object.time(self.txn.cx.now.wall);
-            if let Some(key) = serving.key.take() {
-                patch = record_key(&self.txn, object, request, key, &answer, patch);
+            if let Some(key) = &serving.key {
+                filed = Some(file_key(&self.txn, object, request, key));
             } else if let Some(attempt) = delivery.attempt {
                 self.state.attempts.record(&mut self.txn, object, attempt, &answer);
             }
         }
         if logged {
-            self.save(object, patch);
+            self.save_with(object, |rows| {
+                applied.write(rows);
+                filed.into_iter().for_each(|key| key.write(rows, &answer));
+            });
         }
         let origin = self.txn.origin(delivery);
         if filled {

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use roost_sdk::fingerprint::fingerprint;
 use roost_sdk::runtime::{Call, Caller, Changes, Completion, Effect, Failure};
-use roost_storage::Patch;
 use roost_types::background::{Job, OBJECT_COST, ROW_COST, SLICE};
 use roost_types::bugs::Bug;
 use roost_types::ids::{ObjectKey, ShardId, Term};
@@ -18,7 +17,7 @@ use super::gates::Excess;
 use super::leader::Owner;
 use super::object::{Applied, Life, Object, RunQueue, raise_version, receipts, rise_to_floor};
 use super::requests::Serving;
-use super::rows::{DATA_PREFIX, Descendants, Lineage, LineageStep, TenantRows, TurnRows, row};
+use super::rows::{Descendants, Lineage, LineageStep, TenantRows, TurnRows};
 use super::tasks::{DueTask, Task};
 
 /// Steps that need no handler still take time, so control returns to the driver after this many.
@@ -301,7 +300,7 @@ impl Owner<'_> {
         let applied = self.apply(object, changes, time, ChainStart::Task(due.lineage));
         self.tasks().follow_chain(object, step);
         self.tasks().answer_task(object, due.task, due.lineage, &Ok(result));
-        self.save(object, applied.unwrap_or_default().patch);
+        self.save_with(object, |rows| applied.unwrap_or_default().write(rows));
     }
 
     /// Puts a turn's changes into effect, but for the returned patch, which the caller saves.
@@ -351,8 +350,6 @@ impl Owner<'_> {
                 self.tasks().send_message(object, descendants.next(&message), message);
             }
         }
-        let mut patch = Patch::default();
-        patch.rows.extend(rows.into_iter().map(|(key, value)| (row(&[DATA_PREFIX, &key]), value)));
-        Some(Applied { patch, filled: fills && was_empty })
+        Some(Applied { data: rows, filled: fills && was_empty, ..Applied::default() })
     }
 }

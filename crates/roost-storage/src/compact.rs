@@ -1,7 +1,7 @@
-//! Names, keys and values that lie in a table's or a tree's own nodes if they are short, as most are.
+//! Names and keys that lie in a table's or a tree's own nodes if they are short, as most are.
 //!
-//! A follower's layers are cold in the processor's cache. Following a pointer for each comparison,
-//! and for each value that is replaced, was most of the cost of applying an entry.
+//! A follower's layers are cold in the processor's cache. Following a pointer for each comparison
+//! was most of the cost of applying an entry.
 
 use std::borrow::Borrow;
 use std::cmp::Ordering;
@@ -39,19 +39,6 @@ impl Compact {
             Self::Inline(..) => Bytes::copy_from_slice(self),
             Self::Shared(bytes) => bytes.clone(),
         }
-    }
-}
-
-impl From<&Bytes> for Compact {
-    fn from(bytes: &Bytes) -> Self {
-        Self::new(bytes, || bytes.clone())
-    }
-}
-
-impl From<Bytes> for Compact {
-    #[inline]
-    fn from(bytes: Bytes) -> Self {
-        Self::inline(&bytes).unwrap_or(Self::Shared(bytes))
     }
 }
 
@@ -125,7 +112,8 @@ mod tests {
         let keys: Vec<_> =
             lengths.flat_map(|n| (0..=n).map(move |marked| key(n, marked))).collect();
         for (a, b) in keys.iter().flat_map(|a| keys.iter().map(move |b| (a, b))) {
-            assert_eq!(Compact::from(a).cmp(&Compact::from(b)), a.cmp(b), "{a:?} and {b:?}");
+            let [one, other] = [a, b].map(|key| Compact::new(key, || key.clone()));
+            assert_eq!(one.cmp(&other), a.cmp(b), "{a:?} and {b:?}");
         }
     }
 }

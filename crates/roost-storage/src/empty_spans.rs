@@ -5,10 +5,9 @@
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use bytes::Bytes;
 use roost_sdk::runtime::Direction;
 use roost_types::rows::Span;
-
-use super::compact::Compact;
 
 /// A space has a few queues at most, and each needs one span.
 const MAX_SPANS: usize = 8;
@@ -58,10 +57,12 @@ impl EmptySpans {
     }
 
     /// A row has been put at `key`.
-    pub fn split(&mut self, key: &Compact) {
+    #[inline]
+    pub fn split(&mut self, key: &[u8]) {
         let spans = self.0.get_mut().unwrap_or_else(PoisonError::into_inner);
         while let Some(position) = spans.iter().position(|empty| empty.contains(key)) {
-            let parts = [spans[position].below(&key.to_bytes()), spans[position].above(key)];
+            let parts =
+                [spans[position].below(&Bytes::copy_from_slice(key)), spans[position].above(key)];
             let room = if spans.len() < MAX_SPANS { 2 } else { 1 };
             let parts = parts.into_iter().filter(|part| !part.is_empty()).take(room);
             spans.splice(position..=position, parts);

@@ -4,19 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roost_sdk::runtime::Direction;
-use roost_types::ids::LogIndex;
 use roost_types::rows::Span;
 use roost_types::rows::edit::Edits;
 
 use super::arena::Arena;
-use super::compact::Compact;
 use super::cursor::Cursor;
 use super::packed::Packed;
 use super::tree::Tree;
-
-/// Roughly what a tree and each of its rows take in memory, beyond their bytes.
-const TREE_OVERHEAD_BYTES: usize = 1100;
-const ROW_OVERHEAD_BYTES: usize = 140;
 
 /// Cheap to clone, and later edits do not show in the clone.
 #[derive(Clone)]
@@ -43,7 +37,7 @@ impl Layer {
                 let mut tree = Tree::default();
                 let bytes = grow(&mut tree, packed.edits(), arena) + grow(&mut tree, edits, arena);
                 *self = Self::Tree(Arc::new(tree));
-                TREE_OVERHEAD_BYTES + bytes
+                size_of::<Tree>() + bytes
             }
             Self::Tree(tree) => grow(Arc::make_mut(tree), edits, arena),
         }
@@ -96,9 +90,5 @@ impl Layer {
 }
 
 fn grow(tree: &mut Tree, edits: Edits<'_>, arena: &mut Arena) -> usize {
-    let rows_before = tree.len();
-    let owned = edits.map(|edit| edit.map(|part| Compact::new(part, || arena.copy(part))));
-    tree.edit_all(owned, LogIndex::default());
-    let new_rows = tree.len().saturating_sub(rows_before);
-    edits.0.len() + new_rows * ROW_OVERHEAD_BYTES + tree.filter_if_large()
+    edits.0.len() + tree.edit_all(edits, arena) + tree.filter_if_large()
 }

@@ -59,7 +59,7 @@ use serde::{Deserialize, Serialize};
 
 use self::checkpoint::Summary;
 pub use self::checkpoint::{Change, Checkpoint};
-pub use self::cow_map::CowMap;
+pub use self::cow_map::{CowMap, RowRef};
 pub use self::disk::{Append, Damage, Disk, DiskEvent, DiskTask, Room};
 use self::generation::Generation;
 use self::log::{NodeLog, SharedLog};
@@ -71,6 +71,7 @@ pub use self::reads::OpenReads;
 pub use self::rebuilt::RebuiltShard;
 pub use self::segment::LogSegment;
 use self::shard_rows::{AppliedNews, ShardRows};
+pub use self::staging::OpenRows;
 pub use self::store::{CHECKPOINT_KEY, StoreView, first_stride, space_prefix};
 pub use self::tracker::Tracker;
 pub use self::view::{ShardView, SpaceView};
@@ -246,8 +247,19 @@ impl Storage {
 
     /// On a leader: adds to the open entry, which will have this index.
     pub fn stage(&self, shard: ShardId, index: LogIndex, space: &Space, patch: Patch) {
-        assert!(!space.0.contains(&0), "{space:?} has a zero byte in its name");
-        self.change(shard, |rows| rows.staging().stage(index, space, patch));
+        self.stage_with(shard, index, space, |rows| rows.patch(&patch));
+    }
+
+    /// As [`Self::stage`], with no patch to build. `write` must not use the storage. Returns the size of
+    /// the keys and values that it wrote.
+    pub fn stage_with(
+        &self,
+        shard: ShardId,
+        index: LogIndex,
+        space: &Space,
+        write: impl FnOnce(&mut OpenRows<'_>),
+    ) -> usize {
+        self.change(shard, |rows| rows.staging().stage(index, space, write))
     }
 
     /// Closes the open entry, if anything was staged. Its rows stay visible in [`Self::latest`].

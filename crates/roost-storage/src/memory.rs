@@ -121,33 +121,31 @@ impl MemoryDisk {
             match value {
                 Some(value) => rows.insert(key, value),
                 None => rows.remove(&key),
-            };
+            }
         }
     }
 }
 
 /// Rows in memory. A clone shares what has not changed, so a write does not copy the rows that views hold.
 #[derive(Clone, Default)]
-pub struct SharedRows(pub CowMap<Bytes, Bytes>);
+pub struct SharedRows(pub CowMap);
 
 impl SharedRows {
     /// In rising order of keys.
-    pub fn starting_at<'a>(
-        &'a self,
-        key: &'a [u8],
-    ) -> impl Iterator<Item = (&'a Bytes, &'a Bytes)> {
-        self.0.range::<[u8]>((Bound::Included(key), Bound::Unbounded), Direction::Ascending)
+    pub fn starting_at<'a>(&'a self, key: &'a [u8]) -> impl Iterator<Item = (&'a [u8], &'a [u8])> {
+        let rows = self.0.range((Bound::Included(key), Bound::Unbounded), Direction::Ascending);
+        rows.filter_map(|row| Some((row.key(), row.value()?)))
     }
 }
 
 impl Rows for SharedRows {
     fn get(&self, key: &[u8]) -> Option<Bytes> {
-        self.0.get(key).cloned()
+        self.0.get(key)?.owned_value()
     }
 
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
-        let rows = self.0.range::<[u8]>(range, direction).take(limit);
-        rows.map(|(key, value)| (key.clone(), value.clone())).collect()
+        let rows = self.0.range(range, direction).take(limit);
+        rows.filter_map(|row| Some((row.owned_key(), row.owned_value()?))).collect()
     }
 }
 

@@ -26,10 +26,8 @@ impl RebuiltShard {
             for edit in edits {
                 match edit {
                     Edit::Clear(it) => drop(rows.remove_range(Span::of_prefix(&full(it)).bounds())),
-                    Edit::Set(key, None) => drop(rows.remove(&full(key))),
-                    Edit::Set(key, Some(value)) => {
-                        rows.insert(full(key), Bytes::copy_from_slice(value));
-                    }
+                    Edit::Set(key, None) => rows.remove(&full(key)),
+                    Edit::Set(key, Some(value)) => rows.insert(full(key), value),
                 }
             }
         }

@@ -2,13 +2,17 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use roost_types::collections::Map;
 use roost_types::ids::LogIndex;
-use roost_types::rows::edit::Edits;
+use roost_types::rows::WriteSetBuilder;
+use roost_types::rows::edit::{Edit, Edits};
 
-use super::compact::Compact;
 use super::tree::Tree;
 use super::{PINS, Patch, Space, WriteSet};
+
+/// Room for those of one space in most entries.
+const USUAL_EDITS: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Staging {
@@ -27,6 +31,38 @@ pub(super) struct Staged {
     applied_edits: usize,
 }
 
+/// Writes to one space in the open entry. Each shows in the next view that is taken.
+pub struct OpenRows<'a> {
+    layer: &'a mut Tree,
+    index: LogIndex,
+    /// Of the keys and values that it has been given.
+    bytes: usize,
+}
+
+impl OpenRows<'_> {
+    pub fn patch(&mut self, patch: &Patch) {
+        for prefix in &patch.cleared {
+            self.edit(Edit::Clear(prefix), &mut Bytes::copy_from_slice);
+        }
+        patch.rows.iter().for_each(|(key, value)| self.set(key, value.as_ref()));
+    }
+
+    /// `None` removes the row. A long value is shared, where [`Self::put`] would copy it.
+    pub fn set(&mut self, key: &[u8], value: Option<&Bytes>) {
+        let share = &mut |_: &[u8]| value.cloned().unwrap_or_default();
+        self.edit(Edit::Set(key, value.map(|value| &value[..])), share);
+    }
+
+    pub fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.edit(Edit::Set(key, Some(value)), &mut Bytes::copy_from_slice);
+    }
+
+    fn edit(&mut self, edit: Edit<&[u8]>, share: &mut dyn FnMut(&[u8]) -> Bytes) {
+        self.bytes += edit.size();
+        self.layer.edit(edit, self.index, share);
+    }
+}
+
 impl Staging {
     pub fn is_empty(&self) -> bool {
         self.spaces.is_empty()
@@ -36,26 +72,37 @@ impl Staging {
         self.spaces.get(space)
     }
 
-    pub fn stage(&mut self, index: LogIndex, space: &Space, patch: Patch) {
+    /// Returns the size of the keys and values that were written.
+    pub fn stage(
+        &mut self,
+        index: LogIndex,
+        space: &Space,
+        write: impl FnOnce(&mut OpenRows<'_>),
+    ) -> usize {
         let staged = self.spaces.entry(space.clone()).or_default();
         if std::mem::replace(&mut staged.last, index) != index {
+            assert!(!space.0.contains(&0), "{space:?} has a zero byte in its name");
             let position = if *space == PINS { 0 } else { self.open.len() };
             self.open.insert(position, space.clone());
         }
-        let layer = Arc::make_mut(&mut staged.layer);
-        patch.into_edits().for_each(|edit| layer.edit(edit.map(Compact::from), index));
+        let mut rows = OpenRows { layer: Arc::make_mut(&mut staged.layer), index, bytes: 0 };
+        write(&mut rows);
+        rows.bytes
     }
 
     /// However often the entry wrote a row, it carries the row once.
     pub fn seal(&mut self) -> Option<WriteSet> {
-        let edits = |space| {
-            let Staged { layer, last, .. } = &self.spaces[space];
-            (space, layer.edits_of(*last))
-        };
-        let writes =
-            (!self.open.is_empty()).then(|| WriteSet::of_edits(self.open.iter().map(edits)));
-        self.open.clear();
-        writes
+        if self.open.is_empty() {
+            return None;
+        }
+        let (mut writes, mut edits) = (WriteSetBuilder::default(), Vec::with_capacity(USUAL_EDITS));
+        for space in self.open.drain(..) {
+            let Staged { layer, last, .. } = &self.spaces[&space];
+            edits.clear();
+            layer.list_edits(*last, &mut edits);
+            writes.add(&space, &edits);
+        }
+        Some(writes.finish())
     }
 
     /// The entry has been applied. This layer now only repeats its edits, so they are removed in bulk

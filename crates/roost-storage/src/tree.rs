@@ -8,10 +8,10 @@ use bytes::Bytes;
 use roost_sdk::runtime::Direction;
 use roost_types::ids::LogIndex;
 use roost_types::rows::Span;
-use roost_types::rows::edit::Edit;
+use roost_types::rows::edit::{Edit, Edits};
 
-use super::compact::Compact;
-use super::cow_map::{CowMap, Cuttings, PREFETCHED_KEYS};
+use super::arena::Arena;
+use super::cow_map::{CowMap, Cuttings, NewRow, PREFETCHED_KEYS, RowRef, SoughtKey};
 use super::cursor::{Cursor, overlay, uncleared};
 use super::empty_spans::EmptySpans;
 use super::key_filter::KeyFilter;
@@ -24,65 +24,79 @@ const REMOVED_MIDWAY: usize = 64;
 /// Each may hide a stored row with dozens of the store's marks after it.
 const REMOVED_PER_STRIDE: usize = 256;
 
-/// The value, and the entry that set it. `None` hides the row beneath.
-type Row = (Option<Compact>, LogIndex);
-
 /// Fewer cleared rows than this are freed at once.
 const MANY_ROWS: usize = 256;
 
 /// A tree of this many rows is as large as a filter, and no longer fits a core's own cache.
 const FILTERED_FROM_ROWS: usize = 8192;
 
-/// Cheap to clone, whatever its size.
+/// Cheap to clone, whatever its size. Each edit is marked with the low bits of its entry's index.
 #[derive(Clone, Default)]
 pub(super) struct Tree {
-    /// Prefixes that hide the rows beneath, each with the entry that cleared it.
-    cleared: CowMap<Bytes, LogIndex>,
-    rows: CowMap<Compact, Row>,
+    /// Prefixes that hide the rows beneath.
+    cleared: CowMap,
+    /// One with no value hides the row beneath.
+    rows: CowMap,
     /// Rows that were cleared. They are freed with the tree, which is not on the core's thread.
-    garbage: Vec<Arc<Cuttings<Compact, Row>>>,
+    garbage: Vec<Arc<Cuttings>>,
     empty_spans: EmptySpans,
     /// If there is one, it has every key of `rows`.
     filter: Option<KeyFilter>,
 }
 
 impl Tree {
-    pub fn edit(&mut self, edit: Edit<Compact>, index: LogIndex) {
-        match edit {
-            Edit::Clear(prefix) => {
-                let prefix = prefix.to_bytes();
-                let span = Span::of_prefix(&prefix);
-                self.cleared.remove_range(span.bounds());
-                self.cleared.insert(prefix, index);
-                let cleared = self.rows.remove_range(span.bounds());
-                if cleared.entry_count() >= MANY_ROWS {
-                    self.garbage.push(Arc::new(cleared));
-                }
-            }
-            Edit::Set(key, value) => {
-                if value.is_some() {
-                    self.empty_spans.split(&key);
-                }
-                self.filter.iter().for_each(|filter| filter.add(&key));
-                self.rows.insert(key, (value, index));
-            }
+    /// `share` is asked for a value that is too long to copy. Returns how many bytes of nodes it took.
+    #[inline]
+    pub fn edit(
+        &mut self,
+        edit: Edit<&[u8]>,
+        index: LogIndex,
+        share: &mut dyn FnMut(&[u8]) -> Bytes,
+    ) -> usize {
+        self.edit_at(&SoughtKey::new(edit.key()), edit, mark_of(index), share)
+    }
+
+    #[inline]
+    fn edit_at(
+        &mut self,
+        key: &SoughtKey<'_>,
+        edit: Edit<&[u8]>,
+        mark: u32,
+        share: &mut dyn FnMut(&[u8]) -> Bytes,
+    ) -> usize {
+        let Edit::Set(_, value) = edit else {
+            self.drop_under(key.key);
+            return self.cleared.set(NewRow { key, value: None, mark, share });
+        };
+        if value.is_some() {
+            self.empty_spans.split(key.key);
+        }
+        self.filter.iter().for_each(|filter| filter.add(key.key));
+        self.rows.set(NewRow { key, value, mark, share })
+    }
+
+    fn drop_under(&mut self, prefix: &[u8]) {
+        let span = Span::of_prefix(&Bytes::copy_from_slice(prefix));
+        self.cleared.remove_range(span.bounds());
+        let cleared = self.rows.remove_range(span.bounds());
+        if cleared.row_count() >= MANY_ROWS {
+            self.garbage.push(Arc::new(cleared));
         }
     }
 
-    /// As [`Self::edit`] for each in turn, with fewer waits for memory.
-    pub fn edit_all(&mut self, mut edits: impl Iterator<Item = Edit<Compact>>, index: LogIndex) {
-        while self.len() >= FILTERED_FROM_ROWS {
+    /// As [`Self::edit`] for each committed edit in turn, with fewer waits for memory.
+    pub fn edit_all(&mut self, mut edits: Edits<'_>, arena: &mut Arena) -> usize {
+        let (share, mut bytes) = (&mut |value: &[u8]| arena.copy(value), 0);
+        while self.len() >= FILTERED_FROM_ROWS && !edits.0.is_empty() {
             let mut batch = ArrayVec::<_, PREFETCHED_KEYS>::new();
-            batch.extend(edits.by_ref().take(PREFETCHED_KEYS));
-            if batch.is_empty() {
-                return;
-            }
-            let keys = || batch.iter().map(|(Edit::Clear(key) | Edit::Set(key, _))| key);
-            self.filter.iter().for_each(|filter| filter.prefetch(keys().map(|key| &**key)));
+            let next = edits.by_ref().take(PREFETCHED_KEYS);
+            batch.extend(next.map(|edit| (SoughtKey::new(edit.key()), edit)));
+            let keys = || batch.iter().map(|(key, _)| key);
+            self.filter.iter().for_each(|filter| filter.prefetch(keys().map(|it| it.key)));
             self.rows.prefetch(keys());
-            batch.drain(..).for_each(|edit| self.edit(edit, index));
+            batch.iter().for_each(|(key, edit)| bytes += self.edit_at(key, *edit, 0, share));
         }
-        edits.for_each(|edit| self.edit(edit, index));
+        edits.fold(bytes, |bytes, edit| bytes + self.edit(edit, LogIndex::default(), share))
     }
 
     /// Returns how many bytes of memory that took.
@@ -90,34 +104,34 @@ impl Tree {
         if self.filter.is_some() || self.len() < FILTERED_FROM_ROWS {
             return 0;
         }
-        self.filter = Some(KeyFilter::of(self.rows.iter().map(|(key, _)| &**key)));
+        self.filter = Some(KeyFilter::of(self.rows.iter().map(RowRef::key)));
         KeyFilter::BYTES
     }
 
     /// Forgets the edits that are now beneath this layer too.
     pub fn retire(&mut self, applied: LogIndex) {
         self.garbage.clear();
-        self.cleared.retain(|index| *index > applied);
-        self.rows.retain(|(_, index)| *index > applied);
+        // Far fewer entries are ever staged than a mark can tell apart.
+        let is_later = |mark: u32| mark.wrapping_sub(mark_of(applied)).cast_signed() > 0;
+        self.cleared.retain_marked(is_later);
+        self.rows.retain_marked(is_later);
     }
 
-    /// The edits of the last entry that changed this layer, each row once.
-    pub fn edits_of(&self, last: LogIndex) -> impl Iterator<Item = Edit<&[u8]>> {
-        let cleared = self.cleared.iter().filter(move |(_, index)| **index == last);
-        let rows = self.rows.iter().filter(move |(_, (_, index))| *index == last);
-        let rows = rows.map(|(key, (value, _))| Edit::Set(&**key, value.as_deref()));
-        cleared.map(|(prefix, _)| Edit::Clear(&**prefix)).chain(rows)
+    /// Appends the edits of the last entry that changed this layer, each row once.
+    pub fn list_edits<'a>(&'a self, last: LogIndex, edits: &mut Vec<Edit<&'a [u8]>>) {
+        self.cleared.visit_marked(mark_of(last), |row| edits.push(Edit::Clear(row.key())));
+        self.rows.visit_marked(mark_of(last), |row| edits.push(Edit::Set(row.key(), row.value())));
     }
 
     /// `None` if the answer lies beneath.
     pub fn get(&self, key: &[u8]) -> Option<Option<Bytes>> {
-        // Inline keys compare faster with each other than with a slice.
-        let search =
-            || Compact::inline(key).map_or_else(|| self.rows.get(key), |key| self.rows.get(&key));
-        match self.filter.as_ref().is_none_or(|it| it.may_contain(key)).then(search).flatten() {
-            Some((value, _)) => Some(value.as_ref().map(Compact::to_bytes)),
-            None => self.cleared().any(|prefix| key.starts_with(prefix)).then_some(None),
+        if self.filter.as_ref().is_none_or(|filter| filter.may_contain(key))
+            && let Some(row) = self.rows.get(key)
+        {
+            return Some(row.owned_value());
         }
+        let is_cleared = !self.cleared.is_empty() && self.cleared().any(|it| key.starts_with(it));
+        is_cleared.then_some(None)
     }
 
     pub fn len(&self) -> usize {
@@ -126,28 +140,28 @@ impl Tree {
 
     /// In key order.
     pub fn cleared(&self) -> impl Iterator<Item = &[u8]> {
-        self.cleared.iter().map(|(prefix, _)| &**prefix)
+        self.cleared.iter().map(RowRef::key)
     }
 
     pub fn rows(&self) -> impl Iterator<Item = (&[u8], Option<Bytes>)> {
-        self.rows.iter().map(|(key, (value, _))| (&**key, value.as_ref().map(Compact::to_bytes)))
+        self.rows.iter().map(|row| (row.key(), row.owned_value()))
     }
 
     fn rows_of<'a>(
         &'a self,
         span: &Span,
         direction: Direction,
-    ) -> impl Iterator<Item = (&'a Compact, &'a Row)> + use<'a> {
-        let end = span.end.as_ref().map_or(Unbounded, |end| Excluded(Compact::from(end)));
-        self.rows.range((Included(Compact::from(&span.start)), end), direction)
+    ) -> impl Iterator<Item = RowRef<'a>> + use<'a> {
+        let Span { start, end } = span.clone();
+        self.rows.range((Included(start), end.map_or(Unbounded, Excluded)), direction)
     }
 
     pub fn stride_end(&self, span: Span, limit: usize) -> Option<Bytes> {
         let rest = self.empty_spans.skip(span, Direction::Ascending);
         let within_reach = limit.saturating_add(REMOVED_PER_STRIDE);
         let rows = self.rows_of(&rest, Direction::Ascending).take(within_reach);
-        let mut removed = rows.filter(|(_, (value, _))| value.is_none());
-        removed.nth(REMOVED_PER_STRIDE - 1).map(|(key, _)| key.to_bytes())
+        let mut removed = rows.filter(|row| row.value().is_none());
+        removed.nth(REMOVED_PER_STRIDE - 1).map(RowRef::owned_key)
     }
 
     /// The rows of `span`, where `beneath` scans what this layer covers.
@@ -159,9 +173,8 @@ impl Tree {
     ) -> Cursor<'a> {
         let open = move |span| {
             let rest = self.empty_spans.skip(span, direction);
-            let own = self
-                .rows_of(&rest, direction)
-                .map(|(key, (value, _))| (key.to_bytes(), value.as_ref().map(Compact::to_bytes)));
+            let own =
+                self.rows_of(&rest, direction).map(|row| (row.owned_key(), row.owned_value()));
             overlay(own, uncleared(rest, self.cleared(), direction).flat_map(beneath), direction)
         };
         let (mut rows, mut is_first) = (open(span.clone()), true);
@@ -191,8 +204,14 @@ impl Tree {
     }
 }
 
+fn mark_of(index: LogIndex) -> u32 {
+    index.0 as u32
+}
+
 #[cfg(test)]
 mod tests {
+    use roost_types::codec;
+
     use super::*;
 
     #[test]
@@ -208,10 +227,12 @@ mod tests {
                     value => Edit::Set(key.into(), Some(vec![value].into())),
                 }
             };
-            let edits = Vec::from_iter((0..37).map(edit).map(|it| it.map(Compact::from)));
-            together.edit_all(edits.iter().cloned(), LogIndex(1));
+            let encoded = Vec::from_iter((0..37).map(edit).flat_map(|it| codec::encode(&it)));
+            together.edit_all(Edits(&encoded), &mut Arena::default());
             together.filter_if_large();
-            edits.into_iter().for_each(|edit| apart.edit(edit, LogIndex(1)));
+            for edit in Edits(&encoded) {
+                apart.edit(edit, LogIndex(1), &mut Bytes::copy_from_slice);
+            }
         }
         assert!(together.len() > 2 * FILTERED_FROM_ROWS);
         assert!(together.rows().eq(apart.rows()) && together.cleared().eq(apart.cleared()));

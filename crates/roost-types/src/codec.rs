@@ -28,17 +28,25 @@ const MAX_COPIED_BYTES: usize = 4 << 10;
 
 /// A short value is written in a buffer that is used again, so that it takes one allocation.
 pub fn encode(value: &impl Serialize) -> Bytes {
+    with_encoded(value, |buffer| match buffer.len() > MAX_COPIED_BYTES {
+        true => std::mem::take(buffer).into(),
+        false => Bytes::copy_from_slice(buffer),
+    })
+}
+
+/// Lends the encoded value, which for a short one takes no allocation.
+pub fn with_encoded<R>(value: &impl Serialize, read: impl FnOnce(&mut Vec<u8>) -> R) -> R {
     thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
 
     let mut buffer = SCRATCH.take();
     buffer.clear();
     encode_into(value, &mut buffer);
-    if buffer.len() > MAX_COPIED_BYTES {
-        return buffer.into();
+    let is_short = buffer.len() <= MAX_COPIED_BYTES;
+    let result = read(&mut buffer);
+    if is_short {
+        SCRATCH.set(buffer);
     }
-    let bytes = Bytes::copy_from_slice(&buffer);
-    SCRATCH.set(buffer);
-    bytes
+    result
 }
 
 pub fn encode_into(value: &impl Serialize, buffer: &mut Vec<u8>) {

@@ -19,7 +19,7 @@ use super::outline;
 /// Roughly what a row takes in memory, beyond its bytes.
 const ROW_OVERHEAD_BYTES: usize = 120;
 /// And what a copy does, with its subscription.
-const COPY_OVERHEAD_BYTES: usize = 1500;
+const COPY_OVERHEAD_BYTES: usize = 2500;
 
 pub struct LocalCopy {
     pub head: Head,
@@ -47,7 +47,7 @@ impl LocalCopy {
     }
 
     pub fn validate(&self) {
-        let sizes = self.rows.0.iter().map(|(key, value)| key.len() + value.len());
+        let sizes = self.rows.starting_at(b"").map(|(key, value)| key.len() + value.len());
         assert_eq!(self.bytes, sizes.sum::<usize>());
     }
 
@@ -76,7 +76,7 @@ impl LocalCopy {
         for prefix in &delta.changes.cleared {
             let rest = self.rows.starting_at(prefix);
             let doomed = rest.map(|(key, _)| key).take_while(|key| key.starts_with(prefix));
-            doomed.cloned().collect::<Vec<_>>().iter().for_each(|key| self.set(key, None));
+            doomed.map(Vec::from).collect::<Vec<_>>().iter().for_each(|key| self.set(key, None));
         }
         delta.changes.rows.iter().for_each(|(key, value)| self.set(key, value.as_deref()));
         self.head.version = delta.to;
@@ -112,7 +112,7 @@ impl LocalCopy {
         let keys = self.rows.starting_at(start).map(|(key, _)| key);
         let span = keys.take_while(|&key| page.next.as_ref().is_none_or(|next| key < next));
         let doomed = span.filter(|key| !kept.iter().any(|chunk| chunk.contains(key)));
-        doomed.cloned().collect::<Vec<_>>().iter().for_each(|key| self.set(key, None));
+        doomed.map(Vec::from).collect::<Vec<_>>().iter().for_each(|key| self.set(key, None));
         page.rows.iter().for_each(|(key, value)| self.set(key, Some(value)));
         self.unread = page.next.clone().and_then(|next| self.unread.take().max(Some(next)));
         true
@@ -122,10 +122,11 @@ impl LocalCopy {
     fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
         let rows = &mut Arc::make_mut(&mut self.rows).0;
         let size = |value: &[u8]| key.len() + value.len();
-        let old = match value.map(Bytes::copy_from_slice) {
-            Some(value) => rows.insert(Bytes::copy_from_slice(key), value),
+        let old = rows.get(key).and_then(|row| row.value());
+        self.bytes = self.bytes + value.map_or(0, size) - old.map_or(0, size);
+        match value {
+            Some(value) => rows.insert(key, value),
             None => rows.remove(key),
-        };
-        self.bytes = self.bytes + value.map_or(0, size) - old.as_deref().map_or(0, size);
+        }
     }
 }

@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const CHUNKS_PER_PAGE: usize = 64;
 const MAX_CHUNKS: usize = 4096;
 
-pub fn matches<'a>(chunk: &RangeHash, rows: impl Iterator<Item = (&'a Bytes, &'a Bytes)>) -> bool {
+pub fn matches<'a>(chunk: &RangeHash, rows: impl Iterator<Item = (&'a [u8], &'a [u8])>) -> bool {
     rows.fold(0, |hash, (key, value)| with_row(hash, key, value)) == chunk.hash
 }
 
@@ -30,10 +30,10 @@ pub fn of(rows: &SharedRows, bytes: usize, page_bytes: usize) -> VecDeque<RangeH
     let chunk_bytes = (bytes / MAX_CHUNKS).max(page_bytes / CHUNKS_PER_PAGE).max(1);
     let starting = |start| RangeHash { start, end: None, hash: 0 };
     let (mut chunks, mut open, mut open_bytes) = (VecDeque::new(), starting(Bytes::new()), 0);
-    for (key, value) in rows.0.iter() {
+    for (key, value) in rows.starting_at(b"") {
         if open_bytes >= chunk_bytes {
-            open.end = Some(key.clone());
-            chunks.push_back(std::mem::replace(&mut open, starting(key.clone())));
+            let end = open.end.insert(Bytes::copy_from_slice(key)).clone();
+            chunks.push_back(std::mem::replace(&mut open, starting(end)));
             open_bytes = 0;
         }
         open.hash = with_row(open.hash, key, value);
@@ -56,7 +56,7 @@ pub fn thin(
     };
     let is_right = |chunk: &RangeHash| {
         let first = page.rows.partition_point(|(key, _)| *key < chunk.start);
-        let rows = page.rows[first..].iter().map(|(key, value)| (key, value));
+        let rows = page.rows[first..].iter().map(|(key, value)| (&key[..], &value[..]));
         chunk.start >= *start && matches(chunk, rows.take_while(|(key, _)| chunk.contains(key)))
     };
     let kept: Vec<_> =

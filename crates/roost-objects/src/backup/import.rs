@@ -156,7 +156,8 @@ pub(crate) fn import(
     }
     take_page(tasks, object, page, file);
     // An id that was unborn can still leave for its site in one record, whatever is to follow.
-    (Ok(()), Some(Applied { patch, filled: page.last || object.life == Life::Unborn }))
+    let filled = page.last || object.life == Life::Unborn;
+    (Ok(()), Some(Applied { patch, filled, ..Applied::default() }))
 }
 
 /// Without that of an unfinished import, which is the last.

@@ -23,7 +23,7 @@ use crate::object::Object;
 use crate::rows::{
     GenerationId, Generations, KEY, MARGIN, MIN_LIFETIME, OLD_THROUGH, PatchExt, RowsExt, decode,
 };
-use crate::txn::Txn;
+use crate::txn::{RowWriter, Txn};
 
 /// Room for a caller and a UUID.
 const USUAL_NAME_BYTES: usize = 96;
@@ -32,12 +32,12 @@ const LEGACY_KEYS_PER_STEP: usize = 32;
 
 /// In a generation it has no expiry of its own. A legacy key has one, and so has an exported one.
 #[derive(Serialize, Deserialize)]
-pub struct KeyRecord<Expiry = ()> {
+pub struct KeyRecord<Expiry = (), A = Answer> {
     /// First, so that a session's next write need decode no more.
     sequence: u64,
     fingerprint: u64,
     expires: Expiry,
-    answer: Answer,
+    answer: A,
 }
 
 impl<Expiry> KeyRecord<Expiry> {
@@ -176,24 +176,38 @@ fn find_key(txn: &Txn<'_>, object: &Object, name: &[u8]) -> Option<(GenerationId
     generations.ids().find_map(|id| Some((id, rows.get(&id.row_to_read(name))?)))
 }
 
-pub fn record_key(
+/// A key that its object's header has a place for, and whose record must be saved with that header.
+#[must_use]
+pub struct FiledKey<'a> {
+    key: &'a KeyRow,
+    id: GenerationId,
+    fingerprint: u64,
+}
+
+impl FiledKey<'_> {
+    pub fn write(self, rows: &mut RowWriter<'_, '_>, answer: &Answer) {
+        let Self { key, id, fingerprint } = self;
+        if let Some(earlier) = key.earlier.filter(|earlier| earlier.id != id) {
+            rows.set(&earlier.id.row_to_read(&key.name), None);
+        }
+        let record = KeyRecord { sequence: key.sequence, fingerprint, expires: (), answer };
+        rows.put(&id.row_to_read(&key.name), &record);
+    }
+}
+
+pub fn file_key<'a>(
     txn: &Txn<'_>,
     object: &mut Object,
     request: &Request,
-    key: KeyRow,
-    answer: &Answer,
-    patch: Patch,
-) -> Patch {
+    key: &'a KeyRow,
+) -> FiledKey<'a> {
     let classes = object.release.as_ref().map_or(&*txn.cx.classes, |it| &*it.classes);
     let class = classes.class(object.key.class());
     let method =
         class.zip(request.operation.call()).and_then(|(class, call)| class.method(&call.method));
     let lifetime = method.map_or(MIN_LIFETIME, |method| method.key_lifetime.max(MIN_LIFETIME));
-    let (sequence, fingerprint) = (key.sequence, fingerprint_of(request));
-    let record = KeyRecord { sequence, fingerprint, expires: (), answer: answer.clone() };
     let id = file(txn, object, object.header.time, lifetime + MARGIN, key.earlier);
-    let earlier = key.earlier.map(|it| it.id.row(&key.name));
-    earlier.into_iter().fold(patch, Patch::remove).with(id.row(&key.name), &record)
+    FiledKey { key, id, fingerprint: fingerprint_of(request) }
 }
 
 /// The generation for a record that must last for `lifetime`, and as long as any that it replaces.

@@ -9,6 +9,6 @@ mod log_ages;
 
 pub use self::attempts::Attempts;
 pub use self::keys::{
-    KeyRecord, KeyRow, expire_keys, export_key, import_key, recall_key, record_key, record_log_age,
+    KeyRecord, KeyRow, expire_keys, export_key, file_key, import_key, recall_key, record_log_age,
 };
 pub use self::log_ages::LogAges;

@@ -38,7 +38,7 @@ pub use self::receipts::{receipts, store_retired_receipts};
 use self::reservation::Reservation;
 pub use self::reservation::{Allowance, RENEW_AFTER, RESERVATION_LIFETIME, write_reservation};
 pub use self::run_queue::RunQueue;
-pub use self::save::{Applied, raise_version, rise_to_floor, save};
+pub use self::save::{Applied, raise_version, rise_to_floor, save, save_with};
 pub use self::table::Objects;
 use crate::gates::FairQueue;
 use crate::placement::Demand;

@@ -87,14 +87,14 @@ pub fn write_reservation(
     save(txn, alarms, object, Patch::default().with(RESERVATION_ROW.into(), &reservation));
 }
 
-/// Adds the end of the reservation to `patch`, if its object now has data.
-pub(super) fn end_reservation(txn: &mut Txn<'_>, object: &mut Object, patch: Patch) -> Patch {
+/// Ends the reservation if its object now has data. Returns whether it did, and so its row must go.
+pub(super) fn end_reservation(txn: &mut Txn<'_>, object: &mut Object) -> bool {
     if object.header.schema.is_none() || object.reservation.take().is_none() {
-        return patch;
+        return false;
     }
     // Its alarm would wake the object for nothing.
     disarm(txn, object);
-    patch.remove(RESERVATION_ROW)
+    true
 }
 
 #[cfg(test)]

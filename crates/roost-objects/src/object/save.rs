@@ -1,7 +1,10 @@
 //! Makes a change to an object last: every change ends with [`save`], and the first registers its
 //! id.
 
-use roost_storage::Patch;
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use roost_storage::{Patch, join};
 use roost_types::cluster::Slot;
 use roost_types::ids::LogIndex;
 
@@ -9,30 +12,60 @@ use super::alarms::Alarms;
 use super::receipts::inherit_receipts;
 use super::reservation::end_reservation;
 use super::{Life, Object};
-use crate::rows::{HEADER_ROW, PatchExt, slot_space};
-use crate::txn::Txn;
+use crate::rows::{DATA_PREFIX, HEADER_ROW, LAST_WRITE_ROW, RESERVATION_ROW, slot_space};
+use crate::txn::{RowWriter, Txn};
 
 /// What is left to save of a turn that changed its object.
 #[derive(Default)]
 pub struct Applied {
     pub patch: Patch,
+    /// The tenant's rows, without their prefix.
+    pub data: BTreeMap<Bytes, Option<Bytes>>,
     /// The object was empty before, so to its users it is born now.
     pub filled: bool,
 }
 
+impl Applied {
+    pub fn write(&self, rows: &mut RowWriter<'_, '_>) {
+        rows.patch(&self.patch);
+        for (key, value) in &self.data {
+            rows.set(&join(&[DATA_PREFIX, key]), value.as_ref());
+        }
+    }
+}
+
 /// Writes `patch` and the header.
 pub fn save(txn: &mut Txn<'_>, alarms: &mut Alarms, object: &mut Object, patch: Patch) -> LogIndex {
+    save_with(txn, alarms, object, |rows| rows.patch(&patch))
+}
+
+/// As [`save`], with no patch to build.
+pub fn save_with(
+    txn: &mut Txn<'_>,
+    alarms: &mut Alarms,
+    object: &mut Object,
+    write: impl FnOnce(&mut RowWriter<'_, '_>),
+) -> LogIndex {
     if object.life == Life::Unborn {
         register(txn, object);
     }
     assert!(object.life == Life::Here, "{:?} was written after it left", object.key);
-    let mut patch = end_reservation(txn, object, patch);
+    let was_reserved = end_reservation(txn, object);
     alarms.arm(txn, object);
     let may_expire = object.expire_after.or(object.last_write.span).is_some();
-    if may_expire && object.header.schema.is_some() {
-        patch = object.last_write.save(&object.header, patch);
-    }
-    txn.write(&object.space, patch.with(HEADER_ROW.into(), &object.header.row()))
+    txn.write_with(&object.space, |rows| {
+        write(rows);
+        if was_reserved {
+            rows.set(RESERVATION_ROW, None);
+        }
+        if may_expire
+            && object.header.schema.is_some()
+            && let Some(row) = object.last_write.row_to_save(&object.header)
+        {
+            rows.put(LAST_WRITE_ROW, row);
+        }
+        rows.put(HEADER_ROW, &object.header.row());
+    })
 }
 
 /// Enters the id in its slot, which makes this instance its one owner.

@@ -8,12 +8,11 @@
 use std::time::Duration;
 
 use roost_sdk::runtime::Rows;
-use roost_storage::Patch;
 use roost_types::ids::Version;
 use roost_types::time::Timestamp;
 
 use super::header::Header;
-use super::layout::{LAST_WRITE_ROW, PatchExt, RowsExt};
+use super::layout::{LAST_WRITE_ROW, RowsExt};
 
 pub type LastWriteRow = (Version, Timestamp, Option<Duration>);
 
@@ -33,12 +32,12 @@ impl LastWrite {
         Self { at, span, stored }
     }
 
-    /// Adds the row to `patch`, if `header` would be saved with a wrong time or span otherwise.
-    pub fn save(&mut self, header: &Header, patch: Patch) -> Patch {
+    /// `Some` if `header` would be saved with a wrong time or span otherwise. The caller must write it.
+    pub fn row_to_save(&mut self, header: &Header) -> Option<&LastWriteRow> {
         if stored_write(self.stored, header) == (self.at, self.span) {
-            return patch;
+            return None;
         }
-        patch.with(LAST_WRITE_ROW.into(), self.stored.insert((header.version, self.at, self.span)))
+        Some(self.stored.insert((header.version, self.at, self.span)))
     }
 }
 

@@ -165,7 +165,16 @@ const fn space(name: &'static [u8]) -> Space {
 
 /// Besides its header, it has the location of each object, under the object's key.
 pub fn slot_space(slot: Slot) -> Space {
-    Space(format!("s{:x}.{:x}", slot.group, slot.spread).into())
+    // A birth asks for this eight times, and `format!` takes five times as long.
+    let digits = |number: u64| number.max(1).ilog2() / 4 + 1;
+    let parts = [(b's', slot.group), (b'.', slot.spread.into())];
+    let mut name = Vec::with_capacity(parts.iter().map(|it| digits(it.1) as usize + 1).sum());
+    for (lead, number) in parts {
+        let digit = |place: u32| b"0123456789abcdef"[(number >> (4 * place)) as usize % 16];
+        name.push(lead);
+        name.extend((0..digits(number)).rev().map(digit));
+    }
+    Space(name.into())
 }
 
 pub fn slot_of_space(space: &Space) -> Option<Slot> {
@@ -240,5 +249,19 @@ impl PatchExt for Patch {
     fn of_rows(rows: Vec<(Bytes, Bytes)>) -> Self {
         let rows = rows.into_iter().map(|(key, value)| (key, Some(value))).collect();
         Self { rows, ..Self::default() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slots_space_is_named_in_hexadecimal_with_no_padding() {
+        for group in [0, 1, 15, 16, 0x0123_4567_89ab_cdef, u64::MAX] {
+            for spread in [0, 15, 16, u8::MAX] {
+                assert_eq!(slot_space(Slot { group, spread }).0, format!("s{group:x}.{spread:x}"));
+            }
+        }
     }
 }

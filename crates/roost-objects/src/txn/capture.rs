@@ -1,5 +1,8 @@
 //! The changes to a migrating object that its target has yet to be sent.
 
+use std::collections::btree_map::Entry;
+
+use bytes::Bytes;
 use roost_storage::Patch;
 use roost_storage::copier::row_cost;
 
@@ -23,7 +26,6 @@ impl ChangeBuffer {
         self.changes.is_empty()
     }
 
-    /// Leaves out the header, which travels only with the object itself.
     pub fn note(&mut self, patch: &Patch) {
         let Patch { cleared, rows } = &mut self.changes.patch;
         for prefix in &patch.cleared {
@@ -33,10 +35,20 @@ impl ChangeBuffer {
                 cleared.push(prefix.clone());
             }
         }
-        for (key, value) in patch.rows.iter().filter(|(key, _)| *key != HEADER_ROW) {
-            self.bytes += row_cost(key, value.as_ref());
-            if let Some(old) = rows.insert(key.clone(), value.clone()) {
-                self.bytes -= row_cost(key, old.as_ref());
+        patch.rows.iter().for_each(|(key, value)| self.note_row(key.clone(), value.clone()));
+    }
+
+    /// Leaves out the header, which travels only with the object itself.
+    pub fn note_row(&mut self, key: Bytes, value: Option<Bytes>) {
+        if key == HEADER_ROW {
+            return;
+        }
+        self.bytes += row_cost(&key, value.as_ref());
+        match self.changes.patch.rows.entry(key) {
+            Entry::Vacant(row) => _ = row.insert(value),
+            Entry::Occupied(mut row) => {
+                self.bytes -= row_cost(row.key(), row.get().as_ref());
+                row.insert(value);
             }
         }
     }

@@ -5,6 +5,7 @@
 mod capture;
 mod deploy;
 mod outputs;
+mod writer;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,8 +24,9 @@ use serde::de::DeserializeOwned;
 pub use self::capture::ChangeBuffer;
 pub use self::deploy::Deploys;
 pub use self::outputs::{EffectRun, OwnerOutputs};
+pub use self::writer::RowWriter;
 use crate::rows::{
-    Floor, PatchExt, RowsExt, UNUSED_SLOTS, VERSION_FLOOR, floor_in, slot_space, version_floor,
+    Floor, RowsExt, UNUSED_SLOTS, VERSION_FLOOR, floor_in, slot_space, version_floor,
 };
 
 /// An entry travels whole, so one that outgrew a frame would stop its shard for good. The rest of
@@ -76,7 +78,7 @@ impl TxnState {
     }
 }
 
-/// Lives for one input. The log is private, so every write passes [`Self::write`].
+/// Lives for one input. The log is private, so every write passes [`Self::write_with`].
 pub struct Txn<'a> {
     pub cx: &'a mut Context,
     pub outputs: &'a mut OwnerOutputs,
@@ -115,18 +117,24 @@ impl<'a> Txn<'a> {
 
     /// Returns the index of the open entry.
     pub fn write(&mut self, space: &Space, patch: Patch) -> LogIndex {
-        if let Some(changes) = self.state.capture(space) {
-            changes.note(&patch);
-        }
-        self.log.write(space, patch)
+        self.write_with(space, |rows| rows.patch(&patch))
+    }
+
+    pub fn write_with(
+        &mut self,
+        space: &Space,
+        write: impl FnOnce(&mut RowWriter<'_, '_>),
+    ) -> LogIndex {
+        let capture = self.state.capture(space);
+        self.log.write_with(space, |rows| write(&mut RowWriter { rows, capture }))
     }
 
     pub fn put(&mut self, space: &Space, row: Bytes, value: &impl Serialize) -> LogIndex {
-        self.write(space, Patch::default().with(row, value))
+        self.write_with(space, |rows| rows.put(&row, value))
     }
 
     pub fn remove(&mut self, space: &Space, row: Bytes) -> LogIndex {
-        self.write(space, Patch::default().remove(row))
+        self.write_with(space, |rows| rows.set(&row, None))
     }
 
     /// Once this is committed, all that [`Self::space`] shows now is durable.

@@ -2,7 +2,7 @@
 
 use std::ops::Bound;
 
-use roost_storage::{Patch, ReadTask, Room, ShardView, Space, SpaceView, Storage};
+use roost_storage::{OpenRows, Patch, ReadTask, Room, ShardView, Space, SpaceView, Storage};
 use roost_types::Context;
 use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, NodeId, SiteId, Term};
@@ -88,10 +88,15 @@ impl<'a> Leader<'a> {
 
     /// Adds to the open entry and returns its index. Visible in [`Self::space`] at once.
     pub fn write(&mut self, space: &Space, patch: Patch) -> LogIndex {
+        self.write_with(space, |rows| rows.patch(&patch))
+    }
+
+    /// As [`Self::write`], with no patch to build.
+    pub fn write_with(&mut self, space: &Space, write: impl FnOnce(&mut OpenRows<'_>)) -> LogIndex {
         self.leadership.wake();
-        *self.leadership.open_bytes.get_or_insert(0) += (space.0.len() + patch.size()) as u64;
         let index = self.member.state.log().last_index().next();
-        self.storage.stage(self.member.state.shard, index, space, patch);
+        let bytes = self.storage.stage_with(self.member.state.shard, index, space, write);
+        *self.leadership.open_bytes.get_or_insert(0) += (space.0.len() + bytes) as u64;
         index
     }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roost_types::rows::edit::Edit;
-use roost_types::rows::{Page, ShortKey, Span, end_of, join, row_cost};
+use roost_types::rows::{Page, ShortKey, Span, WriteSetBuilder, end_of, join, row_cost};
 use roost_types::wire::raft::RowKey;
 
 use super::read_ahead::ReadAhead;
@@ -87,10 +87,12 @@ impl ShardPages {
                 spaces.push((space, page.rows));
             }
         }
-        let rows = WriteSet::of_edits(spaces.iter().map(|(space, rows)| {
-            (space, rows.iter().map(|(key, value)| Edit::Set(&**key, Some(&**value))))
-        }));
-        ShardPage { rows, next, cost }
+        let mut writes = WriteSetBuilder::default();
+        for (space, rows) in &spaces {
+            let edits = rows.iter().map(|(key, value)| Edit::Set(&**key, Some(&**value)));
+            writes.add(space, &Vec::from_iter(edits));
+        }
+        ShardPage { rows: writes.finish(), next, cost }
     }
 }
 

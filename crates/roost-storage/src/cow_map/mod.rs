@@ -1,74 +1,82 @@
-//! An ordered map whose clones share every node that neither has changed.
+//! An ordered map of rows whose clones share every node that neither has changed.
 //!
 //! It is a copy-on-write B+ tree. A clone copies one pointer. A change works in place, except that it
 //! first copies those nodes on its way down that a clone still has. So a change costs O(log n) however
-//! many clones are held, and none of them sees it.
+//! many clones are held, and none of them sees it. Short keys and values lie in their leaf, so most rows
+//! take no allocation of their own.
 //!
 //! `imbl`'s persistent map can drop a range only an entry at a time, so clearing a large collection
 //! would hold its shard up for milliseconds. `journal/held-views.md` has the figures.
 
+mod heads;
+mod leaf;
 mod prefetch;
 
-use std::borrow::Borrow;
-use std::cmp::Ordering;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
-use std::ops::{Range, RangeBounds};
+use std::ops::Range;
 use std::slice;
 
 use arrayvec::ArrayVec;
-use roost_sdk::runtime::Direction;
+use bytes::Bytes;
+use roost_sdk::runtime::{Direction, KeyRange};
 use smallvec::SmallVec;
 // It has no weak references, so it can tell that a node is not shared without an atomic write.
 use triomphe::Arc;
 
+use self::heads::Heads;
+pub(crate) use self::heads::SoughtKey;
+pub(crate) use self::leaf::NewRow;
+pub use self::leaf::RowRef;
+use self::leaf::{Leaf, Placed};
 pub(crate) use self::prefetch::PREFETCHED_KEYS;
+use crate::compact::Compact;
 
-/// With a layer's rows, each kind of node then just fits in 1 KiB.
-const LEAF_ENTRIES: usize = 11;
-const BRANCH_ENTRIES: usize = 18;
+/// What each kind of node takes, with its count of references.
+const NODE_BYTES: usize = 2048;
+const BRANCH_CHILDREN: usize = 30;
 
-/// A search of a node first passes over this many entries at a time. Halving would compare a little
-/// less, but would wait for memory at each step in a node that is cold.
-const SEARCH_STRIDE: usize = 4;
+const _: () = assert!(size_of::<(usize, Leaf)>() <= NODE_BYTES);
+const _: () = assert!(size_of::<(usize, Branch)>() <= NODE_BYTES);
 
-type Bounds<'a, Q> = (Bound<&'a Q>, Bound<&'a Q>);
-
-/// In rising order of keys, and never empty.
-type Entries<K, V, const N: usize> = Arc<ArrayVec<(K, V), N>>;
-
-#[derive(Clone)]
-pub struct CowMap<K, V> {
-    root: Option<Subtree<K, V>>,
+/// A row may have a key and no value, which is how a layer hides the row beneath it.
+#[derive(Clone, Default)]
+pub struct CowMap {
+    root: Option<Subtree>,
 }
 
+/// Never empty.
 #[derive(Clone)]
-enum Subtree<K, V> {
-    Leaf(Entries<K, V, LEAF_ENTRIES>),
-    /// A child has the keys from its own to short of the next child's. The first child has all lower
-    /// keys too, so its own is never consulted.
+enum Subtree {
+    Leaf(Arc<Leaf>),
     Branch {
-        children: Entries<K, Self, BRANCH_ENTRIES>,
-        /// The entries in all the leaves below. It is narrow so that it fits beside the tag.
+        branch: Arc<Branch>,
+        /// The rows in all the leaves below. It is narrow so that it fits beside the tag.
         len: u32,
     },
 }
 
-/// Whole subtrees that were cut from a map. Dropping them takes time in proportion to their size.
-pub struct Cuttings<K, V>(Vec<Subtree<K, V>>);
+type Children = ArrayVec<(Compact, Subtree), BRANCH_CHILDREN>;
 
-impl<K: Ord + Clone, V: Clone> Cuttings<K, V> {
-    pub fn entry_count(&self) -> usize {
+#[derive(Clone)]
+#[repr(C)]
+struct Branch {
+    /// Of every child's key but the first.
+    heads: Heads<BRANCH_CHILDREN>,
+    /// A child has the keys from its own to short of the next child's. The first child has all lower
+    /// keys too, so its own is never consulted.
+    children: Children,
+}
+
+/// Whole subtrees that were cut from a map. Dropping them takes time in proportion to their size.
+pub struct Cuttings(Vec<Subtree>);
+
+impl Cuttings {
+    pub fn row_count(&self) -> usize {
         self.0.iter().map(|node| node.len() as usize).sum()
     }
 }
 
-impl<K, V> Default for CowMap<K, V> {
-    fn default() -> Self {
-        Self { root: None }
-    }
-}
-
-impl<K: Ord + Clone, V: Clone> CowMap<K, V> {
+impl CowMap {
     pub fn len(&self) -> usize {
         self.root.as_ref().map_or(0, |root| root.len() as usize)
     }
@@ -77,88 +85,81 @@ impl<K: Ord + Clone, V: Clone> CowMap<K, V> {
         self.root.is_none()
     }
 
-    pub fn get<Q: Ord + ?Sized>(&self, key: &Q) -> Option<&V>
-    where
-        K: Borrow<Q>,
-    {
-        let mut node = self.root.as_ref()?;
+    pub fn get(&self, key: &[u8]) -> Option<RowRef<'_>> {
+        let (mut node, key) = (self.root.as_ref()?, &SoughtKey::new(key));
         loop {
             match node {
-                Subtree::Branch { children, .. } => node = &children[child_for(children, key)].1,
-                Subtree::Leaf(entries) => return Some(&entries[search(entries, key).ok()?].1),
+                Subtree::Branch { branch, .. } => node = branch.child_for(key),
+                Subtree::Leaf(leaf) => return Some(leaf.row(leaf.search(key).ok()?)),
             }
         }
     }
 
-    /// Returns the value that the key had.
-    pub fn insert(&mut self, key: K, value: V) -> Option<V> {
-        let root = self.root.get_or_insert_with(|| Subtree::Leaf(Arc::default()));
-        match root.insert(key, value) {
-            Inserted::InPlaceOf(old) => return Some(old),
-            Inserted::WithRoom => {}
-            Inserted::BySplitting(key, upper) => {
-                let lower = self.root.take().map(|lower| (key.clone(), lower));
-                let children = lower.into_iter().chain([(key, upper)]).collect();
-                self.root = Some(Subtree::branch(Arc::new(children)));
+    /// Copies the bytes.
+    pub fn insert(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
+        let (key, value) = (&SoughtKey::new(key.as_ref()), Some(value.as_ref()));
+        self.set(NewRow { key, value, mark: 0, share: &mut Bytes::copy_from_slice });
+    }
+
+    /// Returns about how many bytes of new nodes that took.
+    pub(crate) fn set(&mut self, mut row: NewRow<'_>) -> usize {
+        let mut new_nodes = usize::from(self.is_empty());
+        loop {
+            let root = self.root.get_or_insert_with(|| Subtree::Leaf(Arc::default()));
+            let Err(overflow) = root.set(&mut row) else { return new_nodes * NODE_BYTES };
+            new_nodes += 1;
+            if let Some(upper) = overflow {
+                let lower = self.root.take().map(|lower| (upper.0.clone(), lower));
+                self.root = Some(Subtree::branch(lower.into_iter().chain([*upper]).collect()));
+                new_nodes += 1;
             }
         }
-        None
     }
 
-    /// Returns the value that the key had.
-    pub fn remove<Q: Ord + ?Sized>(&mut self, key: &Q) -> Option<V>
-    where
-        K: Borrow<Q>,
-    {
-        let value = self.get(key)?.clone();
-        self.remove_range((Included(key), Included(key)));
-        Some(value)
+    pub fn remove(&mut self, key: &[u8]) {
+        if self.get(key).is_some() {
+            self.remove_range((Included(key), Included(key)));
+        }
     }
 
-    /// Costs O(log n) however many entries go, since the caller chooses when to free them.
-    pub fn remove_range<Q: Ord + ?Sized>(&mut self, bounds: Bounds<'_, Q>) -> Cuttings<K, V>
-    where
-        K: Borrow<Q>,
-    {
+    /// Costs O(log n) however many rows go, since the caller chooses when to free them.
+    pub fn remove_range(&mut self, bounds: KeyRange<'_>) -> Cuttings {
         let mut cuttings = Cuttings(Vec::new());
         self.shrink(|root| root.remove_range(bounds, &mut cuttings));
         cuttings
     }
 
-    pub fn retain(&mut self, keep: impl Fn(&V) -> bool) {
-        self.shrink(|root| root.retain(&keep));
+    pub(crate) fn retain_marked(&mut self, keep: impl Fn(u32) -> bool) {
+        self.shrink(|root| root.retain_marked(&keep));
     }
 
-    fn shrink(&mut self, remove: impl FnOnce(&mut Subtree<K, V>)) {
+    fn shrink(&mut self, remove: impl FnOnce(&mut Subtree)) {
         let Some(mut root) = self.root.take() else { return };
         remove(&mut root);
-        while let Subtree::Branch { children, .. } = &root
-            && let [(_, only)] = &children[..]
+        while let Subtree::Branch { branch, .. } = &root
+            && let [(_, only)] = &branch.children[..]
         {
             root = only.clone();
         }
         self.root = (root.len() > 0).then_some(root);
     }
 
-    /// Bounds that cross have no entries between them.
-    pub fn range<Q: Ord + ?Sized>(
+    /// Bounds that cross have no rows between them.
+    pub fn range<K: AsRef<[u8]>>(
         &self,
-        bounds: impl RangeBounds<Q>,
+        (start, end): (Bound<K>, Bound<K>),
         direction: Direction,
-    ) -> impl Iterator<Item = (&K, &V)>
-    where
-        K: Borrow<Q>,
-    {
-        // What is left to visit of each node on the way down to the current entry. Only the last child
+    ) -> impl Iterator<Item = RowRef<'_>> {
+        // What is left to visit of each node on the way down to the current row. Only the last child
         // in range can reach past the far bound, so the others need no search.
-        let mut branches = SmallVec::<[slice::Iter<'_, (K, Subtree<K, V>)>; 5]>::new();
-        let mut leaf = [].iter();
+        let mut branches = SmallVec::<[slice::Iter<'_, (Compact, Subtree)>; 5]>::new();
+        let (mut current, mut positions) = (None::<&Leaf>, 0..0);
         let mut root = self.root.as_ref();
         std::iter::from_fn(move || {
             let is_first = root.is_some();
             loop {
-                if let Some((key, value)) = step(&mut leaf, direction) {
-                    return Some((key, value));
+                if let Some(position) = step(&mut positions, direction) {
+                    return Some(current?.row(position));
                 }
                 let node = root.take().or_else(|| {
                     while branches.last()?.len() == 0 {
@@ -168,106 +169,101 @@ impl<K: Ord + Clone, V: Clone> CowMap<K, V> {
                 })?;
                 let is_at_edge = is_first || branches.iter().all(|rest| rest.len() == 0);
                 let bounds = match is_at_edge {
-                    true => (bounds.start_bound(), bounds.end_bound()),
+                    true => (start.as_ref().map(K::as_ref), end.as_ref().map(K::as_ref)),
                     false => (Unbounded, Unbounded),
                 };
                 match node {
-                    Subtree::Leaf(entries) => {
-                        leaf = entries[entries_within(entries, bounds)].iter()
+                    Subtree::Leaf(leaf) => {
+                        (current, positions) = (Some(&**leaf), within(leaf, bounds))
                     }
-                    Subtree::Branch { children, .. } => {
-                        branches.push(children[children_within(children, bounds)].iter());
+                    Subtree::Branch { branch, .. } => {
+                        branches.push(branch.children[branch.children_within(bounds)].iter());
                     }
                 }
             }
         })
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
-        self.range::<K>(.., Direction::Ascending)
+    pub fn iter(&self) -> impl Iterator<Item = RowRef<'_>> {
+        self.range::<&[u8]>((Unbounded, Unbounded), Direction::Ascending)
+    }
+
+    /// In order. It is quick to pass the rows with other marks.
+    pub(crate) fn visit_marked<'a>(&'a self, mark: u32, mut visit: impl FnMut(RowRef<'a>)) {
+        self.root.iter().for_each(|root| root.visit_marked(mark, &mut visit));
     }
 }
 
-impl<K: Ord + Clone, V: Clone> FromIterator<(K, V)> for CowMap<K, V> {
-    fn from_iter<I: IntoIterator<Item = (K, V)>>(entries: I) -> Self {
+impl<K: AsRef<[u8]>, V: AsRef<[u8]>> FromIterator<(K, V)> for CowMap {
+    fn from_iter<I: IntoIterator<Item = (K, V)>>(rows: I) -> Self {
         let mut map = Self::default();
-        for (key, value) in entries {
-            map.insert(key, value);
-        }
+        rows.into_iter().for_each(|(key, value)| map.insert(key, value));
         map
     }
 }
 
-enum Inserted<K, V> {
-    InPlaceOf(V),
-    WithRoom,
-    /// The node was full. This new one follows it, and has the keys from this one on.
-    BySplitting(K, Subtree<K, V>),
-}
+/// A new node that is to follow the one that was split, and has the keys from this one on.
+type Overflow = Box<(Compact, Subtree)>;
 
-impl<K: Ord + Clone, V: Clone> Subtree<K, V> {
-    fn branch(children: Entries<K, Self, BRANCH_ENTRIES>) -> Self {
-        Self::Branch { len: Self::total_len(&children), children }
+impl Subtree {
+    fn branch(children: Children) -> Self {
+        let (len, heads) = (Self::total_len(&children), Branch::heads_of(&children));
+        Self::Branch { len, branch: Arc::new(Branch { heads, children }) }
     }
 
     fn len(&self) -> u32 {
         match self {
-            Self::Leaf(entries) => entries.len() as u32,
+            Self::Leaf(leaf) => leaf.len() as u32,
             Self::Branch { len, .. } => *len,
         }
     }
 
-    fn total_len(children: &[(K, Self)]) -> u32 {
+    fn total_len(children: &[(Compact, Self)]) -> u32 {
         children.iter().map(|(_, child)| child.len()).sum()
     }
 
-    fn insert(&mut self, key: K, value: V) -> Inserted<K, V> {
+    /// If the row's leaf is full, this only splits it, and the caller must try again.
+    fn set(&mut self, row: &mut NewRow<'_>) -> Result<Placed, Option<Overflow>> {
         match self {
-            Self::Leaf(entries) => {
-                let entries = Arc::make_mut(entries);
-                match search(entries, &key) {
-                    Ok(at) => Inserted::InPlaceOf(std::mem::replace(&mut entries[at].1, value)),
-                    Err(at) => insert_at(entries, at, (key, value), Self::Leaf),
-                }
+            Self::Leaf(leaf) => {
+                let leaf = Arc::make_mut(leaf);
+                leaf.set(row).ok_or_else(|| Some(Self::split_leaf(leaf, row.key)))
             }
-            Self::Branch { children, len } => {
-                let children = Arc::make_mut(children);
-                let at = child_for(children, &key);
-                match children[at].1.insert(key, value) {
-                    Inserted::InPlaceOf(old) => Inserted::InPlaceOf(old),
-                    Inserted::WithRoom => {
-                        *len += 1;
-                        Inserted::WithRoom
+            Self::Branch { branch, len } => {
+                let branch = Arc::make_mut(branch);
+                let at = branch.position_for(row.key);
+                match branch.children[at].1.set(row) {
+                    Ok(placed) => {
+                        *len += u32::from(placed == Placed::Added);
+                        Ok(placed)
                     }
-                    Inserted::BySplitting(key, upper) => {
-                        let inserted = insert_at(children, at + 1, (key, upper), Self::branch);
-                        *len = match &inserted {
-                            Inserted::BySplitting(_, upper) => *len + 1 - upper.len(),
-                            _ => *len + 1,
-                        };
-                        inserted
+                    Err(overflow) => {
+                        let overflow = overflow.and_then(|child| branch.adopt(at + 1, *child));
+                        Err(overflow.inspect(|upper| *len -= upper.1.len()))
                     }
                 }
             }
         }
     }
 
+    #[cold]
+    fn split_leaf(leaf: &mut Leaf, key: &SoughtKey<'_>) -> Overflow {
+        let upper = Arc::new(leaf.split_for(key));
+        let first = upper.row(0);
+        Box::new((Compact::new(first.key(), || first.owned_key()), Self::Leaf(upper)))
+    }
+
     /// May leave this node empty.
-    fn remove_range<Q: Ord + ?Sized>(
-        &mut self,
-        bounds: Bounds<'_, Q>,
-        cuttings: &mut Cuttings<K, V>,
-    ) where
-        K: Borrow<Q>,
-    {
+    fn remove_range(&mut self, bounds: KeyRange<'_>, cuttings: &mut Cuttings) {
         match self {
-            Self::Leaf(entries) => {
-                let within = entries_within(entries, bounds);
-                Arc::make_mut(entries).drain(within);
+            Self::Leaf(leaf) => {
+                let within = within(leaf, bounds);
+                Arc::make_mut(leaf).remove(within);
             }
-            Self::Branch { children, len } => {
-                let Range { start, end } = children_within(children, bounds);
-                let children = Arc::make_mut(children);
+            Self::Branch { branch, len } => {
+                let Range { start, end } = branch.children_within(bounds);
+                let branch = Arc::make_mut(branch);
+                let children = &mut branch.children;
                 *len -= Self::total_len(&children[start..end]);
                 // Only a child in which a bound lies can have keys outside them.
                 let edges = match bounds {
@@ -286,27 +282,107 @@ impl<K: Ord + Clone, V: Clone> Subtree<K, V> {
                     child.remove_range(bounds, cuttings);
                     *len += child.len();
                 }
-                Self::tidy(children, start..start + edge_count);
+                branch.tidy(start..start + edge_count);
             }
         }
     }
 
     /// May leave this node empty.
-    fn retain(&mut self, keep: &impl Fn(&V) -> bool) {
+    fn retain_marked(&mut self, keep: &impl Fn(u32) -> bool) {
         match self {
-            Self::Leaf(entries) => Arc::make_mut(entries).retain(|(_, value)| keep(value)),
-            Self::Branch { children, len } => {
-                let (all, children) = (0..children.len(), Arc::make_mut(children));
-                children.iter_mut().for_each(|(_, child)| child.retain(keep));
-                Self::tidy(children, all);
-                *len = Self::total_len(children);
+            Self::Leaf(leaf) if leaf.rows().all(|row| keep(row.mark())) => {}
+            Self::Leaf(leaf) => {
+                *leaf = Arc::new(Leaf::of(leaf.rows().filter(|it| keep(it.mark()))))
+            }
+            Self::Branch { branch, len } => {
+                let branch = Arc::make_mut(branch);
+                branch.children.iter_mut().for_each(|(_, child)| child.retain_marked(keep));
+                branch.tidy(0..branch.children.len());
+                *len = Self::total_len(&branch.children);
             }
         }
     }
 
+    fn visit_marked<'a>(&'a self, mark: u32, visit: &mut impl FnMut(RowRef<'a>)) {
+        match self {
+            Self::Leaf(leaf) => leaf.rows().filter(|row| row.mark() == mark).for_each(visit),
+            Self::Branch { branch, .. } => {
+                branch.children.iter().for_each(|(_, child)| child.visit_marked(mark, visit));
+            }
+        }
+    }
+
+    /// Takes the rows of the next node, whose keys begin at `key`, if there is room for them.
+    fn try_append(&mut self, key: &Compact, next: &Self) -> bool {
+        match (self, next) {
+            (Self::Leaf(leaf), Self::Leaf(more)) if let Some(joined) = leaf.joined(more) => {
+                *leaf = Arc::new(joined);
+            }
+            (Self::Branch { branch, len }, Self::Branch { branch: more, .. })
+                if more.children.len() <= branch.children.remaining_capacity() =>
+            {
+                let Branch { heads, children } = Arc::make_mut(branch);
+                let seam = children.len();
+                children.extend(more.children.iter().cloned());
+                // That child is no longer a first one, so its key must now be right.
+                children[seam].0 = key.clone();
+                *heads = Branch::heads_of(children);
+                *len += next.len();
+            }
+            _ => return false,
+        }
+        true
+    }
+}
+
+impl Branch {
+    fn heads_of(children: &Children) -> Heads<BRANCH_CHILDREN> {
+        Heads::of(children.iter().skip(1).map(|(key, _)| &**key))
+    }
+
+    /// Among the keys of all children but the first.
+    #[inline]
+    fn search(&self, key: &SoughtKey<'_>) -> Result<usize, usize> {
+        self.heads.search(key, |position| &self.children[position + 1].0)
+    }
+
+    #[inline]
+    fn position_for(&self, key: &SoughtKey<'_>) -> usize {
+        count_through(self.search(key))
+    }
+
+    #[inline]
+    fn child_for(&self, key: &SoughtKey<'_>) -> &Subtree {
+        &self.children[self.position_for(key)].1
+    }
+
+    /// The children that may have keys within the bounds. There is at least one.
+    fn children_within(&self, bounds: KeyRange<'_>) -> Range<usize> {
+        let Range { start, end } = keys_within(self.heads.len(), bounds, |key| self.search(key));
+        start..end + 1
+    }
+
+    #[cold]
+    fn adopt(&mut self, at: usize, child: (Compact, Subtree)) -> Option<Overflow> {
+        if !self.children.is_full() {
+            self.heads.insert(at - 1, &SoughtKey::new(&child.0));
+            self.children.insert(at, child);
+            return None;
+        }
+        let kept = kept_in_split(BRANCH_CHILDREN, at);
+        let mut upper: Children = self.children.drain(kept..).collect();
+        match at <= kept {
+            true => self.children.insert(at, child),
+            false => upper.insert(at - kept, child),
+        }
+        self.heads = Self::heads_of(&self.children);
+        Some(Box::new((upper[0].0.clone(), Subtree::branch(upper))))
+    }
+
     /// Drops each of the `shrunk` children that is empty, or joins it to a neighbour if both fit in one
-    /// node. Otherwise a map that lost most of its entries would keep most of its memory.
-    fn tidy(children: &mut ArrayVec<(K, Self), BRANCH_ENTRIES>, shrunk: Range<usize>) {
+    /// node. Otherwise a map that lost most of its rows would keep most of its memory.
+    fn tidy(&mut self, shrunk: Range<usize>) {
+        let children = &mut self.children;
         for at in shrunk.clone().rev() {
             if children[at].1.len() == 0 {
                 children.remove(at);
@@ -319,109 +395,48 @@ impl<K: Ord + Clone, V: Clone> Subtree<K, V> {
                 children.remove(at);
             }
         }
-    }
-
-    /// Takes the entries of the next node, whose keys begin at `key`, if there is room for them.
-    fn try_append(&mut self, key: &K, next: &Self) -> bool {
-        match (self, next) {
-            (Self::Leaf(entries), Self::Leaf(more))
-                if more.len() <= entries.remaining_capacity() =>
-            {
-                Arc::make_mut(entries).extend(more.iter().cloned());
-            }
-            (Self::Branch { children, len }, Self::Branch { children: more, .. })
-                if more.len() <= children.remaining_capacity() =>
-            {
-                let (seam, children) = (children.len(), Arc::make_mut(children));
-                children.extend(more.iter().cloned());
-                // That child is no longer a first one, so its key must now be right.
-                children[seam].0 = key.clone();
-                *len += next.len();
-            }
-            _ => return false,
+        if self.heads.len() + 1 != children.len() {
+            self.heads = Self::heads_of(children);
         }
-        true
     }
 }
 
-fn insert_at<K: Clone, V, T, const N: usize>(
-    entries: &mut ArrayVec<(K, T), N>,
-    at: usize,
-    entry: (K, T),
-    node_of: impl FnOnce(Entries<K, T, N>) -> Subtree<K, V>,
-) -> Inserted<K, V> {
-    if !entries.is_full() {
-        entries.insert(at, entry);
-        return Inserted::WithRoom;
-    }
-    // A queue's keys rise, so a split in the middle would leave each of its nodes half empty for good.
-    let kept = if at >= N - 2 { N - 2 } else { N / 2 };
-    let mut upper: ArrayVec<_, N> = entries.drain(kept..).collect();
-    match at <= kept {
-        true => entries.insert(at, entry),
-        false => upper.insert(at - kept, entry),
-    }
-    Inserted::BySplitting(upper[0].0.clone(), node_of(Arc::new(upper)))
+/// How many of a full node's entries stay in it, when one more is to come at this position. A queue's keys
+/// rise, so a split in the middle would leave each of its nodes half empty for good.
+fn kept_in_split(len: usize, at: usize) -> usize {
+    if at + 2 >= len { len - 2 } else { len / 2 }
 }
 
-/// Where the key is, or else where it would go.
 #[inline]
-fn search<K: Borrow<Q>, T, Q: Ord + ?Sized>(entries: &[(K, T)], key: &Q) -> Result<usize, usize> {
-    let mut at = 0;
-    while let Some((own, _)) = entries.get(at + SEARCH_STRIDE - 1)
-        && key.cmp(own.borrow()).is_gt()
-    {
-        at += SEARCH_STRIDE;
-    }
-    while let Some((own, _)) = entries.get(at) {
-        match key.cmp(own.borrow()) {
-            Ordering::Greater => at += 1,
-            Ordering::Equal => return Ok(at),
-            Ordering::Less => return Err(at),
-        }
-    }
-    Err(entries.len())
+fn count_through(found: Result<usize, usize>) -> usize {
+    found.map_or_else(|at| at, |at| at + 1)
 }
 
-fn count_below<K: Borrow<Q>, T, Q: Ord + ?Sized>(entries: &[(K, T)], key: &Q) -> usize {
-    search(entries, key).unwrap_or_else(|at| at)
+fn within(leaf: &Leaf, bounds: KeyRange<'_>) -> Range<usize> {
+    keys_within(leaf.len(), bounds, |key| leaf.search(key))
 }
 
-fn count_through<K: Borrow<Q>, T, Q: Ord + ?Sized>(entries: &[(K, T)], key: &Q) -> usize {
-    search(entries, key).map_or_else(|at| at, |at| at + 1)
-}
-
-fn child_for<K: Borrow<Q>, T, Q: Ord + ?Sized>(children: &[(K, T)], key: &Q) -> usize {
-    count_through(&children[1..], key)
-}
-
-fn entries_within<K: Borrow<Q>, T, Q: Ord + ?Sized>(
-    entries: &[(K, T)],
-    (start, end): Bounds<'_, Q>,
+fn keys_within(
+    len: usize,
+    (start, end): KeyRange<'_>,
+    search: impl Fn(&SoughtKey<'_>) -> Result<usize, usize>,
 ) -> Range<usize> {
+    let below = |key| search(&SoughtKey::new(key)).unwrap_or_else(|at| at);
+    let through = |key| count_through(search(&SoughtKey::new(key)));
     let start = match start {
-        Included(key) => count_below(entries, key),
-        Excluded(key) => count_through(entries, key),
+        Included(key) => below(key),
+        Excluded(key) => through(key),
         Unbounded => 0,
     };
-    let rest = &entries[start..];
-    let count = match end {
-        Included(key) => count_through(rest, key),
-        Excluded(key) => count_below(rest, key),
-        Unbounded => rest.len(),
+    let end = match end {
+        Included(key) => through(key),
+        Excluded(key) => below(key),
+        Unbounded => len,
     };
-    start..start + count
+    start..end.max(start)
 }
 
-/// The children that may have keys within the bounds. There is at least one.
-fn children_within<K: Borrow<Q>, T, Q: Ord + ?Sized>(
-    children: &[(K, T)],
-    bounds: Bounds<'_, Q>,
-) -> Range<usize> {
-    let Range { start, end } = entries_within(&children[1..], bounds);
-    start..end + 1
-}
-
+#[inline]
 fn step<I: DoubleEndedIterator>(items: &mut I, direction: Direction) -> Option<I::Item> {
     match direction {
         Direction::Ascending => items.next(),

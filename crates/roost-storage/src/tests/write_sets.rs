@@ -20,6 +20,18 @@ fn an_entry_carries_a_row_once_however_often_it_was_written() {
 }
 
 #[test]
+fn a_write_set_has_the_bytes_that_the_codec_gives_its_edits() {
+    let mut random = Rng::with_seed(2);
+    for length in [0, 127, 128, 16_383, 16_384, 3 << 20] {
+        let rows = (0..length.min(200)).map(|number: usize| number.to_string());
+        let patch = rows.fold(random_patch(&mut random), Patch::remove);
+        let patch = patch.clear("gone").put("long", vec![1; length]);
+        let expected = codec::encode(&(&SPACE, Vec::from_iter(patch.edits())));
+        assert!(codec::encode(&WriteSet::of([(&SPACE, &patch)])) == codec::encode(&expected));
+    }
+}
+
+#[test]
 fn a_write_set_whose_rows_are_out_of_order_is_refused() {
     let patch = Patch::default().put("a", "").put("b", "");
     let valid = codec::encode(&WriteSet::of([(&SPACE, &patch)]));

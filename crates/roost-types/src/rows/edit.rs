@@ -1,6 +1,6 @@
 //! The steps of a change to one space, and their encoding.
 //!
-//! The bytes are postcard's. They are read by hand, since every member reads every edit.
+//! The bytes are postcard's. They are read and written by hand, since every member reads every edit.
 
 use serde::Serialize;
 
@@ -25,12 +25,31 @@ impl<B> Edit<B> {
     }
 }
 
-/// Encodes as bytes, where a bare slice would go one element at a time.
-pub struct Raw<'a>(pub &'a [u8]);
+impl<'a> Edit<&'a [u8]> {
+    /// Its row's key, or the prefix that it clears.
+    #[inline]
+    pub fn key(self) -> &'a [u8] {
+        let (Self::Clear(key) | Self::Set(key, _)) = self;
+        key
+    }
 
-impl Serialize for Raw<'_> {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(self.0)
+    /// The bytes of its key and value.
+    #[inline]
+    pub fn size(self) -> usize {
+        match self {
+            Self::Set(key, Some(value)) => key.len() + value.len(),
+            _ => self.key().len(),
+        }
+    }
+
+    #[inline]
+    pub(super) fn put(self, bytes: &mut Vec<u8>) {
+        bytes.push(if let Self::Clear(_) = self { CLEAR } else { SET });
+        put_slice(bytes, self.key());
+        if let Self::Set(_, value) = self {
+            bytes.push(value.is_some().into());
+            value.into_iter().for_each(|value| put_slice(bytes, value));
+        }
     }
 }
 
@@ -81,11 +100,13 @@ impl<'a> Edits<'a> {
 impl<'a> Iterator for Edits<'a> {
     type Item = Edit<&'a [u8]>;
 
+    #[inline]
     fn next(&mut self) -> Option<Self::Item> {
         take_edit(&mut self.0)
     }
 }
 
+#[inline]
 fn take_edit<'a>(bytes: &mut &'a [u8]) -> Option<Edit<&'a [u8]>> {
     let (kind, key) = (*bytes.split_off_first()?, take_slice(bytes)?);
     match kind {
@@ -99,11 +120,28 @@ fn take_edit<'a>(bytes: &mut &'a [u8]) -> Option<Edit<&'a [u8]>> {
     }
 }
 
+#[inline]
+pub(super) fn put_slice(bytes: &mut Vec<u8>, slice: &[u8]) {
+    put_number(bytes, slice.len());
+    bytes.extend_from_slice(slice);
+}
+
+#[inline]
+pub(super) fn put_number(bytes: &mut Vec<u8>, mut number: usize) {
+    while number > 0x7f {
+        bytes.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    bytes.push(number as u8);
+}
+
+#[inline]
 pub fn take_slice<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length = take_number(bytes)?;
     bytes.split_off(..length)
 }
 
+#[inline]
 pub fn take_number(bytes: &mut &[u8]) -> Option<usize> {
     let mut number = 0;
     for shift in (0..usize::BITS).step_by(7) {

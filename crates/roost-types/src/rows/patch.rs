@@ -74,11 +74,6 @@ impl Patch {
         let rows = self.rows.iter().map(|(key, value)| Edit::Set(key, value.as_ref()));
         self.cleared.iter().map(Edit::Clear).chain(rows)
     }
-
-    pub fn into_edits(self) -> impl Iterator<Item = Edit<Bytes>> {
-        let rows = self.rows.into_iter().map(|(key, value)| Edit::Set(key, value));
-        self.cleared.into_iter().map(Edit::Clear).chain(rows)
-    }
 }
 
 pub fn remove_prefix<K: Borrow<[u8]> + Ord + Clone, V>(rows: &mut BTreeMap<K, V>, prefix: &Bytes) {

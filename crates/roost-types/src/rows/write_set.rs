@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::edit::{self, Edit, Edits, Raw};
+use super::edit::{self, Edit, Edits};
 use super::{Patch, Space};
-use crate::codec::{self, DecodeError};
+use crate::codec::DecodeError;
 
 /// The changes of one log entry. Cheap to clone and to encode.
 ///
@@ -16,20 +16,11 @@ pub struct WriteSet(Bytes);
 
 impl WriteSet {
     pub fn of<'a>(patches: impl IntoIterator<Item = (&'a Space, &'a Patch)>) -> Self {
-        let edits = |patch: &'a Patch| patch.edits().map(|edit| edit.map(|part| &**part));
-        Self::of_edits(patches.into_iter().map(|(space, patch)| (space, edits(patch))))
-    }
-
-    pub fn of_edits<'a>(
-        spaces: impl Iterator<Item = (&'a Space, impl Iterator<Item = Edit<&'a [u8]>>)>,
-    ) -> Self {
-        let (mut buffer, mut edits) = (Vec::with_capacity(256), Vec::new());
-        for (space, changes) in spaces {
-            edits.clear();
-            edits.extend(changes.map(|edit| edit.map(Raw)));
-            codec::encode_into(&(space, &edits), &mut buffer);
+        let mut writes = WriteSetBuilder::default();
+        for (space, patch) in patches {
+            writes.add(space, &Vec::from_iter(patch.edits().map(|edit| edit.map(|it| &it[..]))));
         }
-        Self(buffer.into())
+        writes.finish()
     }
 
     /// In bytes.
@@ -59,6 +50,31 @@ impl WriteSet {
     /// Shares the bytes of a name, key or value that [`Self::spaces`] gave.
     pub fn share(&self, part: &[u8]) -> Bytes {
         self.0.slice_ref(part)
+    }
+}
+
+/// The most that the encoding adds to an edit with a short key and value.
+const USUAL_FRAMING_BYTES: usize = 4;
+
+pub struct WriteSetBuilder(Vec<u8>);
+
+impl Default for WriteSetBuilder {
+    fn default() -> Self {
+        Self(Vec::with_capacity(256))
+    }
+}
+
+impl WriteSetBuilder {
+    /// The edits must be in the order of [`Edits`].
+    pub fn add(&mut self, space: &Space, edits: &[Edit<&[u8]>]) {
+        edit::put_slice(&mut self.0, &space.0);
+        edit::put_number(&mut self.0, edits.len());
+        self.0.reserve(edits.iter().map(|edit| edit.size() + USUAL_FRAMING_BYTES).sum());
+        edits.iter().for_each(|edit| edit.put(&mut self.0));
+    }
+
+    pub fn finish(self) -> WriteSet {
+        WriteSet(self.0.into())
     }
 }
 

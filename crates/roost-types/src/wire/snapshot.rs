@@ -343,8 +343,8 @@ pub struct RangeHash {
 }
 
 impl RangeHash {
-    pub fn contains(&self, key: &Bytes) -> bool {
-        self.start <= *key && self.end.as_ref().is_none_or(|end| key < end)
+    pub fn contains(&self, key: &[u8]) -> bool {
+        *self.start <= *key && self.end.as_deref().is_none_or(|end| key < end)
     }
 }
 
