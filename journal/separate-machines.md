@@ -168,3 +168,8 @@ The hosts kept 2 to 30% of the time that these machines wanted to run, and 15 to
 - At 1,000 requests/s a site the median was no better than at peak, so at peak the gap is not a queue.
 
 Both sets also found a crash that no local run had: under overload, nodes panicked in the count of a [window](windows.md). `6b01c989` fixed it.
+
+## The question for thirty machines, with client and shard threads
+
+One machine holds thirty nodes only to about 20,000 requests/s in all, and the peak is 250,000. The rough on-sale has never been served at that rate.
+With the threads and the gateways' [windows](windows.md), is it served now? If not, which thread of which node is full? And does the smooth one hold while a site and one more machine freeze?
