@@ -73,12 +73,12 @@ impl LocalCopy {
         if !(delta.from..delta.to).contains(&self.head.version) {
             return false;
         }
-        for prefix in &delta.changes.cleared {
+        for prefix in delta.changes.edits().cleared() {
             let rest = self.rows.starting_at(prefix);
             let doomed = rest.map(|(key, _)| key).take_while(|key| key.starts_with(prefix));
             doomed.map(Vec::from).collect::<Vec<_>>().iter().for_each(|key| self.set(key, None));
         }
-        delta.changes.rows.iter().for_each(|(key, value)| self.set(key, value.as_deref()));
+        delta.changes.edits().rows().for_each(|(key, value)| self.set(key, value));
         self.head.version = delta.to;
         true
     }

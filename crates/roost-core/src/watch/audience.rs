@@ -155,7 +155,7 @@ impl Audience {
 
     fn unsettle_readers(&mut self, parts: &mut WatchParts, deltas: &[Arc<Delta>]) {
         self.leave_state(parts);
-        for (key, value) in deltas.iter().flat_map(|delta| &delta.changes.rows) {
+        for (key, value) in deltas.iter().flat_map(|delta| delta.changes.edits().rows()) {
             if value.is_none() && Bug::UnwatchedRemoval.is_planted() {
                 continue;
             }
@@ -330,7 +330,7 @@ fn version_of(copy: &Option<ServedCopy>) -> Option<Version> {
 /// They are not after a delete, a migration or a move, or if the copy has been filled again.
 fn is_told_by(deltas: &[Arc<Delta>], old: &ServedCopy, new: &ServedCopy) -> bool {
     let reached = deltas.iter().try_fold(old.version, |reached, delta| {
-        (delta.from <= reached && delta.changes.cleared.is_empty()).then(|| reached.max(delta.to))
+        (delta.from <= reached && !delta.changes.clears_any()).then(|| reached.max(delta.to))
     });
     reached == Some(new.version) && (old.schema, old.moves) == (new.schema, new.moves)
 }

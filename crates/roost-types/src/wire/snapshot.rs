@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId, Version};
 use crate::request::{Answer, Location};
-use crate::rows::{Page, Patch};
+use crate::rows::{PackedPatch, Page};
 use crate::time::Instant;
 use crate::wire::{Address, Priority};
 
@@ -325,7 +325,7 @@ pub struct Head {
 pub struct Delta {
     pub from: Version,
     pub to: Version,
-    pub changes: Patch,
+    pub changes: PackedPatch,
     pub bytes: usize,
 }
 

@@ -1,0 +1,139 @@
+//! A finished patch in one allocation, for those that many nodes pass on and keep.
+//!
+//! It is encoded as a [`Patch`] is. That has two allocations for each row, and making and freeing
+//! those took a busy holder of snapshot copies as long as applying the rows.
+
+use std::fmt;
+
+use serde::de::{DeserializeSeed, Error, MapAccess, SeqAccess, Visitor};
+use serde::ser::SerializeMap;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::Patch;
+use super::edit::{Edit, Edits};
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct PackedPatch {
+    edits: Vec<u8>,
+    rows: usize,
+}
+
+impl PackedPatch {
+    pub fn edits(&self) -> Edits<'_> {
+        Edits(&self.edits)
+    }
+
+    /// How many rows it sets or removes.
+    pub fn row_count(&self) -> usize {
+        self.rows
+    }
+
+    pub fn clears_any(&self) -> bool {
+        self.edits().cleared().next().is_some()
+    }
+
+    fn push(&mut self, edit: Edit<&[u8]>) {
+        self.rows += usize::from(matches!(edit, Edit::Set(..)));
+        crate::codec::encode_into(&edit.map(Slice), &mut self.edits);
+    }
+}
+
+impl From<&Patch> for PackedPatch {
+    fn from(patch: &Patch) -> Self {
+        let mut packed = Self::default();
+        patch.edits().for_each(|edit| packed.push(edit.map(|bytes| &bytes[..])));
+        packed
+    }
+}
+
+impl Serialize for PackedPatch {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (Vec::from_iter(self.edits().cleared().map(Slice)), Rows(self)).serialize(serializer)
+    }
+}
+
+/// A bare slice would be written a byte at a time.
+struct Slice<'a>(&'a [u8]);
+
+impl Serialize for Slice<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
+/// A patch's rows, as a map to write or to read into.
+struct Rows<P>(P);
+
+impl Serialize for Rows<&PackedPatch> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut map = serializer.serialize_map(Some(self.0.rows))?;
+        for (key, value) in self.0.edits().rows() {
+            map.serialize_entry(&Slice(key), &value.map(Slice))?;
+        }
+        map.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for PackedPatch {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, Self::default())
+    }
+}
+
+impl<'de> Visitor<'de> for PackedPatch {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a patch")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut fields: A) -> Result<Self, A::Error> {
+        let cleared: Vec<&[u8]> =
+            fields.next_element()?.ok_or_else(|| Error::missing_field("cleared"))?;
+        cleared.into_iter().for_each(|prefix| self.push(Edit::Clear(prefix)));
+        fields.next_element_seed(Rows(&mut self))?.ok_or_else(|| Error::missing_field("rows"))?;
+        Ok(self)
+    }
+}
+
+impl<'de> DeserializeSeed<'de> for Rows<&mut PackedPatch> {
+    type Value = ();
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<(), D::Error> {
+        deserializer.deserialize_map(self)
+    }
+}
+
+impl<'de> Visitor<'de> for Rows<&mut PackedPatch> {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("rows")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut rows: A) -> Result<(), A::Error> {
+        while let Some((key, value)) = rows.next_entry()? {
+            self.0.push(Edit::Set(key, value));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec::{decode, encode};
+
+    #[test]
+    fn it_has_the_encoding_of_a_patch_and_refuses_one_that_is_cut_short() {
+        let full = Patch::default().clear("").clear("a").put("", "").put("b", vec![7; 300]);
+        for patch in [Patch::default(), Patch::default().remove("c"), full.remove("d")] {
+            let (packed, bytes) = (PackedPatch::from(&patch), encode(&patch));
+            assert_eq!(encode(&packed), bytes);
+            assert_eq!(packed.row_count(), patch.rows.len());
+            assert_eq!(packed.clears_any(), !patch.cleared.is_empty());
+            assert_eq!(decode(&bytes), Ok(packed));
+            assert!(decode::<PackedPatch>(&bytes[..bytes.len() - 1]).is_err());
+        }
+    }
+}
