@@ -35,8 +35,65 @@ pub fn push_interval(budget_bytes: usize) -> Duration {
     Duration::from_secs_f64(READS_PER_PUSH / reads_per_second).max(PUSH_EVERY)
 }
 
-/// A stream of changes costs as much as holding this many seconds of it.
-const CHANGE_SECONDS: f64 = 16.0;
+/// What a stream of changes costs: as much as holding this many seconds of it.
+#[derive(Clone, Copy)]
+pub struct ChangePrice(f64);
+
+impl ChangePrice {
+    pub const PLAIN: Self = Self(16.0);
+    /// For a copy that only saves its readers the way to their region's holder. A read then pays for
+    /// about twenty small rows, which take as long to apply as it would take to pass on.
+    pub const BESIDE_A_HOLDER: Self = Self(1024.0);
+}
+
+/// A node's copies should take no more changed rows than this each second, since its driver applies
+/// them, and their number grows with the whole cluster's writes.
+const MOST_CHANGED_ROWS: f64 = 100_000.0;
+
+/// The rate at which all of a node's copies change.
+#[derive(Default)]
+pub struct ChangeLoad {
+    rows: SmoothedRate,
+    sampled_at: Instant,
+}
+
+impl ChangeLoad {
+    pub fn add(&mut self, now: Instant, rows: usize) {
+        self.rows.add(rows);
+        self.rows.sample(now - std::mem::replace(&mut self.sampled_at, now));
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.rows.per_second < MOST_CHANGED_ROWS
+    }
+
+    /// Past the limit it rises steeply, so the copies with the most changes for each read go first.
+    pub fn price(&self) -> ChangePrice {
+        let excess = (self.rows.per_second / MOST_CHANGED_ROWS).max(1.0);
+        ChangePrice(ChangePrice::PLAIN.0 * excess * excess * excess * excess)
+    }
+}
+
+/// What a copy takes.
+#[derive(Clone, Copy, Default)]
+pub struct CopyCost {
+    held_bytes: f64,
+    changed_bytes_per_second: f64,
+}
+
+impl CopyCost {
+    pub fn bytes_at(self, price: ChangePrice) -> usize {
+        (self.held_bytes + self.changed_bytes_per_second * price.0) as usize
+    }
+
+    #[must_use]
+    pub fn times(self, factor: f64) -> Self {
+        Self {
+            held_bytes: self.held_bytes * factor,
+            changed_bytes_per_second: self.changed_bytes_per_second * factor,
+        }
+    }
+}
 
 /// Counts the reads of objects that the node does not ask for by name.
 #[derive(Default)]
@@ -93,8 +150,9 @@ impl ReadDemand {
         (self.reads.per_second * BYTES_PER_READ_RATE) as usize + for_watches
     }
 
-    pub fn cost_bytes(&self, held_bytes: usize) -> usize {
-        held_bytes + (self.changed_bytes.per_second * CHANGE_SECONDS) as usize
+    pub fn cost(&self, held_bytes: usize) -> CopyCost {
+        let changed_bytes_per_second = self.changed_bytes.per_second;
+        CopyCost { held_bytes: held_bytes as f64, changed_bytes_per_second }
     }
 }
 
@@ -113,5 +171,23 @@ impl SmoothedRate {
         let remembered = self.per_second * SMOOTHING.as_secs_f64();
         let total = remembered + std::mem::take(&mut self.unsampled) as f64;
         self.per_second = total / (SMOOTHING + elapsed).as_secs_f64();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn changes_are_dear_only_while_a_node_takes_too_many() {
+        let (mut load, mut now) = (ChangeLoad::default(), Instant::default());
+        let after_a_minute = [90_000, 200_000, 0].map(|rows| {
+            for _ in 0..60 {
+                now = now + Duration::from_secs(1);
+                load.add(now, rows);
+            }
+            (load.has_room(), (load.price().0 / ChangePrice::PLAIN.0).round() as u32)
+        });
+        assert_eq!(after_a_minute, [(true, 1), (false, 16), (true, 1)]);
     }
 }

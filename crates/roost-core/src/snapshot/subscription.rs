@@ -11,7 +11,7 @@ use roost_types::wire::snapshot::{Delta, InventoryItem, News, Update, may_hold};
 use roost_types::{Code, Context};
 
 use super::copy::LocalCopy;
-use super::demand::{ReadDemand, SHARED_BYTES, push_interval};
+use super::demand::{ChangePrice, CopyCost, ReadDemand, SHARED_BYTES, push_interval};
 use super::feed::{Feed, Offer};
 use super::freshness::unless_paused;
 use super::published::{PublishedCopy, PublishedViews};
@@ -27,9 +27,9 @@ const MISSES_TO_GIVE_UP: u8 = 2;
 /// Pointers may be stale enough to form a circle, so only this many are followed at once.
 const MAX_HOPS: u8 = 4;
 
-/// A copy that was too costly may have been so only in a burst of changes, so each review forgets
-/// this part of what it needed. Half is gone after 280 reviews.
-const NEEDS_FADE: usize = 400;
+/// A copy that was too costly may have been so only in a burst of changes, so each review keeps
+/// only this part of what it needed. Half is gone after 280 reviews.
+const NEEDS_FADE: f64 = 0.9975;
 
 /// Freeing more than this is left to another thread.
 const LARGE_COPY_BYTES: usize = 64 << 10;
@@ -74,7 +74,9 @@ pub struct Subscription {
     /// Whoever feeds it next may lack the changes that it has missed.
     owes_outline: bool,
     /// A copy proved too costly for its readers, and is not tried again with a smaller budget.
-    needs_bytes: usize,
+    needs: CopyCost,
+    /// The node's, as of the last review.
+    node_price: ChangePrice,
     /// The budget of the last [`Self::item`].
     pub asked_bytes: Option<usize>,
 }
@@ -103,7 +105,8 @@ impl Subscription {
             awaits_birth: false,
             is_lost: true,
             owes_outline: false,
-            needs_bytes: 0,
+            needs: CopyCost::default(),
+            node_price: ChangePrice::PLAIN,
             asked_bytes: None,
         }
     }
@@ -137,7 +140,16 @@ impl Subscription {
     }
 
     pub fn is_refusing(&self) -> bool {
-        self.copy.is_none() && self.budget_bytes() < self.needs_bytes
+        self.copy.is_none() && self.budget_bytes() < self.needs.bytes_at(self.change_price())
+    }
+
+    fn change_price(&self) -> ChangePrice {
+        match self.stream {
+            // A watch with no copy would poll, which costs more.
+            _ if self.is_watched || !self.feed.is_empty() => ChangePrice::PLAIN,
+            Some(_) => self.node_price,
+            None => ChangePrice::BESIDE_A_HOLDER,
+        }
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -192,18 +204,24 @@ impl Subscription {
     }
 
     /// Drops what is no longer worth keeping. The copy may have at most `room_bytes`.
-    pub fn review(&mut self, cx: &Context, out: &mut Outbox, room_bytes: usize) {
+    pub fn review(
+        &mut self,
+        cx: &Context,
+        out: &mut Outbox,
+        room_bytes: usize,
+        price: ChangePrice,
+    ) {
         let now = cx.now.instant;
-        self.needs_bytes -= self.needs_bytes / NEEDS_FADE;
+        (self.needs, self.node_price) = (self.needs.times(NEEDS_FADE), price);
         self.hops = 0;
         self.demand.sample(now);
         self.feed.expire(now);
         let Some(copy) = &self.copy else { return };
-        let cost = self.demand.cost_bytes(copy.bytes);
+        let cost = self.demand.cost(copy.bytes);
         // A whole copy has already been transferred, so it is kept up to a higher cost.
         let limit = self.budget_bytes().saturating_mul(if copy.is_whole() { 4 } else { 1 });
-        if cost >= limit || copy.memory_bytes() > room_bytes {
-            self.needs_bytes = cost.saturating_mul(2);
+        if cost.bytes_at(self.change_price()) >= limit || copy.memory_bytes() > room_bytes {
+            self.needs = cost.times(2.0);
             self.drop_copy(out);
         } else if (copy.is_whole() || self.is_lost) && now - copy.fresh_until > KEEP_STALE {
             self.drop_copy(out);

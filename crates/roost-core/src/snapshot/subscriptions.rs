@@ -24,7 +24,7 @@ use roost_types::wire::snapshot::{
 };
 
 use super::bundles::Bundles;
-use super::demand::Candidates;
+use super::demand::{Candidates, ChangeLoad};
 use super::freshness::{is_fresh, next_beat, next_renewal, proof_ends, stamp_now};
 use super::inflow::{DueRenewal, Inflow, Inflows};
 use super::pace::UpkeepPace;
@@ -63,6 +63,7 @@ pub struct Subscriptions {
     held_bytes: usize,
     /// As of the last [`Self::withdraw_outdated`].
     known_deploy: DeployNumber,
+    change_load: ChangeLoad,
 }
 
 /// The other parts of the node that a subscription needs, to choose its source and send to it.
@@ -241,11 +242,13 @@ impl Subscriptions {
     }
 
     fn take_news(&mut self, cx: &Context, out: &mut Outbox, object: &ObjectKey, news: News) {
+        self.change_load.add(cx.now.instant, news.changed_rows());
+        let price = self.change_load.price();
         let is_urgent = self.change(cx, out, object, |cx, out, subscription, room_bytes| {
             let is_urgent = subscription.on_news(cx, out, news);
             subscription.publish(cx);
             if subscription.held_bytes() > room_bytes {
-                subscription.review(cx, out, room_bytes);
+                subscription.review(cx, out, room_bytes, price);
             }
             is_urgent
         });
@@ -369,9 +372,9 @@ impl Subscriptions {
         parts: &mut NodeParts,
         object: ObjectKey,
     ) {
-        let stream = self.by_object[&object].stream;
+        let (stream, price) = (self.by_object[&object].stream, self.change_load.price());
         self.change(cx, out, &object, |cx, out, subscription, room_bytes| {
-            subscription.review(cx, out, room_bytes);
+            subscription.review(cx, out, room_bytes, price);
             subscription.is_named = subscription.is_wanted();
         });
         let Some(named) = self.by_object.get_mut(&object).filter(|it| it.is_named) else {
@@ -431,11 +434,13 @@ impl Subscriptions {
         let inflow = self.inflows.get(shard).expect("it is due");
         let (members, is_amendment) = (inflow.members.clone(), !inflow.resting.is_empty());
         let mut items = Vec::from_iter(left.into_iter().filter(|_| is_amendment).map(unwanted));
+        self.change_load.add(cx.now.instant, 0);
+        let price = self.change_load.price();
         for object in members {
             self.change(cx, out, &object, |cx, out, subscription, room_bytes| {
                 subscription.is_lost |= is_overdue;
                 if !subscription.is_named && (is_overdue || !is_urgent) {
-                    subscription.review(cx, out, room_bytes);
+                    subscription.review(cx, out, room_bytes, price);
                 }
                 let is_listed = is_inventory || is_amendment && subscription.asked_bytes.is_some();
                 let item = subscription.is_needed().then(|| subscription.item(cx, room_bytes));
@@ -459,7 +464,8 @@ impl Subscriptions {
             stamp: stamp_now(cx),
             classes,
             // The last quarter is kept for objects that are asked for by name, and for growth.
-            has_room: self.held_bytes < cx.scheduler.limits.snapshot_bytes / 4 * 3,
+            has_room: self.held_bytes < cx.scheduler.limits.snapshot_bytes / 4 * 3
+                && self.change_load.has_room(),
             items,
             is_inventory,
             is_urgent,

@@ -439,3 +439,36 @@ fn holders_that_hear_nothing_prove_nothing_to_their_regions() {
     assert_eq!(read(&mut sim, abroad[0], &register, Call::Get).0, None);
     sim.finish();
 }
+
+#[test]
+fn an_object_that_changes_far_more_often_than_a_node_reads_it_is_left_to_its_holder() {
+    let mut sim = Sim::cold(Seed(7), &metros(&[5, 5]), 1);
+    sim.wait_until_healthy();
+    let (new_york, london) = (metro(&sim, "nyc"), metro(&sim, "lon"));
+    let (chat, recent) = (Object::new(Class::Chat, "busy"), Call::Recent { limit: 1 });
+    let (ask, mut texts) = (Ask::new(&chat, recent.clone()), 0..);
+    let mut post_and_read = |sim: &mut Sim, posts_per_read| {
+        for _ in 0..20 {
+            for text in texts.by_ref().take(posts_per_read) {
+                let post = Ask::new(&chat, Call::Post { user: text, text });
+                sim.begin(new_york[text as usize % 5], post);
+            }
+            keep_reading(sim, &london, &ask, ms(250), ms(250));
+        }
+    };
+    post_and_read(&mut sim, 10);
+    assert_eq!(copies(&sim, &london), 5);
+    post_and_read(&mut sim, 200);
+    assert_eq!(copies(&sim, &london), 1);
+
+    let holder = holder(&sim, london[0], &chat);
+    let other = london.iter().copied().find(|&node| node != holder).unwrap();
+    let began = sim.now();
+    sim.ask(other, ask.clone().snapshot());
+    assert!(sim.now() - began < IN_THE_REGION);
+
+    sim.watch(other, &chat, recent);
+    post_and_read(&mut sim, 200);
+    assert_eq!(stats(&sim, other).whole_copies, 1, "a watch is worth a copy");
+    sim.finish();
+}

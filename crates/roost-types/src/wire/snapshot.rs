@@ -301,6 +301,11 @@ pub struct Update {
 }
 
 impl News {
+    pub fn changed_rows(&self) -> usize {
+        let Self::Rows(update) = self else { return 0 };
+        update.deltas.iter().map(|delta| delta.changes.row_count()).sum()
+    }
+
     /// Deltas that lie between pages must not overtake them.
     fn is_bulk(&self) -> bool {
         let Self::Rows(update) = self else { return false };
