@@ -183,7 +183,7 @@ impl PathSelector {
             return None;
         }
         self.probes.packets_since += 1;
-        if self.probes.packets_since < PACKETS_PER_PROBE && now < self.probe_at() {
+        if self.probes.packets_since < PACKETS_PER_PROBE && now < self.probe_at() && !(self.path != planned && table.is_short(cx) && now >= self.probes.last_at + Duration::from_millis(roost_types::trial!("GAP", 9999))) {
             return None;
         }
         // A detour costs more than the probes that end it, so those are never held back.

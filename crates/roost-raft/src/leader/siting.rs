@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use roost_types::Context;
-use roost_types::cluster::MEMBERS;
+use roost_types::cluster::{MEMBERS, risk_of_lateness};
 use roost_types::ids::{NodeId, SiteId};
 use roost_types::wire::raft::QUORUM;
 use smallvec::SmallVec;
@@ -37,6 +37,7 @@ pub struct Siting {
     requests: f32,
     /// [`Distances::changes`](roost_types::cluster::Distances::changes), when a review was last asked for.
     reviewed: u64,
+    is_refuge: std::sync::atomic::AtomicBool,
 }
 
 #[derive(Clone, Copy)]
@@ -89,7 +90,9 @@ impl Siting {
     fn best_site(&self, cx: &Context, members: &[SiteId]) -> Option<SiteId> {
         let (&home, here) = (members.first()?, cx.site());
         // A queue that is still draining looks like slow links, and an election would add to it.
-        if cx.distances.is_calm() || cx.must_spare_network() || members.len() < QUORUM {
+        let relaxed = std::sync::atomic::Ordering::Relaxed;
+        let is_refuge = self.is_refuge.load(relaxed) && roost_types::trial!("BACK", 0) == 1;
+        if cx.distances.is_calm() && !is_refuge || cx.must_spare_network() || members.len() < QUORUM {
             return None;
         }
         // Its requests are late for their number, and would be as late at any other leader.
@@ -99,8 +102,9 @@ impl Siting {
         let late = |leader| self.late_share(leader, members, |a, b| cx.measured_rtt(a, b));
         let harm = late(home) - self.late_share(home, members, |a, b| cx.map.rtt(a, b));
         if harm < if home == here { MARGIN } else { MARGIN / 2.0 } {
-            return None;
+            return is_refuge.then_some(home);
         }
+        self.is_refuge.store(true, relaxed);
         if self.requests < SAMPLE {
             return Some(here);
         }
@@ -119,6 +123,9 @@ impl Siting {
     ) -> f32 {
         let assumed = members.iter().map(|&site| GatewayLoad { site, reads: 0.0, writes: 1.0 });
         let late = |GatewayLoad { site, reads, writes }| {
+            if roost_types::trial!("SITE", 0) == 1 {
+                return (reads + writes) * risk_of_lateness(write_time(site, leader, members, &rtt));
+            }
             reads * risk(rtt(site, leader)) + writes * risk(write_time(site, leader, members, &rtt))
         };
         let late: f32 = self.gateways.iter().copied().chain(assumed).map(late).sum();

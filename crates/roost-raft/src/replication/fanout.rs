@@ -75,19 +75,45 @@ pub struct Fanout {
     /// When to stop relying on two followers alone.
     hedge_at: Option<Instant>,
     rate: RequestRate,
+    /// The sites at which requests have come in since the last flush.
+    gateways: SmallVec<[SiteId; 8]>,
 }
 
 impl Fanout {
     /// One from the leader's own site brings no packet that a race could share.
     pub fn on_request(&mut self, cx: &Context, site: SiteId) {
+        if !self.gateways.contains(&site) && cx.map.rtt(site, cx.site()) < Duration::from_millis(9) {
+            self.gateways.push(site);
+        }
         if site != cx.site() {
             self.rate.on_request(cx.now.instant, RACING);
         }
     }
 
-    pub fn racers(&self, cx: &Context, peers: &Peers, followers: &Followers, log: &Log) -> Racers {
-        if !self.rate.exceeds(cx.now.instant, RACING) || cx.must_spare_network() {
+    pub fn racers(&mut self, cx: &Context, peers: &Peers, followers: &Followers, log: &Log) -> Racers {
+        let gateways = std::mem::take(&mut self.gateways);
+        if cx.must_spare_network() {
             return Racers::new();
+        }
+        if !self.rate.exceeds(cx.now.instant, RACING) {
+            let mut racers = Racers::new();
+            for gateway in gateways {
+                let mut ways = followers.ranked(cx, peers, log);
+                for (way, node) in &mut ways {
+                    let site = cx.map.node(*node).site;
+                    let legs = [(gateway, cx.site()), (cx.site(), site), (site, gateway)];
+                    *way = legs.map(|(a, b)| cx.measured_rtt(a, b)).iter().sum::<Duration>() / 2;
+                }
+                ways.sort_unstable();
+                let from = Duration::from_micros(roost_types::trial!("SPARE", 99000));
+                if let [_, second, third, ..] = ways[..]
+                    && second.0 >= from
+                    && third.0 < Duration::from_micros(8000)
+                {
+                    racers.extend(ways[..3].iter().map(|it| it.1));
+                }
+            }
+            return racers;
         }
         let ranked = followers.ranked(cx, peers, log);
         let limit = ranked.get(QUORUM - 2).map(|&(latency, _)| latency + OUT_OF_THE_RACE);
