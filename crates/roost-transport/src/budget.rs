@@ -21,7 +21,7 @@ pub(super) struct HedgeBudget(TokenBucket);
 
 impl HedgeBudget {
     pub fn on_packet(&mut self) {
-        self.0.credit(RACE_COST / roost_types::trial!("PPR", 50) as u32);
+        self.0.credit(RACE_COST / PACKETS_PER_RACE);
     }
 
     pub fn allows_hedge(&mut self, now: Instant) -> bool {

@@ -616,16 +616,6 @@ impl Link {
             let due = self.ack_delay(cx, urgency).map(|delay| at + delay);
             self.unacked.push(Sent { seq, at, is_cold, envelopes, replication }, bytes, due);
         }
-        let PathSelector { table, path, .. } = self.selector;
-        let rtt = table.rtt(cx, path);
-        if rival.is_none() && !is_cold && !cx.must_spare_network()
-            && (roost_types::trial!("TWICE", 99000)..8000).contains(&(rtt.as_micros() as u64))
-            && packet.envelopes.iter().any(|it| it.is_request() || it.is_reply())
-            && let Some(other) = table.all(cx).into_iter().find(|&it| it != path && table.rtt(cx, it) >= rtt)
-            && table.rtt(cx, other) < rtt * 2 + Duration::from_millis(1)
-        {
-            self.emit(cx, out, other, None, DatagramBody::Packet(packet.clone()));
-        }
         self.race(cx, out, rival, DatagramBody::Packet(packet));
     }
 

@@ -28,6 +28,9 @@ const FIRST_GAP: Duration = Duration::from_millis(10);
 const LAST_GAP: Duration = Duration::from_millis(500);
 /// A busy link does not wait for the gap.
 const PACKETS_PER_PROBE: u32 = 16;
+/// Nor does a short link on a detour wait longer than this, if it has a packet to race. The longest
+/// detours carry the fewest packets, and make their requests late.
+const LONGEST_GAP_ON_SHORT_DETOUR: Duration = Duration::from_millis(30);
 
 /// What all of a node's selectors draw on.
 #[derive(Default)]
@@ -183,7 +186,11 @@ impl PathSelector {
             return None;
         }
         self.probes.packets_since += 1;
-        if self.probes.packets_since < PACKETS_PER_PROBE && now < self.probe_at() && !(self.path != planned && table.is_short(cx) && now >= self.probes.last_at + Duration::from_millis(roost_types::trial!("GAP", 9999))) {
+        let is_urgent = self.path != planned
+            && table.is_short(cx)
+            && now >= self.probes.last_at + LONGEST_GAP_ON_SHORT_DETOUR
+            && !cx.must_spare_network();
+        if !is_urgent && self.probes.packets_since < PACKETS_PER_PROBE && now < self.probe_at() {
             return None;
         }
         // A detour costs more than the probes that end it, so those are never held back.

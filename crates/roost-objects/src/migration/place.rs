@@ -44,7 +44,7 @@ impl Migrations<'_, '_> {
             creator == origin && age(until, now + SET_UP_TIME) < SET_UP_TIME
         });
         let writes = delivery.request.operation.writes();
-        self.txn.count_request(origin, writes);
+        self.txn.count_request(origin);
         if object.life != Life::Here {
             return;
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use roost_types::cluster::{ClusterMap, MEMBERS, network_time, risk_of_lateness};
+use roost_types::cluster::ClusterMap;
 use roost_types::ids::SiteId;
 
 use super::Situation;
@@ -33,11 +33,6 @@ impl<'a> Costs<'a> {
     }
 
     pub fn of_request_from(self, client: SiteId) -> f32 {
-        if roost_types::trial!("PLACE", 0) == 1 {
-            let followers = self.map.site(self.owner).nearest.iter().copied().take(MEMBERS - 1);
-            let time = network_time(client, self.owner, followers, |a, b| self.map.rtt(a, b));
-            return millis(time) + LATENESS_MS * risk_of_lateness(time) + self.surcharge;
-        }
         let read = with_lateness(self.map.rtt(client, self.owner));
         let write = with_lateness(write_time(self.map, client, self.owner));
         read + (write - read) * self.write_share + self.surcharge

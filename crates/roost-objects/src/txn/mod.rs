@@ -212,8 +212,8 @@ impl<'a> Txn<'a> {
         self.log.call_roll(self.cx.now.instant)
     }
 
-    pub fn count_request(&mut self, site: SiteId, writes: bool) {
-        self.log.count_request(self.cx, site, writes);
+    pub fn count_request(&mut self, site: SiteId) {
+        self.log.count_request(self.cx, site);
     }
 
     pub fn keep_log_after(&mut self, index: Option<LogIndex>) {

@@ -126,11 +126,11 @@ impl<'a> Leader<'a> {
 
     /// Counts a request that came in at `site`. The counts decide who should lead, and how short
     /// the promises should be.
-    pub fn count_request(&mut self, cx: &Context, site: SiteId, writes: bool) {
+    pub fn count_request(&mut self, cx: &Context, site: SiteId) {
         self.leadership.lease.on_request(cx.now.instant);
         self.leadership.fanout.on_request(cx, site);
         let home = cx.map.shard_site(self.member.state.shard);
-        self.leadership.needs_review |= self.leadership.siting.on_request(cx, home, site, writes);
+        self.leadership.needs_review |= self.leadership.siting.on_request(cx, home, site);
     }
 
     /// `Some` if a reply that rests on the entry may go to the gateway now, as a provisional one.

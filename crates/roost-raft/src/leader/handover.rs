@@ -84,7 +84,7 @@ impl Handover {
         host: &Host<'_>,
         member: &Member,
         followers: &Followers,
-        siting: &Siting,
+        siting: &mut Siting,
         backoff: &mut HandoverBackoff,
     ) -> Option<Self> {
         let (now, mut order) = (cx.now.instant, member.succession(cx));

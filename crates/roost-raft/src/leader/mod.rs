@@ -277,7 +277,7 @@ impl Leadership {
             self.followers.review_eligibility(cx, member.state.log());
             if self.may_reconfigure(&member.state) || self.must_make_way(cx, member) {
                 self.handover =
-                    Handover::begin(cx, host, member, &self.followers, &self.siting, backoff);
+                    Handover::begin(cx, host, member, &self.followers, &mut self.siting, backoff);
             }
         }
         self.replicate(cx, host, member, due);

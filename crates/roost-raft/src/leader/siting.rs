@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use roost_types::Context;
-use roost_types::cluster::{MEMBERS, risk_of_lateness};
+use roost_types::cluster::MEMBERS;
 use roost_types::ids::{NodeId, SiteId};
 use roost_types::wire::raft::QUORUM;
 use smallvec::SmallVec;
@@ -16,9 +16,11 @@ use smallvec::SmallVec;
 use crate::roster;
 
 /// A request that spends `SAFE` on the network is answered within 10 ms. One that spends `LATE` is
-/// not, since jitter, a disk and a handler take time too.
-const SAFE: Duration = Duration::from_micros(7500);
-const LATE: Duration = Duration::from_micros(9500);
+/// not, since jitter, a disk and the threads take time too. Both are fitted to real processes.
+const SAFE: Duration = Duration::from_micros(5000);
+const LATE: Duration = Duration::from_micros(8500);
+/// No member could answer in time a gateway that is this far from the shard's own site.
+const OUT_OF_REACH: Duration = Duration::from_micros(9500);
 
 /// A handover must spare this share of the requests. It and the handover back each hold requests
 /// up for 25 ms, and a fault may last no more than a second.
@@ -37,21 +39,22 @@ pub struct Siting {
     requests: f32,
     /// [`Distances::changes`](roost_types::cluster::Distances::changes), when a review was last asked for.
     reviewed: u64,
-    is_refuge: std::sync::atomic::AtomicBool,
+    /// Slow links have harmed the member that would otherwise lead.
+    is_refuge: bool,
 }
 
 #[derive(Clone, Copy)]
 struct GatewayLoad {
     site: SiteId,
-    reads: f32,
-    writes: f32,
+    /// Writes and owner reads, which go the same way.
+    requests: f32,
 }
 
 impl Siting {
     /// Which of the `eligible` members, given in the order of succession, should lead out of turn,
     /// if any. It may be this node.
     pub fn best_placed<'a>(
-        &self,
+        &mut self,
         cx: &Context,
         eligible: impl Iterator<Item = &'a NodeId>,
     ) -> Option<NodeId> {
@@ -64,69 +67,68 @@ impl Siting {
     }
 
     /// Returns whether it is time to ask who is [best placed](Self::best_placed), ahead of the next heartbeat.
-    pub fn on_request(&mut self, cx: &Context, home: SiteId, site: SiteId, writes: bool) -> bool {
-        if cx.map.rtt(home, site) >= LATE {
+    pub fn on_request(&mut self, cx: &Context, home: SiteId, site: SiteId) -> bool {
+        if cx.map.rtt(home, site) >= OUT_OF_REACH {
             return false;
         }
         let position = self.gateways.iter().position(|it| it.site == site).unwrap_or_else(|| {
-            self.gateways.push(GatewayLoad { site, reads: 0.0, writes: 0.0 });
+            self.gateways.push(GatewayLoad { site, requests: 0.0 });
             self.gateways.len() - 1
         });
-        let gateway = &mut self.gateways[position];
-        *(if writes { &mut gateway.writes } else { &mut gateway.reads }) += 1.0;
+        self.gateways[position].requests += 1.0;
         self.requests += 1.0;
         if self.requests >= MEMORY {
             self.requests /= 2.0;
-            for gateway in &mut self.gateways {
-                (gateway.reads, gateway.writes) = (gateway.reads / 2.0, gateway.writes / 2.0);
-            }
+            self.gateways.iter_mut().for_each(|gateway| gateway.requests /= 2.0);
         }
         let changes = cx.distances.changes();
         self.requests >= SAMPLE && std::mem::replace(&mut self.reviewed, changes) != changes
     }
 
     /// Of the `members` that can commit, in the order of succession, the one that should lead if
-    /// slow links have harmed the first. It may be this node's own site.
-    fn best_site(&self, cx: &Context, members: &[SiteId]) -> Option<SiteId> {
+    /// slow links harm the first, or have done so until now. It may be this node's own site.
+    fn best_site(&mut self, cx: &Context, members: &[SiteId]) -> Option<SiteId> {
         let (&home, here) = (members.first()?, cx.site());
         // A queue that is still draining looks like slow links, and an election would add to it.
-        let relaxed = std::sync::atomic::Ordering::Relaxed;
-        let is_refuge = self.is_refuge.load(relaxed) && roost_types::trial!("BACK", 0) == 1;
-        if cx.distances.is_calm() && !is_refuge || cx.must_spare_network() || members.len() < QUORUM {
+        if cx.must_spare_network() || members.len() < QUORUM {
             return None;
+        }
+        self.is_refuge &= home != here;
+        let way_back = self.is_refuge.then_some(home);
+        if cx.distances.is_calm() {
+            return way_back;
         }
         // Its requests are late for their number, and would be as late at any other leader.
         if cx.is_overworked() {
             return Some(here);
         }
-        let late = |leader| self.late_share(leader, members, |a, b| cx.measured_rtt(a, b));
-        let harm = late(home) - self.late_share(home, members, |a, b| cx.map.rtt(a, b));
+        let measured = |a, b| cx.measured_rtt(a, b);
+        let harm = self.late_share(home, members, measured)
+            - self.late_share(home, members, |a, b| cx.map.rtt(a, b));
         if harm < if home == here { MARGIN } else { MARGIN / 2.0 } {
-            return is_refuge.then_some(home);
+            return way_back;
         }
-        self.is_refuge.store(true, relaxed);
+        self.is_refuge = home != here;
         if self.requests < SAMPLE {
             return Some(here);
         }
+        let late = |leader| self.late_share(leader, members, measured);
         let cost = |site| late(site) + if site == here { 0.0 } else { MARGIN };
         let trusted = members.iter().filter(|&&it| it == here || !cx.distances.doubts(&cx.map, it));
         let costs = trusted.map(|&site| (cost(site), site));
         costs.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, site)| site)
     }
 
-    /// A new leader has counted nothing, so each member's site counts as one write.
+    /// A new leader has counted nothing, so each member's site counts as one request.
     fn late_share(
         &self,
         leader: SiteId,
         members: &[SiteId],
         rtt: impl Fn(SiteId, SiteId) -> Duration,
     ) -> f32 {
-        let assumed = members.iter().map(|&site| GatewayLoad { site, reads: 0.0, writes: 1.0 });
-        let late = |GatewayLoad { site, reads, writes }| {
-            if roost_types::trial!("SITE", 0) == 1 {
-                return (reads + writes) * risk_of_lateness(write_time(site, leader, members, &rtt));
-            }
-            reads * risk(rtt(site, leader)) + writes * risk(write_time(site, leader, members, &rtt))
+        let assumed = members.iter().map(|&site| GatewayLoad { site, requests: 1.0 });
+        let late = |GatewayLoad { site, requests }| {
+            requests * risk(network_time(site, leader, members, &rtt))
         };
         let late: f32 = self.gateways.iter().copied().chain(assumed).map(late).sum();
         late / (self.requests + members.len() as f32)
@@ -134,7 +136,7 @@ impl Siting {
 }
 
 /// To the leader, and back by way of the two followers that are best placed for the gateway.
-fn write_time(
+fn network_time(
     gateway: SiteId,
     leader: SiteId,
     members: &[SiteId],
@@ -149,5 +151,5 @@ fn write_time(
 }
 
 fn risk(time: Duration) -> f32 {
-    time.saturating_sub(SAFE).div_duration_f32(LATE - SAFE).min(1.0)
+    time.saturating_sub(SAFE).div_duration_f32(LATE - SAFE).min(1.0).powi(3)
 }

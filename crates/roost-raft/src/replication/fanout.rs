@@ -8,6 +8,7 @@
 //! A shard that other sites keep busy has all its near followers *race* instead, and
 //! the first two count. Its node then sends each of them a packet in most batches anyway, and they
 //! sync all the time. At lower rates a race would cost half as many packets again.
+//! There only a request with no time for a second try has a race, of three.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use smallvec::SmallVec;
 use super::followers::{Followers, Pair};
 use crate::host::Peers;
 use crate::log::{Log, PersistentState};
+use crate::roster;
 use crate::timing::{RequestPace, RequestRate};
 
 /// Followers that were slow may be quick again, and must not then wait for their leader's disk.
@@ -31,6 +33,11 @@ const LATEST_OWN_SYNC: Duration = Duration::from_millis(3);
 const RACING: RequestPace = RequestPace { gap: Duration::from_millis(4), burst: 50 };
 /// A follower that is so much slower than the second-fastest would seldom win.
 const OUT_OF_THE_RACE: Duration = Duration::from_millis(5);
+
+/// A second try comes too late for a request that the network holds for this long.
+const NO_TIME_TO_RETRY: Duration = Duration::from_millis(4);
+/// A follower by which a request's way is this long would come too late anyway.
+const TOO_FAR_TO_HELP: Duration = Duration::from_millis(8);
 
 /// Followers that are asked whatever any others are asked.
 pub type Racers = SmallVec<[NodeId; MEMBERS]>;
@@ -75,47 +82,42 @@ pub struct Fanout {
     /// When to stop relying on two followers alone.
     hedge_at: Option<Instant>,
     rate: RequestRate,
-    /// The sites at which requests have come in since the last flush.
+    /// The nearby sites at which requests have come in since the last flush.
     gateways: SmallVec<[SiteId; 8]>,
 }
 
 impl Fanout {
-    /// One from the leader's own site brings no packet that a race could share.
     pub fn on_request(&mut self, cx: &Context, site: SiteId) {
-        if !self.gateways.contains(&site) && cx.map.rtt(site, cx.site()) < Duration::from_millis(9) {
+        if !self.gateways.contains(&site) && cx.map.rtt(site, cx.site()) < TOO_FAR_TO_HELP {
             self.gateways.push(site);
         }
+        // One from the leader's own site brings no packet that a race could share.
         if site != cx.site() {
             self.rate.on_request(cx.now.instant, RACING);
         }
     }
 
-    pub fn racers(&mut self, cx: &Context, peers: &Peers, followers: &Followers, log: &Log) -> Racers {
+    /// For the requests that have come since the last call.
+    pub fn racers(
+        &mut self,
+        cx: &Context,
+        peers: &Peers,
+        followers: &Followers,
+        log: &Log,
+    ) -> Racers {
         let gateways = std::mem::take(&mut self.gateways);
-        if cx.must_spare_network() {
+        let is_busy = self.rate.exceeds(cx.now.instant, RACING);
+        if cx.must_spare_network() || !is_busy && gateways.is_empty() {
             return Racers::new();
         }
-        if !self.rate.exceeds(cx.now.instant, RACING) {
-            let mut racers = Racers::new();
-            for gateway in gateways {
-                let mut ways = followers.ranked(cx, peers, log);
-                for (way, node) in &mut ways {
-                    let site = cx.map.node(*node).site;
-                    let legs = [(gateway, cx.site()), (cx.site(), site), (site, gateway)];
-                    *way = legs.map(|(a, b)| cx.measured_rtt(a, b)).iter().sum::<Duration>() / 2;
-                }
-                ways.sort_unstable();
-                let from = Duration::from_micros(roost_types::trial!("SPARE", 99000));
-                if let [_, second, third, ..] = ways[..]
-                    && second.0 >= from
-                    && third.0 < Duration::from_micros(8000)
-                {
-                    racers.extend(ways[..3].iter().map(|it| it.1));
-                }
-            }
-            return racers;
-        }
         let ranked = followers.ranked(cx, peers, log);
+        if !is_busy {
+            return gateways
+                .iter()
+                .filter_map(|&it| race_of_three(cx, it, &ranked))
+                .flatten()
+                .collect();
+        }
         let limit = ranked.get(QUORUM - 2).map(|&(latency, _)| latency + OUT_OF_THE_RACE);
         ranked.into_iter().filter(|&(latency, _)| Some(latency) <= limit).map(|it| it.1).collect()
     }
@@ -188,4 +190,21 @@ impl Fanout {
         let uncommitted = state.log().last_index().next().0 - state.commit().next().max(first).0;
         assert_eq!(self.uncommitted.len() as u64, uncommitted, "one for each uncommitted entry");
     }
+}
+
+/// The three of the `able` followers that are best placed for the gateway, if it needs a spare one.
+fn race_of_three(
+    cx: &Context,
+    gateway: SiteId,
+    able: &[(Duration, NodeId)],
+) -> Option<[NodeId; QUORUM]> {
+    let way_by = |&(_, node): &(Duration, NodeId)| {
+        let site = roster::site(&cx.map, node)?;
+        let legs = [(gateway, cx.site()), (cx.site(), site), (site, gateway)];
+        Some((legs.map(|(a, b)| cx.measured_rtt(a, b)).iter().sum::<Duration>() / 2, node))
+    };
+    let mut ways: SmallVec<[_; MEMBERS]> = able.iter().filter_map(way_by).collect();
+    ways.sort_unstable();
+    let best @ [_, (needed, _), (spare, _)] = *ways.first_chunk()?;
+    (needed >= NO_TIME_TO_RETRY && spare < TOO_FAR_TO_HELP).then(|| best.map(|(_, node)| node))
 }

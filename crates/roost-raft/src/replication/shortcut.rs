@@ -110,7 +110,7 @@ impl Forecast<'_> {
     /// makes the reply one more message that can be late, which a [`TIGHT`] write cannot afford.
     fn time_to_sync(&self, pair: Pair, gateway: NodeId) -> Duration {
         let (way, back) = (self.one_way(self.cx.me, gateway), self.by_shortcut(pair, gateway));
-        if way + back < TIGHT && roost_types::trial!("SYNC", 0) == 0 { back - way } else { Duration::ZERO }
+        if way + back < TIGHT { back - way } else { Duration::ZERO }
     }
 
     /// The two fastest followers, and the two that make the longest wait shortest. A wait counts from

@@ -85,7 +85,7 @@ fn followers_race_while_other_sites_keep_a_shard_busy_and_no_longer() {
         for site in (0..5).cycle().take(400) {
             rig.drive(0, |process| {
                 let mut leader = process.shards.leader(SHARD).expect("it leads");
-                leader.count_request(&process.cx, SiteId(site), false);
+                leader.count_request(&process.cx, SiteId(site));
             });
             rig.write();
             rig.run_for(ms(1) / 2);

@@ -192,6 +192,29 @@ fn a_shard_is_led_from_next_door_while_the_way_round_its_slow_link_leaves_the_me
 }
 
 #[test]
+fn the_lead_comes_home_as_soon_as_the_link_has_healed_time_after_time() {
+    let mut sale = Sale::new(7, "osa1", &["osa1", "osa2"]);
+    for spell in 0..4 {
+        sale.slow("osa1", "osa2");
+        sale.write(secs(1));
+        assert!(sale.is_led_from("tyo1"), "in spell {spell}");
+        sale.sim.mend_links();
+        sale.write(ms(200));
+        assert!(sale.is_led_from("osa1"), "after spell {spell}");
+    }
+    sale.sim.finish();
+}
+
+#[test]
+fn a_write_with_no_time_for_a_second_try_has_a_spare_follower() {
+    let mut sale = Sale::new(7, "osa2", &["osa2"]);
+    sale.slow("osa2", "tyo1");
+    let (longest, _) = sale.write(ms(20));
+    assert!(longest < ms(10), "{longest:?}");
+    sale.sim.finish();
+}
+
+#[test]
 fn a_slow_link_that_is_gone_round_within_the_metro_changes_no_leader() {
     let mut sale = Sale::new(7, "nyc3", &["nyc3", "nyc4", "nyc5"]);
     sale.slow("nyc3", "nyc4");
