@@ -84,3 +84,55 @@ So about 0.6% with a kind seed and 2 to 3% or more with a hard one. The host gre
 The release served less than half as many rough requests for each core as smooth ones. On one metro at peak, with five cores a node, this build served 4,500 rough and 4,770 smooth, at 2.42 and 2.49 packets a write.
 That is one run each, on a contended host, with no release beside it. The simulator finds no gap either: 2.9 and 3.0 packets. So the traffic was not the cause. The likely one is the release's adaptive threads,
 which have been deleted, but I did not prove that.
+
+## A second look: the path and what is added to it
+
+`scripts/misses` sorts a history's misses by the least network time that their owner left, and by the time since the slow links changed.
+Thirty real nodes on a quiet 32-core machine, at `8770f939`, 10,000 requests/s for 18 s, no link-time optimisation. Near writes missed avoidably in 7.8, 5.8, 2.1, 3.2 and 2.5%.
+The first three runs, with 100,000 near writes:
+
+| Least network time by its owner | Misses | |
+|---|---|---|
+| Under 7 ms | 1,300 | A lost message, a hedge, a move or a handover |
+| 7 to 9 ms | 2,900 | **The largest.** A real write takes about 2.3 ms beyond its path |
+| Over 9 ms | 390 | No member is within reach, or the shard's other users keep its leader away |
+| An ocean away | 170 | |
+| The generator was late | 280 | |
+
+I had expected the first 0.7 s of each spell to be the largest cause. It has 30% of the misses in 23% of the time.
+
+A throwaway script then priced four simulated histories by a logistic risk of each path, to see what better choices could gain at all. Expected misses in %:
+
+| Half of the requests miss on a path of | Leaders stay home | As they were | The best member, at once | The best of nine sites, with any followers |
+|---|---|---|---|---|
+| 7.6 ms, about as on those processes | 2.8 · 2.8 · 2.8 · 0.8 | 2.4 · 2.1 · 1.9 · 0.8 | 2.0 · 1.8 · 2.0 · 0.7 | 1.9 · 0.5 · 0.5 · 0.6 |
+| 8.3 | 1.6 · 1.6 · 1.2 · 0.4 | 0.6 · 0.9 · 0.5 · 0.1 | 0.6 · 0.7 · 0.4 · 0.1 | 0.5 · 0.0 · 0.0 · 0.1 |
+| 8.8 | 1.3 · 1.1 · 0.7 · 0.3 | 0.1 · 0.6 · 0.1 · 0.0 | 0.1 · 0.5 · 0.0 · 0.0 | 0.1 · 0.0 · 0.0 · 0.0 |
+
+So **no choice of leaders reaches 0.5% until a write takes about 1.3 ms beyond its path,** and three hops' jitter is 0.5 of that. Leaders were already near their best.
+
+### The remedies
+
+The simulator with its model of CPU, `rough-30.json`, 4,000 requests/s for 18 s and 8,000 objects. Means of seeds 901 to 904, on which they were tuned. Its writes are 0.9 ms quicker than real ones,
+so misses of 9 ms are counted too. Differences under 0.08 are noise. The commit "Try remedies for the rough on-sale's misses" has them all.
+
+| Avoidable, % | Writes and refusals over 10 ms | Over 9 | Reads over 10 | Packets a write | |
+|---|---|---|---|---|---|
+| None | 1.16 | 2.92 | 0.74 | 29.6 | |
+| A. Leaders ranked by the real risk, reads as writes, and home as soon as links heal | 1.19 | 2.53 | 0.75 | 29.5 | Kept |
+| B. A third follower from 4 ms of network | 1.04 | 2.63 | 0.55 | 30.7 | Kept |
+| Objects placed by three hops and that risk | 1.24 | 3.06 | 0.73 | 30.0 | Lost |
+| A and B | 1.03 | 2.34 | 0.59 | 30.7 | |
+| Those, and a hedge earned by 3 packets, not 50 | 1.06 | 2.47 | 0.61 | 30.7 | Lost |
+| A, B, and a probe every 30 ms on a short detour | **0.95** | **2.25** | **0.58** | 30.8 | Kept |
+| Those, and requests and replies by two paths on links of 3.5 to 8 ms | 0.96 | 2.32 | 0.57 | 31.9 | Lost |
+
+The third follower lost above, at 27% more packets. It now costs 4%, since it is asked only if it could itself be in time.
+
+Traces showed a request taking a detour of 14 ms while one of 5 was open, and I took that for links that flap after a loss. A log of every change of path had no flap at all. The link had healed, and the longest detours
+carry the fewest packets, so they noticed up to 550 ms late. The new probes ride on packets that leave anyway.
+
+In most other traces the one lost message was the leader's reply, or ahead of it on its link. A second path for it gained nothing overall. On New York's five sites at peak, on every link, it took writes from 1.3 to 1.7% and reads from 0.42 to 0.27.
+
+**A quicker handover was not built.** It holds a shard for a drain, an election and a first commit. Votes that go straight to the successor, and serving before that commit, would take about 20 ms to 11.
+Sixty handovers in 18 s, of shards with 1.5% of the requests each, then spare 0.05% of them. That is little for changing when a leader may serve.
