@@ -78,10 +78,3 @@ among them kills of every node with one disk lost. No seat was sold twice, no ac
 - **Ending a trial can stop paid seats** whose rows have the trial's member, and nothing said so. The commands now list what the release lacks.
 - **Still open: a copy does not know its shard's deploy number.** In three of the four runs with faults, a watch on a node that had just restarted showed the owner's new answer, then its own copy's under the old release, and then the new one.
   Hiding copies while a node lacks a deploy would send every watch to its owner at every deploy. The sound fix is a number in each answer and each copy.
-
-## Not done: checking shapes by schema alone
-
-TypeScript types are checked by schema. Rust types with none are still probed, and values are still written again to find members that a build ignores. Requiring a schema is a small change, but it would break
-released programs and delete little. The round trip, where most of the bugs were, also guards three things that would remain: rows that a build with no schema once wrote, all waiting work, and writes of
-untagged enums. A replacement would walk the JSON beside the schema and count each member that the schema lacks. It must still know aliases in types that derive their schema without `#[data]`, and an opaque
-wrapper would have no guard at all. That rewrites the tests of those losses, and needs a review of its own.

@@ -1,6 +1,6 @@
 # Members that no shape shows
 
-Model testers found five losses and six stalls in [the guard on lacking members](members-that-a-build-lacks.md). They had three causes.
+Model testers found five losses and six stalls in [the guard on lacking members](members-that-a-build-lacks.md). They had three causes. Most of what this page describes was [later replaced](shapes-by-schema.md).
 
 ## The round trip sampled
 

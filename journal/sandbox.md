@@ -53,4 +53,4 @@ One run of `runaway_code_fails_its_own_turn_with_its_source_line`, in a test bui
   engine could run for long, so the engine's modules are trusted.
 - Arithmetic and scans are many times slower than in Rust, so a turn meets its CPU limit long before the limits on rows.
 - A description is never freed, since the SDK's names are `'static`. Equal ones are shared, so only a deploy that changes a declaration leaks.
-- Shapes of Rust types are still partly guessed. TypeScript types need no guessing.
+- Shapes of Rust types were still partly guessed, [until later](shapes-by-schema.md). TypeScript types need no guessing.

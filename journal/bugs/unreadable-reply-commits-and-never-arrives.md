@@ -6,6 +6,6 @@
   Nothing is lost: `roost failed list` shows it, and it arrives once a build can read it. The same goes for an effect's output.
 - **Cause.** Rows and arguments are read back when they are written. Replies are checked only for NaN and depth.
 - **What was tried.** Each reply was read back as its callback would read it, and its turn undone if that failed. The first try read the bare reply, and so refused `Some(None)`, whose mark is read only inside an object.
-  The second [stopped sound classes from compiling](borrowed-result-no-longer-compiles.md) and [refused sound replies](output-only-member-fails-turn.md), and was undone.
+  The second [stopped sound classes from compiling](borrowed-result-no-longer-compiles.md) and refused sound replies, and was undone.
 - **Elsewhere.** `edge::json` sent a NaN as null, as the tester suspected. It now fails the handler.
 - **Tests.** `known_bug_a_reply_that_its_type_would_not_read_back_undoes_its_turn` and `an_edge_handler_never_sends_a_nan_as_null`.

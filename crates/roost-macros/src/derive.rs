@@ -12,18 +12,10 @@ pub fn state(item: ItemStruct) -> Result<TokenStream> {
         let unnamed = || Error::new_spanned(field, "a field is stored under its name: give it one");
         let ident = field.ident.as_ref().ok_or_else(unnamed)?;
         let (name, kind) = (ident.unraw().to_string(), &field.ty);
-        let views = crate::views_of(quote!(#kind));
         let opened = quote! {
             #ident: ::roost_sdk::glue::Field::new(draft, &<Self as ::roost_sdk::State>::fields()[#position]).into()
         };
-        let described = quote! {
-            ::roost_sdk::glue::FieldType {
-                name: #name,
-                shape: (&&&::roost_sdk::glue::Describe::<#kind>::FIELD).shape(),
-                views: #views,
-                rewrite: (&&::roost_sdk::glue::Describe::<#kind>::FIELD).rewrite(),
-            }
-        };
+        let described = quote!(::roost_sdk::glue::FieldType::of::<#kind>(#name));
         Ok((opened, described))
     });
     let (fields, types) = fields.collect::<Result<(Vec<_>, Vec<_>)>>()?;
@@ -34,8 +26,6 @@ pub fn state(item: ItemStruct) -> Result<TokenStream> {
             }
 
             fn fields() -> &'static [::roost_sdk::glue::FieldType] {
-                #[allow(unused_imports)]
-                use ::roost_sdk::glue::{ByProbing as _, ByRewriting as _, BySchema as _, Unusable as _};
                 static FIELDS: ::std::sync::OnceLock<::std::vec::Vec<::roost_sdk::glue::FieldType>> =
                     ::std::sync::OnceLock::new();
                 FIELDS.get_or_init(|| ::std::vec![#(#types),*])

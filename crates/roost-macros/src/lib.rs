@@ -70,12 +70,6 @@ fn or_compile_error(expansion: syn::Result<proc_macro2::TokenStream>) -> TokenSt
     expansion.unwrap_or_else(syn::Error::into_compile_error).into()
 }
 
-/// The `Views` of a field's or an argument's type. The traits of `Describe` must be in scope.
-fn views_of(stored: proc_macro2::TokenStream) -> proc_macro2::TokenStream {
-    let describe = quote!(::roost_sdk::glue::Describe::<#stored>::FIELD);
-    quote!(::roost_sdk::shape::Views::new((&&&#describe).schemas(), (&&#describe).probed()))
-}
-
 /// The text of an item's doc comment.
 fn doc_comment(attributes: &[syn::Attribute]) -> String {
     let lines = attributes.iter().filter_map(|attribute| match &attribute.meta {

@@ -20,7 +20,7 @@ pub fn declare(item: TokenStream) -> TokenStream {
         }
         if may_have_keys(field) {
             let kind = &field.ty;
-            let transform = quote!(::roost_sdk::__with_keys_of!(#kind));
+            let transform = quote!(::roost_sdk::glue::with_keys::<#kind>);
             field.attrs.push(parse_quote!(#[schemars(transform = #transform)]));
         }
     }

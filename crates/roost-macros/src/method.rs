@@ -179,12 +179,9 @@ impl Method {
             let awaited = self.awaited().filter(|_| name == "outcome");
             let (name, is_outcome) = (name.unraw().to_string(), awaited.is_some());
             let kind = awaited.unwrap_or(kind);
-            let views = crate::views_of(quote!(glue::Argument<#kind>));
-            quote!(::roost_sdk::shape::Carried::argument::<#kind>(#name, #is_outcome, #views))
+            quote!(::roost_sdk::shape::Carried::argument::<#kind>(#name, #is_outcome))
         });
         quote! {{
-            #[allow(unused_imports)]
-            use glue::{ByProbing as _, BySchema as _, Unusable as _};
             static ARGUMENTS: ::std::sync::OnceLock<::std::vec::Vec<::roost_sdk::shape::Carried>> =
                 ::std::sync::OnceLock::new();
             ARGUMENTS.get_or_init(|| ::std::vec![#(#described),*])

@@ -6,7 +6,6 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
-use std::time::Duration;
 
 use http::Method;
 use roost_core::ids::ObjectKey;
@@ -26,9 +25,7 @@ impl Classes for InCluster<'_> {
     }
 
     fn invoke(&self, invocation: Invocation<'_>) -> Result<Completion, Failure> {
-        let gaps = self.0.gaps();
-        let ended = self.0.app().invoke_lacking(&gaps, invocation);
-        ended.inspect_err(|_| self.0.shared().build.ask_for_returns(&gaps))
+        self.0.app().invoke_lacking(&self.0.gaps(), invocation)
     }
 }
 
@@ -91,20 +88,6 @@ impl Handle {
         self.lacks_deploy(tenant)
             && self.shared().releases.live(tenant).is_none()
             && self.folder().glance().apps.get(tenant).is_some_and(has_it)
-    }
-
-    /// Waits until the record has noted each retired member that is back in an effect's output.
-    pub(crate) async fn record_returns_in(&self, object: &ObjectKey, output: &[u8]) {
-        while let app = self.app_of(object)
-            && let gaps = app.gaps()
-            && gaps.check_output(output).is_err()
-        {
-            match app.release {
-                Some(release) => release.ask_for_returns(),
-                None => self.shared().build.ask_for_returns(&gaps),
-            }
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
     }
 
     /// What the node's build lacks of the cluster's others.

@@ -9,14 +9,14 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use crate::call::to_json;
 use crate::limits::RESULT_BYTES;
+use crate::shape::describe::Described;
 use crate::{Failure, lossless, outcome};
 
 /// The arguments of a piece of outside work. Its handler is set on the [`App`](crate::App).
-pub trait Effect: Serialize + DeserializeOwned + Send + 'static {
+pub trait Effect: Described + Send + 'static {
     const NAME: &'static str;
     /// After its handler has returned this many errors, the effect's callback hears that it failed.
     /// With no callback it is kept for an operator. A panic or a crash uses up no attempt.
@@ -95,7 +95,7 @@ pub fn panic_message(panic: &(dyn Any + Send)) -> String {
 mod tests {
     use super::*;
 
-    #[derive(Serialize, serde::Deserialize)]
+    #[derive(Serialize, serde::Deserialize, schemars::JsonSchema)]
     struct Download(usize);
 
     impl Effect for Download {

@@ -10,7 +10,7 @@ pub use crate::call::to_json;
 pub use crate::class::EncodedResult;
 pub use crate::effect::{DEFAULT_MAX_ATTEMPTS, encode_output, panic_message};
 use crate::runtime::{Call, Effect, Invocation, Message, Rows, Timer};
-pub use crate::shape::{Declared, Rewritten};
+pub use crate::shape::{Declared, writes_back};
 use crate::state::Draft;
 pub use crate::state::{CELL_LAYOUT, GuestField, LIST_LAYOUT, Scan, table_layout};
 use crate::{Caller, Timestamp, Turn};

@@ -25,6 +25,7 @@ pub mod limits;
 #[doc(hidden)]
 pub mod lossless;
 mod marked;
+mod opaque;
 mod ordered;
 mod outcome;
 pub mod runtime;
@@ -41,6 +42,7 @@ pub use call::{Call, Outcome, Then};
 pub use class::{Class, Refusal, State, owner_of};
 pub use effect::{Effect, EffectError};
 pub use json::Json;
+pub use opaque::Opaque;
 pub use roost_macros::{Refusal, State, class, data};
 pub use runtime::{Caller, Failure, Timestamp};
 pub use secrets::{NoSecret, Secrets, secret};
@@ -57,25 +59,8 @@ pub mod glue {
         Returned, Signature, any, codes, encode_result, parse, refused,
     };
     pub use crate::outcome::read_outcome;
-    pub use crate::shape::describe::{
-        Argument, ByProbing, ByRewriting, BySchema, Describe, Unusable, list_words_together,
-        with_alias, with_keys,
-    };
+    pub use crate::shape::describe::{list_words_together, with_alias, with_keys};
     pub use crate::state::{Draft, Field, FieldType};
-}
-
-/// The transform that gives a member's schema the keys of its type. schemars takes no closure in an
-/// attribute, but it takes a macro.
-#[doc(hidden)]
-#[macro_export]
-macro_rules! __with_keys_of {
-    ($kind:ty) => {
-        $crate::glue::with_keys(|| {
-            #[allow(unused_imports)]
-            use $crate::glue::{ByProbing as _, Unusable as _};
-            (&&$crate::glue::Describe::<$crate::glue::Argument<$kind>>::FIELD).probed()
-        })
-    };
 }
 
 #[cfg(panic = "abort")]

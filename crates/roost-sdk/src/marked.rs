@@ -1,32 +1,18 @@
-//! Writes a value as JSON that also shows what serde tells a format, and JSON leaves out.
+//! Writes a value as JSON that also shows each `Some` around a null, which JSON leaves out.
 
 use serde::ser::{self, Serialize, SerializeStruct, Serializer};
 
 use crate::lossless::{RAW_JSON, somes_around_null};
 
-/// The value of a member that the type has, and has left out.
-pub const SKIPPED: &str = "\0skipped";
-
-/// The name of an extra member in each map, whose other names are therefore keys.
-pub const IS_MAP: &str = "\0map";
-
 /// Comes before a null, once for each `Some` around it.
 pub const SOME: &str = "\t";
 
-#[derive(Clone, Copy, PartialEq)]
-pub enum Marks {
-    /// [`SKIPPED`] and [`IS_MAP`].
-    Members,
-    /// [`SOME`].
-    SomeOfNull,
-}
-
 /// A value, a serializer, or a container that is being written.
-pub struct Marked<T>(pub T, pub Marks);
+pub struct Marked<T>(pub T);
 
 impl<T: Serialize + ?Sized> Serialize for Marked<&T> {
     fn serialize<S: Serializer>(&self, inner: S) -> Result<S::Ok, S::Error> {
-        self.0.serialize(Marked(inner, self.1))
+        self.0.serialize(Marked(inner))
     }
 }
 
@@ -45,7 +31,7 @@ macro_rules! containers {
         type $state = Marked<S::$state>;
 
         fn $method(self $(, $name: $kind)*) -> Result<Self::$state, S::Error> {
-            Ok(Marked(self.0.$method($($name),*)?, self.1))
+            Ok(Marked(self.0.$method($($name),*)?))
         }
     )*};
 }
@@ -67,43 +53,13 @@ impl<S: Serializer> Serializer for Marked<S> {
         serialize_tuple(length: usize) -> SerializeTuple;
         serialize_tuple_struct(name: Name, length: usize) -> SerializeTupleStruct;
         serialize_tuple_variant(name: Name, nth: u32, variant: Name, length: usize) -> SerializeTupleVariant;
-    }
-
-    type SerializeMap = Marked<S::SerializeMap>;
-    type SerializeStruct = Marked<S::SerializeStruct>;
-    type SerializeStructVariant = Marked<S::SerializeStructVariant>;
-
-    /// A struct with a flattened member comes as a map too, but of no known length.
-    fn serialize_map(self, length: Option<usize>) -> Result<Self::SerializeMap, S::Error> {
-        let mut map = self.0.serialize_map(None)?;
-        if self.1 == Marks::Members && length.is_some() {
-            ser::SerializeMap::serialize_entry(&mut map, IS_MAP, &())?;
-        }
-        Ok(Marked(map, self.1))
-    }
-
-    // `serde_json` closes an object at once if it is told that no member will come.
-    fn serialize_struct(
-        self,
-        name: Name,
-        length: usize,
-    ) -> Result<Self::SerializeStruct, S::Error> {
-        Ok(Marked(self.0.serialize_struct(name, length + 1)?, self.1))
-    }
-
-    fn serialize_struct_variant(
-        self,
-        name: Name,
-        nth: u32,
-        variant: Name,
-        length: usize,
-    ) -> Result<Self::SerializeStructVariant, S::Error> {
-        Ok(Marked(self.0.serialize_struct_variant(name, nth, variant, length + 1)?, self.1))
+        serialize_map(length: Option<usize>) -> SerializeMap;
+        serialize_struct(name: Name, length: usize) -> SerializeStruct;
+        serialize_struct_variant(name: Name, nth: u32, variant: Name, length: usize) -> SerializeStructVariant;
     }
 
     fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Result<S::Ok, S::Error> {
-        let inner = (self.1 == Marks::SomeOfNull).then(|| somes_around_null(value));
-        let Some(inner) = inner.flatten() else { return value.serialize(self) };
+        let Some(inner) = somes_around_null(value) else { return value.serialize(self) };
         let mut raw = self.0.serialize_struct(RAW_JSON, 1)?;
         raw.serialize_field(RAW_JSON, &(SOME.repeat(inner + 1) + "null"))?;
         raw.end()
@@ -124,7 +80,7 @@ impl<S: Serializer> Serializer for Marked<S> {
         variant: Name,
         data: &T,
     ) -> Result<S::Ok, S::Error> {
-        self.0.serialize_newtype_variant(name, nth, variant, &Marked(data, self.1))
+        self.0.serialize_newtype_variant(name, nth, variant, &Marked(data))
     }
 }
 
@@ -135,7 +91,7 @@ macro_rules! parts {
             type Error = S::Error;
 
             fn $method<T: Serialize + ?Sized>(&mut self, $($name: Name,)? part: &T) -> Result<(), S::Error> {
-                self.0.$method($($name,)? &Marked(part, self.1))
+                self.0.$method($($name,)? &Marked(part))
             }
 
             $($more)*
@@ -147,21 +103,13 @@ macro_rules! parts {
     )*};
 }
 
-macro_rules! skip_field {
-    () => {
-        fn skip_field(&mut self, name: Name) -> Result<(), S::Error> {
-            if self.1 == Marks::Members { self.0.serialize_field(name, SKIPPED) } else { Ok(()) }
-        }
-    };
-}
-
 parts! {
     SerializeSeq: serialize_element() {}
     SerializeTuple: serialize_element() {}
     SerializeTupleStruct: serialize_field() {}
     SerializeTupleVariant: serialize_field() {}
-    SerializeStruct: serialize_field(name) { skip_field!(); }
-    SerializeStructVariant: serialize_field(name) { skip_field!(); }
+    SerializeStruct: serialize_field(name) {}
+    SerializeStructVariant: serialize_field(name) {}
     SerializeMap: serialize_value() {
         fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), S::Error> {
             self.0.serialize_key(key)

@@ -14,13 +14,13 @@ use serde_json::Error;
 use serde_json::value::RawValue;
 
 use crate::lossless::RAW_JSON;
-use crate::marked::{Marked, Marks, SOME};
+use crate::marked::{Marked, SOME};
 use crate::runtime::{Call, Failure};
 use crate::shape::text;
 
 /// The value as a callback must be sent it.
 pub fn exact<T: Serialize + ?Sized>(value: &T) -> impl Serialize {
-    Marked(value, Marks::SomeOfNull)
+    Marked(value)
 }
 
 impl Call {

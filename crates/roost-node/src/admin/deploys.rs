@@ -10,16 +10,14 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
 use super::release_loading;
-use super::upkeep::propose_after;
 use crate::Handle;
-use crate::config::{AppChange, Bundle, ClusterConfig, ConfigChange};
+use crate::config::{Bundle, ClusterConfig};
 use crate::file_work::beside;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 
 pub async fn follow_deploys(node: Handle) {
-    tokio::spawn(submit_returns(node.clone()));
     let (releases, mut configs) = (&node.shared().releases, node.folder().configs());
     let (mut loads, mut loading) = (JoinSet::new(), BTreeMap::new());
     loop {
@@ -73,18 +71,4 @@ async fn load_all(node: Handle, tenant: String, bundles: Vec<Bundle>) {
         }
     }
     failures.lock().remove(&tenant);
-}
-
-async fn submit_returns(node: Handle) {
-    let returns = &node.shared().releases.returns;
-    loop {
-        let (tenant, returns) = returns.next().await;
-        let config = node.folder().config();
-        let recorded = &config.apps[&tenant].shapes;
-        let mut with_them = recorded.clone();
-        if with_them.import(&returns).is_ok() && with_them != *recorded {
-            let change = ConfigChange::App { tenant, change: AppChange::Import(returns.into()) };
-            propose_after(&node, &config, change).await;
-        }
-    }
 }

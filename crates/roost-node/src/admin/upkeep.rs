@@ -34,7 +34,6 @@ pub async fn enlist(node: Handle) {
     tokio::spawn(warn_when_behind(node.clone()));
     tokio::spawn(submit_details(node.clone()));
     tokio::spawn(super::lifespans::announce_agreements(node.clone()));
-    tokio::spawn(submit_returns(node.clone()));
 
     let me = node.folder().me;
     let (mut joining, mut has_warned) = (Joining::default(), false);
@@ -103,21 +102,6 @@ async fn submit_details(node: Handle) {
             return;
         }
         if !propose_after(&node, &config, ConfigChange::RecordRunning(build.clone())).await {
-            sleep(Duration::from_millis(fastrand::u64(50..500))).await;
-        }
-    }
-}
-
-/// Records each retired member that the build writes though no shape shows it.
-async fn submit_returns(node: Handle) {
-    loop {
-        let returns = node.shared().build.next_returns().await;
-        let config = node.folder().config();
-        let mut with_them = config.shapes.clone();
-        if with_them.import(&returns).is_ok()
-            && with_them != config.shapes
-            && !propose_after(&node, &config, ConfigChange::RecordImport(returns)).await
-        {
             sleep(Duration::from_millis(fastrand::u64(50..500))).await;
         }
     }

@@ -38,9 +38,6 @@ impl KnownGaps {
         let find = || {
             let newest = self.heard.as_ref().filter(|it| it.change_count() > changes);
             let mut gaps = newest.unwrap_or(saved).shapes_in_use().gaps_of(build);
-            if newest.is_some_and(|it| it.shapes != saved.shapes) {
-                gaps.note_unsaved();
-            }
             gaps.is_upgrading = !saved.map.wire_6_in_force();
             (changes, Arc::new(gaps))
         };

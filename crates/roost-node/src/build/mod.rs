@@ -16,8 +16,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::Result;
 use parking_lot::Mutex;
 use roost_sdk::App;
-use roost_sdk::shape::{Description, Gaps, Misfit, ShapeRecord};
-use tokio::sync::Notify;
+use roost_sdk::shape::{Description, Gaps, Misfit};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::build::known_gaps::KnownGaps;
@@ -56,9 +55,6 @@ pub struct Build {
     /// Unset until the cluster has decided.
     verdict: OnceLock<Result<(), Misfit>>,
     gaps: Mutex<KnownGaps>,
-    /// What writes wait for the record to import.
-    returns: Mutex<Option<ShapeRecord>>,
-    has_returns: Notify,
 }
 
 /// What the node served with before it was started.
@@ -82,8 +78,7 @@ impl Build {
             _ => Start::OtherBuild,
         };
         let (name, verdict, gaps) = (describe_build(app), OnceLock::new(), Mutex::default());
-        let (returns, has_returns) = Default::default();
-        let build = Self { name, description, start, verdict, gaps, returns, has_returns };
+        let build = Self { name, description, start, verdict, gaps };
         build.review(folder, false);
         build.refusal().map_or(Ok(build), |misfit| Err(crate::Barred(misfit.into()).into()))
     }
@@ -141,24 +136,6 @@ impl Build {
     /// Has [`Self::gaps`] take a peer's news into account, before it is saved.
     pub fn hear(&self, config: &ClusterConfig, news: &[u8]) {
         self.gaps.lock().hear(config, news);
-    }
-
-    /// Asks for the retired members to be recorded for which writes have just waited, if any have.
-    pub fn ask_for_returns(&self, gaps: &Gaps) {
-        if let Some(returns) = gaps.take_returns() {
-            *self.returns.lock() = Some(returns);
-            self.has_returns.notify_one();
-        }
-    }
-
-    /// The last that was asked for. Any other is asked for again when its write is tried again.
-    pub async fn next_returns(&self) -> ShapeRecord {
-        loop {
-            if let Some(returns) = self.returns.lock().take() {
-                return returns;
-            }
-            self.has_returns.notified().await;
-        }
     }
 
     pub fn is_admitted(&self) -> bool {

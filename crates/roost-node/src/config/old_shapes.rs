@@ -62,13 +62,13 @@ mod tests {
     use bytes::Bytes;
     use roost_core::cluster::{ClusterMap, Topology};
     use roost_sdk::runtime::{Call, Invocation};
+    use roost_sdk::shape::Shape;
     use roost_sdk::{App, Caller, Cell, State, Timestamp, class};
-    use serde::{Deserialize, Serialize};
 
     use super::*;
     use crate::config::{Addresses, Mode};
 
-    #[derive(Serialize, Deserialize)]
+    #[roost_sdk::data]
     #[serde(tag = "state")]
     enum Order {
         Paid { cents: u64 },
@@ -98,7 +98,11 @@ mod tests {
         map.wire_version = 4;
         let addresses = Addresses { url: "http://a:1".into(), peer: "a:2".into() };
         let mut config = ClusterConfig::found("c".into(), Mode::Dev, map, vec![addresses; 5]);
-        config.apply(ConfigChange::RecordBuild(app().manifest())).unwrap();
+        // Back then the type had no schema.
+        let mut manifest = app().manifest();
+        let order = manifest.classes.get_mut("till").unwrap().fields.get_mut("order").unwrap();
+        order.value = Shape::Option(Shape::Unknown.into());
+        config.apply(ConfigChange::RecordBuild(manifest)).unwrap();
         let retirement = config.shapes_in_use().retirement_of_unseen(NOTE).unwrap();
         config.apply(ConfigChange::RecordImport(retirement)).unwrap();
         config

@@ -90,9 +90,7 @@ async fn attempt(node: Handle, effect: EffectRun) -> Result<Bytes, Failure> {
         .instrument(trace.map_or_else(Span::none, |trace| trace.span()));
     let source = || format!("{}/{} effect({name})", ticket.object.class(), ticket.object.id());
     let attempt = Running::oversee(app.release().map(|it| (it.clone(), source())), attempt);
-    let output = in_time(attempt).await.map_err(|it| secrets.hide_in_failure(it))?;
-    node.record_returns_in(&ticket.object, &output).await;
-    Ok(output)
+    in_time(attempt).await.map_err(|it| secrets.hide_in_failure(it))
 }
 
 async fn in_time<T>(attempt: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {

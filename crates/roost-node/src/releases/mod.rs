@@ -9,7 +9,6 @@ mod cpu_quota;
 #[cfg(feature = "typescript")]
 mod fetch;
 mod loader;
-mod returns;
 mod running;
 mod serving;
 
@@ -28,7 +27,6 @@ use tokio::sync::Notify;
 
 pub use self::loader::LoadFailure;
 use self::loader::Loader;
-use self::returns::Returns;
 pub use self::running::Usage;
 pub(crate) use self::running::{Running, Tenant};
 use self::serving::Serving;
@@ -46,7 +44,6 @@ pub(crate) struct Releases {
     /// By tenant: why a release that it runs could not be loaded.
     pub failures: Mutex<BTreeMap<String, LoadFailure>>,
     pub loader: Loader,
-    pub returns: Arc<Returns>,
 }
 
 /// What a node runs of one tenant's app.
@@ -71,25 +68,15 @@ impl Releases {
     /// Loads the releases in use whose files the folder has. So a node that has only restarted never
     /// leads a shard without them.
     pub fn open(folder: &NodeFolder, compiled: App) -> Self {
-        let (serving, latest, revision, has_switched, tenants, failures, returns) =
-            Default::default();
+        let (serving, latest, revision, has_switched, tenants, failures) = Default::default();
         let (loader, config) = (Loader::of(folder), folder.config());
         for (tenant, app) in &config.apps {
             if let Err(why) = app.running().try_for_each(|it| loader.load_local(it).map(drop)) {
                 tracing::info!(tenant, %why, "an app waits until peers have sent it");
             }
         }
-        let releases = Self {
-            compiled,
-            serving,
-            latest,
-            revision,
-            has_switched,
-            tenants,
-            failures,
-            loader,
-            returns,
-        };
+        let releases =
+            Self { compiled, serving, latest, revision, has_switched, tenants, failures, loader };
         releases.switch(&config);
         releases
     }
@@ -129,8 +116,7 @@ impl Releases {
     }
 
     pub fn tenant(&self, name: &str) -> Arc<Tenant> {
-        let returns = Arc::clone(&self.returns);
-        let new = || Tenant { name: name.into(), returns, ..Tenant::default() }.into();
+        let new = || Tenant { name: name.into(), ..Tenant::default() }.into();
         Arc::clone(self.tenants.lock().entry(name.into()).or_insert_with(new))
     }
 

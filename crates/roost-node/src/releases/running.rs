@@ -13,7 +13,6 @@ use roost_sdk::{App, console};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
-use super::Returns;
 use super::console::{Console, LogLine};
 use super::cpu_quota::CpuQuota;
 use crate::clock;
@@ -29,7 +28,6 @@ pub struct Tenant {
     pub console: Console,
     /// Held while one of its releases loads, so that it takes one thread for that at most.
     pub loading: tokio::sync::Mutex<()>,
-    pub(super) returns: Arc<Returns>,
 }
 
 /// A release, as one deploy runs it. The default has no classes, effects or routes.
@@ -67,13 +65,6 @@ impl Running {
             errors: self.errors.load(Relaxed),
             timed_turns: self.timed_turns.load(Relaxed),
             cpu: Duration::from_nanos(self.cpu_nanos.load(Relaxed)),
-        }
-    }
-
-    /// Asks for the retired members to be recorded for which writes have just waited, if any have.
-    pub fn ask_for_returns(&self) {
-        if let Some(returns) = self.gaps.take_returns() {
-            self.tenant.returns.ask(&self.tenant.name, returns);
         }
     }
 
@@ -128,7 +119,7 @@ impl Classes for Running {
         if matches!(ended, Err(Failure::Panicked(_) | Failure::TooLarge(_))) {
             self.errors.fetch_add(1, Relaxed);
         }
-        ended.inspect_err(|_| self.ask_for_returns())
+        ended
     }
 }
 

@@ -121,7 +121,7 @@ impl Field {
         let (place, field_type) =
             found.context("this field is not a property of the running class")?;
         let described = &scope.program.description.fields[place];
-        let rows = GuestField::new(&scope.draft, field_type, &described.value);
+        let rows = GuestField::new(&scope.draft, field_type);
         Ok(Self { scope, place, described, rows })
     }
 

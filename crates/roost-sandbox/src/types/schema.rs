@@ -1,7 +1,7 @@
 //! A type as JSON Schema, from which `roost-sdk` takes its stored shape and its OpenAPI. It has the
 //! form that `#[data]` gives the same type in Rust, so a class can change its language.
 
-use roost_sdk::guest::{Declared, Rewritten};
+use roost_sdk::guest::{Declared, writes_back};
 use serde_json::{Map, Value, json};
 
 use super::{Member, Type, with_integer};
@@ -21,8 +21,8 @@ impl Declared for Type {
         self.schema(Side::Written)
     }
 
-    fn rewrite(&'static self, json: &str) -> Option<Rewritten> {
-        Rewritten::of(&self.parse(json.as_bytes()).ok()?, json)
+    fn keeps(&'static self, json: &str) -> bool {
+        self.parse(json.as_bytes()).is_ok_and(|it| writes_back(&it, json))
     }
 }
 

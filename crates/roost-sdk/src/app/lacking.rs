@@ -20,7 +20,7 @@ impl App {
                 let name = key.split(|&byte| byte == 0).next()?;
                 let field = class.fields.iter().find(|field| field.name.as_bytes() == name)?;
                 let guard = Guard::new(Arc::clone(gaps), info.name);
-                let inspect = || guard.inspect(field.name, &field.views, json, &field.rewrite);
+                let inspect = || guard.inspect(field.name, &field.views, json);
                 match catch_unwind(AssertUnwindSafe(inspect)) {
                     Ok(()) => guard.met().map(String::from),
                     Err(stop) => stop.downcast::<Unreadable>().ok().map(|stop| stop.0),

@@ -341,14 +341,6 @@ fn run_turn(
     if let Some(path) = draft.guard.met().filter(|_| passes_it_on()) {
         return Err(waiting_for(path, caller));
     }
-    let in_reply = is_reply.then(|| gaps.returns.find_in_outcome(&result)).flatten();
-    if let Some(path) = gaps.returns.find_in_changes(name, &changes).or(in_reply) {
-        return Err(if is_work(caller) {
-            Gaps::failure_of_return(path)
-        } else {
-            Failure::NoSuchMethod
-        });
-    }
     let result = if draft.guard.met().is_some() { edge::mark_as_partial(&result) } else { result };
     Ok(Completion { result, changes, unfit_as_reply, is_postponed: draft.is_postponed.get() })
 }

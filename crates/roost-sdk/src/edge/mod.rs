@@ -1,6 +1,7 @@
 //! Edge handlers: stateless async code behind HTTP routes, run in the caller's site. They may
 //! wait, and they reach state only by calling objects.
 
+mod lacking;
 mod problem;
 mod router;
 mod visitor_keys;
@@ -104,7 +105,7 @@ impl Edge {
     pub fn body<T: DeserializeOwned>(&self) -> Result<T, Problem> {
         require_unencoded(self.request.headers())?;
         let gaps = self.objects.gaps();
-        if let Some(path) = gaps.find_in::<T>(self.request.body()) {
+        if let Some(path) = lacking::find_in::<T>(&gaps, self.request.body()) {
             return Err(Problem::old_build(Gaps::failure_at(path)));
         }
         serde_json::from_slice(self.request.body()).map_err(|error| {
@@ -214,7 +215,7 @@ impl<R: DeserializeOwned> IntoFuture for EdgeCall<R> {
                 return Err(Problem::old_build(why));
             }
             let (result, gaps) = (objects.call(call).await?, objects.gaps());
-            if let Some(path) = gaps.find_in::<R>(&result) {
+            if let Some(path) = lacking::find_in::<R>(&gaps, &result) {
                 met.get_or_init(|| Gaps::failure_at(path).to_string());
             } else if result.ends_with(PARTIAL_MARK) {
                 met.get_or_init(|| {

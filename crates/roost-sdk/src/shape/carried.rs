@@ -1,11 +1,9 @@
 //! A value that one build writes and any other may be the one to read: an argument, a callback's
 //! outcome or an effect.
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-
+use super::describe::Described;
 use super::details::{effect_path, method_path};
-use super::{Declared, Gaps, Rewritten, RoundTrip, Views, rewrite, text};
+use super::{Declared, Gaps, Views, text};
 use crate::runtime::{Call, Failure};
 
 pub struct Carried {
@@ -14,27 +12,19 @@ pub struct Carried {
     /// It is the `Ok` of the argument.
     is_outcome: bool,
     pub(super) views: Views,
-    rewrite: Box<SharedRewrite>,
 }
 
-pub type SharedRewrite = dyn Fn(&str) -> Option<Rewritten> + Send + Sync;
-
 impl Carried {
-    pub fn argument<T: Serialize + DeserializeOwned>(
-        name: &'static str,
-        is_outcome: bool,
-        views: Views,
-    ) -> Self {
-        Self { name, is_outcome, views, rewrite: Box::new(rewrite::<T> as fn(&str) -> _) }
+    pub fn argument<T: Described>(name: &'static str, is_outcome: bool) -> Self {
+        Self { name, is_outcome, views: Views::of::<T>() }
     }
 
     pub fn declared(name: &'static str, is_outcome: bool, declared: &'static dyn Declared) -> Self {
-        let rewrite = Box::new(|json: &str| declared.rewrite(json));
-        Self { name, is_outcome, views: declared.views(), rewrite }
+        Self { name, is_outcome, views: declared.views() }
     }
 
-    pub(crate) fn effect<T: Serialize + DeserializeOwned>() -> Self {
-        Self::argument::<T>("", false, Views::by_probing::<T>())
+    pub(crate) fn effect<T: Described>() -> Self {
+        Self::argument::<T>("", false)
     }
 
     /// The path of a member that this build lacks, in the arguments of a call.
@@ -81,18 +71,13 @@ impl Carried {
         if !is_from_a_build {
             return gaps.anywhere().find_read_by(json, &self.views).map(String::from);
         }
-        let (views, trip) = (&self.views, RoundTrip::of(json, &self.views, &self.rewrite)?);
-        let work = work();
+        let (strays, work) = (self.views.strays_in(json)?, work());
         let within =
             if self.name.is_empty() { work.clone() } else { format!("{work}.{}", self.name) };
-        let lacking = gaps.anywhere();
-        let member = trip.find(|it| {
-            (!it.is_null || lacking.null_counts(&it.name) || views.hides(it))
-                && (!views.only_writes(it) || lacking.has(&it.name))
-                && gaps.path_to_retire(&within, views, it).is_some()
-                && (!gaps.was_dropped_earlier(&work, views, it)
-                    || !it.is_null && trip.may_misread(it, views))
-        })?;
-        gaps.path_to_retire(&within, views, member)
+        let path =
+            |it| gaps.path_to_retire(&within, it).filter(|path| !gaps.may_drop(&work, path, it));
+        // The record's names also reach where the schema cannot follow, such as a variant's alias.
+        let by_name = || gaps.anywhere().find(json, self.views.shape()).map(String::from);
+        strays.iter().find_map(path).or_else(by_name)
     }
 }

@@ -2,9 +2,8 @@
 
 use serde_json::Value;
 
-use super::schema::shape_in;
-use super::views::Schemas;
-use super::{Grain, Rewritten, Shape, Views};
+use super::schema::TypeSchema;
+use super::{Grain, Shape, Views};
 
 pub trait Declared: Sync {
     /// The JSON schema of what it reads.
@@ -13,19 +12,17 @@ pub trait Declared: Sync {
     /// The JSON schema of what it writes. A member is required here if it is never left out.
     fn written_schema(&self) -> Value;
 
-    /// Reads the JSON and writes it again. `None` if it cannot be read.
-    fn rewrite(&'static self, json: &str) -> Option<Rewritten>;
+    /// Whether it reads the JSON, and [writes all of it back](super::writes_back).
+    fn keeps(&'static self, json: &str) -> bool;
 }
 
 impl dyn Declared {
     pub(crate) fn shape(&self) -> Shape {
-        shape_in(&self.read_schema(), Grain::Manifest)
+        TypeSchema::alone(self.read_schema()).shape(Grain::Manifest)
     }
 
-    /// Its schemas say everything, so there is nothing to probe.
-    pub(crate) fn views(&self) -> Views {
-        let [read, written] =
-            [self.read_schema(), self.written_schema()].map(|it| shape_in(&it, Grain::Detail));
-        Views::new(Some(Schemas { read, written }), Shape::Unknown)
+    pub(crate) fn views(&'static self) -> Views {
+        let [read, written] = [self.read_schema(), self.written_schema()].map(TypeSchema::alone);
+        Views::new(read, written, Box::new(|json| self.keeps(json)))
     }
 }

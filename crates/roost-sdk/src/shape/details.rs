@@ -73,9 +73,9 @@ impl Description {
         self.details.member_paths()
     }
 
-    /// Whether the path is inside a part of which this build does not show the members.
-    pub(super) fn hides(&self, path: &str) -> bool {
-        self.details.hides(path)
+    /// The path of each member, with the way to it.
+    pub(super) fn member_ways(&self) -> impl Iterator<Item = (String, &String)> {
+        self.details.all_facts().flat_map(Facts::ways)
     }
 }
 
@@ -86,10 +86,6 @@ impl Details {
 
     fn member_paths(&self) -> BTreeSet<String> {
         self.all_facts().flat_map(Facts::members).map(|(path, ..)| path).collect()
-    }
-
-    fn hides(&self, path: &str) -> bool {
-        self.all_facts().flat_map(Facts::hidden).any(|hidden| is_inside(path, hidden))
     }
 
     /// The classes that both have at one schema, with the facts of each side.
@@ -170,10 +166,12 @@ impl DetailRecord {
         Self { began_late, ..Self::default() }
     }
 
-    /// Whether no recorded build gives the method or the effect anything that this one does not.
+    /// Whether no recorded build gives the method or the effect a member that this one does not.
     pub fn has_only(&self, work: &str, build: &Description) -> bool {
         match self.all.work.get(work) {
-            Some(recorded) => Some(recorded) == build.details.work.get(work),
+            Some(recorded) => {
+                build.details.work.get(work).is_some_and(|it| it.ways().eq(recorded.ways()))
+            }
             // It has either been retired, or is about to be recorded.
             None => !self.has(build),
         }
@@ -185,7 +183,12 @@ impl DetailRecord {
 
     /// Whether the path is inside a part of which some build has not shown the members.
     pub fn hides(&self, path: &str) -> bool {
-        self.all.hides(path)
+        self.hidden().any(|hidden| is_inside(path, hidden))
+    }
+
+    /// The paths of those parts.
+    pub fn hidden(&self) -> impl Iterator<Item = &String> {
+        self.all.all_facts().flat_map(Facts::hidden)
     }
 
     pub fn objections_to(&self, build: &Description, retired: &BTreeSet<String>) -> Vec<String> {

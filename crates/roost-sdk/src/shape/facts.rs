@@ -22,8 +22,10 @@ type Spot = BTreeSet<Fact>;
 enum Fact {
     /// What is here, in words, according to a schema.
     Declared(String),
-    /// The same, according to a probe.
-    Probed(String),
+    /// The same, according to the Rust type. Releases before 0.3 said it of every type, and this one says it
+    /// only of a map with integer keys.
+    #[serde(rename = "probed")]
+    InRust(String),
     /// The type does not say what is here.
     Hidden,
     /// All of its members are listed.
@@ -44,6 +46,8 @@ enum Fact {
 pub struct Lack {
     pub path: String,
     pub name: String,
+    /// The variants and collections that lead to it, since those of an enum share their paths.
+    pub way: String,
     /// Whether dropping it is a loss even when it is null.
     pub null_counts: bool,
 }
@@ -62,15 +66,12 @@ pub enum Rule {
 struct Sight<'a> {
     read: &'a Shape,
     written: Option<&'a Shape>,
-    probed: Option<&'a Shape>,
-    has_schema: bool,
     is_in_untagged: bool,
 }
 
 impl<'a> Sight<'a> {
     fn into(self, read: &'a Shape, part: impl Fn(&'a Shape) -> Option<&'a Shape>) -> Self {
-        let (written, probed) = (self.written.and_then(&part), self.probed.and_then(&part));
-        Self { read, written, probed, ..self }
+        Self { read, written: self.written.and_then(part), ..self }
     }
 }
 
@@ -112,19 +113,18 @@ fn looks_keyed_by_enum(members: &BTreeMap<String, Member>) -> bool {
 
 impl Facts {
     pub fn add(&mut self, path: &str, views: &Views) {
-        let sight = Sight {
-            read: views.shape(),
-            written: views.schemas.as_ref().map(|it| &it.written),
-            probed: Some(&views.probed),
-            has_schema: views.schemas.is_some(),
-            is_in_untagged: false,
-        };
+        let sight =
+            Sight { read: views.shape(), written: Some(&views.written), is_in_untagged: false };
         self.add_at(path, "", sight);
     }
 
     fn add_at(&mut self, path: &str, way: &str, mut sight: Sight) {
-        let mut spot = Spot::from_iter(sight.probed.and_then(form).map(Fact::Probed));
-        spot.extend(form(sight.read).filter(|_| sight.has_schema).map(Fact::Declared));
+        let mut spot = Spot::from_iter(match sight.read {
+            Shape::Map { integer_keys: true, keys, .. } => {
+                keys.as_ref().and(form(sight.read)).map(Fact::InRust)
+            }
+            other => form(other).map(Fact::Declared),
+        });
         match sight.read {
             Shape::Option(inner) => self.add_at(path, way, sight.into(inner, inside)),
             Shape::List { item: inner, .. } | Shape::Map { value: inner, .. } => {
@@ -138,8 +138,7 @@ impl Facts {
                 }
             }
             Shape::Enum { variants, .. } => {
-                let source = if sight.has_schema { Fact::Declared } else { Fact::Probed };
-                spot.insert(source(sight.read.to_string()));
+                spot.insert(Fact::Declared(sight.read.to_string()));
                 sight.is_in_untagged |= sight.read.is_untagged();
                 for (name, variant) in variants {
                     let sight = sight.into(variant, |it| match it {
@@ -182,13 +181,18 @@ impl Facts {
     /// Each with whether this side requires it.
     fn lacking<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = (Lack, bool)> {
         let structs = self.shared_with(other).filter(|(.., theirs)| theirs.contains(&Fact::Struct));
-        structs.flat_map(|(path, ours, theirs)| {
+        structs.flat_map(|((path, way), ours, theirs)| {
             let is_lacking = |&name: &&String| {
                 ![Fact::Member, Fact::Alias].iter().any(|it| theirs.contains(&it(name.clone())))
             };
             members(ours).filter(is_lacking).map(move |name| {
                 let null_counts = ours.contains(&Fact::NullCounts(name.clone()));
-                let lack = Lack { path: format!("{path}.{name}"), name: name.clone(), null_counts };
+                let lack = Lack {
+                    path: format!("{path}.{name}"),
+                    name: name.clone(),
+                    way: way.clone(),
+                    null_counts,
+                };
                 (lack, ours.contains(&Fact::Requires(name.clone())))
             })
         })
@@ -202,7 +206,7 @@ impl Facts {
         retired: &BTreeSet<String>,
     ) -> BTreeSet<String> {
         let mut objections = BTreeSet::new();
-        for (path, recorded, built) in self.shared_with(built) {
+        for ((path, _), recorded, built) in self.shared_with(built) {
             let pairs = recorded.iter().flat_map(|was| built.iter().map(move |is| (was, is)));
             objections.extend(pairs.filter_map(|(was, is)| clash(path, was, is, rule)));
         }
@@ -230,7 +234,7 @@ impl Facts {
     /// Those of them at which `built` hides nothing.
     pub fn revealed_by<'a>(&'a self, built: &'a Self) -> impl Iterator<Item = &'a String> {
         let hides = |spot: &Spot| spot.contains(&Fact::Hidden);
-        self.shared_with(built).filter(move |it| hides(it.1) && !hides(it.2)).map(|it| it.0)
+        self.shared_with(built).filter(move |it| hides(it.1) && !hides(it.2)).map(|it| it.0.0)
     }
 
     /// The path of each member, with the names of all the members of its struct.
@@ -241,6 +245,13 @@ impl Facts {
         })
     }
 
+    /// The path of each member, with the way to it.
+    pub fn ways(&self) -> impl Iterator<Item = (String, &String)> {
+        self.spots().flat_map(|(path, way, spot)| {
+            members(spot).map(move |it| (format!("{path}.{it}"), way))
+        })
+    }
+
     fn spots(&self) -> impl Iterator<Item = (&String, &String, &Spot)> {
         self.0.iter().flat_map(|(path, ways)| ways.iter().map(move |(way, it)| (path, way, it)))
     }
@@ -248,9 +259,9 @@ impl Facts {
     fn shared_with<'a>(
         &'a self,
         other: &'a Self,
-    ) -> impl Iterator<Item = (&'a String, &'a Spot, &'a Spot)> {
+    ) -> impl Iterator<Item = ((&'a String, &'a String), &'a Spot, &'a Spot)> {
         self.spots()
-            .filter_map(|(path, way, ours)| Some((path, ours, other.0.get(path)?.get(way)?)))
+            .filter_map(|(path, way, ours)| Some(((path, way), ours, other.0.get(path)?.get(way)?)))
     }
 }
 
@@ -262,7 +273,6 @@ fn facts_of_struct(members: &BTreeMap<String, Member>, sight: Sight) -> Vec<Fact
     let mut facts = vec![Fact::Struct];
     for (name, member) in members {
         let written = sight.written.and_then(members_of).and_then(|it| it.get(name));
-        // With no schema, nothing shows whether a member that can be left out ever is.
         let is_always_written = member.required || written.is_some_and(|it| it.required);
         // A null that is written where the member could have been left out is there for a reason.
         let is_plain_option =
@@ -273,8 +283,6 @@ fn facts_of_struct(members: &BTreeMap<String, Member>, sight: Sight) -> Vec<Fact
         facts.extend((!is_always_written).then(|| Fact::MayOmit(name.clone())));
         facts.extend((!is_plain_option).then(|| Fact::NullCounts(name.clone())));
     }
-    let probed = sight.probed.and_then(members_of).into_iter().flat_map(BTreeMap::keys);
-    facts.extend(probed.filter(|&name| !members.contains_key(name)).cloned().map(Fact::Alias));
     if sight.is_in_untagged && sight.read.is_strict() {
         facts.push(Fact::TakesOnly(members.keys().cloned().collect()));
     }
@@ -283,7 +291,7 @@ fn facts_of_struct(members: &BTreeMap<String, Member>, sight: Sight) -> Vec<Fact
 
 fn clash(path: &str, was: &Fact, is: &Fact, rule: Rule) -> Option<String> {
     match (was, is) {
-        (Fact::Declared(was), Fact::Declared(is)) | (Fact::Probed(was), Fact::Probed(is))
+        (Fact::Declared(was), Fact::Declared(is)) | (Fact::InRust(was), Fact::InRust(is))
             if was != is && (rule == Rule::ReadsAll || reads_as_another_value(was, is)) =>
         {
             Some(format!("`{path}` is stored as {was}, and is now {is}"))

@@ -7,14 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};
 
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::de::IgnoredAny;
 use serde_json::Value;
 
 use super::details::method_path;
 use super::facts::Lack;
 use super::place::{Place, as_word, without};
 use super::returns::Returns;
-use super::{Shape, ShapeRecord, Suspect, Views};
+use super::{Shape, Stray, Views, is_inside};
 use crate::runtime::{Call, Failure};
 
 /// Bounds what [`Gaps::missing`] says of members that only a row has shown.
@@ -34,6 +34,8 @@ pub struct Gaps {
     pub(super) outdated_classes: BTreeSet<String>,
     /// By class, the fields whose type has hidden its members in another build.
     pub(super) once_hidden: BTreeMap<String, BTreeSet<String>>,
+    /// The paths at which some build has hidden its members, in rows or in work.
+    pub(super) hidden: BTreeSet<String>,
     /// The methods and effects for which a build with no details may have left work, and to which no
     /// build with details gives more than this one.
     pub(super) inherited_work: BTreeSet<String>,
@@ -96,13 +98,14 @@ impl Gaps {
         !self.newer_arguments.is_empty() || !self.anywhere.is_empty()
     }
 
-    /// A member that this build lacks, in JSON that an edge handler is to read as a `T`.
-    pub(crate) fn find_in<T: DeserializeOwned>(&self, json: &[u8]) -> Option<&str> {
-        [&self.anywhere, &self.arguments].into_iter().find_map(|names| {
-            // Probing is slow, so it waits until a name has matched.
-            names.find(json, &Shape::Unknown)?;
-            names.find(json, Views::by_probing::<T>().shape())
-        })
+    pub(crate) fn lacks_any_input(&self) -> bool {
+        !self.anywhere.is_empty() || !self.arguments.is_empty()
+    }
+
+    /// The path of a member or an argument of that name which this build lacks, if the value counts.
+    pub(crate) fn lacking_input(&self, name: &str, value: &Value) -> Option<&str> {
+        let lacks = [&self.anywhere, &self.arguments].into_iter().filter_map(|it| it.0.get(name));
+        lacks.filter(|it| it.null_counts || !value.is_null()).map(|it| &it.path[..]).next()
     }
 
     pub(crate) fn anywhere(&self) -> &Names {
@@ -121,53 +124,27 @@ impl Gaps {
         self.once_hidden.get(class).is_some_and(|fields| fields.contains(field))
     }
 
+    pub(super) fn is_retired(&self, path: &str, way_or_form: &str) -> bool {
+        self.retired.contains(path) && !self.returns.is_back(path, way_or_form)
+    }
+
     /// The path by which to retire the member, or `None` if it may be dropped already. `within` is
     /// the path of the field, argument or effect that has it.
-    pub(crate) fn path_to_retire(
-        &self,
-        within: &str,
-        views: &Views,
-        member: &Suspect,
-    ) -> Option<String> {
-        let is_retired = |path: &String| self.retired.contains(path);
-        let (retired, mut open): (Vec<_>, Vec<_>) =
-            views.paths_of(member, within).into_iter().partition(is_retired);
-        if let Some(path) = retired.iter().find(|it| self.returns.is_back(it, &member.siblings)) {
-            return Some(path.clone());
+    pub(crate) fn path_to_retire(&self, within: &str, member: &Stray) -> Option<String> {
+        let path = format!("{within}{}", member.path);
+        (self.lacking.contains(&path) || !self.is_retired(&path, &member.form)).then_some(path)
+    }
+
+    /// Whether waiting work may run without a member that nobody has retired.
+    pub(super) fn may_drop(&self, work: &str, path: &str, member: &Stray) -> bool {
+        // A release before 0.2.0 asked for no retiring, and would have run the work without the member.
+        let was_dropped_earlier =
+            self.inherited_work.contains(work) && !self.anywhere.has(&member.name);
+        let was_hidden = self.hidden.iter().any(|hidden| is_inside(path, hidden));
+        match member.is_null {
+            true => was_dropped_earlier || !was_hidden && !self.anywhere.null_counts(&member.name),
+            false => was_dropped_earlier && !was_hidden && !member.may_mislead,
         }
-        // Where the shape leaves it open which member this is, one that is in use comes first.
-        open.sort_by_key(|path| !self.lacking.contains(path));
-        let may_be_in_use = |path: &String| {
-            self.lacking.contains(path) || self.anywhere.has(&member.name) && views.hides(member)
-        };
-        open.into_iter().next().filter(|path| retired.is_empty() || may_be_in_use(path))
-    }
-
-    /// Whether a member of waiting work may have been dropped from the app while a release before
-    /// 0.2.0 ran it. That asked for no retiring, and would have run the work without the member.
-    pub(super) fn was_dropped_earlier(&self, work: &str, views: &Views, member: &Suspect) -> bool {
-        self.inherited_work.contains(work)
-            && (member.is_null || !views.hides(member))
-            && !self.anywhere.has(&member.name)
-    }
-
-    /// Fails until the record has noted each retired member that is back in an effect's output.
-    pub fn check_output(&self, json: &[u8]) -> Result<(), Failure> {
-        self.returns.find_in_outcome(json).map_or(Ok(()), |path| Err(Self::failure_of_return(path)))
-    }
-
-    pub(crate) fn failure_of_return(path: &str) -> Failure {
-        Failure::BadArguments(format!("the cluster has yet to record that `{path}` is back in use"))
-    }
-
-    /// What the record must import before the writes that have just waited can run.
-    pub fn take_returns(&self) -> Option<ShapeRecord> {
-        Some(self.returns.take_wanted()).filter(|it| !it.is_empty()).map(ShapeRecord::of_retired)
-    }
-
-    /// Says that these gaps come from a record that the node has heard of, and not yet saved.
-    pub fn note_unsaved(&mut self) {
-        self.returns.are_unsaved = true;
     }
 
     /// The retired members of the class's rows.
@@ -188,7 +165,7 @@ impl Gaps {
 
     /// `class` is the one that stores it, if any does.
     pub(super) fn add_member(&mut self, class: Option<&str>, lack: &Lack) {
-        if self.retired.contains(&lack.path) {
+        if self.is_retired(&lack.path, &lack.way) {
             let lack = Lack { null_counts: true, ..lack.clone() };
             class.inspect(|&class| self.retired_stored.entry(class.into()).or_default().add(&lack));
             return;
@@ -201,7 +178,12 @@ impl Gaps {
     pub(super) fn add_arguments(&mut self, method: String, newer: NewerArguments) {
         for name in &newer.added {
             let path = format!("{method}.{name}");
-            self.arguments.add(&Lack { path, name: name.clone(), null_counts: false });
+            self.arguments.add(&Lack {
+                path,
+                name: name.clone(),
+                way: String::new(),
+                null_counts: false,
+            });
         }
         if newer.may_have_other_types || !newer.added.is_empty() {
             self.newer_arguments.insert(method, newer);

@@ -16,15 +16,12 @@ mod details;
 mod facts;
 mod foreign_retirements;
 mod gaps;
-mod holders;
 mod manifest_era;
 mod place;
-mod probe;
 mod record;
 mod returns;
-mod round_trip;
 mod schema;
-mod suspects;
+mod strays;
 pub(crate) mod text;
 mod views;
 
@@ -33,17 +30,16 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::carried::{Carried, SharedRewrite};
+pub use self::carried::Carried;
 pub use self::declared::Declared;
 pub use self::details::Description;
 pub use self::gaps::Gaps;
 pub(crate) use self::gaps::Names;
 pub(crate) use self::place::without_denied;
 pub use self::record::{Misfit, ShapeRecord};
-pub use self::round_trip::Rewritten;
-pub(crate) use self::round_trip::{Rewrite, RoundTrip, rewrite};
-pub(crate) use self::suspects::Suspect;
-pub use self::views::Views;
+pub(crate) use self::schema::shape_of;
+pub(crate) use self::strays::Stray;
+pub use self::views::{Views, writes_back};
 
 /// How far into a type its shape goes. Any deeper, and a cluster's configuration that held it could
 /// not be read.
@@ -92,7 +88,7 @@ pub struct FieldShape {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Shape {
-    /// The type does not say, so it is taken to fit any other.
+    /// The type is [opaque](crate::Opaque), or had no schema in an earlier release. It fits any other.
     Unknown,
     /// A type that contains this one, and is described there.
     Recursive,
@@ -114,7 +110,7 @@ pub enum Shape {
     Tuple(Vec<Self>),
     Map {
         integer_keys: bool,
-        /// A detail: what the keys are, in words, if the type says more than that they are text.
+        /// A detail: the format of integer keys, if the type shows it.
         #[serde(skip)]
         keys: Option<String>,
         value: Box<Self>,

@@ -15,7 +15,7 @@ use super::compare::Differences;
 use super::details::{DetailRecord, method_path};
 use super::facts::Lack;
 use super::gaps::NewerArguments;
-use super::returns::Returns;
+use super::returns::{self, Returns};
 use super::{ClassShape, Description, Fields, Gaps, Manifest, is_inside};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,6 +138,9 @@ impl ShapeRecord {
             paths.remove(&lack.path);
         }
         self.retired.retain(|path| !paths.contains(path));
+        let shared = build.member_ways().filter(|(path, _)| self.retired.contains(path));
+        let notes = Vec::from_iter(shared.map(|(path, way)| returns::note(&path, way)));
+        self.retired.extend(notes);
 
         let details = self.details.get_or_insert_default();
         let mut is_back = |path: &str| details.forgotten.remove(path) || is_new;
@@ -263,17 +266,13 @@ impl ShapeRecord {
     pub fn gaps_of(&self, build: &Description) -> Gaps {
         let mut gaps = Gaps::default();
         gaps.retired.clone_from(&self.retired);
+        gaps.returns = Returns::new(&self.retired);
+        gaps.hidden.extend(self.details.iter().flat_map(DetailRecord::hidden).cloned());
         let mut members = self.members_lacking_from(build);
         for (class, lack) in &members {
             gaps.add_member(*class, lack);
         }
-        let (shown, own) = (self.paths(), build.member_paths());
-        // A build that has a member in one variant and lacks it in another does not bring it back.
-        let is_shared =
-            |path: &str| own.contains(path) && members.iter().any(|it| it.1.path == path);
-        let is_unseen = |path: &str| !shown.contains(path) || build.hides(path) || is_shared(path);
-        gaps.returns = Returns::new(&self.retired, is_unseen);
-        members.retain(|(_, lack)| !self.retired.contains(&lack.path));
+        members.retain(|(_, lack)| !gaps.is_retired(&lack.path, &lack.way));
 
         let revealed = self.details.iter().flat_map(|it| it.fields_revealed_by(build));
         for (class, field) in revealed.chain(self.fields_once_hidden_in(&build.manifest)) {
@@ -283,7 +282,13 @@ impl ShapeRecord {
         if self.has_undescribed_builds() {
             let is_settled =
                 |path: &&String| self.details.as_ref().is_none_or(|it| it.has_only(path, build));
-            gaps.inherited_work.extend(build.work_paths().filter(is_settled).cloned());
+            // Nothing says which of that work hid its members, but a class whose rows did may have some.
+            let had_schemas = |path: &&String| {
+                let class = path.split('.').next().unwrap_or_default();
+                self.once_hidden.iter().all(|(hidden, _)| !is_inside(hidden, class))
+            };
+            let work = build.work_paths().filter(is_settled).filter(had_schemas);
+            gaps.inherited_work.extend(work.cloned());
         }
 
         let classes = self.classes_lacking_from(&build.manifest);
@@ -338,7 +343,10 @@ impl ShapeRecord {
             let mut shared = recorded.map(|it| it.fields.clone()).unwrap_or_default();
             let members = Differences::of(class, &mut shared, &ours.fields).lacking_members;
             for (path, name) in members.into_iter().filter(|it| !in_details.contains(&it.0)) {
-                lacks.push((Some(class), Lack { path, name, null_counts: true }));
+                lacks.push((
+                    Some(class),
+                    Lack { path, name, way: String::new(), null_counts: true },
+                ));
             }
         }
         lacks

@@ -1,4 +1,4 @@
-//! The shape of a type that has a JSON schema, as every `#[data]` type does. Comments, titles and
+//! The shape of a type, from its JSON schema. Comments, titles and
 //! the names of types are left out, so changing them changes no shape.
 
 use std::cell::Cell;
@@ -9,6 +9,7 @@ use schemars::{JsonSchema, Schema};
 use serde_json::{Map, Value, json};
 
 use super::{Grain, MAX_NESTING, Member, Shape};
+use crate::opaque::OPAQUE;
 
 /// The longest array that serde reads as a tuple.
 const MAX_ARRAY_ITEMS: u64 = 32;
@@ -17,33 +18,60 @@ const MAX_ARRAY_ITEMS: u64 = 32;
 const OTHER_MEMBERS: &str = "*";
 
 /// In detail, the keyword that lists a member's aliases.
-const ALIASES: &str = "x-aliases";
+pub const ALIASES: &str = "x-aliases";
 
 /// In detail, the keyword that says what the keys of each map in a member are.
 const KEYS: &str = "x-keys";
 
-/// What the type reads.
-pub(super) fn shape_of<T: JsonSchema>(grain: Grain) -> Shape {
-    shape_by::<T>(SchemaSettings::default(), grain)
+/// Details are not stored nested, so they go on past a manifest's depth, for this many parts.
+const MAX_DEEP_PARTS: usize = 4096;
+
+/// A JSON schema, with all that it refers to.
+pub(super) struct TypeSchema {
+    pub root: Value,
+    definitions: Map<String, Value>,
 }
 
-/// What the type writes. A member is required here if it is never left out.
-pub(super) fn written_shape_of<T: JsonSchema>() -> Shape {
-    shape_by::<T>(SchemaSettings::default().for_serialize(), Grain::Detail)
+/// As a manifest has it.
+pub fn shape_of<T: JsonSchema>() -> Shape {
+    TypeSchema::read_by::<T>(Grain::Manifest).shape(Grain::Manifest)
 }
 
-/// For a schema that refers to no other.
-pub(super) fn shape_in(schema: &Value, grain: Grain) -> Shape {
-    Reader { grain, definitions: &Map::new(), within: Vec::new(), depth: 0 }.read(schema)
-}
+impl TypeSchema {
+    pub fn read_by<T: JsonSchema>(grain: Grain) -> Self {
+        Self::of::<T>(SchemaSettings::default(), grain)
+    }
 
-fn shape_by<T: JsonSchema>(settings: SchemaSettings, grain: Grain) -> Shape {
-    let mut generator = settings.into_generator();
-    IS_IN_DETAIL.set(grain == Grain::Detail);
-    let schema = generator.subschema_for::<T>();
-    IS_IN_DETAIL.set(false);
-    Reader { grain, definitions: generator.definitions(), within: Vec::new(), depth: 0 }
-        .read(schema.as_value())
+    pub fn written_by<T: JsonSchema>() -> Self {
+        Self::of::<T>(SchemaSettings::default().for_serialize(), Grain::Detail)
+    }
+
+    /// For a schema that refers to no other.
+    pub fn alone(root: Value) -> Self {
+        Self { root, definitions: Map::new() }
+    }
+
+    fn of<T: JsonSchema>(settings: SchemaSettings, grain: Grain) -> Self {
+        let mut generator = settings.into_generator();
+        IS_IN_DETAIL.set(grain == Grain::Detail);
+        let mut root = generator.subschema_for::<T>();
+        with_keys::<T>(&mut root);
+        IS_IN_DETAIL.set(false);
+        Self { root: root.to_value(), definitions: generator.definitions().clone() }
+    }
+
+    pub fn shape(&self, grain: Grain) -> Shape {
+        let deep_parts_left = if grain == Grain::Detail { MAX_DEEP_PARTS } else { 0 };
+        Reader { grain, whole: self, within: Vec::new(), depth: 0, deep_parts_left }
+            .read(&self.root)
+    }
+
+    /// With its name.
+    pub fn definition(&self, reference: &str) -> Option<(&String, &Value)> {
+        let name = reference.rsplit('/').next().unwrap_or_default();
+        let name = percent_encoding::percent_decode_str(name).decode_utf8_lossy();
+        self.definitions.get_key_value(&name.replace("~1", "/").replace("~0", "~"))
+    }
 }
 
 thread_local! {
@@ -63,8 +91,7 @@ pub fn list_words_together(schema: &mut Schema) {
     }
 }
 
-/// `#[data]` applies this to a member for each of its aliases. A probe cannot see those inside a tagged,
-/// untagged or flattened type.
+/// `#[data]` applies this to a member for each of its aliases, which schemars leaves out.
 pub fn with_alias(alias: &'static str) -> impl FnMut(&mut Schema) {
     move |schema| {
         if IS_IN_DETAIL.get() {
@@ -74,18 +101,18 @@ pub fn with_alias(alias: &'static str) -> impl FnMut(&mut Schema) {
     }
 }
 
-/// `#[data]` applies this to a member, with a probe of its type. A schema has one pattern for integer
-/// keys of any width, and a probe of the whole type does not reach inside a tagged or flattened one.
-pub fn with_keys(probe: impl Fn() -> Shape) -> impl FnMut(&mut Schema) {
-    move |schema| {
-        if IS_IN_DETAIL.get() {
-            let mut probed = probe();
-            let keys =
-                Vec::from_iter(integer_keys_in(&mut probed).into_iter().map(|it| it.clone()));
-            if !keys.is_empty() {
-                schema.insert(KEYS.into(), json!(keys));
-            }
+/// `#[data]` applies this to a member of type `T`. schemars has one pattern for integer keys of any width,
+/// so the widths are taken from the type's name. A key that wraps an integer shows none.
+pub fn with_keys<T: ?Sized>(schema: &mut Schema) {
+    let width = |arguments: &str| match arguments.split(',').next()?.split_at_checked(1)? {
+        (sign @ ("u" | "i"), bits @ ("8" | "16" | "32" | "64" | "128" | "size")) => {
+            Some(format!("{}int{}", sign.trim_matches('i'), bits.replace("size", "64")))
         }
+        _ => None,
+    };
+    let widths = Vec::from_iter(std::any::type_name::<T>().split("Map<").skip(1).filter_map(width));
+    if IS_IN_DETAIL.get() && !widths.is_empty() {
+        schema.insert(KEYS.into(), json!(widths));
     }
 }
 
@@ -103,43 +130,49 @@ fn integer_keys_in(shape: &mut Shape) -> Vec<&mut Option<String>> {
 
 struct Reader<'a> {
     grain: Grain,
-    definitions: &'a Map<String, Value>,
+    whole: &'a TypeSchema,
     /// The definitions that are being read, outermost first.
-    within: Vec<String>,
+    within: Vec<&'a String>,
     /// Counts references too, so it runs about twice as fast as the nesting of types.
     depth: usize,
+    deep_parts_left: usize,
 }
 
 impl Reader<'_> {
     /// A schema is all of its keywords at once, which is how flattened members come to be in it.
     fn read(&mut self, schema: &Value) -> Shape {
-        if self.depth == 2 * MAX_NESTING {
+        let is_deep = self.depth >= 2 * MAX_NESTING;
+        if is_deep && self.deep_parts_left == 0 {
             return Shape::Unknown;
         }
+        self.deep_parts_left -= usize::from(is_deep);
         self.depth += 1;
         let mut parts = Vec::from_iter(self.read_type(schema));
         parts.extend(schema["$ref"].as_str().map(|reference| self.follow(reference)));
         parts.extend(schema["oneOf"].as_array().map(|variants| self.read_tagged(variants)));
         parts.extend(schema["anyOf"].as_array().map(|choices| self.read_untagged(choices)));
         parts.extend(items(&schema["allOf"]).iter().map(|part| self.read(part)));
+        parts.extend((schema[OPAQUE] == true).then_some(Shape::Unknown));
         self.depth -= 1;
         let mut shape = parts.into_iter().reduce(join).unwrap_or(Shape::Any);
-        if let Some(probed) = schema[KEYS].as_array() {
-            for (keys, probed) in integer_keys_in(&mut shape).into_iter().zip(probed) {
-                *keys = probed.as_str().map(String::from);
-            }
+        if let Some(widths) = schema[KEYS].as_array()
+            && let maps = integer_keys_in(&mut shape)
+            && maps.len() == widths.len()
+        {
+            maps.into_iter()
+                .zip(widths)
+                .for_each(|(keys, it)| *keys = it.as_str().map(String::from));
         }
         shape
     }
 
     fn follow(&mut self, reference: &str) -> Shape {
-        let name = reference.rsplit('/').next().unwrap_or_default();
-        let name = percent_encoding::percent_decode_str(name).decode_utf8_lossy();
-        let name = name.replace("~1", "/").replace("~0", "~");
+        let Some((name, definition)) = self.whole.definition(reference) else {
+            return Shape::Unknown;
+        };
         if self.within.contains(&name) {
             return Shape::Recursive;
         }
-        let Some(definition) = self.definitions.get(&name) else { return Shape::Unknown };
         self.within.push(name);
         let shape = self.read(definition);
         self.within.pop();
@@ -170,10 +203,8 @@ impl Reader<'_> {
             return Shape::Tuple(items.iter().map(|item| self.read(item)).collect());
         }
         let item = self.read(&schema["items"]);
-        match schema["maxItems"].as_u64() {
-            Some(length @ ..=MAX_ARRAY_ITEMS) if schema["minItems"] == length => {
-                Shape::Tuple(vec![item; length as usize])
-            }
+        match length_as_tuple(schema) {
+            Some(length) => Shape::Tuple(vec![item; length]),
             _ => Shape::List { item: item.into(), unique: Some(schema["uniqueItems"] == true) },
         }
     }
@@ -181,16 +212,13 @@ impl Reader<'_> {
     fn read_object(&mut self, schema: &Value) -> Shape {
         let in_detail = self.grain == Grain::Detail;
         let pattern = schema["patternProperties"].as_object().and_then(|it| it.iter().next());
-        let by_any_name = schema.get("additionalProperties").filter(|&it| it != false);
-        let entry = pattern.map(|(_, value)| value).or(by_any_name);
+        let entry = entry_of(schema);
         let properties = schema["properties"].as_object();
         if let (None, Some(value)) = (properties, entry) {
-            let keys = pattern.filter(|_| in_detail).map(|(pattern, _)| format!("like {pattern}"));
             let value = self.read(value).into();
-            return Shape::Map { integer_keys: pattern.is_some(), keys, value };
+            return Shape::Map { integer_keys: pattern.is_some(), keys: None, value };
         }
-        let is_strict =
-            schema["additionalProperties"] == false || schema["unevaluatedProperties"] == false;
+        let is_strict = is_strict(schema);
         let members = properties.into_iter().flatten().map(|(name, member)| {
             let required = items(&schema["required"]).iter().any(|it| it == name);
             let has_default = in_detail && !member["default"].is_null();
@@ -236,7 +264,23 @@ impl Reader<'_> {
     }
 }
 
-fn items(list: &Value) -> &[Value] {
+pub(super) fn length_as_tuple(schema: &Value) -> Option<usize> {
+    let fixed =
+        schema["maxItems"].as_u64().filter(|&it| it <= MAX_ARRAY_ITEMS && schema["minItems"] == it);
+    schema["prefixItems"].as_array().map(Vec::len).or(fixed.map(|it| it as usize))
+}
+
+/// The schema of a map's values.
+pub(super) fn entry_of(schema: &Value) -> Option<&Value> {
+    let by_pattern = schema["patternProperties"].as_object().and_then(|it| it.values().next());
+    by_pattern.or(schema.get("additionalProperties").filter(|&it| it != false))
+}
+
+pub(super) fn is_strict(schema: &Value) -> bool {
+    schema["additionalProperties"] == false || schema["unevaluatedProperties"] == false
+}
+
+pub(super) fn items(list: &Value) -> &[Value] {
     list.as_array().map_or(&[], Vec::as_slice)
 }
 

@@ -1,103 +1,96 @@
-//! All that the running build can find out about one of its own types.
+//! What the running build knows of one of its own types: what it reads, and what it writes.
 
-use serde::de::DeserializeOwned;
+use serde::Serialize;
+use serde_json::Value;
 
-use super::holders::{Holder, holders};
-use super::suspects::{Step, Suspect};
-use super::{Grain, Shape, member_named, probe};
+use super::describe::Described;
+use super::schema::TypeSchema;
+use super::strays::{Stray, strays};
+use super::{Grain, Shape};
 
-/// No one source shows everything. A schema sees into tagged and flattened types, and a probe sees
-/// aliases, the keys of maps and what `deserialize_with` asks for.
-#[derive(Debug)]
+/// Reads JSON as some type, and says whether the type [writes all of it back](writes_back).
+type Keeps = dyn Fn(&str) -> bool + Send + Sync;
+
 pub struct Views {
-    pub(super) schemas: Option<Schemas>,
-    pub(super) probed: Shape,
-    /// Some part of the type does not say what members it has, so no record can.
-    pub(crate) hides_members: bool,
+    read_schema: TypeSchema,
+    written_schema: TypeSchema,
+    read: Shape,
+    /// A member is required here if it is never left out.
+    pub(super) written: Shape,
+    keeps: Box<Keeps>,
     /// An untagged enum has a strict variant, which an unknown member turns into another variant.
     pub(crate) is_misled_by_members: bool,
-    /// It may have an untagged enum, which reads a value as the first variant that will take it.
+    /// It has an untagged enum, which reads a value as the first variant that will take it.
     pub(crate) may_confuse_variants: bool,
 }
 
-#[derive(Debug)]
-pub struct Schemas {
-    pub(super) read: Shape,
-    pub(super) written: Shape,
-}
-
 impl Views {
-    pub fn new(schemas: Option<Schemas>, probed: Shape) -> Self {
-        let read = schemas.as_ref().map_or(&probed, |it| &it.read);
-        let hides_members = read.has(&|shape| is_hidden(shape, schemas.is_some()));
+    pub fn of<T: Described>() -> Self {
+        // A conversion of the type's own may panic, which the turn then reports.
+        let keeps: fn(&str) -> bool = |json| {
+            let keeps = || serde_json::from_str::<T>(json).is_ok_and(|it| writes_back(&it, json));
+            std::panic::catch_unwind(keeps).unwrap_or(false)
+        };
+        Self::new(
+            TypeSchema::read_by::<T>(Grain::Detail),
+            TypeSchema::written_by::<T>(),
+            Box::new(keeps),
+        )
+    }
+
+    pub(super) fn new(
+        read_schema: TypeSchema,
+        written_schema: TypeSchema,
+        keeps: Box<Keeps>,
+    ) -> Self {
+        let [read, written] = [&read_schema, &written_schema].map(|it| it.shape(Grain::Detail));
         let may_be_strict = |it: &Shape| it.is_strict() || *it == Shape::Recursive;
         let is_misled_by_members = read.has(&Shape::is_strict)
             && read.has(&|shape| shape.is_untagged() && shape.has(&may_be_strict));
-        let may_confuse_variants = hides_members || read.has(&Shape::is_untagged);
-        Self { schemas, probed, hides_members, is_misled_by_members, may_confuse_variants }
-    }
-
-    /// Whether the member may be in a part that hides its members.
-    pub(crate) fn hides(&self, member: &Suspect) -> bool {
-        let is_unknown = |holder: &Holder| *holder.shape == Shape::Unknown;
-        self.hides_members
-            && (self.hides_within(self.shape(), &member.steps)
-                || holders(self.shape(), &member.steps).iter().any(is_unknown))
-    }
-
-    fn hides_within(&self, shape: &Shape, steps: &[Step]) -> bool {
-        let Some((step, rest)) = steps.split_first() else { return false };
-        let in_any_part = |steps| shape.parts().into_iter().any(|it| self.hides_within(it, steps));
-        match (shape, step) {
-            _ if is_hidden(shape, self.schemas.is_some()) => true,
-            (Shape::Recursive, _) => self
-                .shape()
-                .has(&|it| *it != Shape::Unknown && is_hidden(it, self.schemas.is_some())),
-            (Shape::Struct(members), Step::Member(name) | Step::Entry(name)) => {
-                member_named(members, name).is_some_and(|it| self.hides_within(&it.1.shape, rest))
-            }
-            (Shape::Option(_) | Shape::Enum { .. }, _) => in_any_part(steps),
-            _ => in_any_part(rest),
+        let may_confuse_variants = read.has(&Shape::is_untagged);
+        Self {
+            read_schema,
+            written_schema,
+            read,
+            written,
+            keeps,
+            is_misled_by_members,
+            may_confuse_variants,
         }
-    }
-
-    /// Whether a schema shows that the type writes the member and ignores it on purpose.
-    pub(crate) fn only_writes(&self, member: &Suspect) -> bool {
-        let has_it = |it: &&Holder| matches!(it.shape, Shape::Struct(all) if all.contains_key(&*member.name));
-        let count = |shape| holders(shape, &member.steps).iter().filter(has_it).count();
-        self.schemas.as_ref().is_some_and(|it| count(&it.written) > count(&it.read))
-    }
-
-    /// Whether the object that holds the member has all that the type reads there.
-    pub(super) fn is_filled_beside(&self, member: &Suspect) -> bool {
-        let is_filled = |holder: &Holder| match holder.shape {
-            Shape::Struct(members) => members.keys().all(|name| member.siblings.contains(name)),
-            _ => true,
-        };
-        holders(self.shape(), &member.steps).iter().any(is_filled)
-    }
-
-    /// Each path that the member may have, given that of the whole value.
-    pub(crate) fn paths_of(&self, member: &Suspect, within: &str) -> Vec<String> {
-        let holders = holders(self.shape(), &member.steps);
-        holders.iter().map(|holder| format!("{within}{}", holder.path)).collect()
-    }
-
-    /// For generic code, which cannot ask whether a type has a schema.
-    pub(crate) fn by_probing<T: DeserializeOwned>() -> Self {
-        Self::new(None, probe::shape_of::<T>(Grain::Detail))
     }
 
     /// What the type reads.
     pub(crate) fn shape(&self) -> &Shape {
-        self.schemas.as_ref().map_or(&self.probed, |it| &it.read)
+        &self.read
+    }
+
+    /// The members of the value that the type would drop. `None` if it comes back whole, so that a schema
+    /// which leaves out a `serialize_with` holds up no sound value.
+    pub(crate) fn strays_in(&self, json: &[u8]) -> Option<Vec<Stray>> {
+        let json = str::from_utf8(json).ok().filter(|it| it.contains('{') && !(self.keeps)(it))?;
+        let value = serde_json::from_str(json).unwrap_or_default();
+        Some(strays(&self.read_schema, &self.written_schema, &value))
     }
 }
 
-fn is_hidden(shape: &Shape, has_schema: bool) -> bool {
-    match shape {
-        // A manifest shows nothing of a probed map unless its keys are text or integers.
-        Shape::Map { integer_keys: false, keys: Some(_), .. } => !has_schema,
-        shape => *shape == Shape::Unknown,
+/// Whether `value`, which was read from `json`, is written with all that `json` has.
+pub fn writes_back(value: &impl Serialize, json: &str) -> bool {
+    let is_whole_in = |written: &str| match [json, written].map(serde_json::from_str) {
+        [Ok(given), Ok(written)] => is_part_of(&given, &written),
+        _ => false,
+    };
+    serde_json::to_string(value).is_ok_and(|written| written == json || is_whole_in(&written))
+}
+
+fn is_part_of(part: &Value, whole: &Value) -> bool {
+    match (part, whole) {
+        (Value::Object(part), Value::Object(whole)) => {
+            part.iter().all(|(name, part)| whole.get(name).is_some_and(|it| is_part_of(part, it)))
+        }
+        (Value::Array(part), Value::Array(whole)) => {
+            part.len() == whole.len()
+                && part.iter().zip(whole).all(|(part, it)| is_part_of(part, it))
+        }
+        _ => part == whole,
     }
 }

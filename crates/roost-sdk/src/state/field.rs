@@ -12,24 +12,24 @@ use super::scan::Scan;
 use super::{Draft, Key, KeyRef, value};
 use crate::call::{lasting, with_scratch};
 use crate::limits;
-use crate::shape::{Declared, FieldShape, Rewrite, RoundTrip, SharedRewrite, Views, rewrite};
+use crate::shape::describe::{Described, Stored};
+use crate::shape::{Declared, FieldShape, Views, shape_of};
 
 /// What `#[derive(State)]` finds out about a field.
 pub struct FieldType {
     pub name: &'static str,
     pub shape: FieldShape,
     pub views: Views,
-    pub rewrite: Box<SharedRewrite>,
 }
 
 impl FieldType {
+    pub fn of<F: Stored<Value: Described>>(name: &'static str) -> Self {
+        let shape = FieldShape { layout: F::layout(), value: shape_of::<F::Value>() };
+        Self { name, shape, views: Views::of::<F::Value>() }
+    }
+
     pub fn declared(name: &'static str, layout: String, value: &'static dyn Declared) -> Self {
-        Self {
-            name,
-            shape: FieldShape { layout, value: value.shape() },
-            views: value.views(),
-            rewrite: Box::new(|json: &str| value.rewrite(json)),
-        }
+        Self { name, shape: FieldShape { layout, value: value.shape() }, views: value.views() }
     }
 }
 
@@ -69,23 +69,23 @@ impl Field {
         key: &(impl KeyRef + ?Sized),
         value: &V,
     ) {
-        self.set_json(key, self.encode(value), (!value::is_plain::<V>()).then_some(&rewrite::<V>));
+        self.set_json(key, self.encode(value), !value::is_plain::<V>());
     }
 
-    /// `rewrite` is that of the value's type, unless the type has no members.
     pub(super) fn set_json(
         &mut self,
         key: &(impl KeyRef + ?Sized),
         json: Bytes,
-        rewrite: Option<Rewrite>,
+        may_have_members: bool,
     ) {
         let row_key = self.lasting_key(key);
         // The new value may be an edit of the old one, made by a client that read it earlier.
-        if let Some(rewrite) = rewrite.filter(|_| self.is_watched())
+        if may_have_members
+            && self.is_watched()
             && self.draft.written(&row_key).is_none()
             && let Some(old) = self.draft.stored(&row_key)
         {
-            self.draft.guard.inspect(self.name, self.views, &old, rewrite);
+            self.draft.guard.inspect(self.name, self.views, &old);
         }
         self.draft.set_row(row_key, Some(json));
     }
@@ -153,46 +153,38 @@ impl Field {
 
     pub(super) fn encode<V: Serialize + DeserializeOwned>(&self, value: &V) -> Bytes {
         lasting(|json| {
-            if let Err(why) =
-                value::encode(value, json).and_then(|()| self.check_variants::<V>(json))
-            {
+            if let Err(why) = value::encode(value, json).and_then(|()| self.check_variants(json)) {
                 panic!("`{}` was given a value that could not be read back: {why}", self.name);
             }
         })
     }
 
-    fn check_variants<V: Serialize + DeserializeOwned>(&self, json: &[u8]) -> Result<(), String> {
-        let views = self.views;
-        let trip = views.may_confuse_variants.then(|| RoundTrip::of(json, views, &rewrite::<V>));
-        match trip
-            .iter()
-            .flatten()
-            .find_map(|it| it.find(|it| !it.is_null && !views.only_writes(it)))
-        {
-            Some(lost) => Err(format!("`{}` would be lost", views.paths_of(lost, self.name)[0])),
+    fn check_variants(&self, json: &[u8]) -> Result<(), String> {
+        let strays = self.views.may_confuse_variants.then(|| self.views.strays_in(json)).flatten();
+        match strays.iter().flatten().find(|it| !it.is_null) {
+            Some(lost) => Err(format!("`{}{}` would be lost", self.name, lost.path)),
             None => Ok(()),
         }
     }
 
     fn decode<V: Serialize + DeserializeOwned>(&self, key_bytes: usize, json: &[u8]) -> V {
         let parse = |json: &[u8]| value::decode(json, self.views.shape());
-        self.decode_by(key_bytes, json, (!value::is_plain::<V>()).then_some(&rewrite::<V>), parse)
+        self.decode_by(key_bytes, json, !value::is_plain::<V>(), parse)
             .unwrap_or_else(|why| panic!("{why}"))
     }
 
-    /// `rewrite` is as for [`Self::set_json`].
     pub(super) fn decode_by<V, E: Display>(
         &self,
         key_bytes: usize,
         json: &[u8],
-        rewrite: Option<Rewrite>,
+        may_have_members: bool,
         parse: impl FnOnce(&[u8]) -> Result<V, E>,
     ) -> Result<V, String> {
         self.draft.count_read(key_bytes + json.len());
         let rest = self.draft.guard.without_retired(self.views, json);
         let json = rest.as_ref().map_or(json, String::as_bytes);
-        if let Some(rewrite) = rewrite.filter(|_| self.is_watched()) {
-            self.draft.guard.inspect(self.name, self.views, json, rewrite);
+        if may_have_members && self.is_watched() {
+            self.draft.guard.inspect(self.name, self.views, json);
         }
         parse(json).map_err(|error| {
             self.draft.guard.stop_if_named(json);
@@ -201,6 +193,6 @@ impl Field {
     }
 
     fn is_watched(&self) -> bool {
-        self.draft.guard.watches(self.name, self.views)
+        self.draft.guard.watches(self.name)
     }
 }

@@ -6,7 +6,7 @@
 use std::cell::{Cell, OnceCell};
 use std::sync::Arc;
 
-use crate::shape::{Gaps, Names, Rewrite, RoundTrip, Suspect, Views};
+use crate::shape::{Gaps, Names, Stray, Views};
 
 #[derive(Default)]
 pub struct Guard {
@@ -41,13 +41,13 @@ impl Guard {
         ended
     }
 
-    /// Whether any row of the type could hold such a member.
-    pub(super) fn watches(&self, field: &str, views: &Views) -> bool {
-        self.names().is_some() || self.has_no_record_of(field, views)
+    /// Whether any row of the field could hold such a member.
+    pub(super) fn watches(&self, field: &str) -> bool {
+        self.names().is_some() || self.has_no_record_of(field)
     }
 
     /// For a row that the turn reads or overwrites.
-    pub(crate) fn inspect(&self, field: &str, views: &Views, json: &[u8], rewrite: Rewrite) {
+    pub(crate) fn inspect(&self, field: &str, views: &Views, json: &[u8]) {
         if let Some(names) = self.names() {
             if views.is_misled_by_members {
                 self.stop_if_named(json);
@@ -57,23 +57,20 @@ impl Guard {
                 self.met.get_or_init(|| path.into());
             }
         }
-        if !self.has_no_record_of(field, views) {
+        if !self.has_no_record_of(field) {
             return;
         }
-        let Some(trip) = RoundTrip::of(json, views, rewrite) else { return };
+        let Some(strays) = views.strays_in(json) else { return };
         let (class, gaps, within) = (self.class, &self.gaps, format!("{}.{field}", self.class));
-        let is_unrecorded = |it: &Suspect| !self.names().is_some_and(|names| names.has(&it.name));
-        let may_be_renamed =
-            |it: &Suspect| views.hides(it) || is_unrecorded(it) && gaps.was_hidden(class, field);
-        let find = |counts: &dyn Fn(&Suspect) -> bool| {
-            let path = |it: &Suspect| gaps.path_to_retire(&within, views, it);
-            let member =
-                trip.find(|it| !views.only_writes(it) && path(it).is_some() && counts(it))?;
-            path(member).inspect(|path| gaps.note_unrecorded(path))
+        let is_unrecorded = |it: &Stray| !self.names().is_some_and(|names| names.has(&it.name));
+        let may_be_renamed = |it: &Stray| is_unrecorded(it) && gaps.was_hidden(class, field);
+        let find = |counts: &dyn Fn(&Stray) -> bool| {
+            let mut counting = strays.iter().filter(|it| counts(it));
+            counting
+                .find_map(|it| gaps.path_to_retire(&within, it))
+                .inspect(|it| gaps.note_unrecorded(it))
         };
-        let is_back = |it: &Suspect| {
-            views.paths_of(it, &within).iter().any(|path| gaps.returns.is_back(path, &it.siblings))
-        };
+        let is_back = |it: &Stray| gaps.returns.is_back(&format!("{within}{}", it.path), &it.form);
         if let Some(path) = find(&|it| may_be_renamed(it) && !it.is_null) {
             stop(path);
         }
@@ -107,10 +104,9 @@ impl Guard {
         self.gaps.stored_in(self.class)
     }
 
-    fn has_no_record_of(&self, field: &str, views: &Views) -> bool {
+    fn has_no_record_of(&self, field: &str) -> bool {
         let Self { class, gaps, .. } = self;
-        (views.hides_members
-            || gaps.was_hidden(class, field)
+        (gaps.was_hidden(class, field)
             || gaps.is_outdated(class)
             || gaps.returns.has_any_in(class, field))
             && !self.is_migrating.get()

@@ -8,16 +8,14 @@ use std::rc::Rc;
 use bytes::Bytes;
 
 use super::{Draft, Field, FieldType, KeyRef, Scan};
-use crate::shape::Declared;
 
 pub struct GuestField {
     field: Field,
-    value: &'static dyn Declared,
 }
 
 impl GuestField {
-    pub fn new(draft: &Rc<Draft>, field: &'static FieldType, value: &'static dyn Declared) -> Self {
-        Self { field: Field::new(draft, field), value }
+    pub fn new(draft: &Rc<Draft>, field: &'static FieldType) -> Self {
+        Self { field: Field::new(draft, field) }
     }
 
     pub fn contains(&self, key: &impl KeyRef) -> bool {
@@ -34,7 +32,7 @@ impl GuestField {
     }
 
     pub fn set(&mut self, key: &impl KeyRef, json: Bytes) {
-        self.field.set_json(key, json, Some(&|json| self.value.rewrite(json)));
+        self.field.set_json(key, json, true);
     }
 
     pub fn remove(&mut self, key: &impl KeyRef) {
@@ -84,7 +82,7 @@ impl GuestField {
         json: &[u8],
         parse: impl FnOnce(&[u8]) -> Result<V, E>,
     ) -> Result<V, String> {
-        self.field.decode_by(key_bytes, json, Some(&|json| self.value.rewrite(json)), parse)
+        self.field.decode_by(key_bytes, json, true, parse)
     }
 }
 

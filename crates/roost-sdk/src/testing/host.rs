@@ -115,14 +115,6 @@ impl Host {
         exists
     }
 
-    /// Does what a node does when a write has waited for a retired member. Returns whether one has.
-    fn record_returns(&mut self) -> bool {
-        let Some(returns) = self.gaps.take_returns() else { return false };
-        self.shapes.import(&returns).expect("it has no shapes to clash");
-        self.gaps = self.shapes.gaps_of(&self.app.description()).into();
-        true
-    }
-
     fn resume_waiting_work(&mut self) {
         self.gaps = self.shapes.gaps_of(&self.app.description()).into();
         self.kept.review(self.now);
@@ -185,9 +177,6 @@ impl Host {
     }
 
     pub fn finish_effect(&mut self, origin: Address, effect: Effect, outcome: Outcome<Bytes>) {
-        while outcome.as_ref().is_ok_and(|output| self.gaps.check_output(output).is_err()) {
-            self.record_returns();
-        }
         match (&effect.then, outcome) {
             (None, Err(failure)) => {
                 self.kept.keep_effect((origin, effect), Cause::Exhausted, &failure, self.now)
@@ -366,9 +355,6 @@ impl Host {
                 rows: object.map(|object| Arc::clone(&object.rows)).unwrap_or_default(),
             },
         );
-        if self.record_returns() {
-            return self.turn(address, call, caller, occasion);
-        }
         let completion = completion?.checked(occasion == Occasion::Asked)?;
         if completion.changes != Changes::default() {
             let spins = match occasion {

@@ -6,11 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use roost_sdk::runtime::{Call, Invocation};
 use roost_sdk::shape::{Gaps, ShapeRecord};
-use roost_sdk::{App, Caller, Cell, Failure, State, Timestamp, class, data};
-use serde::{Deserialize, Serialize};
+use roost_sdk::{App, Caller, Cell, Failure, Opaque, State, Timestamp, class, data};
 
 macro_rules! halls {
-    ($($module:ident { $($hold:tt)* } { $($ticket:tt)* })*) => {$(
+    ($($module:ident: $order:ty { $($hold:tt)* } { $($ticket:tt)* })*) => {$(
         mod $module {
             use super::*;
 
@@ -20,12 +19,12 @@ macro_rules! halls {
             #[data]
             pub struct Ticket { $($ticket)* }
 
-            #[derive(Serialize, Deserialize)]
+            #[data]
             #[serde(tag = "state")]
             pub enum Order { Paid { cents: u64, $($hold)* } }
 
             #[derive(State)]
-            pub struct Hall { ticket: Cell<Option<Ticket>>, order: Cell<Option<Order>> }
+            pub struct Hall { ticket: Cell<Option<Ticket>>, order: Cell<Option<$order>> }
 
             #[class]
             impl Hall {
@@ -55,11 +54,12 @@ macro_rules! halls {
 }
 
 halls! {
-    plain {} {}
-    scanning {} { scanned: Option<bool> }
-    sourced { source: Option<String> } {}
-    with_channel { channel: Option<String> } {}
-    renamed { #[serde(skip_serializing_if = "Option::is_none")] origin: Option<String> } {}
+    hidden: Opaque<Order> {} {}
+    plain: Order {} {}
+    scanning: Order {} { scanned: Option<bool> }
+    sourced: Order { source: Option<String> } {}
+    with_channel: Order { channel: Option<String> } {}
+    renamed: Order { #[serde(skip_serializing_if = "Option::is_none")] origin: Option<String> } {}
 }
 
 const OLD_HOLD: &str = r#"{"hold":{"seat":7,"source":"web"}}"#;
@@ -73,6 +73,13 @@ impl Cluster {
         let mut record = ShapeRecord::default();
         builds.iter().for_each(|build| record.admit(&build.manifest()).unwrap());
         Self { record }
+    }
+
+    /// Its build's orders had no schema.
+    fn with_hidden_orders() -> Self {
+        let mut cluster = Self::of_last_release(&[hidden::app()]);
+        cluster.record.recall(&hidden::app().manifest(), &[].into());
+        cluster
     }
 
     fn finish_upgrade(&mut self, running: &App) {
@@ -177,6 +184,11 @@ fn but_not_if_it_may_have_been_renamed_or_a_later_build_has_it() {
     assert!(!cluster.runs(&plain::app(), "lapse", OLD_HOLD));
 }
 
+#[test]
+fn nor_if_its_class_stored_a_type_with_no_schema() {
+    assert!(!Cluster::with_hidden_orders().runs(&plain::app(), "lapse", OLD_HOLD));
+}
+
 // Its bytes are those of a renaming, so only the operator can tell.
 #[test]
 fn old_work_with_one_member_dropped_and_another_added_is_freed_in_the_upgrade_by_retiring() {
@@ -190,12 +202,12 @@ fn old_work_with_one_member_dropped_and_another_added_is_freed_in_the_upgrade_by
 
 #[test]
 fn a_row_with_a_hidden_member_that_was_dropped_waits_and_is_freed_by_retiring() {
-    let mut cluster = Cluster::of_last_release(&[plain::app()]);
+    let mut cluster = Cluster::with_hidden_orders();
     assert!(!cluster.runs(&plain::app(), "has_order", "{}"));
     assert!(!cluster.runs(&with_channel::app(), "has_order", "{}"));
     cluster.finish_upgrade(&plain::app());
     assert!(!cluster.runs(&plain::app(), "pay_again", "{}"));
-    assert!(cluster.record.retire("hall.order.source"));
+    cluster.retire_unseen("hall.order.source");
     assert!(cluster.runs(&plain::app(), "has_order", "{}"));
     assert!(cluster.runs(&plain::app(), "pay_again", "{}"));
 }
@@ -203,9 +215,8 @@ fn a_row_with_a_hidden_member_that_was_dropped_waits_and_is_freed_by_retiring() 
 // Its bytes are those of a build that was only rolled back, so only the operator can tell.
 #[test]
 fn such_a_row_takes_writes_in_the_upgrade_once_the_member_is_retired() {
-    let mut cluster = Cluster::of_last_release(&[plain::app()]);
+    let mut cluster = Cluster::with_hidden_orders();
     assert!(!cluster.runs(&plain::app(), "pay_again", "{}"));
-    cluster.record.recall(&plain::app().manifest(), &[].into());
     for typo in ["hall.orders.source", "hall.ticket.source", "hal.lapse().hold.source"] {
         assert_eq!(cluster.record.retirement_of_unseen(typo), None);
     }
@@ -217,13 +228,10 @@ fn such_a_row_takes_writes_in_the_upgrade_once_the_member_is_retired() {
 
 #[test]
 fn a_retired_hidden_member_is_guarded_when_it_comes_back() {
-    let mut cluster = Cluster::of_last_release(&[plain::app()]);
+    let mut cluster = Cluster::with_hidden_orders();
     cluster.finish_upgrade(&plain::app());
-    assert!(cluster.record.retire("hall.order.source"));
+    cluster.retire_unseen("hall.order.source");
     cluster.record.deploy(&sourced::app().description()).unwrap();
-    let gaps = Arc::new(cluster.record.gaps_of(&sourced::app().description()));
-    assert!(invoke(&sourced::app(), &gaps, ROWS, "pay_again", "{}").is_err());
-    cluster.record.import(&gaps.take_returns().unwrap()).unwrap();
     assert!(cluster.runs(&sourced::app(), "pay_again", "{}"));
     assert!(!cluster.runs(&plain::app(), "pay_again", "{}"), "the member is erased");
 }
@@ -247,6 +255,10 @@ macro_rules! reader {
     }};
 }
 
+fn with_no_schema() -> App {
+    reader! { type Order = Opaque<()>; }
+}
+
 /// What the last of the builds reads in the upgrade, unless it waits.
 fn read_after(builds: &[App], retired: &[&'static str], row: &'static str) -> Option<Bytes> {
     let (mut record, last) = (Cluster::of_last_release(builds).record, builds.last().unwrap());
@@ -260,9 +272,11 @@ fn read_after(builds: &[App], retired: &[&'static str], row: &'static str) -> Op
 #[test]
 fn a_member_that_is_renamed_in_the_upgrade_as_its_type_gains_a_schema_is_not_read_as_its_default() {
     let hidden = reader! {
-        #[derive(Debug, Serialize, Deserialize)]
+        type Order = Opaque<Paid>;
+
+        #[data]
         #[serde(tag = "state")]
-        enum Order { Paid { refunded: Option<u64> } }
+        enum Paid { Paid { refunded: Option<u64> } }
     };
     let renamed = reader! {
         #[data]
@@ -275,21 +289,21 @@ fn a_member_that_is_renamed_in_the_upgrade_as_its_type_gains_a_schema_is_not_rea
 #[test]
 fn a_new_member_of_a_strict_variant_does_not_make_it_another_in_the_upgrade() {
     macro_rules! strict {
-        ($derive:meta, $($note:tt)*) => {
+        ($($note:tt)*) => {
             reader! {
-                #[$derive]
+                #[data]
                 #[serde(deny_unknown_fields)]
                 struct Paid { cents: u64, $($note)* }
 
-                #[$derive]
+                #[data]
                 #[serde(untagged)]
                 enum Order { Paid(Paid), Free {} }
             }
         };
     }
     let row = r#"{"cents":9,"note":null}"#;
-    assert_eq!(read_after(&[strict!(derive(Debug, Serialize, Deserialize),)], &[], row), None);
-    let builds = [strict!(data, note: Option<u8>), strict!(data,)];
+    assert_eq!(read_after(&[with_no_schema(), strict!()], &[], row), None);
+    let builds = [strict!(note: Option<u8>), strict!()];
     assert_eq!(read_after(&builds, &[], row), None);
     let read = read_after(&builds, &["hall.order.note"], row);
     assert_eq!(read.unwrap(), r#""Paid(Paid { cents: 9 })""#);
@@ -301,7 +315,7 @@ fn an_import_retires_no_hidden_member_that_is_in_use() {
     let keeps_member = |is_retired_there: bool| {
         let [mut here, mut there] = [(); 2].map(|()| {
             let mut record = ShapeRecord::default();
-            record.deploy(&sourced::app().description()).unwrap();
+            record.deploy(&hidden::app().description()).unwrap();
             Cluster { record }
         });
         there.record.deploy(&plain::app().description()).unwrap();
@@ -323,15 +337,18 @@ fn an_import_retires_no_hidden_member_that_is_in_use() {
 // A newer build adds two members to a variant that has no schema.
 #[test]
 fn two_new_members_of_a_strict_variant_do_not_make_it_another_in_the_upgrade() {
-    let builds = [reader! {
-        #[derive(Debug, Serialize, Deserialize)]
-        #[serde(deny_unknown_fields)]
-        struct Paid { cents: u64 }
+    let builds = [
+        with_no_schema(),
+        reader! {
+            #[data]
+            #[serde(deny_unknown_fields)]
+            struct Paid { cents: u64 }
 
-        #[derive(Debug, Serialize, Deserialize)]
-        #[serde(untagged)]
-        enum Order { Paid(Paid), Free {} }
-    }];
+            #[data]
+            #[serde(untagged)]
+            enum Order { Paid(Paid), Free {} }
+        },
+    ];
     assert_eq!(read_after(&builds, &[], r#"{"cents":9,"note":1}"#), None);
     let read = read_after(&builds, &[], r#"{"cents":9,"note":1,"tip":2}"#);
     assert!(read.as_ref().is_none_or(|it| it.starts_with(b"\"Paid")), "it is {read:?}");

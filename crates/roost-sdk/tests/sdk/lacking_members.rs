@@ -6,8 +6,7 @@ use roost_sdk::edge::{self, Edge, Problem, Response, Route};
 use roost_sdk::http::Request;
 use roost_sdk::serde_json::{self, Value, json};
 use roost_sdk::testing::World;
-use roost_sdk::{App, Class, Failure, Json, Outcome, State, Table, Turn, class, data};
-use serde::{Deserialize, Serialize};
+use roost_sdk::{App, Class, Failure, Json, Opaque, Outcome, State, Table, Turn, class, data};
 
 const WAITS: Outcome<Value> = Err(Failure::NoSuchMethod);
 
@@ -249,21 +248,23 @@ fn a_retired_member_is_dropped_until_a_build_that_has_it_is_deployed_again() {
     assert_eq!(call(&world, "shift", json!({})), WAITS);
 }
 
-/// With no schema, nothing shows what is inside a tagged enum.
-macro_rules! hidden {
-    ($($module:ident { $($member:tt)* })*) => {$(
+/// Nothing shows inside an opaque type, as nothing did inside a tagged enum with no schema in release 0.2.
+macro_rules! payments {
+    ($($module:ident: $thing:ty { $($member:tt)* })*) => {$(
         shelf! { $module,
-            #[derive(Serialize, Deserialize)]
+            pub type Thing = $thing;
+
+            #[data]
             #[serde(tag = "state")]
-            pub enum Thing { Paid { $($member)* } }
+            pub enum Payment { Paid { $($member)* } }
         }
     )*};
 }
 
-hidden! {
-    refunded { refunded: Option<u64> }
-    renamed { refunded_cents: Option<u64> }
-    aliased { #[serde(alias = "refunded")] refunded_cents: Option<u64> }
+payments! {
+    refunded: Opaque<Payment> { refunded: Option<u64> }
+    renamed: Payment { refunded_cents: Option<u64> }
+    aliased: Payment { #[serde(alias = "refunded")] refunded_cents: Option<u64> }
 }
 
 #[test]
@@ -279,29 +280,23 @@ fn a_member_that_is_renamed_where_no_shape_shows_it_is_never_read_as_its_default
     assert_eq!(get(&world), Ok(json!({"state": "Paid", "refunded_cents": 900})));
 }
 
-shelf! { revealed,
-    #[data]
-    #[serde(tag = "state")]
-    pub enum Thing { Paid { refunded_cents: Option<u64> } }
-}
-
 #[test]
-fn nor_is_one_that_is_renamed_as_its_type_gains_a_schema() {
+fn such_a_member_is_passed_over_once_it_is_retired() {
     let world = World::new(refunded::app());
     put(&world, &json!({"state": "Paid", "refunded": 900})).unwrap();
-    world.deploy(revealed::app());
+    world.deploy(renamed::app());
     assert_eq!(get(&world), WAITS);
     world.retire("shelf.things.refunded");
     assert_eq!(get(&world), Ok(json!({"state": "Paid", "refunded_cents": null})));
 }
 
-/// Lists of a hidden enum, whose variants have the same members.
+/// Lists of an enum, whose variants have the same members.
 macro_rules! hidden_lists {
-    ($($module:ident { $($held:tt)* } { $($sold:tt)* })*) => {$(
+    ($($module:ident: $seat:ty { $($held:tt)* } { $($sold:tt)* })*) => {$(
         shelf! { $module,
-            pub type Thing = Vec<Seat>;
+            pub type Thing = Vec<$seat>;
 
-            #[derive(Serialize, Deserialize)]
+            #[data]
             #[serde(tag = "state")]
             pub enum Seat { Held { $($held)* }, Sold { $($sold)* } }
         }
@@ -309,8 +304,8 @@ macro_rules! hidden_lists {
 }
 
 hidden_lists! {
-    with_nulls { note: Option<u8> } { note: Option<u8> }
-    skipping { #[serde(skip_serializing_if = "Option::is_none")] note: Option<u8> } {}
+    with_nulls: Opaque<Seat> { note: Option<u8> } { note: Option<u8> }
+    skipping: Seat { #[serde(skip_serializing_if = "Option::is_none")] note: Option<u8> } {}
 }
 
 #[test]
@@ -327,12 +322,12 @@ fn a_member_that_is_only_left_out_is_told_from_one_that_another_variant_ignores(
     }
 }
 
-/// With no schema, and with one part that hides its members.
+/// With one part that hides its members.
 macro_rules! partly_hidden {
     ($($module:ident { $($note:tt)* })*) => {$(
         shelf! { $module,
-            #[derive(Serialize, Deserialize)]
-            pub struct Thing { any: Value, $($note)* }
+            #[data]
+            pub struct Thing { any: Opaque<Value>, $($note)* }
         }
     )*};
 }

@@ -12,6 +12,7 @@ mod lifetime;
 mod member_paths;
 mod members_and_nulls;
 mod passed_values;
+mod released_types;
 mod returning_members;
 mod rewrites;
 mod rollbacks;

@@ -264,10 +264,8 @@ fn an_effect_does_not_wait_for_an_output_only_member_that_may_be_left_out() {
     assert!(world.take_effect::<linked::Order>().is_some(), "the effect is kept");
 }
 
-// serde tells a format nothing of what a struct with a flattened member leaves out.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_nor_does_one_that_has_a_flattened_member() {
+fn nor_does_one_that_has_a_flattened_member() {
     #[data]
     struct Parcel {
         #[serde(flatten)]
@@ -295,5 +293,5 @@ fn known_bug_nor_does_one_that_has_a_flattened_member() {
     world.call("d", Dock::CALL.post(None)).unwrap();
     assert!(world.take_effect::<Parcel>().is_some());
     world.call("d", Dock::CALL.post(Some(9))).unwrap();
-    assert!(world.take_effect::<Parcel>().is_some(), "KNOWN BUG: the effect is kept");
+    assert!(world.take_effect::<Parcel>().is_some(), "the effect is kept");
 }

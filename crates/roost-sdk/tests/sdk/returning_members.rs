@@ -1,23 +1,22 @@
-//! Members that no shape shows: each is judged however many there are, and a retirement of one ends
-//! when it is written again.
+//! Members that a type wrote while no shape showed them: each is judged however many there are, and a retirement of one ends
+//! when a build has it again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use roost_sdk::serde_json::{self, Value, json};
 use roost_sdk::testing::World;
-use roost_sdk::{App, Class, Failure, State, Table, Turn, class};
-use serde::{Deserialize, Serialize};
+use roost_sdk::{App, Class, Failure, Opaque, State, Table, Turn, class, data};
 
 const HOUR: Duration = Duration::from_hours(1);
 
 /// Builds that store seats, which have these members once they are sold.
 macro_rules! halls {
-    ($($module:ident { $($sold:tt)* })*) => {$(
+    ($($module:ident: $seats:ty { $($sold:tt)* })*) => {$(
         mod $module {
             use super::*;
 
-            #[derive(Serialize, Deserialize)]
+            #[data]
             #[serde(tag = "state")]
             pub enum Seat {
                 Held { note: Option<u8> },
@@ -27,7 +26,7 @@ macro_rules! halls {
             }
 
             #[derive(State)]
-            pub struct Hall { rows: Table<u8, Vec<Seat>> }
+            pub struct Hall { rows: Table<u8, $seats> }
 
             #[class]
             impl Hall {
@@ -49,7 +48,7 @@ macro_rules! halls {
                 }
 
                 #[roost(internal)]
-                fn store(&mut self, row: u8, seats: Vec<Seat>) {
+                fn store(&mut self, row: u8, seats: $seats) {
                     self.rows.insert(&row, &seats);
                 }
             }
@@ -62,11 +61,12 @@ macro_rules! halls {
 }
 
 halls! {
-    bare {}
-    noted { note: Option<u8> }
-    aliased { #[serde(alias = "note")] remark: Option<u8> }
-    stamped { #[serde(default = "next_stamp")] stamp: u64 }
-    with_output {
+    hidden: Opaque<Vec<Seat>> { note: Option<u8> }
+    bare: Vec<Seat> {}
+    noted: Vec<Seat> { note: Option<u8> }
+    aliased: Vec<Seat> { #[serde(alias = "note")] remark: Option<u8> }
+    stamped: Vec<Seat> { #[serde(default = "next_stamp")] stamp: u64 }
+    with_output: Vec<Seat> {
         #[serde(skip_deserializing, skip_serializing_if = "Option::is_none", default = "one")]
         total: Option<u8>,
     }
@@ -97,13 +97,13 @@ fn waits(world: &World, row: u8) -> bool {
 #[test]
 fn a_retirement_covers_every_key_and_ends_when_the_member_is_written_again() {
     let block = |key: &str| json!([{"state": "Block", "seats": {key: sold(Some(1))}}]);
-    let world = World::new(noted::app());
+    let world = World::new(hidden::app());
     put(&world, 1, block("a"));
     put(&world, 2, block("b"));
     world.deploy(bare::app());
     for row in [1, 2] {
         assert!(waits(&world, row));
-        world.retire("hall.rows.seats.note");
+        world.retire("hall.rows.note");
         assert!(!waits(&world, row));
 
         world.deploy(noted::app());
@@ -115,7 +115,7 @@ fn a_retirement_covers_every_key_and_ends_when_the_member_is_written_again() {
 
 #[test]
 fn a_namesake_in_another_variant_leaves_a_retirement_in_force() {
-    let world = World::new(noted::app());
+    let world = World::new(hidden::app());
     put(&world, 1, json!([sold(Some(1))]));
     world.deploy(bare::app());
     world.retire("hall.rows.note");
@@ -124,14 +124,13 @@ fn a_namesake_in_another_variant_leaves_a_retirement_in_force() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_so_does_one_in_a_variant_with_the_same_members() {
-    let world = World::new(noted::app());
+fn so_does_one_in_a_variant_with_the_same_members() {
+    let world = World::new(hidden::app());
     put(&world, 1, json!([sold(Some(1))]));
     world.deploy(bare::app());
     world.retire("hall.rows.note");
     put(&world, 2, json!([{"state": "Refunded", "cents": 9, "note": 1}]));
-    assert!(!waits(&world, 1), "KNOWN BUG: the refund ended the retirement");
+    assert!(!waits(&world, 1), "the refund ended the retirement");
 }
 
 #[test]
@@ -149,7 +148,7 @@ fn a_retired_member_of_an_argument_is_guarded_when_it_comes_back() {
 fn one_item_does_not_speak_for_another() {
     let mut seats = vec![json!({"state": "Held", "note": 1}); 3000];
     seats.push(sold(Some(1)));
-    let world = World::new(noted::app());
+    let world = World::new(hidden::app());
     put(&world, 1, json!(seats));
     world.deploy(bare::app());
     assert!(waits(&world, 1));
@@ -157,21 +156,19 @@ fn one_item_does_not_speak_for_another() {
 
 #[test]
 fn a_default_that_keeps_changing_hides_no_member() {
-    let world = World::new(noted::app());
+    let world = World::new(hidden::app());
     put(&world, 1, json!([sold(Some(1))]));
     world.deploy(stamped::app());
     assert!(waits(&world, 1));
 }
 
 #[test]
-fn more_aliases_than_can_be_tested_wait_until_the_old_name_is_retired() {
-    let world = World::new(noted::app());
+fn any_number_of_aliases_hold_nothing_up() {
+    let world = World::new(hidden::app());
     put(&world, 1, json!(vec![sold(Some(1)); 100]));
     put(&world, 2, json!(vec![sold(Some(1)); 700]));
     world.deploy(aliased::app());
-    assert!(!waits(&world, 1) && waits(&world, 2));
-    world.retire("hall.rows.note");
-    assert!(!waits(&world, 2));
+    assert!(!waits(&world, 1) && !waits(&world, 2));
 }
 
 #[test]
@@ -185,7 +182,7 @@ fn any_number_of_members_for_output_only_hold_nothing_up() {
 // Its result would be kept under the call's key, and replayed after the deploy.
 #[test]
 fn a_writing_method_that_meets_a_member_waits_though_it_changes_nothing() {
-    let world = World::new(noted::app());
+    let world = World::new(hidden::app());
     put(&world, 1, json!([sold(None)]));
     world.deploy(bare::app());
     assert_eq!(world.call("h", bare::Hall::CALL.look_over(1)), Err(Failure::NoSuchMethod));

@@ -78,13 +78,13 @@ macro_rules! in_cents {
 }
 
 in_cents!(in_cents, data);
-in_cents!(in_cents_with_no_schema, derive(Serialize, Deserialize));
+in_cents!(in_cents_with_own_derives, derive(Serialize, Deserialize, schemars::JsonSchema));
 
 #[test]
 fn a_row_that_is_converted_as_it_is_used_keeps_each_write() {
     let builds = [
         App::new().with_class::<in_cents::Bank>(),
-        App::new().with_class::<in_cents_with_no_schema::Bank>(),
+        App::new().with_class::<in_cents_with_own_derives::Bank>(),
     ];
     for build in builds {
         let world = World::new(App::new().with_class::<in_dollars::Bank>());
@@ -131,7 +131,7 @@ fn the_items_of_a_set_keep_their_own_members_whatever_its_order() {
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize, schemars::JsonSchema)]
 #[serde(crate = "roost_sdk::serde")]
 struct Forgetful {
     #[serde(skip_serializing_if = "Vec::is_empty")]

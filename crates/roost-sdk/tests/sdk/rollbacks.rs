@@ -9,6 +9,7 @@ use fastrand::Rng;
 use roost_sdk::serde_json::{self, Value, json};
 use roost_sdk::testing::World;
 use roost_sdk::{App, Class, Effect, Failure, Outcome, State, Table, Turn, class, data};
+use schemars::JsonSchema;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -170,7 +171,10 @@ depots!(
         self.store(slot, thing);
     }
 );
-depots!([plain_first, plain_second, plain_third], derive(Debug, PartialEq, Serialize, Deserialize),);
+depots!(
+    [plain_first, plain_second, plain_third],
+    derive(Debug, PartialEq, Serialize, Deserialize, JsonSchema),
+);
 
 struct Build {
     app: fn() -> App,
@@ -422,6 +426,6 @@ fn every_acknowledged_value_reads_back_as_written() {
 }
 
 #[test]
-fn so_does_every_value_of_a_type_with_no_schema() {
+fn so_does_every_value_of_a_type_that_derives_its_own_schema() {
     run_seeds(&[plain_first::BUILD, plain_second::BUILD, plain_third::BUILD], false);
 }

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use roost_sdk::serde_json;
 use roost_sdk::shape::ShapeRecord;
 use roost_sdk::testing::World;
-use roost_sdk::{App, Cell, Failure, Json, State, Table, class, data};
+use roost_sdk::{App, Cell, Failure, Json, Opaque, State, Table, class, data};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::shapes::{assert_refused, hall, plain_seats, refusal_of_last, seats};
@@ -29,9 +30,6 @@ macro_rules! changes_of_keys {
             assert_refused([first(), by_tier!(u64, { Stalls })], "`hall.seats.sold`");
             assert_refused([first(), by_tier!(u8, { Stalls, Circle })], "is stored as uint64");
             assert_eq!(refusal_of_last([first(), by_tier!(u64, { Circle, Stalls })]), None);
-
-            let wide = $build!(struct Seat(BTreeMap<u64, bool>););
-            assert_refused([wide, $build!(struct Seat(BTreeMap<u8, bool>);)], "keys are uint8");
         }
     };
 }
@@ -42,7 +40,7 @@ macro_rules! plain_keys {
 }
 
 changes_of_keys!(the_keys_of_a_map_cannot_change, seats);
-changes_of_keys!(nor_can_those_of_a_type_with_no_schema, plain_keys);
+changes_of_keys!(nor_can_those_of_a_type_that_derives_its_own_schema, plain_keys);
 
 #[test]
 fn keys_and_flattened_maps_are_compared_inside_tagged_enums_too() {
@@ -79,6 +77,24 @@ fn keys_and_flattened_maps_are_compared_inside_tagged_enums_too() {
         ],
         "`hall.seats.by`",
     );
+}
+
+#[test]
+fn nor_can_the_width_of_integer_keys() {
+    let wide = seats!(
+        struct Seat(BTreeMap<u64, bool>);
+    );
+    assert_refused(
+        [
+            wide,
+            seats!(
+                struct Seat(BTreeMap<u8, bool>);
+            ),
+        ],
+        "keys are uint8",
+    );
+    let signed = hall!({ sold: Cell<BTreeMap<isize, bool>> });
+    assert_refused([hall!({ sold: Cell<BTreeMap<u64, bool>> }), signed], "keys are int64");
 }
 
 #[test]
@@ -124,7 +140,6 @@ fn a_build_may_not_leave_out_a_member_that_another_requires() {
     let with_default = || coupons!(seats, serde(default));
     assert_refused([coupons!(seats), skipping()], reason);
     assert_refused([coupons!(seats), with_default(), skipping()], reason);
-    assert_refused([coupons!(plain_seats), coupons!(plain_seats, serde(default))], reason);
     assert_eq!(refusal_of_last([coupons!(seats), with_default(), coupons!(seats)]), None);
     assert_eq!(refusal_of_last([with_default(), skipping()]), None);
 }
@@ -208,7 +223,7 @@ fn a_field_that_is_deployed_again_is_no_longer_retired() {
 /// One of each thing of which the details say more than the manifest.
 fn assorted() -> App {
     hall! {
-        { described: Table<u32, Described>, probed: Cell<Probed>, hidden: Cell<Option<Hidden>> }
+        { described: Table<u32, Described>, probed: Cell<Probed>, hidden: Cell<Option<Opaque<Hidden>>> }
 
         #[data]
         #[derive(Eq, PartialOrd, Ord)]
@@ -234,8 +249,8 @@ fn assorted() -> App {
             rest: BTreeMap<String, u8>,
         }
 
-        #[derive(Serialize, Deserialize)]
-        struct Probed { by_tier: BTreeMap<Tier, u64>, by_number: BTreeMap<u8, Option<f32>> }
+        #[data]
+        struct Probed { by_tier: Opaque<BTreeMap<Tier, u64>>, #[serde(default)] by_number: BTreeMap<u8, Option<f32>> }
 
         #[derive(Serialize, Deserialize)]
         #[serde(tag = "state")]

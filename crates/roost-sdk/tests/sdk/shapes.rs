@@ -6,6 +6,7 @@ use std::time::Duration;
 use roost_sdk::shape::ShapeRecord;
 use roost_sdk::testing::World;
 use roost_sdk::{App, Cell, Json, List, State, Table, Timestamp, class, data};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// An app whose class `hall` has these fields.
@@ -32,10 +33,10 @@ macro_rules! seats {
     ($($item:item)*) => { hall!({ seats: Table<u32, Seat> } $(#[data] $item)*) };
 }
 
-/// The same, with types that have no JSON schema.
+/// The same, with types that derive their schema without `#[data]`.
 macro_rules! plain_seats {
     ($($item:item)*) => {
-        hall!({ seats: Table<u32, Seat> } $(#[derive(Serialize, Deserialize)] $item)*)
+        hall!({ seats: Table<u32, Seat> } $(#[derive(Serialize, Deserialize, JsonSchema)] $item)*)
     };
 }
 
@@ -203,7 +204,7 @@ macro_rules! changes_of_members {
 }
 
 changes_of_members!(members_may_be_added_and_rolled_back_but_not_changed, seats);
-changes_of_members!(types_without_a_json_schema_are_held_to_the_same_rules, plain_seats);
+changes_of_members!(types_that_derive_their_own_schema_are_held_to_the_same_rules, plain_seats);
 
 #[test]
 fn comments_names_of_types_and_the_way_of_deriving_change_nothing() {

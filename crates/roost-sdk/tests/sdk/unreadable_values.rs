@@ -50,8 +50,8 @@ struct Terms<'a> {
     currency: &'a str,
 }
 
-/// With no schema, `total` looks like a member that is lost.
-#[derive(serde::Serialize, serde::Deserialize)]
+/// Only its schema shows that `total` is not a member that is lost.
+#[data]
 struct Receipt {
     cents: u64,
     #[serde(skip_deserializing, skip_serializing_if = "String::is_empty")]
@@ -182,23 +182,11 @@ fn heard_of_receipt(world: &World, way: &str) -> String {
 }
 
 #[test]
-fn a_member_that_is_only_for_output_fails_no_turn_and_can_be_retired() {
+fn a_member_that_is_only_for_output_holds_up_no_work() {
     for way in ["timer", "message", "reply"] {
         let world = world();
-        heard_of_receipt(&world, way);
-        world.retire("till.take_receipt().receipt.total");
-        world.retire("till.on_receipt().outcome.total");
-        let (_, heard) = world.call("a", Till::CALL.state()).unwrap();
-        assert_eq!(heard, "4500", "{way}: {:?}", world.failed());
+        assert_eq!(heard_of_receipt(&world, way), "4500", "{way}: {:?}", world.failed());
     }
-}
-
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_such_a_member_need_not_be_retired() {
-    let world = world();
-    let heard = heard_of_receipt(&world, "message");
-    assert_eq!(heard, "4500", "KNOWN BUG: sound work waits: {:?}", world.failed());
 }
 
 #[test]

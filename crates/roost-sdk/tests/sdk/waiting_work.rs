@@ -13,18 +13,14 @@ use crate::shapes::{assert_refused, refusal_of_last};
 
 const HOUR: Duration = Duration::from_hours(1);
 
-/// Flattened into a struct with no schema, it hides that struct's members.
-#[derive(Serialize, Deserialize)]
-struct Nothing {}
-
 /// Books whose refunds are never stored in a row. The member for the amount differs by build.
 macro_rules! books {
-    ($($module:ident $(schema $schema:literal)? { $(#[$refund:meta])* $cents:ident $(#[$member:meta])* $(, $rest:ident)? })*) => {$(
+    ($($module:ident $(schema $schema:literal)? { $(#[$refund:meta])* $cents:ident $(#[$member:meta])* })*) => {$(
         mod $module {
             use super::*;
 
             $(#[$refund])*
-            pub struct Refund { way: String, #[serde(default)] $(#[$member])* $cents: u64, $(#[serde(flatten)] $rest: Nothing)? }
+            pub struct Refund { way: String, #[serde(default)] $(#[$member])* $cents: u64 }
 
             impl Effect for Refund {
                 const NAME: &'static str = "refund";
@@ -40,7 +36,7 @@ macro_rules! books {
                 fn migrate(&mut self, _from: u32) {}
 
                 pub fn begin(&mut self, turn: &mut Turn<Self>) {
-                    let by = |way: &str| Refund { way: way.into(), $cents: 4500, $($rest: Nothing {})? };
+                    let by = |way: &str| Refund { way: way.into(), $cents: 4500 };
                     turn.set_timer("t", turn.now() + HOUR, Self::CALL.pay(by("timer")));
                     turn.send(turn.id(), Self::CALL.pay_later(by("message"), turn.now().0 + 1));
                     turn.run_then(by("outcome"), Self::CALL.on_paid(by("callback")));
@@ -76,7 +72,7 @@ macro_rules! books {
             #[allow(dead_code)]
             pub fn settle(world: &World) -> Vec<u64> {
                 if let Some(effect) = world.take_effect::<Refund>() {
-                    let output = Refund { way: effect.args.way.clone(), $cents: effect.args.$cents, $($rest: Nothing {})? };
+                    let output = Refund { way: effect.args.way.clone(), $cents: effect.args.$cents };
                     effect.succeed(output);
                 }
                 world.advance(HOUR);
@@ -91,9 +87,10 @@ books! {
     renamed { #[data] amount }
     migrated schema 2 { #[data] amount }
     aliased { #[data] amount #[serde(alias = "cents")] }
-    hidden { #[derive(Serialize, Deserialize)] cents, rest }
-    hidden_renamed { #[derive(Serialize, Deserialize)] amount, rest }
+    hidden { #[derive(Serialize, Deserialize)] cents }
 }
+
+crate::released_types::without_schema!(hidden::Refund);
 
 fn with_work_waiting(build: App) -> World {
     let world = World::new(build);
@@ -121,8 +118,8 @@ fn a_build_that_reads_the_old_name_too_runs_the_work() {
 #[test]
 fn work_is_kept_if_a_build_that_no_record_could_refuse_would_misread_it() {
     let world = with_work_waiting(hidden::app());
-    world.deploy(hidden_renamed::app());
-    assert_eq!(hidden_renamed::settle(&world), [0; 0]);
+    world.deploy(renamed::app());
+    assert_eq!(renamed::settle(&world), [0; 0]);
     let failed = world.failed();
     assert_eq!(failed.len(), 3, "the callback waits for its effect");
     for work in failed {

@@ -86,6 +86,7 @@ fn tenant_node() {
         "counter with tags" => older_exports::with_tags::app(),
         "bare till" => retirements::bare::app(),
         "till with notes" => retirements::noted::app(),
+        "till with hidden notes" => retirements::opaque::app(),
         "faulty" => failed_work::faulty(),
         "mended" => failed_work::mended(),
         "crashing" | "sound" => crashes::app(),

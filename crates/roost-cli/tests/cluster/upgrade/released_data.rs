@@ -164,7 +164,7 @@ async fn the_operator_hears_first_what_will_expire_and_which_tokens_will_be_refu
 
 #[tokio::test]
 async fn and_which_members_of_rows_and_of_waiting_work_to_retire() {
-    let mut cluster = super::founded_with("till with notes").await;
+    let mut cluster = super::founded_with("till with hidden notes").await;
     let client = cluster.client("nyc1-0");
     for field in ["shown", "hidden"] {
         call(&client, "till", "t", "put", json!({"field": field})).await;

@@ -1,4 +1,4 @@
-//! A member that was retired is guarded again once a build writes it, though no shape shows it.
+//! A member that was retired is guarded again once a build has it, though no shape showed it at first.
 
 use roost_sdk::App;
 use serde_json::json;
@@ -7,20 +7,19 @@ use super::{founded_with, restart_with};
 use crate::harness::{Cluster, put, read, until};
 
 macro_rules! tills {
-    ($($module:ident { $($note:tt)* })*) => {$(
+    ($($module:ident: $hidden:ty { $($note:tt)* })*) => {$(
         pub mod $module {
             use roost_sdk::{Cell, Class, State, Turn, class, serde_json};
-            use serde::{Deserialize, Serialize};
 
-            #[derive(Serialize, Deserialize)]
+            #[roost_sdk::data]
             pub struct Shown { $($note)* }
 
-            #[derive(Serialize, Deserialize)]
+            #[roost_sdk::data]
             #[serde(tag = "state")]
             pub enum Hidden { Paid { $($note)* } }
 
             #[derive(State)]
-            pub struct Till { shown: Cell<Option<Shown>>, hidden: Cell<Option<Hidden>> }
+            pub struct Till { shown: Cell<Option<Shown>>, hidden: Cell<Option<$hidden>> }
 
             #[class]
             impl Till {
@@ -38,7 +37,7 @@ macro_rules! tills {
                 }
 
                 #[roost(internal)]
-                fn ring(&mut self, about: Hidden) {
+                fn ring(&mut self, about: $hidden) {
                     self.hidden.set(&Some(about));
                 }
 
@@ -55,7 +54,11 @@ macro_rules! tills {
     )*};
 }
 
-tills! { bare {} noted { note: Option<u8> } }
+tills! {
+    bare: Hidden {}
+    noted: Hidden { note: Option<u8> }
+    opaque: roost_sdk::Opaque<Hidden> { note: Option<u8> }
+}
 
 /// Whether the write is done. If not, it waits for another build.
 async fn is_put(cluster: &Cluster, field: &str) -> bool {
@@ -91,14 +94,14 @@ async fn retire_and_bring_back(cluster: &mut Cluster) {
 
 #[tokio::test]
 async fn a_retired_member_that_no_shape_shows_is_guarded_when_it_comes_back() {
-    retire_and_bring_back(&mut founded_with("till with notes").await).await;
+    retire_and_bring_back(&mut founded_with("till with hidden notes").await).await;
 }
 
 #[tokio::test]
 async fn an_import_retires_a_hidden_member_only_where_no_object_can_hold_it() {
     let (source, mut live, fresh) = tokio::join!(
-        founded_with("till with notes"),
-        founded_with("till with notes"),
+        founded_with("till with hidden notes"),
+        founded_with("till with hidden notes"),
         founded_with("bare till")
     );
     for cluster in [&source, &live] {
