@@ -349,6 +349,12 @@ impl Drop for Offer {
     }
 }
 
+impl Stream {
+    pub fn place(&self) -> &Place {
+        &self.place
+    }
+}
+
 impl Drop for Stream {
     fn drop(&mut self) {
         self.place.0.activity.streams.fetch_sub(1, Relaxed);

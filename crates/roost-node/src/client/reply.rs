@@ -65,7 +65,7 @@ pub fn forbid_caching_by_default(response: &mut Response) {
     }
 }
 
-/// The answer to a `HEAD`. Over HTTP/2 hyper would send the body, which clients take for an error.
+/// The answer to a `HEAD`. Over HTTP/2 the body would be sent, which clients take for an error.
 pub fn without_body(mut response: Response) -> Response {
     if let Some(length) = response.body().size_hint().exact() {
         response.headers_mut().entry(CONTENT_LENGTH).or_insert(length.into());

@@ -9,7 +9,6 @@ use std::os::fd::AsFd;
 use std::pin::pin;
 use std::time::Duration;
 
-use hyper_util::server::graceful::GracefulShutdown;
 use roost_core::request::is_long_pause;
 use roost_core::time::Now;
 use rustix::net::sockopt::set_tcp_user_timeout;
@@ -50,7 +49,7 @@ pub fn serve<Stop: Future<Output = ()> + Send + 'static>(
         let _inside = runtime.enter();
         TcpListener::from_std(listener.into_std()?)?
     };
-    let door = Door { node: node.clone(), handshakes, graceful: GracefulShutdown::new() };
+    let door = Door { node: node.clone(), handshakes };
     let served = runtime.spawn(door.keep(listener, stop));
     Ok(async { drop(served.await) })
 }
@@ -59,7 +58,6 @@ struct Door {
     node: Handle,
     /// Empty if the node serves plain HTTP.
     handshakes: Vec<HandshakeThread>,
-    graceful: GracefulShutdown,
 }
 
 impl Door {
@@ -81,12 +79,7 @@ impl Door {
         }
         drop(listener);
         clients.stopping.send_replace(true);
-        let finished = async {
-            self.graceful.shutdown().await;
-            // hyper does not track upgraded WebSockets, so wait for them to close themselves.
-            clients.stopping.closed().await;
-        };
-        let _ = timeout(FINISH_WITHIN, finished).await;
+        let _ = timeout(FINISH_WITHIN, clients.stopping.closed()).await;
     }
 
     fn admit(&self, socket: TcpStream) -> io::Result<()> {
@@ -96,7 +89,8 @@ impl Door {
         // The kernel drops a client that leaves its socket unread.
         set_tcp_user_timeout(&socket, TAKES_SOMETHING_WITHIN.as_millis() as u32)?;
         let (socket, number) = (socket.into_std()?, place.number() as usize);
-        let client = Client { node: self.node.clone(), place, stopping: self.graceful.watcher() };
+        let stopping = self.node.shared().clients.stopping.subscribe();
+        let client = Client { node: self.node.clone(), place, stopping };
         match self.node.folder().tls().https.clone() {
             Some(tls) => {
                 let turn =

@@ -102,7 +102,7 @@ pub async fn watch(
     Ok(response)
 }
 
-/// Shows an HTTP/2 `reader` that gives no window, whose socket looks healthy to the kernel. hyper
+/// Shows an HTTP/2 `reader` that gives no window, whose socket looks healthy to the kernel. A stream
 /// asks for no more of a body that has none, so an event is on offer until the next is asked for.
 fn on_offer(
     mut events: impl Stream<Item = Bytes> + Unpin,

@@ -27,7 +27,7 @@ pub const INSPECTIONS: &str = "/v1/admin/objects/";
 
 pub static KEY: HeaderName = HeaderName::from_static("idempotency-key");
 pub static SEQUENCE: HeaderName = HeaderName::from_static("idempotency-sequence");
-static READ: HeaderName = HeaderName::from_static("roost-read");
+pub static READ: HeaderName = HeaderName::from_static("roost-read");
 pub static MIN_VERSION: HeaderName = HeaderName::from_static("roost-min-version");
 pub static BIRTH_SITE: HeaderName = HeaderName::from_static("roost-birth-site");
 static LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");

@@ -6,7 +6,6 @@ use bytes::Bytes;
 use http::request::Parts;
 use http::{Method, Request};
 use http_body_util::{Either, Full};
-use hyper::body::Incoming;
 use serde_json::json as object;
 
 use super::server::MAX_HEAD_BYTES;
@@ -121,14 +120,14 @@ impl Exchange {
 pub fn respond(
     node: Handle,
     place: Place,
-    request: Request<Incoming>,
+    mut head: Parts,
+    upload: Upload,
 ) -> impl Future<Output = Response> {
-    let (mut head, body) = request.into_parts();
     let restored = query_headers::restore(&mut head).map_err(Box::new);
     let is_probe = health::is_probe(head.uri.path());
     let is_api = head.uri.path().starts_with("/v1/");
     let is_head = head.method == Method::HEAD;
-    let (upload, may_overdraw) = (Upload::new(body), !head.method.is_safe());
+    let may_overdraw = !head.method.is_safe();
     let is_keyed_write = !head.method.is_safe() && head.headers.contains_key(&objects::KEY);
     let mut exchange =
         Exchange { node, place, head, upload, grant: None, may_overdraw, is_keyed_write };
@@ -166,7 +165,7 @@ async fn route(exchange: &mut Exchange) -> Result<Response, Problem> {
     let fields =
         exchange.head.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
     if fields.sum::<usize>() > MAX_HEAD_BYTES {
-        Err(Problem::new(431, "too_large", format!("headers have at most {MAX_HEAD_BYTES} bytes")))
+        Err(head_too_large())
     } else if let Some(answer) = cors::preflight(&exchange.head) {
         Ok(answer)
     } else if exchange.head.uri.path().starts_with(objects::CALLS) {
@@ -175,6 +174,10 @@ async fn route(exchange: &mut Exchange) -> Result<Response, Problem> {
         // Boxed, so that the calls above do not carry the size of every rarer request.
         Box::pin(route_others(exchange)).await
     }
+}
+
+pub fn head_too_large() -> Problem {
+    Problem::new(431, "too_large", format!("headers have at most {MAX_HEAD_BYTES} bytes"))
 }
 
 async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {

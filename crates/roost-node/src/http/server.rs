@@ -1,75 +1,71 @@
 //! Speaks HTTP/1.1 or HTTP/2 on a client's connection, with TLS or without.
 
 use std::convert::Infallible;
+use std::pin::pin;
 
 use futures_util::FutureExt;
-use http::{Request, Version};
+use http::Request;
+use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use hyper_util::server::conn::auto;
-use hyper_util::server::graceful::Watcher;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::watch;
 
-use super::download::Download;
-use super::{date, routes};
+use super::greeted::Greeted;
+use super::upload::Upload;
+use super::{http2, routes};
 use crate::Handle;
 use crate::client::Place;
 
 pub const MAX_HEAD_BYTES: usize = 64 << 10;
 const MAX_HEADERS: usize = 1000;
-const STREAMS_PER_CONNECTION: u32 = 16_384;
-/// What one HTTP/2 connection may have sent and the node not yet read.
-const WINDOW_BYTES: u32 = 4 << 20;
-
-fn protocols(streams: Streams) -> auto::Builder<Streams> {
-    let mut protocols = auto::Builder::new(streams);
-    // Vectored writes send a large update from the one buffer that all its watchers share.
-    protocols.http1().max_buf_size(MAX_HEAD_BYTES).header_read_timeout(None).writev(true);
-    // hyper sets room aside for this many at each request.
-    protocols.http1().max_headers(MAX_HEADERS);
-    protocols
-        .http2()
-        .auto_date_header(false)
-        .max_concurrent_streams(STREAMS_PER_CONNECTION)
-        .max_pending_accept_reset_streams(STREAMS_PER_CONNECTION as usize)
-        .max_header_list_size(MAX_HEAD_BYTES as u32)
-        .initial_connection_window_size(WINDOW_BYTES);
-    protocols
-}
-
-/// Runs each HTTP/2 stream as a task. Past the budget a stream is dropped, which resets it.
-#[derive(Clone)]
-struct Streams(Handle, Place);
-
-impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Streams {
-    fn execute(&self, stream: F) {
-        if let Some(held) = self.0.shared().clients.connections.admit_stream(&self.1) {
-            tokio::spawn(stream.map(|()| drop(held)));
-        }
-    }
-}
 
 pub struct Client {
     pub node: Handle,
     pub place: Place,
-    pub stopping: Watcher,
+    /// A stopping node waits until all of these are dropped.
+    pub stopping: watch::Receiver<bool>,
 }
 
 impl Client {
     pub async fn speak(self, io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
-        let Self { node, place, stopping } = self;
-        let protocols = protocols(Streams(node.clone(), place.clone()));
-        let service = service_fn(move |request: Request<_>| {
-            let reader = (request.version() == Version::HTTP_2).then(|| place.clone());
-            routes::respond(node.clone(), place.clone(), request).map(|mut response| {
-                if reader.is_some() {
-                    date::add_if_missing(&mut response);
-                }
-                Ok::<_, Infallible>(response.map(|it| Download::new(it, reader)))
-            })
-        });
-        let _ = stopping
-            .watch(protocols.serve_connection_with_upgrades(TokioIo::new(io), service))
-            .await;
+        let Self { node, place, mut stopping } = self;
+        let mut stop = pin!(stopping.wait_for(|&stopping| stopping).map(drop));
+        let io = tokio::select! {
+            biased;
+            io = Greeted::read(io) => io,
+            () = &mut stop => return,
+        };
+        // Each is boxed, so that no connection has the size of both.
+        match io {
+            Ok(io) if io.is_http2() => drop(Box::pin(http2::serve(node, place, io, stop)).await),
+            Ok(io) => drop(Box::pin(serve_http1(node, place, io, stop)).await),
+            Err(_) => {}
+        }
     }
+}
+
+async fn serve_http1(
+    node: Handle,
+    place: Place,
+    io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    stop: impl Future<Output = ()>,
+) -> hyper::Result<()> {
+    let service = service_fn(move |request: Request<_>| {
+        let (head, body) = request.into_parts();
+        routes::respond(node.clone(), place.clone(), head, Upload::over_http1(body))
+            .map(Ok::<_, Infallible>)
+    });
+    let mut http1 = http1::Builder::new();
+    // Vectored writes send a large update from the one buffer that all its watchers share.
+    http1.max_buf_size(MAX_HEAD_BYTES).header_read_timeout(None).writev(true);
+    // hyper sets room aside for this many at each request.
+    http1.max_headers(MAX_HEADERS);
+    let mut connection = pin!(http1.serve_connection(TokioIo::new(io), service).with_upgrades());
+    tokio::select! {
+        biased;
+        ended = &mut connection => return ended,
+        () = stop => connection.as_mut().graceful_shutdown(),
+    }
+    connection.await
 }

@@ -5,23 +5,28 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::poll_immediate;
-use http_body_util::BodyExt;
+use http_body_util::{BodyExt, Either};
 use hyper::body::{Body, Incoming};
 use tokio::time::timeout;
 
+use super::http2::Arriving;
 use crate::client::budget::attach;
 use crate::client::{Account, Problem, SMALL_BODY_BYTES};
 
 pub const MAX_BODY_BYTES: usize = 2 << 20;
 pub const ARRIVES_WITHIN: Duration = Duration::from_secs(30);
-const DISCARDED_WITHIN: Duration = Duration::from_secs(5);
+pub const DISCARDED_WITHIN: Duration = Duration::from_secs(5);
 
 /// `None` once there is nothing more to read.
-pub struct Upload(Option<Incoming>);
+pub struct Upload(Option<Either<Incoming, Arriving>>);
 
 impl Upload {
-    pub fn new(body: Incoming) -> Self {
-        Self((!body.is_end_stream()).then_some(body))
+    pub fn over_http1(body: Incoming) -> Self {
+        Self((!body.is_end_stream()).then_some(Either::Left(body)))
+    }
+
+    pub fn over_http2(body: Option<Arriving>) -> Self {
+        Self(body.map(Either::Right))
     }
 
     pub fn is_over(&self) -> bool {
@@ -46,7 +51,7 @@ impl Upload {
 }
 
 async fn collect(
-    body: &mut Incoming,
+    body: &mut Either<Incoming, Arriving>,
     max_bytes: usize,
     account: &Account,
 ) -> Result<Bytes, Problem> {
@@ -78,8 +83,9 @@ async fn collect(
 
 impl Drop for Upload {
     /// Closing a socket with unread bytes resets it, and the client would never see its refusal.
+    /// Over HTTP/2 the stream does the discarding.
     fn drop(&mut self) {
-        if let Some(mut body) = self.0.take() {
+        if let Some(Either::Left(mut body)) = self.0.take() {
             let discard = async move { while let Some(Ok(_)) = body.frame().await {} };
             tokio::spawn(timeout(DISCARDED_WITHIN, discard));
         }

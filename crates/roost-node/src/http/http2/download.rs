@@ -7,7 +7,8 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
-use hyper::body::{Frame, SizeHint};
+use http_body_util::Either;
+use hyper::body::{Body as _, Frame, SizeHint};
 
 use crate::client::budget::attach;
 use crate::client::connections::Offered;
@@ -19,15 +20,23 @@ const PIECE_BYTES: usize = 16 << 10;
 
 pub struct Download {
     body: Body,
-    /// `None` over HTTP/1.1, whose bodies pass as they are.
-    place: Option<Place>,
+    place: Place,
     /// What is left of the body's last chunk.
     rest: Bytes,
 }
 
 impl Download {
-    pub fn new(body: Body, place: Option<Place>) -> Self {
-        Self { body, place, rest: Bytes::new() }
+    /// The first chunk, which may be empty, and what is left. A small body has nothing left.
+    pub fn begin(body: Body, place: &Place) -> (Bytes, Option<Box<Self>>) {
+        match body {
+            Either::Left(whole) if whole.size_hint().lower() <= SMALL_BODY_BYTES as u64 => {
+                (whole.into_inner().unwrap_or_default(), None)
+            }
+            body => (
+                Bytes::new(),
+                Some(Box::new(Self { body, place: place.clone(), rest: Bytes::new() })),
+            ),
+        }
     }
 }
 
@@ -40,7 +49,6 @@ impl hyper::body::Body for Download {
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
         let Self { body, place, rest } = self.get_mut();
-        let Some(place) = place else { return Pin::new(body).poll_frame(cx) };
         if rest.is_empty() {
             let next = ready!(Pin::new(body).poll_frame(cx));
             match next.as_ref().and_then(|frame| frame.as_ref().ok()?.data_ref()) {

@@ -1,0 +1,42 @@
+//! What a session tells its owner, and asks of it.
+
+use tokio::io::ReadBuf;
+
+use crate::Reason;
+
+/// A connection never uses one twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct StreamId(pub(crate) i32);
+
+/// Resets the stream. The rest of its head is passed over.
+#[derive(Debug)]
+pub struct Malformed;
+
+/// The owner's side of a connection's streams.
+///
+/// Heads never interleave, and trailers are heads too. Names, values, pseudo-headers and lengths have
+/// been checked against the protocol. A panic in a method ends the connection.
+pub trait Streams {
+    fn on_head_begun(&mut self, stream: StreamId);
+
+    fn on_field(&mut self, name: &[u8], value: &[u8]) -> Result<(), Malformed>;
+
+    /// If it `is_last`, [`on_received_all`](Self::on_received_all) follows at once.
+    fn on_head(&mut self, stream: StreamId, is_last: bool);
+
+    /// These count against the windows until they are given to [`Session::release`](crate::Session::release).
+    fn on_data(&mut self, stream: StreamId, bytes: &[u8]);
+
+    fn on_received_all(&mut self, stream: StreamId);
+
+    /// Puts the next part of the stream's body in `room`, and returns whether that is the last. After
+    /// an empty part that is not, the stream waits for [`Session::resume`](crate::Session::resume).
+    fn fill(&mut self, stream: StreamId, room: &mut ReadBuf<'_>) -> bool;
+
+    fn on_sent_all(&mut self, _stream: StreamId) {}
+
+    /// Both ends have sent all, or one has reset it.
+    fn on_closed(&mut self, stream: StreamId, reason: Reason);
+
+    fn on_pong(&mut self);
+}

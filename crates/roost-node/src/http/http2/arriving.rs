@@ -1,0 +1,73 @@
+//! The body of a request, on its way from the connection to whatever answers it.
+
+use std::convert::Infallible;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use bytes::Bytes;
+use hyper::body::{Body, Frame, SizeHint};
+use parking_lot::Mutex;
+
+/// Both ends hold one. If the stream is reset, its reader is dropped, so no body breaks off.
+#[derive(Clone)]
+pub struct Arriving(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    /// The stream's window bounds it.
+    unread: Vec<u8>,
+    /// What is left of its `Content-Length`, with the unread bytes.
+    promised_bytes: Option<u64>,
+    is_whole: bool,
+    reader: Option<Waker>,
+}
+
+impl Arriving {
+    pub(super) fn new(promised_bytes: Option<u64>) -> Self {
+        Self(Arc::new(Mutex::new(State { promised_bytes, ..State::default() })))
+    }
+
+    pub(super) fn add(&self, bytes: &[u8], is_last: bool) {
+        let mut state = self.0.lock();
+        state.unread.extend_from_slice(bytes);
+        state.is_whole = is_last;
+        state.reader.take().into_iter().for_each(Waker::wake);
+    }
+
+    pub(super) fn unread_bytes(&self) -> usize {
+        self.0.lock().unread.len()
+    }
+}
+
+impl Body for Arriving {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        let mut state = self.0.lock();
+        let bytes = std::mem::take(&mut state.unread);
+        if !bytes.is_empty() {
+            state.promised_bytes =
+                state.promised_bytes.map(|it| it.saturating_sub(bytes.len() as u64));
+            Poll::Ready(Some(Ok(Frame::data(bytes.into()))))
+        } else if state.is_whole {
+            Poll::Ready(None)
+        } else {
+            state.reader = Some(cx.waker().clone());
+            Poll::Pending
+        }
+    }
+
+    fn is_end_stream(&self) -> bool {
+        let state = self.0.lock();
+        state.is_whole && state.unread.is_empty()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.0.lock().promised_bytes.map(SizeHint::with_exact).unwrap_or_default()
+    }
+}
