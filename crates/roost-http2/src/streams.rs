@@ -38,5 +38,8 @@ pub trait Streams {
     /// Both ends have sent all, or one has reset it.
     fn on_closed(&mut self, stream: StreamId, reason: Reason);
 
+    /// They are the first thing that a peer sends.
+    fn on_settings(&mut self) {}
+
     fn on_pong(&mut self);
 }

@@ -142,7 +142,7 @@ impl Gateway {
             let response =
                 timeout(PROBE_TIMEOUT, http.send(&gateway.endpoint, request)).await.ok()?.ok()?;
             gateway.note(None);
-            response.status.is_success().then(|| gateway.failed.store(false, Relaxed))
+            response.head.status.is_success().then(|| gateway.failed.store(false, Relaxed))
         })
     }
 

@@ -30,9 +30,9 @@ struct Heartbeat {
 
 impl Events {
     pub async fn of(mut response: Response, gateway: &Endpoint) -> Result<Self, Error> {
-        if !response.status.is_success() {
+        if !response.head.status.is_success() {
             response.finish(gateway).await?;
-        } else if response.is_stalled {
+        } else if response.head.is_stalled {
             return Err(Error::stalled());
         }
         let heartbeats = Heartbeats::new(response.asked_at);

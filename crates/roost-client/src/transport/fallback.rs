@@ -1,5 +1,6 @@
 //! Remembers that a gateway speaks only HTTP/1.1, as a proxy with its default settings does.
 
+use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
@@ -29,8 +30,8 @@ impl Fallback {
 
     /// Some servers of HTTP/1.1 hang up without a word. So does a node that is full or stopping,
     /// which must not be sent a connection for each call.
-    pub fn on_failed_greeting(&self, error: &h2::Error) {
-        let sent_something_else = error.is_library();
+    pub fn on_failed_greeting(&self, error: &io::Error) {
+        let sent_something_else = error.kind() == io::ErrorKind::Unsupported;
         if sent_something_else || !self.has_spoken_http2.load(Relaxed) {
             *self.until() = Some(Instant::now() + REMEMBERED_FOR);
             self.has_refused_http2.store(true, Relaxed);

@@ -1,6 +1,7 @@
 //! Single attempts over HTTP. An error says `NotApplied` only if the request was never sent, or
 //! the cluster itself said so.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,7 +25,7 @@ use super::fallback::Fallback;
 use super::http2::Http2;
 use super::line::Line;
 use super::metered::Metered;
-use super::response::{Body, Response};
+use super::response::{Body, Head, Response};
 use super::trickle::Trickle;
 use super::watch_lines::WatchLines;
 use crate::call::{Call, ESCAPED, Mode, RawReply};
@@ -208,7 +209,7 @@ impl Http {
             None => self.http1.connections.acquire().await.ok(),
         };
         let mut response = self.send_on(connection, &gateway.url, request).await?;
-        response.time.inspect(|&time| self.time.hear(time));
+        response.head.time.inspect(|&time| self.time.hear(time));
         let reply = response.finish(gateway).await;
         response.correction.inspect(|&it| self.time.correct(it));
         reply
@@ -252,10 +253,10 @@ impl Http {
 
     async fn open_http2(&self, gateway: &Endpoint) -> Result<Http2, Error> {
         let Endpoint { url, trickle, fallback, .. } = gateway;
-        let unreachable = |error: &h2::Error| Error::unreachable(url, error, Outcome::NotApplied);
+        let unreachable = |error: &io::Error| Error::unreachable(url, error, Outcome::NotApplied);
         // Another call has found that out while this one waited for its turn to connect.
         if fallback.is_on() {
-            return Err(unreachable(&h2::Reason::HTTP_1_1_REQUIRED.into()));
+            return Err(unreachable(&io::ErrorKind::Unsupported.into()));
         }
         let transport = connect(self.http2_connector.clone(), url).await?;
         let may_lack_http2 = self.protocol == Protocol::Auto && !has_agreed_on_http2(&transport);
@@ -275,10 +276,10 @@ impl Http {
         request: Request,
     ) -> Result<Response, Error> {
         let asked_at = Moment::now();
-        let response = if let Some(connection) = http2 {
+        let (head, body) = if let Some(connection) = http2 {
             let response = connection.send(request).await;
-            let lost = |error: h2::Error| Error::unreachable(url, &error, Outcome::Unknown);
-            response.map_err(lost)?.map(Body::Http2)
+            let lost = |error: io::Error| Error::unreachable(url, &error, Outcome::Unknown);
+            response.map(|(head, body)| (head, Body::Http2(body))).map_err(lost)?
         } else {
             let response = self.http1.pool.request(request.map(Full::new)).await;
             let response = response.map_err(|error| {
@@ -286,9 +287,9 @@ impl Http {
                     if error.is_connect() { Outcome::NotApplied } else { Outcome::Unknown };
                 Error::unreachable(url, &error, outcome)
             });
-            response?.map(Body::Http1)
+            response.map(|it| (Head::of(&it), Body::Http1(it.into_body())))?
         };
-        Ok(Response::new(response, asked_at))
+        Ok(Response::new(head, body, asked_at))
     }
 }
 

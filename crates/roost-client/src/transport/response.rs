@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::RETRY_AFTER;
-use http::{HeaderMap, HeaderName, StatusCode};
+use http::StatusCode;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tokio::time::Instant;
@@ -16,22 +15,43 @@ use crate::call::RawReply;
 use crate::moment::Moment;
 use crate::{Error, Outcome, Problem};
 
-static OWNER: HeaderName = HeaderName::from_static("roost-owner");
-static TIME: HeaderName = HeaderName::from_static("roost-time");
-static WATCH: HeaderName = HeaderName::from_static("roost-watch");
-
 /// Keeps only the headers that a client acts on.
-pub(crate) struct Response {
+#[derive(Default)]
+pub(crate) struct Head {
     pub status: StatusCode,
     /// It begins a watch whose object the gateway cannot reach.
     pub is_stalled: bool,
+    /// The cluster's time, unless a proxy has dropped it.
     pub time: Option<u64>,
+    owner: Option<String>,
+    retry_after_seconds: Option<u32>,
+}
+
+impl Head {
+    pub fn of<B>(response: &http::Response<B>) -> Self {
+        let mut head = Self { status: response.status(), ..Self::default() };
+        response.headers().iter().for_each(|(name, value)| head.add(name.as_ref(), value.as_ref()));
+        head
+    }
+
+    pub fn add(&mut self, name: &[u8], value: &[u8]) {
+        match name {
+            b":status" => self.status = parse(value).unwrap_or(StatusCode::BAD_GATEWAY),
+            b"roost-watch" => self.is_stalled = value == b"stalled",
+            b"roost-time" => self.time = parse(value),
+            b"roost-owner" => self.owner = parse(value),
+            b"retry-after" => self.retry_after_seconds = parse(value),
+            _ => {}
+        }
+    }
+}
+
+pub(crate) struct Response {
+    pub head: Head,
     /// Once it is finished, if it refuses a stamp.
     pub correction: Option<Correction>,
     /// When its request left.
     pub asked_at: Moment,
-    owner: Option<String>,
-    retry_after_seconds: Option<u32>,
     body: Body,
 }
 
@@ -41,17 +61,8 @@ pub(crate) enum Body {
 }
 
 impl Response {
-    pub fn new(response: http::Response<Body>, asked_at: Moment) -> Self {
-        Self {
-            status: response.status(),
-            is_stalled: response.headers().get(&WATCH).is_some_and(|state| state == "stalled"),
-            time: time_in(response.headers()),
-            correction: None,
-            asked_at,
-            owner: header(response.headers(), &OWNER),
-            retry_after_seconds: header(response.headers(), &RETRY_AFTER),
-            body: response.into_body(),
-        }
+    pub fn new(head: Head, body: Body, asked_at: Moment) -> Self {
+        Self { head, correction: None, asked_at, body }
     }
 
     /// The next part of the body, or `None` at its end.
@@ -90,22 +101,17 @@ impl Response {
             rest.insert(0, body);
             body = rest.concat().into();
         }
-        if self.status.is_success() {
-            return Ok(RawReply { body, owner: self.owner.take() });
+        if self.head.status.is_success() {
+            return Ok(RawReply { body, owner: self.head.owner.take() });
         }
-        if self.status == Problem::STALE_STAMP {
+        if self.head.status == Problem::STALE_STAMP {
             self.correction = serde_json::from_slice(&body).ok();
         }
-        let retry_after = self.retry_after_seconds.map(|it| Duration::from_secs(it.into()));
-        Err(Problem { retry_after, ..Problem::from_response(self.status, &body) }.into())
+        let retry_after = self.head.retry_after_seconds.map(|it| Duration::from_secs(it.into()));
+        Err(Problem { retry_after, ..Problem::from_response(self.head.status, &body) }.into())
     }
 }
 
-/// The cluster's time, unless a proxy has dropped it.
-pub(super) fn time_in(headers: &HeaderMap) -> Option<u64> {
-    header(headers, &TIME)
-}
-
-fn header<T: std::str::FromStr>(headers: &HeaderMap, name: &HeaderName) -> Option<T> {
-    headers.get(name)?.to_str().ok()?.parse().ok()
+fn parse<T: std::str::FromStr>(value: &[u8]) -> Option<T> {
+    str::from_utf8(value).ok()?.parse().ok()
 }

@@ -26,7 +26,7 @@ use super::http::{Endpoint, Http, KEEP_ALIVE};
 use super::line::{Connection, Line};
 use super::metered::Metered;
 use super::proof::{LATE_AFTER, PROVE_EVERY, Proofs};
-use super::response::time_in;
+use super::response::Head;
 use super::trickle::Trickle;
 use crate::call::{Call, Mode, RawReply};
 use crate::moment::Moment;
@@ -202,7 +202,7 @@ async fn connect(http: &Http, endpoint: &Endpoint) -> Result<(Stream, Option<u64
     request.headers_mut().extend(http.authorization.clone().map(|token| (AUTHORIZATION, token)));
     let config = Some(WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES));
     match tokio_tungstenite::client_async_with_config(request, transport, config).await {
-        Ok((socket, response)) => Ok((socket, time_in(response.headers()))),
+        Ok((socket, response)) => Ok((socket, Head::of(&response).time)),
         Err(tungstenite::Error::Http(response)) => {
             let body = response.body().as_deref().unwrap_or_default();
             Err(Problem::from_response(response.status(), body).into())
