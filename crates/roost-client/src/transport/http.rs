@@ -9,32 +9,31 @@ use bytes::Bytes;
 use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE};
 use http::{HeaderName, HeaderValue, Method, request};
 use http_body_util::Full;
-use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder, MaybeHttpsStream};
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client as Pool;
 use hyper_util::client::legacy::connect::Connection as _;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use percent_encoding::utf8_percent_encode;
 use roost_dns::HttpDialer;
 use serde_json::value::RawValue;
-use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tower_service::Service;
 
 use super::cluster_time::ClusterTime;
 use super::fallback::Fallback;
+use super::head::Head;
 use super::http2::Http2;
 use super::line::Line;
 use super::metered::Metered;
-use super::response::{Body, Head, Response};
+use super::response::{Body, Response};
 use super::trickle::Trickle;
 use super::watch_lines::WatchLines;
+use super::{KEEP_ALIVE, Transport};
 use crate::call::{Call, ESCAPED, Mode, RawReply};
 use crate::moment::Moment;
 use crate::{Error, Outcome, Protocol};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// A connection is probed after this much silence, and given up after as much again.
-pub(crate) const KEEP_ALIVE: Duration = Duration::from_secs(5);
 /// Beyond this many HTTP/1.1 calls wait their turn, so a stall cannot use up file descriptors.
 const HTTP1_CONNECTIONS: usize = 512;
 /// A larger write is not sent just to be refused with the time.
@@ -50,7 +49,6 @@ static READ: HeaderName = HeaderName::from_static("roost-read");
 static MIN_VERSION: HeaderName = HeaderName::from_static("roost-min-version");
 
 type Connector = HttpsConnector<HttpDialer>;
-pub(crate) type Transport = TokioIo<MaybeHttpsStream<TokioIo<TcpStream>>>;
 /// Boxed, since each future that it passes through would keep room for a copy.
 pub(crate) type Request = Box<http::Request<Bytes>>;
 

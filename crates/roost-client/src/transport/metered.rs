@@ -10,7 +10,7 @@ use std::task::{Context, Poll};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
 
-use super::http::Transport;
+use super::Transport;
 use super::trickle::{PAUSE, Trickle};
 
 pub(crate) struct Metered {

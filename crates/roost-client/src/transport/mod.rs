@@ -4,6 +4,7 @@ mod cluster_time;
 mod differences;
 pub mod events;
 mod fallback;
+mod head;
 pub mod http;
 mod http2;
 mod line;
@@ -16,10 +17,18 @@ mod watch_lines;
 
 use std::time::Duration;
 
+use hyper_rustls::MaybeHttpsStream;
+use hyper_util::rt::TokioIo;
+use tokio::net::TcpStream;
+
 use crate::call::Call;
 
 /// A gateway answers every call within 5 s, so one that takes longer is frozen or cut off.
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
+/// A connection is probed after this much silence, and given up after as much again.
+pub(crate) const KEEP_ALIVE: Duration = Duration::from_secs(5);
+
+type Transport = TokioIo<MaybeHttpsStream<TokioIo<TcpStream>>>;
 
 /// How long one attempt of this call may wait for its answer to begin.
 pub(crate) fn attempt_timeout_of(call: &Call<'_>) -> Duration {

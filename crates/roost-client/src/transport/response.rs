@@ -3,48 +3,17 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::StatusCode;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tokio::time::Instant;
 
 use super::cluster_time::Correction;
+use super::head::Head;
 use super::http::Endpoint;
 use super::http2;
 use crate::call::RawReply;
 use crate::moment::Moment;
 use crate::{Error, Outcome, Problem};
-
-/// Keeps only the headers that a client acts on.
-#[derive(Default)]
-pub(crate) struct Head {
-    pub status: StatusCode,
-    /// It begins a watch whose object the gateway cannot reach.
-    pub is_stalled: bool,
-    /// The cluster's time, unless a proxy has dropped it.
-    pub time: Option<u64>,
-    owner: Option<String>,
-    retry_after_seconds: Option<u32>,
-}
-
-impl Head {
-    pub fn of<B>(response: &http::Response<B>) -> Self {
-        let mut head = Self { status: response.status(), ..Self::default() };
-        response.headers().iter().for_each(|(name, value)| head.add(name.as_ref(), value.as_ref()));
-        head
-    }
-
-    pub fn add(&mut self, name: &[u8], value: &[u8]) {
-        match name {
-            b":status" => self.status = parse(value).unwrap_or(StatusCode::BAD_GATEWAY),
-            b"roost-watch" => self.is_stalled = value == b"stalled",
-            b"roost-time" => self.time = parse(value),
-            b"roost-owner" => self.owner = parse(value),
-            b"retry-after" => self.retry_after_seconds = parse(value),
-            _ => {}
-        }
-    }
-}
 
 pub(crate) struct Response {
     pub head: Head,
@@ -110,8 +79,4 @@ impl Response {
         let retry_after = self.head.retry_after_seconds.map(|it| Duration::from_secs(it.into()));
         Err(Problem { retry_after, ..Problem::from_response(self.head.status, &body) }.into())
     }
-}
-
-fn parse<T: std::str::FromStr>(value: &[u8]) -> Option<T> {
-    str::from_utf8(value).ok()?.parse().ok()
 }

@@ -20,13 +20,14 @@ use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 use tokio_tungstenite::tungstenite::protocol::{CloseFrame, WebSocketConfig};
 use tokio_tungstenite::tungstenite::{self, Message};
 
+use super::KEEP_ALIVE;
 use super::cluster_time::{ClusterTime, Correction};
 use super::differences::LastBody;
-use super::http::{Endpoint, Http, KEEP_ALIVE};
+use super::head::Head;
+use super::http::{Endpoint, Http};
 use super::line::{Connection, Line};
 use super::metered::Metered;
 use super::proof::{LATE_AFTER, PROVE_EVERY, Proofs};
-use super::response::Head;
 use super::trickle::Trickle;
 use crate::call::{Call, Mode, RawReply};
 use crate::moment::Moment;

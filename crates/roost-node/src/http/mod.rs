@@ -5,6 +5,7 @@
 
 mod accept;
 mod access;
+mod arriving;
 mod call;
 mod closing;
 mod cors;

@@ -8,7 +8,6 @@ use http::{Method, Request};
 use http_body_util::{Either, Full};
 use serde_json::json as object;
 
-use super::server::MAX_HEAD_BYTES;
 use super::upload::{MAX_BODY_BYTES, Upload};
 use super::{access, call, cors, edge, events, health, objects, query_headers, socket, stamps};
 use crate::client::budget::attach;
@@ -18,6 +17,7 @@ use crate::faults::Faults;
 use crate::inbox::Event;
 use crate::{Handle, admin, link, metrics};
 
+pub const MAX_HEAD_BYTES: usize = 64 << 10;
 /// The largest is a batch of an import, which ends with the record that fills it.
 const MAX_ADMIN_BODY_BYTES: usize = admin::backup::MAX_RECORD_BYTES + (1 << 20);
 

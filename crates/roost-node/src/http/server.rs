@@ -12,12 +12,12 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
 
 use super::greeted::Greeted;
+use super::routes::MAX_HEAD_BYTES;
 use super::upload::Upload;
 use super::{http2, routes};
 use crate::Handle;
 use crate::client::Place;
 
-pub const MAX_HEAD_BYTES: usize = 64 << 10;
 const MAX_HEADERS: usize = 1000;
 
 pub struct Client {

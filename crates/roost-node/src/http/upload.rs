@@ -9,7 +9,7 @@ use http_body_util::{BodyExt, Either};
 use hyper::body::{Body, Incoming};
 use tokio::time::timeout;
 
-use super::http2::Arriving;
+use super::arriving::Arriving;
 use crate::client::budget::attach;
 use crate::client::{Account, Problem, SMALL_BODY_BYTES};
 

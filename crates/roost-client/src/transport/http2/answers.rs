@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use roost_http2::{Malformed, Reason, StreamId, Streams};
 use tokio::io::ReadBuf;
 
-use crate::transport::response::Head;
+use crate::transport::head::Head;
 
 pub const MAX_HEAD_BYTES: usize = 16 << 10;
 

@@ -11,9 +11,9 @@ use roost_http2::{Fields, Reason, Session, Settings, StreamId, Wire};
 use tokio::time::{Instant, sleep};
 
 use super::answers::{Answer, Answers, MAX_HEAD_BYTES};
-use crate::transport::http::KEEP_ALIVE;
+use crate::transport::KEEP_ALIVE;
+use crate::transport::head::Head;
 use crate::transport::metered::Metered;
-use crate::transport::response::Head;
 use crate::transport::trickle::time_to_upload;
 
 const SETTINGS: Settings = Settings {

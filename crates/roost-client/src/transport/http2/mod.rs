@@ -17,10 +17,9 @@ use roost_http2::{Fields, StreamId, Wire};
 use tokio::time::Instant;
 
 use self::link::Link;
-use super::http::Request;
+use super::head::Head;
 use super::line::Connection;
 use super::metered::Metered;
-use super::response::Head;
 
 /// A gateway closes a connection that is idle for two minutes, perhaps just as a call leaves.
 const MAX_IDLE: Duration = Duration::from_secs(90);
@@ -63,7 +62,7 @@ impl Http2 {
         Ok(Self { seat: Arc::new(Seats(link)), used: Instant::now() })
     }
 
-    pub async fn send(self, request: Request) -> io::Result<(Head, Stream)> {
+    pub async fn send(self, request: Box<http::Request<Bytes>>) -> io::Result<(Head, Stream)> {
         let id = self.seat.0.request(&fields_of(&request), request.body().clone())?;
         drop(request);
         let mut stream = Stream { seat: self.seat, id: Some(id), first_chunk: Bytes::new() };
@@ -83,7 +82,7 @@ impl Http2 {
     }
 }
 
-fn fields_of(request: &Request) -> Fields<'_> {
+fn fields_of(request: &http::Request<Bytes>) -> Fields<'_> {
     let (uri, mut fields) = (request.uri(), Fields::default());
     fields.add(":method", request.method().as_str().as_bytes());
     fields.add(":scheme", uri.scheme_str().unwrap_or_default().as_bytes());

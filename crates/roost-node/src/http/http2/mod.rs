@@ -2,7 +2,6 @@
 //!
 //! In each pass it sends the answers that are ready, in one write, and only then reads new requests.
 
-mod arriving;
 mod date;
 mod download;
 mod open_streams;
@@ -21,9 +20,8 @@ use roost_http2::{Session, Settings, Wire};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::coop::unconstrained;
 
-pub use self::arriving::Arriving;
 use self::open_streams::OpenStreams;
-use super::server::MAX_HEAD_BYTES;
+use super::routes::MAX_HEAD_BYTES;
 use crate::Handle;
 use crate::client::Place;
 

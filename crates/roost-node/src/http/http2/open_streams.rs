@@ -9,12 +9,12 @@ use http::header::CONTENT_LENGTH;
 use roost_http2::{Malformed, Reason, Session, StreamId, Streams};
 use tokio::io::ReadBuf;
 
-use super::Arriving;
 use super::request_head::RequestHead;
 use super::stream::{Filled, Stream};
 use super::woken::Woken;
 use crate::Handle;
 use crate::client::Place;
+use crate::http::arriving::Arriving;
 use crate::http::routes;
 use crate::http::upload::Upload;
 

@@ -5,7 +5,7 @@ use http::uri::{self, Authority, PathAndQuery, Scheme};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Uri, Version};
 use roost_http2::Malformed;
 
-use crate::http::server::MAX_HEAD_BYTES;
+use crate::http::routes::MAX_HEAD_BYTES;
 use crate::http::{objects, stamps};
 
 /// What HTTP/2 counts for each field, beside its name and value.

@@ -12,8 +12,9 @@ use tokio::io::ReadBuf;
 use tokio::time::{Sleep, sleep};
 
 use super::download::Download;
-use super::{Arriving, response_head};
+use super::response_head;
 use crate::client::{Response, connections};
+use crate::http::arriving::Arriving;
 use crate::http::upload::DISCARDED_WITHIN;
 
 pub struct Stream {

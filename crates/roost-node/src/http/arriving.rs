@@ -1,4 +1,4 @@
-//! The body of a request, on its way from the connection to whatever answers it.
+//! The body of a request over HTTP/2, on its way from the connection to whatever answers it.
 
 use std::convert::Infallible;
 use std::pin::Pin;
@@ -24,18 +24,18 @@ struct State {
 }
 
 impl Arriving {
-    pub(super) fn new(promised_bytes: Option<u64>) -> Self {
+    pub fn new(promised_bytes: Option<u64>) -> Self {
         Self(Arc::new(Mutex::new(State { promised_bytes, ..State::default() })))
     }
 
-    pub(super) fn add(&self, bytes: &[u8], is_last: bool) {
+    pub fn add(&self, bytes: &[u8], is_last: bool) {
         let mut state = self.0.lock();
         state.unread.extend_from_slice(bytes);
         state.is_whole = is_last;
         state.reader.take().into_iter().for_each(Waker::wake);
     }
 
-    pub(super) fn unread_bytes(&self) -> usize {
+    pub fn unread_bytes(&self) -> usize {
         self.0.lock().unread.len()
     }
 }

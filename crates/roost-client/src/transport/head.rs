@@ -1,0 +1,37 @@
+//! The head of a response, as far as a client acts on it.
+
+use http::StatusCode;
+
+#[derive(Default)]
+pub(crate) struct Head {
+    pub status: StatusCode,
+    /// It begins a watch whose object the gateway cannot reach.
+    pub is_stalled: bool,
+    /// The cluster's time, unless a proxy has dropped it.
+    pub time: Option<u64>,
+    pub owner: Option<String>,
+    pub retry_after_seconds: Option<u32>,
+}
+
+impl Head {
+    pub fn of<B>(response: &http::Response<B>) -> Self {
+        let mut head = Self { status: response.status(), ..Self::default() };
+        response.headers().iter().for_each(|(name, value)| head.add(name.as_ref(), value.as_ref()));
+        head
+    }
+
+    pub fn add(&mut self, name: &[u8], value: &[u8]) {
+        match name {
+            b":status" => self.status = parse(value).unwrap_or(StatusCode::BAD_GATEWAY),
+            b"roost-watch" => self.is_stalled = value == b"stalled",
+            b"roost-time" => self.time = parse(value),
+            b"roost-owner" => self.owner = parse(value),
+            b"retry-after" => self.retry_after_seconds = parse(value),
+            _ => {}
+        }
+    }
+}
+
+fn parse<T: std::str::FromStr>(value: &[u8]) -> Option<T> {
+    str::from_utf8(value).ok()?.parse().ok()
+}
