@@ -1,10 +1,8 @@
-# Two random stories in which a keyed write gets 503
+# Two random stories in which a keyed write got 503
 
-**Open, and not traced.** Neither showed a loss or a wrong answer before it stopped. They are two of about 25,000 fresh seeds at `b19c39cb`.
+They were two of about 25,000 fresh seeds at `b19c39cb`. Both first guesses, made from the last faults in each log, were wrong.
 
-| Seed | What it shows |
-|---|---|
-| 2021248916088 | Two nodes have just stood aside for their hung disks. A queue's `admit`, asked at 4.47 s, gets 503 at 8.47 s. |
-| 432767293072 | Most wall clocks have jumped by three days. A register's `put` gets 503 after 0.4 s. |
-
-A change to the core gives each seed another story, so write them as stories on that commit.
+| Seed | We guessed | The trace showed |
+|---|---|---|
+| 432767293072 | Clocks that had jumped by three days | The gateway had left its last shard 50 ms after a later jump of 20 s, so `accept-time` [passed it by](retired-gateway-refuses-after-a-jump.md). Fixed. |
+| 2021248916088 | Two hung disks | The failover was over 0.2 s into the call. The queue was then deleted nine times in 3 s, and 18 tries of an `admit` were each postponed. That is [what stays](deleted-queue-starves-admit.md) of an older bug. Open. |

@@ -63,6 +63,7 @@ impl Shards {
         if self.clock_knows_map.replace(map.version) != Some(map.version) {
             cx.clock.set_other_nodes(across_regions(map, me));
         }
+        cx.clock.borrow_time(|node| roster::rtt(map, me, node));
     }
 }
 

@@ -11,7 +11,7 @@ use crate::clock;
 pub struct CoreTime {
     /// The cluster's time in its era, less the monotonic clock.
     offset_ms: AtomicU64,
-    is_kept: AtomicBool,
+    is_known: AtomicBool,
     /// Zero for never.
     paused_at: AtomicU64,
 }
@@ -20,7 +20,7 @@ impl CoreTime {
     pub fn follow(&self, clock: &ClusterClock) {
         let Now { instant, wall } = clock.now();
         self.offset_ms.store(clock.era().stamp(wall).0.wrapping_sub(millis(instant)), Relaxed);
-        self.is_kept.store(clock.keeps_time(), Relaxed);
+        self.is_known.store(clock.can_tell_time(), Relaxed);
         self.paused_at.store(clock.paused_at().unwrap_or_default().0, Relaxed);
     }
 
@@ -31,7 +31,7 @@ impl CoreTime {
 
     /// What clients go by. `None` while the time is only a guess.
     pub fn stamp(&self) -> Option<Timestamp> {
-        self.is_kept.load(Relaxed).then(|| self.stamp_at(clock::instant()))
+        self.is_known.load(Relaxed).then(|| self.stamp_at(clock::instant()))
     }
 
     /// As [`ClusterClock::paused_at`].

@@ -4,6 +4,7 @@ mod backups;
 mod bad_disks;
 mod barriers;
 mod births;
+mod borrowed_time;
 mod bugs;
 mod busy_shards;
 mod clean_stops;

@@ -11,6 +11,7 @@
 //! jump: what it would expire cannot be brought back. An accepted jump back is a *setback*. Setbacks
 //! are counted, and a time from before one proves nothing.
 
+mod borrowing;
 mod copies;
 mod fellows;
 mod keeping;
@@ -66,6 +67,8 @@ pub struct ClusterClock {
     is_joining: bool,
     /// The rest of the cluster.
     other_nodes: Vec<NodeId>,
+    /// Those whose time it borrows while it is in no shard.
+    lenders: Vec<NodeId>,
     requests: BTreeMap<NodeId, ClockRequest>,
     pings: Vec<NodeId>,
     /// The machine's clocks, as last read.
@@ -106,6 +109,7 @@ impl ClusterClock {
             lost: Vec::new(),
             is_joining: false,
             other_nodes: Vec::new(),
+            lenders: Vec::new(),
             requests: BTreeMap::new(),
             pings: Vec::new(),
             newcomers: BTreeSet::new(),

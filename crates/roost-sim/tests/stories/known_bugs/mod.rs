@@ -5,5 +5,4 @@ pub mod confinements;
 mod hidden_pauses;
 mod loads;
 mod repairs;
-mod retired_gateways;
 pub mod setup;

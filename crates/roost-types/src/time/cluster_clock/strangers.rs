@@ -31,6 +31,7 @@ impl ClusterClock {
     /// The other nodes of the cluster, in the order in which they are worth asking for the time.
     pub fn set_other_nodes(&mut self, nodes: Vec<NodeId>) {
         self.other_nodes = nodes;
+        self.lenders.clear();
     }
 
     /// The nodes to ping now. Every answer bears its sender's clocks.
