@@ -31,7 +31,10 @@ that comes as digits. A default build writes the same bytes as before.
 
 The first try scanned strings a byte at a time, and parsed every integer as an `f64` too.
 
-**What stays.** A build of 0.2.0 that had `arbitrary_precision` stored fingerprints of its own for calls with fractions, and those match no longer. With that feature serde itself cannot read a
+**Old records.** A build of 0.2.0 that had `arbitrary_precision` stored fingerprints of its own for calls with fractions. A repeat that matches no other way is now compared with that form too, which costs other calls nothing.
+Its test has numbers that the released code gave with the feature on. The price is that a key which was first used with an object of the one member `$serde_json::private::Number` takes that number for a repeat.
+
+**What stays.** With that feature serde itself cannot read a
 fraction inside a flattened or untagged type. A node that was built with every feature
 gave a repeat the answer that 0.2.0 had stored, and passed `roost demo`. The nodes' own tests were not run with the features.
 

@@ -18,10 +18,9 @@ pub fn fingerprint(call: &Call) -> u64 {
     digest(call, Numbers::Exact)
 }
 
-/// As release 0.1.0 took it, with each fraction or long integer rounded to an `f64`. For a call
-/// with such a number it is never [`fingerprint`], so it matches only that release's records.
-pub fn rounded_fingerprint(call: &Call) -> u64 {
-    digest(call, Numbers::Rounded)
+/// Whether any release may have stored this for the call.
+pub fn is_fingerprint_of(stored: u64, call: &Call) -> bool {
+    [Numbers::Exact, Numbers::Rounded, Numbers::AsMaps].iter().any(|&it| digest(call, it) == stored)
 }
 
 fn digest(call: &Call, numbers: Numbers) -> u64 {
@@ -37,7 +36,10 @@ fn digest(call: &Call, numbers: Numbers) -> u64 {
 #[derive(Clone, Copy, PartialEq)]
 enum Numbers {
     Exact,
+    /// As release 0.1.0 took them, with each fraction or long integer rounded to an `f64`.
     Rounded,
+    /// As earlier releases took such numbers if an app had turned on `arbitrary_precision`.
+    AsMaps,
 }
 
 /// The hash of a JSON value, taken as it is parsed so that a keyed write allocates no tree.
@@ -136,6 +138,9 @@ impl<'a> Digester<'a> {
         if let Some(integer) = as_integer(written) {
             return Some(JsonHash::of(JsonKind::Integer, &integer.to_le_bytes()));
         }
+        if self.numbers == Numbers::AsMaps {
+            return Some(as_map(written));
+        }
         let rounded: f64 = serde_json::from_str(written).ok()?;
         if self.numbers == Numbers::Exact
             && let Some(Decimal { negative, digits, exponent }) = Decimal::of(written)
@@ -169,6 +174,18 @@ impl<'a> Digester<'a> {
         self.rest = rest;
         taken
     }
+}
+
+/// That feature shows a number as a map of one member, and gives its exponent a small `e` and a sign.
+fn as_map(written: &str) -> JsonHash {
+    let digits = match written.split_once(['e', 'E']) {
+        Some((base, power)) if power.starts_with(['+', '-']) => format!("{base}e{power}"),
+        Some((base, power)) => format!("{base}e+{power}"),
+        None => written.to_owned(),
+    };
+    let text = |text: &str| JsonHash::of(JsonKind::Text, text.as_bytes());
+    let member = text("$serde_json::private::Number").then(text(&digits));
+    JsonHash::of(JsonKind::Object, &member.0.to_le_bytes())
 }
 
 /// Only one that JSON allows, and that fits in 64 bits. `-0` counts as a fraction.
@@ -221,8 +238,21 @@ mod tests {
     fn the_fingerprints_that_release_0_1_0_stored_can_still_be_taken() {
         let (whole, long) = (r#"{"a":[1,-2,"x",null,true]}"#, r#"{"a":100000000000000000001}"#);
         assert_eq!(of("put", whole), 0x3a8402e823d27342);
-        assert_eq!(rounded_fingerprint(&call("put", long)), 0xed034b6aa6ab49e8);
-        assert_ne!(rounded_fingerprint(&call("put", long)), of("put", r#"{"a":1e20}"#));
+        assert!(is_fingerprint_of(0xed034b6aa6ab49e8, &call("put", long)));
+        assert!(!is_fingerprint_of(of("put", r#"{"a":1e20}"#), &call("put", long)));
+    }
+
+    #[test]
+    fn so_can_those_that_release_0_2_0_stored_with_arbitrary_precision() {
+        let stored = [
+            (r#"{"value":19.5}"#, 0xa5d8a56a18ed5f66),
+            ("[-0, 7, 1E2, 1.50e-3, 2e+4, 1e999]", 0x688dfb41decaebdf),
+            ("[18446744073709551616, -9223372036854775809]", 0x7cb8efd8fb32f358),
+        ];
+        for (args, fingerprint) in stored {
+            assert!(is_fingerprint_of(fingerprint, &call("put", args)), "{args}");
+            assert!(!is_fingerprint_of(fingerprint, &call("put", r#"{"value":19.6}"#)));
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roost_sdk::fingerprint::{fingerprint, rounded_fingerprint};
+use roost_sdk::fingerprint::{fingerprint, is_fingerprint_of};
 use roost_sdk::runtime::{Caller, Rows};
 use roost_storage::Patch;
 use roost_types::codec;
@@ -117,8 +117,10 @@ fn recall(
                 GenerationId::LEGACY => decode::<KeyRecord<Timestamp>>(stored).expiring(()),
                 _ => decode(stored),
             };
-            let is_repeat = fingerprint == fingerprint_of(request)
-                || Some(fingerprint) == request.operation.call().map(rounded_fingerprint);
+            let is_repeat = match request.operation.call() {
+                Some(call) => is_fingerprint_of(fingerprint, call),
+                None => fingerprint == fingerprint_of(request),
+            };
             is_repeat.then_some(Some(answer)).ok_or(Problem::KeyReused)
         }
     }
