@@ -78,7 +78,7 @@ async fn the_workloads_of_background_work_give_no_wrong_answer() {
 }
 
 #[tokio::test]
-async fn buyers_see_every_change_rightly_and_their_chart_takes_a_twentieth_of_its_bytes() {
+async fn buyers_see_every_change_rightly_and_their_chart_takes_a_fortieth_of_its_bytes() {
     let cluster = Cluster::dev().await;
     let command = "watchers --buyers 20 --watchers 400 --rate 20 --seconds 3 --seed 1";
     let findings = &bench(&cluster, command).await["findings"];
@@ -87,8 +87,8 @@ async fn buyers_see_every_change_rightly_and_their_chart_takes_a_twentieth_of_it
         let worst_ms = findings[format!("ms until a change of {kind} is seen, worst")].as_f64();
         assert!(worst_ms > Some(0.0), "{kind}: {findings}");
     }
-    let of_chart = |what| findings[format!("{what} a second for each buyer's chart")].as_f64();
-    assert!(of_chart("kB").unwrap() / of_chart("updates").unwrap() < 10.0 / 20.0, "{findings}");
+    let kb = findings["kB sent to charts after their first answers"].as_f64().unwrap();
+    assert!(kb / findings["changes sent to charts"].as_f64().unwrap() < 10.0 / 40.0, "{findings}");
 }
 
 #[tokio::test]
@@ -102,9 +102,12 @@ async fn a_stadium_sells_each_buyer_one_seat_though_its_queues_site_is_lost() {
             (&true.into(), &60.0.into())
         );
         assert!(report["events"][0]["what"].as_str().unwrap().starts_with("lost"), "{report}");
-        assert!(report["groups"]["the queue"]["owner_changes"].as_u64() > Some(0), "{report}");
+        let findings = &report["findings"];
+        assert!(findings["changes of the queue's owner"].as_f64() > Some(0.0), "{report}");
         assert!(
-            report["findings"]["ms beyond the path until an admission is seen, worst"].is_number()
+            findings["ms beyond the path until an admission is seen, worst"].is_number()
+                || findings["buyers admitted by their watch's first answer"] == 60.0,
+            "{findings}"
         );
     }
 }

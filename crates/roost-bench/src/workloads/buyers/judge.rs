@@ -98,7 +98,9 @@ impl Judge {
     ) {
         let watches = self.seen.lock().expect("nothing panics under this lock").remove(&of);
         let per_buyer = 1.0 / f64::from(self.sale.buyers) / history.window.seconds();
-        for Watched { opened, updates, bytes, errors, .. } in watches.into_iter().flatten() {
+        for Watched { opened, updates, bytes, later_bytes, errors, .. } in
+            watches.into_iter().flatten()
+        {
             let is_wrong = |version, digest| {
                 let passed = changes.partition_point(|change| change.version <= version);
                 changes[..passed].last().is_none_or(|change| change.digest != digest)
@@ -119,6 +121,13 @@ impl Judge {
             }
             let first = updates.first().map_or(f32::INFINITY, |first| first.second);
             self.openings.add(f64::from(first - opened) * 1e3);
+            if let (Subject::Chart, [first, .., last]) = (of, &updates[..]) {
+                self.count(
+                    "changes sent to charts",
+                    last.version.saturating_sub(first.version) as f64,
+                );
+                self.count("kB sent to charts after their first answers", later_bytes as f64 / 1e3);
+            }
             let measured = 0.0..history.window.seconds() as f32;
             let updates = updates.iter().filter(|it| measured.contains(&it.second)).count() as f64;
             let (kb, chart_share) = (bytes as f64 / 1e3, f64::from(of == Subject::Chart));

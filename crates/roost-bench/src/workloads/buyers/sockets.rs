@@ -53,6 +53,8 @@ pub struct Watched {
     pub updates: Vec<Sighting>,
     /// Of the frames that came while the run was measured.
     pub bytes: usize,
+    /// Of all that followed its first answer, whenever they came.
+    pub later_bytes: usize,
     pub errors: usize,
     /// The last.
     result: Vec<u8>,
@@ -263,6 +265,7 @@ fn take_frame(text: &str, time: Timeline, watched: &mut [Watched]) -> Result<()>
         (serde_json::from_str(text)?, time.second());
     let Some(watched) = watched.get_mut(id) else { return Ok(()) };
     watched.bytes += if (0.0..time.seconds).contains(&second) { text.len() } else { 0 };
+    watched.later_bytes += if watched.updates.is_empty() { 0 } else { text.len() };
     if error.is_some() {
         watched.errors += 1;
         return Ok(());

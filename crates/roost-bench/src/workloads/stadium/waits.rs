@@ -74,6 +74,8 @@ impl Waits {
         if let Some((_, admission)) = admission.filter(|_| events.len() > 1 || !admitted) {
             let ms = if admitted { delay_ms(history, admission, last) } else { f64::INFINITY };
             self.wait("an admission is seen", ms);
+        } else if admitted {
+            self.count("buyers admitted by their watch's first answer");
         }
     }
 }
@@ -97,6 +99,10 @@ impl Study for Waits {
                 Mode::Watch => watches.entry(sample.operation.session).or_default().push(sample),
                 _ => self.time_call(history, sample),
             }
+        }
+        if object.class == Class::Queue {
+            // The group's own count leaves out one that is seen only after the measured time.
+            history.handovers.iter().for_each(|_| self.count("changes of the queue's owner"));
         }
         let writes = history.acknowledged_writes();
         let mut admissions = Vec::from_iter(writes.iter().filter_map(|&it| {
