@@ -1,5 +1,6 @@
 //! A node goes on serving while something outside it stalls, and owns up to a stall of its own.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::process::Command;
 use std::time::Duration;
@@ -39,19 +40,24 @@ async fn next_frame(socket: &mut WebSocketStream<TcpStream>) -> Value {
 
 #[tokio::test]
 async fn a_pong_after_a_pause_does_not_vouch_for_an_old_answer() {
+    /// On each socket. So many are woken in several slices, between which a ping is read.
+    const WATCHES: u64 = 400;
     let cluster = Cluster::dev().await;
     let (client, paused) = (cluster.client("nyc1-0"), ["lon1-0", "lon2-0", "lon3-0"]);
     put(&client, "price@nyc1", 1).await;
     let mut sockets = Vec::new();
-    for name in paused.repeat(8) {
+    for name in paused.repeat(4) {
         let address = cluster.node(name).url.trim_start_matches("http://");
         let stream = TcpStream::connect(address).await.unwrap();
         let (mut socket, _) =
             client_async(format!("ws://{address}/v1/socket"), stream).await.unwrap();
-        let watch =
-            r#"{"id":1,"op":"watch","class":"register","object":"price@nyc1","method":"get"}"#;
-        socket.send(watch.into()).await.unwrap();
-        assert_eq!(next_frame(&mut socket).await["result"], 1);
+        for id in 0..WATCHES {
+            let watch = json!({"id": id, "op": "watch", "class": "register", "object": "price@nyc1", "method": "get"});
+            socket.send(watch.to_string().into()).await.unwrap();
+        }
+        for _ in 0..WATCHES {
+            assert_eq!(next_frame(&mut socket).await["result"], 1);
+        }
         sockets.push(socket);
     }
 
@@ -60,13 +66,18 @@ async fn a_pong_after_a_pause_does_not_vouch_for_an_old_answer() {
     // A watch may be called current for 5 s after its last proof.
     tokio::time::sleep(Duration::from_secs(6)).await;
     for socket in &mut sockets {
-        socket.send(r#"{"id":2,"op":"ping"}"#.into()).await.unwrap();
-        socket.send(r#"{"id":3,"op":"ping"}"#.into()).await.unwrap();
+        socket.send(r#"{"id":1000,"op":"ping"}"#.into()).await.unwrap();
+        socket.send(r#"{"id":1001,"op":"ping"}"#.into()).await.unwrap();
     }
     paused.iter().for_each(|name| cluster.signal(name, Signal::CONT));
     for socket in &mut sockets {
-        let first = next_frame(socket).await;
-        assert!(first["id"] == 1 && first["result"] != 1, "{first} came before the stall");
-        while next_frame(socket).await != json!({"id": 3}) {}
+        let mut untold = BTreeSet::from_iter(0..WATCHES);
+        while !untold.is_empty() {
+            let frame = next_frame(socket).await;
+            let id = frame["id"].as_u64().unwrap();
+            assert!(id < WATCHES && frame["result"] != 1, "{frame} passed {} stalls", untold.len());
+            untold.remove(&id);
+        }
+        while next_frame(socket).await != json!({"id": 1001}) {}
     }
 }

@@ -228,10 +228,19 @@ fn so_it_does_whatever_the_seed_and_when_reads_and_followers_cost_time() {
 #[test]
 fn so_it_does_when_small_checkpoints_let_the_store_set_the_capacity() {
     for seed in 1..=3 {
-        let sim = Sim::in_world(Seed(seed), &metros(&[5]), 1);
-        let (random, costs) = (Rng::with_seed(seed), CpuCosts::DETAILED);
-        let hot = flood_beside_neighbours(Bed { random, costs, ..Bed::of(sim) });
-        assert!(hot.refused > hot.answered, "{hot:?}");
+        let bed = || {
+            let sim = Sim::in_world(Seed(seed), &metros(&[5]), 1);
+            Bed { random: Rng::with_seed(seed), costs: CpuCosts::DETAILED, ..Bed::of(sim) }
+        };
+        // The processor could take all of this, so only the store refuses any.
+        let mut calm = bed();
+        let (hot, neighbours) = (calm.narrow_stream(1, 3400), calm.narrow_stream(40, 400));
+        calm.run(secs(1), [&hot, &neighbours]);
+        let [calm, _] = calm.run(secs(2), [&hot, &neighbours]).map(|it| calm.tally(it));
+        let capacity = if calm.refused > 0 { calm.answered } else { 2 * CAPACITY };
+
+        let hot = flood_beside_neighbours(bed());
+        assert!(hot.refused > hot.answered && hot.answered > capacity * 3 / 4, "{hot:?} {calm:?}");
     }
 }
 
