@@ -23,3 +23,13 @@ To tell those records from the others with no change to what nodes answer, the e
 ## Listing
 
 A listing goes by registrars, which name an object once however it moves. With some missing, it would omit live objects and wait 5 s for each lost one. So it then asks the owners. It exits with 1, since scripts took success to mean that the list was whole.
+
+## What no restore can know
+
+- **A message from the lost metro.** Take two runs that differ only in that, in one, a sender there commits a message just before the loss. The survivors hold the same bytes in both, so any restore does the same in both. `known_bug_a_message_from_the_lost_metro_is_delivered_after_the_restore` shows it.
+- **An object that is filled from an earlier export** lacks its later writes for the same reason.
+
+Only a commit that waited for another metro would end these, and that costs every write a far round trip.
+
+A message that is delivered twice is not of this kind. Its receiver took it in the lost metro and then moved out, while the acknowledgement was lost. The receiver could carry the numbers of the channels that had reached its shard.
+That is a row for each peer shard in every move, against a window of one round trip before a metro's loss, and the export already names such messages. It was not built, and has no test.

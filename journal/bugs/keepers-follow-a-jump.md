@@ -39,4 +39,10 @@ Two stories that had a foreign spare join now assert that it does not. The guard
 ## What is left
 
 - New nodes and moves also passed the time on, until [the guard was widened](../measured-outages.md#foreign-times).
-- The rule is about joining. A shard that spanned two metros *before* one of them restarted into a jump still links their times. That follows from reading.
+- The rule is about joining. A shard that spanned two metros *before* one of them restarted into a jump still links their times. `known_bug_a_shard_that_spans_two_metros_carries_no_jump_between_them` shows it. No simple rule ends it:
+
+| Rule | Against it |
+|---|---|
+| A node that starts waits for every fellow, not for one whole shard | Its neighbours with no far fellow still follow the clocks. If it waited for them too, a cut link would keep a healthy node down. |
+| A keeper does not believe a fellow that has rebooted | The shard then has two times, and loses its holds when that fellow leads. A keeper that was truly paused would stay late. And one that restarts forgets whom it distrusted. |
+| That, and only members with the time of three may lead, as in wide shards | A metro with two sites is outvoted in its own shards. It was not built. |

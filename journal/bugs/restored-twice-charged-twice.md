@@ -38,3 +38,9 @@ A count of the id's halls could replace it, but must outlive every delete and be
 
 **Tests.** In `stories/repeated_effects.rs`: `a_checkout_is_paid_for_once_if_the_file_was_taken_before_a_restored_halls_first_write` and
 `a_repeated_checkout_is_paid_for_once_in_a_hall_of_an_earlier_release`. For what stays, `known_bug_so_it_is_though_the_payment_server_cannot_list_its_charges`.
+
+## A newer export after a successor has run
+
+A cluster that is restored from Monday's file rightly refunds Tuesday's sale. If Tuesday's file is restored after that, it shows the seat as sold. That file is older than the refund, so nothing in it can tell.
+Only the payment server knows, and an audit could list such seats. It could not mend them: `sold` is final, the buyer has the ticket, and to charge again or take the seat back is the shop's decision.
+`known_bug_a_newer_export_that_follows_a_restore_has_no_seat_whose_charge_was_refunded` shows it.

@@ -127,7 +127,7 @@ impl Sim {
     }
 
     /// Lets leaders go by any wall clock's time, as they may once an operator has believed one.
-    pub(crate) fn excuse_any_clocks_time(&mut self) {
+    pub fn excuse_any_clocks_time(&mut self) {
         for (_, offset_ms) in self.wrong_offsets() {
             self.time_errors.excused.cover(offset_ms);
         }

@@ -238,6 +238,19 @@ fn known_bug_a_metro_that_reboots_with_fast_clocks_does_not_follow_the_only_othe
     assert_eq!(chart(&mut sim, &hall), "h.", "KNOWN BUG: the hold was freed");
 }
 
+/// The first metro has four sites, so each of its shards has a member in the second.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_shard_that_spans_two_metros_carries_no_jump_between_them() {
+    let (mut sim, hall) = hall_with_a_hold(&[4, 5]);
+    let far = Vec::from_iter(sim.nodes().skip(4));
+    // The simulator would stop at the second metro's own jump, before it has spread.
+    sim.step_clock(far[0], JUMP_MS);
+    sim.excuse_any_clocks_time();
+    reboot_into_a_jump(&mut sim, &far);
+    assert_eq!(chart(&mut sim, &hall), "h.", "KNOWN BUG: the hold was freed");
+}
+
 /// Its founders do not go by it, so they would never learn of its setback.
 #[test]
 fn a_new_node_that_alone_accepted_a_jump_returns_to_its_founders_time_and_joins() {

@@ -109,3 +109,22 @@ fn a_queue_admits_though_each_of_its_lives_is_shorter_than_a_round_trip_to_its_h
     let served = answers.filter(|admitted| admitted == "1").count();
     assert!(served > 3, "only {served} admits let anyone in");
 }
+
+/// Each try asks anew, and the answer comes to a later life that has not asked.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_lone_admit_is_answered_though_its_queue_is_deleted_between_all_its_tries() {
+    let mut sim = Sim::new(Seed(7));
+    let (new_york, queue) = (sim.node("nyc2"), object_key("queue", "gig@nyc1"));
+    write(&mut sim, new_york, &hall(), "create", json!({"seats": 9}));
+    let order = sim.begin_move(new_york, &hall(), sim.site("lon1"));
+    sim.wait_for(order);
+    write(&mut sim, new_york, &queue, "join", json!({"buyer": "ann"}));
+    let admit = sim.begin_request(new_york, write_request(&queue, "admit", json!({"count": 1})));
+    for _ in 0..1000 {
+        sim.run_for(ms(5));
+        sim.begin_request(new_york, plain_request(&queue, Operation::Delete));
+        sim.begin_request(new_york, write_request(&queue, "join", json!({"buyer": "ann"})));
+    }
+    assert!(sim.wait_for(admit).unwrap().answer.is_ok(), "KNOWN BUG: every try was postponed");
+}

@@ -140,6 +140,20 @@ fn known_bug_an_order_in_a_restored_shop_leaves_its_namesake_in_another_shop_alo
     assert!(standing == 2, "KNOWN BUG: two shops have sold a seat, and {standing} charge stands");
 }
 
+// Nothing in Tuesday's file tells of the cluster that ran from Monday's.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_newer_export_that_follows_a_restore_has_no_seat_whose_charge_was_refunded() {
+    let mut sim = sale_with_listing();
+    let monday = sim.export();
+    buy(&mut sim);
+    let tuesday = sim.export();
+    let mut sim = restore(sim, &monday);
+    assert_eq!(audit(&mut sim, "default"), 1);
+    let (seats, charges) = seats_and_charges(&mut restore(sim, &tuesday));
+    assert!(seats == charges, "KNOWN BUG: {seats} seat is sold, and {charges} charges stand");
+}
+
 // The operator mends the hall with `buy`. Ada's id is then used again, and finds the seat taken.
 #[test]
 fn an_order_that_gets_no_seats_refunds_no_sale_that_its_hall_forgot_in_a_put_back() {

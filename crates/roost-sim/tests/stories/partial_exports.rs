@@ -61,10 +61,7 @@ fn an_object_that_was_moving_is_exported_once_or_was_in_the_lost_metro() {
 fn messages_to_the_lost_metro_are_delivered_once_after_the_restore() {
     let mut sim = Sim::new(Seed(7));
     let (nyc, sender, receiver) = (sim.node("nyc1"), "ann@nyc1", "bob@lon1");
-    let send = |sim: &mut Sim| {
-        let task = sim.begin_task(nyc, sender, Task::Send { to: receiver.to_owned() });
-        assert!(sim.wait_for(task).unwrap().answer.is_ok());
-    };
+    let send = |sim: &mut Sim| send(sim, nyc, sender, receiver);
     send(&mut sim);
     sim.run_for(secs(1));
     london(&sim).into_iter().for_each(|id| sim.crash(id));
@@ -77,4 +74,33 @@ fn messages_to_the_lost_metro_are_delivered_once_after_the_restore() {
     sim.run_for(secs(10));
     let diary = sim.diary(nyc, receiver).unwrap();
     assert_eq!(diary.iter().filter(|it| matches!(it, Note::Received { .. })).count(), 3);
+}
+
+fn send(sim: &mut Sim, gateway: NodeId, sender: &str, receiver: &str) {
+    let task = sim.begin_task(gateway, sender, Task::Send { to: receiver.to_owned() });
+    assert!(sim.wait_for(task).unwrap().answer.is_ok());
+}
+
+/// How many messages the diarist has once London is lost, and the rest is restored.
+fn received_after_a_restore(mut sim: Sim, receiver: &str) -> usize {
+    london(&sim).into_iter().for_each(|id| sim.crash(id));
+    sim.run_for(secs(8));
+    let (nyc, backup) = (sim.node("nyc1"), sim.export_partial());
+    let mut sim = restored_in_new_york(sim, &backup);
+    sim.run_for(secs(10));
+    let diary = sim.diary(nyc, receiver).unwrap();
+    diary.iter().filter(|it| matches!(it, Note::Received { .. })).count()
+}
+
+/// No byte of it has left the metro.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_message_from_the_lost_metro_is_delivered_after_the_restore() {
+    let mut sim = Sim::new(Seed(7));
+    let (lon, far) = (sim.node("lon1"), london(&sim));
+    send(&mut sim, lon, "bob@lon1", "ann@nyc1");
+    sim.run_for(secs(1));
+    sim.isolate(&far);
+    send(&mut sim, lon, "bob@lon1", "ann@nyc1");
+    assert_eq!(received_after_a_restore(sim, "ann@nyc1"), 2, "KNOWN BUG: it went with its sender");
 }
