@@ -12,4 +12,4 @@ booted with the time at which it stopped. The stamp looks fresh, and the write a
 **Test.** `a_node_without_the_time_refuses_a_stamp_that_no_owner_will_judge`. It replaces one that expected the guess.
 
 **Cost.** Availability. After a power cut, the nodes of a metro that lacks a member refuse those writes, even to healthy objects elsewhere, until it returns or is declared lost. Before `finish-upgrade` that is every
-write of both clients, which must use a gateway elsewhere. So it is at a node that is in no shard yet. Not built: asking another metro for the time.
+write of both clients, which must use a gateway elsewhere. So it is at a node that is in no shard yet. It now [asks another metro](restarted-gateway-refuses-writes.md#a-guess-that-others-bear-out).

@@ -20,3 +20,8 @@ and everything until `finish-upgrade`) it judged by its guess, as it does tokens
 **Cost.** A first write through such a node goes to the owner twice, is charged twice, and sends its body twice.
 
 **Test.** `timeless_gateway.rs` in the cluster tests, which fails with 503 if the node does not pass a stamp of 0 on.
+
+## A guess that others bear out
+
+We had listed the refusals on edge routes as having no safe fix, since a slow guess passes a late copy. But a guess that two running clocks agree with is as good as the time that the node would start with.
+So it now asks its contacts while it waits, and judges stamps while two agree. `a_node_that_waits_for_its_metro_tells_the_time_only_if_another_bears_its_clock_out` shows both sides.

@@ -3,7 +3,7 @@
 use roost_core::ids::NodeId;
 use roost_sim::{Call, Class, Object, Sim, ms, secs};
 
-use crate::known_bugs::setup::{cluster, takes_a_write_within};
+use crate::known_bugs::setup::{cluster, crash_all_in, takes_a_write_within};
 
 fn can_tell_time(sim: &Sim, id: NodeId) -> bool {
     sim.core(id).unwrap().context().clock.can_tell_time()
@@ -53,4 +53,17 @@ fn a_node_that_was_replaced_during_a_pause_tells_the_time_until_it_is_back() {
         assert!(can_tell_time(&sim, paused), "it has no time at {:?}", sim.now());
     }
     assert!(has_left && !sim.statuses(paused).is_empty());
+}
+
+#[test]
+fn a_node_that_waits_for_its_metro_tells_the_time_only_if_another_bears_its_clock_out() {
+    let mut sim = cluster(&[5, 5], 1);
+    let (right, slow) = (sim.node("lon1"), sim.node("lon2"));
+    sim.run_for(secs(70));
+    crash_all_in(&mut sim, "lon");
+    sim.run_for(secs(60));
+    sim.step_clock(slow, -30_000);
+    [right, slow].into_iter().for_each(|id| sim.start(id));
+    assert!(!sim.run_until(secs(5), |sim| can_tell_time(sim, slow)));
+    assert!(can_tell_time(&sim, right) && !sim.core(right).unwrap().context().clock.keeps_time());
 }

@@ -1,18 +1,23 @@
-//! A node that is in no shard keeps no time, but it still serves clients. So it *borrows* the time of
-//! the nearest nodes that keep one. That is good for stamps and tokens, and is never passed on.
+//! A node keeps no time while it is in no shard, or waits for a member after a power cut. It still serves
+//! clients, so it *borrows* the time of nodes that keep one. Its peers are never told that as its own.
 
 use std::time::Duration;
 
 use super::ClusterClock;
 use crate::ids::NodeId;
+use crate::time::clock_quorum::Range;
 
 /// Two are left if two fail.
 const LENDERS: usize = 4;
 
 impl ClusterClock {
-    /// Asks the nearest nodes for the time, if this one is in no shard. Its guess follows the answers.
+    /// A node in no shard asks the nearest nodes, and its guess follows them. A member only has its
+    /// guess checked, by other metros, since its own may be down.
     pub fn borrow_time(&mut self, distance: impl Fn(NodeId) -> Duration) {
         if !self.shards.is_empty() {
+            if self.own_note().is_some() {
+                self.ask_contacts();
+            }
             return;
         }
         if self.lenders.is_empty() {
@@ -24,13 +29,9 @@ impl ClusterClock {
     }
 
     /// Whether clients may go by the time. One that is borrowed needs two keepers to bear it out, as
-    /// many as a node that starts does. It lasts into the node's first shard.
+    /// many as a node that starts does.
     pub fn can_tell_time(&self) -> bool {
-        let Some(start) = self.start else { return true };
-        let keepers = || {
-            let times = self.times_in_reach();
-            times.iter().filter(|it| it.widened().contains(self.time_ms())).count()
-        };
-        (self.shards.is_empty() || start.is_joiner()) && keepers() > 1
+        let agrees = |it: &Range| it.widened().contains(self.time_ms());
+        self.keeps_time() || self.times_in_reach().into_iter().filter(agrees).count() > 1
     }
 }

@@ -44,10 +44,6 @@ impl Starting {
         Self { starter, note: note.map(|note| (note, now)), heard_since: None }
     }
 
-    pub fn is_joiner(self) -> bool {
-        self.starter == Starter::Joiner
-    }
-
     pub fn note_at(self, now: Instant) -> Option<TimeNote> {
         self.note.map(|(note, since)| TimeNote { time: note.time + (now - since), ..note })
     }
