@@ -168,6 +168,17 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Work for another build waits on {{ $labels.instance }}; run `roost status`" }
 
+      - alert: RoostBackupIsBehind
+        expr: max(roost_backup_lag_seconds) > 30
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "Recent writes are not backed up; run `roost backup status`" }
+
+      - alert: RoostBackupHasAGap
+        expr: sum(increase(roost_backup_gaps_total[15m])) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "Some times cannot be restored; run `roost backup status`" }
+
       - alert: RoostTenantCodeFails
         expr: rate(roost_handler_panics_total[5m]) + rate(roost_timer_failures_total[5m]) + rate(roost_effect_failures_total[5m]) > 0
         for: 15m

@@ -77,6 +77,8 @@ enum Command {
     Top(top::Args),
     /// Show an object's owner, copies, size, timers, demand and moves
     Inspect(objects::inspect::Args),
+    /// Print an object's data as JSON, as it is or as it was
+    Get(backup::continuous::get::Args),
     /// List objects, by class
     List(objects::list::Args),
     /// List, retry or discard the messages, timers, callbacks and effects that have failed
@@ -111,10 +113,16 @@ enum Command {
     DeclareLost(membership::remove::DeclareLostArgs),
     /// Let builds of the app leave out a class, a field or a method
     Retire(retire::Args),
-    /// Copy objects to a file
+    /// Copy objects to a file, from the cluster or from its continuous backup
     Export(backup::export::Args),
     /// Restore an export into a fresh cluster, or one object's data into a live one
     Import(backup::import::Args),
+    /// Start, watch or stop the continuous backup
+    Backup(Targeted<backup::continuous::control::Action>),
+    /// List an object's past versions, from the continuous backup
+    History(backup::continuous::history::Args),
+    /// Give an object the data that it had at some time, as a new write
+    Restore(backup::continuous::restore::Args),
     /// Print a token for an admin, a server or a user
     Token(security::token::Args),
     /// List, rotate, add or remove the keys that sign tokens
@@ -189,6 +197,10 @@ fn run(command: Command, app: App) -> Result<ExitCode> {
         Command::Unblock(args) => block_on(block::unblock(args)),
         Command::Export(args) => block_on(backup::export::run(args)),
         Command::Import(args) => block_on(backup::import::run(args)),
+        Command::Backup(args) => block_on(backup::continuous::control::run(args)),
+        Command::Get(args) => block_on(backup::continuous::get::run(args)),
+        Command::History(args) => block_on(backup::continuous::history::run(args)),
+        Command::Restore(args) => block_on(backup::continuous::restore::run(args)),
         Command::Token(args) => security::token::run(args),
         Command::Key(args) => block_on(security::keys::run(args)),
         Command::Tenant(args) => block_on(security::tenants::run(args)),

@@ -97,6 +97,10 @@ impl Operator {
         self.folder.join(TRUSTED_FILE)
     }
 
+    pub fn backup_key_file(&self) -> PathBuf {
+        self.folder.join("backup.key")
+    }
+
     pub fn set_trusted(&self, authorities: &[String]) -> Result<()> {
         files::write(&self.trusted_file(), authorities.concat())
     }

@@ -11,12 +11,14 @@
 //! | Watch | `watch_thread`, `watch` | Watched methods. Client threads pass their results on |
 //! | Log and store | `disk` | Checkpoints, and the syncs that the driver cannot start itself |
 //! | Effects and routes | `tenant` | The app's async code |
+//! | Backup | `admin::shipping` | Ships the logs of led shards. It starts with the first continuous backup |
 //! | The watchdog | `turns`, `aside` | Replaces any thread that a turn holds up |
 //!
 //! Other threads reach the driver through its `inbox`.
 
 pub mod admin;
 mod aside;
+mod backup_progress;
 pub mod blocks;
 mod build;
 mod client;

@@ -47,17 +47,28 @@ pub fn run_restore(seed: Seed) -> Tally {
         }
     };
     shop.run_for(&mut sim, dice.span(ms(1)..secs(2)));
+    check_restores(sim, &backup, shop.objects(), &mut dice, &mut tally);
+    tally
+}
 
+/// Ends the cluster, and restores others from the backup. No version of `objects` may fall.
+pub(crate) fn check_restores(
+    mut sim: Sim,
+    backup: &Backup,
+    objects: impl Iterator<Item = ObjectKey>,
+    dice: &mut Dice,
+    tally: &mut Tally,
+) {
     let hall = object_key(SeatMap::NAME, SALE);
     assert!(backup.objects.contains_key(&hall), "the hall is not in the cut");
     let orders: Vec<_> = backup.objects.keys().filter(|it| it.class() == Checkout::NAME).collect();
-    let mut versions: BTreeMap<_, _> = shop.objects().map(|it| (it, 0)).collect();
+    let mut versions: BTreeMap<_, _> = objects.map(|it| (it, 0)).collect();
     for _ in 0..dice.u32(1..=2) {
         note_versions(&sim, &mut versions);
         // After the longer wait, every hold and lock in the file has lapsed.
         let wait = dice.pick(&[secs(2), secs(600)]);
         sim = sim.into_successor(&metros(dice.pick(&WORLDS)), wait);
-        restore(&mut sim, &backup, &versions);
+        restore(&mut sim, backup, &versions);
         for order in &orders {
             tally.note(check_order(&mut sim, order));
         }
@@ -65,10 +76,9 @@ pub fn run_restore(seed: Seed) -> Tally {
         let keys = sim.payments.keys_of_tokens.get(&SUBSCRIPTION);
         assert!(keys.is_none_or(|keys| keys.len() == 1), "the subscription is charged twice");
     }
-    tally
 }
 
-fn note_versions(sim: &Sim, versions: &mut BTreeMap<ObjectKey, u64>) {
+pub(crate) fn note_versions(sim: &Sim, versions: &mut BTreeMap<ObjectKey, u64>) {
     for (object, seen) in versions {
         let headers = sim.leases().filter_map(|(shard, id)| sim.header(id, shard, object));
         *seen = headers.map(|header| header.version.0).fold(*seen, u64::max);
@@ -132,7 +142,7 @@ fn order_id(seat: u64) -> String {
     format!("{BUYER}~{seat}")
 }
 
-fn seat_of(order: &str) -> u64 {
+pub(crate) fn seat_of(order: &str) -> u64 {
     order[BUYER.len() + 1..].parse().expect("an order's id ends in its seat")
 }
 
@@ -152,8 +162,8 @@ fn begin_write(sim: &mut Sim, class: &str, id: &str, method: &str, args: &Value)
 }
 
 /// Buyers, and whoever moves their objects and fails their nodes.
-struct Shop {
-    seats_tried: u64,
+pub(crate) struct Shop {
+    pub(crate) seats_tried: u64,
     /// The seat of each hold that has yet to be answered.
     holding: BTreeMap<ClientId, u64>,
     /// With when each comes back.
@@ -165,7 +175,7 @@ impl Shop {
     /// Buyers stop here, so that a slow export does not make a slow story.
     const SEATS: u64 = 400;
 
-    fn open(sim: &mut Sim) -> Self {
+    pub(crate) fn open(sim: &mut Sim) -> Self {
         for (class, method, args) in [
             (SeatMap::NAME, "create", json!({"seats": Self::SEATS})),
             (Queue::NAME, "join", json!({"buyer": BUYER})),
@@ -193,20 +203,20 @@ impl Shop {
     }
 
     /// With those that the file lacks.
-    fn objects(&self) -> impl Iterator<Item = ObjectKey> + use<> {
+    pub(crate) fn objects(&self) -> impl Iterator<Item = ObjectKey> + use<> {
         let latest = self.seats_tried.saturating_sub(20)..self.seats_tried;
         let orders = latest.map(|seat| object_key(Checkout::NAME, &order_id(seat)));
         orders.chain([SeatMap::NAME, Queue::NAME].map(|class| object_key(class, SALE)))
     }
 
-    fn run_for(&mut self, sim: &mut Sim, span: Duration) {
+    pub(crate) fn run_for(&mut self, sim: &mut Sim, span: Duration) {
         let end = sim.now + span;
         while sim.now < end {
             self.step(sim);
         }
     }
 
-    fn step(&mut self, sim: &mut Sim) {
+    pub(crate) fn step(&mut self, sim: &mut Sim) {
         self.buy(sim);
         if sim.dice.chance(0.2) {
             let objects: Vec<_> = self.objects().collect();

@@ -54,8 +54,6 @@ pub enum Bug {
     UnheededEpoch,
     /// A shard acts on a message without rising to its stamp.
     UnheededStamp,
-    /// A new leader stamps entries by its own clock, whatever the last one's said.
-    ForgottenStamp,
     /// An export leaves out the messages that are in a channel.
     ForgottenMailInTransit,
     /// An effect's key is made from its object's version, as if a request had recorded it.

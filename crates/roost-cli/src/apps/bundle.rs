@@ -42,6 +42,10 @@ impl TryFrom<String> for Contents {
 }
 
 impl Files {
+    pub fn of(files: BTreeMap<String, Vec<u8>>) -> Self {
+        Self(files.into_iter().map(|(name, contents)| (name, Contents(contents))).collect())
+    }
+
     /// Runs the bundler that the app has installed.
     pub async fn of_app(app: &Path) -> Result<Self> {
         let app = app.to_owned();

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail};
 use roost_core::owner::backup::Filter;
-use roost_node::config::{AppChange, ClassNames, ConfigChange};
+use roost_node::config::{AppChange, Bundle, ClassNames, ClusterConfig, ConfigChange};
 use roost_sdk::shape::ShapeRecord;
 use serde::{Deserialize, Serialize};
 
 use super::put_back::Options;
-use crate::apps::{Files, Rollout, class_names, download};
+use crate::apps::{Files, Rollout, class_names};
 use crate::remote::Remote;
 
 /// By tenant.
@@ -31,9 +31,14 @@ impl ExportedApp {
 }
 
 /// A partial export goes on without a release whose files are in the shards that it lacks.
-pub async fn gather(remote: &Remote, filter: &Filter, is_partial: bool) -> Result<ExportedApps> {
+pub async fn gather(
+    config: &ClusterConfig,
+    filter: &Filter,
+    is_partial: bool,
+    download: impl AsyncFn(&Bundle) -> Result<Files>,
+) -> Result<ExportedApps> {
     let mut apps = ExportedApps::new();
-    for (tenant, app) in &remote.config.apps {
+    for (tenant, app) in &config.apps {
         let is_left_out = filter.tenant.as_ref().is_some_and(|only| only != tenant);
         if is_left_out || app.shapes == ShapeRecord::default() {
             continue;
@@ -43,7 +48,7 @@ pub async fn gather(remote: &Remote, filter: &Filter, is_partial: bool) -> Resul
             (Some(class), _) => shapes.keep_only_class(class),
             (None, Some(live)) => {
                 let failed = || format!("cannot read the release of `{tenant}`");
-                match download(remote, live).await.with_context(failed) {
+                match download(live).await.with_context(failed) {
                     Ok(all) => files = Some(all),
                     Err(why) if is_partial => {
                         eprintln!("{why:#}. Deploy it before you import this.")

@@ -7,13 +7,17 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use roost_backup::Address;
 use roost_client::Target;
 use roost_core::ids::ShardId;
 use roost_core::owner::backup::{Doubt, Export, Exported, Filter};
 use roost_node::admin::backup::Record;
+use roost_node::config::Bundle;
 
+use super::continuous::{Keys, When, own_time};
 use super::cut::Cut;
 use super::draft::Draft;
+use super::export_past;
 use super::format::{Header, Partial};
 use super::output::{OpenObject, Output};
 use super::progress::Progress;
@@ -37,27 +41,63 @@ pub struct Args {
     /// If some shards do not serve, export the others, name those, and mark the file as partial
     #[arg(long)]
     partial: bool,
+    /// Read this continuous backup, and no cluster: `s3://BUCKET/PREFIX` or a folder
+    #[arg(long, value_name = "STORE", requires = "at", conflicts_with = "partial")]
+    from: Option<Address>,
+    /// As of this time in it: such as 2027-01-05T09:30:00Z, 10m-ago or latest
+    #[arg(long, value_name = "TIME", requires = "from")]
+    at: Option<When>,
+    #[command(flatten)]
+    keys: Keys,
 }
 
-pub async fn run(args: Args) -> Result<()> {
-    let filter = Filter { tenant: args.tenant, class: args.class };
-    let (remote, outage) = Outage::connect(args.target.clone()).await?;
-    if !args.partial && !outage.is_empty() {
+type Sink = Box<dyn Write + Send>;
+
+pub async fn run(
+    Args { target, file, tenant, class, partial, from, at, keys }: Args,
+) -> Result<()> {
+    let filter = Filter { tenant, class };
+    if let Some((store, when)) = from.zip(at) {
+        let reader = keys.reader(&store, target.dir.as_deref()).await?;
+        let at = when.resolve(&reader, own_time()?).await?;
+        let write = async |output, folder: Option<&Path>| match export_past::write(
+            (&reader, at),
+            filter,
+            output,
+            folder,
+        )
+        .await
+        {
+            Err(error) => Err(reader.explain(at, error).await),
+            written => written,
+        };
+        return write_to(&file, write).await;
+    }
+    let (remote, outage) = Outage::connect(target.clone()).await?;
+    if !partial && !outage.is_empty() {
         eprintln!(
             "Waiting for {outage}, which do not serve. To export the others, add `--partial`."
         );
     }
     check_filter(&remote, &filter).await?;
-    if super::is_pipe(&args.file) {
-        return export(&args.target, args.partial, filter, std::io::stdout(), None).await;
+    write_to(&file, async |output, folder| export(&target, partial, filter, output, folder).await)
+        .await
+}
+
+/// `write` also gets the file's folder, unless it is a pipe.
+async fn write_to(
+    file: &Path,
+    write: impl AsyncFnOnce(Sink, Option<&Path>) -> Result<()>,
+) -> Result<()> {
+    if super::is_pipe(file) {
+        return write(Box::new(std::io::stdout()), None).await;
     }
     // Through any link, which would otherwise be replaced and leave its file as it was.
-    let path = args.file.canonicalize().or_else(|_| std::path::absolute(&args.file))?;
+    let path = file.canonicalize().or_else(|_| std::path::absolute(file))?;
     let cannot_write = || format!("cannot write {}", path.display());
     ensure!(!path.exists() || path.is_file(), "{} is not a plain file", path.display());
     let draft = Draft::create(&path).with_context(cannot_write)?;
-    export(&args.target, args.partial, filter, draft.file().try_clone()?, Some(draft.folder()))
-        .await?;
+    write(Box::new(draft.file().try_clone()?), Some(draft.folder())).await?;
     draft.publish().with_context(cannot_write)
 }
 
@@ -93,7 +133,9 @@ async fn write(
 ) -> Result<()> {
     let (only_class, missing) = (filter.class.clone(), &cut.shards.missing);
     let partial = Partial { missing: missing.clone(), only_tenant: filter.tenant.clone() };
-    let apps = super::apps::gather(&cut.shards.remote, &filter, !missing.is_empty()).await?;
+    let remote = &cut.shards.remote;
+    let download = async |bundle: &Bundle| crate::apps::download(remote, bundle).await;
+    let apps = super::apps::gather(&remote.config, &filter, !missing.is_empty(), download).await?;
     let reading = Reading {
         cut,
         shards: cut.shards.ids(),

@@ -1,9 +1,11 @@
 //! Copying objects to a file and back, in bounded memory, while the cluster serves.
 
 mod apps;
+pub mod continuous;
 mod cut;
 mod draft;
 pub mod export;
+mod export_past;
 mod format;
 pub mod import;
 mod output;

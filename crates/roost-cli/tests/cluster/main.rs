@@ -9,6 +9,7 @@ mod backup_troubles;
 mod bench;
 mod checkout;
 mod confinements;
+mod continuous;
 mod dev;
 mod disks;
 mod drain_call;

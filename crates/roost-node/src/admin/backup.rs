@@ -222,7 +222,7 @@ pub(super) async fn put_back(node: &Handle, request: PutBackRequest) -> Result<R
     Problem::check(node.request(request).await).map(|(_, version)| json(&version))
 }
 
-fn tenants_object(name: &Name) -> Result<ObjectKey, Problem> {
+pub(super) fn tenants_object(name: &Name) -> Result<ObjectKey, Problem> {
     if name.tenant == SYSTEM_TENANT {
         return Err(Problem::new(422, "bad_record", "that tenant is Roost's own"));
     }

@@ -12,6 +12,7 @@ pub mod catalog;
 pub mod confinements;
 mod console;
 pub mod cuts;
+pub mod data;
 mod deploys;
 mod drains;
 pub mod failed;
@@ -25,6 +26,8 @@ mod release_loading;
 pub mod releases;
 mod report;
 pub mod secrets;
+pub mod shipping;
+mod shipping_shard;
 mod upkeep;
 mod widening;
 
@@ -87,6 +90,7 @@ pub(crate) fn start(node: &Handle) {
     tokio::spawn(upkeep::enlist(node.clone()));
     tokio::spawn(deploys::follow_deploys(node.clone()));
     tokio::spawn(secrets::keep_ready(node.clone()));
+    tokio::spawn(shipping::start_when_needed(node.clone()));
     tokio::spawn(widening::widen(node.clone()));
     tokio::spawn(blocks::follow_changes(node.clone()));
     tokio::spawn(drains::watch_members(node.clone()));
@@ -143,6 +147,16 @@ pub(crate) async fn serve(
         "/v1/admin/backup/read" if methods.take(Method::POST) => {
             cuts::read(node, parse(body)?).await?
         }
+        "/v1/admin/backup/check" if methods.take(Method::POST) => {
+            json(&shipping::check(parse(body)?).await?)
+        }
+        "/v1/admin/backup/secret" if methods.take(Method::PUT) => {
+            json(&secrets::set(node, ledger::SYSTEM_TENANT, parse(body)?).await?)
+        }
+        "/v1/admin/backup/progress" if methods.take(Method::GET) => {
+            json(&shipping::Report::of(node))
+        }
+        "/v1/admin/data" if methods.take(Method::POST) => data::read(node, parse(body)?).await?,
         "/v1/admin/import" if methods.take(Method::PUT) => {
             json(&backup::import(node, parse(body)?).await)
         }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_core::ids::{ObjectKey, Version};
 use roost_core::request::Operation;
@@ -179,6 +180,15 @@ pub async fn fetch(node: &Handle, hash: &FileHash) -> Result<Vec<u8>> {
     }
     ensure!(FileHash::of(&contents) == *hash, "the file {} is damaged", hash.as_str());
     Ok(contents)
+}
+
+/// For a reader of a backup, which has the object's data in order. `None` unless the file is whole.
+pub fn in_rows(hash: &FileHash, rows: &[(Bytes, Bytes)]) -> Option<Vec<u8>> {
+    let mut contents = Vec::new();
+    for (_, piece) in rows.iter().filter(|(row, _)| row.starts_with(b"pieces\0")) {
+        STANDARD.decode_vec(serde_json::from_slice::<String>(piece).ok()?, &mut contents).ok()?;
+    }
+    (FileHash::of(&contents) == *hash).then_some(contents)
 }
 
 /// A part never changes, so any copy that has it is right.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 pub use super::release_files::MAX_FILE_BYTES;
+pub use super::release_files::{in_rows as file_in_rows, key as file_key};
 use super::release_loading::MAX_FILES;
 use super::{release_files, release_loading};
 use crate::Handle;

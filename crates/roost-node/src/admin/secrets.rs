@@ -114,7 +114,7 @@ pub(super) async fn keep_ready(node: Handle) {
     }
 }
 
-async fn read(node: &Handle, tenant: &str) -> Result<BTreeMap<String, String>, Problem> {
+pub(super) async fn read(node: &Handle, tenant: &str) -> Result<BTreeMap<String, String>, Problem> {
     call(node, tenant, Operation::Read, "all", json!({})).await
 }
 

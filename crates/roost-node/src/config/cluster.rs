@@ -20,7 +20,7 @@ use roost_sdk::shape::{Description, Manifest, Misfit, ShapeRecord};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{AppChange, ImportOutcome, ImportedFile, TenantApp, files};
+use super::{AppChange, BackupChange, ImportOutcome, ImportedFile, TenantApp, files};
 
 /// Format 1 had no shapes.
 const FORMAT: u16 = 4;
@@ -162,6 +162,8 @@ pub enum ConfigChange {
         tenant: String,
         change: AppChange,
     },
+    /// From wire version 6 on.
+    Backup(BackupChange),
 }
 
 /// Tells configurations of one cluster apart.
@@ -411,6 +413,7 @@ impl ClusterConfig {
                 self.unfinished_imports_beside(file).is_empty(),
                 "an import of another export has not ended, or has left objects out"
             ),
+            ConfigChange::Backup(change) => self.check_backup_change(change)?,
             ConfigChange::EndImport { .. } => {}
             ConfigChange::Retire(name) => ensure!(
                 self.shapes.retire(name),

@@ -20,6 +20,7 @@ pub async fn render(node: &Handle) -> String {
     core(&mut page, node);
     effects(&mut page, node);
     shards(&mut page, node);
+    backup(&mut page, node);
     disk(&mut page, disk_usage(node).await);
     links(&mut page, node, node.open_links().await);
     clients(&mut page, node);
@@ -92,6 +93,14 @@ fn effects(page: &mut Page, node: &Handle) {
     page.gauge("roost_effects_waiting", "Effects that wait for a place.", load.waiting);
     let help = "1 while so many effects wait that requests which add work are refused.";
     page.gauge("roost_effects_overloaded", help, u32::from(load.is_overloaded));
+}
+
+fn backup(page: &mut Page, node: &Handle) {
+    let report = crate::backup_progress::Report::of(node);
+    let behind_ms = report.shards.iter().map(|shard| shard.behind_ms).max().unwrap_or(0);
+    let help = "How far the continuous backup is behind, in the worst of the shards led.";
+    page.gauge("roost_backup_lag_seconds", help, behind_ms as f64 / 1e3);
+    page.counter("roost_backup_gaps_total", "Gaps found in the continuous backup.", report.gaps);
 }
 
 fn shards(page: &mut Page, node: &Handle) {

@@ -8,7 +8,6 @@
 use bytes::Bytes;
 use roost_raft::Leader;
 use roost_storage::{ShardView, SpaceView, WriteSet};
-use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, SiteId};
 use roost_types::wire::objects::EntryStamp;
 use roost_types::wire::raft::{LogEntry, Payload};
@@ -28,7 +27,9 @@ pub(super) fn on_shipping_order(txn: &mut Txn<'_>, order: ShippingOrder) {
     match order {
         ShippingOrder::Note(shipping) if shipping.run >= txn.outputs.stamp().run => {
             txn.outputs.raise_stamp(EntryStamp { run: shipping.run, micros: 1 });
-            txn.put(&SHIPPING, Bytes::new(), &shipping);
+            // A new leader's first order knows nothing of what the last one shipped.
+            let shipped = shipping.shipped.max(shipped_in(&txn.space(&SHIPPING), shipping.run));
+            txn.put(&SHIPPING, Bytes::new(), &Shipping { shipped, ..shipping });
         }
         ShippingOrder::Stop { run } if run >= txn.outputs.stamp().run => {
             let end = EntryStamp { run, micros: 0 };
@@ -43,9 +44,7 @@ pub(super) fn on_shipping_order(txn: &mut Txn<'_>, order: ShippingOrder) {
 
 /// Goes on where the shard's last leader stopped.
 pub(crate) fn inherit_stamp(txn: &mut Txn<'_>) {
-    if !Bug::ForgottenStamp.is_planted() {
-        txn.outputs.raise_stamp(stamp_in(&txn.space(&STAMP)));
-    }
+    txn.outputs.raise_stamp(stamp_in(&txn.space(&STAMP)));
     let shipped = txn.read::<Shipping>(&SHIPPING, b"").and_then(|it| it.shipped);
     txn.keep_log_for_backup(shipped.map(|it| it.index));
 }
@@ -59,8 +58,16 @@ pub(crate) fn stamp_open_entry(txn: &mut Txn<'_>) {
     }
 }
 
+fn shipped_in(space: &SpaceView, run: u32) -> Option<LogPoint> {
+    space.read::<Shipping>(b"").filter(|it| it.run == run)?.shipped
+}
+
 fn stamp_in(space: &SpaceView) -> EntryStamp {
     space.read(b"").unwrap_or_default()
+}
+
+pub fn committed_stamp(log: &Leader<'_>) -> EntryStamp {
+    stamp_in(&log.committed_space(&STAMP))
 }
 
 /// That of the last entry that the view shows.
@@ -80,6 +87,15 @@ pub fn confines_away_from(writes: &WriteSet, site: Option<SiteId>) -> bool {
     rows.any(|(sites, _)| excludes(sites, site))
 }
 
+/// Whether the shard has such an object.
+pub fn is_confined_away_from(view: &ShardView, site: Option<SiteId>) -> bool {
+    any_excludes(&view.space(&CONFINEMENTS), site)
+}
+
+fn any_excludes(confinements: &SpaceView, site: Option<SiteId>) -> bool {
+    confinements.under(b"", None, usize::MAX).iter().any(|(sites, _)| excludes(sites, site))
+}
+
 fn excludes(confinement: &[u8], site: Option<SiteId>) -> bool {
     site.is_none_or(|site| !decode::<Vec<SiteId>>(confinement).contains(&site))
 }
@@ -95,9 +111,8 @@ pub struct CommittedTail {
 impl CommittedTail {
     /// Has the members keep all that the caller may ask for next.
     pub fn read(log: &mut Leader<'_>, run: u32, shipped: &mut Option<LogPoint>) -> Self {
-        let noted = log.committed_space(&SHIPPING).read::<Shipping>(b"");
-        *shipped = (*shipped).max(noted.filter(|it| it.run == run).and_then(|it| it.shipped));
-        let stamp = stamp_in(&log.committed_space(&STAMP));
+        *shipped = (*shipped).max(shipped_in(&log.committed_space(&SHIPPING), run));
+        let stamp = committed_stamp(log);
         let committed = LogPoint { stamp, index: log.committed() };
         let entries = shipped.and_then(|it| log.committed_after(it.index));
         if stamp.run == run {
@@ -119,7 +134,6 @@ impl CommittedTail {
 
     /// Whether the shard now has an object whose rows may not go to a store in `site`.
     pub fn is_confined_away_from(&self, site: Option<SiteId>) -> bool {
-        let rows = self.confinements.under(b"", None, usize::MAX);
-        rows.iter().any(|(sites, _)| excludes(sites, site))
+        any_excludes(&self.confinements, site)
     }
 }

@@ -4,7 +4,7 @@
 //! Set `ROOST_BUYERS` for more than one buyer at each node.
 
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::{StreamExt, stream};
 use larkspur::checkout::Stage;
@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use super::buyers::{Buyers, Order};
 use super::payment_server::PaymentServer;
 use super::{SALE, assert_seats_match, final_stage};
-use crate::harness::{Cluster, call, get, read, roost, until};
+use crate::harness::{Cluster, NYC, call, get, read, roost, until};
 
 async fn cluster_that_pays_at(payments: &PaymentServer) -> Cluster {
     let mut cluster = Cluster::empty();
@@ -62,6 +62,60 @@ async fn each_order_in_an_export_ends_in_one_sale_or_one_refund() {
         ended.len()
     );
     assert!(under_way > 0 && sold > 0);
+}
+
+/// New York has the hall. It dies with its disks, and London's orders go on for a while without it.
+#[tokio::test]
+async fn a_sale_that_loses_a_metro_is_restored_from_the_continuous_backup_alone() {
+    let (payments, folder) = (PaymentServer::start(1).await, tempfile::tempdir().unwrap());
+    let path = |name| folder.path().join(name).to_str().unwrap().to_owned();
+    let [store, key, file] = ["store", "backup.key", "latest.jsonl"].map(path);
+    let mut old = cluster_that_pays_at(&payments).await;
+    call(&old.client("nyc1-0"), "seatmap", SALE, "create", json!({"seats": 1_000_000})).await;
+    let buyers = Buyers::start(&old, 1);
+    buyers.place_orders(30).await;
+    old.roost(&["backup", "start", &store]).await.ok();
+    std::fs::copy(old.dir().join("operator/backup.key"), &key).unwrap();
+    let (clerk, mut acknowledged) = (old.client("nyc2-0"), Vec::<SystemTime>::new());
+    while acknowledged.first().is_none_or(|first| first.elapsed().unwrap().as_secs() < 12) {
+        call(&clerk, "log", "ticks@nyc2", "append", json!({"value": acknowledged.len()})).await;
+        acknowledged.push(SystemTime::now());
+        buyers.place_orders(5).await;
+        if acknowledged.len() == 5 {
+            old.roost(&["move", "seatmap", SALE, "nyc3", "--pin"]).await.ok();
+        }
+    }
+    let orders = buyers.stop().await;
+    let lost_at = SystemTime::now();
+    old.kill(&NYC).await;
+    payments.until_none_is_stalled().await;
+    drop(old);
+    payments.until_none_is_stalled().await;
+
+    roost(&["export", "--from", &store, "--key", &key, "--at", "latest", &file]).await.ok();
+    let new = cluster_that_pays_at(&payments).await;
+    new.roost(&["import", &file]).await.ok();
+    let client = new.client("nyc4-0");
+    let ticks: Vec<usize> = read(&client, "log", "ticks@nyc2", "read").await;
+    let due = acknowledged.iter().filter(|&&at| at + Duration::from_secs(10) < lost_at).count();
+    assert!(ticks.len() >= due && ticks.iter().copied().eq(0..ticks.len()), "{ticks:?} of {due}");
+
+    let (ended, _) = end_restored_orders(&client, orders).await;
+    assert_seats_match(&client, &ended).await;
+    call(&client, "payment_audit", "a", "start", json!({"since_ms": 0})).await;
+    let sold = ended.iter().filter(|(stage, _)| *stage == Stage::Sold);
+    let sold = Vec::from_iter(sold.map(|(_, order)| order));
+    until("every charge that bought nothing is refunded", async || {
+        let books = payments.books.lock().unwrap();
+        let standing = books.charges.keys().filter(|it| !books.refunds.contains(*it));
+        (standing.count() == sold.len()).then_some(())
+    })
+    .await;
+    assert!(!sold.is_empty());
+    for order in sold {
+        let (charges, refunded) = payments.books.lock().unwrap().of(&order.id);
+        assert!(charges.len() == 1 && !refunded, "{order:?}: {charges:?}, refunded: {refunded}");
+    }
 }
 
 // The file is restored twice, and each cluster makes the hall after the export.

@@ -1,0 +1,95 @@
+//! The whole cluster as of one time, put together by the code that exports a live one.
+//!
+//! Each shard is read twice: first for what lay between the shards, and then for its objects. So only
+//! a few shards' objects are in memory at once.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use roost_core::ids::{ShardId, Version};
+use roost_core::owner::backup::{ChannelBalance, Export, Exported, Filter, spaces_between_objects};
+use roost_core::storage::{RebuiltShard, ShardView};
+
+use crate::Stamp;
+use crate::archive::Charter;
+use crate::moment::Moment;
+use crate::reader::{Reader, Spaces};
+
+pub(crate) const SHARDS_AT_ONCE: usize = 4;
+
+pub struct Cut<'a> {
+    reader: &'a Reader,
+    stamp: Stamp,
+    pub charter: Charter,
+    /// Those of the charter, and any empty one that something was on its way to.
+    shards: BTreeSet<ShardId>,
+    export: Export,
+}
+
+impl<'a> Cut<'a> {
+    pub async fn at(reader: &'a Reader, at: Moment, filter: Filter) -> Result<Self> {
+        let stamp = reader.stamp(at).await?;
+        let charter = reader.plan_all(stamp).await?;
+        let spaces = Spaces::These(spaces_between_objects().into());
+        let load = async |&shard| anyhow::Ok((shard, reader.load(shard, stamp, &spaces).await?.0));
+        let loads = stream::iter(&charter.shards).map(load).buffer_unordered(SHARDS_AT_ONCE);
+        let mut views: BTreeMap<_, _> = loads.try_collect().await?;
+        for shard in check_balance(&views)?.receivers() {
+            views.entry(shard).or_insert_with(|| empty(shard));
+        }
+        let mut export = Export::new(views.keys().copied(), filter);
+        for _round_before_the_objects in 0..2 {
+            for (&shard, view) in &views {
+                while let Some(query) = export.query(shard) {
+                    assert!(export.on_answer(shard, query.answer(view))?.is_empty());
+                }
+            }
+            export.next_round();
+        }
+        Ok(Self { reader, stamp, charter, shards: views.into_keys().collect(), export })
+    }
+
+    pub fn version_floor(&self) -> Version {
+        self.export.version_floor()
+    }
+
+    /// The pages of an object follow each other. Returns how many objects were left out as erased.
+    pub async fn read(self, mut take: impl AsyncFnMut(Exported) -> Result<()>) -> Result<u64> {
+        let Self { reader, stamp, charter, shards, mut export } = self;
+        let load = async |shard| match charter.shards.contains(&shard) {
+            true => anyhow::Ok((shard, reader.load(shard, stamp, &Spaces::Objects).await?.0)),
+            false => Ok((shard, empty(shard))),
+        };
+        let (mut views, mut erased) = (stream::iter(shards).map(load).buffered(SHARDS_AT_ONCE), 0);
+        while let Some((shard, view)) = views.try_next().await? {
+            while let Some(query) = export.query(shard) {
+                for exported in export.on_answer(shard, query.answer(&view))? {
+                    if reader.erased_through(&exported.object) >= Some(Moment(stamp.micros)) {
+                        erased += u64::from(exported.page.first);
+                    } else {
+                        take(exported).await?;
+                    }
+                }
+            }
+        }
+        assert!(!export.next_round(), "the objects come last");
+        Ok(erased)
+    }
+}
+
+pub(crate) fn empty(shard: ShardId) -> ShardView {
+    RebuiltShard::new(shard).into_view()
+}
+
+pub(crate) fn check_balance(views: &BTreeMap<ShardId, ShardView>) -> Result<ChannelBalance> {
+    let mut balance = ChannelBalance::default();
+    views.iter().for_each(|(&shard, view)| balance.add(shard, view));
+    if let Some((sender, receiver)) = balance.first_mismatch() {
+        bail!(
+            "the backup is not one state at that time: shards {sender} and {receiver} disagree on \
+             what had passed between them"
+        );
+    }
+    Ok(balance)
+}

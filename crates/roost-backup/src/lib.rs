@@ -1,0 +1,48 @@
+//! Continuous backup: each shard's log in a folder or a bucket, and the cluster as of any moment in it.
+//!
+//! Every entry has a [`Stamp`] above those of its causes, so the entries up to any stamp are one state
+//! of the cluster. A shard's *base* has its rows as of one stamp, and a *log file* has the entries
+//! between two. A file's name gives those stamps, so a listing shows what can be restored. Files never
+//! change, and those of two leaders may overlap, so writers need no lock.
+//!
+//! A reader gives either the exact state or an error. It never passes over a file.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `store`, `key`, `archive` | Reaching a store, and its sealed files |
+//! | `names`, `listing` | Which files a shard has, and what they cover |
+//! | `shipper`, `base`, `upkeep` | A leader's part: log files, bases and retention |
+//! | `reader`, `windows` | One shard as of a stamp, and the times that can be restored |
+//! | `cut`, `object`, `history` | The whole cluster, one object, and one object's versions |
+
+mod archive;
+mod base;
+mod cut;
+mod history;
+mod key;
+mod listing;
+mod moment;
+mod names;
+mod object;
+mod reader;
+mod shipper;
+mod store;
+mod upkeep;
+mod windows;
+
+pub use roost_core::wire::objects::EntryStamp as Stamp;
+
+pub use self::archive::{Archive, Charter};
+pub use self::cut::Cut;
+pub use self::history::{History, PastVersion};
+pub use self::key::Key;
+pub use self::moment::Moment;
+pub use self::object::FoundObject;
+pub use self::reader::{Reader, Unrestorable};
+pub use self::shipper::{FILE_BYTES, Shipment, Shipper};
+pub use self::store::{Access, Address, Store};
+pub use self::upkeep::Upkeep;
+pub use self::windows::{Coverage, Window};
+
+/// How many requests one step has under way at a store.
+const REQUESTS_AT_ONCE: usize = 32;

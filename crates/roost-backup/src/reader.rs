@@ -1,0 +1,280 @@
+//! Rebuilds shards as of a stamp, each from a base and an unbroken chain of log files.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use roost_core::ids::{ObjectKey, ShardId};
+use roost_core::storage::{RebuiltShard, ShardView, Space, WriteSet};
+
+use crate::archive::{Archive, BadFile, Charter, on_any_core};
+use crate::base::{BaseIndex, BasePart};
+use crate::listing::chain;
+use crate::moment::Moment;
+use crate::names::{BaseName, CHARTERS, CharterName, ERASED, LogName, SHARDS};
+use crate::shipper::LogFile;
+use crate::{REQUESTS_AT_ONCE, Stamp};
+
+/// Each may take some megabytes, and several shards are read at once.
+const FILES_AT_ONCE: usize = 16;
+
+pub struct Reader {
+    pub(crate) archive: Archive,
+    /// By pseudonym, the time through which each id is hidden.
+    erased: BTreeMap<String, Moment>,
+    /// The files that have turned out to be missing or damaged. Plans go round them where they can.
+    bad: Mutex<BTreeMap<String, BadFile>>,
+}
+
+/// Why the store cannot give the state at some time, though it answers.
+#[derive(Debug, thiserror::Error)]
+pub enum Unrestorable {
+    #[error("the store has no base that old")]
+    TooEarly,
+    #[error("{} has no usable base that old", BaseName::indexes(*.0))]
+    NoBase(ShardId),
+    #[error("the log of shard {0} ends at {1}")]
+    Ends(ShardId, Moment),
+    #[error("the log of shard {shard} has a gap from {from} to {to}: there is no file {file}")]
+    Gap { shard: ShardId, from: Moment, to: Moment, file: String },
+    #[error("{0}")]
+    File(String),
+}
+
+/// Which of a shard's rows are wanted.
+#[derive(Clone)]
+pub(crate) enum Spaces {
+    These(Arc<[Space]>),
+    Objects,
+}
+
+impl Spaces {
+    fn has_any_between(&self, first: &[u8], last: &[u8]) -> bool {
+        match self {
+            Self::These(spaces) => spaces.iter().any(|it| (first..=last).contains(&&*it.0)),
+            Self::Objects => (first.first()..=last.first()).contains(&Some(&ObjectKey::TAG)),
+        }
+    }
+
+    fn has(&self, space: &[u8]) -> bool {
+        match self {
+            Self::These(spaces) => spaces.iter().any(|it| *it.0 == *space),
+            Self::Objects => space.first() == Some(&ObjectKey::TAG),
+        }
+    }
+}
+
+/// The files that give one shard as of a stamp.
+pub(crate) struct Plan {
+    base: BaseName,
+    logs: Vec<LogName>,
+}
+
+impl Plan {
+    fn charter(&self) -> u64 {
+        self.logs.iter().map(|log| log.charter).fold(self.base.charter, u64::max)
+    }
+}
+
+impl Reader {
+    pub async fn open(archive: Archive) -> Result<Self> {
+        let mut erased = BTreeMap::<_, Moment>::new();
+        for file in archive.store.list(ERASED).await?.files {
+            if let Some((id, Ok(time))) = file.name.split_once('-').map(|it| (it.0, it.1.parse())) {
+                let through = erased.entry(id.to_owned()).or_default();
+                *through = Moment(time).max(*through);
+            }
+        }
+        Ok(Self { archive, erased, bad: Mutex::default() })
+    }
+
+    pub fn erased_through(&self, object: &ObjectKey) -> Option<Moment> {
+        self.erased.first_key_value()?;
+        self.erased.get(&self.archive.pseudonym(object)).copied()
+    }
+
+    /// A sentence for each file that it has found missing or damaged, even if it did without.
+    pub fn bad_files(&self) -> Vec<String> {
+        self.bad.lock().values().map(BadFile::to_string).collect()
+    }
+
+    pub(crate) async fn shards(&self) -> Result<BTreeSet<ShardId>> {
+        let folders = self.archive.store.list(SHARDS).await?.folders;
+        Ok(folders.iter().filter_map(|name| name.parse().ok().map(ShardId)).collect())
+    }
+
+    pub(crate) async fn charters(&self) -> Result<BTreeSet<CharterName>> {
+        let files = self.archive.store.list(CHARTERS).await?.files;
+        let names = files.iter().filter_map(|file| CharterName::parse(&file.name));
+        Ok(names.filter(|name| !self.bad.lock().contains_key(&name.file())).collect())
+    }
+
+    pub async fn charter(&self, number: u64) -> Result<Charter> {
+        let name = self.charters().await?.into_iter().find(|name| name.number == number);
+        let missing = format!("the file {CHARTERS}/{number}-* is missing");
+        let file = name.ok_or(Unrestorable::File(missing))?.file();
+        self.archive.read(file.clone()).await.map_err(|error| self.note_if_bad(file, error))
+    }
+
+    pub async fn newest_charter(&self) -> Result<Charter> {
+        let newest = self.charters().await?.pop_last();
+        self.charter(newest.context("the store has no charter yet")?.number).await
+    }
+
+    /// `unit` is the file itself, or the index of the base that it is a part of.
+    fn note_if_bad(&self, unit: String, error: anyhow::Error) -> anyhow::Error {
+        let Some(bad) = error.downcast_ref::<BadFile>() else { return error };
+        self.bad.lock().insert(unit, bad.clone());
+        Unrestorable::File(bad.to_string()).into()
+    }
+
+    pub(crate) async fn usable_bases(&self, shard: ShardId) -> Result<Vec<BaseName>> {
+        let mut bases = self.archive.bases(shard).await?;
+        bases.retain(|base| !self.bad.lock().contains_key(&base.index(shard)));
+        Ok(bases)
+    }
+
+    pub(crate) async fn usable_logs(
+        &self,
+        shard: ShardId,
+        from: Stamp,
+        until: u64,
+    ) -> Result<Vec<LogName>> {
+        let logs = self.archive.logs(shard, from, until).await?.into_iter().map(|(name, _)| name);
+        Ok(logs.filter(|log| !self.bad.lock().contains_key(&log.file(shard))).collect())
+    }
+
+    /// Each run and when its first base was taken, going by the first shard.
+    pub(crate) async fn runs(&self) -> Result<Vec<Stamp>> {
+        let Some(shard) = self.shards().await?.pop_first() else { return Ok(Vec::new()) };
+        let mut runs = Vec::from_iter(self.archive.bases(shard).await?.iter().map(|it| it.stamp));
+        runs.dedup_by_key(|stamp| stamp.run);
+        Ok(runs)
+    }
+
+    pub async fn has_run(&self, run: u32) -> Result<bool> {
+        Ok(self.runs().await?.iter().any(|start| start.run == run))
+    }
+
+    /// A time belongs to the last run that had begun by then.
+    pub(crate) async fn stamp(&self, at: Moment) -> Result<Stamp> {
+        let start = self.runs().await?.into_iter().rfind(|start| start.micros <= at.0);
+        Ok(Stamp { micros: at.0, ..start.ok_or(Unrestorable::TooEarly)? })
+    }
+
+    pub(crate) async fn plan(&self, shard: ShardId, at: Stamp) -> Result<Plan> {
+        let bases = self.usable_bases(shard).await?;
+        let base = bases.into_iter().rfind(|it| it.stamp <= at && it.stamp.run == at.run);
+        let base = base.ok_or(Unrestorable::NoBase(shard))?;
+        let listed = self.usable_logs(shard, base.stamp, at.micros).await?;
+        let (logs, reached) = chain(listed.iter().copied(), base.stamp, at);
+        if reached >= at {
+            return Ok(Plan { base, logs });
+        }
+        let from = Moment(reached.micros);
+        let next = listed.iter().find(|log| log.after > reached);
+        let next = next.ok_or(Unrestorable::Ends(shard, from))?;
+        let file = LogName { after: reached, through: next.after, ..*next }.file(shard);
+        bail!(Unrestorable::Gap { shard, from, to: Moment(next.after.micros), file })
+    }
+
+    /// The charter of the whole cut, with every shard that has a part in it. Any other was empty then.
+    pub(crate) async fn plan_all(&self, at: Stamp) -> Result<Charter> {
+        let plan = async |shard| match self.plan(shard, at).await {
+            Err(error) if lacks_base(&error) => Ok(None),
+            plan => plan.map(|plan| Some((shard, plan.charter()))),
+        };
+        let plans = stream::iter(self.shards().await?).map(plan).buffered(REQUESTS_AT_ONCE);
+        let planned =
+            BTreeMap::from_iter(plans.try_collect::<Vec<_>>().await?.into_iter().flatten());
+        let mut charter =
+            self.charter(*planned.values().max().ok_or(Unrestorable::TooEarly)?).await?;
+        if let Some(&shard) = charter.shards.iter().find(|shard| !planned.contains_key(shard)) {
+            bail!(Unrestorable::NoBase(shard));
+        }
+        charter.shards = planned.into_keys().collect();
+        Ok(charter)
+    }
+
+    /// With the number of a charter that its leader had by then, or soon after.
+    pub(crate) async fn load(
+        &self,
+        shard: ShardId,
+        at: Stamp,
+        spaces: &Spaces,
+    ) -> Result<(ShardView, u64)> {
+        let mut plan = self.plan(shard, at).await?;
+        loop {
+            match self.replay(shard, at, &plan, spaces).await {
+                // An earlier base, or another leader's file, may stand in for one that is bad.
+                Err(bad) if bad.is::<Unrestorable>() => {
+                    plan = self.plan(shard, at).await.map_err(|_| bad)?;
+                }
+                view => return Ok((view?, plan.charter())),
+            }
+        }
+    }
+
+    async fn replay(
+        &self,
+        shard: ShardId,
+        at: Stamp,
+        Plan { base, logs }: &Plan,
+        spaces: &Spaces,
+    ) -> Result<ShardView> {
+        let rows = self.read_base(shard, *base, spaces).await;
+        let mut rows = rows.map_err(|error| self.note_if_bad(base.index(shard), error))?;
+        let mut reached = base.stamp.micros;
+        let mut files = std::pin::pin!(self.read_logs(shard, logs));
+        while let Some((name, entries)) = files.try_next().await? {
+            ensure!(
+                name.after.micros == reached || entries.iter().any(|(stamp, _)| *stamp == reached),
+                "the file {} is of another history than the one before it",
+                name.file(shard)
+            );
+            let is_new = |(stamp, _): &(u64, _)| reached < *stamp && *stamp <= at.micros;
+            let entries = entries.into_iter().filter(is_new).map(|(_, writes)| writes).collect();
+            rows = apply(rows, entries, spaces.clone()).await?;
+            reached = name.through.micros;
+        }
+        Ok(rows.into_view())
+    }
+
+    async fn read_base(&self, shard: ShardId, base: BaseName, of: &Spaces) -> Result<RebuiltShard> {
+        let index: BaseIndex = self.archive.read(base.index(shard)).await?;
+        let wanted = (0..index.len()).filter(|&it| of.has_any_between(&index[it].0, &index[it].1));
+        let read = |number| self.archive.read::<BasePart>(base.part(shard, number));
+        let mut parts = stream::iter(wanted).map(read).buffered(FILES_AT_ONCE);
+        let mut rows = RebuiltShard::new(shard);
+        while let Some(part) = parts.try_next().await? {
+            rows = apply(rows, part, of.clone()).await?;
+        }
+        Ok(rows)
+    }
+
+    pub(crate) fn read_logs(
+        &self,
+        shard: ShardId,
+        logs: &[LogName],
+    ) -> impl futures_util::Stream<Item = Result<(LogName, LogFile)>> {
+        let read = move |&log: &LogName| async move {
+            let entries = self.archive.read(log.file(shard)).await;
+            Ok((log, entries.map_err(|error| self.note_if_bad(log.file(shard), error))?))
+        };
+        stream::iter(logs).map(read).buffered(FILES_AT_ONCE)
+    }
+}
+
+pub(crate) fn lacks_base(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Unrestorable::NoBase(_)))
+}
+
+async fn apply(mut rows: RebuiltShard, all: Vec<WriteSet>, spaces: Spaces) -> Result<RebuiltShard> {
+    on_any_core(move || {
+        all.iter().for_each(|writes| rows.apply(writes, |space| spaces.has(space)));
+        rows
+    })
+    .await
+}

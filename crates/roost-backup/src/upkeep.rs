@@ -1,0 +1,87 @@
+//! Looks at what the store really has of one shard: whether it needs a base, and what is too old.
+//!
+//! So a gap mends in the same way whether entries were never shipped or their file has gone.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use roost_core::ids::ShardId;
+
+use crate::Stamp;
+use crate::archive::{Archive, BadFile};
+use crate::base::BaseIndex;
+use crate::listing::chain;
+use crate::moment::Moment;
+use crate::names::{BaseName, Hour, LogName};
+
+const LONGEST_BETWEEN_BASES: Duration = Duration::from_hours(24);
+/// A base is due once the log since the last is this large as stored, and twice as large as that base.
+const LOG_BYTES_PER_BASE: u64 = 16 << 20;
+/// What fetching a file costs a reader, counted as bytes.
+const FILE_COST_BYTES: u64 = 16 << 10;
+
+pub struct Upkeep {
+    /// A base and the log after it reach the last entry that was shipped.
+    pub is_restorable: bool,
+    pub wants_base: bool,
+    /// The oldest base that is still needed.
+    pub keeps_from: Option<Stamp>,
+}
+
+impl Upkeep {
+    pub async fn review(
+        archive: &Archive,
+        shard: ShardId,
+        shipped: Stamp,
+        keep: Duration,
+    ) -> Result<Self> {
+        let bases = archive.bases(shard).await?;
+        let Some(&base) = bases.iter().rfind(|base| base.stamp.run == shipped.run) else {
+            return Ok(Self { is_restorable: false, wants_base: true, keeps_from: None });
+        };
+        let logs = archive.logs(shard, base.stamp, shipped.micros).await?;
+        let (_, reached) = chain(logs.iter().map(|(name, _)| *name), base.stamp, shipped);
+        let parts = archive.store.list(&base.parts(shard)).await?.files;
+        let is_restorable = reached >= shipped
+            && match archive.read::<BaseIndex>(base.index(shard)).await {
+                Err(error) if error.is::<BadFile>() => false,
+                index => index?.len() <= parts.len(),
+            };
+        let base_bytes: u64 = parts.iter().map(|file| file.bytes).sum();
+        let log_bytes: u64 = logs.iter().map(|(_, file)| file.bytes + FILE_COST_BYTES).sum();
+        let now = Moment(shipped.micros);
+        let wants_base = !is_restorable
+            || log_bytes > LOG_BYTES_PER_BASE.max(2 * base_bytes)
+            || now.since(Moment(base.stamp.micros)) > LONGEST_BETWEEN_BASES.min(keep);
+
+        // The store's clock must agree, or one leap of the cluster's would delete the whole history.
+        let written =
+            logs.iter().map(|(_, file)| file).chain(&parts).map(|file| file.written).max();
+        let horizon = now.min(written.unwrap_or_default()).minus(keep);
+        let keeps_from = bases.iter().map(|base| base.stamp).rfind(|it| it.micros <= horizon.0);
+        Ok(Self { is_restorable, wants_base, keeps_from })
+    }
+}
+
+impl Archive {
+    /// Deletes all that only the times before the base at `kept` need.
+    pub async fn prune(&self, shard: ShardId, kept: Stamp) -> Result<()> {
+        let mut bases = self.bases(shard).await?;
+        bases.retain(|base| base.stamp < kept);
+        self.store.delete(bases.iter().map(|base| base.index(shard)).collect()).await?;
+        for name in self.store.list(&BaseName::all_parts(shard)).await?.folders {
+            if let Some(base) = BaseName::parse(&name).filter(|base| base.stamp < kept) {
+                self.delete_parts(shard, base).await?;
+            }
+        }
+        let mut hours = self.hours(shard).await?;
+        hours.retain(|&hour| hour <= Hour::of(kept));
+        for hour in hours {
+            let files = self.store.list(&hour.folder(shard)).await?.files;
+            let logs = files.iter().filter_map(|file| LogName::parse(hour, &file.name));
+            let old = logs.filter(|log| log.through <= kept).map(|log| log.file(shard)).collect();
+            self.store.delete(old).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,217 @@
+//! The times at which the whole cluster can be restored, as the names of the files show them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use roost_core::ids::ShardId;
+use serde::Serialize;
+
+use crate::moment::Moment;
+use crate::reader::{Reader, Unrestorable};
+use crate::{REQUESTS_AT_ONCE, Stamp};
+
+/// How far to look for a time that can be restored. Each step lists more of the store.
+const SEARCHES: [Duration; 3] = [Duration::from_hours(1), Duration::from_hours(48), Duration::MAX];
+
+/// Both ends are in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Window {
+    pub from: Moment,
+    pub to: Moment,
+}
+
+#[derive(Default)]
+pub struct Coverage {
+    /// In order, with a gap between each and the next.
+    pub windows: Vec<Window>,
+    /// The last entry of any shard.
+    pub newest: Moment,
+}
+
+/// What one file adds to a shard's history. A base begins and ends at its stamp.
+struct Extent {
+    from: Moment,
+    to: Moment,
+    charter: u64,
+}
+
+impl Reader {
+    /// It opens no file but charters, so it knows of damage only where this reader has met it.
+    pub async fn coverage(&self, within: Window) -> Result<Coverage> {
+        let (mut coverage, mut to) = (Coverage::default(), within.to);
+        for start in self.runs().await?.into_iter().rev() {
+            let from = within.from.max(Moment(start.micros));
+            if from <= to {
+                self.cover_run(start.run, Window { from, to }, &mut coverage).await?;
+            }
+            to = to.min(Moment(start.micros.saturating_sub(1)));
+        }
+        coverage.windows.sort();
+        Ok(coverage)
+    }
+
+    async fn cover_run(&self, run: u32, within: Window, coverage: &mut Coverage) -> Result<()> {
+        let list = async |shard| anyhow::Ok((shard, self.extents(shard, run, within).await?));
+        let lists = stream::iter(self.shards().await?).map(list).buffered(REQUESTS_AT_ONCE);
+        let extents: BTreeMap<_, _> = lists.try_collect().await?;
+        let joined = self.first_charters().await?;
+        let charters = Vec::from_iter(self.charters().await?.iter().map(|name| name.number));
+
+        // For each charter, the last time at which no cut has a file that names it.
+        let mut unnamed_until = BTreeMap::new();
+        for &Extent { from, to, charter } in extents.values().flatten() {
+            let until = unnamed_until.entry(charter).or_insert(Moment::END);
+            *until = from.min(Moment(to.0.saturating_sub(1))).min(*until);
+            coverage.newest = coverage.newest.max(to);
+        }
+        let mut windows = Vec::from_iter((!joined.is_empty()).then_some(within));
+        let founding = joined.values().min().copied();
+        for (shard, joined) in joined {
+            let extents = extents.get(&shard).into_iter().flatten();
+            let mut own = chains(extents.filter(|it| charters.binary_search(&it.charter).is_ok()));
+            if Some(joined) != founding {
+                let unneeded = unnamed_until.range(joined..).map(|(_, &until)| until).min();
+                let to = unneeded.unwrap_or(Moment::END);
+                own = merged(own.into_iter().chain([Window { from: Moment(0), to }]).collect());
+            }
+            windows = intersection(&windows, &own);
+        }
+        coverage.windows.extend(windows);
+        Ok(())
+    }
+
+    /// For each shard, the first charter that has it in use.
+    async fn first_charters(&self) -> Result<BTreeMap<ShardId, u64>> {
+        let mut joined = BTreeMap::new();
+        for name in self.charters().await? {
+            if name.shards != joined.len() as u64 {
+                match self.charter(name.number).await {
+                    Err(error) if error.is::<Unrestorable>() => {}
+                    charter => charter?.shards.into_iter().for_each(|shard| {
+                        joined.entry(shard).or_insert(name.number);
+                    }),
+                }
+            }
+        }
+        Ok(joined)
+    }
+
+    async fn extents(&self, shard: ShardId, run: u32, within: Window) -> Result<Vec<Extent>> {
+        let mut bases = self.usable_bases(shard).await?;
+        bases.retain(|base| base.stamp.run == run);
+        bases.drain(
+            ..bases.partition_point(|it| it.stamp.micros <= within.from.0).saturating_sub(1),
+        );
+        let Some(first) = bases.first() else { return Ok(Vec::new()) };
+        let logs = self.usable_logs(shard, first.stamp, within.to.0).await?;
+        let extent = |from: Stamp, to: Stamp, charter| Extent {
+            from: Moment(from.micros),
+            to: Moment(to.micros),
+            charter,
+        };
+        let mut extents =
+            Vec::from_iter(bases.iter().map(|it| extent(it.stamp, it.stamp, it.charter)));
+        extents.extend(logs.iter().map(|it| extent(it.after, it.through, it.charter)));
+        extents.sort_by_key(|it| (it.from, it.to));
+        Ok(extents)
+    }
+
+    /// The last time that can be restored, and the last entry of any shard. It fails if a gap, and not
+    /// the end of some shard's log, is what keeps it from being later.
+    pub async fn latest(&self, now: Moment) -> Result<(Moment, Moment)> {
+        for span in SEARCHES {
+            let found = self.coverage(Window { from: now.minus(span), to: Moment::END }).await?;
+            let Some(&Window { to, .. }) = found.windows.last() else { continue };
+            let next = Moment(to.0.saturating_add(1));
+            return match self.plan_all(self.stamp(next).await?).await {
+                Err(error) if !matches!(error.downcast_ref(), Some(Unrestorable::Ends(..))) => {
+                    Err(self.explain(next, error).await)
+                }
+                _ => Ok((to, found.newest)),
+            };
+        }
+        let newest =
+            self.runs().await?.pop().ok_or_else(|| anyhow!("the store has no base yet"))?;
+        for shard in self.newest_charter().await?.shards {
+            if self.usable_bases(shard).await?.iter().all(|it| it.stamp.run != newest.run) {
+                bail!("no time can be restored: {}", Unrestorable::NoBase(shard));
+            }
+        }
+        self.plan_all(Stamp { micros: u64::MAX, ..newest }).await.map_err(no_time)?;
+        Err(no_time(anyhow!("the shards' files share no time")))
+    }
+
+    /// Adds the nearest times that can be restored, if the error is that `at` cannot.
+    pub async fn explain(&self, at: Moment, error: anyhow::Error) -> anyhow::Error {
+        if !error.is::<Unrestorable>() {
+            return error;
+        }
+        let nearest = match self.nearest(at).await {
+            Ok([Some(before), Some(after)]) => {
+                format!("The nearest times that can be restored are {before} and {after}")
+            }
+            Ok([Some(time), None] | [None, Some(time)]) => {
+                format!("The nearest time that can be restored is {time}")
+            }
+            Ok([None, None]) => "No other time can be restored either".to_owned(),
+            Err(error) => format!("The search for other times failed: {error:#}"),
+        };
+        anyhow!("the backup lacks the state at {at}: {error:#}. {nearest}")
+    }
+
+    async fn nearest(&self, at: Moment) -> Result<[Option<Moment>; 2]> {
+        let mut nearest = [None; 2];
+        for span in SEARCHES {
+            let within = Window { from: at.minus(span), to: at.plus(span) };
+            let Coverage { windows, newest } = self.coverage(within).await?;
+            let before = windows.iter().map(|it| it.to).rfind(|&to| to < at);
+            let after = windows.iter().map(|it| it.from).find(|&from| from > at);
+            nearest = [before, after];
+            if after.is_some() || before.is_some() && newest < within.to {
+                break;
+            }
+        }
+        Ok(nearest)
+    }
+}
+
+fn no_time(why: anyhow::Error) -> anyhow::Error {
+    anyhow!("no time can be restored: {why:#}")
+}
+
+/// Each begins at a base, and goes as far as the log has no hole. The extents are in order.
+fn chains<'a>(extents: impl Iterator<Item = &'a Extent>) -> Vec<Window> {
+    let (bases, logs): (Vec<_>, _) = extents
+        .map(|&Extent { from, to, .. }| Window { from, to })
+        .partition(|it| it.from == it.to);
+    let mut unbroken = Vec::<Window>::new();
+    for log in logs {
+        match unbroken.last_mut().filter(|last| log.from <= last.to) {
+            Some(last) => last.to = last.to.max(log.to),
+            None => unbroken.push(log),
+        }
+    }
+    let with_its_log = |base: Window| {
+        let log = unbroken.iter().find(|log| log.from <= base.from && base.from <= log.to);
+        Window { to: log.map_or(base.to, |log| log.to), ..base }
+    };
+    merged(bases.into_iter().map(with_its_log).collect())
+}
+
+fn merged(mut windows: Vec<Window>) -> Vec<Window> {
+    windows.sort();
+    windows.dedup_by(|later, earlier| {
+        let touches = later.from.0 <= earlier.to.0.saturating_add(1);
+        earlier.to = if touches { earlier.to.max(later.to) } else { earlier.to };
+        touches
+    });
+    windows
+}
+
+fn intersection(ours: &[Window], theirs: &[Window]) -> Vec<Window> {
+    let common = |a: &Window, b: &Window| Window { from: a.from.max(b.from), to: a.to.min(b.to) };
+    let all = ours.iter().flat_map(|a| theirs.iter().map(move |b| common(a, b)));
+    all.filter(|it| it.from <= it.to).collect()
+}

@@ -1,0 +1,214 @@
+//! `roost backup`: starts and stops the continuous backup, and erases ids from it.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use roost_backup::{Address, Archive, Key, Moment, Reader, Store, Window};
+use roost_client::Method;
+use roost_core::ids::SiteId;
+use roost_node::admin::confinements::{Page, Query};
+use roost_node::admin::secrets::SecretOrder;
+use roost_node::admin::shipping::BackupKeys;
+use roost_node::config::{BackupChange, BackupPlan, ConfigChange, files};
+
+use super::past::{ObjectArgs, cluster_time, inspect, store_of};
+use super::source::Keys;
+use super::status;
+use crate::operator::{hex, random_bytes};
+use crate::output::printable;
+use crate::remote::{CALLS_AT_ONCE, Remote, Targeted};
+use crate::status::Survey;
+
+const SHORTEST_KEEP: Duration = Duration::from_secs(10);
+const FIRST_BASES_PATIENCE: Duration = Duration::from_secs(30);
+const LAST_FILES_PATIENCE: Duration = Duration::from_secs(15);
+const POLL: Duration = Duration::from_millis(500);
+/// A delete's stamp may be this far ahead of the node that tells the time.
+const CLOCK_ERROR: Duration = Duration::from_secs(2);
+
+#[derive(clap::Subcommand)]
+pub enum Action {
+    /// Send every shard's log to a store from now on. Run it again to change the options or the keys
+    Start(StartArgs),
+    /// Show how far behind the backup is, the times that can be restored, and any gaps
+    Status(status::Args),
+    /// Stop sending. The store keeps what it has
+    Stop {
+        #[command(flatten)]
+        keys: Keys,
+    },
+    /// Hide all that a deleted object has ever had from every command that reads the store
+    Erase {
+        #[command(flatten)]
+        object: ObjectArgs,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct StartArgs {
+    /// `s3://BUCKET/PREFIX`, with the usual AWS_ variables, or a folder that every node has at this path
+    store: Address,
+    /// How far back a restore can go
+    #[arg(long, default_value = "30d", value_parser = humantime::parse_duration)]
+    keep: Duration,
+    /// The site that the store counts as lying in. Every confinement must include it
+    #[arg(long)]
+    site: Option<String>,
+    #[command(flatten)]
+    keys: Keys,
+}
+
+pub async fn run(Targeted { target, action }: Targeted<Action>) -> Result<()> {
+    match action {
+        Action::Start(args) => start(Remote::connect_agreed(target).await?, args).await,
+        Action::Status(args) => status::show(Remote::connect(target).await?, args).await,
+        Action::Stop { keys } => stop(Remote::connect_agreed(target).await?, &keys).await,
+        Action::Erase { object } => erase(&Remote::connect_agreed(target).await?, &object).await,
+    }
+}
+
+async fn start(mut remote: Remote, args: StartArgs) -> Result<()> {
+    let StartArgs { store, keep, site, keys } = args;
+    ensure!(remote.config.map.wire_6_in_force(), "run `roost finish-upgrade` first");
+    ensure!(keep >= SHORTEST_KEEP, "--keep is at least {SHORTEST_KEEP:?}");
+    let site = site.map(|name| remote.site_named(&name)).transpose()?;
+    check_confinements(&remote, site).await?;
+    let key_file = keys.file(remote.dir())?;
+    if !key_file.exists() {
+        files::write_secret(&key_file, String::from(Key::generate()?))?;
+    }
+    let claimed = claim(&remote, &store, &keys).await;
+    let (archive, for_nodes) = claimed.with_context(|| format!("cannot back up to {store}"))?;
+    if for_nodes.access.will_expire() {
+        eprintln!("The nodes get your AWS_SESSION_TOKEN, so run this again before it expires.");
+    }
+
+    let (old, secret) = (remote.config.backup().plan, hex(&random_bytes::<8>()?));
+    set_secret(&remote, &secret, Some(serde_json::to_string(&for_nodes)?)).await?;
+    let plan = BackupPlan { store: store.clone(), keep, site, secret };
+    // The same address may now lead to another store, or to one that has been emptied.
+    let reader = Reader::open(archive).await?;
+    let goes_on = old.as_ref().is_some_and(|old| old.store == store)
+        && reader.has_run(remote.config.backup().number).await?;
+    let change = if goes_on { BackupChange::Revise(plan) } else { BackupChange::Start(plan) };
+    remote.propose(ConfigChange::Backup(change)).await?;
+    if let Some(old) = old {
+        set_secret(&remote, &old.secret, None).await?;
+    }
+    println!("Backing up to {store}, and keeping {}.", humantime::format_duration(keep));
+    println!(
+        "Keep a copy of {} elsewhere. Nothing can be restored without it.",
+        key_file.display()
+    );
+    match wait_for(&reader, cluster_time(&remote).await?, FIRST_BASES_PATIENCE).await? {
+        Some(from) => println!("Any time from {from} on can be restored."),
+        None => println!(
+            "The first bases are not all in yet; `roost backup status` shows when they are."
+        ),
+    }
+    Ok(())
+}
+
+/// Fails unless this command and every node that answers can use the store.
+async fn claim(remote: &Remote, store: &Address, keys: &Keys) -> Result<(Archive, BackupKeys)> {
+    if let Address::Folder(folder) = store {
+        std::fs::create_dir_all(folder)?;
+    }
+    let (key, access) = (keys.key(remote.dir())?, keys.access(store));
+    let archive =
+        Archive::claim(Store::open(store, &access)?, key.clone(), &remote.config.id).await?;
+    let check = (store, BackupKeys { key, access: access.for_nodes() });
+    let (nodes, path) = (remote.config.nodes(), "/v1/admin/backup/check");
+    for (node, answer) in remote.call_each::<()>(nodes, Method::POST, path, &check).await {
+        let (name, Err(error)) = (remote.name(node), answer) else { continue };
+        match error.problem().filter(|problem| problem.code == "bad_store") {
+            Some(problem) => bail!("{name} cannot use it: {}", printable(&problem.detail)),
+            None => eprintln!("{name} does not answer, so it has not tried the store."),
+        }
+    }
+    Ok((archive, check.1))
+}
+
+/// A shard that does not answer now holds its log back by itself, if it must.
+async fn check_confinements(remote: &Remote, site: Option<SiteId>) -> Result<()> {
+    let check = async |(shard, leader)| {
+        for with_names in [false, true] {
+            let query = Query { shard, with_names, after: None };
+            let page = remote.call::<Page>(leader, Method::POST, "/v1/admin/confinements", &query);
+            let mut all = page.await.into_iter().flat_map(|page| page.confinements);
+            let found = all.find(|it| site.is_none_or(|site| !it.sites.contains(&site)));
+            if with_names {
+                let name =
+                    found.and_then(|it| it.names.first().map(|it| printable(&it.to_string())));
+                bail!(
+                    "{} is confined, and a backup copies every object. If the store lies within every \
+                     confinement, name a site that they all have with --site",
+                    name.unwrap_or(format!("an object of shard {shard}"))
+                );
+            } else if found.is_none() {
+                break;
+            }
+        }
+        Ok(())
+    };
+    let shards = Survey::take(remote).await.shards.into_iter();
+    let led = shards.filter_map(|(shard, view)| Some((shard, view.leader?)));
+    stream::iter(led).map(check).buffer_unordered(CALLS_AT_ONCE).try_collect().await
+}
+
+async fn set_secret(remote: &Remote, name: &str, value: Option<String>) -> Result<()> {
+    let order = SecretOrder { name: name.into(), value };
+    Ok(remote.client()?.request(Method::PUT, "/v1/admin/backup/secret", &order).await?)
+}
+
+/// The first time at or after `from` that can be restored, once there is one.
+async fn wait_for(reader: &Reader, from: Moment, patience: Duration) -> Result<Option<Moment>> {
+    let began = Instant::now();
+    while began.elapsed() < patience {
+        if let Some(first) =
+            reader.coverage(Window { from, to: Moment::END }).await?.windows.first()
+        {
+            return Ok(Some(first.from));
+        }
+        tokio::time::sleep(POLL).await;
+    }
+    Ok(None)
+}
+
+async fn stop(mut remote: Remote, keys: &Keys) -> Result<()> {
+    let Some(BackupPlan { store, secret, .. }) = remote.config.backup().plan else {
+        println!("No backup is running.");
+        return Ok(());
+    };
+    let now = cluster_time(&remote).await?;
+    let shipped = async {
+        let reader = keys.reader(&store, remote.dir()).await?;
+        wait_for(&reader, now, LAST_FILES_PATIENCE).await?.context("it is behind")
+    };
+    let shipped = shipped.await;
+    remote.propose(ConfigChange::Backup(BackupChange::Stop)).await?;
+    set_secret(&remote, &secret, None).await?;
+    println!("The backup has stopped. Nothing more is written to {store}, or deleted from it.");
+    match shipped {
+        Ok(_) => println!("It has every write up to {now}."),
+        Err(why) => eprintln!("It may lack the last writes: {why:#}."),
+    }
+    Ok(())
+}
+
+async fn erase(remote: &Remote, object: &ObjectArgs) -> Result<()> {
+    let (name, store) = (object.name(), store_of(remote, object.from.as_ref())?);
+    let archive = object.keys.archive(&store, remote.dir()).await?;
+    remote.config.require_tenant(&name.tenant)?;
+    ensure!(
+        !inspect(remote, &name).await?.exists,
+        "{name} still has data, which a restore of the cluster would then lack. Delete it first"
+    );
+    let through = cluster_time(remote).await?.plus(CLOCK_ERROR);
+    archive.erase(&object.key()?, through).await?;
+    // So that whatever is written to the id after this command is backed up.
+    tokio::time::sleep(CLOCK_ERROR).await;
+    println!("No command will read {name} from {store} as of any time up to {through}.");
+    Ok(())
+}

@@ -1,0 +1,107 @@
+//! `roost history`: the versions that an object has had, each with the time that brings it back.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use roost_backup::{History, Moment, Reader, Window};
+use roost_client::Target;
+use roost_core::ids::Version;
+use serde::Serialize;
+
+use super::past::{ObjectArgs, SHIPPING_PATIENCE, SHIPPING_POLL, mention_bad_files};
+use super::source::{When, config_of};
+use crate::output::{Table, print, print_json};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    object: ObjectArgs,
+    /// How far to look back, from now or from --until
+    #[arg(long, default_value = "1h", value_parser = span)]
+    since: Duration,
+    /// Look no later than this: such as 2027-01-05T09:30:00Z, 10m-ago or latest
+    #[arg(long, value_name = "TIME")]
+    until: Option<When>,
+    /// Show only the last so many versions
+    #[arg(long, default_value = "100")]
+    limit: std::num::NonZeroUsize,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+fn span(text: &str) -> Result<Duration, humantime::DurationError> {
+    humantime::parse_duration(text.strip_suffix("-ago").unwrap_or(text))
+}
+
+#[derive(Serialize)]
+struct Line<'a> {
+    time: Moment,
+    version: Version,
+    site: &'a str,
+    has_data: bool,
+    /// `None` for the state in which a covered span found the object.
+    rows_changed: Option<usize>,
+}
+
+pub async fn run(Args { target, object, since, until, limit, json }: Args) -> Result<()> {
+    let (key, (reader, now)) = (object.key()?, object.reader_of(target).await?);
+    let to = until.unwrap_or(When::At(now)).resolve(&reader, now).await?;
+    let within = Window { from: to.minus(since), to };
+    if object.from.is_none() && now.since(to) < SHIPPING_PATIENCE {
+        wait_until_shipped(&reader, to.min(now)).await?;
+    }
+    let map = config_of(&reader.newest_charter().await?)?.map;
+    let History { windows, versions, has_earlier } =
+        reader.history(&key, within, &map, limit.get()).await?;
+    ensure!(!windows.is_empty(), "the backup covers no time from {} to {to}", within.from);
+    let lines = versions.into_iter().map(|(version, past)| Line {
+        time: past.at,
+        version,
+        site: &map.site(map.shard_site(past.shard)).name,
+        has_data: past.has_data,
+        rows_changed: past.rows_changed,
+    });
+    if json {
+        let lines = Vec::from_iter(lines);
+        print_json(
+            &serde_json::json!({"versions": lines, "covered": windows, "has_earlier": has_earlier}),
+        )?;
+    } else {
+        let mut table = Table::new(["time", "version", "site", "change"]);
+        lines.for_each(|it| table.row([&it.time, &it.version, &it.site, &it.change()]));
+        print(&table)?;
+    }
+    mention_bad_files(&reader);
+    for pair in windows.windows(2) {
+        eprintln!("The backup has a gap from {} to {}.", pair[0].to, pair[1].from);
+    }
+    eprintln!("This covers {} to {}.", windows[0].from, windows[windows.len() - 1].to);
+    if has_earlier {
+        eprintln!("Only the last {limit} versions are shown. Use --limit or --until for others.");
+    }
+    Ok(())
+}
+
+/// It gives up quietly, since the output says how far it goes.
+async fn wait_until_shipped(reader: &Reader, from: Moment) -> Result<()> {
+    let (began, later) = (Instant::now(), Window { from, to: Moment::END });
+    while reader.coverage(later).await?.windows.is_empty() && began.elapsed() < SHIPPING_PATIENCE {
+        tokio::time::sleep(SHIPPING_POLL).await;
+    }
+    Ok(())
+}
+
+impl Line<'_> {
+    fn change(&self) -> String {
+        match (self.has_data, self.rows_changed) {
+            (false, _) => "has no data".to_owned(),
+            (true, None) => "as it already was".to_owned(),
+            (true, Some(0)) => "written".to_owned(),
+            (true, Some(1)) => "1 row written".to_owned(),
+            (true, Some(rows)) => format!("{rows} rows written"),
+        }
+    }
+}

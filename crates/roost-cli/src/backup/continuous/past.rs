@@ -1,0 +1,130 @@
+//! One object of a live cluster, and its past in that cluster's backup.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use roost_backup::{Address, Moment, Reader, Unrestorable};
+use roost_client::Method;
+use roost_core::ids::ObjectKey;
+use roost_core::owner::Inspection;
+use roost_core::owner::backup::Exported;
+use roost_node::admin::backup::{PutBackOrder, PutBackRequest};
+use roost_node::admin::catalog::Name;
+use roost_node::admin::shipping::Report;
+use roost_node::config::{ClusterConfig, DEFAULT_TENANT};
+use roost_sdk::shape::ShapeRecord;
+
+use super::source::{Keys, When, config_of};
+use crate::remote::Remote;
+
+pub const REPORT_PATH: &str = "/v1/admin/backup/progress";
+/// A time that is more recent than this may be on its way to the store.
+pub const SHIPPING_PATIENCE: Duration = Duration::from_secs(15);
+pub const SHIPPING_POLL: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct ObjectArgs {
+    /// The object's class, such as seatmap
+    class: String,
+    /// The object's id
+    id: String,
+    /// The object's tenant
+    #[arg(long, default_value = DEFAULT_TENANT)]
+    tenant: String,
+    /// The backup's store [default: the one that the cluster is sending to]
+    #[arg(long, value_name = "STORE")]
+    pub from: Option<Address>,
+    #[command(flatten)]
+    pub keys: Keys,
+}
+
+pub struct Past {
+    pub at: Moment,
+    /// None if there was no such object.
+    pub pages: Vec<Exported>,
+    pub config: ClusterConfig,
+}
+
+impl ObjectArgs {
+    pub fn name(&self) -> Name {
+        Name { tenant: self.tenant.clone(), class: self.class.clone(), id: self.id.clone() }
+    }
+
+    pub fn key(&self) -> Result<ObjectKey> {
+        anyhow::ensure!(!self.tenant.starts_with('_'), "that tenant is Roost's own");
+        Ok(ObjectKey::new(&self.tenant, &self.class, &self.id)?)
+    }
+
+    pub async fn reader(&self, remote: &Remote) -> Result<Reader> {
+        self.keys.reader(&store_of(remote, self.from.as_ref())?, remote.dir()).await
+    }
+
+    /// With the time now. If the store is named, no cluster need answer.
+    pub async fn reader_of(&self, target: roost_client::Target) -> Result<(Reader, Moment)> {
+        if let Some(store) = &self.from {
+            return Ok((self.keys.reader(store, target.dir.as_deref()).await?, own_time()?));
+        }
+        let remote = Remote::connect(target).await?;
+        Ok((self.reader(&remote).await?, cluster_time(&remote).await?))
+    }
+
+    pub async fn past(&self, reader: &Reader, when: When, now: Moment) -> Result<Past> {
+        let (key, at, began) = (self.key()?, when.resolve(reader, now).await?, Instant::now());
+        let is_recent = now.since(at).max(at.since(now)) < SHIPPING_PATIENCE;
+        let read = async || {
+            let found =
+                reader.object(&key, at, &config_of(&reader.newest_charter().await?)?.map).await?;
+            let config = config_of(&reader.charter(found.charter).await?)?;
+            anyhow::Ok(Past { at, pages: found.pages, config })
+        };
+        loop {
+            let error = match read().await {
+                Ok(past) => {
+                    mention_bad_files(reader);
+                    return Ok(past);
+                }
+                Err(error) => error,
+            };
+            let may_come =
+                is_recent && matches!(error.downcast_ref(), Some(Unrestorable::Ends(..)));
+            if !may_come || began.elapsed() > SHIPPING_PATIENCE {
+                return Err(reader.explain(at, error).await);
+            }
+            tokio::time::sleep(SHIPPING_POLL).await;
+        }
+    }
+}
+
+pub fn mention_bad_files(reader: &Reader) {
+    reader
+        .bad_files()
+        .iter()
+        .for_each(|bad| eprintln!("Warning: {bad}. Others had all that it held."));
+}
+
+pub fn store_of(remote: &Remote, named: Option<&Address>) -> Result<Address> {
+    let store = named.cloned().or(remote.config.backup().plan.map(|plan| plan.store));
+    store.context(
+        "no backup is running: see `roost backup start`, or name an earlier one with --from",
+    )
+}
+
+pub async fn cluster_time(remote: &Remote) -> Result<Moment> {
+    Ok(remote.client()?.request::<Report>(Method::GET, REPORT_PATH, &()).await?.now.into())
+}
+
+pub fn own_time() -> Result<Moment> {
+    Ok(Moment(0).plus(std::time::UNIX_EPOCH.elapsed()?))
+}
+
+pub async fn inspect(remote: &Remote, name: &Name) -> Result<Inspection> {
+    let request =
+        PutBackRequest { name: name.clone(), birth_site: None, order: PutBackOrder::Inspect };
+    Ok(remote.client()?.request(Method::PUT, "/v1/admin/put-back", &request).await?)
+}
+
+/// Those that have the object's class, and whether they are of a deployed app.
+pub fn shapes_of(config: &ClusterConfig, name: &Name) -> (ShapeRecord, bool) {
+    let app = config.apps.get(&name.tenant).filter(|app| app.names.is_own(&name.class));
+    (app.map_or_else(|| config.shapes_in_use(), |app| app.shapes.clone()), app.is_some())
+}

@@ -1,0 +1,115 @@
+//! How a command names a backup, its key, and a time in it.
+
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use roost_backup::{Access, Address, Archive, Charter, Key, Moment, Reader, Store};
+use roost_node::config::{ClusterConfig, files};
+
+use crate::operator::Operator;
+use crate::remote::DEFAULT_DIR;
+
+/// Shards' logs end this far apart at most, unless one has stopped.
+const USUAL_SPREAD: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Keys {
+    /// The file with the backup's key [default: DIR/operator/backup.key]
+    #[arg(long, value_name = "FILE", env = "ROOST_BACKUP_KEY")]
+    key: Option<PathBuf>,
+    /// Allow a bucket's keys to come from the cloud's metadata address
+    #[arg(long)]
+    instance_keys: bool,
+}
+
+impl Keys {
+    pub fn file(&self, dir: Option<&Path>) -> Result<PathBuf> {
+        let operator = Operator::of(dir.unwrap_or(Path::new(DEFAULT_DIR)));
+        let file = self.key.clone().or(operator.exists().then(|| operator.backup_key_file()));
+        file.context(
+            "this needs the backup's key: name the cluster's folder with --dir, or use --key",
+        )
+    }
+
+    pub fn key(&self, dir: Option<&Path>) -> Result<Key> {
+        let file = self.file(dir)?;
+        Key::try_from(files::read_secret(&file)?).with_context(|| file.display().to_string())
+    }
+
+    pub fn access(&self, store: &Address) -> Access {
+        Access::from_environment(store, self.instance_keys)
+    }
+
+    pub async fn archive(&self, store: &Address, dir: Option<&Path>) -> Result<Archive> {
+        let key = self.key(dir)?;
+        let open = async { Archive::open(Store::open(store, &self.access(store))?, key).await };
+        open.await.with_context(|| format!("cannot read {store}"))
+    }
+
+    pub async fn reader(&self, store: &Address, dir: Option<&Path>) -> Result<Reader> {
+        Reader::open(self.archive(store, dir).await?).await
+    }
+}
+
+pub fn config_of(charter: &Charter) -> Result<ClusterConfig> {
+    serde_json::from_slice(&charter.json).context("the backup's charter is of a later release")
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum When {
+    At(Moment),
+    Ago(Duration),
+    Latest,
+}
+
+impl FromStr for When {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let when = match text.strip_suffix("-ago") {
+            Some(span) => humantime::parse_duration(span).ok().map(Self::Ago),
+            None if text == "latest" => Some(Self::Latest),
+            None => text.parse().ok().map(Self::At),
+        };
+        when.context("a time is such as 2027-01-05T09:30:00Z, 10m-ago or latest")
+    }
+}
+
+impl When {
+    pub async fn resolve(self, reader: &Reader, now: Moment) -> Result<Moment> {
+        match self {
+            Self::At(moment) => Ok(moment),
+            Self::Ago(span) => {
+                ensure!(now.minus(span) > Moment(0), "that is before 1970");
+                Ok(now.minus(span))
+            }
+            Self::Latest => {
+                let (latest, newest) = reader.latest(now).await?;
+                if newest.since(latest) > USUAL_SPREAD {
+                    eprintln!(
+                        "Some shards go on to {newest}, but the last time that all have is {latest}."
+                    );
+                }
+                Ok(latest)
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_needs_its_zone_and_is_read_as_it_is_printed() {
+        let moment = Moment(1_799_141_400_000_123);
+        assert_eq!(moment.to_string().parse::<When>().unwrap(), When::At(moment));
+        assert_eq!("2027-01-05T11:30:00.000123+02:00".parse::<When>().unwrap(), When::At(moment));
+        assert_eq!("90s-ago".parse::<When>().unwrap(), When::Ago(Duration::from_secs(90)));
+        for text in ["2027-01-05T09:30:00", "10m", "-ago", "1969-01-01T00:00:00Z", ""] {
+            assert!(text.parse::<When>().is_err(), "{text}");
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! `roost backup status`: what the nodes say of their shipping, and what the store really has.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use anyhow::Result;
+use roost_backup::{Moment, Window};
+use roost_client::Method;
+use roost_node::admin::shipping::Report;
+use roost_node::config::BackupPlan;
+use serde::Serialize;
+
+use super::past::{REPORT_PATH, cluster_time};
+use super::source::Keys;
+use crate::output::{print, print_json, write_facts};
+use crate::remote::Remote;
+use crate::status::Survey;
+
+const TROUBLES_SHOWN: usize = 5;
+
+#[derive(clap::Args)]
+#[group(id = "status")]
+pub struct Args {
+    /// How far back to look in the store
+    #[arg(long, default_value = "1d", value_parser = humantime::parse_duration)]
+    since: Duration,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    keys: Keys,
+}
+
+#[derive(Default, Serialize)]
+struct Status {
+    /// `None` if no backup runs.
+    store: Option<String>,
+    keep_seconds: u64,
+    /// Of the shard that is furthest behind, among those whose leaders answer.
+    behind_ms: u64,
+    restorable: Vec<Window>,
+    /// Between those. Their own ends can be restored.
+    gaps: Vec<Window>,
+    troubles: Vec<String>,
+}
+
+pub async fn show(mut remote: Remote, args: Args) -> Result<()> {
+    Survey::take_afresh(&mut remote).await;
+    let mut status = Status::default();
+    if let Some(BackupPlan { store, keep, .. }) = remote.config.backup().plan {
+        (status.store, status.keep_seconds) = (Some(store.to_string()), keep.as_secs());
+        status.ask_nodes(&remote).await;
+        let within =
+            Window { from: cluster_time(&remote).await?.minus(args.since), to: Moment::END };
+        match async { args.keys.reader(&store, remote.dir()).await?.coverage(within).await }.await {
+            Ok(coverage) => status.restorable = coverage.windows,
+            Err(why) => status.troubles.insert(0, format!("{why:#}")),
+        }
+        let between = |pair: &[Window]| Window { from: pair[0].to, to: pair[1].from };
+        status.gaps = status.restorable.windows(2).map(between).collect();
+    }
+    if args.json { print_json(&status) } else { print(&status) }
+}
+
+impl Status {
+    async fn ask_nodes(&mut self, remote: &Remote) {
+        let config = &remote.config;
+        let mut unled =
+            BTreeSet::from_iter(config.map.shard_ids().filter(|&it| config.is_in_use(it)));
+        let mut troubles = BTreeMap::new();
+        for (node, report) in
+            remote.call_each::<Report>(config.nodes(), Method::GET, REPORT_PATH, &()).await
+        {
+            for shard in report.into_iter().flat_map(|report| report.shards) {
+                unled.remove(&shard.shard);
+                self.behind_ms = self.behind_ms.max(shard.behind_ms);
+                troubles.extend(shard.trouble.map(|why| (shard.shard, (remote.name(node), why))));
+            }
+        }
+        if let Some(first) = unled.first() {
+            self.troubles.push(format!(
+                "{} shards, such as {first}, have no leader that answers, so no later time can be \
+                 restored; see `roost status`",
+                unled.len()
+            ));
+        }
+        let lines =
+            troubles.iter().map(|(shard, (node, why))| format!("shard {shard} on {node}: {why}"));
+        self.troubles.extend(lines);
+    }
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(store) = &self.store else {
+            return writeln!(f, "No backup is running. `roost backup start STORE` begins one.");
+        };
+        let span = |Window { from, to }: &Window| format!("{from} to {to}");
+        let mut facts = vec![
+            ("Store", store.clone()),
+            (
+                "Keeps",
+                humantime::format_duration(Duration::from_secs(self.keep_seconds)).to_string(),
+            ),
+            ("Behind", format!("{:.1} s", self.behind_ms as f64 / 1e3)),
+        ];
+        for (position, window) in self.restorable.iter().enumerate() {
+            facts.push(("Restorable", span(window)));
+            facts.extend(self.gaps.get(position).map(|gap| ("Gap", span(gap))));
+        }
+        facts.extend(self.restorable.is_empty().then(|| ("Restorable", "no time is known".into())));
+        facts.extend(self.troubles.iter().take(TROUBLES_SHOWN).map(|why| ("Trouble", why.clone())));
+        let more = self.troubles.len().saturating_sub(TROUBLES_SHOWN);
+        facts.extend((more > 0).then(|| ("Trouble", format!("{more} more, which --json lists"))));
+        write_facts(f, facts)
+    }
+}

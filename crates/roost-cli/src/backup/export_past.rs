@@ -1,0 +1,82 @@
+//! `roost export --from`: every object as it was at some time, from a continuous backup alone.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use roost_backup::{Cut, Moment, Reader};
+use roost_core::cluster::ClusterMap;
+use roost_core::owner::backup::{Epoch, Filter};
+use roost_node::admin::backup::Record;
+use roost_node::admin::releases::{file_in_rows, file_key};
+use roost_node::config::{Bundle, ClusterConfig};
+
+use super::continuous::get::data_in;
+use super::continuous::{config_of, mention_bad_files};
+use super::format::Header;
+use super::output::{OpenObject, Output};
+use super::progress::Progress;
+use crate::apps::Files;
+
+pub async fn write(
+    (reader, at): (&Reader, Moment),
+    filter: Filter,
+    output: impl Write + Send + 'static,
+    folder: Option<&Path>,
+) -> Result<()> {
+    let progress = Progress::new("Exported", None);
+    let cut = Cut::at(reader, at, filter.clone()).await?;
+    let config = config_of(&cut.charter)?;
+    check_filter(&config, &filter)?;
+    let (floor, only_class) = (cut.version_floor(), filter.class.clone());
+    let mut header = Header::of_cut(&config, Epoch(at.0), at.timestamp(), floor, only_class);
+    let release = async |bundle: &Bundle| release(reader, at, &config.map, bundle).await;
+    header.apps = super::apps::gather(&config, &filter, false, release).await?;
+
+    let (output, written) = Output::begin(output, folder, header, progress);
+    let read = async {
+        let mut object = OpenObject::default();
+        let pass = async |page| match Record::of(page, &config.map) {
+            Some(record) => object.pass(record, &output).await,
+            None => Ok(()),
+        };
+        let erased = cut.read(pass).await?;
+        output.end().await;
+        Ok(erased)
+    };
+    let (erased, (objects, progress)) = tokio::try_join!(read, written)?;
+    progress.finish(&format!("Exported {objects} objects as of {at}"));
+    if erased > 0 {
+        eprintln!("Left out {erased} that `roost backup erase` has erased.");
+    }
+    mention_bad_files(reader);
+    Ok(())
+}
+
+/// A misspelt name would give an empty file.
+fn check_filter(config: &ClusterConfig, Filter { tenant, class }: &Filter) -> Result<()> {
+    tenant.iter().try_for_each(|tenant| config.require_tenant(tenant))?;
+    let Some(class) = class else { return Ok(()) };
+    let mut shapes = config.apps.values().map(|app| &app.shapes).chain([&config.shapes]);
+    ensure!(shapes.any(|it| it.class(class).is_some()), "there was no class named {class:?}");
+    Ok(())
+}
+
+async fn release(reader: &Reader, at: Moment, map: &ClusterMap, bundle: &Bundle) -> Result<Files> {
+    let mut files = BTreeMap::new();
+    for (name, hash) in &bundle.0 {
+        let read = async |at| {
+            let data = data_in(reader.object(&file_key(hash), at, map).await?.pages);
+            anyhow::Ok(data.and_then(|data| file_in_rows(hash, &data.rows)))
+        };
+        // The charter may be some seconds later than the cut, and its release too. No file ever changes.
+        let contents = match read(at).await? {
+            Some(contents) => Some(contents),
+            None => read(reader.latest(at).await?.0).await?,
+        };
+        let lacking = "it was deployed as the backup ended. Export as of ten seconds earlier";
+        files.insert(name.clone(), contents.context(lacking)?);
+    }
+    Ok(Files::of(files))
+}

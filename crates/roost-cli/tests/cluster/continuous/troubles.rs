@@ -1,0 +1,95 @@
+//! Stores that are away, spoiled or another's.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde_json::json;
+
+use super::{moment, until_backed_up};
+use crate::harness::{Cluster, put, until};
+
+/// In the order of their times.
+fn log_files(store: &Path, shard: u32) -> Vec<PathBuf> {
+    let inside = |folder: PathBuf| fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+    let files = inside(store.join(format!("shards/{shard}/log"))).flat_map(inside);
+    let mut files = Vec::from_iter(files.filter(|it| !it.to_str().unwrap().contains('#')));
+    files.sort();
+    files
+}
+
+#[tokio::test]
+async fn writes_go_on_while_the_store_is_away_and_are_shipped_when_it_is_back() {
+    let (cluster, disk) = (Cluster::dev().await, tempfile::tempdir().unwrap());
+    let (mounted, store) = (disk.path().join("mounted"), disk.path().join("mounted/store"));
+    let client = cluster.client("nyc1-0");
+    cluster.roost(&["backup", "start", store.to_str().unwrap()]).await.ok();
+    fs::rename(&mounted, disk.path().join("away")).unwrap();
+    put(&client, "r", "meanwhile").await;
+    let meanwhile = moment().await;
+    put(&client, "r", "later").await;
+    until("the trouble shows", async || {
+        let status = cluster.roost(&["backup", "status"]).await.ok();
+        let lag = cluster.metric("nyc1-0", "roost_backup_lag_seconds").await;
+        (status.contains("-0: it holds no backup") && lag > 5.0).then_some(())
+    })
+    .await;
+
+    // A file that was on its way may have made the folder again.
+    _ = fs::remove_dir_all(&mounted);
+    fs::rename(disk.path().join("away"), &mounted).unwrap();
+    until_backed_up(&cluster, &moment().await).await;
+    let data = cluster.roost(&["get", "register", "r", "--at", &meanwhile]).await.json();
+    assert_eq!(data, json!({"value": "meanwhile"}));
+}
+
+#[tokio::test]
+async fn a_spoiled_file_is_named_and_its_gap_is_reported_and_mended() {
+    let (cluster, folder) = (Cluster::dev().await, tempfile::tempdir().unwrap());
+    let store = folder.path().to_str().unwrap();
+    cluster.roost(&["backup", "start", store]).await.ok();
+    until_backed_up(&cluster, &moment().await).await;
+    let files = log_files(folder.path(), 3).len();
+    let file = until("two more files", async || {
+        log_files(folder.path(), 3).get(files..files + 2).map(|it| it[0].clone())
+    })
+    .await;
+    until_backed_up(&cluster, &moment().await).await;
+    let name = file.file_name().unwrap().to_str().unwrap();
+    let end = name.split('-').nth(1).unwrap().parse().unwrap();
+    let time = roost_backup::Moment(end).to_string();
+    let export =
+        async |time: &str| cluster.roost(&["export", "--from", store, "--at", time, "-"]).await;
+    export(&time).await.ok();
+
+    fs::write(&file, &fs::read(&file).unwrap()[1..]).unwrap();
+    let damaged = export(&time).await.error();
+    fs::remove_file(&file).unwrap();
+    for refusal in [damaged, export(&time).await.error()] {
+        assert!(refusal.contains(name), "{refusal}");
+        let (_, times) = refusal.split_once("can be restored").unwrap();
+        export(times.split_whitespace().nth(1).unwrap()).await.ok();
+    }
+
+    // This has the leaders look at the store now, and not within the minute.
+    cluster.roost(&["backup", "start", store]).await.ok();
+    let status = until_backed_up(&cluster, &moment().await).await;
+    assert_eq!(status["gaps"].as_array().unwrap().len(), 1, "{status}");
+    export("latest").await.ok();
+}
+
+#[tokio::test]
+async fn a_store_that_cannot_be_used_is_refused_and_nothing_starts() {
+    let (ours, theirs) = (Cluster::dev().await, Cluster::production().await);
+    let folder = tempfile::tempdir().unwrap();
+    let store = folder.path().to_str().unwrap();
+    theirs.roost(&["backup", "start", store]).await.ok();
+    let file = format!("{store}/roost-backup.json");
+    for (store, why) in [(store, "another cluster"), (&file, "cannot back up"), ("gs://b", "s3://")]
+    {
+        let refusal = ours.roost(&["backup", "start", store]).await.error();
+        assert!(refusal.contains(why), "{refusal}");
+    }
+    assert!(ours.roost(&["backup", "status"]).await.ok().contains("No backup is running"));
+    let refusal = ours.roost(&["export", "--from", store, "--at", "latest", "-"]).await.error();
+    assert!(refusal.contains("another key"), "{refusal}");
+}

@@ -1,0 +1,140 @@
+//! A node's part in a continuous backup: one thread, which ships the shards that the node leads.
+//!
+//! No other thread ever waits for it or for the store. It starts with the cluster's first backup.
+
+use std::collections::BTreeSet;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use roost_backup::{Access, Address, Archive, Key, Store};
+use roost_core::ids::ShardId;
+use roost_core::io::Input;
+use roost_core::owner::backup::{Order, ShippingOrder, committed_stamp};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::ledger::SYSTEM_TENANT;
+use super::shipping_shard::{Destination, runner_of, ship_while_leading};
+use crate::Handle;
+use crate::backup_progress::{self, led_shards};
+pub use crate::backup_progress::{Report, ShardReport};
+use crate::client::Problem;
+use crate::config::{BackupPlan, BackupRun};
+use crate::process::side_thread;
+
+const LOOK_FOR_SHARDS_EVERY: Duration = Duration::from_millis(500);
+const RETRY_AFTER: Duration = Duration::from_secs(2);
+/// Less than a command waits for one node.
+const CHECK_TIMEOUT: Duration = Duration::from_millis(2500);
+
+/// The value of the secret that a [`BackupPlan`] names, as JSON.
+#[derive(Serialize, Deserialize)]
+pub struct BackupKeys {
+    pub key: Key,
+    pub access: Access,
+}
+
+impl BackupKeys {
+    async fn open(self, store: &Address) -> Result<Archive> {
+        Archive::open(Store::open(store, &self.access)?, self.key).await
+    }
+}
+
+/// Fails unless this node finds the backup that a command has just claimed.
+pub(super) async fn check((store, keys): (Address, BackupKeys)) -> Result<(), Problem> {
+    let check =
+        tokio::task::spawn_blocking(move || runtime()?.block_on(keys.open(&store)).map(drop));
+    let checked = async { tokio::time::timeout(CHECK_TIMEOUT, check).await.context("no answer")?? };
+    checked.await.map_err(super::unusable("bad_store"))
+}
+
+fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_all().thread_name("backup").max_blocking_threads(side_thread::BLOCKING_THREADS);
+    builder.build()
+}
+
+pub(super) async fn start_when_needed(node: Handle) {
+    if node.folder().configs().wait_for(|config| config.backup().number > 0).await.is_err() {
+        return;
+    }
+    let work = move || {
+        loop {
+            // A panic here has been logged, and has changed nothing of the node's.
+            _ = catch_unwind(AssertUnwindSafe(|| {
+                runtime().map(|runtime| runtime.block_on(follow_plans(&node)))
+            }));
+            std::thread::sleep(RETRY_AFTER);
+        }
+    };
+    while let Err(error) = side_thread::spawn("backup", work.clone()) {
+        tracing::error!(%error, "cannot start the backup's thread");
+        sleep(RETRY_AFTER).await;
+    }
+}
+
+async fn follow_plans(node: &Handle) {
+    let mut configs = node.folder().configs();
+    loop {
+        let run = configs.borrow_and_update().backup();
+        tokio::select! {
+            () = carry_out(node, &run) => {}
+            _ = configs.wait_for(|config| config.backup() != run) => {}
+        }
+    }
+}
+
+async fn carry_out(node: &Handle, run: &BackupRun) {
+    let Some(plan) = &run.plan else { return end_stamps(node, run.number).await };
+    let archive = loop {
+        match connect(node, plan).await {
+            Ok(archive) => break archive,
+            Err(why) => {
+                let note = |shard| backup_progress::note_log(shard, Some(format!("{why:#}")));
+                led_shards(node).into_iter().for_each(note);
+            }
+        }
+        sleep(RETRY_AFTER).await;
+    };
+    let destination = &Destination::new(node, run.number, plan, archive);
+    let (mut shipping, mut tasks) = (BTreeSet::<ShardId>::new(), FuturesUnordered::new());
+    loop {
+        for shard in led_shards(node).into_iter().filter(|&shard| shipping.insert(shard)) {
+            tasks.push(async move {
+                ship_while_leading(destination, shard).await;
+                // The node may take a moment to hear that it no longer leads.
+                sleep(LOOK_FOR_SHARDS_EVERY).await;
+                shard
+            });
+        }
+        tokio::select! {
+            Some(shard) = tasks.next() => drop(shipping.remove(&shard)),
+            () = sleep(LOOK_FOR_SHARDS_EVERY) => {}
+        }
+    }
+}
+
+async fn connect(node: &Handle, plan: &BackupPlan) -> Result<Archive> {
+    let secrets = super::secrets::read(node, SYSTEM_TENANT).await;
+    let secrets = secrets.map_err(|why| anyhow!("cannot read the backup's keys: {why}"))?;
+    let keys = secrets.get(&plan.secret).context("its keys are gone; run `roost backup start`")?;
+    serde_json::from_str::<BackupKeys>(keys)?.open(&plan.store).await
+}
+
+/// Goes on for good, since a shard that had no leader at the stop may come to this node at any time.
+async fn end_stamps(node: &Handle, run: u32) {
+    backup_progress::forget_all();
+    loop {
+        for shard in led_shards(node) {
+            let runner = runner_of(node, shard);
+            let stamp = runner.and_then(|it| it.lock().with_log(shard, |log| committed_stamp(log)));
+            if stamp.is_some_and(|stamp| stamp.is_running()) {
+                node.input(Input::Backup(shard, Order::Shipping(ShippingOrder::Stop { run })));
+            }
+        }
+        sleep(RETRY_AFTER).await;
+    }
+}

@@ -1,0 +1,228 @@
+//! When one led shard's log is shipped, and when it takes a base. The two go on side by side.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use roost_backup::{Archive, FILE_BYTES, Moment, Shipment, Shipper, Stamp, Upkeep};
+use roost_core::ids::{LogIndex, ShardId};
+use roost_core::io::Input;
+use roost_core::owner::backup::{is_confined_away_from, stamp_of_view};
+use roost_core::runner::SharedRunner;
+use roost_core::shard::Leader;
+use tokio::sync::{Mutex, Notify, Semaphore};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::backup_progress as progress;
+use crate::config::{BackupChange, BackupPlan, ConfigChange};
+use crate::{Handle, clock};
+
+/// At most. With a failover and an upload, the store is then under 10 s behind.
+const SHIP_EVERY: Duration = Duration::from_secs(4);
+/// A busy shard ships sooner, once it has a full file.
+const MEASURE_EVERY: Duration = Duration::from_millis(250);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+const COMMIT_POLL: Duration = Duration::from_millis(50);
+const COMMIT_POLLS: u32 = 20;
+const REVIEW_EVERY: Duration = Duration::from_mins(1);
+const RETRY_BASE_AFTER: Duration = Duration::from_secs(5);
+/// A base rests this many times as long as it has worked, so it takes a tenth of a core.
+const REST_FACTOR: u32 = 9;
+/// Stamps that are further ahead than this were made before the cluster's time was set back.
+const MOST_AHEAD: Duration = Duration::from_secs(5);
+const LEAST_BETWEEN_RENEWALS: Duration = Duration::from_mins(10);
+
+const CONFINED: &str = "it has an object that is confined away from the store's `--site`";
+const DEPOSED: &str = "it has another leader";
+
+thread_local!(static RENEWED_AT: Cell<Option<Instant>> = const { Cell::new(None) });
+
+/// What all of a node's shards share.
+pub struct Destination<'a> {
+    node: &'a Handle,
+    run: u32,
+    plan: &'a BackupPlan,
+    archive: Archive,
+    /// The last charter that was seen in the store, and when.
+    charter: Mutex<Option<(u64, Instant)>>,
+    one_base: Semaphore,
+}
+
+impl<'a> Destination<'a> {
+    pub fn new(node: &'a Handle, run: u32, plan: &'a BackupPlan, archive: Archive) -> Self {
+        Self { node, run, plan, archive, charter: Mutex::default(), one_base: Semaphore::new(1) }
+    }
+
+    /// Makes sure that the store is still the backup's and has the node's charter. Returns its number.
+    async fn prepare(&self) -> Result<u64> {
+        self.archive.check().await?;
+        let mut kept = self.charter.lock().await;
+        let config = self.node.folder().config();
+        let number = config.change_count() as u64;
+        if kept.is_none_or(|(last, seen)| last != number || seen.elapsed() > REVIEW_EVERY) {
+            self.archive.keep_charter(&config.charter()).await?;
+            *kept = Some((number, Instant::now()));
+        }
+        Ok(number)
+    }
+
+    /// Stamps never fall within a run, so only a new one can make them tell the time again.
+    async fn renew_if_ahead(&self, stamp: Stamp) {
+        let (config, now) = (self.node.folder().config(), Moment::from(clock::wall()));
+        if Moment(stamp.micros).since(now) > MOST_AHEAD
+            && config.backup().number == stamp.run
+            && RENEWED_AT.get().is_none_or(|at| at.elapsed() > LEAST_BETWEEN_RENEWALS)
+            && let Some(plan) = config.backup().plan
+        {
+            tracing::warn!("the time has been set back, so the backup starts a new run");
+            let change = ConfigChange::Backup(BackupChange::Start(plan));
+            // Set first, since success ends this task.
+            RENEWED_AT.set(Some(Instant::now()));
+            if super::ledger::propose(self.node, config.change_count(), change).await.is_err() {
+                RENEWED_AT.set(None);
+            }
+        }
+    }
+}
+
+pub fn runner_of(node: &Handle, shard: ShardId) -> Option<SharedRunner> {
+    node.with_node(|core| core.owners().runner_of(core.shards(), shard))
+}
+
+pub async fn ship_while_leading(to: &Destination<'_>, shard: ShardId) {
+    let Some(runner) = runner_of(to.node, shard) else { return };
+    let (shipped, chain, is_restorable, wants_review) = Default::default();
+    let led = LedShard { to, shard, runner, shipped, chain, is_restorable, wants_review };
+    tokio::select! {
+        _ = led.ship_log() => {}
+        () = led.keep_up() => {}
+    }
+}
+
+struct LedShard<'a> {
+    to: &'a Destination<'a>,
+    shard: ShardId,
+    runner: SharedRunner,
+    shipped: Cell<Option<Stamp>>,
+    /// Counts the times that the log has begun again, each of which outdates a review.
+    chain: Cell<u64>,
+    is_restorable: Cell<bool>,
+    wants_review: Notify,
+}
+
+impl LedShard<'_> {
+    /// Waits for the end of the shard thread's present step, and holds up its next.
+    fn with_log<T>(&self, read: impl FnOnce(&mut Leader<'_>) -> T) -> Option<T> {
+        self.runner.lock().with_log(self.shard, read)
+    }
+
+    /// Ends once the node no longer leads the shard.
+    async fn ship_log(&self) -> Option<()> {
+        let mut shipper = Shipper::new(self.shard, self.to.run, self.to.plan.site);
+        loop {
+            // Shards that began together drift apart.
+            let due = Instant::now() + SHIP_EVERY.mul_f64(1.0 - fastrand::f64() / 4.0);
+            let before = self.with_log(|log| log.committed())?;
+            self.to.node.input(Input::Backup(self.shard, shipper.order()));
+            for _ in 0..COMMIT_POLLS {
+                sleep(COMMIT_POLL).await;
+                if self.bytes_after(before)? > 0 {
+                    break;
+                }
+            }
+            let outcome = self.ship_once(&mut shipper).await;
+            self.with_log(|_| ())?;
+            progress::note_log(self.shard, outcome.as_ref().err().map(|why| format!("{why:#}")));
+            let (Ok(()), Some(shipped)) = (outcome, shipper.shipped()) else {
+                sleep(RETRY_AFTER).await;
+                continue;
+            };
+            while Instant::now() < due && self.bytes_after(shipped.index)? < FILE_BYTES as u64 {
+                sleep(MEASURE_EVERY.min(due - Instant::now())).await;
+            }
+        }
+    }
+
+    fn bytes_after(&self, index: LogIndex) -> Option<u64> {
+        self.with_log(|log| log.committed_bytes_after(index))
+    }
+
+    async fn ship_once(&self, shipper: &mut Shipper) -> Result<()> {
+        let tail = self.with_log(|log| shipper.take(log)).context(DEPOSED)?;
+        let charter = self.to.prepare().await?;
+        let shipment = shipper.ship(&self.to.archive, &tail, charter).await?;
+        if matches!(shipment, Shipment::Began { .. } | Shipment::Confined) {
+            self.chain.update(|count| count + 1);
+            self.is_restorable.set(false);
+            self.shipped.set(None);
+        }
+        match shipment {
+            Shipment::OtherRun => return Ok(()),
+            Shipment::Confined => bail!(CONFINED),
+            Shipment::Began { after_gap: true } => progress::note_gap(self.shard),
+            Shipment::Began { after_gap: false } | Shipment::Continued => {}
+        }
+        if self.shipped.replace(Some(tail.committed.stamp)).is_none() {
+            self.wants_review.notify_one();
+        }
+        self.note_progress();
+        self.to.renew_if_ahead(tail.committed.stamp).await;
+        Ok(())
+    }
+
+    fn note_progress(&self) {
+        if let Some(shipped) = self.shipped.get().filter(|_| self.is_restorable.get()) {
+            progress::note_restorable(self.shard, Moment(shipped.micros));
+        }
+    }
+
+    async fn keep_up(&self) {
+        let (mut pruned, mut pause) = (None, REVIEW_EVERY);
+        loop {
+            _ = timeout(pause, self.wants_review.notified()).await;
+            let Some(shipped) = self.shipped.get() else { continue };
+            let outcome = self.review(shipped, &mut pruned).await;
+            pause = if outcome.is_ok() { REVIEW_EVERY } else { RETRY_BASE_AFTER };
+            pause = pause.min(self.to.plan.keep / 2);
+            progress::note_upkeep(self.shard, outcome.err().map(|why| format!("{why:#}")));
+        }
+    }
+
+    async fn review(&self, shipped: Stamp, pruned: &mut Option<Stamp>) -> Result<()> {
+        let (Destination { archive, plan, .. }, chain) = (self.to, self.chain.get());
+        let found_whole = || {
+            self.is_restorable.set(self.chain.get() == chain);
+            self.note_progress();
+        };
+        let upkeep = Upkeep::review(archive, self.shard, shipped, plan.keep).await?;
+        if upkeep.is_restorable {
+            found_whole();
+        } else if self.is_restorable.replace(false) {
+            progress::note_gap(self.shard);
+        }
+        // First, since it may make room for the base. But a store that refuses deletes still gets that.
+        let mut pruning = Ok(());
+        if let Some(kept) = upkeep.keeps_from.filter(|_| upkeep.keeps_from > *pruned) {
+            pruning = archive.prune(self.shard, kept).await.map(|()| *pruned = Some(kept));
+        }
+        if upkeep.wants_base {
+            self.take_base().await.context("cannot write a base")?;
+            found_whole();
+        }
+        pruning.context("cannot delete old files")
+    }
+
+    async fn take_base(&self) -> Result<()> {
+        let _turn = self.to.one_base.acquire().await?;
+        let view = self.with_log(|log| log.committed_view()).context(DEPOSED)?;
+        ensure!(!is_confined_away_from(&view, self.to.plan.site), CONFINED);
+        ensure!(stamp_of_view(&view).run == self.to.run, "the backup has changed");
+        let charter = self.to.prepare().await?;
+        let worked_until = Cell::new(clock::thread_time());
+        let rest = || async {
+            sleep((clock::thread_time() - worked_until.get()) * REST_FACTOR).await;
+            worked_until.set(clock::thread_time());
+        };
+        self.to.archive.write_base(self.shard, view, charter, rest).await
+    }
+}

@@ -1,0 +1,70 @@
+//! Where the cluster sends its continuous backup, as the list of changes tells.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use roost_backup::{Address, Charter};
+use roost_core::ids::SiteId;
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterConfig, ConfigChange};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BackupPlan {
+    pub store: Address,
+    pub keep: Duration,
+    /// Where the operator says that the store is, for confined objects.
+    pub site: Option<SiteId>,
+    /// The name of the secret that has its keys. They are never in the configuration.
+    pub secret: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BackupChange {
+    /// Begins a run: the stamps start afresh, and every shard takes a base.
+    Start(BackupPlan),
+    /// The run goes on, in the same store.
+    Revise(BackupPlan),
+    Stop,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct BackupRun {
+    /// The number of the change that began it. Zero if there has never been a backup.
+    pub number: u32,
+    /// `None` while none runs.
+    pub plan: Option<BackupPlan>,
+}
+
+impl ClusterConfig {
+    pub fn backup(&self) -> BackupRun {
+        let (mut number, mut plan) = (0, None);
+        for (position, change) in (1..).zip(self.changes_after(0)) {
+            let ConfigChange::Backup(change) = change else { continue };
+            (number, plan) = match change {
+                BackupChange::Start(plan) => (position, Some(plan)),
+                BackupChange::Revise(plan) => (number, Some(plan)),
+                BackupChange::Stop => (position, None),
+            };
+        }
+        BackupRun { number, plan: plan.cloned() }
+    }
+
+    pub(super) fn check_backup_change(&self, change: &BackupChange) -> Result<()> {
+        ensure!(self.map.wire_6_in_force(), "a continuous backup needs `roost finish-upgrade`");
+        if let BackupChange::Revise(new) = change {
+            let is_same = self.backup().plan.is_some_and(|old| old.store == new.store);
+            ensure!(is_same, "no backup to that store is running");
+        }
+        Ok(())
+    }
+
+    pub fn charter(&self) -> Charter {
+        Charter {
+            number: self.change_count() as u64,
+            shards: self.map.shard_ids().filter(|&shard| self.is_in_use(shard)).collect(),
+            json: serde_json::to_vec(self).expect("its keys are strings or numbers").into(),
+        }
+    }
+}

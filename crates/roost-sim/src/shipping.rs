@@ -1,0 +1,141 @@
+//! A continuous backup of a simulated cluster: the nodes' own shippers, stepped at random times.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use roost_backup::{
+    Archive, Charter, Cut, Key, Moment, Reader, Shipment, Shipper, Store, Upkeep, Window,
+};
+use roost_core::cluster::ClusterMap;
+use roost_core::ids::{ClusterId, NodeId, ShardId};
+use roost_core::io::Input;
+use roost_core::owner::backup::{Exported, FileId, Filter, ObjectPage};
+
+use crate::{Backup, Sim};
+
+/// The store is in memory, so no future of it waits.
+pub fn at_once<T>(future: impl Future<Output = T>) -> T {
+    let mut future = std::pin::pin!(future);
+    // A set of futures yields now and then, to be fair to others.
+    std::iter::repeat_with(|| future.as_mut().now_or_never()).flatten().next().expect("it ends")
+}
+
+pub struct ContinuousBackup {
+    pub store: Store,
+    pub archive: Archive,
+    pub keep: Duration,
+    pub gaps: u64,
+    run: u32,
+    shippers: BTreeMap<(NodeId, ShardId), Shipper>,
+}
+
+impl Default for ContinuousBackup {
+    fn default() -> Self {
+        let (store, key) = (Store::in_memory(), Key::generate().expect("a key"));
+        let archive = at_once(Archive::claim(store.clone(), key, "sim")).expect("an empty store");
+        Self { store, archive, keep: Duration::MAX, gaps: 0, run: 1, shippers: BTreeMap::new() }
+    }
+}
+
+impl ContinuousBackup {
+    pub fn begin_another_run(&mut self) {
+        self.run += 1;
+        self.shippers.clear();
+    }
+
+    /// Each leader ships with this chance, even one that has been deposed and does not know it.
+    pub fn step(&mut self, sim: &mut Sim, chance: f64) {
+        for (id, shard) in sim
+            .nodes()
+            .flat_map(|id| sim.map.shard_ids().map(move |it| (id, it)))
+            .collect::<Vec<_>>()
+        {
+            if !sim.core(id).is_some_and(|core| core.shards().leads(shard)) {
+                self.shippers.remove(&(id, shard));
+            } else if sim.dice.chance(chance) {
+                self.ship(sim, id, shard);
+            }
+        }
+    }
+
+    fn ship(&mut self, sim: &mut Sim, id: NodeId, shard: ShardId) -> Option<()> {
+        let (core, archive) = (sim.core(id)?, &self.archive);
+        let charter = charter_of(&core.context().map);
+        let runner = core.owners().runner_of(core.shards(), shard)?;
+        charter.shards.get(&shard)?;
+        let shipper =
+            self.shippers.entry((id, shard)).or_insert(Shipper::new(shard, self.run, None));
+        at_once(archive.keep_charter(&charter)).expect("it is stored");
+        // In a node these steps lie apart, and any of them can be the first or the last of a term.
+        if sim.dice.chance(0.7) {
+            let tail = runner.lock().with_log(shard, |log| shipper.take(log))?;
+            let shipment = at_once(shipper.ship(archive, &tail, charter.number)).expect("a file");
+            self.gaps += u64::from(shipment == Shipment::Began { after_gap: true });
+        }
+        if let Some(shipped) = shipper.shipped().filter(|_| sim.dice.bool()) {
+            let upkeep = Upkeep::review(archive, shard, shipped.stamp, self.keep);
+            let Upkeep { wants_base, keeps_from, .. } = at_once(upkeep).expect("a listing");
+            if wants_base || sim.dice.chance(0.1) {
+                let view = runner.lock().with_log(shard, |log| log.committed_view())?;
+                let base = archive.write_base(shard, view, charter.number, || async {});
+                at_once(base).expect("it is stored");
+            }
+            if let Some(kept) = keeps_from {
+                at_once(archive.prune(shard, kept)).expect("it deletes");
+            }
+        }
+        sim.deliver(id, Input::Backup(shard, shipper.order()).into());
+        Some(())
+    }
+
+    /// Ships until some time from now on can be restored, and returns that.
+    pub fn catch_up(&mut self, sim: &mut Sim) -> Moment {
+        let clocks = sim.nodes().filter_map(|id| Some(sim.core(id)?.context().now.wall));
+        let (from, mut reached) = (Moment::from(clocks.max().expect("a node runs")), None);
+        let later = Window { from: from.plus(Duration::from_millis(1)), to: Moment::END };
+        for _ in 0..300 {
+            self.step(sim, 1.0);
+            sim.run_for(Duration::from_millis(100));
+            reached = at_once(self.reader().coverage(later)).expect("a listing").windows.pop();
+            if reached.is_some() {
+                break;
+            }
+        }
+        reached.expect("the backup never catches up").from
+    }
+
+    pub fn reader(&self) -> Reader {
+        at_once(Reader::open(self.archive.clone())).expect("a listing")
+    }
+
+    pub fn windows(&self) -> Vec<Window> {
+        let always = Window { from: Moment(0), to: Moment::END };
+        at_once(self.reader().coverage(always)).expect("a listing").windows
+    }
+
+    /// As `roost export --from` does, with its error.
+    pub fn export(&self, sim: &Sim, at: Moment) -> Result<Backup, String> {
+        let (reader, mut objects) = (self.reader(), BTreeMap::<_, Vec<ObjectPage>>::new());
+        let keep = async |Exported { object, page, .. }| {
+            let pages = objects.entry(object.clone()).or_default();
+            assert_eq!(page.first, pages.is_empty(), "{object:?} is in the cut twice");
+            pages.push(page);
+            Ok(())
+        };
+        let read = at_once(async {
+            let cut = Cut::at(&reader, at, Filter::default()).await?;
+            let floor = cut.version_floor();
+            cut.read(keep).await.map(|_| floor)
+        });
+        let version_floor =
+            read.map_err(|error| format!("{:#}", at_once(reader.explain(at, error))))?;
+        let (id, cluster, time) = (FileId(at.0), ClusterId(sim.seed.0), at.timestamp());
+        Ok(Backup { id, cluster, time, version_floor, objects, doubts: Default::default() })
+    }
+}
+
+fn charter_of(map: &ClusterMap) -> Charter {
+    let shards = map.live_shards().filter(|&shard| !map.awaits_enlistment(shard)).collect();
+    Charter { number: map.version, shards, json: Default::default() }
+}

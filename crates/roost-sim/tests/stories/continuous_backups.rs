@@ -1,0 +1,127 @@
+//! A continuous backup gives the cluster as of any time that it claims, and refuses every other.
+
+use std::time::Duration;
+
+use roost_backup::Moment;
+use roost_core::bugs::Bug;
+use roost_core::owner::DATA_PREFIX;
+use roost_core::request::Operation;
+use roost_sdk::runtime::Call;
+use roost_sim::{
+    ContinuousBackup, Seed, Sim, at_once, metros, ms, object_key, plain_request, run_past_restore,
+    run_seeds, secs,
+};
+
+fn put(sim: &mut Sim, value: u64) {
+    let call = Call { method: "put".into(), args: format!(r#"{{"value":{value}}}"#).into() };
+    let request = plain_request(&object_key("register", "r"), Operation::Write(call));
+    let gateway = sim.any_gateway();
+    sim.request(gateway, request).unwrap().answer.unwrap().result.unwrap();
+}
+
+fn value_at(sim: &Sim, backup: &ContinuousBackup, at: Moment) -> Result<Option<u64>, String> {
+    let pages = backup.export(sim, at)?.objects.remove(&object_key("register", "r"));
+    let mut rows = pages.into_iter().flatten().flat_map(|page| page.rows);
+    let row = rows.find(|(row, _)| row.starts_with(DATA_PREFIX));
+    Ok(row.map(|(_, value)| serde_json::from_slice(&value).unwrap()))
+}
+
+/// With a time at which the register is 1.
+fn backed_up_cluster() -> (Sim, ContinuousBackup, Moment) {
+    let (mut sim, mut backup) =
+        (Sim::in_world(Seed(1), &metros(&[5]), 1), ContinuousBackup::default());
+    put(&mut sim, 1);
+    let first = backup.catch_up(&mut sim);
+    (sim, backup, first)
+}
+
+fn ship_for(sim: &mut Sim, backup: &mut ContinuousBackup, span: Duration) {
+    for _ in 0..span.as_millis() / 500 {
+        backup.step(sim, 1.0);
+        sim.run_for(ms(500));
+    }
+}
+
+/// Set `ROOST_RESTORES` for more seeds.
+#[test]
+fn every_time_in_a_backup_is_the_cluster_as_it_was() {
+    let count = std::env::var("ROOST_RESTORES").map_or(12, |count| count.parse().unwrap());
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let summary = run_seeds(0..count, threads, 3, run_past_restore);
+    assert_eq!(summary.failures, []);
+    summary.tally.iter().for_each(|(name, count)| println!("{count} {name}"));
+    for name in ["gaps in backups", "restored orders sold", "restores refused for a spoiled file"] {
+        assert!(summary.tally.get(name) > 0, "no {name}");
+    }
+}
+
+#[test]
+fn restores_to_random_times_find_bugs_in_the_stamps() {
+    let story = |seed| {
+        Bug::UnheededStamp.plant();
+        run_past_restore(seed)
+    };
+    let found = run_seeds(0..30, 1, 1, story).failures;
+    assert!(found.iter().any(|(_, why)| why.contains("is not one state")), "{found:?}");
+}
+
+#[test]
+fn a_new_leader_ships_what_the_last_one_had_not() {
+    let (mut sim, mut backup, _) = backed_up_cluster();
+    ship_for(&mut sim, &mut backup, secs(1));
+    put(&mut sim, 2);
+    sim.run_for(secs(3));
+    let unshipped = Moment::from(sim.true_time());
+    let owner = sim.owner(&object_key("register", "r")).unwrap();
+    sim.destroy(owner);
+    put(&mut sim, 3);
+    let last = backup.catch_up(&mut sim);
+    assert_eq!((backup.gaps, backup.windows().len()), (0, 1));
+    assert_eq!(value_at(&sim, &backup, unshipped), Ok(Some(2)));
+    assert_eq!(value_at(&sim, &backup, last), Ok(Some(3)));
+}
+
+#[test]
+fn retention_bounds_the_files_and_keeps_every_time_that_it_should() {
+    let (mut sim, mut backup, first) = backed_up_cluster();
+    backup.keep = secs(5);
+    let files =
+        |backup: &ContinuousBackup| at_once(backup.store.all_under("shards")).unwrap().len();
+    ship_for(&mut sim, &mut backup, secs(20));
+    let early = files(&backup);
+    for _ in 0..20 {
+        ship_for(&mut sim, &mut backup, secs(2));
+        let oldest = Moment::from(sim.true_time()).minus(backup.keep);
+        assert_eq!(value_at(&sim, &backup, oldest), Ok(Some(1)));
+    }
+    assert!(files(&backup) < early * 3 / 2);
+    assert!(value_at(&sim, &backup, first).unwrap_err().contains("The nearest time"));
+}
+
+#[test]
+fn a_new_run_tells_the_time_again_after_it_was_set_back() {
+    let (mut sim, mut backup, first) = backed_up_cluster();
+    sim.set_time(3_600_000);
+    ship_for(&mut sim, &mut backup, secs(5));
+    sim.set_time(0);
+    ship_for(&mut sim, &mut backup, secs(5));
+    backup.begin_another_run();
+    ship_for(&mut sim, &mut backup, secs(10));
+    put(&mut sim, 2);
+    let last = backup.catch_up(&mut sim);
+    assert!(last <= sim.true_time().into());
+    assert_eq!(value_at(&sim, &backup, first), Ok(Some(1)));
+    assert_eq!(value_at(&sim, &backup, last), Ok(Some(2)));
+}
+
+#[test]
+fn a_shard_whose_files_are_all_gone_is_not_taken_for_an_empty_one() {
+    let (sim, backup, first) = backed_up_cluster();
+    for shard in [7, 0] {
+        let files = at_once(backup.store.all_under(&format!("shards/{shard}"))).unwrap();
+        at_once(backup.store.delete(files)).unwrap();
+        let refusal = value_at(&sim, &backup, first).unwrap_err();
+        assert!(refusal.contains(&format!("shards/{shard}/")), "{refusal}");
+        assert_eq!(backup.windows(), []);
+    }
+}
