@@ -4,5 +4,6 @@
 pub mod confinements;
 mod hidden_pauses;
 mod loads;
+mod outages;
 mod repairs;
 pub mod setup;

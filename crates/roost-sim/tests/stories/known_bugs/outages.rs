@@ -1,0 +1,65 @@
+//! Faults that stop more than they must, or for longer.
+
+use roost_sim::{Ask, Call, Class, Object, ms, secs};
+
+use super::setup::{
+    cluster, crash_all_in, id_registered_in, nodes_in, register_in, takes_a_write_within,
+};
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_failover_takes_under_five_seconds_though_each_sync_takes_over_one() {
+    let mut sim = cluster(&[5], 1);
+    let (register, gateway) = (register_in(&mut sim, "nyc1"), sim.node("nyc2"));
+    sim.nodes().for_each(|id| sim.slow_disk(id, ms(1400)));
+    assert!(takes_a_write_within(&mut sim, secs(5), gateway, &register));
+    sim.crash(sim.node("nyc1"));
+    let is_in_time = takes_a_write_within(&mut sim, secs(5), gateway, &register);
+    assert!(takes_a_write_within(&mut sim, secs(30), gateway, &register), "it never recovers");
+    assert!(is_in_time, "KNOWN BUG: an election and a write need three syncs in a row");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_one_of_two_metros_creates_any_plain_id_while_the_other_is_down() {
+    let mut sim = cluster(&[5, 5], 1);
+    let [near, far] = ["nyc", "lon"]
+        .map(|metro| Object::new(Class::Register, &id_registered_in(&sim, "register", metro)));
+    let gateway = sim.node("nyc1");
+    crash_all_in(&mut sim, "lon");
+    assert!(takes_a_write_within(&mut sim, secs(10), gateway, &near));
+    let is_created = takes_a_write_within(&mut sim, secs(30), gateway, &far);
+    assert!(is_created, "KNOWN BUG: only its registrar can give an id its first owner");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_shard_that_has_lost_three_disks_is_founded_anew() {
+    let mut sim = cluster(&[5], 1);
+    register_in(&mut sim, "nyc1");
+    let emptied = &nodes_in(&sim, "nyc")[..3];
+    emptied.iter().for_each(|&id| sim.destroy(id));
+    emptied.iter().for_each(|&id| sim.start(id));
+    let (gateway, unused) = (sim.node("nyc4"), Object::new(Class::Register, "new@nyc1"));
+    let serves = takes_a_write_within(&mut sim, secs(30), gateway, &unused);
+    assert!(serves, "KNOWN BUG: even its unused ids are out of reach for good");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_write_with_no_key_outlasts_a_lost_try_and_an_accepted_jump() {
+    let mut sim = cluster(&[5, 5], 1);
+    let (register, gateway) = (register_in(&mut sim, "nyc1"), sim.node("lon1"));
+    assert!(takes_a_write_within(&mut sim, secs(5), gateway, &register));
+    sim.nodes().for_each(|id| sim.step_clock(id, 3_600_000));
+    sim.run_for(secs(30));
+    sim.pause(sim.node("nyc1"));
+    let write = sim.begin(gateway, Ask::new(&register, Call::Put { value: 3 }));
+    sim.run_for(ms(100));
+    sim.nodes().for_each(|id| sim.accept_time_at(id));
+    sim.run_for(ms(100));
+    sim.crash(sim.node("nyc1"));
+    let answer = sim.wait_for(write).unwrap().answer;
+    assert!(takes_a_write_within(&mut sim, secs(1), gateway, &register), "it never recovers");
+    assert!(answer.is_ok(), "KNOWN BUG: a write with an open try cannot be stamped anew");
+}
