@@ -24,7 +24,7 @@ use super::messages::EffectTicket;
 use super::migration::{MigrationState, Migrations};
 use super::node_shared::NodeShared;
 use super::object::{
-    Agreement, Alarms, LastLeap, Life, LifespanSweep, Object, Objects, Rollout, RunQueue, save,
+    Agreement, Alarms, InstanceId, LastLeap, Life, LifespanSweep, Object, Objects, RunQueue, save,
     save_with,
 };
 use super::rows::{ALARMS, Header, Presence};
@@ -271,11 +271,7 @@ impl<'t> Owner<'t> {
     ) -> T {
         object.review_class(&mut self.txn);
         self.state.last_leap.apply(&mut object.header, self.txn.cx.now.wall);
-        // Nodes agree only on the spans of compiled-in classes.
-        object.rollout = match object.release {
-            Some(_) => Rollout::Unknown,
-            None => self.state.lifespans.rollout(object.key.class()),
-        };
+        self.state.lifespans.inform(&mut object);
         let result = work(self, &mut object);
         if let Life::Left(_) = object.life {
             self.tasks().index_failed(&object.key, FailedCounts::default());
@@ -334,9 +330,8 @@ impl<'t> Owner<'t> {
     }
 
     /// The instance that began a turn, unless it has been dropped since.
-    pub fn take_instance(&mut self, key: &ObjectKey, instance: u64) -> Option<Checkout> {
-        self.state.objects.get(key).filter(|object| object.instance == instance)?;
-        self.state.objects.take(key).map(Checkout)
+    pub fn take_instance(&mut self, instance: InstanceId) -> Option<Checkout> {
+        self.state.objects.take_instance(instance).map(Checkout)
     }
 
     /// The next object of the queue. Alarms that are due bring their objects into theirs first.

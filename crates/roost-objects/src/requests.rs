@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use roost_sdk::runtime::{Caller, Changes, Completion, DeployNumber, Failure};
-use roost_storage::Patch;
+use roost_storage::{Patch, SpaceView};
 use roost_types::PreparedTurn;
 use roost_types::bugs::Bug;
 use roost_types::ids::Version;
@@ -44,15 +44,41 @@ impl Owner<'_> {
         let (key, began) = (KeyRow::of(&delivery.request), self.txn.cx.now.instant);
         self.tell_if_behind(delivery.reply_to.gateway, Some(began - arrived));
         let deploy = object.release.as_ref().map_or(DeployNumber::NONE, |it| it.deploy);
-        let mut serving = Serving { delivery, key, arrived, began, reads_version: None, deploy };
+        let mut serving =
+            Box::new(Serving { delivery, key, arrived, began, reads_version: None, deploy });
         self.lift_if_empty(object);
-        if let Some(verdict) = self.verdict_on_repeat(object, &mut serving) {
+        let rows = self.txn.space(&object.space);
+        if let Some(verdict) = self.verdict_on_repeat(object, &rows, &mut serving) {
             self.reply(object, &serving, verdict, false);
             return None;
         }
         let request = &serving.delivery.request;
+        let Some(call) = request.operation.call() else {
+            // A write under a view would copy what it changes.
+            drop(rows);
+            self.serve_order(object, *serving);
+            return None;
+        };
+        if !object.can_run() {
+            let problem =
+                if object.header.importing { Problem::Unavailable } else { Problem::OldBuild };
+            self.decline(serving.delivery.reply_to, Verdict::Declined(problem));
+            return None;
+        }
+        let caller = request.unscoped_caller().unwrap_or_else(|| request.caller.clone());
+        // Even a read writes if it has rows to migrate.
+        let is_current =
+            object.header.schema.is_some() && object.header.schema == object.class_schema;
+        serving.reads_version =
+            (is_current && !request.operation.writes()).then_some(object.header.version);
+        Some(self.start_turn(object, call.clone(), caller, TurnCause::Request(serving), rows))
+    }
+
+    /// Serves a request that calls no method.
+    fn serve_order(&mut self, object: &mut Object, serving: Serving) {
+        let request = &serving.delivery.request;
         match &request.operation {
-            Operation::Inspect => self.conclude(object, serving, Ok(self.inspect(object)), None),
+            Operation::Inspect => self.conclude(object, &serving, Ok(self.inspect(object)), None),
             operation if operation.backup_rows().is_some() && !self.may_grow(object) => {
                 self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::DiskFull));
             }
@@ -68,7 +94,7 @@ impl Owner<'_> {
             &Operation::Failed(order) => {
                 let result = self.tasks().on_failed_order(object, order);
                 let applied = (result.is_ok() && order.writes()).then(Applied::default);
-                self.conclude(object, serving, result, applied);
+                self.conclude(object, &serving, result, applied);
             }
             Operation::Delete if object.has_due_task_for_newer_build(self.txn.cx.now.wall) => {
                 self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild));
@@ -78,31 +104,17 @@ impl Owner<'_> {
                 let completion =
                     Completion { result: NULL, changes, unfit_as_reply: None, is_postponed: false };
                 let time = object.time(self.txn.cx.now.wall);
-                self.finish_request(object, serving, time, Ok(completion));
+                self.finish_request(object, &serving, time, Ok(completion));
             }
             Operation::Place(order) => match self.migrations().place(object, order.clone()) {
-                Some(Ok(())) => self.conclude(object, serving, Ok(NULL), Some(Applied::default())),
-                Some(Err(failure)) => self.conclude(object, serving, Err(failure), None),
+                Some(Ok(())) => self.conclude(object, &serving, Ok(NULL), Some(Applied::default())),
+                Some(Err(failure)) => self.conclude(object, &serving, Err(failure), None),
                 None => self.migrations().park(serving.delivery),
             },
-            _ if !object.can_run() => {
-                let problem =
-                    if object.header.importing { Problem::Unavailable } else { Problem::OldBuild };
-                self.decline(serving.delivery.reply_to, Verdict::Declined(problem));
-            }
-            operation => {
-                let call = operation.call()?.clone();
-                let caller = request.unscoped_caller().unwrap_or_else(|| request.caller.clone());
-                // Even a read writes if it has rows to migrate.
-                let is_current =
-                    object.header.schema.is_some() && object.header.schema == object.class_schema;
-                serving.reads_version =
-                    (is_current && !operation.writes()).then_some(object.header.version);
-                let cause = TurnCause::Request(Box::new(serving));
-                return Some(self.start_turn(object, call, caller, cause));
+            Operation::Read(_) | Operation::SnapshotRead { .. } | Operation::Write(_) => {
+                unreachable!("a call takes a turn")
             }
         }
-        None
     }
 
     /// An empty object reads as an unborn id would, so it too rises above the last restore.
@@ -114,13 +126,18 @@ impl Owner<'_> {
     }
 
     /// What to say, without running it, to a write that may have been here before.
-    fn verdict_on_repeat(&self, object: &Object, serving: &mut Serving) -> Option<Verdict> {
+    fn verdict_on_repeat(
+        &self,
+        object: &Object,
+        rows: &SpaceView,
+        serving: &mut Serving,
+    ) -> Option<Verdict> {
         let request = &serving.delivery.request;
         let earlier = match (&mut serving.key, serving.delivery.attempt) {
             _ if !request.operation.writes() => return None,
             (Some(_), _) if Bug::ForgottenKeys.is_planted() => return None,
             (None, _) if Bug::ForgottenAttempts.is_planted() => return None,
-            (Some(key), attempt) => match (recall_key(&self.txn, object, request, key), attempt) {
+            (Some(key), attempt) => match (recall_key(rows, object, request, key), attempt) {
                 (Ok(None), Some(AttemptId { stamp, .. })) => {
                     self.state.attempts.check_age(stamp, self.txn.cx.now.wall).map(|()| None)
                 }
@@ -147,7 +164,7 @@ impl Owner<'_> {
     pub fn finish_request(
         &mut self,
         object: &mut Object,
-        serving: Serving,
+        serving: &Serving,
         time: Timestamp,
         result: Result<Completion, Failure>,
     ) {
@@ -227,7 +244,7 @@ impl Owner<'_> {
     pub fn conclude(
         &mut self,
         object: &mut Object,
-        serving: Serving,
+        serving: &Serving,
         result: Result<Bytes, Failure>,
         applied: Option<Applied>,
     ) {
@@ -279,7 +296,7 @@ impl Owner<'_> {
             }
             _ => Verdict::Answered { answer, recorded, location },
         };
-        self.reply(object, &serving, verdict, logged);
+        self.reply(object, serving, verdict, logged);
     }
 
     fn reply(&mut self, object: &Object, serving: &Serving, verdict: Verdict, logged: bool) {

@@ -21,7 +21,7 @@ impl Owner<'_> {
             return self.ask_to_repeat(&serving);
         }
         let (result, applied) = import(&mut self.tasks(), object, page, *number, *file);
-        self.conclude(object, serving, result.map(|()| NULL), applied);
+        self.conclude(object, &serving, result.map(|()| NULL), applied);
     }
 
     pub fn serve_replacement(&mut self, object: &mut Object, serving: Serving) {
@@ -29,7 +29,7 @@ impl Owner<'_> {
             unreachable!("only a replacement is served here")
         };
         let (result, applied) = replace(&mut self.tasks(), object, step);
-        self.conclude(object, serving, result.map(|()| NULL), applied);
+        self.conclude(object, &serving, result.map(|()| NULL), applied);
     }
 
     pub fn continue_replacement(&mut self, object: &mut Object) {
@@ -40,7 +40,7 @@ impl Owner<'_> {
     pub fn serve_claim_order(&mut self, object: &mut Object, serving: Serving, order: &Placement) {
         // It is a repeat or a late copy, since the next page is sent only once it has been served.
         if !is_at_first_page(&self.txn, object) {
-            return self.conclude(object, serving, Ok(NULL), None);
+            return self.conclude(object, &serving, Ok(NULL), None);
         }
         let result = match self.migrations().place_claim(object, order) {
             ClaimPlaced::Done => Ok(NULL),
@@ -58,7 +58,7 @@ impl Owner<'_> {
                 Err(failure)
             }
         };
-        self.conclude(object, serving, result, Some(Applied::default()));
+        self.conclude(object, &serving, result, Some(Applied::default()));
     }
 
     /// What a delete left of its timers would pass for work. Says whether all of that has gone.

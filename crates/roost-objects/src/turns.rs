@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use roost_sdk::fingerprint::fingerprint;
 use roost_sdk::runtime::{Call, Caller, Changes, Completion, Effect, Failure};
+use roost_storage::SpaceView;
 use roost_types::background::{Job, OBJECT_COST, ROW_COST, SLICE};
 use roost_types::bugs::Bug;
-use roost_types::ids::{ObjectKey, ShardId, Term};
+use roost_types::ids::{ShardId, Term};
 use roost_types::request::{Delivery, Operation, Problem, Verdict};
 use roost_types::time::{Instant, Timestamp};
 use roost_types::trace::TraceId;
@@ -15,7 +16,9 @@ use roost_types::{PreparedTurn, TurnResult};
 
 use super::gates::Excess;
 use super::leader::Owner;
-use super::object::{Applied, Life, Object, RunQueue, raise_version, receipts, rise_to_floor};
+use super::object::{
+    Applied, InstanceId, Life, Object, RunQueue, raise_version, receipts, rise_to_floor,
+};
 use super::requests::Serving;
 use super::rows::{Descendants, Lineage, LineageStep, TenantRows, TurnRows};
 use super::tasks::{DueTask, Task};
@@ -30,8 +33,7 @@ const SLOWEST_ON_THIS_THREAD: Duration = Duration::from_millis(10);
 pub struct OwnerTicket {
     pub(crate) shard: ShardId,
     term: Term,
-    object: ObjectKey,
-    instance: u64,
+    instance: InstanceId,
     time: Timestamp,
     began: Instant,
     cause: TurnCause,
@@ -143,7 +145,8 @@ impl Owner<'_> {
                 return self.start_request(object);
             }
             let (call, caller, due) = self.tasks().start_task(object)?;
-            return Some(self.start_turn(object, call, caller, TurnCause::Task(Box::new(due))));
+            let (cause, rows) = (TurnCause::Task(Box::new(due)), self.txn.space(&object.space));
+            return Some(self.start_turn(object, call, caller, cause, rows));
         }
         object.timers_since = None;
         if !is_order && object.has_chores(wall) {
@@ -162,6 +165,7 @@ impl Owner<'_> {
         call: Call,
         caller: Caller,
         cause: TurnCause,
+        rows: SpaceView,
     ) -> PreparedTurn<OwnerTicket> {
         match cause.passable_read() {
             Some(read) => object.waiting.on_read_begun(read.delivery.request.flow()),
@@ -169,11 +173,9 @@ impl Owner<'_> {
         }
         object.rate.count(self.txn.cx.now.instant);
         let time = object.time(self.txn.cx.now.wall);
-        let rows = self.txn.space(&object.space);
         let ticket = OwnerTicket {
             shard: self.txn.shard,
             term: self.state.term,
-            object: object.key.clone(),
             instance: object.instance,
             time,
             began: self.txn.cx.now.instant,
@@ -209,7 +211,7 @@ impl Owner<'_> {
             self.txn.cx.scheduler.charge(job, now, took.unwrap_or(SLICE));
         }
         let is_same_term = ticket.term == self.state.term;
-        let object = is_same_term.then(|| self.take_instance(&ticket.object, ticket.instance));
+        let object = is_same_term.then(|| self.take_instance(ticket.instance));
         let unfinished = match object.flatten() {
             Some(object) => self.with(object, |owner, it| owner.commit_turn(it, ticket, result)),
             // The object left while the turn ran.
@@ -254,7 +256,7 @@ impl Owner<'_> {
                 Ok(Err(Failure::NoSuchMethod | Failure::Forbidden(_))),
             ) => self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild)),
             (TurnCause::Request(serving), Ok(result)) => {
-                self.finish_request(object, *serving, ticket.time, result)
+                self.finish_request(object, &serving, ticket.time, result)
             }
             (TurnCause::Request(serving), Err(Problem::Overloaded)) => {
                 self.shed(serving.delivery.reply_to, Excess::OfAll)

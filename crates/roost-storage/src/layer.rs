@@ -8,6 +8,7 @@ use roost_types::rows::Span;
 use roost_types::rows::edit::Edits;
 
 use super::arena::Arena;
+use super::cow_map::SoughtKey;
 use super::cursor::Cursor;
 use super::packed::Packed;
 use super::tree::Tree;
@@ -44,9 +45,9 @@ impl Layer {
     }
 
     /// `None` if the answer lies beneath.
-    pub fn get(&self, key: &[u8]) -> Option<Option<Bytes>> {
+    pub fn get(&self, key: &SoughtKey<'_>) -> Option<Option<Bytes>> {
         match self {
-            Self::Packed(packed) => packed.get(key),
+            Self::Packed(packed) => packed.get(key.key),
             Self::Tree(tree) => tree.get(key),
         }
     }

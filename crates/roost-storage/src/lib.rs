@@ -62,6 +62,7 @@ pub use self::checkpoint::{Change, Checkpoint};
 pub use self::cow_map::{CowMap, RowRef};
 pub use self::disk::{Append, Damage, Disk, DiskEvent, DiskTask, Room};
 use self::generation::Generation;
+pub use self::key_filter::KeyFilter;
 use self::log::{NodeLog, SharedLog};
 pub use self::memory::{MemoryDisk, MemoryStore, SharedRows};
 pub use self::pins::PINS;

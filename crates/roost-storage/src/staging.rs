@@ -79,7 +79,10 @@ impl Staging {
         space: &Space,
         write: impl FnOnce(&mut OpenRows<'_>),
     ) -> usize {
-        let staged = self.spaces.entry(space.clone()).or_default();
+        let staged = match self.spaces.get_mut(space) {
+            Some(staged) => staged,
+            None => self.spaces.entry(space.clone()).or_default(),
+        };
         if std::mem::replace(&mut staged.last, index) != index {
             assert!(!space.0.contains(&0), "{space:?} has a zero byte in its name");
             let position = if *space == PINS { 0 } else { self.open.len() };
@@ -115,10 +118,11 @@ impl Staging {
 
     fn retire_in(&mut self, applied: LogIndex, space: &[u8], edits: Edits<'_>) {
         let Some(staged) = self.spaces.get_mut(space) else { return };
-        staged.applied_edits += edits.count();
         if staged.last <= applied {
-            self.spaces.remove(space);
-        } else if 2 * staged.applied_edits >= staged.layer.len() {
+            return drop(self.spaces.remove(space));
+        }
+        staged.applied_edits += edits.count();
+        if 2 * staged.applied_edits >= staged.layer.len() {
             staged.applied_edits = 0;
             Arc::make_mut(&mut staged.layer).retire(applied);
         }

@@ -30,6 +30,9 @@ const MANY_ROWS: usize = 256;
 /// A tree of this many rows is as large as a filter, and no longer fits a core's own cache.
 const FILTERED_FROM_ROWS: usize = 8192;
 
+/// About ten bits for each row of the largest tree that a checkpoint allows.
+const FILTER_BYTES: usize = 1 << 20;
+
 /// Cheap to clone, whatever its size. Each edit is marked with the low bits of its entry's index.
 #[derive(Clone, Default)]
 pub(super) struct Tree {
@@ -71,7 +74,7 @@ impl Tree {
         if value.is_some() {
             self.empty_spans.split(key.key);
         }
-        self.filter.iter().for_each(|filter| filter.add(key.key));
+        self.filter.iter().for_each(|filter| filter.add(key.hash()));
         self.rows.set(NewRow { key, value, mark, share })
     }
 
@@ -92,7 +95,7 @@ impl Tree {
             let next = edits.by_ref().take(PREFETCHED_KEYS);
             batch.extend(next.map(|edit| (SoughtKey::new(edit.key()), edit)));
             let keys = || batch.iter().map(|(key, _)| key);
-            self.filter.iter().for_each(|filter| filter.prefetch(keys().map(|it| it.key)));
+            keys().for_each(|key| self.prefetch_filter(key));
             self.rows.prefetch(keys());
             batch.iter().for_each(|(key, edit)| bytes += self.edit_at(key, *edit, 0, share));
         }
@@ -104,8 +107,9 @@ impl Tree {
         if self.filter.is_some() || self.len() < FILTERED_FROM_ROWS {
             return 0;
         }
-        self.filter = Some(KeyFilter::of(self.rows.iter().map(RowRef::key)));
-        KeyFilter::BYTES
+        let hashes = self.rows.iter().map(|row| SoughtKey::new(row.key()).hash());
+        self.filter = Some(KeyFilter::of(FILTER_BYTES, hashes));
+        FILTER_BYTES
     }
 
     /// Forgets the edits that are now beneath this layer too.
@@ -123,14 +127,20 @@ impl Tree {
         self.rows.visit_marked(mark_of(last), |row| edits.push(Edit::Set(row.key(), row.value())));
     }
 
+    #[inline]
+    pub fn prefetch_filter(&self, key: &SoughtKey<'_>) {
+        self.filter.iter().for_each(|filter| filter.prefetch(key.hash()));
+    }
+
     /// `None` if the answer lies beneath.
-    pub fn get(&self, key: &[u8]) -> Option<Option<Bytes>> {
-        if self.filter.as_ref().is_none_or(|filter| filter.may_contain(key))
-            && let Some(row) = self.rows.get(key)
+    pub fn get(&self, key: &SoughtKey<'_>) -> Option<Option<Bytes>> {
+        if self.filter.as_ref().is_none_or(|filter| filter.may_contain(key.hash()))
+            && let Some(row) = self.rows.find(key)
         {
             return Some(row.owned_value());
         }
-        let is_cleared = !self.cleared.is_empty() && self.cleared().any(|it| key.starts_with(it));
+        let is_cleared =
+            !self.cleared.is_empty() && self.cleared().any(|it| key.key.starts_with(it));
         is_cleared.then_some(None)
     }
 
@@ -236,6 +246,6 @@ mod tests {
         }
         assert!(together.len() > 2 * FILTERED_FROM_ROWS);
         assert!(together.rows().eq(apart.rows()) && together.cleared().eq(apart.cleared()));
-        assert!(apart.rows().all(|(key, value)| together.get(key) == Some(value)));
+        assert!(apart.rows().all(|(key, value)| together.get(&SoughtKey::new(key)) == Some(value)));
     }
 }

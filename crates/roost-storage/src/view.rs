@@ -9,6 +9,7 @@ use roost_types::ids::ShardId;
 use roost_types::rows::Span;
 
 use super::Space;
+use super::cow_map::SoughtKey;
 use super::cursor::Cursor;
 use super::generation::Generation;
 use super::layer::Layer;
@@ -26,6 +27,7 @@ pub struct SpaceView {
 }
 
 impl SpaceView {
+    #[inline]
     pub(super) fn under(mut self, uncommitted: Option<Layer>) -> Self {
         self.layers[0] = uncommitted;
         self
@@ -52,7 +54,14 @@ impl SpaceView {
 
 impl Rows for SpaceView {
     fn get(&self, key: &[u8]) -> Option<Bytes> {
-        let recent = self.layers.iter().flatten().find_map(|layer| layer.get(key));
+        let sought = &SoughtKey::new(key);
+        // The filters of committed rows come from memory while the staged ones are searched.
+        for layer in &self.layers[1..] {
+            if let Some(Layer::Tree(tree)) = layer {
+                tree.prefetch_filter(sought);
+            }
+        }
+        let recent = self.layers.iter().flatten().find_map(|layer| layer.get(sought));
         let stored = || self.store.as_ref()?.get(&store::row_key(self.shard, &self.space.0, key));
         recent.unwrap_or_else(stored)
     }

@@ -15,6 +15,7 @@ mod context;
 mod counters;
 pub mod ids;
 mod overwork;
+pub mod prefetch;
 pub mod request;
 pub mod rows;
 mod spreading;

@@ -69,7 +69,9 @@ impl Runner {
             tell_owners(cx, shards, owners);
         }
         self.mail_taken += parcel.mail.len();
-        for mail in parcel.mail {
+        let mut rest = parcel.mail.into_iter();
+        while let Some(mail) = rest.next() {
+            OwnerMail::prefetch_next(rest.as_slice());
             match mail {
                 OwnerMail::Delivery(shard, call) => owners.on_delivery(cx, shards, shard, call),
                 OwnerMail::Message(shard, message) => owners.on_message(cx, shards, shard, message),

@@ -5,6 +5,7 @@ use roost_objects::{Agreement, EffectTicket, OwnerMessage, OwnerOutputs, backup}
 use roost_raft::{RaftParcel, RaftReport, RunnerId};
 use roost_sdk::runtime::Failure;
 use roost_types::ids::ShardId;
+use roost_types::prefetch::{prefetch, prefetch_whole};
 use roost_types::request::Delivery;
 use roost_types::time::{ClockNews, Instant};
 use roost_types::wire::objects::EntryStamp;
@@ -36,6 +37,17 @@ pub(crate) enum OwnerMail {
     Backup(ShardId, backup::Order),
     Deployed(Agreement),
     Turn(Box<FinishedTurn>),
+}
+
+impl OwnerMail {
+    /// The node's thread wrote the mail, so each piece is asked for a few ahead of its turn.
+    #[inline]
+    pub(super) fn prefetch_next(mail: &[Self]) {
+        mail.get(3).into_iter().for_each(prefetch_whole);
+        if let Some(Self::Delivery(_, (delivery, _))) = mail.get(1) {
+            prefetch(&delivery.request.object.as_bytes()[..], 1);
+        }
+    }
 }
 
 /// What a runner wants sent, with the state of its shards as it was after the last of that was made.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_sdk::fingerprint::{fingerprint, is_fingerprint_of};
 use roost_sdk::runtime::{Caller, Rows};
-use roost_storage::Patch;
+use roost_storage::{Patch, SpaceView};
 use roost_types::codec;
 use roost_types::ids::LogIndex;
 use roost_types::request::{Answer, Operation, Problem, Request};
@@ -136,7 +136,7 @@ pub fn export_key(generations: &Generations, (row, value): (Bytes, Bytes)) -> (B
 
 /// The first answer under this key, or `None` if the write is new.
 pub fn recall_key(
-    txn: &Txn<'_>,
+    rows: &SpaceView,
     object: &Object,
     request: &Request,
     key: &mut KeyRow,
@@ -145,37 +145,35 @@ pub fn recall_key(
         // Every gateway gives such a key a scope. Without one, its first answer could not be found.
         return Err(Problem::Unavailable);
     }
-    if let Some(answer) = recall_row(txn, object, request, key)? {
+    if let Some(answer) = recall_row(rows, object, request, key)? {
         return Ok(Some(answer));
     }
     // A record in the shared scope may be of this write, or hold another user's answer.
     let shared = request.unscoped_caller().and_then(|caller| KeyRow::of_caller(request, &caller));
     let Some(mut shared) = shared else { return Ok(None) };
-    recall_row(txn, object, request, &mut shared)?.map_or(Ok(None), |_| Err(Problem::KeyAmbiguous))
+    recall_row(rows, object, request, &mut shared)?.map_or(Ok(None), |_| Err(Problem::KeyAmbiguous))
 }
 
 fn recall_row(
-    txn: &Txn<'_>,
+    rows: &SpaceView,
     object: &Object,
     request: &Request,
     key: &mut KeyRow,
 ) -> Result<Option<Answer>, Problem> {
     for name in &key.other_names {
-        if let Some((id, stored)) = find_key(txn, object, name)
+        if let Some((id, stored)) = find_key(rows, object, name)
             && let Some(answer) = recall(id, &stored, request, key.sequence)?
         {
             return Ok(Some(answer));
         }
     }
-    let Some((id, stored)) = find_key(txn, object, &key.name) else { return Ok(None) };
+    let Some((id, stored)) = find_key(rows, object, &key.name) else { return Ok(None) };
     key.earlier = Some(Replaced::of(id, &stored));
     recall(id, &stored, request, key.sequence)
 }
 
-fn find_key(txn: &Txn<'_>, object: &Object, name: &[u8]) -> Option<(GenerationId, Bytes)> {
-    let generations = &object.header.keys;
-    let rows = (!generations.is_empty()).then(|| txn.space(&object.space))?;
-    generations.ids().find_map(|id| Some((id, rows.get(&id.row_to_read(name))?)))
+fn find_key(rows: &SpaceView, object: &Object, name: &[u8]) -> Option<(GenerationId, Bytes)> {
+    object.header.keys.ids().find_map(|id| Some((id, rows.get(&id.row_to_read(name))?)))
 }
 
 /// A key that its object's header has a place for, and whose record must be saved with that header.
@@ -244,7 +242,7 @@ pub fn import_key(
 ) -> Patch {
     let (name, now) = (&row[KEY.len()..], txn.cx.now.wall);
     let record: KeyRecord<Timestamp> = decode(value);
-    let found = find_key(txn, object, name);
+    let found = find_key(&txn.space(&object.space), object, name);
     if found.as_ref().is_some_and(|(_, stored)| decode::<u64>(stored) > record.sequence) {
         return patch;
     }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use roost_load::Shedder;
 use roost_types::collections::Map;
+use roost_types::prefetch::prefetch_whole;
 use roost_types::request::{Delivery, Flow};
 use roost_types::time::Instant;
 use smallvec::SmallVec;
@@ -108,6 +109,12 @@ impl FairQueue {
     pub fn push(&mut self, waiting: WaitingRequest) {
         match &mut self.split {
             Some(split) => split.push(waiting),
+            None if self.plain.is_empty() => {
+                waiting.delivery.request.prefetch_parts();
+                // Most objects have one request at a time, and the usual first size is four.
+                self.plain.reserve_exact(1);
+                self.plain.push_back(waiting);
+            }
             None => self.plain.push_back(waiting),
         }
     }
@@ -127,7 +134,7 @@ impl FairQueue {
 
     pub fn pop(&mut self) -> Option<WaitingRequest> {
         self.front()?;
-        let Some(split) = &mut self.split else { return self.plain.pop_front() };
+        let Some(split) = &mut self.split else { return pop_first(&mut self.plain) };
         split.turn_round(&self.reading);
         let flow = split.round[0];
         split.charge(flow, REQUEST_COST);
@@ -188,6 +195,14 @@ impl FairQueue {
     }
 }
 
+/// The next requests come from memory while this one is served.
+#[inline]
+fn pop_first(queue: &mut VecDeque<WaitingRequest>) -> Option<WaitingRequest> {
+    queue.get(2).into_iter().for_each(prefetch_whole);
+    queue.get(1).into_iter().for_each(|next| next.delivery.request.prefetch_parts());
+    queue.pop_front()
+}
+
 impl Split {
     fn push(&mut self, waiting: WaitingRequest) {
         let flow = waiting.delivery.request.flow();
@@ -203,7 +218,7 @@ impl Split {
 
     fn pop(&mut self, flow: Flow) -> Option<WaitingRequest> {
         let queue = self.flows.get_mut(&flow)?;
-        let waiting = queue.waiting.pop_front()?;
+        let waiting = pop_first(&mut queue.waiting)?;
         self.len -= 1;
         if queue.waiting.is_empty() {
             queue.shedder.on_empty();

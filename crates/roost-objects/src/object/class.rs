@@ -26,6 +26,7 @@ impl Object {
             self.last_write = LastWrite::of(&self.header, &txn.space(&self.space));
         }
         self.expire_after = expire_after;
+        self.rollout_as_of = None;
         self.class_schema = class.map(|(schema, _)| schema).filter(|_| may_run);
         self.release = release.filter(|_| may_run);
         self.class_as_of = Some(txn.deploys());

@@ -21,6 +21,7 @@ use roost_types::ids::{LogIndex, ObjectKey};
 use roost_types::time::{Instant, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::Object;
 use crate::overdue::expiry;
 use crate::rows::{LIFESPANS, Presence, RowsExt};
 use crate::txn::Txn;
@@ -128,6 +129,8 @@ pub struct LifespanSweep {
     /// The time of this node's agreement at the last review, if there has been one.
     reviewed: Option<Option<Timestamp>>,
     walk: Option<SweepCursor>,
+    /// Rises with each change to what is stored.
+    revision: u64,
 }
 
 struct SweepCursor {
@@ -140,7 +143,7 @@ impl LifespanSweep {
     pub fn load(log: &Leader<'_>) -> Self {
         let rows = log.space(&LIFESPANS);
         let agreed_at = rows.read(AGREED_AT_ROW).unwrap_or_default();
-        Self { note: rows.read(b""), agreed_at, reviewed: None, walk: None }
+        Self { note: rows.read(b""), agreed_at, reviewed: None, walk: None, revision: 0 }
     }
 
     /// Comes before a leader's first turn. `agreement` is on this build's spans, once every node has them.
@@ -152,6 +155,7 @@ impl LifespanSweep {
         let renewed = at.filter(|&at| at > self.agreed_at);
         if let Some(at) = renewed {
             self.agreed_at = at;
+            self.revision += 1;
             txn.put(&LIFESPANS, Bytes::from_static(AGREED_AT_ROW), &at);
         }
         let own_span = |class: &str| txn.cx.classes.class(class).and_then(|it| it.expire_after);
@@ -183,7 +187,18 @@ impl LifespanSweep {
         self.walk = sweeps.then(|| SweepCursor { begins_at: txn.last_write(&LIFESPANS), from });
     }
 
-    pub fn rollout(&self, class: &str) -> Rollout {
+    /// Tells the instance how far its class's span has come.
+    pub fn inform(&self, object: &mut Object) {
+        if object.rollout_as_of.replace(self.revision) != Some(self.revision) {
+            // Nodes agree only on the spans of compiled-in classes.
+            object.rollout = match object.release {
+                Some(_) => Rollout::Unknown,
+                None => self.rollout(object.key.class()),
+            };
+        }
+    }
+
+    fn rollout(&self, class: &str) -> Rollout {
         let Self { note: Some(ref note), agreed_at, .. } = *self else { return Rollout::Unknown };
         match (note.stage.since(), note.spans.0.get(class)) {
             (Some(since), noted) => {
@@ -234,6 +249,7 @@ impl LifespanSweep {
     }
 
     fn store(&mut self, txn: &mut Txn<'_>, note: Note) {
+        self.revision += 1;
         txn.put(&LIFESPANS, Bytes::new(), self.note.insert(note));
     }
 }

@@ -69,6 +69,15 @@ pub struct Chain {
     pub is_idle: bool,
 }
 
+/// Finds an instance in its shard's table, with no name to copy, hash or compare.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct InstanceId {
+    /// Of the object's key.
+    hash: u64,
+    /// No other instance under the same leader has it.
+    number: u64,
+}
+
 pub struct Object {
     pub key: ObjectKey,
     pub space: Space,
@@ -77,8 +86,7 @@ pub struct Object {
     pub life: Life,
     /// Only while it is empty.
     pub reservation: Option<Reservation>,
-    /// Tells this instance from an earlier one under the same leader.
-    pub instance: u64,
+    pub instance: InstanceId,
     /// When the next three were worked out.
     class_as_of: Option<Deploys>,
     /// `None` if its class is compiled in, or this node may not run it.
@@ -88,6 +96,8 @@ pub struct Object {
     pub expire_after: Option<Duration>,
     /// How far that span has come among the nodes.
     pub rollout: Rollout,
+    /// The revision of the shard's note of spans that it goes by.
+    rollout_as_of: Option<u64>,
     /// Loaded only if its class expires.
     pub last_write: LastWrite,
     pub waiting: FairQueue,

@@ -5,7 +5,8 @@
 use std::collections::VecDeque;
 
 use roost_types::background::Job;
-use roost_types::ids::ObjectKey;
+
+use super::InstanceId;
 
 /// Why an object wants a turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,10 +31,10 @@ impl RunQueue {
     }
 }
 
-/// An object that changes queues leaves its key behind in the old one, so the taker checks.
+/// An object that changes queues leaves its id behind in the old one, so the taker checks.
 #[derive(Default)]
 pub struct RunQueues {
-    queues: [VecDeque<ObjectKey>; RunQueue::ALL.len()],
+    queues: [VecDeque<InstanceId>; RunQueue::ALL.len()],
     /// The steps until every object that was in [`RunQueue::Alarms`] at the last ringing has had
     /// one. Then more alarms ring, so neither a backlog of them nor endless timers can shut others
     /// out.
@@ -45,11 +46,11 @@ impl RunQueues {
         self.queues[queue as usize].is_empty()
     }
 
-    pub fn push(&mut self, queue: RunQueue, key: ObjectKey) {
-        self.queues[queue as usize].push_back(key);
+    pub fn push(&mut self, queue: RunQueue, instance: InstanceId) {
+        self.queues[queue as usize].push_back(instance);
     }
 
-    pub fn pop(&mut self, queue: RunQueue) -> Option<ObjectKey> {
+    pub fn pop(&mut self, queue: RunQueue) -> Option<InstanceId> {
         if queue == RunQueue::Alarms {
             self.steps_until_ringing = self.steps_until_ringing.saturating_sub(1);
         }

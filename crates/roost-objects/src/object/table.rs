@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use hashbrown::HashTable;
 use roost_storage::{Space, SpaceView};
 use roost_types::background::{Job, ROW_COST};
-use roost_types::collections::Map;
 use roost_types::ids::ObjectKey;
+use roost_types::prefetch::prefetch_whole;
 use roost_types::request::Delivery;
 use roost_types::time::{Instant, Timestamp};
 
@@ -15,7 +16,7 @@ use super::lifespans::Rollout;
 use super::rate::TurnRate;
 use super::reservation::Reservation;
 use super::run_queue::{RunQueue, RunQueues};
-use super::{Life, Object, Precedence};
+use super::{InstanceId, Life, Object, Precedence};
 use crate::gates::FairQueue;
 use crate::placement::Demand;
 use crate::rows::{Header, LastWrite, Presence, RowsExt, TASK, TaskId};
@@ -32,10 +33,11 @@ const IDLE_WHILE_CROWDED: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Objects {
-    live: Map<ObjectKey, Box<Object>>,
+    /// Each with its id, so that growing the table reads no instance.
+    live: HashTable<(InstanceId, Box<Object>)>,
     pub queues: RunQueues,
     /// Instances in the order of their last check for idleness, with the time of that check.
-    checks: VecDeque<(Instant, ObjectKey, u64)>,
+    checks: VecDeque<(Instant, InstanceId)>,
     instances: u64,
 }
 
@@ -45,32 +47,51 @@ impl Objects {
     }
 
     pub fn get(&self, key: &ObjectKey) -> Option<&Object> {
-        self.live.get(key).map(Box::as_ref)
+        let hash = key.stable_hash();
+        Some(&self.live.find(hash, |(id, object)| id.hash == hash && object.key == *key)?.1)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Object> {
-        self.live.values().map(Box::as_ref)
+        self.live.iter().map(|(_, object)| &**object)
     }
 
     pub fn take(&mut self, key: &ObjectKey) -> Option<Box<Object>> {
-        self.live.remove(key)
+        let hash = key.stable_hash();
+        self.take_if(hash, |id, object| {
+            // An object that is not hot has left the cache, and its call will read most of it.
+            prefetch_whole(object);
+            id.hash == hash && object.key == *key
+        })
+    }
+
+    /// `None` if the instance has been dropped, even if its object has another.
+    pub fn take_instance(&mut self, instance: InstanceId) -> Option<Box<Object>> {
+        self.take_if(instance.hash, |id, _| id == instance)
     }
 
     pub fn take_ready(&mut self, queue: RunQueue) -> Option<Box<Object>> {
         loop {
-            let key = self.queues.pop(queue)?;
-            match self.take(&key) {
-                Some(mut object) if object.queued == Some(queue) => {
-                    object.queued = None;
-                    return Some(object);
-                }
-                moved_on => self.live.extend(moved_on.map(|object| (key, object))),
+            let next = self.queues.pop(queue)?;
+            let is_waiting = |id, object: &Object| id == next && object.queued == Some(queue);
+            if let Some(mut object) = self.take_if(next.hash, is_waiting) {
+                object.queued = None;
+                return Some(object);
             }
         }
     }
 
+    fn take_if(
+        &mut self,
+        hash: u64,
+        is_wanted: impl Fn(InstanceId, &Object) -> bool,
+    ) -> Option<Box<Object>> {
+        let found = self.live.find_entry(hash, |(id, object)| is_wanted(*id, object)).ok()?;
+        let ((_, object), _) = found.remove();
+        Some(object)
+    }
+
     pub fn into_waiting(self) -> impl Iterator<Item = Delivery> {
-        self.live.into_values().flat_map(|it| it.waiting.into_iter()).map(|it| it.delivery)
+        self.live.into_iter().flat_map(|(_, it)| it.waiting.into_iter()).map(|it| it.delivery)
     }
 
     pub fn instantiate(
@@ -81,7 +102,8 @@ impl Objects {
         life: Life,
     ) -> Box<Object> {
         self.instances += 1;
-        self.checks.push_back((txn.cx.now.instant, key.clone(), self.instances));
+        let instance = InstanceId { hash: key.stable_hash(), number: self.instances };
+        self.checks.push_back((txn.cx.now.instant, instance));
         let space = Space::from(key);
         let may_be_reserved = life == Life::Here && header.schema.is_none();
         let reservation = may_be_reserved.then(|| Reservation::of(&txn.space(&space)));
@@ -91,12 +113,13 @@ impl Objects {
             reservation: reservation.flatten(),
             header,
             life,
-            instance: self.instances,
+            instance,
             class_as_of: None,
             release: None,
             class_schema: None,
             expire_after: None,
             rollout: Rollout::Unknown,
+            rollout_as_of: None,
             last_write: LastWrite::default(),
             waiting: FairQueue::default(),
             running: false,
@@ -120,14 +143,17 @@ impl Objects {
         let has_work = queue.is_some();
         if let Some(queue) = queue.filter(|_| !object.running && object.queued != queue) {
             object.queued = Some(queue);
-            self.queues.push(queue, object.key.clone());
+            self.queues.push(queue, object.instance);
         }
         if !has_work && !object.running {
             // Even an empty queue is larger than all the rest of the instance.
             object.waiting.shrink_to_fit();
         }
         if has_work || object.running || object.life == Life::Here {
-            self.live.insert(object.key.clone(), object);
+            let id = object.instance;
+            let is_same =
+                |(own, it): &(InstanceId, Box<Object>)| own.hash == id.hash && it.key == object.key;
+            self.live.entry(id.hash, is_same, |(own, _)| own.hash).insert((id, object));
         }
     }
 
@@ -137,10 +163,10 @@ impl Objects {
         while txn.cx.scheduler.allows(Job::Eviction, now) {
             let crowded = self.checks.len() > MAX_LIVE;
             let gap = if crowded { IDLE_WHILE_CROWDED } else { IDLE };
-            let due = |(checked, ..): &mut (Instant, _, _)| now - *checked >= gap;
-            let Some((_, key, instance)) = self.checks.pop_front_if(due) else { break };
+            let due = |(checked, _): &mut (Instant, _)| now - *checked >= gap;
+            let Some((_, instance)) = self.checks.pop_front_if(due) else { break };
             txn.cx.scheduler.charge(Job::Eviction, now, ROW_COST);
-            let Some(object) = self.get(&key).filter(|object| object.instance == instance) else {
+            let Some((_, object)) = self.live.find(instance.hash, |(id, _)| *id == instance) else {
                 continue;
             };
             let allowed = match (crowded, object.demand.is_contested(txn.cx.now.wall)) {
@@ -153,13 +179,13 @@ impl Objects {
                 || object.queued.is_some()
                 || object.rate.idle_for(now) < allowed
             {
-                self.checks.push_back((now, key, instance));
+                self.checks.push_back((now, instance));
             } else {
-                self.live.remove(&key);
+                self.take_instance(instance);
             }
         }
         if self.live.capacity() > 4 * self.checks.len().max(256) {
-            self.live.shrink_to_fit();
+            self.live.shrink_to_fit(|(id, _)| id.hash);
             self.checks.shrink_to_fit();
         }
     }

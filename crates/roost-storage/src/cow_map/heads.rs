@@ -3,10 +3,12 @@
 //! A search compares these numbers, which fill a few cache lines, and reads a key only on a tie. Keys are
 //! taken as padded with zeros, so heads never disagree with the order of the keys.
 
+use std::cell::OnceCell;
 use std::cmp::Ordering;
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
+use xxhash_rust::xxh3::xxh3_64;
 
 const WORD_BYTES: usize = size_of::<u64>();
 
@@ -17,12 +19,19 @@ const MAX_SHARED_BYTES: usize = 4 * WORD_BYTES;
 pub struct SoughtKey<'a> {
     pub key: &'a [u8],
     start: KeyStart,
+    hash: OnceCell<u64>,
 }
 
 impl<'a> SoughtKey<'a> {
     #[inline]
     pub fn new(key: &'a [u8]) -> Self {
-        Self { key, start: KeyStart::of(key) }
+        Self { key, start: KeyStart::of(key), hash: OnceCell::new() }
+    }
+
+    /// For filters, which only large trees have.
+    #[inline]
+    pub fn hash(&self) -> u64 {
+        *self.hash.get_or_init(|| xxh3_64(self.key))
     }
 }
 
@@ -133,12 +142,5 @@ impl<const N: usize> Heads<N> {
 
     pub fn remove(&mut self, range: Range<usize>) {
         self.heads.drain(range);
-    }
-
-    /// Reads from each cache line that a search would.
-    #[inline]
-    pub fn touch(&self) -> u64 {
-        let at = |position| self.heads.get(position).or(self.heads.last()).map_or(0, |head| *head);
-        at(7) | at(15) | at(23) | at(N)
     }
 }

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use arrayvec::ArrayVec;
 use bytes::Bytes;
+use roost_types::prefetch::prefetch;
 
 use super::heads::{Heads, SoughtKey};
 
@@ -236,18 +237,10 @@ impl Leaf {
         leaf
     }
 
-    /// Reads the lengths that [`Self::touch`] depends on.
+    /// Asks for the place where a new row would go.
     #[inline]
-    pub fn touch_lengths(&self) -> usize {
-        self.apart.len() | self.heads.len() | self.slots.len() | self.bytes.len()
-    }
-
-    /// Reads from each cache line that adding a row would.
-    #[inline]
-    pub fn touch(&self) -> u64 {
-        let at = |position| self.slots.get(position).or(self.slots.last()).map_or(0, |it| it.mark);
-        let tail = self.bytes.last().map_or(0, |&byte| byte.into());
-        self.heads.touch() | u64::from(at(7) | at(15) | at(23) | tail)
+    pub fn prefetch_room(&self) {
+        prefetch(&self.bytes[self.bytes.len()..], 2);
     }
 
     fn used_bytes(&self) -> usize {

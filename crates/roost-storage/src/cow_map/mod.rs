@@ -86,7 +86,11 @@ impl CowMap {
     }
 
     pub fn get(&self, key: &[u8]) -> Option<RowRef<'_>> {
-        let (mut node, key) = (self.root.as_ref()?, &SoughtKey::new(key));
+        self.find(&SoughtKey::new(key))
+    }
+
+    pub(crate) fn find(&self, key: &SoughtKey<'_>) -> Option<RowRef<'_>> {
+        let mut node = self.root.as_ref()?;
         loop {
             match node {
                 Subtree::Branch { branch, .. } => node = branch.child_for(key),

@@ -3,9 +3,8 @@
 //! One descent of a large map waits for memory at each of its lowest levels, since a node says where the
 //! next one is. Several descents in step wait only once for each level, between them.
 
-use std::hint::black_box;
-
 use arrayvec::ArrayVec;
+use roost_types::prefetch::prefetch;
 
 use super::{CowMap, SoughtKey, Subtree};
 
@@ -15,47 +14,38 @@ pub const PREFETCHED_KEYS: usize = 16;
 /// A node with this many rows below it is passed so often that it stays in the cache.
 const WARM_FROM_ROWS: u32 = 4096;
 
+/// The cache lines at the start of a leaf that hold its heads and slots, and those of a branch's heads.
+const LEAF_INDEX_LINES: usize = 10;
+const BRANCH_INDEX_LINES: usize = 5;
+
 impl CowMap {
-    /// Changes nothing, but makes it quicker to find or set these keys next.
+    /// Changes nothing, but makes it quicker to set these keys next.
     pub(crate) fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a SoughtKey<'a>>) {
         let Some(root) = &self.root else { return };
-        let past_warm_nodes = |key| {
+        let mut descents = ArrayVec::<_, PREFETCHED_KEYS>::new();
+        for key in keys.take(PREFETCHED_KEYS) {
             let mut node = root;
             while let Subtree::Branch { branch, len: WARM_FROM_ROWS.. } = node {
                 node = branch.child_for(key);
             }
-            (key, node)
-        };
-        let descents = keys.take(PREFETCHED_KEYS).map(past_warm_nodes);
-        let mut descents = ArrayVec::<_, PREFETCHED_KEYS>::from_iter(descents);
-        let mut has_moved = true;
-        while std::mem::take(&mut has_moved) {
-            // No read of one pass depends on another descent's, so the processor overlaps them.
-            black_box(descents.iter().fold(0, |all, (_, node)| all | node.touch_lengths()));
-            black_box(descents.iter().fold(0, |all, (_, node)| all | node.touch()));
-            for (key, node) in &mut descents {
-                if let Subtree::Branch { branch, .. } = node {
-                    (*node, has_moved) = (branch.child_for(key), true);
+            descents.push(Some((key, node)));
+        }
+        while descents.iter().any(Option::is_some) {
+            for (_, node) in descents.iter().flatten() {
+                match node {
+                    Subtree::Leaf(leaf) => prefetch(&**leaf, LEAF_INDEX_LINES),
+                    Subtree::Branch { branch, .. } => prefetch(&**branch, BRANCH_INDEX_LINES),
                 }
             }
-        }
-    }
-}
-
-impl Subtree {
-    #[inline]
-    fn touch_lengths(&self) -> usize {
-        match self {
-            Self::Leaf(leaf) => leaf.touch_lengths(),
-            Self::Branch { branch, .. } => branch.heads.len() | branch.children.len(),
-        }
-    }
-
-    #[inline]
-    fn touch(&self) -> u64 {
-        match self {
-            Self::Leaf(leaf) => leaf.touch(),
-            Self::Branch { branch, .. } => branch.heads.touch(),
+            for descent in &mut descents {
+                match descent.take() {
+                    Some((key, Subtree::Branch { branch, .. })) => {
+                        prefetch(descent.insert((key, branch.child_for(key))).1, 1);
+                    }
+                    Some((_, Subtree::Leaf(leaf))) => leaf.prefetch_room(),
+                    None => {}
+                }
+            }
         }
     }
 }

@@ -19,6 +19,7 @@ pub use self::age::{LONG_PAUSE, STAMP_LIFE, SendTime, is_fresh, is_long_pause};
 use crate::ids::{
     ChannelSeq, Incarnation, MoveNumber, NodeId, ObjectKey, ShardId, SiteId, Version,
 };
+use crate::prefetch::prefetch;
 use crate::rows::row_cost;
 use crate::time::Timestamp;
 use crate::trace::TraceId;
@@ -42,6 +43,16 @@ impl Request {
     /// With nothing that is optional.
     pub fn new(object: ObjectKey, operation: Operation, caller: Caller) -> Self {
         Self { object, operation, caller, key: None, birth_site: None, trace: None, sent: None }
+    }
+
+    /// Asks for the parts that lie elsewhere in memory, which another thread has most likely written.
+    #[inline]
+    pub fn prefetch_parts(&self) {
+        if let Some(Call { method, args }) = self.operation.call() {
+            prefetch(method.as_bytes(), 1);
+            prefetch(&args[..], 1);
+        }
+        self.key.iter().for_each(|key| prefetch(key.text.as_bytes(), 1));
     }
 
     pub fn flow(&self) -> Flow {

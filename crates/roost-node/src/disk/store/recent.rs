@@ -11,6 +11,8 @@ use quick_cache::{OptionsBuilder, Weighter};
 use roost_core::storage::{ShortKey, join};
 use roost_sdk::runtime::{Direction, KeyRange};
 
+use super::repeats::Repeats;
+
 /// For each kind of read.
 const CAPACITY_BYTES: usize = 4 << 20;
 const ENTRY_OVERHEAD_BYTES: usize = 120;
@@ -23,6 +25,7 @@ type Row = (Bytes, Bytes);
 
 /// Merges change no row, so the views of one checkpoint share this.
 pub(super) struct Recent {
+    pub repeats: Repeats,
     gets: Answers<Option<Bytes>>,
     scans: Answers<Scanned>,
 }
@@ -37,7 +40,7 @@ enum Scanned {
 
 impl Default for Recent {
     fn default() -> Self {
-        Self { gets: Answers::new(), scans: Answers::new() }
+        Self { repeats: Repeats::default(), gets: Answers::new(), scans: Answers::new() }
     }
 }
 

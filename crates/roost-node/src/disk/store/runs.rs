@@ -5,6 +5,7 @@ use std::sync::Arc;
 use lsm_tree::Result;
 use roost_core::storage::Span;
 use roost_sdk::runtime::{Direction, KeyRange};
+use smallvec::SmallVec;
 
 use super::run::Run;
 use super::table::{Entry, Probe, Table};
@@ -14,7 +15,10 @@ pub(super) type Found<'a> = (Entry, &'a Table);
 
 /// The tables whose filters do not rule the key out, newest first. This reads no block.
 pub(super) fn suspects<'a>(runs: &'a [Run], probe: Probe<'a>) -> impl Iterator<Item = &'a Table> {
-    around(runs, probe.key).filter(move |table| table.may_contain(probe))
+    // All the filters are asked for before any is read, so that their waits for memory overlap.
+    let mut tables = SmallVec::<[&Table; 12]>::new();
+    tables.extend(around(runs, probe.key).inspect(|table| table.prefetch_filter(probe)));
+    tables.into_iter().filter(move |table| table.may_contain(probe))
 }
 
 /// The tables whose keys lie on both sides of this one, newest first.

@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use lsm_tree::table::filter::standard_bloom;
 use lsm_tree::{Cache, Checksum, DescriptorTable, InternalValue, Result, SeqNo, Slice, TableId};
-use roost_core::storage::CHECKPOINT_KEY;
+use roost_core::storage::{CHECKPOINT_KEY, KeyFilter};
 use serde::{Deserialize, Serialize};
 
 use super::space_filter::{SpaceFilter, SpaceFilterBuilder, SpaceHash};
@@ -34,6 +34,9 @@ const ROWS_PER_RESTART: u8 = 4;
 /// Takes a disk about as long as one sync of the log. If it got a whole table at once, the syncs
 /// of every log on it would queue behind that.
 const SYNC_BYTES: u64 = 256 << 10;
+
+/// About one absent key in fifty then goes on to the stored filter.
+const FILTER_BITS_PER_KEY: usize = 10;
 
 /// The caches tell trees apart, and serve only one.
 const TREE: lsm_tree::TreeId = 0;
@@ -88,9 +91,16 @@ pub(super) struct TableInfo {
 pub(super) struct Table {
     file: lsm_tree::Table,
     info: TableInfo,
-    spaces: Option<SpaceFilter>,
+    filters: Option<OwnFilters>,
     /// Supersedes the figure in `info`. Only the store's thread uses it.
     dead_bytes: AtomicU64,
+}
+
+/// These are made as a table is written, and are not stored.
+struct OwnFilters {
+    spaces: SpaceFilter,
+    /// The stored filter takes several waits for memory, and lets one absent key in a hundred read a block.
+    keys: KeyFilter,
 }
 
 impl Table {
@@ -125,15 +135,20 @@ impl Table {
         (range.min(), range.max())
     }
 
+    pub fn prefetch_filter(&self, probe: Probe<'_>) {
+        self.filters.iter().for_each(|own| own.keys.prefetch(probe.hash));
+    }
+
     /// Reads no block.
     pub fn may_contain(&self, probe: Probe<'_>) -> bool {
         let filter = self.file.pinned_filter_block.as_ref();
-        filter.is_none_or(|filter| filter.maybe_contains_hash(probe.hash).unwrap_or(true))
+        self.filters.as_ref().is_none_or(|own| own.keys.may_contain(probe.hash))
+            && filter.is_none_or(|filter| filter.maybe_contains_hash(probe.hash).unwrap_or(true))
     }
 
     /// Reads no block.
     pub fn may_contain_space(&self, space: SpaceHash) -> bool {
-        self.spaces.as_ref().is_none_or(|filter| filter.may_contain(space))
+        self.filters.as_ref().is_none_or(|own| own.spaces.may_contain(space))
     }
 
     pub fn get(&self, probe: Probe<'_>) -> Result<Option<Entry>> {
@@ -215,6 +230,7 @@ impl Tables {
             file: File::open(self.path(id))?,
             info: TableInfo { id, ..TableInfo::default() },
             spaces: SpaceFilterBuilder::default(),
+            hashes: Vec::new(),
             synced_bytes: 0,
         })
     }
@@ -224,7 +240,9 @@ impl Tables {
         let file = table.writer.finish()?.map(|(id, _)| self.read(id)).transpose()?;
         Ok(file.map(|file| {
             let info = TableInfo { stamp: stamp_of(&file), ..table.info };
-            self.hold(file, info, Some(table.spaces.build()))
+            let filter_bytes = table.hashes.len() * FILTER_BITS_PER_KEY / 8;
+            let keys = KeyFilter::of(filter_bytes, table.hashes.into_iter());
+            self.hold(file, info, Some(OwnFilters { spaces: table.spaces.build(), keys }))
         }))
     }
 
@@ -258,9 +276,9 @@ impl Tables {
         &mut self,
         file: lsm_tree::Table,
         info: TableInfo,
-        spaces: Option<SpaceFilter>,
+        filters: Option<OwnFilters>,
     ) -> Arc<Table> {
-        let table = Arc::new(Table { file, info, spaces, dead_bytes: info.dead_bytes.into() });
+        let table = Arc::new(Table { file, info, filters, dead_bytes: info.dead_bytes.into() });
         self.open.insert(info.id, table.clone());
         table
     }
@@ -276,6 +294,8 @@ pub(super) struct TableWriter {
     file: File,
     info: TableInfo,
     spaces: SpaceFilterBuilder,
+    /// Of its keys.
+    hashes: Vec<u64>,
     synced_bytes: u64,
 }
 
@@ -293,6 +313,7 @@ impl TableWriter {
         self.info.bytes += bytes_of(&entry);
         self.info.largest_entry = self.info.largest_entry.max(bytes_of(&entry));
         self.spaces.add(&entry.key.user_key);
+        self.hashes.push(Probe::new(&entry.key.user_key).hash);
         entry.key.seqno = 0;
         self.writer.write(entry)
     }
