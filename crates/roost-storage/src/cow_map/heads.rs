@@ -5,7 +5,6 @@
 
 use std::cell::OnceCell;
 use std::cmp::Ordering;
-use std::ops::Range;
 
 use arrayvec::ArrayVec;
 use xxhash_rust::xxh3::xxh3_64;
@@ -140,7 +139,12 @@ impl<const N: usize> Heads<N> {
         self.heads.iter_mut().for_each(|head| *head = front | head.unbounded_shr(bits));
     }
 
-    pub fn remove(&mut self, range: Range<usize>) {
-        self.heads.drain(range);
+    #[inline]
+    pub fn copy(&mut self, from: usize, to: usize) {
+        self.heads[to] = self.heads[from];
+    }
+
+    pub fn truncate(&mut self, len: usize) {
+        self.heads.truncate(len);
     }
 }

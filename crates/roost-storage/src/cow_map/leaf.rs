@@ -3,8 +3,6 @@
 //! Rows are appended to the bytes in any order, and sorted slots say where each lies. A row that is
 //! removed or outgrows its place leaves a gap, which closes when the leaf is next rebuilt.
 
-use std::ops::Range;
-
 use arrayvec::ArrayVec;
 use bytes::Bytes;
 use roost_types::prefetch::prefetch;
@@ -206,16 +204,28 @@ impl Leaf {
         upper
     }
 
-    pub fn remove(&mut self, range: Range<usize>) {
-        range.clone().for_each(|position| self.free_parts(self.slots[position]));
-        self.slots.drain(range.clone());
-        self.heads.remove(range);
+    /// `keep` is given each row's position and mark.
+    pub fn retain(&mut self, keep: impl Fn(usize, u32) -> bool) {
+        let mut kept = 0;
+        for position in 0..self.len() {
+            let slot = self.slots[position];
+            let is_kept = keep(position, slot.mark);
+            if !self.apart.is_empty() && !is_kept {
+                self.free_parts(slot);
+            }
+            // It is moved either way, since a branch could not be predicted.
+            self.slots[kept] = slot;
+            self.heads.copy(position, kept);
+            kept += usize::from(is_kept);
+        }
+        self.slots.truncate(kept);
+        self.heads.truncate(kept);
     }
 
-    /// The rows of both, if one leaf has room for them.
+    /// The rows of both, if they take half a leaf at most. A fuller one might soon be split again.
     pub fn joined(&self, next: &Self) -> Option<Self> {
-        let fits = self.len() + next.len() <= LEAF_ROWS
-            && self.used_bytes() + next.used_bytes() <= ROOM_BYTES;
+        let fits = self.len() + next.len() <= LEAF_ROWS / 2
+            && self.used_bytes() + next.used_bytes() <= ROOM_BYTES / 2;
         fits.then(|| Self::of(self.rows().chain(next.rows())))
     }
 

@@ -262,7 +262,7 @@ impl Subtree {
         match self {
             Self::Leaf(leaf) => {
                 let within = within(leaf, bounds);
-                Arc::make_mut(leaf).remove(within);
+                Arc::make_mut(leaf).retain(|position, _| !within.contains(&position));
             }
             Self::Branch { branch, len } => {
                 let Range { start, end } = branch.children_within(bounds);
@@ -294,10 +294,7 @@ impl Subtree {
     /// May leave this node empty.
     fn retain_marked(&mut self, keep: &impl Fn(u32) -> bool) {
         match self {
-            Self::Leaf(leaf) if leaf.rows().all(|row| keep(row.mark())) => {}
-            Self::Leaf(leaf) => {
-                *leaf = Arc::new(Leaf::of(leaf.rows().filter(|it| keep(it.mark()))))
-            }
+            Self::Leaf(leaf) => Arc::make_mut(leaf).retain(|_, mark| keep(mark)),
             Self::Branch { branch, len } => {
                 let branch = Arc::make_mut(branch);
                 branch.children.iter_mut().for_each(|(_, child)| child.retain_marked(keep));
@@ -383,8 +380,8 @@ impl Branch {
         Some(Box::new((upper[0].0.clone(), Subtree::branch(upper))))
     }
 
-    /// Drops each of the `shrunk` children that is empty, or joins it to a neighbour if both fit in one
-    /// node. Otherwise a map that lost most of its rows would keep most of its memory.
+    /// Drops each of the `shrunk` children that is empty, or joins it to a neighbour if both are
+    /// small. Otherwise a map that lost most of its rows would keep most of its memory.
     fn tidy(&mut self, shrunk: Range<usize>) {
         let children = &mut self.children;
         for at in shrunk.clone().rev() {
