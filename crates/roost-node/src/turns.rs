@@ -224,7 +224,7 @@ impl Turns {
         }
     }
 
-    fn next_aside(&self, method: Method) -> Option<(u64, Handler)> {
+    fn next_aside(&self, method: Method) -> Option<(u64, Arc<Handler>)> {
         let mut state = self.state.lock();
         state.begun += 1;
         let id = state.begun;
@@ -336,12 +336,12 @@ impl Watched {
 
 impl Slow {
     fn note(&mut self, (class, method): Method, turn: &Running, at_least: Duration) {
-        let (Running { object, trace, .. }, now) = (turn, clock::instant());
+        let (Running { handler, trace, .. }, now) = (turn, clock::instant());
         self.turns += 1;
         if now >= self.next_log {
             self.next_log = now + LOG_EVERY;
             let _span = trace.map(|trace| trace.span().entered());
-            tracing::warn!(class, method, ?object, ?at_least, "a handler is slow");
+            tracing::warn!(class, method, object = ?handler.object(), ?at_least, "a handler is slow");
         }
     }
 }
@@ -363,7 +363,7 @@ fn put_off(node: &Handle, tenant: Arc<Tenant>, turn: Turn) -> Option<FinishedTur
     let (node, own) = (node.clone(), Arc::clone(&tenant));
     let work = move || {
         while let Some((turn, handler)) = own.cpu.next_put_off().map(Turn::split) {
-            hand_back(&node, turn.finish(run_handler(&node, handler)));
+            hand_back(&node, turn.finish(run_handler(&node, handler.into())));
         }
     };
     tenant.cpu.put_off(turn, || side_thread::spawn("quota", || exit_on_panic(work)).is_ok());
@@ -380,7 +380,7 @@ fn add_thread(node: &Handle, method: Method, aside: &mut Aside, watched: &[Watch
 }
 
 /// Takes the handler, so that its view of the object is dropped before its changes are made.
-fn run_handler(node: &Handle, handler: Handler) -> Result<Completion, Failure> {
+fn run_handler(node: &Handle, handler: Arc<Handler>) -> Result<Completion, Failure> {
     let work = MethodCall(handler.object(), handler.call(), handler.caller());
     crash::during(&work, || handler.run(&InCluster(node)))
 }

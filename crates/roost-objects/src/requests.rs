@@ -312,17 +312,9 @@ impl Owner<'_> {
             ..Timing::default()
         };
         let to = serving.delivery.reply_to;
-        self.state.output.hold(
-            index,
-            HeldOutput::Reply(HeldReply {
-                to,
-                verdict,
-                logged,
-                timing,
-                since: Some(now),
-                read_shortcut: None,
-            }),
-        );
+        let reply =
+            HeldReply { to, verdict, logged, timing, since: Some(now), read_shortcut: None };
+        self.state.output.hold(index, HeldOutput::Reply(Box::new(reply)));
     }
 }
 

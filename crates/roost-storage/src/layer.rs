@@ -44,6 +44,10 @@ impl Layer {
         }
     }
 
+    pub fn tree(&self) -> Option<&Tree> {
+        if let Self::Tree(tree) = self { Some(tree) } else { None }
+    }
+
     /// `None` if the answer lies beneath.
     pub fn get(&self, key: &SoughtKey<'_>) -> Option<Option<Bytes>> {
         match self {

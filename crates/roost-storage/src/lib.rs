@@ -30,6 +30,7 @@ mod proofs;
 mod reading;
 mod reads;
 mod rebuilt;
+mod repeats;
 mod schedule;
 mod segment;
 mod shard_rows;

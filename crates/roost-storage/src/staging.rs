@@ -11,8 +11,11 @@ use roost_types::rows::edit::{Edit, Edits};
 use super::tree::Tree;
 use super::{PINS, Patch, Space, WriteSet};
 
-/// Room for those of one space in most entries.
-const USUAL_EDITS: usize = 32;
+/// A space with this many staged rows has several calls in each commit.
+const HOT_FROM_ROWS: usize = 16;
+
+/// Room for more of one space's edits is made as they are found.
+const EXPECTED_EDITS: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Staging {
@@ -90,6 +93,9 @@ impl Staging {
         }
         let mut rows = OpenRows { layer: Arc::make_mut(&mut staged.layer), index, bytes: 0 };
         write(&mut rows);
+        if rows.layer.len() >= HOT_FROM_ROWS {
+            rows.layer.repeats.get_or_insert_default();
+        }
         rows.bytes
     }
 
@@ -98,10 +104,11 @@ impl Staging {
         if self.open.is_empty() {
             return None;
         }
-        let (mut writes, mut edits) = (WriteSetBuilder::default(), Vec::with_capacity(USUAL_EDITS));
+        let (mut writes, mut edits) = (WriteSetBuilder::default(), Vec::new());
         for space in self.open.drain(..) {
             let Staged { layer, last, .. } = &self.spaces[&space];
             edits.clear();
+            edits.reserve(layer.len().min(EXPECTED_EDITS));
             layer.list_edits(*last, &mut edits);
             writes.add(&space, &edits);
         }

@@ -15,6 +15,7 @@ use super::cow_map::{CowMap, Cuttings, NewRow, PREFETCHED_KEYS, RowRef, SoughtKe
 use super::cursor::{Cursor, overlay, uncleared};
 use super::empty_spans::EmptySpans;
 use super::key_filter::KeyFilter;
+use super::repeats::RepeatedReads;
 
 /// How many removed rows in a row are worth noting as an empty span. Where a scan begins it can
 /// skip one for nothing, but midway it must seek again.
@@ -45,6 +46,8 @@ pub(super) struct Tree {
     empty_spans: EmptySpans,
     /// If there is one, it has every key of `rows`.
     filter: Option<KeyFilter>,
+    /// Only in a layer of many staged rows.
+    pub repeats: Option<Box<RepeatedReads>>,
 }
 
 impl Tree {
@@ -75,11 +78,13 @@ impl Tree {
             self.empty_spans.split(key.key);
         }
         self.filter.iter().for_each(|filter| filter.add(key.hash()));
+        self.repeats.iter_mut().for_each(|repeats| repeats.forget(key));
         self.rows.set(NewRow { key, value, mark, share })
     }
 
     fn drop_under(&mut self, prefix: &[u8]) {
         let span = Span::of_prefix(&Bytes::copy_from_slice(prefix));
+        self.repeats = None;
         self.cleared.remove_range(span.bounds());
         let cleared = self.rows.remove_range(span.bounds());
         if cleared.row_count() >= MANY_ROWS {

@@ -55,15 +55,25 @@ impl SpaceView {
 impl Rows for SpaceView {
     fn get(&self, key: &[u8]) -> Option<Bytes> {
         let sought = &SoughtKey::new(key);
-        // The filters of committed rows come from memory while the staged ones are searched.
-        for layer in &self.layers[1..] {
-            if let Some(Layer::Tree(tree)) = layer {
-                tree.prefetch_filter(sought);
-            }
+        let [staged, committed @ ..] = &self.layers;
+        let repeats = staged.as_ref().and_then(|layer| layer.tree()?.repeats.as_ref());
+        if let Some(known) = repeats.and_then(|repeats| repeats.get(sought)) {
+            return known;
         }
-        let recent = self.layers.iter().flatten().find_map(|layer| layer.get(sought));
+        // The filters of committed rows come from memory while the staged ones are searched.
+        committed
+            .iter()
+            .flatten()
+            .filter_map(Layer::tree)
+            .for_each(|it| it.prefetch_filter(sought));
+        if let Some(value) = staged.as_ref().and_then(|layer| layer.get(sought)) {
+            return value;
+        }
+        let recent = committed.iter().flatten().find_map(|layer| layer.get(sought));
         let stored = || self.store.as_ref()?.get(&store::row_key(self.shard, &self.space.0, key));
-        recent.unwrap_or_else(stored)
+        let value = recent.unwrap_or_else(stored);
+        repeats.into_iter().for_each(|repeats| repeats.note(sought, value.as_ref()));
+        value
     }
 
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {

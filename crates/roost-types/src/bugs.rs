@@ -38,6 +38,8 @@ pub enum Bug {
     ForgottenAttempts,
     /// An owner applies every retry under an idempotency key.
     ForgottenKeys,
+    /// A hot object goes on reading a row as it was before a write.
+    StaleRepeatedRead,
     /// A copy answers snapshot reads however old its proof is.
     UncheckedFreshness,
     /// Client threads are given a copy's new proof apart from its rows, and keep the old ones.

@@ -8,6 +8,7 @@
 mod conduct;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use roost_core::collections::{FairLines, Line};
@@ -16,7 +17,7 @@ use roost_core::request::Problem;
 use roost_core::time::Instant;
 use roost_core::trace::TraceId;
 use roost_core::turn::{FinishedTurn, Handler, OpenTurn, Turn};
-use roost_sdk::runtime::{Call, Caller};
+use roost_sdk::runtime::Caller;
 
 use self::conduct::Conduct;
 use crate::blocks::MethodCall;
@@ -39,10 +40,9 @@ const OVERDUE_AFTER: Duration = Duration::from_secs(8);
 pub struct Running {
     /// Unique on its node.
     pub id: u64,
-    pub object: ObjectKey,
     pub trace: Option<TraceId>,
-    call: Call,
-    caller: Caller,
+    /// Shared with the thread that runs it.
+    pub handler: Arc<Handler>,
     version: Version,
     /// `None` once it has been abandoned.
     pub turn: Option<OpenTurn>,
@@ -74,18 +74,14 @@ pub struct Aside {
 }
 
 impl Running {
-    pub fn begin(id: u64, turn: Turn) -> (Self, Handler) {
-        let (object, trace) = (turn.object().clone(), turn.trace().copied());
-        let (call, caller) = (turn.call().clone(), turn.caller().clone());
-        let version = turn.version();
+    pub fn begin(id: u64, turn: Turn) -> (Self, Arc<Handler>) {
+        let (trace, version) = (turn.trace().copied(), turn.version());
         let (turn, handler) = turn.split();
-        let (turn, ran) = (Some(turn), Duration::ZERO);
+        let (turn, handler, ran) = (Some(turn), Arc::new(handler), Duration::ZERO);
         let running = Self {
             id,
-            object,
             trace,
-            call,
-            caller,
+            handler: Arc::clone(&handler),
             version,
             turn,
             is_overdue: false,
@@ -127,11 +123,14 @@ impl Aside {
     /// On other data, or for another caller, it gets a few more tries.
     pub fn still_hangs(&self, turn: &Turn) -> bool {
         let mut hung = self.running.iter().filter(|it| {
-            it.turn.is_none() && it.object == *turn.object() && it.call == *turn.call()
+            it.turn.is_none()
+                && it.handler.object() == turn.object()
+                && it.handler.call() == turn.call()
         });
         turn.may_be_skipped()
             && (hung.clone().count() >= THREADS_LOST_TO_ONE_CALL
-                || hung.any(|it| it.version == turn.version() && it.caller == *turn.caller()))
+                || hung
+                    .any(|it| it.version == turn.version() && it.handler.caller() == turn.caller()))
     }
 
     pub fn push(&mut self, turn: Turn, now: Instant) {
@@ -161,7 +160,7 @@ impl Aside {
     }
 
     /// The next turn for a thread. With `None` the thread ends.
-    pub fn begin_turn(&mut self, id: u64) -> Option<Handler> {
+    pub fn begin_turn(&mut self, id: u64) -> Option<Arc<Handler>> {
         self.tasks_go_first = !self.tasks_go_first;
         let is_for_task = self.tasks_go_first || self.requests.is_empty();
         let task = self.tasks.pop_front_if(|_| is_for_task);
@@ -197,8 +196,9 @@ impl Aside {
         reason: impl Fn(&MethodCall<'_>) -> Option<String>,
         finish: impl Fn(FinishedTurn),
     ) {
-        for Running { object, call, caller, turn, .. } in &mut self.running {
-            if let Some(why) = turn.as_ref().and_then(|_| reason(&MethodCall(object, call, caller)))
+        for Running { handler, turn, .. } in &mut self.running {
+            let work = MethodCall(handler.object(), handler.call(), handler.caller());
+            if let Some(why) = turn.as_ref().and_then(|_| reason(&work))
                 && let Some(turn) = turn.take()
             {
                 finish(turn.block(why));
@@ -239,12 +239,12 @@ impl Aside {
     /// each with its turn's end if that is abandoned.
     pub fn find_overdue(&mut self, elapsed: Duration) -> Vec<(ObjectKey, Option<FinishedTurn>)> {
         let (limit, mut overdue) = (OVERDUE_AFTER.max(2 * self.longest_turn), Vec::new());
-        for Running { object, turn, ran, is_overdue, is_stuck, .. } in &mut self.running {
+        for Running { handler, turn, ran, is_overdue, is_stuck, .. } in &mut self.running {
             *is_stuck |= !ran.is_zero();
             *ran += elapsed;
             if *ran >= limit && !std::mem::replace(is_overdue, true) {
                 let abandoned = turn.take_if(|it| it.may_be_abandoned()).map(OpenTurn::abandon);
-                overdue.push((object.clone(), abandoned));
+                overdue.push((handler.object().clone(), abandoned));
             }
         }
         self.threads -= overdue.len();

@@ -21,9 +21,8 @@ use crate::txn::{EffectRun, OwnerOutputs};
 const RECENT_FORECASTS: usize = 16;
 
 pub enum HeldOutput {
-    Reply(HeldReply),
-    /// The gateway has the reply. It needs a verdict only if the leader steps down.
-    Provisional(ReplyTo),
+    /// Boxed, since it passes through several queues.
+    Reply(Box<HeldReply>),
     Forward(ShardId, Box<Delivery>),
     Message(ShardId, OwnerPayload),
     Located(NodeId, ObjectKey, Location),
@@ -69,14 +68,14 @@ impl HeldOutput {
     /// A verdict that no turn produced, such as where the object went.
     pub fn hint(to: ReplyTo, verdict: Verdict) -> Self {
         let timing = Timing::default();
-        Self::Reply(HeldReply {
+        Self::Reply(Box::new(HeldReply {
             to,
             verdict,
             logged: false,
             timing,
             since: None,
             read_shortcut: None,
-        })
+        }))
     }
 
     /// Returns whether it is a provisional reply.
@@ -89,7 +88,6 @@ impl HeldOutput {
     ) -> bool {
         match self {
             Self::Reply(held) => return held.send(out, now, unanswered, None),
-            Self::Provisional(_) => {}
             Self::Forward(shard, delivery) => out.forward(shard, *delivery),
             Self::Message(to, body) => {
                 out.tell_leader(to, OwnerMessage { from, epoch, body });
@@ -108,18 +106,21 @@ pub struct OutputGate {
     /// Sorted by index.
     held: VecDeque<(LogIndex, HeldOutput)>,
     /// Replies that logged nothing, until the next flush calls the roll for them.
-    uncalled: Vec<(LogIndex, HeldReply)>,
+    uncalled: Vec<(LogIndex, Box<HeldReply>)>,
     /// The same, until it is answered. Sorted by roll call.
-    called: VecDeque<(RollCall, LogIndex, HeldReply)>,
+    called: VecDeque<(RollCall, LogIndex, Box<HeldReply>)>,
     /// Tries whose gateways wait for a roll call. They need a verdict only if the leader steps down
     /// before it is answered. Sorted by roll call.
     called_at_gateways: VecDeque<(RollCall, ReplyTo)>,
     /// Every roll call before this one has been answered.
     unanswered: RollCall,
     /// Answers that need no roll call here, until the next flush decides which way they go.
-    new_answers: Vec<(LogIndex, HeldReply)>,
+    new_answers: Vec<(LogIndex, Box<HeldReply>)>,
     /// Replies with a shortcut, until the leader has synced their entry. Sorted by index.
-    unsynced: VecDeque<(LogIndex, HeldReply)>,
+    unsynced: VecDeque<(LogIndex, Box<HeldReply>)>,
+    /// Tries whose gateways have the reply, until its entry commits. They need a verdict only if the
+    /// leader steps down. Sorted by index.
+    provisional: VecDeque<(LogIndex, ReplyTo)>,
 }
 
 impl OutputGate {
@@ -127,7 +128,7 @@ impl OutputGate {
         let until = if Bug::OpenOutputGate.is_planted() { LogIndex(0) } else { until };
         match held {
             HeldOutput::Reply(reply) if !reply.logged => self.uncalled.push((until, reply)),
-            HeldOutput::Reply(reply @ HeldReply { verdict: Verdict::Answered { .. }, .. }) => {
+            HeldOutput::Reply(reply) if matches!(reply.verdict, Verdict::Answered { .. }) => {
                 self.new_answers.push((until, reply));
             }
             held => insert(&mut self.held, until, held),
@@ -140,7 +141,7 @@ impl OutputGate {
         &mut self,
         mut try_shortcut: impl FnMut(NodeId) -> Option<(RollCall, Condition)>,
     ) {
-        let takes_shortcut = |(_, reply): &mut (LogIndex, HeldReply)| {
+        let takes_shortcut = |(_, reply): &mut (LogIndex, Box<HeldReply>)| {
             if matches!(reply.verdict, Verdict::Answered { .. } | Verdict::ReadBy { .. }) {
                 reply.read_shortcut = try_shortcut(reply.to.gateway);
             }
@@ -195,12 +196,13 @@ impl OutputGate {
         condition: impl Fn(LogIndex, NodeId) -> Option<Condition>,
     ) -> u64 {
         let mut sent = 0;
+        out.reserve(self.unsynced.partition_point(|(index, _)| *index <= through));
         while let Some((index, held)) = self.unsynced.pop_front_if(|(index, _)| *index <= through) {
             let to = held.to;
             match condition(index, to.gateway) {
                 Some(condition) => {
                     sent += u64::from(held.send(out, now, self.unanswered, Some(condition)));
-                    insert(&mut self.held, index, HeldOutput::Provisional(to));
+                    insert(&mut self.provisional, index, to);
                 }
                 None => insert(&mut self.held, index, HeldOutput::Reply(held)),
             }
@@ -217,6 +219,7 @@ impl OutputGate {
         sender: (ShardId, Epoch),
         committed: LogIndex,
     ) -> u64 {
+        while self.provisional.pop_front_if(|(index, _)| *index <= committed).is_some() {}
         let mut provisional = 0;
         while let Some((_, held)) = self.held.pop_front_if(|(index, _)| *index <= committed) {
             provisional += u64::from(held.send(out, now, self.unanswered, sender));
@@ -227,6 +230,7 @@ impl OutputGate {
     pub fn validate(&self) {
         assert!(self.held.iter().map(|(index, _)| index).is_sorted());
         assert!(self.unsynced.iter().map(|(index, _)| index).is_sorted());
+        assert!(self.provisional.iter().map(|(index, _)| index).is_sorted());
         assert!(self.called.iter().map(|(call, ..)| call).is_sorted());
     }
 
@@ -243,10 +247,8 @@ impl OutputGate {
         self.take_shortcuts(|_, _| false);
         self.send_provisional(out, now, LogIndex(u64::MAX), |_, _| None);
         // Even if its entry is committed, the news of that will no longer go out.
-        for (_, held) in &self.held {
-            if let HeldOutput::Provisional(to) = held {
-                out.post_verdict(*to, Verdict::Unknown { shard });
-            }
+        for &(_, to) in &self.provisional {
+            out.post_verdict(to, Verdict::Unknown { shard });
         }
         self.release(out, now, (shard, epoch), committed);
         let called = self.called.into_iter().map(|(.., reply)| reply);
@@ -258,10 +260,9 @@ impl OutputGate {
         }
         for (_, held) in self.held {
             match held {
-                HeldOutput::Reply(HeldReply { to, logged: true, .. }) => {
-                    out.post_verdict(to, Verdict::Unknown { shard });
+                HeldOutput::Reply(reply) if reply.logged => {
+                    out.post_verdict(reply.to, Verdict::Unknown { shard });
                 }
-                HeldOutput::Provisional(_) => {}
                 HeldOutput::Reply(reply) => disown(out, shard, leader, reply.to),
                 HeldOutput::Forward(_, delivery) => disown(out, shard, leader, delivery.reply_to),
                 // If their cause commits after all, the next leader finds it in the rows.
@@ -307,7 +308,7 @@ mod tests {
         let (to, timing) = (ReplyTo { gateway: NodeId(1), try_id: 0 }, Timing::default());
         let mut gate = OutputGate::default();
         let reply = HeldReply { to, verdict, logged, timing, since: None, read_shortcut: None };
-        gate.hold(ENTRY, HeldOutput::Reply(reply));
+        gate.hold(ENTRY, HeldOutput::Reply(reply.into()));
         gate.take_shortcuts(|_, _| true);
         (gate, OwnerOutputs::default())
     }

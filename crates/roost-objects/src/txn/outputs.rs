@@ -40,6 +40,10 @@ impl OwnerOutputs {
         self.stamp = self.stamp.max(stamp);
     }
 
+    pub(crate) fn reserve(&mut self, messages: usize) {
+        self.messages.reserve(messages);
+    }
+
     pub fn drain_messages(&mut self) -> impl Iterator<Item = (Address, Message)> {
         self.messages.drain(..)
     }

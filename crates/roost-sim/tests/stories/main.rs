@@ -31,6 +31,7 @@ mod guarded_halls;
 mod handovers;
 mod heavy_load;
 mod holds;
+mod hot_objects;
 mod joins;
 mod kept_time;
 mod known_bugs;

@@ -6,13 +6,15 @@
 use std::cell::OnceCell;
 use std::cmp::Ordering;
 
-use arrayvec::ArrayVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 const WORD_BYTES: usize = size_of::<u64>();
 
+pub(super) const MAX_HEADS: usize = 32;
+const GROUP_HEADS: usize = 8;
+
 /// Keys that share more than this have equal heads, which only makes their search slower.
-const MAX_SHARED_BYTES: usize = 4 * WORD_BYTES;
+const SHARED_WORDS: usize = 4;
 
 /// A key that is ready to be looked for in any number of nodes.
 pub struct SoughtKey<'a> {
@@ -34,68 +36,85 @@ impl<'a> SoughtKey<'a> {
     }
 }
 
-#[derive(Clone, Copy)]
-struct KeyStart([u8; MAX_SHARED_BYTES + WORD_BYTES]);
+/// A key's first bytes, as big-endian words.
+#[derive(Clone, Copy, Default)]
+struct KeyStart([u64; SHARED_WORDS + 1]);
 
 impl KeyStart {
     #[inline]
     fn of(key: &[u8]) -> Self {
-        let mut start = Self([0; _]);
-        let length = key.len().min(start.0.len());
-        start.0[..length].copy_from_slice(&key[..length]);
-        start
+        Self(std::array::from_fn(|nth| word_of(key, nth * WORD_BYTES)))
     }
 
+    /// The eight bytes from `at` on.
     #[inline]
     fn word(&self, at: usize) -> u64 {
-        self.0[at.min(MAX_SHARED_BYTES)..].first_chunk().copied().map_or(0, u64::from_be_bytes)
+        let word = |nth: usize| self.0[nth.min(SHARED_WORDS)];
+        let both = u128::from(word(at / WORD_BYTES)) << 64 | u128::from(word(at / WORD_BYTES + 1));
+        (both << (8 * (at % WORD_BYTES)) >> 64) as u64
     }
 
     /// How many bytes come before the first that differs.
     #[inline]
     fn shared_with(&self, other: &Self) -> usize {
-        for at in [0, WORD_BYTES, 2 * WORD_BYTES, 3 * WORD_BYTES] {
-            let difference = self.word(at) ^ other.word(at);
+        for nth in 0..SHARED_WORDS {
+            let difference = self.0[nth] ^ other.0[nth];
             if difference != 0 {
-                return at + difference.leading_zeros() as usize / 8;
+                return nth * WORD_BYTES + difference.leading_zeros() as usize / 8;
             }
         }
-        MAX_SHARED_BYTES
+        SHARED_WORDS * WORD_BYTES
     }
+}
+
+/// The eight bytes from `at` on. Copying a short rest into a padded buffer would stall the read of it.
+#[inline]
+fn word_of(key: &[u8], at: usize) -> u64 {
+    let from = at.min(key.len().saturating_sub(WORD_BYTES));
+    let word = match key[from..].first_chunk() {
+        Some(bytes) => u64::from_be_bytes(*bytes),
+        None => key.iter().rev().fold(0, |word, &byte| word >> 8 | u64::from(byte) << 56),
+    };
+    word.unbounded_shl(8 * (at - from) as u32)
 }
 
 #[derive(Clone)]
 #[repr(C)]
-pub(super) struct Heads<const N: usize> {
+pub(super) struct Heads {
     /// Every key begins with the first `shared` bytes of this.
     sample: KeyStart,
     shared: usize,
-    /// In the order of the keys.
-    heads: ArrayVec<u64, N>,
+    len: usize,
+    /// In the order of the keys. Those past `len` are the highest number, so a search need not stop there.
+    heads: [u64; MAX_HEADS],
 }
 
-impl<const N: usize> Default for Heads<N> {
+impl Default for Heads {
     fn default() -> Self {
-        Self { sample: KeyStart([0; _]), shared: 0, heads: ArrayVec::new() }
+        Self { sample: KeyStart::default(), shared: 0, len: 0, heads: [u64::MAX; _] }
     }
 }
 
-impl<const N: usize> Heads<N> {
+impl Heads {
     /// The keys must rise.
     pub fn of<'a>(keys: impl DoubleEndedIterator<Item = &'a [u8]> + Clone) -> Self {
         let [sample, last] = [keys.clone().next(), keys.clone().next_back()]
             .map(|key| KeyStart::of(key.unwrap_or_default()));
-        let shared = sample.shared_with(&last);
-        Self { sample, shared, heads: keys.map(|key| KeyStart::of(key).word(shared)).collect() }
+        let mut all = Self { sample, shared: sample.shared_with(&last), ..Self::default() };
+        for key in keys {
+            all.heads[all.len] = word_of(key, all.shared);
+            all.len += 1;
+        }
+        all
     }
 
     #[inline]
     pub fn len(&self) -> usize {
-        self.heads.len()
+        self.len
     }
 
     /// Where the key is, or else where it would go.
-    #[inline]
+    #[inline(always)]
     pub fn search<'a>(
         &self,
         sought: &SoughtKey<'_>,
@@ -104,11 +123,19 @@ impl<const N: usize> Heads<N> {
         let shared = sought.start.shared_with(&self.sample);
         if shared < self.shared {
             let is_lower = sought.start.word(shared) < self.sample.word(shared);
-            return Err(if is_lower { 0 } else { self.heads.len() });
+            return Err(if is_lower { 0 } else { self.len });
         }
+        // Two rounds of comparisons that do not wait for each other are quicker than five halvings.
         let head = sought.start.word(self.shared);
-        let mut low = self.heads.partition_point(|&own| own < head);
-        let mut high = low + self.heads[low..].iter().take_while(|&&own| own == head).count();
+        let (groups, _) = self.heads.as_chunks::<GROUP_HEADS>();
+        let is_below = |own: &u64| usize::from(*own < head);
+        let passed = groups[..groups.len() - 1].iter().map(|[.., last]| is_below(last));
+        let group: usize = passed.sum();
+        let mut low = group * GROUP_HEADS + groups[group].iter().map(is_below).sum::<usize>();
+        let mut high = low;
+        while self.heads.get(high) == Some(&head) && high < self.len {
+            high += 1;
+        }
         while low < high {
             let middle = low.midpoint(high);
             match key_at(middle).cmp(sought.key) {
@@ -122,21 +149,23 @@ impl<const N: usize> Heads<N> {
 
     #[inline]
     pub fn insert(&mut self, at: usize, new: &SoughtKey<'_>) {
-        if self.heads.is_empty() {
-            (self.sample, self.shared) = (new.start, MAX_SHARED_BYTES);
+        if self.len == 0 {
+            (self.sample, self.shared) = (new.start, SHARED_WORDS * WORD_BYTES);
         }
         let shared = new.start.shared_with(&self.sample);
         if shared < self.shared {
             self.share_only(shared);
         }
-        self.heads.insert(at, new.start.word(self.shared));
+        self.heads.copy_within(at..self.len, at + 1);
+        self.heads[at] = new.start.word(self.shared);
+        self.len += 1;
     }
 
     /// The bytes that are no longer shared move into the front of each head.
     fn share_only(&mut self, shared: usize) {
         let bits = 8 * (std::mem::replace(&mut self.shared, shared) - shared) as u32;
         let front = self.sample.word(shared) & !u64::MAX.unbounded_shr(bits);
-        self.heads.iter_mut().for_each(|head| *head = front | head.unbounded_shr(bits));
+        self.heads[..self.len].iter_mut().for_each(|head| *head = front | head.unbounded_shr(bits));
     }
 
     #[inline]
@@ -145,6 +174,7 @@ impl<const N: usize> Heads<N> {
     }
 
     pub fn truncate(&mut self, len: usize) {
-        self.heads.truncate(len);
+        self.heads[len..].fill(u64::MAX);
+        self.len = len;
     }
 }

@@ -7,10 +7,10 @@ use arrayvec::ArrayVec;
 use bytes::Bytes;
 use roost_types::prefetch::prefetch;
 
-use super::heads::{Heads, SoughtKey};
+use super::heads::{Heads, MAX_HEADS, SoughtKey};
 
 /// With these, a leaf and its count of references just fit in 2 KiB.
-pub(super) const LEAF_ROWS: usize = 32;
+const LEAF_ROWS: usize = MAX_HEADS;
 const ROOM_BYTES: usize = 1432;
 
 /// A longer key or value is kept apart, and its place has one byte that says where.
@@ -25,7 +25,7 @@ const NO_VALUE: u8 = u8::MAX - 1;
 #[repr(C)]
 pub(super) struct Leaf {
     apart: Vec<Bytes>,
-    heads: Heads<LEAF_ROWS>,
+    heads: Heads,
     /// In rising order of keys.
     slots: ArrayVec<RowSlot, LEAF_ROWS>,
     bytes: ArrayVec<u8, ROOM_BYTES>,
@@ -191,17 +191,17 @@ impl Leaf {
         }
         let has_gaps = self.used_bytes() + bytes <= ROOM_BYTES / 8 * 7;
         if has_gaps {
-            *self = Self::of(self.rows());
+            self.close_gaps();
         }
         has_gaps
     }
 
-    /// Gives up its last rows, to make room for the key. Neither part is empty.
-    pub fn split_for(&mut self, key: &SoughtKey<'_>) -> Self {
+    /// Gives its last rows to an empty leaf, to make room for the key. Neither part is empty.
+    pub fn split_for(&mut self, key: &SoughtKey<'_>, upper: &mut Self) {
         let kept = super::kept_in_split(self.len(), self.search(key).err().unwrap_or(0));
-        let upper = Self::of(self.rows().skip(kept));
-        *self = Self::of(self.rows().take(kept));
-        upper
+        let old = std::mem::take(self);
+        self.append(old.rows().take(kept));
+        upper.append(old.rows().skip(kept));
     }
 
     /// `keep` is given each row's position and mark.
@@ -222,29 +222,35 @@ impl Leaf {
         self.heads.truncate(kept);
     }
 
-    /// The rows of both, if they take half a leaf at most. A fuller one might soon be split again.
-    pub fn joined(&self, next: &Self) -> Option<Self> {
-        let fits = self.len() + next.len() <= LEAF_ROWS / 2
-            && self.used_bytes() + next.used_bytes() <= ROOM_BYTES / 2;
-        fits.then(|| Self::of(self.rows().chain(next.rows())))
+    /// Whether both take half a leaf at most. A fuller one might soon be split again.
+    pub fn should_join(&self, next: &Self) -> bool {
+        self.len() + next.len() <= LEAF_ROWS / 2
+            && self.used_bytes() + next.used_bytes() <= ROOM_BYTES / 2
     }
 
-    /// The rows must rise, and fit.
-    pub fn of<'a>(rows: impl Iterator<Item = RowRef<'a>>) -> Self {
-        let mut leaf = Self::default();
+    /// The rows must rise from its last, and fit.
+    pub fn append<'a>(&mut self, rows: impl Iterator<Item = RowRef<'a>>) {
+        if !self.bytes.is_empty() {
+            self.close_gaps();
+        }
         for row @ RowRef { slot, .. } in rows {
-            leaf.slots.push(RowSlot { at: leaf.bytes.len() as u16, ..slot });
+            self.slots.push(RowSlot { at: self.bytes.len() as u16, ..slot });
             if slot.key_length != APART && slot.value_length != APART {
-                leaf.push_bytes(&row.leaf.bytes[slot.at.into()..][..slot.room()]);
+                self.push_bytes(&row.leaf.bytes[slot.at.into()..][..slot.room()]);
                 continue;
             }
-            leaf.push_part(row.key(), |_| row.owned_key());
+            self.push_part(row.key(), |_| row.owned_key());
             if let Some(value) = row.value() {
-                leaf.push_part(value, |_| row.owned_value().unwrap_or_default());
+                self.push_part(value, |_| row.owned_value().unwrap_or_default());
             }
         }
-        leaf.heads = Heads::of(leaf.rows().map(RowRef::key));
-        leaf
+        self.heads = Heads::of(self.rows().map(RowRef::key));
+    }
+
+    #[cold]
+    fn close_gaps(&mut self) {
+        let old = std::mem::take(self);
+        self.append(old.rows());
     }
 
     /// Asks for the place where a new row would go.

@@ -61,7 +61,7 @@ type Children = ArrayVec<(Compact, Subtree), BRANCH_CHILDREN>;
 #[repr(C)]
 struct Branch {
     /// Of every child's key but the first.
-    heads: Heads<BRANCH_CHILDREN>,
+    heads: Heads,
     /// A child has the keys from its own to short of the next child's. The first child has all lower
     /// keys too, so its own is never consulted.
     children: Children,
@@ -252,7 +252,8 @@ impl Subtree {
 
     #[cold]
     fn split_leaf(leaf: &mut Leaf, key: &SoughtKey<'_>) -> Overflow {
-        let upper = Arc::new(leaf.split_for(key));
+        let mut upper = Arc::default();
+        leaf.split_for(key, Arc::make_mut(&mut upper));
         let first = upper.row(0);
         Box::new((Compact::new(first.key(), || first.owned_key()), Self::Leaf(upper)))
     }
@@ -316,8 +317,8 @@ impl Subtree {
     /// Takes the rows of the next node, whose keys begin at `key`, if there is room for them.
     fn try_append(&mut self, key: &Compact, next: &Self) -> bool {
         match (self, next) {
-            (Self::Leaf(leaf), Self::Leaf(more)) if let Some(joined) = leaf.joined(more) => {
-                *leaf = Arc::new(joined);
+            (Self::Leaf(leaf), Self::Leaf(more)) if leaf.should_join(more) => {
+                Arc::make_mut(leaf).append(more.rows());
             }
             (Self::Branch { branch, len }, Self::Branch { branch: more, .. })
                 if more.children.len() <= branch.children.remaining_capacity() =>
@@ -337,7 +338,7 @@ impl Subtree {
 }
 
 impl Branch {
-    fn heads_of(children: &Children) -> Heads<BRANCH_CHILDREN> {
+    fn heads_of(children: &Children) -> Heads {
         Heads::of(children.iter().skip(1).map(|(key, _)| &**key))
     }
 

@@ -113,3 +113,30 @@ fn a_layer_that_is_large_enough_for_a_filter_has_the_rows_from_before_it_and_aft
     }
     assert!(early.get(b"cleared").is_some() && late.get(b"cleared").is_none());
 }
+
+#[test]
+fn repeated_reads_of_a_space_that_always_has_staged_rows_are_never_stale() {
+    for seed in 0..30 {
+        let (mut random, mut rig, mut model) = (Rng::with_seed(seed), Rig::new(), Model::new());
+        let (mut sealed, mut held) = (VecDeque::new(), None);
+        for index in (1..200).map(LogIndex) {
+            let ballast = (0..20).map(|number| format!("ballast {number}"));
+            let patch = ballast.fold(random_patch(&mut random), Patch::remove);
+            patch_model(&mut model, &SPACE, &patch);
+            rig.storage.stage(SHARD, index, &SPACE, patch);
+            sealed.extend(rig.storage.seal(SHARD).map(|writes| (index, writes)));
+            while let Some((index, writes)) = sealed.pop_front_if(|it| it.0 < index) {
+                rig.storage.apply(SHARD, index, &writes);
+            }
+            if random.u8(..20) == 0 {
+                rig.checkpoint();
+            }
+            let latest = (rig.storage.latest(SHARD, &SPACE), model.get(&SPACE).cloned());
+            for (view, rows) in held.iter().chain([&latest]).cycle().take(60) {
+                let key = random_key(&mut random);
+                assert_eq!(view.get(&key), rows.as_ref().and_then(|rows| rows.get(&key)));
+            }
+            held = (random.u8(..10) == 0).then_some(latest);
+        }
+    }
+}

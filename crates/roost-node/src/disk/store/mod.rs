@@ -8,7 +8,6 @@ mod manifest;
 mod merge;
 mod policy;
 mod recent;
-mod repeats;
 mod run;
 mod runs;
 mod space_filter;

@@ -11,8 +11,6 @@ use quick_cache::{OptionsBuilder, Weighter};
 use roost_core::storage::{ShortKey, join};
 use roost_sdk::runtime::{Direction, KeyRange};
 
-use super::repeats::Repeats;
-
 /// For each kind of read.
 const CAPACITY_BYTES: usize = 4 << 20;
 const ENTRY_OVERHEAD_BYTES: usize = 120;
@@ -25,7 +23,6 @@ type Row = (Bytes, Bytes);
 
 /// Merges change no row, so the views of one checkpoint share this.
 pub(super) struct Recent {
-    pub repeats: Repeats,
     gets: Answers<Option<Bytes>>,
     scans: Answers<Scanned>,
 }
@@ -40,7 +37,7 @@ enum Scanned {
 
 impl Default for Recent {
     fn default() -> Self {
-        Self { repeats: Repeats::default(), gets: Answers::new(), scans: Answers::new() }
+        Self { gets: Answers::new(), scans: Answers::new() }
     }
 }
 

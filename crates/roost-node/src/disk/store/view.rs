@@ -32,17 +32,6 @@ impl View {
             .map(move |row| row.map(copy))
     }
 
-    fn find(&self, probe: Probe<'_>) -> Option<Bytes> {
-        let mut suspects = runs::suspects(&self.runs, probe).peekable();
-        // Most rows that are asked for do not exist, and would crowd out those that do.
-        suspects.peek()?;
-        let read = || {
-            let (row, _) = self.checked(self.reads.during(|| runs::newest(suspects, probe)))?;
-            (!row.is_tombstone()).then(|| Bytes::copy_from_slice(&row.value))
-        };
-        self.recent.get(probe.key, read)
-    }
-
     fn checked<T: Default>(&self, result: lsm_tree::Result<T>) -> T {
         result.map_err(|error| (self.on_failure)(into_io(error))).unwrap_or_default()
     }
@@ -51,7 +40,14 @@ impl View {
 impl Rows for View {
     fn get(&self, key: &[u8]) -> Option<Bytes> {
         let probe = Probe::new(key);
-        self.recent.repeats.get(probe, || self.find(probe))
+        let mut suspects = runs::suspects(&self.runs, probe).peekable();
+        // Most rows that are asked for do not exist, and would crowd out those that do.
+        suspects.peek()?;
+        let read = || {
+            let (row, _) = self.checked(self.reads.during(|| runs::newest(suspects, probe)))?;
+            (!row.is_tombstone()).then(|| Bytes::copy_from_slice(&row.value))
+        };
+        self.recent.get(key, read)
     }
 
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
