@@ -13,6 +13,7 @@ mod expiry;
 mod handshakes;
 mod heartbeats;
 mod http;
+mod http2;
 mod late_copies;
 mod links;
 mod local_reads;
