@@ -15,6 +15,8 @@ use crate::{Error, json};
 pub(crate) const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'@');
 /// Escaping may triple them, and proxies often refuse a URL of over 8 KiB.
 const MAX_URL_ARGUMENTS_BYTES: usize = 2 << 10;
+/// A path with its query, even a write's.
+const USUAL_TARGET_BYTES: usize = 256;
 /// A frame delays those behind it, and one of over 2 MiB, escapes included, closes the socket.
 const MAX_FRAME_TEXT_BYTES: usize = 256 << 10;
 
@@ -121,7 +123,7 @@ impl<'a> Call<'a> {
 }
 
 pub(crate) fn path_of(prefix: &str, segments: &[&str]) -> String {
-    let mut path = String::with_capacity(128);
+    let mut path = String::with_capacity(USUAL_TARGET_BYTES);
     path.push_str(prefix);
     for segment in segments {
         path.push('/');

@@ -41,8 +41,9 @@ impl Moment {
         self.instant.elapsed().max(wall_clock().duration_since(self.wall).unwrap_or_default())
     }
 
-    /// The part of its age that the monotonic clock has missed.
-    pub fn slept_since(self) -> Duration {
-        self.age().saturating_sub(self.instant.elapsed())
+    /// The part of the time since `earlier` that the monotonic clock has missed.
+    pub fn slept_since(self, earlier: Self) -> Duration {
+        let by_wall = self.wall.duration_since(earlier.wall).unwrap_or_default();
+        by_wall.saturating_sub(self.instant - earlier.instant)
     }
 }

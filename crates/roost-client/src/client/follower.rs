@@ -150,9 +150,9 @@ impl Follower {
             let feed = if shared.protocol == Protocol::WebSocket && call.fits_a_frame() {
                 Feed::Socket(socket.send(http, endpoint, call).await?.begun(&endpoint.url).await?)
             } else {
-                let response =
+                let (asked_at, response) =
                     http.send_among_watches(endpoint, http.request_for(endpoint, call)?).await?;
-                Feed::Events(Box::new(Events::of(response, endpoint).await?))
+                Feed::Events(Box::new(Events::of(response, asked_at, endpoint).await?))
             };
             Ok((shared.gateways.all[*index].clone(), feed))
         };

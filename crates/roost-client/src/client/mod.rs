@@ -29,7 +29,7 @@ pub use self::watch::Watch;
 use crate::call::{Call, Mode, ObjectKey, RawReply, encode};
 use crate::gateways::lanes::Lanes;
 use crate::gateways::{Gateway, Gateways, upgrade};
-use crate::transport::http::{Http, request};
+use crate::transport::http::Http;
 use crate::transport::{ATTEMPT_TIMEOUT, attempt_timeout_of};
 use crate::{Error, Protocol, json};
 
@@ -92,7 +92,7 @@ impl Client {
         let attempt = |gateway| async move {
             let Gateway { endpoint, .. }: &Gateway = gateway;
             let head = http.head(Method::POST, endpoint, "/v1/ids");
-            http.exchange(endpoint, request(head, None)?).await
+            http.exchange(endpoint, head.finish(None)?).await
         };
         // An id that nobody receives costs nothing.
         let reply = self.retrying(0, Repeat::Harmless, ATTEMPT_TIMEOUT, attempt).await?;
@@ -129,10 +129,12 @@ impl Client {
             let Gateway { endpoint, .. }: &Gateway = gateway;
             http.ask_time_before(endpoint, key.and(body)).await?;
             let head = match key {
-                Some(key) => http.write_head(method.clone(), endpoint, path, key, None, None),
+                Some(key) => {
+                    http.write_head(method.clone(), endpoint, path.into(), key, None, None)
+                }
                 None => http.head(method.clone(), endpoint, path),
             };
-            http.exchange(endpoint, request(head, body)?).await
+            http.exchange(endpoint, head.finish(body)?).await
         };
         let retries =
             Retries::new(&self.0, 0, repeat).uploading(body.map_or(0, |it| it.get().len()));

@@ -10,7 +10,6 @@ use super::session::Floor;
 use crate::call::{Call, Mode, ObjectKey, RawReply, encode, path_of, version_of};
 use crate::gateways::Gateway;
 use crate::transport::ATTEMPT_TIMEOUT;
-use crate::transport::http::request;
 use crate::{Client, Error, Reply, Watch};
 
 /// One object, as seen by one client. Arguments are anything that serializes as a JSON object, or
@@ -131,8 +130,8 @@ impl<'a> Object<'a> {
         let attempt = |gateway| async move {
             let Gateway { endpoint, .. }: &Gateway = gateway;
             let (key, sequence) = (&loan.key(), Some(loan.sequence));
-            let head = http.write_head(method.clone(), endpoint, path, key, sequence, None);
-            http.exchange(endpoint, request(head, body)?).await
+            let head = http.write_head(method.clone(), endpoint, path.clone(), key, sequence, None);
+            http.exchange(endpoint, head.finish(body)?).await
         };
         let lane = self.client.0.lanes.of(self.class, self.id);
         let answer = self.client.retrying(lane, Repeat::Harmless, ATTEMPT_TIMEOUT, attempt).await;

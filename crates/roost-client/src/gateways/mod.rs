@@ -24,7 +24,7 @@ use self::probe::probe_while_silent;
 use self::silence::Silence;
 use self::upgrade::Upgrade;
 use crate::Error;
-use crate::transport::http::{Endpoint, Http, request};
+use crate::transport::http::{Endpoint, Http};
 use crate::transport::socket::SocketSlot;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -138,7 +138,7 @@ impl Gateway {
         let (gateway, http) = (self.clone(), http.clone());
         tokio::spawn(async move {
             let request =
-                request(http.head(Method::GET, &gateway.endpoint, "/healthz"), None).ok()?;
+                http.head(Method::GET, &gateway.endpoint, "/healthz").finish(None).ok()?;
             let response =
                 timeout(PROBE_TIMEOUT, http.send(&gateway.endpoint, request)).await.ok()?.ok()?;
             gateway.note(None);

@@ -30,11 +30,11 @@ struct Heard {
 
 impl ClusterTime {
     pub fn now(&self) -> Option<u64> {
-        let mut heard = self.heard();
-        heard.take_if(|it| it.at.slept_since() > SUSPENSION);
+        let (mut heard, now) = (self.heard(), Moment::now());
+        heard.take_if(|it| now.slept_since(it.at) > SUSPENSION);
         heard
             .as_ref()
-            .map(|it| it.millis.saturating_add(it.at.instant.elapsed().as_millis() as u64))
+            .map(|it| it.millis.saturating_add((now.instant - it.at.instant).as_millis() as u64))
     }
 
     /// Zero asks for the time.

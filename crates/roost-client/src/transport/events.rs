@@ -11,6 +11,7 @@ use super::http::Endpoint;
 use super::proof::{Heartbeats, PROVE_EVERY, Proofs};
 use super::response::Response;
 use crate::call::RawReply;
+use crate::moment::Moment;
 use crate::{Error, Problem};
 
 const MAX_SILENCE: Duration = PROVE_EVERY.saturating_mul(3);
@@ -29,13 +30,17 @@ struct Heartbeat {
 }
 
 impl Events {
-    pub async fn of(mut response: Response, gateway: &Endpoint) -> Result<Self, Error> {
+    pub async fn of(
+        mut response: Response,
+        asked_at: Moment,
+        gateway: &Endpoint,
+    ) -> Result<Self, Error> {
         if !response.head.status.is_success() {
             response.finish(gateway).await?;
         } else if response.head.is_stalled {
             return Err(Error::stalled());
         }
-        let heartbeats = Heartbeats::new(response.asked_at);
+        let heartbeats = Heartbeats::new(asked_at);
         Ok(Self {
             response,
             parser: Parser::default(),

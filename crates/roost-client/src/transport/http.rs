@@ -6,8 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE};
-use http::{HeaderName, HeaderValue, Method, request};
+use http::{HeaderName, HeaderValue, Method, Uri, header};
 use http_body_util::Full;
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client as Pool;
@@ -25,6 +24,7 @@ use super::head::Head;
 use super::http2::Http2;
 use super::line::Line;
 use super::metered::Metered;
+use super::request::{Draft, Request};
 use super::response::{Body, Response};
 use super::trickle::Trickle;
 use super::watch_lines::WatchLines;
@@ -41,6 +41,8 @@ const SMALL_WRITE_BYTES: usize = 16 << 10;
 /// Room for the usual key, sequence and stamp.
 const WRITE_QUERY_BYTES: usize = 128;
 
+static ACCEPT: HeaderName = header::ACCEPT;
+static AUTHORIZATION: HeaderName = header::AUTHORIZATION;
 static KEY: HeaderName = HeaderName::from_static("idempotency-key");
 static SEQUENCE: HeaderName = HeaderName::from_static("idempotency-sequence");
 static STAMP: HeaderName = HeaderName::from_static("roost-stamp");
@@ -49,13 +51,12 @@ static READ: HeaderName = HeaderName::from_static("roost-read");
 static MIN_VERSION: HeaderName = HeaderName::from_static("roost-min-version");
 
 type Connector = HttpsConnector<HttpDialer>;
-/// Boxed, since each future that it passes through would keep room for a copy.
-pub(crate) type Request = Box<http::Request<Bytes>>;
 
 /// Where requests go, and the HTTP/2 connections that they share.
 pub(crate) struct Endpoint {
-    /// Scheme and authority, with no slash at the end.
+    /// With no slash at the end.
     pub url: String,
+    parsed_url: Uri,
     pub trickle: Arc<Trickle>,
     calls: Line<Http2>,
     watches: WatchLines,
@@ -65,7 +66,16 @@ pub(crate) struct Endpoint {
 impl Endpoint {
     pub fn new(url: String) -> Self {
         let (trickle, calls, watches, fallback) = Default::default();
-        Self { url, trickle, calls, watches, fallback }
+        let parsed_url = url.parse().expect("gateway URLs are checked when the client is built");
+        Self { url, parsed_url, trickle, calls, watches, fallback }
+    }
+
+    /// A proxy may serve the gateway under a path of its own.
+    fn target_of(&self, path: impl Into<String>) -> String {
+        match self.parsed_url.path() {
+            "/" => path.into(),
+            prefix => [prefix, &path.into()].concat(),
+        }
     }
 }
 
@@ -112,14 +122,10 @@ impl Http {
         connect(self.http1_connector.clone(), gateway).await
     }
 
-    pub fn head(&self, method: Method, gateway: &Endpoint, path: &str) -> request::Builder {
-        self.head_at(method, [&gateway.url, path].concat())
-    }
-
-    fn head_at(&self, method: Method, url: String) -> request::Builder {
-        let head = http::Request::builder().method(method).uri(url);
+    pub fn head(&self, method: Method, gateway: &Endpoint, path: impl Into<String>) -> Draft {
+        let head = Draft::new(method, gateway.target_of(path));
         match &self.authorization {
-            Some(token) => head.header(AUTHORIZATION, token),
+            Some(token) => head.with(&AUTHORIZATION, token.clone()),
             None => head,
         }
     }
@@ -131,11 +137,11 @@ impl Http {
         &self,
         method: Method,
         gateway: &Endpoint,
-        path: &str,
+        mut path: String,
         key: &str,
         sequence: Option<u64>,
         birth_site: Option<&str>,
-    ) -> request::Builder {
+    ) -> Draft {
         let mut digits = [itoa::Buffer::new(); 2];
         let [stamp, number] = &mut digits;
         let (stamp, sequence) =
@@ -146,19 +152,18 @@ impl Http {
             (&STAMP, "roost-stamp=", Some(stamp)),
             (&BIRTH_SITE, "roost-birth-site=", birth_site),
         ];
-        let mut url = String::with_capacity(gateway.url.len() + path.len() + WRITE_QUERY_BYTES);
-        url.extend([&gateway.url, path]);
+        path.reserve(WRITE_QUERY_BYTES);
         let has_query = path.contains('?');
         let mut separator = if has_query { "&" } else { "?" };
         // A node of 0.2.0 would read these as part of an admin call's last parameter. No such call uses a key.
         let is_admins = has_query && path.starts_with("/v1/admin/");
         for (_, parameter, value) in fields.into_iter().filter(|_| !is_admins) {
             let Some(value) = value else { continue };
-            url.extend([std::mem::replace(&mut separator, "&"), parameter]);
-            url.extend(utf8_percent_encode(value, ESCAPED));
+            path.extend([std::mem::replace(&mut separator, "&"), parameter]);
+            path.extend(utf8_percent_encode(value, ESCAPED));
         }
-        let head = self.head_at(method, url);
-        fields.into_iter().fold(head, |head, (name, _, value)| with_changing(head, name, value))
+        let head = self.head(method, gateway, path);
+        fields.into_iter().fold(head, |head, (name, _, value)| head.with_changing(name, value))
     }
 
     /// Has an empty request refused for want of the time, in place of a large write.
@@ -170,8 +175,8 @@ impl Http {
         if body.is_none_or(|it| it.get().len() <= SMALL_WRITE_BYTES) || self.time.now().is_some() {
             return Ok(());
         }
-        let head = self.head(Method::GET, gateway, "/v1/time").header(&STAMP, 0);
-        match Box::pin(self.exchange(gateway, request(head, None)?)).await {
+        let head = self.head(Method::GET, gateway, "/v1/time").with(&STAMP, 0.into());
+        match Box::pin(self.exchange(gateway, head.finish(None)?)).await {
             Err(error) if error.is_passing() => Err(error),
             // A proxy may not pass this path. The write itself is then refused with the time.
             _ => Ok(()),
@@ -182,21 +187,22 @@ impl Http {
         let (method, path, body) = call.over_http();
         let head = match call.mode {
             Mode::Write { key, sequence, birth_site } => {
-                self.write_head(method, gateway, &path, key, sequence, birth_site)
+                self.write_head(method, gateway, path, key, sequence, birth_site)
             }
-            Mode::Read => self.head(method, gateway, &path),
+            Mode::Read => self.head(method, gateway, path),
             Mode::Snapshot { min_version } => {
                 let mut digits = itoa::Buffer::new();
                 let min_version = min_version.map(|it| digits.format(it));
-                let head = self.head(method, gateway, &path);
-                let head = with_changing(head, &MIN_VERSION, min_version);
-                head.header(&READ, HeaderValue::from_static("snapshot"))
+                let head = self.head(method, gateway, path);
+                let head = head.with_changing(&MIN_VERSION, min_version);
+                head.with(&READ, HeaderValue::from_static("snapshot"))
             }
-            Mode::Watch => self
-                .head(method, gateway, &path)
-                .header(ACCEPT, "text/event-stream; heartbeats=on; differences=on"),
+            Mode::Watch => self.head(method, gateway, path).with(
+                &ACCEPT,
+                HeaderValue::from_static("text/event-stream; heartbeats=on; differences=on"),
+            ),
         };
-        request(head, body)
+        head.finish(body)
     }
 
     /// Sends a request and reads its whole response.
@@ -206,7 +212,7 @@ impl Http {
             Some(_) => None,
             None => self.http1.connections.acquire().await.ok(),
         };
-        let mut response = self.send_on(connection, &gateway.url, request).await?;
+        let mut response = self.send_on(connection, gateway, request).await?;
         response.head.time.inspect(|&time| self.time.hear(time));
         let reply = response.finish(gateway).await;
         response.correction.inspect(|&it| self.time.correct(it));
@@ -215,17 +221,18 @@ impl Http {
 
     /// Sends a request, and returns its response as soon as that begins.
     pub async fn send(&self, gateway: &Endpoint, request: Request) -> Result<Response, Error> {
-        self.send_on(self.http2_for_calls(gateway).await?, &gateway.url, request).await
+        self.send_on(self.http2_for_calls(gateway).await?, gateway, request).await
     }
 
-    /// The same on a connection for responses that never end.
+    /// The same on a connection for responses that never end. It also gives when the request left.
     pub async fn send_among_watches(
         &self,
         gateway: &Endpoint,
         request: Request,
-    ) -> Result<Response, Error> {
+    ) -> Result<(Moment, Response), Error> {
         let connection = self.http2(gateway, || gateway.watches.get(self.open_http2(gateway)));
-        self.send_on(connection.await?, &gateway.url, request).await
+        let connection = connection.await?;
+        Ok((Moment::now(), self.send_on(connection, gateway, request).await?))
     }
 
     async fn http2_for_calls(&self, gateway: &Endpoint) -> Result<Option<Http2>, Error> {
@@ -270,16 +277,15 @@ impl Http {
     async fn send_on(
         &self,
         http2: Option<Http2>,
-        url: &str,
+        Endpoint { url, parsed_url, .. }: &Endpoint,
         request: Request,
     ) -> Result<Response, Error> {
-        let asked_at = Moment::now();
         let (head, body) = if let Some(connection) = http2 {
-            let response = connection.send(request).await;
+            let response = connection.send(parsed_url, request).await;
             let lost = |error: io::Error| Error::unreachable(url, &error, Outcome::Unknown);
             response.map(|(head, body)| (head, Body::Http2(body))).map_err(lost)?
         } else {
-            let response = self.http1.pool.request(request.map(Full::new)).await;
+            let response = self.http1.pool.request(request.for_http1(parsed_url)).await;
             let response = response.map_err(|error| {
                 let outcome =
                     if error.is_connect() { Outcome::NotApplied } else { Outcome::Unknown };
@@ -287,7 +293,7 @@ impl Http {
             });
             response.map(|it| (Head::of(&it), Body::Http1(it.into_body())))?
         };
-        Ok(Response::new(head, body, asked_at))
+        Ok(Response::new(head, body))
     }
 }
 
@@ -299,33 +305,4 @@ async fn connect(mut connector: Connector, gateway: &str) -> Result<Transport, E
     let address = gateway.parse().expect("gateway URLs are checked when the client is built");
     let stream = connector.call(address).await.map(TokioIo::new);
     stream.map_err(|error| Error::unreachable(gateway, &*error, Outcome::NotApplied))
-}
-
-pub(crate) fn request(head: request::Builder, json: Option<&RawValue>) -> Result<Request, Error> {
-    let request = match json {
-        Some(json) => head
-            .header(CONTENT_TYPE, HeaderValue::from_static("application/json"))
-            .body(Bytes::copy_from_slice(json.get().as_bytes())),
-        None => head.body(Bytes::new()),
-    };
-    request.map(Box::new).map_err(|error| Error::Invalid(format!("bad request: {error}")))
-}
-
-/// Adds a header whose value seldom repeats. Marked as sensitive, it stays out of HTTP/2's table of
-/// headers, where it would push out those that do repeat and lengthen every search.
-fn with_changing(
-    head: request::Builder,
-    name: &HeaderName,
-    value: Option<&str>,
-) -> request::Builder {
-    let Some(value) = value else { return head };
-    // As text, a header's value would have to be ASCII.
-    match HeaderValue::from_bytes(value.as_bytes()) {
-        Ok(mut value) => {
-            value.set_sensitive(true);
-            head.header(name, value)
-        }
-        // The builder keeps the error until the request is finished.
-        Err(_) => head.header(name, value.as_bytes()),
-    }
 }

@@ -10,6 +10,7 @@ mod http2;
 mod line;
 mod metered;
 pub mod proof;
+mod request;
 mod response;
 pub mod socket;
 mod trickle;

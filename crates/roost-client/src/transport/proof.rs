@@ -66,7 +66,8 @@ impl Heartbeats {
     /// heartbeat seem late, and only a new stream mends that.
     /// A growing queue is left alone, since a new stream would wait behind it.
     pub fn on_heartbeat(&mut self, elapsed: Duration) -> bool {
-        let slept = std::mem::replace(&mut self.heard_at, Moment::now()).slept_since();
+        let before = std::mem::replace(&mut self.heard_at, Moment::now());
+        let slept = self.heard_at.slept_since(before);
         if slept >= LATE_AFTER {
             return false;
         }

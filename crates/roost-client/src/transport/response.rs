@@ -12,15 +12,12 @@ use super::head::Head;
 use super::http::Endpoint;
 use super::http2;
 use crate::call::RawReply;
-use crate::moment::Moment;
 use crate::{Error, Outcome, Problem};
 
 pub(crate) struct Response {
     pub head: Head,
     /// Once it is finished, if it refuses a stamp.
     pub correction: Option<Correction>,
-    /// When its request left.
-    pub asked_at: Moment,
     body: Body,
 }
 
@@ -30,8 +27,8 @@ pub(crate) enum Body {
 }
 
 impl Response {
-    pub fn new(head: Head, body: Body, asked_at: Moment) -> Self {
-        Self { head, correction: None, asked_at, body }
+    pub fn new(head: Head, body: Body) -> Self {
+        Self { head, correction: None, body }
     }
 
     /// The next part of the body, or `None` at its end.

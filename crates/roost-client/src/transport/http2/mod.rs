@@ -13,13 +13,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_http2::{Fields, StreamId, Wire};
+use http::Uri;
+use roost_http2::{StreamId, Wire};
 use tokio::time::Instant;
 
 use self::link::Link;
 use super::head::Head;
 use super::line::Connection;
 use super::metered::Metered;
+use super::request::Request;
 
 /// A gateway closes a connection that is idle for two minutes, perhaps just as a call leaves.
 const MAX_IDLE: Duration = Duration::from_secs(90);
@@ -62,8 +64,9 @@ impl Http2 {
         Ok(Self { seat: Arc::new(Seats(link)), used: Instant::now() })
     }
 
-    pub async fn send(self, request: Box<http::Request<Bytes>>) -> io::Result<(Head, Stream)> {
-        let id = self.seat.0.request(&fields_of(&request), request.body().clone())?;
+    pub async fn send(self, gateway: &Uri, mut request: Request) -> io::Result<(Head, Stream)> {
+        let body = std::mem::take(&mut request.body);
+        let id = self.seat.0.request(&request.head_for_http2(gateway), body)?;
         drop(request);
         let mut stream = Stream { seat: self.seat, id: Some(id), first_chunk: Bytes::new() };
         let part = poll_fn(|cx| stream.seat.0.poll_part(cx, &mut stream.id)).await?;
@@ -80,21 +83,6 @@ impl Http2 {
     fn seats_taken(&self) -> usize {
         Arc::strong_count(&self.seat) - 1
     }
-}
-
-fn fields_of(request: &http::Request<Bytes>) -> Fields<'_> {
-    let (uri, mut fields) = (request.uri(), Fields::default());
-    fields.add(":method", request.method().as_str().as_bytes());
-    fields.add(":scheme", uri.scheme_str().unwrap_or_default().as_bytes());
-    fields.add(":authority", uri.authority().map_or("", |it| it.as_str()).as_bytes());
-    fields.add(":path", uri.path_and_query().map_or("/", |it| it.as_str()).as_bytes());
-    for (name, value) in request.headers() {
-        match value.is_sensitive() {
-            true => fields.add_unindexed(name.as_str(), value.as_bytes()),
-            false => fields.add(name.as_str(), value.as_bytes()),
-        }
-    }
-    fields
 }
 
 impl Stream {
