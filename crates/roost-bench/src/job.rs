@@ -30,7 +30,9 @@ impl Object {
     /// The id under which the cluster knows it. `run` keeps runs on one cluster apart.
     pub fn id(&self, run: &str, map: &Geography) -> String {
         let (at, site) = if self.minted { ("@", map.name(self.home)) } else { ("", "") };
-        format!("{run}-{}{}{at}{site}", self.family, self.number)
+        let (mut letter, mut digits) = ([0; 4], itoa::Buffer::new());
+        [run, "-", self.family.encode_utf8(&mut letter), digits.format(self.number), at, site]
+            .concat()
     }
 
     /// An owner read that shows the object's version and the most of its state that is cheap.

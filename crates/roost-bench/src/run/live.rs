@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 
+use crossbeam_utils::CachePadded;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -11,8 +12,9 @@ use crate::job::Sample;
 
 #[derive(Default)]
 pub struct Live {
-    answered: AtomicU64,
-    slowest_micros: AtomicU64,
+    /// By session, so that threads seldom write to the same cache line.
+    answered: [CachePadded<AtomicU64>; 32],
+    slowest_micros: CachePadded<AtomicU64>,
     troubles: Mutex<Troubles>,
     interrupted: watch::Sender<bool>,
     load_ended: watch::Sender<bool>,
@@ -41,7 +43,8 @@ impl Troubles {
 
 impl Live {
     pub fn count(&self, sample: &Sample) {
-        self.answered.fetch_add(sample.version().is_some().into(), Relaxed);
+        let stripe = sample.operation.session.unwrap_or(0) as usize % self.answered.len();
+        self.answered[stripe].fetch_add(sample.version().is_some().into(), Relaxed);
         let taken = sample.operation.ended.saturating_sub(sample.due);
         if taken > self.slowest_micros.load(Relaxed) {
             self.slowest_micros.fetch_max(taken, Relaxed);
@@ -50,7 +53,8 @@ impl Live {
 
     /// The answers since the last call, and the longest wait among them in milliseconds.
     pub fn take_progress(&self) -> (u64, f64) {
-        (self.answered.swap(0, Relaxed), self.slowest_micros.swap(0, Relaxed) as f64 / 1e3)
+        let answered = self.answered.iter().map(|it| it.swap(0, Relaxed)).sum();
+        (answered, self.slowest_micros.swap(0, Relaxed) as f64 / 1e3)
     }
 
     pub fn note_trouble(&self, code: &str, unexpected: Option<String>) {

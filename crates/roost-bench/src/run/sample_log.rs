@@ -3,38 +3,52 @@
 //! All samples of one object go to the same part, and a part is analysed on its own.
 
 use std::fs::File;
-use std::io::{self, Read, Seek, Write};
+use std::io::{self, BufWriter, Read, Seek, Write};
+use std::ops::Range;
 use std::sync::mpsc;
 use std::thread::JoinHandle;
 
 use anyhow::{Context, Result};
+use tempfile::tempfile;
 
 use crate::job::Sample;
 
 pub const PARTS: usize = 127;
-const CHUNK_BYTES: usize = 8 << 10;
-const CHUNKS_WAITING: usize = 4_096;
+const CHUNK_SAMPLES: usize = 2_048;
+const USUAL_SAMPLE_BYTES: usize = 64;
+const CHUNKS_WAITING: usize = 512;
+const WRITE_BYTES: usize = 32 << 10;
 
-/// Writes on a thread of its own, so that a busy disk cannot delay a request.
+/// Encoded samples of any parts, in the order that they were recorded.
+#[derive(Default)]
+struct Chunk {
+    bytes: Vec<u8>,
+    /// Each one's part, and where it is in the bytes.
+    samples: Vec<(usize, Range<usize>)>,
+}
+
+/// Sorts and writes on a thread of its own, so that neither can delay a request.
 pub struct SampleLog {
-    chunks: mpsc::SyncSender<(usize, Vec<u8>)>,
+    chunks: mpsc::SyncSender<Chunk>,
     writer: JoinHandle<io::Result<Vec<Part>>>,
 }
 
 impl SampleLog {
     pub fn new() -> Result<Self> {
-        let parts = (0..PARTS).map(|_| tempfile::tempfile().map(Part));
-        let mut parts = parts.collect::<io::Result<Vec<_>>>().context("cannot make a file")?;
-        let (chunks, waiting) = mpsc::sync_channel::<(usize, Vec<u8>)>(CHUNKS_WAITING);
+        let files = (0..PARTS).map(|_| Ok(BufWriter::with_capacity(WRITE_BYTES, tempfile()?)));
+        let mut files = files.collect::<io::Result<Vec<_>>>().context("cannot make a file")?;
+        let (chunks, waiting) = mpsc::sync_channel(CHUNKS_WAITING);
         let writer = std::thread::spawn(move || {
-            waiting.iter().try_for_each(|(part, chunk)| parts[part].0.write_all(&chunk))?;
-            Ok(parts)
+            for Chunk { bytes, samples } in waiting {
+                samples.into_iter().try_for_each(|(part, at)| files[part].write_all(&bytes[at]))?;
+            }
+            files.into_iter().map(|file| Ok(Part(file.into_inner()?))).collect()
         });
         Ok(Self { chunks, writer })
     }
 
     pub fn recorder(&self) -> Recorder {
-        Recorder { chunks: self.chunks.clone(), filling: vec![Vec::new(); PARTS] }
+        Recorder { chunks: self.chunks.clone(), filling: Chunk::default() }
     }
 
     /// Waits until every recorder has been dropped.
@@ -45,28 +59,35 @@ impl SampleLog {
 }
 
 pub struct Recorder {
-    chunks: mpsc::SyncSender<(usize, Vec<u8>)>,
-    filling: Vec<Vec<u8>>,
+    chunks: mpsc::SyncSender<Chunk>,
+    filling: Chunk,
 }
 
 impl Recorder {
     pub fn record(&mut self, sample: &Sample) {
         let part = (sample.object.number as usize + sample.object.family as usize) % PARTS;
-        postcard::to_io(sample, &mut self.filling[part]).expect("a vector has room");
-        if self.filling[part].len() >= CHUNK_BYTES {
-            self.flush(part);
+        let Chunk { bytes, samples } = &mut self.filling;
+        if samples.is_empty() {
+            bytes.reserve(CHUNK_SAMPLES * USUAL_SAMPLE_BYTES);
+            samples.reserve(CHUNK_SAMPLES);
+        }
+        let start = bytes.len();
+        *bytes = postcard::to_extend(sample, std::mem::take(bytes)).expect("a vector has room");
+        samples.push((part, start..bytes.len()));
+        if samples.len() == CHUNK_SAMPLES {
+            self.flush();
         }
     }
 
-    fn flush(&mut self, part: usize) {
+    fn flush(&mut self) {
         // If the writer has failed, `SampleLog::finish` says why.
-        let _ = self.chunks.send((part, std::mem::take(&mut self.filling[part])));
+        let _ = self.chunks.send(std::mem::take(&mut self.filling));
     }
 }
 
 impl Drop for Recorder {
     fn drop(&mut self) {
-        (0..PARTS).for_each(|part| self.flush(part));
+        self.flush();
     }
 }
 
