@@ -4,6 +4,7 @@
 //! is missing here, which is retried, and never as bad arguments, which would be final and kept
 //! under the call's key.
 
+use std::cell::Cell;
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -14,8 +15,14 @@ use roost_sdk::runtime::{ClassInfo, Classes, Completion, DeployNumber, Failure, 
 use roost_sdk::shape::Gaps;
 
 use crate::Handle;
+use crate::build::GapsRevision;
 use crate::config::TenantApp;
 use crate::releases::Running;
+
+thread_local! {
+    /// Spares each handler a lock and two reference counts that all threads would write. A process has one node.
+    static LAST_GAPS: Cell<Option<(GapsRevision, Arc<Gaps>)>> = const { Cell::new(None) };
+}
 
 pub struct InCluster<'a>(pub &'a Handle);
 
@@ -25,7 +32,12 @@ impl Classes for InCluster<'_> {
     }
 
     fn invoke(&self, invocation: Invocation<'_>) -> Result<Completion, Failure> {
-        self.0.app().invoke_lacking(&self.0.gaps(), invocation)
+        let revision = self.0.shared().build.gaps_revision(&self.0.folder().glance());
+        let known = LAST_GAPS.take().filter(|(of, _)| *of == revision);
+        let (revision, gaps) = known.unwrap_or_else(|| (revision, self.0.gaps()));
+        let ended = self.0.app().invoke_lacking(&gaps, invocation);
+        LAST_GAPS.set(Some((revision, gaps)));
+        ended
     }
 }
 

@@ -11,6 +11,7 @@ pub mod known_gaps;
 use std::fs::File;
 use std::hash::Hasher;
 use std::io::{BufRead, BufReader};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
@@ -55,6 +56,8 @@ pub struct Build {
     /// Unset until the cluster has decided.
     verdict: OnceLock<Result<(), Misfit>>,
     gaps: Mutex<KnownGaps>,
+    /// Rises once the gaps have taken each piece in.
+    news_heard: AtomicUsize,
 }
 
 /// What the node served with before it was started.
@@ -64,6 +67,10 @@ enum Start {
     SameBuild,
     OtherBuild,
 }
+
+/// A node's gaps stay the same for as long as this does.
+#[derive(PartialEq)]
+pub struct GapsRevision(usize, usize);
 
 impl Build {
     /// Fails if the folder's own configuration is enough to refuse the build.
@@ -78,7 +85,7 @@ impl Build {
             _ => Start::OtherBuild,
         };
         let (name, verdict, gaps) = (describe_build(app), OnceLock::new(), Mutex::default());
-        let build = Self { name, description, start, verdict, gaps };
+        let build = Self { name, description, start, verdict, gaps, news_heard: 0.into() };
         build.review(folder, false);
         build.refusal().map_or(Ok(build), |misfit| Err(crate::Barred(misfit.into()).into()))
     }
@@ -136,6 +143,11 @@ impl Build {
     /// Has [`Self::gaps`] take a peer's news into account, before it is saved.
     pub fn hear(&self, config: &ClusterConfig, news: &[u8]) {
         self.gaps.lock().hear(config, news);
+        self.news_heard.fetch_add(1, Ordering::Release);
+    }
+
+    pub fn gaps_revision(&self, config: &ClusterConfig) -> GapsRevision {
+        GapsRevision(config.change_count(), self.news_heard.load(Ordering::Acquire))
     }
 
     pub fn is_admitted(&self) -> bool {

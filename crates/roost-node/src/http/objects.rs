@@ -12,6 +12,7 @@ use roost_core::request::{Operation, Placement, Request};
 use roost_sdk::runtime::Call;
 use serde::Deserialize;
 use serde_json::value::RawValue;
+use smallvec::SmallVec;
 
 use super::call::{self, Ended};
 use super::routes::Exchange;
@@ -223,7 +224,7 @@ fn server_timing(Ended { timing, took, .. }: &Ended) -> HeaderValue {
         (", turn;dur=", timing.turn),
         (", commit;dur=", timing.commit),
     ];
-    let mut value = Vec::with_capacity(80);
+    let mut value = SmallVec::<[u8; 96]>::new();
     for (name, span) in parts {
         let mut digits = itoa::Buffer::new();
         value.extend_from_slice(name.as_bytes());
@@ -232,7 +233,7 @@ fn server_timing(Ended { timing, took, .. }: &Ended) -> HeaderValue {
         // Formatted with a leading 1, which is cut off, to pad the fraction with zeros.
         value.extend_from_slice(&digits.format(1000 + span.subsec_micros() % 1000).as_bytes()[1..]);
     }
-    let mut value = HeaderValue::from_maybe_shared(Bytes::from(value)).expect("letters and digits");
+    let mut value = HeaderValue::from_bytes(&value).expect("letters and digits");
     // It never repeats, so in HTTP/2's table of headers it would only push out those that do.
     value.set_sensitive(true);
     value

@@ -6,13 +6,16 @@ use bytes::Bytes;
 use http::request::Parts;
 use http::{Method, Request};
 use http_body_util::{Either, Full};
+use hyper::body::Body;
 use serde_json::json as object;
 
 use super::upload::{MAX_BODY_BYTES, Upload};
 use super::{access, call, cors, edge, events, health, objects, query_headers, socket, stamps};
 use crate::client::budget::attach;
 use crate::client::token::{Grant, Identity};
-use crate::client::{Account, Methods, Place, Problem, Response, json, parse, reply, response};
+use crate::client::{
+    Account, Methods, Place, Problem, Response, SMALL_BODY_BYTES, json, parse, reply, response,
+};
 use crate::faults::Faults;
 use crate::inbox::Event;
 use crate::{Handle, admin, link, metrics};
@@ -62,6 +65,9 @@ impl Exchange {
 
     /// Counts a large answer against the caller while it waits to be read.
     fn hold(&self, response: Response) -> Result<Response, Problem> {
+        if response.body().size_hint().lower() <= SMALL_BODY_BYTES as u64 {
+            return Ok(response);
+        }
         let (head, body) = response.into_parts();
         let body = match body {
             Either::Left(whole) => Either::Left(Full::new(match whole.into_inner() {

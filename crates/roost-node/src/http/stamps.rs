@@ -25,9 +25,8 @@ pub fn stamp_in(headers: &HeaderMap) -> Result<Option<Timestamp>, Problem> {
 /// Even a node that has no time sends the header, without which the clients of 0.2.0 stamp no frame.
 pub fn tell_time(node: &Handle, response: &mut Response) {
     let time = node.shared().clients.time.stamp().unwrap_or(UNKNOWN);
-    let mut value = HeaderValue::from(time.0);
-    // This keeps it out of HTTP/2's table of headers, which would fill with times, and be searched
-    // through all of them for each reply.
+    let mut value = HeaderValue::from_str(itoa::Buffer::new().format(time.0)).expect("digits");
+    // This keeps it out of HTTP/2's table of headers, which would fill with times.
     value.set_sensitive(true);
     response.headers_mut().insert(&TIME, value);
 }
