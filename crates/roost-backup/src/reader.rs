@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -19,6 +20,8 @@ use crate::{REQUESTS_AT_ONCE, Stamp};
 
 /// Each may take some megabytes, and several shards are read at once.
 const FILES_AT_ONCE: usize = 16;
+/// A shard that serves makes an entry every few seconds, or after each try if the store hangs.
+const LONG_SILENCE: Duration = Duration::from_mins(1);
 
 pub struct Reader {
     pub(crate) archive: Archive,
@@ -26,6 +29,8 @@ pub struct Reader {
     erased: BTreeMap<String, Moment>,
     /// The files that have turned out to be missing or damaged. Plans go round them where they can.
     bad: Mutex<BTreeMap<String, BadFile>>,
+    /// A shard that had no entry for long around a time that was read, and from when to when.
+    silence: Mutex<Option<(ShardId, Moment, Moment)>>,
 }
 
 /// Why the store cannot give the state at some time, though it answers.
@@ -87,7 +92,7 @@ impl Reader {
                 *through = Moment(time).max(*through);
             }
         }
-        Ok(Self { archive, erased, bad: Mutex::default() })
+        Ok(Self { archive, erased, bad: Mutex::default(), silence: Mutex::default() })
     }
 
     pub fn erased_through(&self, object: &ObjectKey) -> Option<Moment> {
@@ -95,9 +100,16 @@ impl Reader {
         self.erased.get(&self.archive.pseudonym(object)).copied()
     }
 
-    /// A sentence for each file that it has found missing or damaged, even if it did without.
-    pub fn bad_files(&self) -> Vec<String> {
-        self.bad.lock().values().map(BadFile::to_string).collect()
+    /// What an operator should know of reads that have succeeded.
+    pub fn warnings(&self) -> Vec<String> {
+        let silence = self.silence.lock().map(|(shard, from, to)| {
+            format!(
+                "shard {shard} made no entry from {from} to {to}, so it is as it was at the first. \
+                 It may have been stopped, or the cluster's time may have leapt"
+            )
+        });
+        let spared = |bad| format!("{bad}, but others had all that it held");
+        self.bad.lock().values().map(spared).chain(silence).collect()
     }
 
     pub(crate) async fn shards(&self) -> Result<BTreeSet<ShardId>> {
@@ -234,6 +246,13 @@ impl Reader {
                 "the file {} is of another history than the one before it",
                 name.file(shard)
             );
+            let stamps = || entries.iter().map(|&(stamp, _)| Moment(stamp));
+            let last = stamps().rfind(|it| it.0 <= at.micros).unwrap_or(Moment(reached));
+            if let Some(next) = stamps().find(|it| it.0 >= at.micros)
+                && next.since(last) > LONG_SILENCE
+            {
+                *self.silence.lock() = Some((shard, last, next));
+            }
             let is_new = |(stamp, _): &(u64, _)| reached < *stamp && *stamp <= at.micros;
             let entries = entries.into_iter().filter(is_new).map(|(_, writes)| writes).collect();
             rows = apply(rows, entries, spaces.clone()).await?;

@@ -25,6 +25,8 @@ pub(crate) type LogFile = Vec<(u64, WriteSet)>;
 pub struct Shipper {
     shard: ShardId,
     state: Shipping,
+    /// The store's last entry has been found in the shard's own log.
+    is_store_ours: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -35,6 +37,9 @@ pub enum Shipment {
     Continued,
     /// The log that follows is of use only with a new base.
     Began { after_gap: bool },
+    /// The store has entries that the shard no longer does, as when all disks are put back from copies.
+    /// Only a new run can keep the two histories apart.
+    Diverged,
     /// The shard has an object that may not be copied to the store, so nothing is.
     Confined,
 }
@@ -42,7 +47,7 @@ pub enum Shipment {
 impl Shipper {
     /// `site` is where the store is said to be.
     pub fn new(shard: ShardId, run: u32, site: Option<SiteId>) -> Self {
-        Self { shard, state: Shipping { run, site, shipped: None } }
+        Self { shard, state: Shipping { run, site, shipped: None }, is_store_ours: false }
     }
 
     pub fn shipped(&self) -> Option<LogPoint> {
@@ -76,6 +81,9 @@ impl Shipper {
             let began = Shipment::Began { after_gap: shipped.is_some() };
             return Ok(if is_confined { Shipment::Confined } else { began });
         };
+        if !self.is_store_ours && self.has_diverged(to, &files).await? {
+            return Ok(Shipment::Diverged);
+        }
         let upload = |(after, last, entries): (LogPoint, LogPoint, LogFile)| async move {
             let name = LogName { after: after.stamp, through: last.stamp, charter };
             to.write(name.file(shard), &entries).await.map(|()| last)
@@ -85,6 +93,22 @@ impl Shipper {
             self.state.shipped = Some(last);
         }
         Ok(Shipment::Continued)
+    }
+
+    async fn has_diverged(
+        &mut self,
+        store: &Archive,
+        files: &[(LogPoint, LogPoint, LogFile)],
+    ) -> Result<bool> {
+        let Some((first, last)) = files.first().zip(files.last()) else { return Ok(false) };
+        let (from, through) = (first.0.stamp, last.1.stamp);
+        let logs = store.logs(self.shard, from, u64::MAX).await?.into_iter().map(|it| it.0.through);
+        let bases = store.bases(self.shard).await?.into_iter().map(|base| base.stamp);
+        let newest = logs.chain(bases.filter(|it| it.run == from.run)).fold(from, Ord::max);
+        let mut entries = files.iter().flat_map(|(.., entries)| entries);
+        self.is_store_ours = newest == from || entries.any(|(stamp, _)| *stamp == newest.micros);
+        // A later one may be of a leader that has deposed this one.
+        Ok(!self.is_store_ours && newest < through)
     }
 
     /// Each with the entry before it and its last. `None` if any entry is gone or cannot be shipped.

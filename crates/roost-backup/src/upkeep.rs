@@ -21,6 +21,7 @@ const LOG_BYTES_PER_BASE: u64 = 16 << 20;
 const FILE_COST_BYTES: u64 = 16 << 10;
 
 pub struct Upkeep {
+    pub has_base: bool,
     /// A base and the log after it reach the last entry that was shipped.
     pub is_restorable: bool,
     pub wants_base: bool,
@@ -37,7 +38,12 @@ impl Upkeep {
     ) -> Result<Self> {
         let bases = archive.bases(shard).await?;
         let Some(&base) = bases.iter().rfind(|base| base.stamp.run == shipped.run) else {
-            return Ok(Self { is_restorable: false, wants_base: true, keeps_from: None });
+            return Ok(Self {
+                has_base: false,
+                is_restorable: false,
+                wants_base: true,
+                keeps_from: None,
+            });
         };
         let logs = archive.logs(shard, base.stamp, shipped.micros).await?;
         let (_, reached) = chain(logs.iter().map(|(name, _)| *name), base.stamp, shipped);
@@ -59,7 +65,7 @@ impl Upkeep {
             logs.iter().map(|(_, file)| file).chain(&parts).map(|file| file.written).max();
         let horizon = now.min(written.unwrap_or_default()).minus(keep);
         let keeps_from = bases.iter().map(|base| base.stamp).rfind(|it| it.micros <= horizon.0);
-        Ok(Self { is_restorable, wants_base, keeps_from })
+        Ok(Self { has_base: true, is_restorable, wants_base, keeps_from })
     }
 }
 

@@ -71,6 +71,7 @@ impl ContinuousBackup {
         if sim.dice.chance(0.7) {
             let tail = runner.lock().with_log(shard, |log| shipper.take(log))?;
             let shipment = at_once(shipper.ship(archive, &tail, charter.number)).expect("a file");
+            assert_ne!(shipment, Shipment::Diverged, "shard {shard} has lost shipped entries");
             self.gaps += u64::from(shipment == Shipment::Began { after_gap: true });
         }
         if let Some(shipped) = shipper.shipped().filter(|_| sim.dice.bool()) {

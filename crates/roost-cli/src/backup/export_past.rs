@@ -13,7 +13,7 @@ use roost_node::admin::releases::{file_in_rows, file_key};
 use roost_node::config::{Bundle, ClusterConfig};
 
 use super::continuous::get::data_in;
-use super::continuous::{config_of, mention_bad_files};
+use super::continuous::{config_of, print_warnings};
 use super::format::Header;
 use super::output::{OpenObject, Output};
 use super::progress::Progress;
@@ -50,7 +50,7 @@ pub async fn write(
     if erased > 0 {
         eprintln!("Left out {erased} that `roost backup erase` has erased.");
     }
-    mention_bad_files(reader);
+    print_warnings(reader);
     Ok(())
 }
 

@@ -26,6 +26,8 @@ const COMMIT_POLL: Duration = Duration::from_millis(50);
 const COMMIT_POLLS: u32 = 20;
 const REVIEW_EVERY: Duration = Duration::from_mins(1);
 const RETRY_BASE_AFTER: Duration = Duration::from_secs(5);
+/// A base keeps the node from freeing old rows on its disk, so it does not wait for ever.
+const LONGEST_STALL: Duration = Duration::from_mins(1);
 /// A base rests this many times as long as it has worked, so it takes a tenth of a core.
 const REST_FACTOR: u32 = 9;
 /// Stamps that are further ahead than this were made before the cluster's time was set back.
@@ -33,6 +35,7 @@ const MOST_AHEAD: Duration = Duration::from_secs(5);
 const LEAST_BETWEEN_RENEWALS: Duration = Duration::from_mins(10);
 
 const CONFINED: &str = "it has an object that is confined away from the store's `--site`";
+const DIVERGED: &str = "the store has entries that the shard no longer does";
 const DEPOSED: &str = "it has another leader";
 
 thread_local!(static RENEWED_AT: Cell<Option<Instant>> = const { Cell::new(None) });
@@ -66,15 +69,13 @@ impl<'a> Destination<'a> {
         Ok(number)
     }
 
-    /// Stamps never fall within a run, so only a new one can make them tell the time again.
-    async fn renew_if_ahead(&self, stamp: Stamp) {
-        let (config, now) = (self.node.folder().config(), Moment::from(clock::wall()));
-        if Moment(stamp.micros).since(now) > MOST_AHEAD
-            && config.backup().number == stamp.run
+    async fn begin_another_run(&self, why: &str) {
+        let config = self.node.folder().config();
+        if config.backup().number == self.run
             && RENEWED_AT.get().is_none_or(|at| at.elapsed() > LEAST_BETWEEN_RENEWALS)
             && let Some(plan) = config.backup().plan
         {
-            tracing::warn!("the time has been set back, so the backup starts a new run");
+            tracing::warn!(why, "the backup starts a new run");
             let change = ConfigChange::Backup(BackupChange::Start(plan));
             // Set first, since success ends this task.
             RENEWED_AT.set(Some(Instant::now()));
@@ -91,8 +92,9 @@ pub fn runner_of(node: &Handle, shard: ShardId) -> Option<SharedRunner> {
 
 pub async fn ship_while_leading(to: &Destination<'_>, shard: ShardId) {
     let Some(runner) = runner_of(to.node, shard) else { return };
-    let (shipped, chain, is_restorable, wants_review) = Default::default();
-    let led = LedShard { to, shard, runner, shipped, chain, is_restorable, wants_review };
+    let (shipped, chain, is_restorable, was_reviewed, wants_review) = Default::default();
+    let led =
+        LedShard { to, shard, runner, shipped, chain, is_restorable, was_reviewed, wants_review };
     tokio::select! {
         _ = led.ship_log() => {}
         () = led.keep_up() => {}
@@ -107,6 +109,7 @@ struct LedShard<'a> {
     /// Counts the times that the log has begun again, each of which outdates a review.
     chain: Cell<u64>,
     is_restorable: Cell<bool>,
+    was_reviewed: Cell<bool>,
     wants_review: Notify,
 }
 
@@ -158,6 +161,10 @@ impl LedShard<'_> {
         }
         match shipment {
             Shipment::OtherRun => return Ok(()),
+            Shipment::Diverged => {
+                self.to.begin_another_run(DIVERGED).await;
+                bail!(DIVERGED)
+            }
             Shipment::Confined => bail!(CONFINED),
             Shipment::Began { after_gap: true } => progress::note_gap(self.shard),
             Shipment::Began { after_gap: false } | Shipment::Continued => {}
@@ -166,7 +173,10 @@ impl LedShard<'_> {
             self.wants_review.notify_one();
         }
         self.note_progress();
-        self.to.renew_if_ahead(tail.committed.stamp).await;
+        // Stamps never fall within a run, so only a new one can make them tell the time again.
+        if Moment(tail.committed.stamp.micros).since(clock::wall().into()) > MOST_AHEAD {
+            self.to.begin_another_run("the time has been set back").await;
+        }
         Ok(())
     }
 
@@ -195,9 +205,10 @@ impl LedShard<'_> {
             self.note_progress();
         };
         let upkeep = Upkeep::review(archive, self.shard, shipped, plan.keep).await?;
+        let is_first = !self.was_reviewed.replace(true);
         if upkeep.is_restorable {
             found_whole();
-        } else if self.is_restorable.replace(false) {
+        } else if self.is_restorable.replace(false) || upkeep.has_base && is_first && chain == 0 {
             progress::note_gap(self.shard);
         }
         // First, since it may make room for the base. But a store that refuses deletes still gets that.
@@ -218,11 +229,20 @@ impl LedShard<'_> {
         ensure!(!is_confined_away_from(&view, self.to.plan.site), CONFINED);
         ensure!(stamp_of_view(&view).run == self.to.run, "the backup has changed");
         let charter = self.to.prepare().await?;
-        let worked_until = Cell::new(clock::thread_time());
+        let (worked_until, has_advanced) = (Cell::new(clock::thread_time()), Cell::new(true));
         let rest = || async {
+            has_advanced.set(true);
             sleep((clock::thread_time() - worked_until.get()) * REST_FACTOR).await;
             worked_until.set(clock::thread_time());
         };
-        self.to.archive.write_base(self.shard, view, charter, rest).await
+        let stall = async {
+            while has_advanced.take() {
+                sleep(LONGEST_STALL).await;
+            }
+        };
+        tokio::select! {
+            written = self.to.archive.write_base(self.shard, view, charter, rest) => written,
+            () = stall => bail!("the store hangs"),
+        }
     }
 }

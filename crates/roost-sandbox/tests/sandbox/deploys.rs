@@ -225,6 +225,25 @@ async fn an_export_brings_its_release_to_a_fresh_cluster() {
 }
 
 #[tokio::test]
+async fn a_continuous_backup_restores_a_deployed_object_and_brings_its_release() {
+    let (old, new) = tokio::join!(Cluster::start(&[]), Cluster::start(&[]));
+    let [store, file] = ["store", "export"].map(|name| new.path(name).display().to_string());
+    old.run(&["backup", "start", &store]).await.unwrap();
+    old.deploy(&meter(7), &[]).await.unwrap();
+    add(&old.client, "gas").await;
+    old.run(&["restore", "meter", "gas", "--at", "0s-ago", "--as", "oil"]).await.unwrap();
+    assert_eq!(add(&old.client, "oil").await, (7, 2));
+    assert!(old.run(&["get", "meter", "oil"]).await.unwrap().contains(": 2"));
+    old.run(&["backup", "stop"]).await.unwrap();
+    old.run(&["export", "--from", &store, "--at", "latest", &file]).await.unwrap();
+    old.stop().await;
+
+    new.run(&["import", &file]).await.unwrap();
+    assert_eq!(add(&new.client, "oil").await, (7, 3));
+    new.stop().await;
+}
+
+#[tokio::test]
 async fn a_new_app_passes_its_test_and_each_save_goes_live() {
     let parent = TempDir::new().unwrap();
     let app = parent.path().join("shop");

@@ -1,10 +1,10 @@
 //! `roost backup`: starts and stops the continuous backup, and erases ids from it.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use roost_backup::{Address, Archive, Key, Moment, Reader, Store, Window};
+use roost_backup::{Address, Archive, Key, Reader, Store};
 use roost_client::Method;
 use roost_core::ids::SiteId;
 use roost_node::admin::confinements::{Page, Query};
@@ -12,7 +12,7 @@ use roost_node::admin::secrets::SecretOrder;
 use roost_node::admin::shipping::BackupKeys;
 use roost_node::config::{BackupChange, BackupPlan, ConfigChange, files};
 
-use super::past::{ObjectArgs, cluster_time, inspect, store_of};
+use super::past::{ObjectArgs, SHIPPING_PATIENCE, cluster_time, inspect, store_of, wait_for};
 use super::source::Keys;
 use super::status;
 use crate::operator::{hex, random_bytes};
@@ -22,8 +22,6 @@ use crate::status::Survey;
 
 const SHORTEST_KEEP: Duration = Duration::from_secs(10);
 const FIRST_BASES_PATIENCE: Duration = Duration::from_secs(30);
-const LAST_FILES_PATIENCE: Duration = Duration::from_secs(15);
-const POLL: Duration = Duration::from_millis(500);
 /// A delete's stamp may be this far ahead of the node that tells the time.
 const CLOCK_ERROR: Duration = Duration::from_secs(2);
 
@@ -162,20 +160,6 @@ async fn set_secret(remote: &Remote, name: &str, value: Option<String>) -> Resul
     Ok(remote.client()?.request(Method::PUT, "/v1/admin/backup/secret", &order).await?)
 }
 
-/// The first time at or after `from` that can be restored, once there is one.
-async fn wait_for(reader: &Reader, from: Moment, patience: Duration) -> Result<Option<Moment>> {
-    let began = Instant::now();
-    while began.elapsed() < patience {
-        if let Some(first) =
-            reader.coverage(Window { from, to: Moment::END }).await?.windows.first()
-        {
-            return Ok(Some(first.from));
-        }
-        tokio::time::sleep(POLL).await;
-    }
-    Ok(None)
-}
-
 async fn stop(mut remote: Remote, keys: &Keys) -> Result<()> {
     let Some(BackupPlan { store, secret, .. }) = remote.config.backup().plan else {
         println!("No backup is running.");
@@ -184,7 +168,7 @@ async fn stop(mut remote: Remote, keys: &Keys) -> Result<()> {
     let now = cluster_time(&remote).await?;
     let shipped = async {
         let reader = keys.reader(&store, remote.dir()).await?;
-        wait_for(&reader, now, LAST_FILES_PATIENCE).await?.context("it is behind")
+        wait_for(&reader, now, SHIPPING_PATIENCE).await?.context("it is behind")
     };
     let shipped = shipped.await;
     remote.propose(ConfigChange::Backup(BackupChange::Stop)).await?;

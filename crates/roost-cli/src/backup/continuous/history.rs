@@ -1,14 +1,14 @@
 //! `roost history`: the versions that an object has had, each with the time that brings it back.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use roost_backup::{History, Moment, Reader, Window};
+use roost_backup::{History, Moment, Window};
 use roost_client::Target;
 use roost_core::ids::Version;
 use serde::Serialize;
 
-use super::past::{ObjectArgs, SHIPPING_PATIENCE, SHIPPING_POLL, mention_bad_files};
+use super::past::{ObjectArgs, print_warnings, wait_if_recent};
 use super::source::{When, config_of};
 use crate::output::{Table, print, print_json};
 
@@ -50,8 +50,8 @@ pub async fn run(Args { target, object, since, until, limit, json }: Args) -> Re
     let (key, (reader, now)) = (object.key()?, object.reader_of(target).await?);
     let to = until.unwrap_or(When::At(now)).resolve(&reader, now).await?;
     let within = Window { from: to.minus(since), to };
-    if object.from.is_none() && now.since(to) < SHIPPING_PATIENCE {
-        wait_until_shipped(&reader, to.min(now)).await?;
+    if object.from.is_none() {
+        wait_if_recent(&reader, to, now).await?;
     }
     let map = config_of(&reader.newest_charter().await?)?.map;
     let History { windows, versions, has_earlier } =
@@ -74,22 +74,13 @@ pub async fn run(Args { target, object, since, until, limit, json }: Args) -> Re
         lines.for_each(|it| table.row([&it.time, &it.version, &it.site, &it.change()]));
         print(&table)?;
     }
-    mention_bad_files(&reader);
+    print_warnings(&reader);
     for pair in windows.windows(2) {
         eprintln!("The backup has a gap from {} to {}.", pair[0].to, pair[1].from);
     }
     eprintln!("This covers {} to {}.", windows[0].from, windows[windows.len() - 1].to);
     if has_earlier {
         eprintln!("Only the last {limit} versions are shown. Use --limit or --until for others.");
-    }
-    Ok(())
-}
-
-/// It gives up quietly, since the output says how far it goes.
-async fn wait_until_shipped(reader: &Reader, from: Moment) -> Result<()> {
-    let (began, later) = (Instant::now(), Window { from, to: Moment::END });
-    while reader.coverage(later).await?.windows.is_empty() && began.elapsed() < SHIPPING_PATIENCE {
-        tokio::time::sleep(SHIPPING_POLL).await;
     }
     Ok(())
 }

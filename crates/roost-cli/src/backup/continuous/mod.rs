@@ -9,5 +9,5 @@ pub mod restore;
 mod source;
 mod status;
 
-pub use self::past::{mention_bad_files, own_time};
+pub use self::past::{own_time, print_warnings, wait_if_recent};
 pub use self::source::{Keys, When, config_of};

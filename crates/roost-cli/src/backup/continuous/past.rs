@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use roost_backup::{Address, Moment, Reader, Unrestorable};
+use roost_backup::{Address, Moment, Reader, Unrestorable, Window};
 use roost_client::Method;
 use roost_core::ids::ObjectKey;
 use roost_core::owner::Inspection;
@@ -20,7 +20,7 @@ use crate::remote::Remote;
 pub const REPORT_PATH: &str = "/v1/admin/backup/progress";
 /// A time that is more recent than this may be on its way to the store.
 pub const SHIPPING_PATIENCE: Duration = Duration::from_secs(15);
-pub const SHIPPING_POLL: Duration = Duration::from_millis(500);
+const SHIPPING_POLL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct ObjectArgs {
@@ -80,13 +80,16 @@ impl ObjectArgs {
         loop {
             let error = match read().await {
                 Ok(past) => {
-                    mention_bad_files(reader);
+                    print_warnings(reader);
                     return Ok(past);
                 }
                 Err(error) => error,
             };
-            let may_come =
-                is_recent && matches!(error.downcast_ref(), Some(Unrestorable::Ends(..)));
+            let may_come = is_recent
+                && matches!(
+                    error.downcast_ref(),
+                    Some(Unrestorable::Ends(..) | Unrestorable::Gap { .. })
+                );
             if !may_come || began.elapsed() > SHIPPING_PATIENCE {
                 return Err(reader.explain(at, error).await);
             }
@@ -95,11 +98,26 @@ impl ObjectArgs {
     }
 }
 
-pub fn mention_bad_files(reader: &Reader) {
-    reader
-        .bad_files()
-        .iter()
-        .for_each(|bad| eprintln!("Warning: {bad}. Others had all that it held."));
+pub fn print_warnings(reader: &Reader) {
+    reader.warnings().iter().for_each(|warning| eprintln!("Warning: {warning}."));
+}
+
+/// The first time at or after `from` that can be restored, once there is one.
+pub async fn wait_for(reader: &Reader, from: Moment, patience: Duration) -> Result<Option<Moment>> {
+    let (began, later) = (Instant::now(), Window { from, to: Moment::END });
+    while began.elapsed() < patience {
+        if let Some(first) = reader.coverage(later).await?.windows.first() {
+            return Ok(Some(first.from));
+        }
+        tokio::time::sleep(SHIPPING_POLL).await;
+    }
+    Ok(None)
+}
+
+/// Gives a recent time its chance to reach the store. Whatever reads that time says if it has not.
+pub async fn wait_if_recent(reader: &Reader, at: Moment, now: Moment) -> Result<()> {
+    let at = at.min(now);
+    wait_for(reader, at, SHIPPING_PATIENCE.saturating_sub(now.since(at))).await.map(drop)
 }
 
 pub fn store_of(remote: &Remote, named: Option<&Address>) -> Result<Address> {
@@ -110,7 +128,9 @@ pub fn store_of(remote: &Remote, named: Option<&Address>) -> Result<Address> {
 }
 
 pub async fn cluster_time(remote: &Remote) -> Result<Moment> {
-    Ok(remote.client()?.request::<Report>(Method::GET, REPORT_PATH, &()).await?.now.into())
+    let Report { now, .. } = remote.client()?.request(Method::GET, REPORT_PATH, &()).await?;
+    // It is cut to a whole millisecond, in which entries may have been stamped already.
+    Ok(Moment::from(now).plus(Duration::from_micros(999)))
 }
 
 pub fn own_time() -> Result<Moment> {

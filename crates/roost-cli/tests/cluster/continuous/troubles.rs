@@ -1,12 +1,14 @@
-//! Stores that are away, spoiled or another's.
+//! Stores that are away, spoiled or another's, and clusters that go back.
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::time::Duration;
 
 use serde_json::json;
 
 use super::{moment, until_backed_up};
-use crate::harness::{Cluster, put, until};
+use crate::harness::{Cluster, NYC, copy_folder, put, until};
 
 /// In the order of their times.
 fn log_files(store: &Path, shard: u32) -> Vec<PathBuf> {
@@ -92,4 +94,71 @@ async fn a_store_that_cannot_be_used_is_refused_and_nothing_starts() {
     assert!(ours.roost(&["backup", "status"]).await.ok().contains("No backup is running"));
     let refusal = ours.roost(&["export", "--from", store, "--at", "latest", "-"]).await.error();
     assert!(refusal.contains("another key"), "{refusal}");
+}
+
+async fn value_at(cluster: &Cluster, time: &str) -> serde_json::Value {
+    cluster.roost(&["get", "register", "r", "--at", time]).await.json()["value"].take()
+}
+
+async fn until_a_second_run(cluster: &Cluster) {
+    until("a second run can be restored", async || {
+        let status = cluster.roost(&["backup", "status", "--json"]).await.json();
+        (status["restorable"].as_array()?.len() > 1).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_backup_follows_the_time_when_it_is_set_back() {
+    let (cluster, store) = (Cluster::dev().await, tempfile::tempdir().unwrap());
+    let client = cluster.client("nyc1-0");
+    put(&client, "r", "before").await;
+    cluster.roost(&["backup", "start", store.path().to_str().unwrap(), "--keep", "30m"]).await.ok();
+    let before = moment().await;
+    let an_hour_on = roost_backup::Moment::from_str(&before).unwrap().plus(Duration::from_hours(1));
+    for (offset_ms, jump) in [("3600000", "3600"), ("0", "-3600")] {
+        for node in cluster.names() {
+            cluster.roost(&["fault", "clock", &node, "--offset-ms", offset_ms]).await.ok();
+        }
+        until("the jump is accepted", async || {
+            cluster.roost(&["accept-time", "--by-seconds", jump]).await;
+            let skew = cluster.metric("nyc1-0", "roost_clock_skew_seconds").await;
+            (skew.abs() < 1.0).then_some(())
+        })
+        .await;
+        if offset_ms != "0" {
+            until_backed_up(&cluster, &an_hour_on.to_string()).await;
+        }
+    }
+    until_a_second_run(&cluster).await;
+    put(&cluster.client("nyc2-0"), "r", "after").await;
+    assert_eq!(value_at(&cluster, "0s-ago").await, "after");
+    assert_eq!(value_at(&cluster, &before).await, "before");
+}
+
+#[tokio::test]
+async fn a_cluster_whose_disks_are_all_put_back_keeps_its_two_histories_apart() {
+    let (mut cluster, store) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let client = cluster.roaming_client("nyc1-0");
+    put(&client, "r", "copied").await;
+    cluster.roost(&["backup", "start", store.path().to_str().unwrap()]).await.ok();
+    let folders =
+        NYC.map(|node| (cluster.data_dir(node), cluster.dir().join(format!("copy-{node}"))));
+    cluster.kill(&NYC).await;
+    folders.iter().for_each(|(data, copy)| copy_folder(data, copy));
+    cluster.start(&NYC);
+    put(&client, "r", "abandoned").await;
+    let abandoned = moment().await;
+    until_backed_up(&cluster, &abandoned).await;
+
+    cluster.kill(&NYC).await;
+    for (data, copy) in &folders {
+        fs::remove_dir_all(data).unwrap();
+        copy_folder(copy, data);
+    }
+    cluster.start(&NYC);
+    cluster.until_healthy(&NYC).await;
+    until_a_second_run(&cluster).await;
+    assert_eq!(value_at(&cluster, &abandoned).await, "abandoned");
+    assert_eq!(value_at(&cluster, "0s-ago").await, "copied");
 }
