@@ -17,6 +17,8 @@ use serde::{Deserialize, Serialize};
 use crate::remote::Remote;
 
 const ENTRY: &str = "src/app.ts";
+/// To send so little is quicker than to ask whether the cluster has it.
+const SENT_UNASKED_BYTES: usize = 256 << 10;
 const BUNDLER: &str = "node_modules/roost-sdk/dist/src/tools/main.js";
 
 /// By name.
@@ -88,9 +90,16 @@ impl Files {
     /// Sends those that the cluster lacks. They are durable when this returns.
     pub async fn upload(&self, remote: &Remote, tenant: &str) -> Result<Bundle> {
         let bundle = self.bundle();
-        let stored: Vec<bool> = super::ask(remote, tenant, "stored", &bundle).await?;
-        let lacking = self.0.values().zip(stored).filter(|&(_, is_stored)| !is_stored);
-        let upload = |(contents, _)| super::ask::<FileHash>(remote, tenant, "upload", contents);
+        let app = remote.config.apps.get(tenant);
+        let is_new =
+            |name: &String| app.is_none_or(|app| app.files().all(|it| *it != bundle.0[name]));
+        let mut doubtful = bundle.clone();
+        doubtful.0.retain(|name, _| is_new(name) && self.0[name].0.len() > SENT_UNASKED_BYTES);
+        let stored: Vec<bool> = super::ask(remote, tenant, "stored", &doubtful).await?;
+        let stored = BTreeMap::from_iter(doubtful.0.keys().zip(stored));
+        let lacking =
+            self.0.iter().filter(|(name, _)| is_new(name) && stored.get(name) != Some(&true));
+        let upload = |(_, contents)| super::ask::<FileHash>(remote, tenant, "upload", contents);
         try_join_all(lacking.map(upload)).await.context("cannot store the release")?;
         Ok(bundle)
     }

@@ -45,14 +45,12 @@ pub struct StoredFile {
 #[class(name = "roost_file")]
 impl StoredFile {
     #[roost(internal)]
-    pub fn put(&mut self, turn: &mut Turn<Self>, number: u32, piece: String) {
+    pub fn put(&mut self, turn: &mut Turn<Self>, number: u32, count: u32, piece: String) {
         self.wanted.set(&turn.now());
         self.pieces.insert(&number, &piece);
-    }
-
-    #[roost(internal)]
-    pub fn close(&mut self, count: u32) {
-        self.count.set(&Some(count));
+        if (0..count).rev().all(|it| self.pieces.contains(&it)) {
+            self.count.set(&Some(count));
+        }
     }
 
     /// Returns whether the file is whole.
@@ -156,25 +154,24 @@ pub async fn store(node: &Handle, contents: &[u8]) -> Result<FileHash, Problem> 
         let detail = format!("a release's file has at most {} MiB", MAX_FILE_BYTES >> 20);
         return Err(Problem::new(413, "too_large", detail));
     }
-    let (hash, count) = (FileHash::of(contents), contents.len().div_ceil(PIECE_BYTES));
+    let (hash, count) = (FileHash::of(contents), contents.len().div_ceil(PIECE_BYTES).max(1));
     let put = |number| {
-        let piece = contents.chunks(PIECE_BYTES).nth(number).expect("it has been counted");
-        let args = json!({"number": number, "piece": STANDARD.encode(piece)});
+        let piece = contents.chunks(PIECE_BYTES).nth(number).unwrap_or_default();
+        let args = json!({"number": number, "count": count, "piece": STANDARD.encode(piece)});
         call::<()>(node, &hash, Operation::Write, "put", args)
     };
     tokio::try_join!(
         call_own_object::<()>(node, list(), Operation::Write, "add", json!({"hash": hash})),
         stream::iter(0..count).map(put).buffered(PIECES_AT_ONCE).try_collect::<()>(),
     )?;
-    call::<()>(node, &hash, Operation::Write, "close", json!({"count": count})).await?;
     Ok(hash)
 }
 
 pub async fn fetch(node: &Handle, hash: &FileHash) -> Result<Vec<u8>> {
-    let count: u32 = read(node, hash, "count", json!({})).await?;
     let piece = |number| read::<String>(node, hash, "piece", json!({"number": number}));
-    let mut pieces = stream::iter(0..count).map(piece).buffered(PIECES_AT_ONCE);
-    let mut contents = Vec::new();
+    let (count, first) = tokio::try_join!(read::<u32>(node, hash, "count", json!({})), piece(0))?;
+    let mut pieces = stream::iter(1..count).map(piece).buffered(PIECES_AT_ONCE);
+    let mut contents = STANDARD.decode(first)?;
     while let Some(piece) = pieces.try_next().await? {
         STANDARD.decode_vec(piece, &mut contents)?;
     }
