@@ -323,7 +323,7 @@ impl Shards {
     fn checkpoint(&mut self, cx: &mut Context) {
         let states = self.replicas.values().map(|replica| &replica.member().state);
         let states = states.chain(self.unmapped.values()).chain(&self.void);
-        let preamble = preamble(self.known_shards, states, self.time_notes.last);
+        let preamble = preamble(&self.hub.storage, self.known_shards, states, self.time_notes.last);
         self.hub.storage.checkpoint(cx.now.instant, &mut cx.random, preamble);
         for replica in self.replicas.values_mut() {
             carry_receipts_over(&mut self.stop, &mut self.hub.storage, replica);

@@ -7,7 +7,7 @@
 
 use bytes::Bytes;
 use roost_raft::Leader;
-use roost_storage::{ShardView, SpaceView, WriteSet};
+use roost_storage::{KEPT_LOG, ShardView, SpaceView, WriteSet};
 use roost_types::ids::{LogIndex, SiteId};
 use roost_types::wire::objects::EntryStamp;
 use roost_types::wire::raft::{LogEntry, Payload};
@@ -30,12 +30,16 @@ pub(super) fn on_shipping_order(txn: &mut Txn<'_>, order: ShippingOrder) {
             // A new leader's first order knows nothing of what the last one shipped.
             let shipped = shipping.shipped.max(shipped_in(&txn.space(&SHIPPING), shipping.run));
             txn.put(&SHIPPING, Bytes::new(), &Shipping { shipped, ..shipping });
+            if let Some(shipped) = shipped {
+                txn.put(&KEPT_LOG, Bytes::new(), &shipped.index);
+            }
         }
         ShippingOrder::Stop { run } if run >= txn.outputs.stamp().run => {
             let end = EntryStamp { run, micros: 0 };
             txn.outputs.raise_stamp(end);
             txn.put(&STAMP, Bytes::new(), &end);
             txn.remove(&SHIPPING, Bytes::new());
+            txn.remove(&KEPT_LOG, Bytes::new());
             txn.keep_log_for_backup(None);
         }
         ShippingOrder::Note(_) | ShippingOrder::Stop { .. } => {}
@@ -109,14 +113,15 @@ pub struct CommittedTail {
 }
 
 impl CommittedTail {
-    /// Has the members keep all that the caller may ask for next.
+    /// Has the members keep all that the caller, or the next leader, may ask for.
     pub fn read(log: &mut Leader<'_>, run: u32, shipped: &mut Option<LogPoint>) -> Self {
-        *shipped = (*shipped).max(shipped_in(&log.committed_space(&SHIPPING), run));
+        let noted = shipped_in(&log.committed_space(&SHIPPING), run);
+        *shipped = (*shipped).max(noted);
         let stamp = committed_stamp(log);
         let committed = LogPoint { stamp, index: log.committed() };
         let entries = shipped.and_then(|it| log.committed_after(it.index));
         if stamp.run == run {
-            let needed = shipped.filter(|_| entries.is_some()).unwrap_or(committed);
+            let needed = noted.or(*shipped).unwrap_or(committed);
             log.keep_log_for_backup(Some(needed.index));
         }
         Self { committed, entries, confinements: log.committed_space(&CONFINEMENTS) }

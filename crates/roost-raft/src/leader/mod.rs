@@ -98,6 +98,7 @@ impl Leadership {
 
         let (first, lease) = (state.log().last_index().next(), Lease::new(cx.now.instant, promise));
         let mut leadership = Self { first, recovery, lease, ..Self::default() };
+        leadership.kept_for_backup = host.storage.log_kept_after(shard);
         leadership.append_members(cx, host, member, membership);
         leadership
     }

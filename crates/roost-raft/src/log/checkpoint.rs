@@ -27,11 +27,12 @@ pub fn founding_preamble() -> Bytes {
 
 /// Takes the states now, and returns what encodes them.
 pub fn preamble<'a>(
+    storage: &Storage,
     known_shards: u32,
     states: impl Iterator<Item = &'a PersistentState>,
     time: Option<TimeNote>,
 ) -> Box<dyn Fn() -> Bytes + Send + Sync> {
-    let states = states.map(|state| (state.shard, state.save())).collect();
+    let states = states.map(|state| (state.shard, state.save(storage))).collect();
     let preamble = Preamble { known_shards, states };
     Box::new(move || {
         time.map_or_else(|| codec::encode(&preamble), |time| codec::encode(&(&preamble, time)))

@@ -22,6 +22,10 @@ use super::attester::{AttestedStops, StopReceipts};
 /// at a power cut would need a whole copy.
 const SAVED_TAIL_BYTES: u64 = 256 << 10;
 
+/// Or up to this much, if that is all that a continuous backup has yet to ship. The member may be the
+/// next to lead.
+const SAVED_FOR_BACKUP_BYTES: u64 = 16 << 20;
+
 /// A trim is logged once it has freed this part of a backlog.
 const UNLOGGED_TRIM_SHARE: usize = 256;
 
@@ -167,8 +171,11 @@ impl PersistentState {
         Self { term, holding, was_emptied, cursor, commit, backed, durable, log, ..blank }
     }
 
-    pub fn save(&self) -> SavedState {
+    pub fn save(&self, storage: &Storage) -> SavedState {
         let from = self.log.index_within(SAVED_TAIL_BYTES, self.commit).min(self.backed);
+        let most = self.log.index_within(SAVED_FOR_BACKUP_BYTES, self.commit);
+        let kept = storage.log_kept_after(self.shard).map(|it| it.max(self.log.base_index()));
+        let from = kept.filter(|&kept| kept >= most).map_or(from, |kept| kept.min(from));
         let holding = match (self.holding, self.cursor.clone()) {
             (Holding::Blank, _) => SavedHolding::Blank,
             (Holding::Partial, None) => SavedHolding::Partial,

@@ -12,7 +12,7 @@ use roost_sim::{
     run_seeds, secs,
 };
 
-fn put(sim: &mut Sim, value: u64) {
+fn put(sim: &mut Sim, value: impl std::fmt::Display) {
     let call = Call { method: "put".into(), args: format!(r#"{{"value":{value}}}"#).into() };
     let request = plain_request(&object_key("register", "r"), Operation::Write(call));
     let gateway = sim.any_gateway();
@@ -79,6 +79,23 @@ fn a_new_leader_ships_what_the_last_one_had_not() {
     assert_eq!((backup.gaps, backup.windows().len()), (0, 1));
     assert_eq!(value_at(&sim, &backup, unshipped), Ok(Some(2)));
     assert_eq!(value_at(&sim, &backup, last), Ok(Some(3)));
+}
+
+#[test]
+fn what_is_not_yet_shipped_outlasts_checkpoints_and_a_power_cut() {
+    let (mut sim, mut backup, _) = backed_up_cluster();
+    ship_for(&mut sim, &mut backup, secs(1));
+    // Far more than a checkpoint keeps of the log for any other reason.
+    (0..40).for_each(|_| put(&mut sim, format!("{:?}", "x".repeat(50_000))));
+    put(&mut sim, 2);
+    sim.run_for(secs(1));
+    let unshipped = Moment::from(sim.true_time());
+    sim.nodes().for_each(|id| sim.crash(id));
+    sim.heal();
+    sim.wait_until_healthy();
+    backup.catch_up(&mut sim);
+    assert_eq!((backup.gaps, backup.windows().len()), (0, 1));
+    assert_eq!(value_at(&sim, &backup, unshipped), Ok(Some(2)));
 }
 
 #[test]

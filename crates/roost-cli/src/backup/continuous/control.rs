@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use roost_backup::{Address, Archive, Key, Reader, Store};
+use roost_backup::{Address, Archive, Key, Moment, Reader, Store};
 use roost_client::Method;
 use roost_core::ids::SiteId;
 use roost_node::admin::confinements::{Page, Query};
@@ -89,6 +89,11 @@ async fn start(mut remote: Remote, args: StartArgs) -> Result<()> {
     let reader = Reader::open(archive).await?;
     let goes_on = old.as_ref().is_some_and(|old| old.store == store)
         && reader.has_run(remote.config.backup().number).await?;
+    // The same keys may not open the old store, so this goes by what the nodes say.
+    if old.as_ref().is_some_and(|old| old.store != store) && !status::nodes_catch_up(&remote).await
+    {
+        eprintln!("The earlier store may lack the last writes.");
+    }
     let change = if goes_on { BackupChange::Revise(plan) } else { BackupChange::Start(plan) };
     remote.propose(ConfigChange::Backup(change)).await?;
     if let Some(old) = old {
@@ -160,17 +165,20 @@ async fn set_secret(remote: &Remote, name: &str, value: Option<String>) -> Resul
     Ok(remote.client()?.request(Method::PUT, "/v1/admin/backup/secret", &order).await?)
 }
 
+/// Waits until the store that is about to be left has every write up to `now`.
+async fn finish(remote: &Remote, store: &Address, keys: &Keys, now: Moment) -> Result<Moment> {
+    let reader = keys.reader(store, remote.dir()).await?;
+    wait_for(&reader, now, SHIPPING_PATIENCE).await?.context("it is behind")
+}
+
 async fn stop(mut remote: Remote, keys: &Keys) -> Result<()> {
+    // First, since it needs an admin's token. No other sees the plan.
+    let now = cluster_time(&remote).await?;
     let Some(BackupPlan { store, secret, .. }) = remote.config.backup().plan else {
         println!("No backup is running.");
         return Ok(());
     };
-    let now = cluster_time(&remote).await?;
-    let shipped = async {
-        let reader = keys.reader(&store, remote.dir()).await?;
-        wait_for(&reader, now, SHIPPING_PATIENCE).await?.context("it is behind")
-    };
-    let shipped = shipped.await;
+    let shipped = finish(&remote, &store, keys, now).await;
     remote.propose(ConfigChange::Backup(BackupChange::Stop)).await?;
     set_secret(&remote, &secret, None).await?;
     println!("The backup has stopped. Nothing more is written to {store}, or deleted from it.");

@@ -20,7 +20,7 @@ use crate::remote::Remote;
 pub const REPORT_PATH: &str = "/v1/admin/backup/progress";
 /// A time that is more recent than this may be on its way to the store.
 pub const SHIPPING_PATIENCE: Duration = Duration::from_secs(15);
-const SHIPPING_POLL: Duration = Duration::from_millis(500);
+pub const SHIPPING_POLL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct ObjectArgs {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use roost_backup::{Moment, Window};
@@ -11,7 +11,7 @@ use roost_node::admin::shipping::Report;
 use roost_node::config::BackupPlan;
 use serde::Serialize;
 
-use super::past::{REPORT_PATH, cluster_time};
+use super::past::{REPORT_PATH, SHIPPING_PATIENCE, SHIPPING_POLL, cluster_time};
 use super::source::Keys;
 use crate::output::{print, print_json, write_facts};
 use crate::remote::Remote;
@@ -46,13 +46,14 @@ struct Status {
 }
 
 pub async fn show(mut remote: Remote, args: Args) -> Result<()> {
+    // First, since it needs an admin's token. No other sees the plan.
+    let now = cluster_time(&remote).await?;
     Survey::take_afresh(&mut remote).await;
     let mut status = Status::default();
     if let Some(BackupPlan { store, keep, .. }) = remote.config.backup().plan {
         (status.store, status.keep_seconds) = (Some(store.to_string()), keep.as_secs());
         status.ask_nodes(&remote).await;
-        let within =
-            Window { from: cluster_time(&remote).await?.minus(args.since), to: Moment::END };
+        let within = Window { from: now.minus(args.since), to: Moment::END };
         match async { args.keys.reader(&store, remote.dir()).await?.coverage(within).await }.await {
             Ok(coverage) => status.restorable = coverage.windows,
             Err(why) => status.troubles.insert(0, format!("{why:#}")),
@@ -61,6 +62,20 @@ pub async fn show(mut remote: Remote, args: Args) -> Result<()> {
         status.gaps = status.restorable.windows(2).map(between).collect();
     }
     if args.json { print_json(&status) } else { print(&status) }
+}
+
+/// Waits until the leaders say that they have shipped every write so far. False if they do not.
+pub async fn nodes_catch_up(remote: &Remote) -> bool {
+    let began = Instant::now();
+    while began.elapsed() < SHIPPING_PATIENCE {
+        tokio::time::sleep(SHIPPING_POLL).await;
+        let (waited, mut status) = (began.elapsed(), Status::default());
+        status.ask_nodes(remote).await;
+        if status.troubles.is_empty() && Duration::from_millis(status.behind_ms) < waited {
+            return true;
+        }
+    }
+    false
 }
 
 impl Status {
