@@ -91,7 +91,7 @@ unsafe extern "C" fn on_field<S: Streams>(
     }
 }
 
-/// Left to itself the library would skip the field, and a write might run without its key.
+/// Left to itself the library would skip the field, and pass on the rest.
 unsafe extern "C" fn on_invalid_field(
     _: *mut nghttp2_session,
     _: *const nghttp2_frame,

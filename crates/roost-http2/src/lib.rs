@@ -1,4 +1,4 @@
-//! HTTP/2 for both ends of a call, by nghttp2. That library frames, compresses, validates and keeps
+//! HTTP/2 for both ends of a call, by nghttp2. That library frames, compresses and keeps
 //! the windows. This crate makes it safe to use, and joins it to a socket.
 //!
 //! A small request takes it a third of the instructions that it takes `h2`. See journal/http2.md.

@@ -84,6 +84,8 @@ impl<S: Streams> Session<S> {
             callbacks::register::<S>(table);
             allocated(nghttp2_option_new(&mut options));
             nghttp2_option_set_no_auto_window_update(options, 1);
+            // For one malformed request the library would end the connection, which a proxy's users share.
+            nghttp2_option_set_no_http_messaging(options, is_server.into());
             // HTTP/1.1 accepts blanks around a value too.
             nghttp2_option_set_no_rfc9113_leading_and_trailing_ws_validation(options, 1);
             nghttp2_option_set_max_send_header_block_length(options, MAX_SENT_HEAD_BYTES);

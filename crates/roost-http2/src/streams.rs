@@ -8,17 +8,24 @@ use crate::Reason;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct StreamId(pub(crate) i32);
 
-/// Resets the stream. The rest of its head is passed over.
+/// A message breaks the rules of HTTP, and its stream is to be reset.
 #[derive(Debug)]
 pub struct Malformed;
 
+impl From<Malformed> for Reason {
+    fn from(Malformed: Malformed) -> Self {
+        Self::PROTOCOL_ERROR
+    }
+}
+
 /// The owner's side of a connection's streams.
 ///
-/// Heads never interleave, and trailers are heads too. Names, values, pseudo-headers and lengths have
-/// been checked against the protocol. A panic in a method ends the connection.
+/// Heads never interleave, and trailers are heads too. The fields and lengths of responses have been
+/// checked, but a server must check those of requests itself. A panic in a method ends the connection.
 pub trait Streams {
     fn on_head_begun(&mut self, stream: StreamId);
 
+    /// After an error the rest of the head is passed over.
     fn on_field(&mut self, name: &[u8], value: &[u8]) -> Result<(), Malformed>;
 
     /// If it `is_last`, [`on_received_all`](Self::on_received_all) follows at once.

@@ -8,6 +8,7 @@ use std::task::{Context, Poll, Waker};
 use bytes::Bytes;
 use hyper::body::{Body, Frame, SizeHint};
 use parking_lot::Mutex;
+use roost_http2::Malformed;
 
 /// Both ends hold one. If the stream is reset, its reader is dropped, so no body breaks off.
 #[derive(Clone)]
@@ -28,11 +29,17 @@ impl Arriving {
         Self(Arc::new(Mutex::new(State { promised_bytes, ..State::default() })))
     }
 
-    pub fn add(&self, bytes: &[u8], is_last: bool) {
+    /// A body that is not as long as was promised never ends for its reader.
+    pub fn add(&self, bytes: &[u8], is_last: bool) -> Result<(), Malformed> {
         let mut state = self.0.lock();
+        let unread = (state.unread.len() + bytes.len()) as u64;
+        if state.promised_bytes.is_some_and(|left| unread > left || is_last && unread < left) {
+            return Err(Malformed);
+        }
         state.unread.extend_from_slice(bytes);
         state.is_whole = is_last;
         state.reader.take().into_iter().for_each(Waker::wake);
+        Ok(())
     }
 
     pub fn unread_bytes(&self) -> usize {

@@ -122,40 +122,53 @@ async fn a_head_past_the_limit_gets_431() {
     assert_eq!(padded(6).add("c", 1).await, 1);
 }
 
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const RESET: u8 = 3;
+const SETTINGS: u8 = 4;
+
+fn frame(kind: u8, flags: u8, stream: u8, payload: &[u8]) -> Vec<u8> {
+    [&[0, 0, payload.len() as u8, kind, flags, 0, 0, 0, stream], payload].concat()
+}
+
+/// A write with fields that no library would send.
+fn raw_write(stream: u8, fields: &[(&str, &str)]) -> Vec<u8> {
+    let pseudo = [(":method", "POST"), (":scheme", "http"), (":authority", "a"), (":path", ADD)];
+    let mut head = Vec::new();
+    for (name, value) in pseudo.iter().chain(fields) {
+        head.extend([0, name.len() as u8].into_iter().chain(name.bytes()));
+        head.extend([value.len() as u8].into_iter().chain(value.bytes()));
+    }
+    let (ends_head, ends_stream) = (4, 1);
+    [frame(HEADERS, ends_head, stream, &head), frame(DATA, ends_stream, stream, &ONE)].concat()
+}
+
 #[tokio::test]
-async fn a_write_whose_key_is_no_valid_field_is_reset_and_does_not_run_without_it() {
-    const HEADERS: u8 = 1;
-    const RESET: u8 = 3;
-    const SETTINGS: u8 = 4;
-    let frame = |kind: u8, flags: u8, stream: u8, payload: &[u8]| {
-        [&[0, 0, payload.len() as u8, kind, flags, 0, 0, 0, stream], payload].concat()
-    };
+async fn a_malformed_write_does_not_run_and_costs_only_its_own_stream() {
     let cluster = Cluster::start().await;
     let client = cluster.client(0);
-    for (key, answer) in [("a\x01b", RESET), ("ab", HEADERS)] {
-        let pseudo =
-            [(":method", "POST"), (":scheme", "http"), (":authority", "a"), (":path", ADD)];
-        let mut head = Vec::new();
-        for (name, value) in pseudo.into_iter().chain([("idempotency-key", key)]) {
-            head.extend([0, name.len() as u8].into_iter().chain(name.bytes()));
-            head.extend([value.len() as u8].into_iter().chain(value.bytes()));
-        }
-        let (ends_head, ends_stream) = (4, 1);
-        let request = [
-            roost_http2::PREFACE.to_vec(),
-            frame(SETTINGS, 0, 0, &[]),
-            frame(HEADERS, ends_head, 1, &head),
-            frame(0, ends_stream, 1, &ONE),
-        ];
-        let mut socket = client.connect().await.unwrap();
-        socket.write_all(&request.concat()).await.unwrap();
+    let mut socket = client.connect().await.unwrap();
+    socket.write_all(&[roost_http2::PREFACE, &frame(SETTINGS, 0, 0, &[])].concat()).await.unwrap();
+    let cases: [(&[_], _); _] = [
+        (&[("idempotency-key", "a\x01b")], RESET),
+        (&[("Idempotency-Key", "a")], RESET),
+        (&[("content-length", "11")], RESET),
+        (&[("content-length", "13")], RESET),
+        (&[("content-length", "12"), ("content-length", "13")], RESET),
+        (&[("transfer-encoding", "chunked")], RESET),
+        (&[(":path", ADD)], RESET),
+        (&[(":status", "200")], RESET),
+        (&[("content-length", "12"), ("te", "trailers")], HEADERS),
+    ];
+    for ((fields, answer), stream) in cases.into_iter().zip((1..).step_by(2)) {
+        socket.write_all(&raw_write(stream, fields)).await.unwrap();
         let mut header = [0; 9];
-        while header[8] != 1 {
+        while header[8] != stream {
             socket.read_exact(&mut header).await.unwrap();
             let length = u16::from_be_bytes([header[1], header[2]]);
             socket.read_exact(&mut vec![0; length.into()]).await.unwrap();
         }
-        assert_eq!(header[3], answer, "{key:?}");
+        assert_eq!(header[3], answer, "{fields:?}");
     }
     assert_eq!(client.add("c", 0).await, 1);
 }

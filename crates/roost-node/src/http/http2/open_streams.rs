@@ -5,11 +5,10 @@ use std::task::{Context, Poll};
 
 use foldhash::HashMap;
 use futures_util::FutureExt;
-use http::header::CONTENT_LENGTH;
 use roost_http2::{Malformed, Reason, Session, StreamId, Streams};
 use tokio::io::ReadBuf;
 
-use super::request_head::RequestHead;
+use super::request_head::{RequestHead, promised_bytes};
 use super::stream::{Filled, Stream};
 use super::woken::Woken;
 use crate::Handle;
@@ -79,16 +78,15 @@ impl OpenStreams {
         let waker = self.woken.waker_of(id);
         if self.head.is_too_large() {
             let refusal = ready(routes::head_too_large().into()).boxed();
-            return Ok(Stream::new(
-                refusal,
-                has_body.then(|| Arriving::new(None)),
-                waker,
-                admitted,
-            ));
+            let body = has_body.then(|| Arriving::new(None));
+            return Ok(Stream::new(refusal, body, waker, admitted));
         }
-        let head = self.head.finish().map_err(|Malformed| Reason::PROTOCOL_ERROR)?;
-        let promised_bytes = || head.headers.get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok();
-        let body = has_body.then(|| Arriving::new(promised_bytes()));
+        let head = self.head.finish()?;
+        let body = match promised_bytes(&head.headers)? {
+            promised_bytes if has_body => Some(Arriving::new(promised_bytes)),
+            None | Some(0) => None,
+            Some(_) => return Err(Malformed.into()),
+        };
         let upload = Upload::over_http2(body.clone());
         let answer = routes::respond(self.node.clone(), self.place.clone(), head, upload);
         Ok(Stream::new(Box::pin(answer), body, waker, admitted))
@@ -107,6 +105,9 @@ impl Streams for OpenStreams {
     fn on_head(&mut self, id: StreamId, is_last: bool) {
         // A stream's second head is its trailers, which nothing reads.
         if self.newest >= Some(id) {
+            if let Some(stream) = self.by_id.get_mut(&id).filter(|_| !is_last) {
+                stream.refuse(Malformed);
+            }
             return;
         }
         self.newest = Some(id);

@@ -1,10 +1,12 @@
-//! Builds the head of a request from its fields, as they are decoded.
+//! Builds the head of a request from its fields, as they are decoded, and checks them as RFC 9113 asks.
 
+use http::header::{CONTENT_LENGTH, TE};
 use http::request::Parts;
 use http::uri::{self, Authority, PathAndQuery, Scheme};
-use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Uri, Version};
+use http::{HeaderMap, HeaderName, Method, Request, Uri, Version};
 use roost_http2::Malformed;
 
+use super::response_head::is_about_the_connection;
 use crate::http::routes::MAX_HEAD_BYTES;
 use crate::http::{objects, stamps};
 
@@ -21,6 +23,7 @@ pub struct RequestHead {
     target: Option<PathAndQuery>,
     headers: HeaderMap,
     bytes: usize,
+    is_malformed: bool,
     /// As a rule all requests of a connection name the same.
     last_authority: Option<Authority>,
 }
@@ -38,25 +41,29 @@ impl RequestHead {
         if self.is_too_large() {
             return if self.bytes <= MAX_DECODED_BYTES { Ok(()) } else { Err(Malformed) };
         }
-        self.parse(name, value).map_err(|_| Malformed)
+        self.is_malformed |= self.parse(name, value).is_none();
+        Ok(())
     }
 
-    fn parse(&mut self, name: &[u8], value: &[u8]) -> http::Result<()> {
-        match name {
-            b":method" => self.method = Some(Method::from_bytes(value)?),
-            b":scheme" => self.scheme = Some(value.try_into()?),
-            b":path" => self.target = Some(value.try_into()?),
+    fn parse(&mut self, name: &[u8], value: &[u8]) -> Option<()> {
+        let is_repeated = match name {
+            b":method" => self.method.replace(Method::from_bytes(value).ok()?).is_some(),
+            b":scheme" => self.scheme.replace(value.try_into().ok()?).is_some(),
+            b":path" => self.target.replace(value.try_into().ok()?).is_some(),
             b":authority" => {
                 if self.last_authority.as_ref().is_none_or(|it| it.as_str().as_bytes() != value) {
-                    self.last_authority = Some(value.try_into()?);
+                    self.last_authority = Some(value.try_into().ok()?);
                 }
-                self.authority.clone_from(&self.last_authority);
+                std::mem::replace(&mut self.authority, self.last_authority.clone()).is_some()
             }
             _ => {
-                self.headers.try_append(header_name(name)?, HeaderValue::from_bytes(value)?)?;
+                let is_allowed =
+                    |name: &_| !is_about_the_connection(name) || name == TE && value == b"trailers";
+                let name = header_name(name).filter(is_allowed)?;
+                return self.headers.try_append(name, value.try_into().ok()?).ok().map(drop);
             }
-        }
-        Ok(())
+        };
+        (!is_repeated && !value.is_empty() && self.headers.is_empty()).then_some(())
     }
 
     pub fn is_too_large(&self) -> bool {
@@ -64,6 +71,10 @@ impl RequestHead {
     }
 
     pub fn finish(&mut self) -> Result<Parts, Malformed> {
+        let is_whole = self.scheme.is_some() && self.target.is_some();
+        if self.is_malformed || !is_whole && self.method != Some(Method::CONNECT) {
+            return Err(Malformed);
+        }
         let mut uri = uri::Parts::default();
         uri.authority = self.authority.take();
         // A proxy may send `Host` in place of an authority, and a URI cannot have only a scheme.
@@ -79,12 +90,21 @@ impl RequestHead {
     }
 }
 
+/// Its `Content-Length`, if it has one.
+pub fn promised_bytes(headers: &HeaderMap) -> Result<Option<u64>, Malformed> {
+    let mut values = headers.get_all(CONTENT_LENGTH).into_iter();
+    let Some(first) = values.next() else { return Ok(None) };
+    let digits =
+        first.to_str().ok().filter(|it| !it.starts_with('+') && values.all(|it| it == first));
+    digits.and_then(|it| it.parse().ok()).map(Some).ok_or(Malformed)
+}
+
 /// The names that most calls have take no allocation.
-fn header_name(name: &[u8]) -> http::Result<HeaderName> {
+fn header_name(name: &[u8]) -> Option<HeaderName> {
     let ours =
         [&objects::READ, &objects::MIN_VERSION, &objects::KEY, &objects::SEQUENCE, &stamps::STAMP];
     match ours.into_iter().find(|ours| ours.as_str().as_bytes() == name) {
-        Some(ours) => Ok(ours.clone()),
-        None => Ok(HeaderName::from_lowercase(name)?),
+        Some(ours) => Some(ours.clone()),
+        None => HeaderName::from_lowercase(name).ok(),
     }
 }

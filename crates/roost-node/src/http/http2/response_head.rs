@@ -36,8 +36,8 @@ pub fn send(session: &mut Session<impl Streams>, stream: StreamId, response: &Re
     session.respond(stream, &fields, has_body);
 }
 
-/// An edge handler may pass these on from a server of HTTP/1.1.
-fn is_about_the_connection(name: &HeaderName) -> bool {
+/// HTTP/2 forbids these. An edge handler may pass them on from a server of HTTP/1.1.
+pub fn is_about_the_connection(name: &HeaderName) -> bool {
     matches!(
         name.as_str(),
         "connection" | "keep-alive" | "proxy-connection" | "te" | "transfer-encoding" | "upgrade"

@@ -7,7 +7,7 @@ use bytes::{Buf, Bytes};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use hyper::body::Body;
-use roost_http2::{Reason, Session, StreamId, Streams};
+use roost_http2::{Malformed, Reason, Session, StreamId, Streams};
 use tokio::io::ReadBuf;
 use tokio::time::{Sleep, sleep};
 
@@ -38,6 +38,8 @@ enum Stage {
     },
     /// The answer is out, and the client still sends. Some would take a prompt reset for a failure.
     Discarding(Pin<Box<Sleep>>),
+    /// The next step resets it.
+    Refused(Reason),
     Reset,
 }
 
@@ -85,6 +87,7 @@ impl Stream {
             Stage::Discarding(until) => {
                 reset = until.poll_unpin(cx).is_ready().then_some(Reason::NO_ERROR);
             }
+            Stage::Refused(reason) => reset = Some(*reason),
             Stage::Reset => {}
         }
         if let Some(reason) = reset {
@@ -100,12 +103,23 @@ impl Stream {
     /// A step must follow, to release the bytes if nobody reads them.
     pub fn on_data(&mut self, bytes: &[u8]) {
         self.unreleased_bytes += bytes.len();
-        self.upload.iter().for_each(|upload| upload.add(bytes, false));
+        self.pass_on(bytes, false);
     }
 
     pub fn on_received_all(&mut self) {
         self.has_received_all = true;
-        self.upload.iter().for_each(|upload| upload.add(&[], true));
+        self.pass_on(&[], true);
+    }
+
+    fn pass_on(&mut self, bytes: &[u8], is_last: bool) {
+        if let Some(Err(why)) = self.upload.as_ref().map(|upload| upload.add(bytes, is_last)) {
+            self.refuse(why);
+        }
+    }
+
+    pub fn refuse(&mut self, why: Malformed) {
+        (self.stage, self.upload) = (Stage::Refused(why.into()), None);
+        self.waker.wake_by_ref();
     }
 
     pub fn unreleased_bytes(&self) -> usize {
