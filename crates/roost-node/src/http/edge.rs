@@ -8,7 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::HashMap;
 use futures_util::future::BoxFuture;
-use http::StatusCode;
+use http::header::CONTENT_LENGTH;
+use http::{Method, StatusCode};
 use http_body_util::{Either, Full};
 use parking_lot::Mutex;
 use roost_core::ids::{ObjectKey, Version};
@@ -80,6 +81,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
 
     let trace = call_log::trace_in(&exchange.head.headers);
     let has_session = exchange.head.headers.contains_key(&objects::MIN_VERSION);
+    let is_head = exchange.head.method == Method::HEAD;
     let request = exchange.take_request(body);
     let work = Arc::new(RouteWork::new(route, tenant, asker.clone(), &request));
     call::require_unblocked(&node, &*work)?;
@@ -118,7 +120,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
             return Err(Problem::from(request::Problem::Blocked).with_outcome(Outcome::Unknown));
         }
     };
-    let response = match handled {
+    let mut response = match handled {
         Ok(Ok(Ok(Ok(response)))) => response,
         Ok(Ok(Ok(Err(Unfinished::NeverBegan)))) => {
             return Err(Problem::new(503, "unavailable", "this route's threads are all taken"));
@@ -129,6 +131,11 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         }
     };
     exchange.may_overdraw |= has_written.load(Relaxed);
+    // A handler that has edited another server's body may have kept its length.
+    let omits_body = is_head || response.status() == StatusCode::NOT_MODIFIED;
+    if !(omits_body && response.body().is_empty()) {
+        response.headers_mut().remove(CONTENT_LENGTH);
+    }
     Ok(response.map(|body| Either::Left(Full::new(body))))
 }
 

@@ -38,6 +38,11 @@ pub fn app() -> App {
         logo.headers_mut().insert("cache-control", "max-age=60".parse().unwrap());
         Ok(logo)
     })
+    .with_route(Route::get("/cookies"), |edge: Edge| async move {
+        let mut answer = edge::json(&edge.request().headers()["cookie"].to_str().unwrap());
+        answer.headers_mut().insert("content-length", 3.into());
+        Ok(answer)
+    })
     .with_route(Route::get("/block").public(), |_| async {
         sleep(Duration::from_secs(3600));
         Ok(edge::json(&()))

@@ -184,3 +184,13 @@ async fn a_stopping_node_takes_no_new_stream_and_answers_the_open_ones() {
     upload.send_data(ONE, true).unwrap();
     assert_eq!(json_of(response).await["result"], 2);
 }
+
+#[tokio::test]
+async fn a_handler_gets_a_browsers_cookies_in_one_header_and_its_wrong_length_is_replaced() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client(0);
+    let browser = client.over_http2().with("cookie", "a=1").with("cookie", "b=2");
+    for client in [browser, client.with("cookie", "a=1; b=2")] {
+        assert_eq!(client.get("/cookies").await.json, "a=1; b=2");
+    }
+}

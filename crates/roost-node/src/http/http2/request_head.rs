@@ -1,6 +1,6 @@
 //! Builds the head of a request from its fields, as they are decoded, and checks them as RFC 9113 asks.
 
-use http::header::{CONTENT_LENGTH, TE};
+use http::header::{CONTENT_LENGTH, COOKIE, TE};
 use http::request::Parts;
 use http::uri::{self, Authority, PathAndQuery, Scheme};
 use http::{HeaderMap, HeaderName, Method, Request, Uri, Version};
@@ -85,8 +85,18 @@ impl RequestHead {
         head.version = Version::HTTP_2;
         head.method = self.method.take().ok_or(Malformed)?;
         head.headers = std::mem::take(&mut self.headers);
+        join_cookies(&mut head.headers);
         self.bytes = 0;
         Ok(head)
+    }
+}
+
+/// Browsers send each cookie as a field of its own, and handlers expect one header.
+fn join_cookies(headers: &mut HeaderMap) {
+    let cookies = headers.get_all(COOKIE);
+    if cookies.iter().nth(1).is_some() {
+        let joined = Vec::from_iter(cookies.iter().map(|it| it.as_bytes())).join(&b"; "[..]);
+        headers.insert(COOKIE, joined.try_into().expect("it is made of valid values"));
     }
 }
 
