@@ -55,3 +55,20 @@ A file is removed if no listed release has it and nothing has asked for it in an
 ## Found on the way
 
 The row for an idempotency key took its lifetime from the compiled-in classes only. So a deployed method's `keyLifetimeMs` did nothing, and a repeat after 15 minutes applied twice. No test had waited that long with a deployed class.
+
+## Measurements
+
+| Change | Gain |
+|---|---|
+| The engine and its extensions compile on two threads, and the nodes of `roost dev` share the result | A first deploy to five nodes took 2.7 to 3.8 s, and takes 1.6. The two were not timed apart |
+| Small files are sent without asking, the last piece closes its file, and the first is fetched with the count | Twelve saves on ten nodes took 0.42 to 0.53 s, and take 0.28 to 0.42 |
+
+The first run on 240 nodes, all on one machine, missed two targets ([figures](../docs/releases.md#speed)). A profile failed, so what follows is from reading. Each node passes a change to every linked peer at once, so each hears it up to 239 times,
+and each copy was parsed on the driver and then applied to a copy of the whole configuration. Repeats are now passed over. Each node also writes its configuration whole, which is 1 MB there, and for a first deploy fetches the engine from a few owners, as base64.
+
+The outside checker of [deploys](deploys.md#what-an-outside-test-found) passed again in all three modes, with 75,000 answers, 61 commands and 20 faults.
+
+## What a model tester found
+
+No tenant reached another in 45 tries. But setting one quota silently lifted the other, since the command replaced both. And with a deployer's token `roost backup status` said that no backup was running: the command could read the
+configuration, and took each node's 403 for silence. Only the app's commands now accept that view.

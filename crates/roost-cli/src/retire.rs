@@ -19,7 +19,7 @@ pub struct Args {
 }
 
 pub async fn run(Args { target, name, tenant }: Args) -> Result<()> {
-    let mut remote = Remote::connect_agreed(target).await?;
+    let mut remote = Remote::connect_agreed_for_app(target).await?;
     let tenant = tenant.name_in(&remote.config)?;
     if remote.config.apps.get(&tenant).is_some_and(|app| app.shapes.clone().retire(&name)) {
         changes::make(&mut remote, &tenant, AppChange::Retire(name.clone())).await?;

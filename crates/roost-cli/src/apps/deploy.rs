@@ -42,7 +42,7 @@ fn percent(text: &str) -> Result<u8, &'static str> {
 pub async fn deploy(DeployArgs { target, app, tenant, share }: DeployArgs) -> Result<()> {
     let began = Instant::now();
     let (files, mut remote) =
-        tokio::try_join!(Files::of_app(&app), Remote::connect_agreed(target))?;
+        tokio::try_join!(Files::of_app(&app), Remote::connect_agreed_for_app(target))?;
     let tenant = tenant.name_in(&remote.config)?;
     output::print(&(deploy_files(&mut remote, &tenant, &files, share, began).await? + "\n"))
 }
@@ -62,7 +62,7 @@ pub(super) async fn deploy_files(
 
 pub async fn rollback(RollbackArgs { target, release, tenant }: RollbackArgs) -> Result<()> {
     let began = Instant::now();
-    let mut remote = Remote::connect_agreed(target).await?;
+    let mut remote = Remote::connect_agreed_for_app(target).await?;
     let tenant = &tenant.name_in(&remote.config)?;
     Rollout::check_cluster(&remote, tenant)?;
     let app = remote.config.apps.get(tenant).context("no app has been deployed")?;

@@ -48,7 +48,7 @@ struct Line {
 }
 
 pub async fn run(Args { target, tenant, json }: Args) -> Result<()> {
-    let mut remote = Remote::connect(target).await?;
+    let mut remote = Remote::connect_for_app(target).await?;
     // With the ledger out of reach, the first node's own knowledge must do.
     if let Ok(Ok(agreed)) = timeout(LEDGER_ANSWERS_WITHIN, remote.agreed_config()).await {
         remote.config = agreed;

@@ -56,7 +56,7 @@ fn read_value() -> Result<String> {
 }
 
 async fn connect(target: Target, tenant: Tenant) -> Result<(Remote, String)> {
-    let remote = Remote::connect_agreed(target).await?;
+    let remote = Remote::connect_agreed_for_app(target).await?;
     let tenant = tenant.name_in(&remote.config)?;
     Rollout::check_cluster(&remote, &tenant)?;
     Ok((remote, tenant))

@@ -55,7 +55,7 @@ struct Line<'a> {
 }
 
 pub async fn run(Args { target, tenant, since, no_follow, json }: Args) -> Result<()> {
-    let remote = Remote::connect(target).await?;
+    let remote = Remote::connect_for_app(target).await?;
     let tenant = tenant.name_in(&remote.config)?;
     let readers = remote.config.nodes().map(|node| Reader::of(&remote, node, &tenant, since));
     let mut readers = readers.collect::<Result<Vec<_>>>()?;

@@ -40,6 +40,17 @@ impl Remote {
     }
 
     pub async fn connect(target: Target) -> Result<Self> {
+        Self::connect_for_app(target).await?.require_admin()
+    }
+
+    /// Each node would refuse a deployer, and a command would then take them all to be down.
+    fn require_admin(self) -> Result<Self> {
+        ensure!(!self.config.is_deployers_view(), "this command needs an admin token");
+        Ok(self)
+    }
+
+    /// For the commands that a deployer may run too.
+    pub async fn connect_for_app(target: Target) -> Result<Self> {
         let (target, config) = contact::first_answer(target, "/v1/admin/charter").await?;
         Ok(Self::new(target, config))
     }
@@ -47,7 +58,11 @@ impl Remote {
     /// Connects with the configuration as the cluster has agreed it, which needs the ledger to
     /// serve.
     pub async fn connect_agreed(target: Target) -> Result<Self> {
-        let mut remote = Self::connect(target).await?;
+        Self::connect_agreed_for_app(target).await?.require_admin()
+    }
+
+    pub async fn connect_agreed_for_app(target: Target) -> Result<Self> {
+        let mut remote = Self::connect_for_app(target).await?;
         if let Some((url, config)) = remote.way_to_wide_ledger().await {
             (remote.target.url, remote.config) = (Some(url), config);
         } else {

@@ -15,17 +15,17 @@ use crate::remote::{Remote, Targeted};
 pub enum Action {
     /// List the tenants
     List,
-    /// Add a tenant, or replace its quotas. With only --compiled-in, they stay as they are
+    /// Add a tenant, or change what the options name. With no option, lift its quotas
     Set {
         name: String,
-        /// The most that each node takes from it [default: no limit]
-        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
-        requests_per_second: Option<u32>,
-        /// The CPU time that its deployed app may take at each node, where 100 is one core [default: no limit]
-        #[arg(long, value_name = "N")]
-        cpu_percent: Option<NonZeroU32>,
+        /// The most that each node takes from it [default: none for a new tenant]
+        #[arg(long, value_name = "N|none", value_parser = limit)]
+        requests_per_second: Option<Limit>,
+        /// The CPU time that its deployed app may take at each node, where 100 is one core [default: none for a new tenant]
+        #[arg(long, value_name = "N|none", value_parser = limit)]
+        cpu_percent: Option<Limit>,
         /// Whether it may use the classes, effects and routes that are compiled into the nodes, which act with
-        /// the nodes' own keys [default: no for a new tenant, and otherwise as before]
+        /// the nodes' own keys [default: no for a new tenant]
         #[arg(long, value_name = "yes|no", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
         compiled_in: Option<bool>,
     },
@@ -33,13 +33,33 @@ pub enum Action {
     Remove { name: String },
 }
 
+#[derive(Clone, Copy)]
+pub struct Limit(Option<NonZeroU32>);
+
+fn limit(text: &str) -> Result<Limit, &'static str> {
+    let number = (text != "none").then(|| text.parse()).transpose();
+    number.map(Limit).map_err(|_| "a limit is a whole number from 1, or `none`")
+}
+
 pub async fn run(args: Targeted<Action>) -> Result<()> {
     let mut remote = Remote::connect_agreed(args.target).await?;
     match args.action {
         Action::List => {}
         Action::Set { name, requests_per_second, cpu_percent, compiled_in } => {
-            set(&mut remote, &name, Quota { requests_per_second, cpu_percent }, compiled_in)
-                .await?;
+            let has_option = requests_per_second.or(cpu_percent).is_some() || compiled_in.is_some();
+            let old = remote
+                .config
+                .tenants
+                .get(&name)
+                .filter(|_| has_option)
+                .cloned()
+                .unwrap_or_default();
+            let quota = Quota {
+                requests_per_second: requests_per_second
+                    .map_or(old.requests_per_second, |it| it.0.map(NonZeroU32::get)),
+                cpu_percent: cpu_percent.map_or(old.cpu_percent, |it| it.0),
+            };
+            set(&mut remote, &name, quota, compiled_in).await?;
         }
         Action::Remove { name } => {
             let is_there = remote.config.tenants.contains_key(&name);
@@ -57,14 +77,10 @@ pub async fn run(args: Targeted<Action>) -> Result<()> {
     output::print(&table)
 }
 
-async fn set(remote: &mut Remote, name: &str, mut quota: Quota, asked: Option<bool>) -> Result<()> {
+async fn set(remote: &mut Remote, name: &str, quota: Quota, asked: Option<bool>) -> Result<()> {
     let config = &remote.config;
     let is_new = !config.tenants.contains_key(name)
         && !config.has_made(&ConfigChange::RemoveTenant(name.into()));
-    // One who changes only the right does not mean to lift the quotas.
-    if asked.is_some() && quota == Quota::default() {
-        quota = config.tenants.get(name).cloned().unwrap_or_default();
-    }
     let compiled_in = match config.map.wire_6_in_force() {
         true => asked.or(is_new.then_some(false)),
         // Nodes of the last release serve every tenant.

@@ -14,17 +14,24 @@ use crate::config::{ClusterConfig, ConfigChange};
 pub struct KnownGaps {
     /// A configuration with all the news so far, whether or not it has been saved.
     heard: Option<ClusterConfig>,
+    /// Every peer passes each change on, mostly in the same words.
+    last_news: Vec<u8>,
     /// As of a saved configuration with that many changes.
     gaps: Option<(usize, Arc<Gaps>)>,
 }
 
 impl KnownGaps {
     pub fn hear(&mut self, saved: &ClusterConfig, news: &[u8]) {
+        if news == self.last_news {
+            return;
+        }
         self.heard.take_if(|heard| heard.change_count() < saved.change_count());
         let heard = self.heard.get_or_insert_with(|| saved.clone());
         let known = heard.change_count();
         // Whoever saves the news reports what is wrong with it.
-        let _ = heard.learn(news);
+        if heard.learn(news).is_ok() {
+            self.last_news = news.into();
+        }
         if may_change_gaps(heard, known) {
             self.gaps = None;
         }

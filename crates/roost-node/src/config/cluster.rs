@@ -255,6 +255,11 @@ impl ClusterConfig {
         seen
     }
 
+    /// Whether it is only [what a deployer sees](Self::as_seen_by).
+    pub fn is_deployers_view(&self) -> bool {
+        !self.mode.is_open() && self.token_keys.is_empty()
+    }
+
     /// The nodes that are not gone.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
         self.map.node_ids().filter(|&node| self.admits(node))

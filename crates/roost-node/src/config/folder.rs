@@ -31,6 +31,8 @@ pub struct NodeFolder {
     credentials: Mutex<Credentials>,
     /// Held while the configuration or the credentials change, so that changes take turns.
     changing: Mutex<()>,
+    /// Every peer passes each change on, mostly in the same words.
+    last_news: Mutex<Vec<u8>>,
     /// The node has left, and every configuration that it still saves must say so.
     is_closed: AtomicBool,
     _lock: File,
@@ -76,6 +78,7 @@ impl NodeFolder {
             configs: watch::Sender::new(config),
             credentials: credentials.into(),
             changing: Mutex::default(),
+            last_news: Mutex::default(),
             is_closed: AtomicBool::new(false),
             _lock: lock,
         })
@@ -140,7 +143,12 @@ impl NodeFolder {
 
     /// Takes in the result of a peer's [`ClusterConfig::news_since`].
     pub fn learn(&self, news: &[u8]) -> Result<()> {
-        self.revise(|config| config.learn(news))
+        let mut last = self.last_news.lock();
+        if news != *last {
+            self.revise(|config| config.learn(news))?;
+            *last = news.into();
+        }
+        Ok(())
     }
 
     /// Changes the configuration, or on any error leaves it as it was.

@@ -55,9 +55,10 @@ async fn only_tenants_that_the_operator_has_chosen_reach_what_is_compiled_in() {
 
     cluster.run(&["tenant", "set", "acme", "--compiled-in", "yes"]).await.unwrap();
     cluster.run(&["tenant", "set", "acme", "--requests-per-second", "1000"]).await.unwrap();
+    cluster.run(&["tenant", "set", "acme", "--cpu-percent", "77"]).await.unwrap();
     acme.object("cart", "a").call::<()>("add", &json!({"item": "hat", "qty": 1})).await.unwrap();
     let listed = cluster.run(&["tenant", "set", "acme", "--compiled-in", "no"]).await.unwrap();
-    assert!(listed.contains("1000"), "{listed}");
+    assert!(listed.contains("1000") && listed.contains("77"), "{listed}");
     is_closed().await;
     get(&cluster.client, "/v1/objects/cart/a/items").await.unwrap();
 
@@ -118,8 +119,10 @@ async fn a_deployer_ships_its_own_tenants_app_and_can_do_nothing_else() {
         run(&[&line[..], &["--tenant", "bolt"]].concat()).await.unwrap_err();
     }
     assert_eq!(add(&acme, "cart", "a").await, (1, 3));
-    let refusal = run(&["tenant", "set", "acme", "--compiled-in", "yes"]).await.unwrap_err();
-    assert!(refusal.contains("admin token"), "{refusal}");
+    for line in ["tenant set acme --compiled-in yes", "status", "list", "backup status"] {
+        let refusal = run(&Vec::from_iter(line.split(' '))).await.unwrap_err();
+        assert!(refusal.contains("admin token"), "{refusal}");
+    }
 
     let client = cluster.client_of(&claims, Protocol::Auto).await;
     let claim = json!({"claim": {"after": 0, "classes": ["cart"], "claim": "granted"}});
@@ -170,7 +173,7 @@ async fn an_app_is_held_to_its_cpu_quota_and_its_timers_are_only_slowed() {
     })
     .await;
     assert_eq!(add(&bolt, "tally", "b").await, (1, 1));
-    cluster.run(&["tenant", "set", "acme"]).await.unwrap();
+    cluster.run(&["tenant", "set", "acme", "--cpu-percent", "none"]).await.unwrap();
     assert_eq!(add(&acme, "tally", "b").await, (1, 1));
     cluster.stop().await;
 }
