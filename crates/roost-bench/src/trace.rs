@@ -27,6 +27,8 @@ pub enum Step {
     FollowerReports,
     Sync,
     PacketWaits,
+    RoundWorks,
+    RoundIsHeldUp,
     /// One that a later release records.
     #[serde(other)]
     Unknown,

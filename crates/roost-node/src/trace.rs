@@ -40,6 +40,8 @@ pub enum Step {
     FollowerReports,
     Sync,
     PacketWaits,
+    RoundWorks,
+    RoundIsHeldUp,
 }
 
 /// For each step, how often it took so many microseconds, to two digits.
@@ -88,6 +90,14 @@ pub fn on_taken(arrival: Instant, message: &PeerMessage) {
     probe(|recording, now| {
         let arrival = (message.priority() == Priority::Request).then_some(arrival);
         recording.note(Step::PacketWaits, arrival, now);
+    });
+}
+
+/// A round of the driver or of a shard thread has ended.
+pub fn on_round(worked: Duration, held_up: Duration) {
+    probe(|recording, now| {
+        recording.note(Step::RoundWorks, Some(now - worked), now);
+        recording.note(Step::RoundIsHeldUp, Some(now - held_up), now);
     });
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use roost_core::HoldUp;
 use roost_core::time::Instant;
 
-use crate::clock;
+use crate::{clock, trace};
 
 #[derive(Default)]
 pub struct HoldUps {
@@ -21,6 +21,8 @@ impl HoldUps {
         let (ended, had_run) = self.last.replace((now, ran))?;
         // Another thread may have taken over as the driver, with a clock of its own.
         let worked = ran.saturating_sub(had_run).min(now - ended);
-        HoldUp::of(worked, (now - due.max(ended)).saturating_sub(worked))
+        let held_up = (now - due.max(ended)).saturating_sub(worked);
+        trace::on_round(worked, held_up);
+        HoldUp::of(worked, held_up)
     }
 }
