@@ -39,15 +39,6 @@ const BURST: Duration = Duration::from_millis(20);
 const LONGEST_OPEN: Duration = Duration::from_millis(3);
 const ROUND_TRIPS_PER_WRITE: u32 = 3;
 
-/// A number from the environment, for trials.
-#[macro_export]
-macro_rules! tried {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()))
-    }};
-}
-
 /// Kept by a driver, real or simulated.
 #[derive(Default)]
 pub struct Cadence {
@@ -69,7 +60,7 @@ impl Cadence {
     /// messages are in. A node that runs its own turns seals their writes only later, and one sync
     /// serves both.
     pub fn answers_early(&self) -> bool {
-        self.has_shard_threads || tried!("T_EARLY", 0) == 1
+        self.has_shard_threads
     }
 
     /// Asked after a round that `began` then and brought requests. If the batch stays open, another
@@ -91,15 +82,10 @@ impl Cadence {
     }
 
     fn spend(&mut self, began: Instant, packets: u32) {
-        self.sent_by = (self.sent_by.max(began)
-            + Duration::from_micros(tried!("T_BUSY", BUSY_SPACING.as_micros() as u64)) * packets)
-            .min(began + 2 * BURST);
+        self.sent_by = (self.sent_by.max(began) + BUSY_SPACING * packets).min(began + 2 * BURST);
         if self.sent_by > began + BURST {
             let longest = if self.has_shard_threads { LONGEST_WITH_SHARD_THREADS } else { LONGEST };
-            self.rests_until = began
-                + (SPACING * packets)
-                    .min(longest)
-                    .min(Duration::from_micros(tried!("T_LONGEST", 1000)));
+            self.rests_until = began + (SPACING * packets).min(longest);
         }
     }
 }

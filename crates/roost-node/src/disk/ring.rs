@@ -50,11 +50,7 @@ impl Ring {
                 .offset(offset)
                 .rw_flags(libc::RWF_DSYNC)
                 .build()
-                .flags(if roost_core::tried!("T_ASYNC", 1) == 1 {
-                    squeue::Flags::ASYNC
-                } else {
-                    squeue::Flags::empty()
-                });
+                .flags(squeue::Flags::ASYNC);
         let queues = self.queues.get_mut();
         // SAFETY: `buffer` is filled only above, and freed only by `drop`. Both come after the
         // write's completion has been taken. The caller keeps the file open for as long.

@@ -113,26 +113,6 @@ impl Driver {
             cx.waker().wake_by_ref();
             return Poll::Pending;
         }
-        let is_light = roost_core::tried!("T_LIGHT", 0) == 1;
-        if is_light && self.mid_round.is_none() && clock::instant() < self.cadence.rests_until() {
-            self.inputs.extend(self.disks.take_event().map(Input::Disk));
-            self.links.receive(cx, &mut self.inputs);
-            if !self.inputs.is_empty() {
-                let (node, now) = (self.node.clone(), clock::now());
-                let mut core = node.shared().core.lock();
-                self.handle_inputs(now, &mut core);
-                core.start_sync_and_answer(&mut self.outputs);
-                self.act_on_outputs(now.instant, &core);
-                self.core_due = self.core_due.min(self.cadence.rests_until());
-            }
-            let links_due = self.links.transmit();
-            if self.links.has_news() || self.disks.has_news(cx) {
-                cx.waker().wake_by_ref();
-            } else {
-                self.alarm.wake_by(cx, self.cadence.rests_until().min(links_due));
-            }
-            return Poll::Pending;
-        }
         let mid_round = self.mid_round.take();
         if mid_round.is_some() || self.gather(cx) {
             let (node, began) = (self.node.clone(), mid_round.unwrap_or_else(clock::instant));
@@ -152,9 +132,7 @@ impl Driver {
         let (links_due, now) = (self.links.transmit(), clock::instant());
         let rests_until = self.cadence.rests_until();
         if now < rests_until {
-            if !is_light {
-                self.rest = Rest::Due { until: rests_until, since: now };
-            }
+            self.rest = Rest::Due { until: rests_until, since: now };
             cx.waker().wake_by_ref();
         } else if self.node.shared().inbox.poll_events(cx).is_ready()
             || self.links.has_news()
