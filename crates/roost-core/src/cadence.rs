@@ -4,7 +4,8 @@
 //! each client, a sync, and the wake-ups around those. Without pacing, a node makes many small
 //! batches, and its thread is full at a third of the load that it could serve. So the rate of
 //! packets is limited: after each batch a busy node rests, for longer the more packets it sent.
-//! Nothing is dropped.
+//! Nothing is dropped. Only batches wait: a resting node still hears its peers and its disk, and
+//! [starts syncs and answers](crate::Node::start_sync_and_answer), since those cost no packets.
 //!
 //! Packets are the measure because they are what other nodes and the network pay for. Reads that a
 //! node answers by itself send none, so a client that makes them one after another is never slowed.
@@ -27,11 +28,8 @@ const SPACING: Duration = Duration::from_micros(160);
 /// From the start of one batch to that of the next. A write passes through four or five.
 const LONGEST: Duration = Duration::from_micros(640);
 /// A driver that runs no handlers and serves no clients has the time for more batches.
-const LONGEST_WITH_SHARD_THREADS: Duration = Duration::from_micros(400);
-/// A node is busy while its packets are closer than this on average. On any other, a rest would
-/// merge few.
-const BUSY_SPACING: Duration = Duration::from_micros(500);
-/// How far ahead of that pace a node must get, so that a burst is not slowed.
+const LONGEST_WITH_SHARD_THREADS: Duration = Duration::from_micros(440);
+/// A node is busy once it is this far ahead of its packets' spacing, so that a burst is not slowed.
 const BURST: Duration = Duration::from_millis(20);
 
 /// A batch stays open for this long at most, less three round trips of a commit. So it does only
@@ -82,7 +80,7 @@ impl Cadence {
     }
 
     fn spend(&mut self, began: Instant, packets: u32) {
-        self.sent_by = (self.sent_by.max(began) + BUSY_SPACING * packets).min(began + 2 * BURST);
+        self.sent_by = (self.sent_by.max(began) + SPACING * packets).min(began + 2 * BURST);
         if self.sent_by > began + BURST {
             let longest = if self.has_shard_threads { LONGEST_WITH_SHARD_THREADS } else { LONGEST };
             self.rests_until = began + (SPACING * packets).min(longest);
@@ -133,7 +131,7 @@ mod tests {
 
     #[test]
     fn a_light_load_a_burst_and_local_reads_never_wait() {
-        assert_eq!(Node::new().run(1000, 2, 1000), 1000);
+        assert_eq!(Node::new().run(1000, 6, 1000), 1000);
         assert_eq!(Node::new().run(10, 4, 10), 10);
         assert_eq!(Node::new().run(1000, 0, 10), 10);
     }
@@ -146,7 +144,7 @@ mod tests {
     #[test]
     fn shard_threads_shorten_the_longest_rest() {
         let threaded = || Node { cadence: Cadence::new(2), ..Node::new() };
-        assert_eq!([1, 3, 30].map(|packets| threaded().run(1000, packets, 10)), [160, 400, 400]);
+        assert_eq!([1, 3, 30].map(|packets| threaded().run(1000, packets, 10)), [160, 440, 440]);
     }
 
     #[test]

@@ -42,7 +42,8 @@ pub struct Start {
 ///    [`finish_turn`](Self::finish_turn).
 /// 3. [`flush`](Self::flush), and act on the outputs. All since the last flush is one batch: one
 ///    log entry for each shard, one packet for each peer and one sync.
-/// 4. Rest for as long as the [cadence](crate::cadence) says. Then wait for an input, or until
+/// 4. Rest for as long as the [cadence](crate::cadence) says, with only step 1 and
+///    [`start_sync_and_answer`](Self::start_sync_and_answer). Then wait for an input, or until
 ///    [`wake_at`](Self::wake_at).
 ///
 /// Those steps also step the node's one [runner](crate::runner). A driver that has

@@ -106,6 +106,15 @@ pub enum Arrival {
     Watch(Box<WatchInput>),
 }
 
+impl Arrival {
+    fn is_heard_in_a_rest(&self) -> bool {
+        match self {
+            Self::Input(input) => matches!(**input, Input::Disk(_)),
+            other => matches!(other, Self::Packet { .. }),
+        }
+    }
+}
+
 impl From<Input> for Arrival {
     fn from(input: Input) -> Self {
         Self::Input(Box::new(input))
@@ -309,6 +318,7 @@ impl Sim {
         let wanted =
             match (process.unsent.is_empty(), process.inbox.is_empty() && !process.owes_flush) {
                 (false, _) => self.now,
+                (true, false) if process.inbox.iter().any(Arrival::is_heard_in_a_rest) => self.now,
                 (true, false) => rested,
                 (true, true) => machine.clock.time_of(process.node.wake_at()).max(rested),
             };
@@ -335,11 +345,15 @@ impl Sim {
         let (turns_elsewhere, writes_elsewhere) = process.reported_turns();
         let had_input = process.take_in(now, &mut work);
         let mut outputs = Vec::new();
-        if had_input && process.cadence.answers_early() {
+        let is_resting = now.instant < process.cadence.rests_until();
+        if is_resting || had_input && process.cadence.answers_early() {
             process.node.start_sync_and_answer(&mut outputs);
         }
-        work.hand_offs += self.post_parcels(id);
-        let worked = self.run_turns(id, now, &work) || had_input;
+        let mut worked = had_input;
+        if !is_resting {
+            work.hand_offs += self.post_parcels(id);
+            worked |= self.run_turns(id, now, &work);
+        }
 
         let Some(process) = &mut self.machines[id.0 as usize].process else { return };
         if self.hazards.fickle_promise == 0.0 {
@@ -349,14 +363,16 @@ impl Sim {
             process.node.knobs().force_promises(Some(ms(self.dice.u64(..1200))));
         }
         let is_held = self.dice.chance(self.hazards.held_batch);
-        process.owes_flush = is_held && self.dice.bool();
-        if process.owes_flush {
-            process.node.flush_answers(now, &mut outputs);
-        } else {
-            process.node.flush(now, &mut outputs);
-            process.cadence.on_batch(now.instant, &outputs);
+        process.owes_flush = is_resting || is_held && self.dice.bool();
+        if !is_resting {
+            if process.owes_flush {
+                process.node.flush_answers(now, &mut outputs);
+            } else {
+                process.node.flush(now, &mut outputs);
+                process.cadence.on_batch(now.instant, &outputs);
+            }
+            work.hand_offs += self.post_parcels(id);
         }
-        work.hand_offs += self.post_parcels(id);
         let process = self.machines[id.0 as usize].process.as_mut().expect("it is running");
         let longest_us = if is_held { 2000 } else { 100 };
         work.writes = process.node.context().counters.writes - writes_before - writes_elsewhere;

@@ -6,7 +6,6 @@
 
 mod effects;
 mod load;
-mod rest;
 mod threads;
 
 use std::sync::Arc;
@@ -32,7 +31,6 @@ use crate::shard::{ShardThreads, Steps};
 use crate::turns::Seat;
 use crate::{Handle, trace};
 use load::LoadMeter;
-use rest::Rest;
 pub use threads::drive;
 
 /// While turns wait, they get as long as the rest of the round took, within these bounds. With a
@@ -55,7 +53,6 @@ pub struct Driver {
     answers: Answers,
     next_client: u64,
     cadence: Cadence,
-    rest: Rest,
     /// This round has brought a request.
     has_request: bool,
     /// When the round began that has left the runtime to run turns, and is yet to end.
@@ -96,7 +93,6 @@ impl Driver {
             clients: HashMap::default(),
             answers: Answers::default(),
             next_client: 0,
-            rest: Rest::default(),
             has_request: false,
             mid_round: None,
             core_due: Instant::default(),
@@ -109,12 +105,10 @@ impl Driver {
 
     /// Runs one round. If it has turns, this returns for them and ends the round when next polled.
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Pause> {
-        if self.rest.goes_on(&mut self.links) {
-            cx.waker().wake_by_ref();
-            return Poll::Pending;
-        }
         let mid_round = self.mid_round.take();
-        if mid_round.is_some() || self.gather(cx) {
+        if mid_round.is_none() && self.is_resting() {
+            self.listen(cx);
+        } else if mid_round.is_some() || self.gather(cx) {
             let (node, began) = (self.node.clone(), mid_round.unwrap_or_else(clock::instant));
             let mut core = node.shared().core.lock();
             if mid_round.is_none()
@@ -129,28 +123,51 @@ impl Driver {
         }
         let load = self.load.review(clock::instant(), &self.node.shared().metrics, &self.shards);
         self.inputs.extend(load.map(Input::Load));
-        let (links_due, now) = (self.links.transmit(), clock::instant());
-        let rests_until = self.cadence.rests_until();
-        if now < rests_until {
-            self.rest = Rest::Due { until: rests_until, since: now };
-            cx.waker().wake_by_ref();
-        } else if self.node.shared().inbox.poll_events(cx).is_ready()
-            || self.links.has_news()
-            || self.disks.has_news(cx)
-        {
-            // Entering the runtime after turns swallows the wake-ups that came during them.
-            cx.waker().wake_by_ref();
-        } else {
-            self.alarm.wake_by(cx, self.core_due.min(links_due));
-        }
+        self.wait(cx);
         Poll::Pending
+    }
+
+    fn is_resting(&self) -> bool {
+        clock::instant() < self.cadence.rests_until()
+    }
+
+    /// Sends what is queued, and arranges to be woken. In a rest no client or shard thread wakes it.
+    fn wait(&mut self, cx: &mut Context<'_>) {
+        let links_due = self.links.transmit();
+        let round_due = match self.is_resting() {
+            true => self.cadence.rests_until(),
+            false if self.node.shared().inbox.poll_events(cx).is_ready() => Instant::default(),
+            false => self.core_due,
+        };
+        // Entering the runtime after turns swallows the wake-ups that came during them.
+        match self.links.has_news() || self.disks.has_news(cx) {
+            true => cx.waker().wake_by_ref(),
+            false => self.alarm.wake_by(cx, round_due.min(links_due)),
+        }
+    }
+
+    /// In a rest, does all that peers and the disk call for short of a batch.
+    fn listen(&mut self, cx: &mut Context<'_>) {
+        self.take_inputs(cx);
+        if !self.inputs.is_empty() {
+            let node = self.node.clone();
+            let (mut core, now) = (node.shared().core.lock(), clock::now());
+            self.handle_inputs(now, &mut core);
+            core.start_sync_and_answer(&mut self.outputs);
+            self.act_on_outputs(now.instant, &core);
+            self.core_due = self.core_due.min(self.cadence.rests_until());
+        }
+    }
+
+    fn take_inputs(&mut self, cx: &mut Context<'_>) {
+        self.inputs.extend(self.disks.take_event().map(Input::Disk));
+        self.links.receive(cx, &mut self.inputs);
     }
 
     /// Returns whether the core has work. Often only a link has.
     fn gather(&mut self, cx: &mut Context<'_>) -> bool {
         self.node.shared().inbox.take(&mut self.events);
-        self.inputs.extend(self.disks.take_event().map(Input::Disk));
-        self.links.receive(cx, &mut self.inputs);
+        self.take_inputs(cx);
         !self.events.is_empty() || !self.inputs.is_empty() || clock::instant() >= self.core_due
     }
 

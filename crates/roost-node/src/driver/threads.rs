@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 use tokio::task::coop::unconstrained;
 
-use super::{Driver, Pause, rest, run_own_turns};
+use super::{Driver, Pause, run_own_turns};
 use crate::shard::ShardThreads;
 use crate::turns::Seat;
 use crate::{Handle, clock, watch_thread};
@@ -50,7 +50,6 @@ pub fn drive(runtime: Runtime, driver: Driver) -> io::Result<()> {
 
 impl Engine {
     fn run(&self, seat: Seat) {
-        rest::sleep_precisely();
         let mut backlog = None;
         loop {
             let batches = poll_fn(|cx| match self.driver.lock().as_mut() {

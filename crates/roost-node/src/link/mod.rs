@@ -325,7 +325,7 @@ impl Links {
     }
 
     /// Writes all that is due, dials where there is no connection, and says when to call again.
-    pub fn write_due(&mut self) -> Instant {
+    fn write_due(&mut self) -> Instant {
         let now = clock::instant();
         if now >= self.next_sweep {
             self.close_idle(now);
