@@ -175,3 +175,5 @@ One machine holds thirty nodes only to about 20,000 requests/s in all, and the p
 With the threads and the gateways' [windows](windows.md), is it served now? If not, which thread of which node is full? And does the smooth one hold while a site and one more machine freeze?
 
 Their profile showed drivers that keep other metros' copies current, which one metro on one machine never does. So a second question: what does each cure gain there, in turn, and do fewer threads do better at peak?
+
+A third, once one machine had shown threads that queue on one core beside idle ones: does keeping them apart shorten the tail there too?
