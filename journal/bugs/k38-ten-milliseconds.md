@@ -8,4 +8,4 @@ Covers K38. Found by the [benchmarks](../../docs/benchmarks.md).
 
 **A fix.** None is known. The story holding would not show that the target is met. Only the benchmark on separate machines can.
 
-**Test.** `known_bug_near_writes_take_under_ten_milliseconds_at_p99_at_a_sites_peak`, in the simulator's stories.
+**Test.** None fails now. The story, `near_writes_take_under_ten_milliseconds_at_p99_at_a_sites_peak`, has held since [rests that listen](../rests-that-listen.md).

@@ -30,7 +30,7 @@ const LONGEST: Duration = Duration::from_micros(640);
 /// A driver that runs no handlers and serves no clients has the time for more batches.
 const LONGEST_WITH_SHARD_THREADS: Duration = Duration::from_micros(440);
 /// A node is busy once it is this far ahead of its packets' spacing, so that a burst is not slowed.
-const BURST: Duration = Duration::from_millis(20);
+const BURST: Duration = SPACING.saturating_mul(40);
 
 /// A batch stays open for this long at most, less three round trips of a commit. So it does only
 /// where sites are under a millisecond apart.

@@ -1,9 +1,20 @@
 //! A busy node's packets carry more, and so do a busy shard's entries.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use roost_core::cluster::Noise;
 use roost_core::ids::NodeId;
-use roost_sim::{Ask, Call, Class, CpuCosts, Object, Seed, Sim, Work, metros, ms, secs, us};
+use roost_core::request::Operation;
+use roost_sdk::runtime;
+use roost_sim::{
+    Ask, Call, Class, CpuCosts, NetworkFaults, Object, Seed, Sim, Work, metros, ms, plain_request,
+    secs, us,
+};
+use serde_json::json;
+
+use crate::known_bugs::setup::{put_off_checkpoints, register_in};
+use crate::raw::write_request;
 
 /// A cluster, and an object that is at home in `nyc1`.
 fn with_object() -> (Sim, Object) {
@@ -26,7 +37,7 @@ fn write(
     count: usize,
     gap: Duration,
 ) -> (Work, Duration) {
-    let (mut sent_at, mut longest) = (std::collections::BTreeMap::new(), Duration::ZERO);
+    let (mut sent_at, mut longest) = (BTreeMap::new(), Duration::ZERO);
     let mut gateways = gateways.iter().cycle().take(count).peekable();
     loop {
         if let Some(&gateway) = gateways.next() {
@@ -110,4 +121,40 @@ fn writes_that_cannot_leave_yet_share_an_entry() {
     write(&mut sim, &object, &[gateway], 4000, us(100));
     let made = entries(&sim) - before;
     assert!(made < 2200, "{made} entries");
+}
+
+// Five sites each take their share of the brief's peak, on links and processors as measured.
+#[test]
+fn near_writes_take_under_ten_milliseconds_at_p99_at_a_sites_peak() {
+    // Five sites' share of 2 million requests a second over 240.
+    let gap = us(24);
+    // Round trips of 2.2 to 3.4 ms, as between the benchmark's machines.
+    let mut world = metros(&[5]);
+    world.rtt_ms.iter_mut().flatten().filter(|rtt| **rtt > 0.0).for_each(|rtt| *rtt += 0.8);
+    let mut sim = Sim::in_world(Seed(7), &world, 1);
+    put_off_checkpoints(&mut sim);
+    let sites = ["nyc1", "nyc2", "nyc3", "nyc4", "nyc5"];
+    let registers = sites.map(|site| register_in(&mut sim, site).key);
+    let noise = Noise::ROUGH;
+    sim.set_network_faults(NetworkFaults { noise, ..NetworkFaults::default() });
+    sim.charge_for_cpu(CpuCosts::MEASURED);
+    let (mut sent, mut times) = (BTreeMap::new(), Vec::new());
+    for number in 0..40_000 {
+        let (gateway, register) = (sim.node(sites[number % 5]), &registers[number / 5 % 5]);
+        if number % 4 == 0 {
+            let put = write_request(register, "put", json!({"value": number}));
+            sent.insert(sim.begin_request(gateway, put), sim.now());
+        } else {
+            let get = runtime::Call { method: "get".to_owned(), args: "{}".into() };
+            sim.begin_request(gateway, plain_request(register, Operation::Read(get)));
+        }
+        sim.run_for(gap);
+        for (client, response) in sim.poll_all() {
+            assert!(response.unwrap().answer.is_ok());
+            times.extend(sent.remove(&client).map(|at| sim.now() - at));
+        }
+    }
+    times.sort();
+    let p99 = times[times.len() * 99 / 100];
+    assert!(p99 < ms(10), "the p99 is {p99:?}");
 }
