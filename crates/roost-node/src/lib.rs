@@ -32,6 +32,7 @@ mod driver;
 mod faults;
 mod file_work;
 mod handle;
+mod hold_ups;
 mod http;
 mod in_cluster;
 mod inbox;

@@ -1,6 +1,5 @@
 //! The clocks, and one precise timer.
 
-pub mod hold_ups;
 mod monotonic;
 mod setting_file;
 pub mod stopwatch;

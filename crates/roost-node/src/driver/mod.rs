@@ -22,9 +22,9 @@ use roost_core::turn::Turn;
 use roost_core::watch::WatchInput;
 
 use crate::client::threads::{Answers, Asker};
-use crate::clock::hold_ups::HoldUps;
 use crate::clock::{self, Alarm, SettingFile};
 use crate::disk::Disks;
+use crate::hold_ups::HoldUps;
 use crate::inbox::Event;
 use crate::link::Links;
 use crate::shard::{ShardThreads, Steps};

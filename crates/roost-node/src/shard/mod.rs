@@ -18,7 +18,7 @@ use roost_core::runner::{Parcel, Report, RunnerId, SharedRunner};
 use roost_core::time::Instant;
 use smallvec::SmallVec;
 
-use crate::clock::hold_ups::HoldUps;
+use crate::hold_ups::HoldUps;
 use crate::inbox::Event;
 use crate::turns::Seat;
 use crate::{Handle, clock};
