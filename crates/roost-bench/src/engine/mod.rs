@@ -1,6 +1,7 @@
 //! Carries out a plan in three phases: set the objects up, load them, and read them back.
 
 mod caller;
+mod cores;
 mod dealer;
 mod fleet;
 mod padding;

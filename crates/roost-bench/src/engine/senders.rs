@@ -2,6 +2,7 @@
 //! they share nothing on the way to the cluster.
 
 use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -10,6 +11,7 @@ use roost_client::Protocol;
 use tokio::sync::mpsc;
 use tokio::task::coop::unconstrained;
 
+use super::cores::on_part;
 use super::dealer::Dealer;
 use super::worker::{Order, TICK, Worker};
 use crate::job::Job;
@@ -62,7 +64,7 @@ impl<'a> Senders<'a> {
         let rate_at = |second| plan.streams.iter().map(|it| it.rate(f64::from(second))).sum();
         let highest = (0..options.seconds).map(rate_at).fold(0.0, f64::max) + plan.hidden_rate;
         let own_rate = highest * own_sites as f64 / run.share.len() as f64;
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let cores = thread::available_parallelism().map_or(1, usize::from);
         let enough =
             ((own_rate / RATE_PER_THREAD).ceil() as usize).min(cores - 1).clamp(1, MAX_THREADS);
         let threads = options.threads.map_or(enough, usize::from);
@@ -90,14 +92,22 @@ impl<'a> Senders<'a> {
 
     /// Sends the jobs that belong to this generator's sites, and waits for their outcomes.
     pub fn send(&self, pace: Pace, jobs: impl Iterator<Item = (Micros, Job)>) -> Result<()> {
-        std::thread::scope(|scope| {
-            let start = |_| {
+        thread::scope(|scope| {
+            let start = |nth| {
                 let (orders, inbox) = mpsc::channel(BATCHES_AHEAD);
                 let recorder = self.sample_log.recorder();
-                (orders, scope.spawn(move || self.work(pace, inbox, recorder)))
+                let work =
+                    move || on_part(nth, self.threads + 1, || self.work(pace, inbox, recorder));
+                (
+                    orders,
+                    thread::Builder::new()
+                        .name("sender".into())
+                        .spawn_scoped(scope, work)
+                        .expect("a thread starts"),
+                )
             };
             let (outboxes, workers): (Vec<_>, Vec<_>) = (0..self.threads).map(start).unzip();
-            self.deal(pace, jobs, outboxes);
+            on_part(self.threads, self.threads + 1, || self.deal(pace, jobs, outboxes));
             workers.into_iter().try_for_each(|it| it.join().expect("a worker does not panic"))
         })
     }
