@@ -24,7 +24,6 @@ use crate::blocks::MethodCall;
 use crate::client::threads::{Asker, become_thread};
 use crate::clock::stopwatch::Stopwatch;
 use crate::in_cluster::InCluster;
-use crate::process::cores::{self, Role};
 use crate::process::side_thread::{self, exit_on_panic};
 use crate::slow_reads::SlowReads;
 use crate::turns::{SLOW, WATCHDOG_TICK};
@@ -100,7 +99,6 @@ impl LocalReads {
 
     fn serve(&self, number: usize) {
         become_thread(number);
-        let _settled = cores::settle(Role::Client(number));
         let ClientThread { runtime, queue } = &self.threads[number];
         let (replaced, mut reader) = (queue.lock().replaced, None);
         loop {

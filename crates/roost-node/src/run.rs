@@ -22,7 +22,7 @@ use crate::http::renewal;
 use crate::inbox::{Event, Inbox};
 use crate::process::descriptors::Descriptors;
 use crate::process::random::random;
-use crate::process::{cores, listen, side_thread, startup};
+use crate::process::{listen, side_thread, startup};
 use crate::releases::Releases;
 use crate::{Barred, Handle, admin, clock, driver, http, link};
 
@@ -42,7 +42,6 @@ pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
         .enable_all()
         .event_interval(TASKS_PER_ROUND)
         .max_blocking_threads(side_thread::BLOCKING_THREADS)
-        .on_thread_start(cores::float)
         .build()?;
     let build = Arc::new(Build::open(&folder, &app)?);
     let blocks = Blocks::load(&folder, &build.name);
@@ -94,8 +93,6 @@ fn start(
     let peers = listen(folder.settings.peer_listen, &known_as.peer)?;
     tracing::info!(node = folder.settings.name, listen = %clients.local_addr()?, "started");
 
-    let threads = &folder.settings.threads;
-    cores::divide(threads.cores(), threads.client(), threads.shard());
     let node = Handle::new(folder, releases, build, blocks, core, inbox, faults)?;
     tokio::spawn(link::accept(node.clone(), peers));
     tokio::spawn(renewal::follow_https_files(node.clone(), hangups));

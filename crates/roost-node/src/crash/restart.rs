@@ -11,8 +11,6 @@ use std::path::PathBuf;
 use std::sync::atomic::AtomicPtr;
 use std::{env, fs, ptr};
 
-use crate::process::cores;
-
 /// All that a restart needs, made ready while memory can still be allocated.
 pub struct Restart {
     arguments: Vec<AtomicPtr<c_char>>,
@@ -28,9 +26,7 @@ impl Restart {
 
     /// Returns only if the kernel refuses. A signal handler may call this.
     pub fn now(&self) {
-        // The new program would take this thread's cores for all that it has.
-        cores::float();
-        // It also inherits the mask of this thread, which may block the signal that it is
+        // The new program inherits the mask of this thread, which may block the signal that it is
         // handling.
         let mut no_signals = MaybeUninit::uninit();
         let (arguments, environment) = (self.arguments.as_ptr(), self.environment.as_ptr());

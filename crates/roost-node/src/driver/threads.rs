@@ -14,7 +14,6 @@ use tokio::runtime::Runtime;
 use tokio::task::coop::unconstrained;
 
 use super::{Driver, Pause, run_own_turns};
-use crate::process::cores::{self, Role};
 use crate::shard::ShardThreads;
 use crate::turns::Seat;
 use crate::{Handle, clock, watch_thread};
@@ -40,10 +39,7 @@ pub fn drive(runtime: Runtime, driver: Driver) -> io::Result<()> {
         driver: Mutex::new(Some(driver)),
     });
     let (turns, driven) = (&node.shared().turns, Arc::clone(&engine));
-    turns.start_thread("driver", move |seat| {
-        let _settled = cores::settle(Role::Driver);
-        driven.run(seat);
-    })?;
+    turns.start_thread("driver", move |seat| driven.run(seat))?;
     watch_thread::start(&node)?;
     turns.watch(&node)?;
     let (closed, on_closed) = std::sync::mpsc::channel::<()>();

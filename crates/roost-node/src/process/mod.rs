@@ -1,6 +1,5 @@
 //! What all of a node's threads need of the operating system, apart from its disk and clocks.
 
-pub mod cores;
 pub mod descriptors;
 pub mod listen;
 pub mod log_queue;

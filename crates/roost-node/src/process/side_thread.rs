@@ -6,8 +6,6 @@ use std::{io, process, thread};
 
 use tokio::runtime::{Builder, Handle};
 
-use super::cores;
-
 /// The exit code after a panic in the core: `EX_SOFTWARE`.
 const PANICKED: i32 = 70;
 
@@ -23,10 +21,7 @@ pub fn start(name: &str, builder: &mut Builder) -> io::Result<Handle> {
 }
 
 pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
-    thread::Builder::new().name(name.into()).spawn(|| {
-        cores::float();
-        work();
-    })?;
+    thread::Builder::new().name(name.into()).spawn(work)?;
     Ok(())
 }
 

@@ -20,7 +20,6 @@ use smallvec::SmallVec;
 
 use crate::hold_ups::HoldUps;
 use crate::inbox::Event;
-use crate::process::cores::{self, Role};
 use crate::turns::Seat;
 use crate::{Handle, clock};
 
@@ -77,10 +76,7 @@ impl ShardThreads {
         });
         for id in (0..threads.runners.len()).map(RunnerId) {
             let threads = Arc::clone(&threads);
-            node.shared().turns.start_thread("shard", move |seat| {
-                let _settled = cores::settle(Role::Shard(id.0));
-                threads.work(id, seat);
-            })?;
+            node.shared().turns.start_thread("shard", move |seat| threads.work(id, seat))?;
         }
         Ok(threads)
     }

@@ -20,7 +20,6 @@ use self::seating::Seating;
 pub use self::seating::ThreadShare;
 pub use self::turnstile::Turnstile;
 use crate::clock;
-use crate::process::cores;
 use crate::process::side_thread::BLOCKING_THREADS;
 
 /// Their set-up and the check of their tokens take a thread about a third of a millisecond.
@@ -106,6 +105,5 @@ impl ClientThreads {
 fn new_runtime() -> io::Result<Runtime> {
     let mut builder = runtime::Builder::new_current_thread();
     // Answers are woken from the driver's thread, and must not wait behind new requests.
-    builder.enable_all().global_queue_interval(2);
-    builder.max_blocking_threads(BLOCKING_THREADS).on_thread_start(cores::float).build()
+    builder.enable_all().global_queue_interval(2).max_blocking_threads(BLOCKING_THREADS).build()
 }

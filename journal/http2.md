@@ -1,0 +1,65 @@
+# HTTP/2 by nghttp2
+
+**Problem.** Client threads took [39 of a request's 90 µs](request-costs.md), and `h2`, hyper and tokio were 45% of that. The target was a third of the whole. **It is missed by far.**
+
+## Options
+
+Servers that only answer with a node's headers, under `callgrind`. `h2load` sent 20,000 requests, eight at a time. The Rust figures include about 4,500 for building the reply.
+
+| | Instructions a request | |
+|---|---|---|
+| hyper, with a task for each stream | 35,700 | As it was |
+| `h2` driven directly | 30,900 | Not built |
+| **nghttp2, inside `nghttpd`** | 10,400, and 12,100 with the allocator and libc | Built |
+| Frames and HPACK of our own | Not measured | Not built |
+
+I expected the task for each stream to be the cost, and it is an eighth. The rest is inside `h2`: Huffman coding, searches of its table, copies of frames, and counts of streams under a lock.
+
+nghttp2 is C, and parses what strangers send. It is also what curl and Node.js use. All `unsafe` is in two files of `roost-http2`, whose callbacks cannot reach the session.
+It is still a quarter of a client thread. Our own protocol might save three fifths of that, about 5% of a node, and we would then own every defence against floods of frames.
+
+## The design
+
+One task serves a connection and polls only the streams that were woken. A pass sends the answers that are ready in one write, and then reads. A connection keeps no buffer of ours while it waits.
+Requests still become `http::Request`s and go through the same routes as those of HTTP/1.1, so no rule is written twice. The Rust client uses the same crate, and builds no map of headers in either direction.
+
+## What each change gained
+
+In time, one client thread under the whole on-sale at 35,000 requests/s took 26.8 µs a request before and 21.5 after. That is one pair of runs without LTO, on a busy machine.
+With release builds on a 32-core machine whose host was busy, each under its own generator:
+
+| 50,000 a site | Before | After |
+|---|---|---|
+| Snapshot reads, p50 in ms | 4.1 · 5.2 · 8.3 | 2.5 · 2.2 · 2.0 |
+| Near writes, p50 | 11.9 · 16.8 · 20.0 | 14.1 · 12.7 · 11.6 |
+| Requests/s for each core | 13,250 · 13,820 · 13,620 | 14,370 · 14,000 · 13,750 |
+
+At 25,000 the CPU for each request did not change. A thread with time to spare wakes more often and writes smaller packets, and a write to a socket costs about as much as a request. So a saving shows as a shorter wait.
+
+## What is left
+
+A client thread at 25,000 requests/s, by `perf`:
+
+| | Share |
+|---|---|
+| The kernel: writes 14, waiting for events 7, reads 3 | 24% |
+| nghttp2, of which decoding headers is 8 | 22% |
+| Our routes, checks and reply | 21% |
+| The snapshot read: handler 7, rows 5, cache of answers 2 | 16% |
+| Building the request's head and future | 7% |
+| The rest | 10% |
+
+No function of ours has over 2%. The 3 to 6 µs of a bare HTTP/2 server are the first two rows in large batches. A third of the old cost would need our own protocol, and calls that bypass the `http` crate's types.
+The gateway is as flat, at about 12% of the driver, and was left alone.
+
+Over HTTP/1.1 a request has a packet of its own, and the kernel is half of the thread. hyper also fills room for 1,000 headers at each request, which was 5% without LTO. The limit is documented, so it stays.
+
+## What nghttp2 does unasked
+
+| By default it | Which would | So |
+|---|---|---|
+| Skips a field with a bad character | Run a write without its idempotency key | The stream is reset |
+| Ends the connection for one wrong `Content-Length` | Drop all of a proxy's users. A model that tested the node found this | The node checks requests itself |
+| Ends a connection that resets over 33 streams a second, after 1,000 | Do the same when users leave their pages | The limit is 100,000 |
+| Drops a head of over 64 KiB that it is given to send | Leave the client waiting | There is no such limit |
+| Hashes streams' ids with a seed of zero | Let a client choose ids that collide | The seed is random |
