@@ -10,8 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::key::{Key, random};
-use crate::moment::Moment;
-use crate::names::{CharterName, ERASED, IDENTITY, SHARDS};
+use crate::names::{CharterName, IDENTITY, SHARDS};
 use crate::store::Store;
 
 const FORMAT: u32 = 1;
@@ -117,12 +116,6 @@ impl Archive {
             Err(error) if error.is::<BadFile>() => self.write(name.file(), charter).await,
             read => read.map(drop),
         }
-    }
-
-    /// Hides all that the id has had up to then from every reader.
-    pub async fn erase(&self, object: &ObjectKey, through: Moment) -> Result<()> {
-        let name = format!("{ERASED}/{}-{}", self.pseudonym(object), through.0);
-        self.write(name, &()).await
     }
 
     pub(crate) fn pseudonym(&self, object: &ObjectKey) -> String {

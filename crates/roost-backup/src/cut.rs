@@ -65,7 +65,7 @@ impl<'a> Cut<'a> {
         while let Some((shard, view)) = views.try_next().await? {
             while let Some(query) = export.query(shard) {
                 for exported in export.on_answer(shard, query.answer(&view))? {
-                    if reader.erased_through(&exported.object) >= Some(Moment(stamp.micros)) {
+                    if reader.erased_through(&exported.object) >= Some(stamp) {
                         erased += u64::from(exported.page.first);
                     } else {
                         take(exported).await?;

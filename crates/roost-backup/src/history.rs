@@ -22,33 +22,21 @@ use crate::windows::Window;
 pub struct History {
     /// The times that it covers. Nothing is known of those between them.
     pub windows: Vec<Window>,
-    /// The latest ones.
-    pub versions: BTreeMap<Version, PastVersion>,
+    /// The latest ones, oldest first. Each window begins with the one that it found.
+    pub versions: Vec<PastVersion>,
     /// Some were left out, for the limit.
     pub has_earlier: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct PastVersion {
+    pub version: Version,
     /// The first time at which a restore gives it.
     pub at: Moment,
     pub shard: ShardId,
     pub has_data: bool,
-    /// `None` if it was not written then, but was the object's state as a window began.
-    pub rows_changed: Option<usize>,
-}
-
-impl History {
-    fn note(&mut self, version: Version, past: PastVersion, limit: usize) {
-        let known = self.versions.entry(version).or_insert(past);
-        if past.at < known.at {
-            *known = past;
-        }
-        if self.versions.len() > limit {
-            self.versions.pop_first();
-            self.has_earlier = true;
-        }
-    }
+    /// False if it is only the state in which a window found the object.
+    pub is_new: bool,
 }
 
 impl Reader {
@@ -56,19 +44,34 @@ impl Reader {
     pub async fn history(
         &self,
         object: &ObjectKey,
-        mut within: Window,
+        within: Window,
         map: &ClusterMap,
         limit: usize,
     ) -> Result<History> {
-        if let Some(erased) = self.erased_through(object) {
-            within.from = within.from.max(Moment(erased.0.saturating_add(1)));
-        }
-        let windows = self.coverage(within).await?.windows;
-        let mut history = History { windows: windows.clone(), ..History::default() };
-        for window in windows {
-            let note = |version, past| history.note(version, past, limit);
+        let (mut history, erased) =
+            (History::default(), self.erased_through(object).unwrap_or_default());
+        for mut window in self.coverage(within).await?.windows {
+            let Stamp { run, .. } = self.stamp(window.from).await?;
+            if run == erased.run {
+                window.from = window.from.max(Moment(erased.micros.saturating_add(1)));
+            }
+            if run < erased.run || window.from > window.to {
+                continue;
+            }
+            // A version may come again in another window, if the cluster has lost writes between them.
+            let mut versions = BTreeMap::<_, PastVersion>::new();
+            let note = |past: PastVersion| {
+                let known = versions.entry((past.version, past.has_data)).or_insert(past);
+                *known = if past.at < known.at { past } else { *known };
+                history.has_earlier |= versions.len() > limit && versions.pop_first().is_some();
+            };
             self.follow(object, window, map, note).await?;
+            history.versions.extend(versions.into_values());
+            history.windows.push(window);
         }
+        history.versions.sort_by_key(|past| past.at);
+        let excess = history.versions.len().saturating_sub(limit);
+        history.has_earlier |= history.versions.drain(..excess).count() > 0;
         Ok(history)
     }
 
@@ -77,7 +80,7 @@ impl Reader {
         object: &ObjectKey,
         Window { from, to }: Window,
         map: &ClusterMap,
-        mut note: impl FnMut(Version, PastVersion),
+        mut note: impl FnMut(PastVersion),
     ) -> Result<()> {
         let (start, spaces) = (self.stamp(from).await?, spaces_about(object));
         let mut search = Search::new(self, object, start, map);
@@ -86,11 +89,8 @@ impl Reader {
             let pages = export.on_answer(shard, query.answer(&search.views[&shard]));
             // One that was partly imported had no state yet.
             if let Some(first) = pages.iter().flatten().next() {
-                let has_data = first.page.schema.is_some();
-                note(
-                    first.page.version,
-                    PastVersion { at: from, shard, has_data, rows_changed: None },
-                );
+                let (version, has_data) = (first.page.version, first.page.schema.is_some());
+                note(PastVersion { version, at: from, shard, has_data, is_new: false });
             }
         }
         let mut known: BTreeSet<_> = search.views.into_keys().collect();
@@ -106,11 +106,13 @@ impl Reader {
                 for (at, entry) in entries.iter().filter(|(at, _)| from.0 < *at && *at <= to.0) {
                     let seen = Sighting::of(object, &spaces, shard, entry);
                     if let Some((version, has_data)) = seen.state {
-                        let rows_changed = Some(seen.rows_changed);
-                        note(
+                        note(PastVersion {
                             version,
-                            PastVersion { at: Moment(*at), shard, has_data, rows_changed },
-                        );
+                            at: Moment(*at),
+                            shard,
+                            has_data,
+                            is_new: true,
+                        });
                     }
                     leads.extend(seen.left_for);
                     slot_moved |= seen.slot_moved;

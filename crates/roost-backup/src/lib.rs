@@ -2,7 +2,7 @@
 //!
 //! Every entry has a [`Stamp`] above those of its causes, so the entries up to any stamp are one state
 //! of the cluster. A shard's *base* has its rows as of one stamp, and a *log file* has the entries
-//! between two. A file's name gives those stamps, so a listing shows what can be restored. Files never
+//! between two. A file's name gives those stamps, so a listing shows what can be restored. Those never
 //! change, and those of two leaders may overlap, so writers need no lock.
 //!
 //! A reader gives either the exact state or an error. It never passes over a file.
@@ -12,12 +12,13 @@
 //! | `store`, `key`, `archive` | Reaching a store, and its sealed files |
 //! | `names`, `listing` | Which files a shard has, and what they cover |
 //! | `shipper`, `base`, `upkeep` | A leader's part: log files, bases and retention |
-//! | `reader`, `windows` | One shard as of a stamp, and the times that can be restored |
+//! | `reader`, `windows`, `erasures` | One shard as of a stamp, the times that can be restored, and hidden ids |
 //! | `cut`, `object`, `history` | The whole cluster, one object, and one object's versions |
 
 mod archive;
 mod base;
 mod cut;
+mod erasures;
 mod history;
 mod key;
 mod listing;

@@ -33,10 +33,11 @@ impl Reader {
         at: Moment,
         map: &ClusterMap,
     ) -> Result<FoundObject> {
+        let at = self.stamp(at).await?;
         if let Some(through) = self.erased_through(key).filter(|&through| at <= through) {
-            bail!("{key:?} has been erased from the backup, up to {through}");
+            bail!("{key:?} has been erased from the backup, up to {}", Moment(through.micros));
         }
-        let mut search = Search::new(self, key, self.stamp(at).await?, map);
+        let mut search = Search::new(self, key, at, map);
         let mut pages = Vec::new();
         if let Some((shard, mut export)) = search.run().await? {
             while let Some(query) = export.query(shard) {

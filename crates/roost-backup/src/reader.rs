@@ -14,7 +14,7 @@ use crate::archive::{Archive, BadFile, Charter, on_any_core};
 use crate::base::{BaseIndex, BasePart};
 use crate::listing::chain;
 use crate::moment::Moment;
-use crate::names::{BaseName, CHARTERS, CharterName, ERASED, LogName, SHARDS};
+use crate::names::{BaseName, CHARTERS, CharterName, LogName, SHARDS};
 use crate::shipper::LogFile;
 use crate::{REQUESTS_AT_ONCE, Stamp};
 
@@ -25,8 +25,8 @@ const LONG_SILENCE: Duration = Duration::from_mins(1);
 
 pub struct Reader {
     pub(crate) archive: Archive,
-    /// By pseudonym, the time through which each id is hidden.
-    erased: BTreeMap<String, Moment>,
+    /// By pseudonym, the stamp through which each id is hidden.
+    pub(crate) erased: BTreeMap<String, Stamp>,
     /// The files that have turned out to be missing or damaged. Plans go round them where they can.
     bad: Mutex<BTreeMap<String, BadFile>>,
     /// A shard that had no entry for long around a time that was read, and from when to when.
@@ -85,19 +85,8 @@ impl Plan {
 
 impl Reader {
     pub async fn open(archive: Archive) -> Result<Self> {
-        let mut erased = BTreeMap::<_, Moment>::new();
-        for file in archive.store.list(ERASED).await?.files {
-            if let Some((id, Ok(time))) = file.name.split_once('-').map(|it| (it.0, it.1.parse())) {
-                let through = erased.entry(id.to_owned()).or_default();
-                *through = Moment(time).max(*through);
-            }
-        }
+        let erased = archive.erasures().await?;
         Ok(Self { archive, erased, bad: Mutex::default(), silence: Mutex::default() })
-    }
-
-    pub fn erased_through(&self, object: &ObjectKey) -> Option<Moment> {
-        self.erased.first_key_value()?;
-        self.erased.get(&self.archive.pseudonym(object)).copied()
     }
 
     /// What an operator should know of reads that have succeeded.
@@ -194,20 +183,36 @@ impl Reader {
 
     /// The charter of the whole cut, with every shard that has a part in it. Any other was empty then.
     pub(crate) async fn plan_all(&self, at: Stamp) -> Result<Charter> {
-        let plan = async |shard| match self.plan(shard, at).await {
-            Err(error) if lacks_base(&error) => Ok(None),
-            plan => plan.map(|plan| Some((shard, plan.charter()))),
+        let plan = async |shard| (shard, self.plan(shard, at).await.map(|plan| plan.charter()));
+        let mut plans = stream::iter(self.shards().await?).map(plan).buffered(REQUESTS_AT_ONCE);
+        let (mut planned, mut unplanned) = (BTreeMap::new(), BTreeMap::new());
+        while let Some((shard, plan)) = plans.next().await {
+            match plan {
+                Ok(charter) => drop(planned.insert(shard, charter)),
+                Err(error) => drop(unplanned.insert(shard, error.downcast::<Unrestorable>()?)),
+            }
+        }
+        let Some(&number) = planned.values().max() else {
+            bail!(unplanned.into_values().next().unwrap_or(Unrestorable::TooEarly));
         };
-        let plans = stream::iter(self.shards().await?).map(plan).buffered(REQUESTS_AT_ONCE);
-        let planned =
-            BTreeMap::from_iter(plans.try_collect::<Vec<_>>().await?.into_iter().flatten());
-        let mut charter =
-            self.charter(*planned.values().max().ok_or(Unrestorable::TooEarly)?).await?;
-        if let Some(&shard) = charter.shards.iter().find(|shard| !planned.contains_key(shard)) {
-            bail!(Unrestorable::NoBase(shard));
+        let mut charter = self.charter(number).await?;
+        for &shard in charter.shards.iter().filter(|shard| !planned.contains_key(shard)) {
+            match unplanned.remove(&shard).unwrap_or(Unrestorable::NoBase(shard)) {
+                Unrestorable::NoBase(_) if self.joined_after(shard, at).await? => {}
+                why => bail!(why),
+            }
         }
         charter.shards = planned.into_keys().collect();
         Ok(charter)
+    }
+
+    /// A shard that is not yet in use takes a base only if it has never held anything.
+    async fn joined_after(&self, shard: ShardId, at: Stamp) -> Result<bool> {
+        let bases = self.archive.bases(shard).await?;
+        match bases.iter().find(|base| base.stamp > at && base.stamp.run == at.run) {
+            Some(next) => Ok(!self.charter(next.charter).await?.shards.contains(&shard)),
+            None => Ok(false),
+        }
     }
 
     /// With the number of a charter that its leader had by then, or soon after.

@@ -12,7 +12,9 @@ use crate::archive::{Archive, BadFile};
 use crate::base::BaseIndex;
 use crate::listing::chain;
 use crate::moment::Moment;
-use crate::names::{BaseName, Hour, LogName};
+use crate::names::{BaseName, Hour, LAST_CUT, LogName};
+use crate::reader::Reader;
+use crate::windows::Window;
 
 const LONGEST_BETWEEN_BASES: Duration = Duration::from_hours(24);
 /// A base is due once the log since the last is this large as stored, and twice as large as that base.
@@ -63,13 +65,31 @@ impl Upkeep {
         // The store's clock must agree, or one leap of the cluster's would delete the whole history.
         let written =
             logs.iter().map(|(_, file)| file).chain(&parts).map(|file| file.written).max();
-        let horizon = now.min(written.unwrap_or_default()).minus(keep);
-        let keeps_from = bases.iter().map(|base| base.stamp).rfind(|it| it.micros <= horizon.0);
+        // While any shard is stuck or lost, the others must keep their parts of the last whole cut.
+        let last_cut = match archive.read::<Stamp>(LAST_CUT.into()).await {
+            Err(error) if error.is::<BadFile>() => Stamp::default(),
+            stamp => stamp?,
+        };
+        let horizon = now.min(written.unwrap_or_default()).min(Moment(last_cut.micros)).minus(keep);
+        let is_old = |stamp: &Stamp| stamp.micros <= horizon.0 && *stamp <= last_cut;
+        let keeps_from = bases.iter().map(|base| base.stamp).rfind(is_old);
         Ok(Self { has_base: true, is_restorable, wants_base, keeps_from })
     }
 }
 
 impl Archive {
+    /// Lets retention go on, if some time since `from` can be restored. It lists every shard's files, so
+    /// one leader does it for all.
+    pub async fn note_last_cut(&self, run: u32, from: Moment) -> Result<()> {
+        let reader = Reader::open(self.clone()).await?;
+        let windows = reader.coverage(Window { from, to: Moment::END }).await?.windows;
+        let Some(last) = windows.last() else { return Ok(()) };
+        match reader.stamp(last.to).await? {
+            stamp if stamp.run == run => self.write(LAST_CUT.into(), &stamp).await,
+            _ => Ok(()),
+        }
+    }
+
     /// Deletes all that only the times before the base at `kept` need.
     pub async fn prune(&self, shard: ShardId, kept: Stamp) -> Result<()> {
         let mut bases = self.bases(shard).await?;

@@ -61,19 +61,31 @@ impl Reader {
 
         // For each charter, the last time at which no cut has a file that names it.
         let mut unnamed_until = BTreeMap::new();
-        for &Extent { from, to, charter } in extents.values().flatten() {
-            let until = unnamed_until.entry(charter).or_insert(Moment::END);
-            *until = from.min(Moment(to.0.saturating_sub(1))).min(*until);
-            coverage.newest = coverage.newest.max(to);
+        for own in extents.values() {
+            // Where files overlap, a cut takes the first.
+            let mut reached = Moment(0);
+            for &Extent { from, to, charter } in own {
+                let last_without = match from == to {
+                    true => Moment(to.0.saturating_sub(1)),
+                    false if to <= reached => continue,
+                    false => std::mem::replace(&mut reached, to).max(from),
+                };
+                let until = unnamed_until.entry(charter).or_insert(Moment::END);
+                *until = last_without.min(*until);
+                coverage.newest = coverage.newest.max(to);
+            }
         }
         let mut windows = Vec::from_iter((!joined.is_empty()).then_some(within));
         let founding = joined.values().min().copied();
         for (shard, joined) in joined {
             let extents = extents.get(&shard).into_iter().flatten();
+            let empty_base =
+                extents.clone().find(|it| it.from == it.to).filter(|it| it.charter < joined);
             let mut own = chains(extents.filter(|it| charters.binary_search(&it.charter).is_ok()));
             if Some(joined) != founding {
                 let unneeded = unnamed_until.range(joined..).map(|(_, &until)| until).min();
-                let to = unneeded.unwrap_or(Moment::END);
+                let to =
+                    unneeded.unwrap_or(Moment::END).max(empty_base.map_or(Moment(0), |it| it.to));
                 own = merged(own.into_iter().chain([Window { from: Moment(0), to }]).collect());
             }
             windows = intersection(&windows, &own);

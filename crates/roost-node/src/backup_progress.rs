@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_backup::Moment;
@@ -54,15 +55,38 @@ impl Report {
     }
 }
 
-/// Those that may hold data. It forgets the progress of all others.
+/// Those that may hold data, or are about to. It forgets the progress of all others.
 pub fn led_shards(node: &Handle) -> Vec<ShardId> {
-    let mut led = node.with_node(|core| {
-        Vec::from_iter(core.shards().readable().filter(|&shard| core.shards().leads(shard)))
+    let (mut led, shares_time) = node.with_node(|core| {
+        let led = core.shards().readable().filter(|&shard| core.shards().leads(shard));
+        (Vec::from_iter(led), core.context().clock.shares_time_with_all_fellows())
     });
     let config = node.folder().config();
-    led.retain(|&shard| config.map.has_shard(shard) && config.is_in_use(shard));
+    // A new node's time must not get into stamps while it may be wrong.
+    let is_joining = |shard| shares_time && config.map.awaits_enlistment(shard);
+    led.retain(|&it| config.map.has_shard(it) && (config.is_in_use(it) || is_joining(it)));
     SHARDS.lock().retain(|shard, _| led.contains(shard));
     led
+}
+
+/// Gives a new node's shards time for their first bases, since a shard that is in use without one is a gap.
+pub async fn wait_for_first_bases(node: &Handle) {
+    const PATIENCE: Duration = Duration::from_secs(10);
+
+    // Others may lead them. A leader notes its progress in the log a round after it began its base.
+    let lacks_base = |core: &mut roost_core::Node| {
+        let (cx, shards) = (core.context(), core.shards());
+        let mut own = cx.map.live_shards().filter(|&shard| cx.map.shard(shard).anchor == cx.me);
+        own.any(|it| {
+            shards.is_served(it, cx.now.instant) && shards.storage().log_kept_after(it).is_none()
+        })
+    };
+    let wait = async {
+        while node.folder().config().backup().plan.is_some() && node.with_node(lacks_base) {
+            tokio::time::sleep(PATIENCE / 100).await;
+        }
+    };
+    _ = tokio::time::timeout(PATIENCE, wait).await;
 }
 
 fn with<T>(shard: ShardId, change: impl FnOnce(&mut Progress) -> T) -> T {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur::checkout::Checkout;
-use roost_backup::{Moment, Window};
+use roost_backup::{Moment, PastVersion, Window};
 use roost_core::copier::Limits;
 use roost_core::ids::{ObjectKey, Version};
 use roost_core::owner::DATA_PREFIX;
@@ -154,16 +154,20 @@ fn check_history(sim: &Sim, backup: &ContinuousBackup, object: &ObjectKey, seen:
         let found = at_once(reader.object(object, at, sim.map())).expect("it is in a window");
         found.pages.first().map(|it| it.page.version)
     };
-    for (&version, past) in history.versions.iter().step_by(history.versions.len() / 10 + 1) {
+    for past @ &PastVersion { version, .. } in
+        history.versions.iter().step_by(history.versions.len() / 10 + 1)
+    {
         assert_eq!(version_at(past.at), Some(version), "{object:?} in its history");
-        let is_first =
-            past.rows_changed.is_none() || version_at(Moment(past.at.0 - 1)) < Some(version);
+        let is_first = !past.is_new || version_at(Moment(past.at.0 - 1)) < Some(version);
         assert!(is_first, "{object:?} had version {version} before its history says");
     }
     let is_covered = |at: &Moment| history.windows.iter().any(|it| it.from <= *at && *at <= it.to);
     for version in seen.iter().step_by(20).map(|it| it.at).filter(is_covered).filter_map(version_at)
     {
-        assert!(history.versions.contains_key(&version), "{object:?}'s history lacks {version}");
+        assert!(
+            history.versions.iter().any(|it| it.version == version),
+            "{object:?}'s history lacks {version}"
+        );
     }
 }
 

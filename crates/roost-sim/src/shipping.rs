@@ -10,7 +10,7 @@ use roost_backup::{
 use roost_core::cluster::ClusterMap;
 use roost_core::ids::{ClusterId, NodeId, ShardId};
 use roost_core::io::Input;
-use roost_core::owner::backup::{Exported, FileId, Filter, ObjectPage};
+use roost_core::owner::backup::{Exported, FileId, Filter, ObjectPage, has_received_any};
 
 use crate::{Backup, Sim};
 
@@ -63,7 +63,13 @@ impl ContinuousBackup {
         let (core, archive) = (sim.core(id)?, &self.archive);
         let charter = charter_of(&core.context().map);
         let runner = core.owners().runner_of(core.shards(), shard)?;
-        charter.shards.get(&shard)?;
+        let is_used =
+            runner.lock().with_log(shard, |log| has_received_any(&log.committed_view()))?;
+        if !charter.shards.contains(&shard)
+            && (is_used || !core.context().clock.shares_time_with_all_fellows())
+        {
+            return None;
+        }
         let shipper =
             self.shippers.entry((id, shard)).or_insert(Shipper::new(shard, self.run, None));
         at_once(archive.keep_charter(&charter)).expect("it is stored");
@@ -81,6 +87,9 @@ impl ContinuousBackup {
                 let view = runner.lock().with_log(shard, |log| log.committed_view())?;
                 let base = archive.write_base(shard, view, charter.number, || async {});
                 at_once(base).expect("it is stored");
+            }
+            if shard == ShardId(0) && self.keep < Duration::MAX {
+                at_once(archive.note_last_cut(self.run, Moment(0))).expect("it is stored");
             }
             if let Some(kept) = keeps_from {
                 at_once(archive.prune(shard, kept)).expect("it deletes");

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use roost_backup::{Archive, FILE_BYTES, Moment, Shipment, Shipper, Stamp, Upkeep};
 use roost_core::ids::{LogIndex, ShardId};
 use roost_core::io::Input;
-use roost_core::owner::backup::{is_confined_away_from, stamp_of_view};
+use roost_core::owner::backup::{has_received_any, is_confined_away_from, stamp_of_view};
 use roost_core::runner::SharedRunner;
 use roost_core::shard::Leader;
 use tokio::sync::{Mutex, Notify, Semaphore};
@@ -25,6 +25,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 const COMMIT_POLL: Duration = Duration::from_millis(50);
 const COMMIT_POLLS: u32 = 20;
 const REVIEW_EVERY: Duration = Duration::from_mins(1);
+/// The first shard's leader notes the last whole cut this often, and retention counts back from that.
+const LONGEST_BETWEEN_CUTS: Duration = Duration::from_mins(10);
 const RETRY_BASE_AFTER: Duration = Duration::from_secs(5);
 /// A base keeps the node from freeing old rows on its disk, so it does not wait for ever.
 const LONGEST_STALL: Duration = Duration::from_mins(1);
@@ -49,11 +51,20 @@ pub struct Destination<'a> {
     /// The last charter that was seen in the store, and when.
     charter: Mutex<Option<(u64, Instant)>>,
     one_base: Semaphore,
+    cut_noted_at: Cell<Option<Instant>>,
 }
 
 impl<'a> Destination<'a> {
     pub fn new(node: &'a Handle, run: u32, plan: &'a BackupPlan, archive: Archive) -> Self {
-        Self { node, run, plan, archive, charter: Mutex::default(), one_base: Semaphore::new(1) }
+        Self {
+            node,
+            run,
+            plan,
+            archive,
+            charter: Mutex::default(),
+            one_base: Semaphore::new(1),
+            cut_noted_at: Cell::default(),
+        }
     }
 
     /// Makes sure that the store is still the backup's and has the node's charter. Returns its number.
@@ -220,6 +231,12 @@ impl LedShard<'_> {
             self.take_base().await.context("cannot write a base")?;
             found_whole();
         }
+        let is_due = |at: Instant| at.elapsed() > LONGEST_BETWEEN_CUTS.min(plan.keep / 4);
+        if self.shard == ShardId(0) && self.to.cut_noted_at.get().is_none_or(is_due) {
+            self.to.cut_noted_at.set(Some(Instant::now()));
+            let lately = Moment(shipped.micros).minus(REVIEW_EVERY);
+            pruning = pruning.and(archive.note_last_cut(self.to.run, lately).await);
+        }
         pruning.context("cannot delete old files")
     }
 
@@ -228,6 +245,9 @@ impl LedShard<'_> {
         let view = self.with_log(|log| log.committed_view()).context(DEPOSED)?;
         ensure!(!is_confined_away_from(&view, self.to.plan.site), CONFINED);
         ensure!(stamp_of_view(&view).run == self.to.run, "the backup has changed");
+        // A reader takes the base of a shard that is not yet in use as proof that it had always been empty.
+        let is_in_use = self.to.node.folder().config().is_in_use(self.shard);
+        ensure!(is_in_use || !has_received_any(&view), "its node's configuration is behind");
         let charter = self.to.prepare().await?;
         let (worked_until, has_advanced) = (Cell::new(clock::thread_time()), Cell::new(true));
         let rest = || async {

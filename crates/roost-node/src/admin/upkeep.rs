@@ -54,7 +54,10 @@ pub async fn enlist(node: Handle) {
         let change = match NodeReport::of(&node).is_ready() {
             // The map names the founders whatever their times.
             true if !node.with_node(|it| it.context().clock.shares_time_with_all_fellows()) => None,
-            true => Some(MapChange::Enlist(me)),
+            true => {
+                crate::backup_progress::wait_for_first_bases(&node).await;
+                Some(MapChange::Enlist(me))
+            }
             false => node.with_node(|core| core.refounding(&mut joining)),
         };
         if let Some(change) = change.filter(|_| is_current) {

@@ -8,6 +8,11 @@ use roost_types::ids::{ChannelSeq, ShardId};
 use crate::channel::{last_received, last_sent, outbox_position};
 use crate::rows::{OUTBOX, RowsExt};
 
+/// A shard that joins a cluster holds nothing until this is so.
+pub fn has_received_any(view: &ShardView) -> bool {
+    !last_received(view).is_empty()
+}
+
 /// By sender and receiver. A shard that is not added counts as empty.
 #[derive(Default)]
 pub struct ChannelBalance(BTreeMap<(ShardId, ShardId), ChannelEnds>);

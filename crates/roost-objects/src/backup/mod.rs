@@ -23,7 +23,7 @@ mod replace;
 mod sighting;
 mod stamps;
 
-pub use self::balance::ChannelBalance;
+pub use self::balance::{ChannelBalance, has_received_any};
 pub(crate) use self::barrier::Barred;
 pub use self::barrier::{BarrierId, LONGEST_BARRIER};
 pub use self::cut::CUT_LIFETIME;

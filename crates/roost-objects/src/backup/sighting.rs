@@ -8,8 +8,8 @@ use super::{Export, Filter};
 use crate::channel::{last_received, outbox_position};
 use crate::messages::{ChannelRecord, Handoff};
 use crate::rows::{
-    CHANNELS, DATA_PREFIX, HEADER_ROW, Header, HeaderRow, OUTBOX, RowsExt, SlotState, UNUSED_SLOTS,
-    decode, slot_space,
+    CHANNELS, HEADER_ROW, Header, HeaderRow, OUTBOX, RowsExt, SlotState, UNUSED_SLOTS, decode,
+    slot_space,
 };
 
 /// All the spaces that can say where the object is, or hold part of it.
@@ -66,8 +66,6 @@ impl Export {
 pub struct Sighting {
     /// Its version after the entry, and whether it then had data.
     pub state: Option<(Version, bool)>,
-    /// How many of the tenant's rows the entry wrote or removed.
-    pub rows_changed: usize,
     pub left_for: Option<ShardId>,
     /// Its registrar may have changed, so it could be born in any shard.
     pub slot_moved: bool,
@@ -76,7 +74,10 @@ pub struct Sighting {
 impl Sighting {
     /// `spaces` are those [about](spaces_about) the object.
     pub fn of(object: &ObjectKey, spaces: &[Space], shard: ShardId, entry: &WriteSet) -> Self {
-        let state = |header: &Header| Some((header.version, header.schema.is_some()));
+        let state = |header: &Header| {
+            let is_whole = !header.importing || header.is_being_replaced();
+            is_whole.then_some((header.version, header.schema.is_some()))
+        };
         let mut seen = Self::default();
         for (space, edits) in entry.spaces().filter(|it| spaces.iter().any(|of| *of.0 == *it.0)) {
             let mut written = edits.rows().filter_map(|(row, value)| Some((row, value?)));
@@ -90,7 +91,6 @@ impl Sighting {
                 if let Some(HeaderRow::Here(header) | HeaderRow::Ahead(header, _)) = header {
                     seen.state = seen.state.max(state(&header));
                 }
-                seen.rows_changed = edits.rows().filter(|it| it.0.starts_with(DATA_PREFIX)).count();
             } else if *space == *UNUSED_SLOTS.0 {
                 let group = Slot::of(object).group.to_be_bytes();
                 seen.slot_moved |= written.any(|(row, _)| row == group);

@@ -116,6 +116,19 @@ fn retention_bounds_the_files_and_keeps_every_time_that_it_should() {
 }
 
 #[test]
+fn retention_spares_the_last_cut_that_has_a_lost_metro() {
+    let (mut sim, mut backup) = (Sim::new(Seed(1)), ContinuousBackup::default());
+    backup.keep = secs(3);
+    put(&mut sim, 1);
+    ship_for(&mut sim, &mut backup, secs(10));
+    backup.catch_up(&mut sim);
+    ["lon1", "lon2", "lon3", "lon4", "lon5"].iter().for_each(|site| sim.crash(sim.node(site)));
+    ship_for(&mut sim, &mut backup, secs(20));
+    let last = backup.windows().pop().expect("a time is left").to;
+    assert_eq!(value_at(&sim, &backup, last), Ok(Some(1)));
+}
+
+#[test]
 fn a_new_run_tells_the_time_again_after_it_was_set_back() {
     let (mut sim, mut backup, first) = backed_up_cluster();
     sim.set_time(3_600_000);

@@ -191,14 +191,14 @@ async fn stop(mut remote: Remote, keys: &Keys) -> Result<()> {
 
 async fn erase(remote: &Remote, object: &ObjectArgs) -> Result<()> {
     let (name, store) = (object.name(), store_of(remote, object.from.as_ref())?);
-    let archive = object.keys.archive(&store, remote.dir()).await?;
+    let reader = object.keys.reader(&store, remote.dir()).await?;
     remote.config.require_tenant(&name.tenant)?;
     ensure!(
         !inspect(remote, &name).await?.exists,
         "{name} still has data, which a restore of the cluster would then lack. Delete it first"
     );
     let through = cluster_time(remote).await?.plus(CLOCK_ERROR);
-    archive.erase(&object.key()?, through).await?;
+    reader.erase(&object.key()?, through).await?;
     // So that whatever is written to the id after this command is backed up.
     tokio::time::sleep(CLOCK_ERROR).await;
     println!("No command will read {name} from {store} as of any time up to {through}.");

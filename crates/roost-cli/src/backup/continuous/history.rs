@@ -42,8 +42,8 @@ struct Line<'a> {
     version: Version,
     site: &'a str,
     has_data: bool,
-    /// `None` for the state in which a covered span found the object.
-    rows_changed: Option<usize>,
+    /// False for the state in which a covered span found the object.
+    is_new: bool,
 }
 
 pub async fn run(Args { target, object, since, until, limit, json }: Args) -> Result<()> {
@@ -57,12 +57,12 @@ pub async fn run(Args { target, object, since, until, limit, json }: Args) -> Re
     let History { windows, versions, has_earlier } =
         reader.history(&key, within, &map, limit.get()).await?;
     ensure!(!windows.is_empty(), "the backup covers no time from {} to {to}", within.from);
-    let lines = versions.into_iter().map(|(version, past)| Line {
+    let lines = versions.into_iter().map(|past| Line {
         time: past.at,
-        version,
+        version: past.version,
         site: &map.site(map.shard_site(past.shard)).name,
         has_data: past.has_data,
-        rows_changed: past.rows_changed,
+        is_new: past.is_new,
     });
     if json {
         let lines = Vec::from_iter(lines);
@@ -86,13 +86,11 @@ pub async fn run(Args { target, object, since, until, limit, json }: Args) -> Re
 }
 
 impl Line<'_> {
-    fn change(&self) -> String {
-        match (self.has_data, self.rows_changed) {
-            (false, _) => "has no data".to_owned(),
-            (true, None) => "as it already was".to_owned(),
-            (true, Some(0)) => "written".to_owned(),
-            (true, Some(1)) => "1 row written".to_owned(),
-            (true, Some(rows)) => format!("{rows} rows written"),
+    fn change(&self) -> &str {
+        match (self.has_data, self.is_new) {
+            (false, _) => "has no data",
+            (true, false) => "as it already was",
+            (true, true) => "written",
         }
     }
 }

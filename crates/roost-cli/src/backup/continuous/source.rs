@@ -42,7 +42,7 @@ impl Keys {
         Access::from_environment(store, self.instance_keys)
     }
 
-    pub async fn archive(&self, store: &Address, dir: Option<&Path>) -> Result<Archive> {
+    async fn archive(&self, store: &Address, dir: Option<&Path>) -> Result<Archive> {
         let key = self.key(dir)?;
         let open = async { Archive::open(Store::open(store, &self.access(store))?, key).await };
         open.await.with_context(|| format!("cannot read {store}"))

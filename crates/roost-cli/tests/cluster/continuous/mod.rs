@@ -150,3 +150,16 @@ async fn a_confined_object_goes_only_to_a_store_within_its_sites() {
     cluster.roost(&["backup", "stop"]).await.ok();
     until("it may be confined", async || american().await.has_succeeded().then_some(())).await;
 }
+
+#[tokio::test]
+async fn a_node_joins_without_a_gap() {
+    let (mut cluster, store) = (Cluster::dev().await, tempfile::tempdir().unwrap());
+    cluster.roost(&["backup", "start", store.path().to_str().unwrap()]).await.ok();
+    let address = cluster.free_address();
+    cluster.roost(&["add", "ams1", &address, "--lat", "52.4", "--lon", "4.9"]).await.ok();
+    crate::membership::start_added_node(&mut cluster, "ams1-0").await;
+    put(&cluster.client("ams1-0"), "new@ams1", "there").await;
+    let status = until_backed_up(&cluster, &moment().await).await;
+    assert!(store.path().join("shards/40").exists());
+    assert_eq!(status["gaps"], json!([]), "{status}");
+}
