@@ -3,8 +3,10 @@
 use std::ops::Bound;
 use std::sync::OnceLock;
 
-use roost_types::collections::Map;
+use hashbrown::HashTable;
+use roost_types::prefetch::prefetch;
 use roost_types::rows::edit::Edits;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Space;
 use super::arena::Arena;
@@ -18,7 +20,7 @@ const SPACE_OVERHEAD_BYTES: usize = 2 * size_of::<(Compact, Layer)>();
 pub(super) struct Generation {
     /// The shard was cleared, so nothing older shows through.
     pub hides_older: bool,
-    layers: Map<Compact, Layer>,
+    layers: HashTable<(Compact, Layer)>,
     /// How many spaces the generation before this one had. The table takes that size at the first edit,
     /// since growing it would stop the shard again and again after each checkpoint.
     expected_spaces: usize,
@@ -43,7 +45,15 @@ impl Generation {
     }
 
     pub fn layer(&self, space: &Space) -> Option<&Layer> {
-        self.layers.get(&*space.0)
+        Some(&self.layers.find(xxh3_64(&space.0), |(name, _)| **name == *space.0)?.1)
+    }
+
+    /// Asks for the spaces' places in the table, and then for their layers. Editing them in turn would
+    /// wait for each of those.
+    pub fn prefetch<'a>(&self, spaces: impl Iterator<Item = &'a [u8]> + Clone) {
+        let places = spaces.filter_map(|space| self.layers.iter_hash(xxh3_64(space)).next());
+        places.clone().for_each(|place| prefetch(place, 2));
+        places.for_each(|(_, layer)| layer.prefetch());
     }
 
     pub fn layers(&self) -> impl Iterator<Item = (&[u8], &Layer)> {
@@ -58,7 +68,7 @@ impl Generation {
 
     pub fn next_space(&self, from: Bound<&Space>) -> Option<Space> {
         let names = self.sorted.get_or_init(|| {
-            let mut names: Vec<_> = self.layers.keys().cloned().collect();
+            let mut names: Vec<_> = self.layers.iter().map(|(name, _)| name.clone()).collect();
             names.sort_unstable();
             names
         });
@@ -72,12 +82,14 @@ impl Generation {
 
     /// Returns about how many bytes of memory that took.
     pub fn edit(&mut self, space: &[u8], edits: Edits<'_>, arena: &mut Arena) -> usize {
-        if let Some(layer) = self.layers.get_mut(space) {
+        let (hash, hash_of) = (xxh3_64(space), |(name, _): &(Compact, Layer)| xxh3_64(name));
+        if let Some((_, layer)) = self.layers.find_mut(hash, |(name, _)| **name == *space) {
             return layer.edit(edits, arena);
         }
         self.sorted.take();
-        self.layers.reserve(std::mem::take(&mut self.expected_spaces));
-        let layer = self.layers.entry(Compact::new(space, || arena.copy(space))).or_default();
+        self.layers.reserve(std::mem::take(&mut self.expected_spaces), hash_of);
+        let new = (Compact::new(space, || arena.copy(space)), Layer::default());
+        let (_, layer) = self.layers.insert_unique(hash, new, hash_of).into_mut();
         SPACE_OVERHEAD_BYTES + layer.edit(edits, arena)
     }
 }

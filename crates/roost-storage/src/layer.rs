@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roost_sdk::runtime::Direction;
+use roost_types::prefetch::{prefetch, prefetch_whole};
 use roost_types::rows::Span;
 use roost_types::rows::edit::Edits;
 
@@ -12,6 +13,9 @@ use super::cow_map::SoughtKey;
 use super::cursor::Cursor;
 use super::packed::Packed;
 use super::tree::Tree;
+
+/// The cache lines that a small object's changes take.
+const USUAL_PACKED_LINES: usize = 4;
 
 /// Cheap to clone, and later edits do not show in the clone.
 #[derive(Clone)]
@@ -41,6 +45,13 @@ impl Layer {
                 size_of::<Tree>() + bytes
             }
             Self::Tree(tree) => grow(Arc::make_mut(tree), edits, arena),
+        }
+    }
+
+    pub fn prefetch(&self) {
+        match self {
+            Self::Packed(packed) => prefetch(packed.edits().0, USUAL_PACKED_LINES),
+            Self::Tree(tree) => prefetch_whole(&**tree),
         }
     }
 

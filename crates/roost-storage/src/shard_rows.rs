@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
+use arrayvec::ArrayVec;
 use parking_lot::{Mutex, MutexGuard};
 use roost_types::ids::{LogIndex, ShardId};
 
@@ -19,6 +20,9 @@ use super::proofs::ShardProofs;
 use super::staging::Staging;
 use super::tracker::{Touched, TrackedSpaces};
 use super::{PINS, ShardView, Space, SpaceView, StoreView, WriteSet};
+
+/// So many spaces' layers come from memory together.
+const PREFETCHED_SPACES: usize = 16;
 
 /// The locks are taken in this order. Staged rows have their own so that a leader's turns keep no reader
 /// of committed rows waiting.
@@ -103,10 +107,10 @@ impl ShardRows {
         committed.proofs.applied = backlog.ends_at;
         self.is_behind.store(false, Release);
         drop(backlog);
-        for writes in entries.drain(..) {
-            let took = committed.apply(&writes, &self.news.touched);
-            self.news.memory_bytes.fetch_add(took.saturating_sub(writes.len()), Relaxed);
-        }
+        let counted = entries.iter().map(WriteSet::len).sum();
+        let took = committed.apply(&entries, &self.news.touched);
+        self.news.memory_bytes.fetch_add(took.saturating_sub(counted), Relaxed);
+        entries.clear();
         committed.spare = entries;
     }
 
@@ -135,7 +139,8 @@ impl ShardRows {
     /// Applies the rows at once, and leaves no view pinned.
     pub fn install(&self, index: LogIndex, rows: &WriteSet) {
         let mut committed = self.committed();
-        self.news.memory_bytes.fetch_add(committed.apply(rows, &self.news.touched), Relaxed);
+        let took = committed.apply(std::slice::from_ref(rows), &self.news.touched);
+        self.news.memory_bytes.fetch_add(took, Relaxed);
         committed.proofs.applied = committed.proofs.applied.and(Some(index));
         self.backlog.lock().ends_at = committed.proofs.applied;
         committed.pins = Pins::default();
@@ -177,16 +182,25 @@ impl ShardRows {
 
 impl Committed {
     /// Returns about how many bytes of memory that took.
-    fn apply(&mut self, writes: &WriteSet, touched: &Touched) -> usize {
+    fn apply(&mut self, entries: &[WriteSet], touched: &Touched) -> usize {
         let Self { view, pins, tracked, arena, .. } = self;
         let mut memory_bytes = 0;
-        for (space, edits) in writes.spaces() {
-            if space == PINS.0 {
-                pins.apply(edits, view);
+        let mut spaces =
+            entries.iter().flat_map(|writes| writes.spaces().map(move |it| (it, writes)));
+        let mut batch = ArrayVec::<_, PREFETCHED_SPACES>::new();
+        loop {
+            batch.extend(spaces.by_ref().take(PREFETCHED_SPACES));
+            if batch.is_empty() {
+                return memory_bytes;
             }
-            tracked.on_edits((view.shard, space), edits, writes, touched);
-            memory_bytes += Arc::make_mut(&mut view.current).edit(space, edits, arena);
+            view.current.prefetch(batch.iter().map(|&((space, _), _)| space));
+            for ((space, edits), writes) in batch.drain(..) {
+                if space == PINS.0 {
+                    pins.apply(edits, view);
+                }
+                tracked.on_edits((view.shard, space), edits, writes, touched);
+                memory_bytes += Arc::make_mut(&mut view.current).edit(space, edits, arena);
+            }
         }
-        memory_bytes
     }
 }

@@ -92,10 +92,11 @@ impl Tree {
         }
     }
 
-    /// As [`Self::edit`] for each committed edit in turn, with fewer waits for memory.
+    /// As [`Self::edit`] for each committed edit in turn, with fewer waits for memory. Even a small tree
+    /// has most likely left the cache since its last entry.
     pub fn edit_all(&mut self, mut edits: Edits<'_>, arena: &mut Arena) -> usize {
         let (share, mut bytes) = (&mut |value: &[u8]| arena.copy(value), 0);
-        while self.len() >= FILTERED_FROM_ROWS && !edits.0.is_empty() {
+        while !edits.0.is_empty() {
             let mut batch = ArrayVec::<_, PREFETCHED_KEYS>::new();
             let next = edits.by_ref().take(PREFETCHED_KEYS);
             batch.extend(next.map(|edit| (SoughtKey::new(edit.key()), edit)));
@@ -104,7 +105,7 @@ impl Tree {
             self.rows.prefetch(keys());
             batch.iter().for_each(|(key, edit)| bytes += self.edit_at(key, *edit, 0, share));
         }
-        edits.fold(bytes, |bytes, edit| bytes + self.edit(edit, LogIndex::default(), share))
+        bytes
     }
 
     /// Returns how many bytes of memory that took.

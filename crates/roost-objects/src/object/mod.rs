@@ -206,8 +206,8 @@ impl Object {
 
     /// Whether its next step stores rows from a backup, which is paced as background work.
     pub fn waits_for_import_budget(&self) -> bool {
-        let is_page_next = self.next_operation().is_some_and(|it| it.backup_rows().is_some());
-        self.header.is_being_replaced() || is_page_next && self.waiting.len() == 1
+        let is_page_next = || self.next_operation().is_some_and(|it| it.backup_rows().is_some());
+        self.header.is_being_replaced() || self.waiting.len() == 1 && is_page_next()
     }
 
     /// `None` if it has no work.

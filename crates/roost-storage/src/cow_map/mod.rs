@@ -92,6 +92,7 @@ impl CowMap {
     pub(crate) fn find(&self, key: &SoughtKey<'_>) -> Option<RowRef<'_>> {
         let mut node = self.root.as_ref()?;
         loop {
+            node.prefetch();
             match node {
                 Subtree::Branch { branch, .. } => node = branch.child_for(key),
                 Subtree::Leaf(leaf) => return Some(leaf.row(leaf.search(key).ok()?)),

@@ -18,6 +18,17 @@ const WARM_FROM_ROWS: u32 = 4096;
 const LEAF_INDEX_LINES: usize = 10;
 const BRANCH_INDEX_LINES: usize = 5;
 
+impl Subtree {
+    /// Asks for all that a search of the node may read, which would otherwise come a line at a time.
+    #[inline]
+    pub(super) fn prefetch(&self) {
+        match self {
+            Self::Leaf(leaf) => prefetch(&**leaf, LEAF_INDEX_LINES),
+            Self::Branch { branch, .. } => prefetch(&**branch, BRANCH_INDEX_LINES),
+        }
+    }
+}
+
 impl CowMap {
     /// Changes nothing, but makes it quicker to set these keys next.
     pub(crate) fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a SoughtKey<'a>>) {
@@ -31,12 +42,7 @@ impl CowMap {
             descents.push(Some((key, node)));
         }
         while descents.iter().any(Option::is_some) {
-            for (_, node) in descents.iter().flatten() {
-                match node {
-                    Subtree::Leaf(leaf) => prefetch(&**leaf, LEAF_INDEX_LINES),
-                    Subtree::Branch { branch, .. } => prefetch(&**branch, BRANCH_INDEX_LINES),
-                }
-            }
+            descents.iter().flatten().for_each(|(_, node)| node.prefetch());
             for descent in &mut descents {
                 match descent.take() {
                     Some((key, Subtree::Branch { branch, .. })) => {
