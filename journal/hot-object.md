@@ -2,6 +2,8 @@
 
 The target is 150,000 durable keyed writes a second to one queue, under 10 ms. **It is missed.** One object's turns run on one thread, so that allows 6.7 µs for each.
 
+The times here are from builds with no inlining between units, which take about two thirds longer than a release. [A call's path](call-path.md) has that finding, and the later work.
+
 ## What it takes
 
 On a quiet 32-core machine, with five nodes in one metro and no link-time optimisation. 100,000 joins a second were offered over WebSocket for 4 s, with fresh keys and random buyers,

@@ -1,6 +1,7 @@
 //! Many calls of one kind, for counting what a call costs on its shard's thread.
 //!
-//! Every run does the same work, so counts show a change that is far smaller than a clock's noise:
+//! Every run does the same work, so counts show a change that is far smaller than a clock's noise. They
+//! do not show waits for memory, which are much of a release's time: see `journal/call-path.md`.
 //!
 //! ```sh
 //! CARGO_PROFILE_RELEASE_LTO=off cargo build --release -p roost-sim --example call_costs
