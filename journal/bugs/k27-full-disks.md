@@ -19,8 +19,11 @@ with room, its owner answers `disk_full` to imports and to calls that would add 
 
 **Cost.** 2 GiB of each disk, or a quarter of one under 8 GiB, cannot hold new data. A `statvfs` follows each sync; that was not measured. It waits for `finish-upgrade`, since the report is a new message.
 
-**What is left.** Up to two members of a shard can still fill and stop, as can any that timers, messages or moves fill. Each needs an operator to add room.
-`known_bug_a_node_whose_disk_is_smaller_than_the_others_does_not_fill_it` shows the first.
+**One small disk.** Up to two members of a shard could still fill and stop. A member with under ten checkpoints' worth free now says so, and its leader sends it no entries while the others make a quorum.
+It is the leader that decides, so the objection to a follower's refusing does not hold: once the member is needed, growth is refused and it gets the deletes. It counts as failed for repair, and hands over what it leads.
+I first used the level at which copies end, twelve checkpoints. A story failed, rightly: a small shard fits on such a spare, and that spare was then never promoted.
+
+**What is left.** Timers, messages and small objects that arrive uninvited can still fill the disks of a shard that has no quorum with room. A member that is sent no entries gets no deletes either, so with no spare it needs an operator.
 
 **Test.** `growth_is_refused_while_there_is_still_room_to_delete`, which was expected to fail. It now also checks the refusal's code, and that writes pass again after the delete.
 Mounting a small disk needs rights, so `small_disk.c` stands in for one.

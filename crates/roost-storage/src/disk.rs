@@ -63,4 +63,6 @@ pub enum Room {
     Short,
     /// Nor is there any for a large copy of a shard.
     Last,
+    /// More entries could fill it, so the node takes them only where a shard needs it to commit.
+    Exhausted,
 }

@@ -48,7 +48,8 @@ impl SharedLog {
     }
 
     pub fn room(&self) -> Room {
-        [Room::Ample, Room::Short, Room::Last][usize::from(self.room.load(Relaxed))]
+        [Room::Ample, Room::Short, Room::Last, Room::Exhausted]
+            [usize::from(self.room.load(Relaxed))]
     }
 
     pub fn is_behind(&self) -> bool {
@@ -121,7 +122,7 @@ impl NodeLog {
     pub fn on_copied(&mut self, bytes: usize) {
         // They count twice, so that a node which is being filled checkpoints sooner.
         self.schedule.log_bytes += bytes;
-        if self.room == Room::Last {
+        if matches!(self.room, Room::Last | Room::Exhausted) {
             self.copied_into_last_bytes += bytes;
         }
     }

@@ -43,10 +43,9 @@ async fn growth_is_refused_while_there_is_still_room_to_delete() {
     assert!(holds_within(90, async || again.call::<u64>("append", &entry).await.is_ok()).await);
 }
 
-/// The shard goes on, since four members have room, and the fifth must take what it commits.
+/// The shard goes on, since four members have room.
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_a_node_whose_disk_is_smaller_than_the_others_does_not_fill_it() {
+async fn a_node_whose_disk_is_smaller_than_the_others_does_not_fill_it() {
     let mut cluster = Cluster::empty();
     cluster.init().await;
     cluster.start(&NYC[..4]);
@@ -59,7 +58,7 @@ async fn known_bug_a_node_whose_disk_is_smaller_than_the_others_does_not_fill_it
     for _ in 0..200 {
         call(&client, "log", "large@nyc1", "append", entry.clone()).await;
         let has_stopped = cluster.log(NYC[4]).contains("No space left on device");
-        assert!(!has_stopped, "KNOWN BUG: it has stopped");
+        assert!(!has_stopped, "it has stopped");
     }
 }
 

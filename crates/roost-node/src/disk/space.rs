@@ -14,7 +14,9 @@ const CHECKPOINT_BYTES: u64 = 128 << 20;
 const MIN_CHECKPOINTS_PER_DISK: u64 = 64;
 const MIN_CHECKPOINT_BYTES: u64 = 1 << 20;
 
-/// Copies end while there is room for those ten, and growth sooner: at 2 GiB, or a quarter of a small disk.
+/// Entries that others can commit end while there is room for those ten. Copies end sooner, and growth
+/// sooner still: at 2 GiB, or a quarter of a small disk.
+const CHECKPOINTS_KEPT_FROM_ENTRIES: u64 = 10;
 const CHECKPOINTS_KEPT_FROM_COPIES: u64 = 12;
 const CHECKPOINTS_RESERVED: u64 = 16;
 
@@ -45,7 +47,8 @@ impl DiskSpace {
         match self.free_bytes {
             free if free >= reserve => Room::Ample,
             free if free >= CHECKPOINTS_KEPT_FROM_COPIES * self.checkpoint_bytes() => Room::Short,
-            _ => Room::Last,
+            free if free >= CHECKPOINTS_KEPT_FROM_ENTRIES * self.checkpoint_bytes() => Room::Last,
+            _ => Room::Exhausted,
         }
     }
 }

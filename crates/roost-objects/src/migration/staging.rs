@@ -33,7 +33,8 @@ impl Migrations<'_, '_> {
             is_in_memory || matches!(Presence::of(&self.txn.space(&space)), Presence::Here(_));
         let is_stale =
             is_here || self.staging(&key).is_some_and(|staging| staging.transfer > transfer);
-        if is_stale || !lies_within(self.txn, &confined_to) {
+        let has_room = key.tenant().starts_with('_') || self.txn.log().may_grow(self.txn.cx);
+        if is_stale || !has_room || !lies_within(self.txn, &confined_to) {
             return;
         }
         self.discard_staged_copy(&key);

@@ -11,7 +11,8 @@ mod outbox;
 mod peers;
 mod stalls;
 
-use roost_storage::Storage;
+use roost_storage::{Room, Storage};
+use roost_types::Context;
 use roost_types::ids::NodeId;
 use roost_types::time::Instant;
 use roost_types::wire::raft::PromiseLength;
@@ -57,6 +58,11 @@ impl Host<'_> {
     /// Whether the node should lead only where no other can.
     pub fn avoids_leading(&self) -> bool {
         self.view.draining || self.peers.is_limping()
+    }
+
+    /// Whether more entries could fill the disk. Before wire version 6 no other node could be told.
+    pub fn is_out_of_room(&self, cx: &Context) -> bool {
+        self.storage.room() == Room::Exhausted && cx.map.wire_6_in_force()
     }
 
     pub fn observe(&mut self, now: Instant, node: NodeId, observation: Observation) {

@@ -77,7 +77,7 @@ impl HandoverBackoff {
 }
 
 impl Handover {
-    /// Begins one if this node must go or limps, if it is full or slow links make another member the
+    /// Begins one if this node must go, limps or has no room on its disk, if it is full or slow links make another member the
     /// better leader, or else if an eligible member is ahead of it in the succession and has room.
     pub fn begin(
         cx: &Context,
@@ -100,7 +100,7 @@ impl Handover {
             let is_able =
                 |&&node: &&NodeId| followers.get(node).is_some_and(|it| it.able_since.is_some());
             next_eligible().or_else(|| backoff.next_of(now, order.iter().filter(is_able)))
-        } else if host.peers.is_limping() {
+        } else if host.peers.is_limping() || host.is_out_of_room(cx) {
             next_eligible().filter(|_| backoff.allows_urgent(now))
         } else if let Some(&taker) = order.iter().find(|it| should_take(it) && is_eligible(it)) {
             backoff.allows_urgent(now).then_some(taker)

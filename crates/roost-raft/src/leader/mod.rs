@@ -140,6 +140,10 @@ impl Leadership {
         self.followers.on_short_of_room(node);
     }
 
+    pub fn on_out_of_room(&mut self, node: NodeId) {
+        self.followers.on_out_of_room(node);
+    }
+
     pub fn on_reject(
         &mut self,
         cx: &mut Context,
@@ -260,6 +264,9 @@ impl Leadership {
         }
         let needs_review = std::mem::take(&mut self.needs_review) || due.heartbeat;
         due.broadcast |= std::mem::take(&mut self.needs_broadcast);
+        if self.lease.is_serving() {
+            self.followers.spare_full_disks(cx.now.instant, member.state.log());
+        }
         if self.open_bytes.take().is_some() {
             let payload =
                 Payload::Writes(host.storage.seal(member.state.shard).unwrap_or_default());

@@ -87,7 +87,8 @@ impl<'a> Repair<'a> {
             host.observe(now, it.node, Observation::Silent(waited));
             waited.max(host.peers.missed_for(now, it.node)) >= REPAIR_GRACE
         });
-        let overdue = overdue.map(|it| it.node).collect();
+        let spared = followers.iter().filter(|it| it.is_spared);
+        let overdue = overdue.chain(spared).map(|it| it.node).collect();
         let stand_ins = StandIns { cx, state, followers };
         let wanted = stand_ins.wanted(host, |site| confinement.allows(site));
         let findings = SilentMembers { overdue, wanted };

@@ -46,7 +46,7 @@ pub(super) fn is_missed(follower: &FollowerProgress, now: Instant) -> bool {
 
 /// What a review found of the members that do not answer.
 pub struct SilentMembers {
-    /// Silent for long enough to be replaced.
+    /// Silent for long enough to be replaced, or out of room.
     pub overdue: Vec<NodeId>,
     pub wanted: Option<Substitution>,
 }

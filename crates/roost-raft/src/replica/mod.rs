@@ -91,6 +91,9 @@ impl Replica {
                 host.observe(cx.now.instant, from.node, Observation::ShortOfRoom);
                 leadership.on_short_of_room(from.node);
             }
+            (Rpc::OutOfRoom, Role::Leading(leadership)) if is_current => {
+                leadership.on_out_of_room(from.node);
+            }
             (Rpc::Report { index, gateway }, Role::Following(follower)) if is_current => {
                 follower.owe_report(index, gateway);
             }
@@ -123,7 +126,7 @@ impl Replica {
                 }
             }
             // These are late, or for a role that it no longer has.
-            (Rpc::AppendReply(_) | Rpc::AppendReject(_), _) => {}
+            (Rpc::AppendReply(_) | Rpc::AppendReject(_) | Rpc::OutOfRoom, _) => {}
             (Rpc::Report { .. } | Rpc::ReportPresence { .. }, _) => {}
             (Rpc::Members(_) | Rpc::Outdated | Rpc::CurrentCopies(_) | Rpc::ShortOfRoom, _) => {}
         }

@@ -209,6 +209,9 @@ impl Follower {
             if host.storage.room() != Room::Ample {
                 member.send(host, self.leader, Rpc::ShortOfRoom);
             }
+            if host.is_out_of_room(cx) {
+                member.send(host, self.leader, Rpc::OutOfRoom);
+            }
         }
     }
 

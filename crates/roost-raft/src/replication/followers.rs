@@ -65,7 +65,7 @@ impl Followers {
         if follower.incarnation().is_some_and(|known| known != from.incarnation) {
             *follower = FollowerProgress::new(from.node, state.log().last_index(), cx.now.instant);
         }
-        follower.is_short_of_room = false;
+        (follower.is_short_of_room, follower.is_out_of_room) = (false, false);
         let is_news = !follower.has_answered() || follower.confirmed != reply.confirmed;
         if let Some(cursor) = reply.has.cursor()
             && state.log().contains(cursor.applied)
@@ -83,6 +83,21 @@ impl Followers {
     /// It holds until the follower's next reply.
     pub fn on_short_of_room(&mut self, node: NodeId) {
         self.iter_mut().filter(|it| it.node == node).for_each(|it| it.is_short_of_room = true);
+    }
+
+    /// It holds until the follower's next reply.
+    pub fn on_out_of_room(&mut self, node: NodeId) {
+        self.iter_mut().filter(|it| it.node == node).for_each(|it| it.is_out_of_room = true);
+    }
+
+    /// Those that are out of room get no entries while the others can commit. Once those cannot, the
+    /// owner refuses growth, so that little but deletes is left to send.
+    pub fn spare_full_disks(&mut self, now: Instant, log: &Log) {
+        let takes_writes =
+            |node| self.get(node).is_none_or(|it| !it.is_out_of_room && it.is_up_to_date(now, log));
+        let can_spare =
+            self.iter().any(|it| it.is_out_of_room) && log.membership().has_quorum(takes_writes);
+        self.iter_mut().for_each(|it| it.is_spared = it.is_out_of_room && can_spare);
     }
 
     pub fn on_reject(
@@ -118,7 +133,8 @@ impl Followers {
             let is_able = !follower.draining && follower.is_up_to_date(now, log);
             follower.able_since = is_able.then(|| follower.able_since.unwrap_or(now));
             let would_be_slow = follower.limping || cx.far_round.contains(&follower.node);
-            follower.eligible_since = follower.able_since.filter(|_| !would_be_slow);
+            follower.eligible_since =
+                follower.able_since.filter(|_| !would_be_slow && !follower.is_out_of_room);
         }
     }
 

@@ -39,6 +39,9 @@ pub struct FollowerProgress {
     pub draining: bool,
     pub limping: bool,
     pub is_short_of_room: bool,
+    pub(super) is_out_of_room: bool,
+    /// It is sent no entries, since they could fill its disk.
+    pub is_spared: bool,
     /// Synced by the follower. Never falls.
     pub matched: LogIndex,
     /// The part of that which it has acknowledged while whole and confirmed.
@@ -89,6 +92,8 @@ impl FollowerProgress {
             draining: false,
             limping: false,
             is_short_of_room: false,
+            is_out_of_room: false,
+            is_spared: false,
             matched: LogIndex::default(),
             matched_whole: LogIndex::default(),
             holding: Holding::Blank,
@@ -294,7 +299,7 @@ impl FollowerProgress {
     /// Whether more entries may be sent now.
     pub fn is_open(&self, now: Instant, log: &Log) -> bool {
         let in_flight = log.bytes_between(self.matched.max(self.resumed.0), self.sent);
-        self.takes_entries() && !self.is_silent(now) && in_flight < WINDOW_BYTES
+        self.takes_entries() && !self.is_silent(now) && !self.is_spared && in_flight < WINDOW_BYTES
     }
 
     /// The entry after which the log should be kept for it. A copy is dear, so the log is kept for
@@ -308,7 +313,8 @@ impl FollowerProgress {
     pub fn keeps_up(&self, now: Instant, log: &Log) -> bool {
         let is_near = self.matched >= log.base_index()
             && log.bytes_between(self.matched, log.last_index()) < CAUGHT_UP_BYTES;
-        self.confirmed && is_near && self.takes_entries() && !self.is_silent(now)
+        let is_fed = self.takes_entries() && !self.is_spared;
+        self.confirmed && is_near && is_fed && !self.is_silent(now)
     }
 
     /// Whether it keeps up and is whole, so that it holds a current copy and could lead.

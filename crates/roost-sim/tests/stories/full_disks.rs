@@ -1,13 +1,15 @@
 //! What shards do while their disks are nearly full.
 
-use roost_core::request::{IdempotencyKey, Operation, Problem, Request};
+use roost_core::codec;
+use roost_core::request::{IdempotencyKey, Operation, Placement, Problem, Request};
 use roost_core::storage::Room;
+use roost_core::wire::PeerMessage;
 use roost_sdk::{App, Cell, State, Table, class};
 use roost_sim::{Seed, Sim, metros, object_key, plain_request, secs};
 use serde_json::json;
 
 use crate::failed_work::deploy;
-use crate::raw::{answer, read, write, write_request};
+use crate::raw::{answer, pinned, read, write, write_request};
 
 #[derive(State)]
 struct Note {
@@ -80,6 +82,72 @@ fn a_shard_refuses_growth_once_it_lacks_three_members_with_room() {
     sim.set_room(sim.node("nyc2"), Room::Ample);
     sim.run_for(secs(2));
     assert!(!is_refused(&mut sim, set()));
+}
+
+fn set_ten_times(sim: &mut Sim, gateway: &str) {
+    let (gateway, note) = (sim.node(gateway), object_key("note", "a@nyc1"));
+    for nth in 0..10 {
+        write(sim, gateway, &note, "set", json!({"text": nth.to_string()}));
+    }
+    sim.run_for(secs(1));
+}
+
+/// How many entries the node is sent while the note is written.
+fn entries_sent_to(sim: &mut Sim, site: &str) -> usize {
+    let node = sim.node(site);
+    let packets = sim.tap(|sim| set_ten_times(sim, site));
+    let packets = packets.iter().filter(|it| it.to == node);
+    let messages = packets.flat_map(|it| codec::decode::<Vec<PeerMessage>>(&it.bytes).unwrap());
+    messages.filter(|it| it.between_members().is_some_and(|it| it.load_bytes() > 0)).count()
+}
+
+#[test]
+fn a_node_that_is_out_of_room_leads_nothing_and_logs_nothing_until_it_has_room() {
+    let (mut sim, note) = (with_a_note(5, "a"), object_key("note", "a@nyc1"));
+    let full = sim.node("nyc1");
+    sim.set_room(full, Room::Exhausted);
+    sim.run_for(secs(2));
+    assert_ne!(sim.owner(&note), Some(full));
+    assert_eq!(entries_sent_to(&mut sim, "nyc1"), 0);
+    sim.set_room(full, Room::Ample);
+    assert!(sim.run_until(secs(10), |sim| sim.owner(&note) == Some(full)));
+    assert_eq!(read(&mut sim, full, &note, "get", json!({})), "9");
+}
+
+#[test]
+fn members_that_are_out_of_room_commit_a_delete_once_they_are_needed() {
+    let (mut sim, note) = (with_a_note(5, "a"), object_key("note", "a@nyc1"));
+    ["nyc2", "nyc3"].into_iter().for_each(|site| sim.set_room(sim.node(site), Room::Exhausted));
+    sim.run_for(secs(2));
+    assert_eq!(entries_sent_to(&mut sim, "nyc2"), 0);
+    sim.crash(sim.node("nyc1"));
+    sim.run_for(secs(3));
+    let (gateway, set) = (sim.node("nyc4"), write_request(&note, "set", json!({"text": "b"})));
+    assert!(matches!(sim.request(gateway, set).unwrap().answer, Err((Problem::DiskFull, _))));
+    answer(&mut sim, gateway, plain_request(&note, Operation::Delete));
+}
+
+#[test]
+fn a_member_that_is_out_of_room_is_replaced_by_a_spare() {
+    let (mut sim, note) = (with_a_note(6, "a"), object_key("note", "a@nyc1"));
+    let full = sim.node("nyc2");
+    sim.set_room(full, Room::Exhausted);
+    assert!(sim.run_until(secs(20), |sim| !sim.members(&note).contains(&full)));
+    sim.run_for(secs(20));
+    let members = sim.members(&note);
+    assert!(members.len() == 5 && !members.contains(&full), "{members:?}");
+}
+
+#[test]
+fn no_object_is_copied_into_a_shard_that_may_not_grow() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5, 5]), 1);
+    deploy(&mut sim, App::new().with_class::<Note>());
+    let (gateway, note) = (sim.node("nyc1"), object_key("note", "a@nyc1"));
+    write(&mut sim, gateway, &note, "set", json!({"text": "x".repeat(100_000)}));
+    fill(&mut sim, &["lon1", "lon2", "lon3"]);
+    let order = Placement { site: Some(sim.site("lon1")), ..pinned(false) };
+    let response = sim.request(gateway, plain_request(&note, Operation::Place(order))).unwrap();
+    assert!(response.answer.is_err() && sim.owner(&note) == Some(gateway), "{:?}", response.answer);
 }
 
 #[test]

@@ -126,6 +126,8 @@ pub enum Rpc {
     ReportPresence {
         gateway: NodeId,
     },
+    /// Follows [`Self::ShortOfRoom`] once more entries could fill the disk. From wire version 6 on.
+    OutOfRoom,
 }
 
 impl Rpc {
