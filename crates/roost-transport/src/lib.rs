@@ -412,6 +412,9 @@ impl Links {
         let entry = self.links.get_mut(&peer).expect("only links are touched");
         let PathSelector { table, path, .. } = entry.link.selector;
         self.reporter.note(cx.now.instant, peer, entry.link.slow_rtt(cx));
+        if let Some(late) = entry.link.overdue_by(cx) && std::env::var("V").unwrap().contains('o') {
+            self.backlog.on_round_trip(cx, table.site, late);
+        }
         // A detour is late enough as it is.
         let is_paced = path == Path::Direct || !is_network_full && path == table.planned(cx);
         // A paused link's packet stays open, so that round trips do not count the pause.

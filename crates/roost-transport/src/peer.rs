@@ -16,6 +16,7 @@ use roost_types::{Context, codec};
 use super::Outgoing;
 use super::acks::AckTracker;
 use super::budget::{HedgeBudget, RACE_COST};
+use super::congestion::HARMLESS;
 use super::queue_delay::QueueDelay;
 use super::rtt::RttEstimator;
 use super::selector::{PathSelector, SelectorContext};
@@ -261,6 +262,13 @@ impl Link {
     /// When to send a packet just for the trial. `None` if one is about to leave anyway.
     fn trial_at(&self, cx: &Context) -> Option<Instant> {
         self.selector.trial_at(cx).filter(|_| self.outbox.is_none() && self.is_worth_checking(cx))
+    }
+
+    /// How late the oldest round trip that has yet to end is already, if that could threaten a lease.
+    pub fn overdue_by(&self, cx: &Context) -> Option<Duration> {
+        let first = self.unacked.first_watched().filter(|first| !first.is_cold)?;
+        let overdue = cx.now.instant - (first.due + self.expected(cx) + self.rtt.pause());
+        Some(overdue).filter(|&it| it > HARMLESS)
     }
 
     pub fn wants_ride(&self) -> bool {

@@ -52,7 +52,12 @@ impl QueueDelay {
         if sites >= SITES_FOR_CONGESTION {
             // A round trip waits for two of this node's own rounds, which pauses would only add to.
             let own = 2 * cx.overwork.longest(now).min(LONGEST_ROUND_EXCUSED);
-            self.congestion.on_backlog(now, least.saturating_sub(own));
+            let mut lates: Vec<_> = self.trips.iter().flatten().filter(|trip| now - trip.ended < RECENT).map(|it| it.late).collect();
+            lates.sort();
+            let v = std::env::var("V").unwrap();
+            let on = least.saturating_sub(own) > super::congestion::HARMLESS || v.contains('s') && cx.must_spare_network() || v.contains('e') && !self.congestion.excess(now).is_zero();
+            let typical = if on { lates[if v.contains('x') { sites - 2 } else { sites / 2 }] } else { least };
+            self.congestion.on_backlog(now, typical.saturating_sub(own));
         }
         let least = if sites == SITES { least } else { Duration::ZERO };
         self.delay = least.max(self.congestion.excess(now)).min(MAX_DELAY);
