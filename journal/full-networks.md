@@ -69,3 +69,24 @@ example's times and packets for a lost site are unchanged at every size. After a
 
 Pauses bound a node's packets by its peers, not by its network. Where peers are many for the cap, or bytes are what is
 scarce, leases can still be lost until the load falls. A node that hears from fewer than four sites is never paced.
+
+## Seeing the queue sooner
+
+Twenty sites of two nodes, capped at 200 packets a second, still lost every lease to a surge from idle to 90 requests/s a node. A count of packets for each 100 ms showed why. Nodes knew that they were
+congested, yet sent 650 a second for half a second, since the queue that they saw was a fraction of the real one. Two things hid it. A round trip tells of a queue only once it has left it. And the least late of six sites is the oldest news.
+
+Four seconds of that surge, seeds 7 to 10, or the first two or three of them. The commit "Try other measures of a full network's queue" has the last five rows.
+
+| | Answers/s | Elections | Most of 160 shards without a lease |
+|---|---|---|---|
+| Before | 1,330 to 1,610 | 208 to 227 | 157 to 160 |
+| Overdue round trips count | 2,620 to 2,760 | 138 to 174 | 141 to 160 |
+| That, ignoring timely ones that began before the lateness | 2,770 to 2,880 | 134 to 164 | 152 to 155 |
+| That, and pauses of two round trips at least | 2,690 to 2,760 | 158 to 166 | 150 to 152 |
+| **That, and the median once all are late** | 3,090 to 3,110 | 6 to 24 | 29 to 44 |
+| The second-latest in place of the median | 3,080 to 3,100 | 0 to 13 | 5 to 33 |
+| That, for as long as the node is congested | 3,110 to 3,130 | 0 to 1 | 0 to 17 |
+| That, for 5 s more | 3,090 to 3,110 | 0 | 0 to 4 |
+| The median for those 5 s, and no overdue round trips | 2,830 to 3,060 | 14 to 81 | 23 to 65 |
+
+The rows that lose fewer leases were not taken. With them, two slow links after one hiccup would keep all of a node's links paused. That is by reasoning, and was not run. So [the bug](bugs/k31-narrow-network.md) is smaller, and still open.

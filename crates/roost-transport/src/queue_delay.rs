@@ -11,8 +11,9 @@ use roost_types::Context;
 use roost_types::cluster::MEMBERS;
 use roost_types::ids::SiteId;
 use roost_types::time::Instant;
+use smallvec::SmallVec;
 
-use super::congestion::Congestion;
+use super::congestion::{Congestion, HARMLESS};
 
 /// More sites than are likely to have slow links to this one at the same time.
 const SITES: usize = 6;
@@ -47,17 +48,16 @@ impl QueueDelay {
         self.trips[..=replaced.unwrap_or(SITES - 1)].rotate_right(1);
         self.trips[0] = Some(Trip { site, ended: now, late });
         let recent = self.trips.iter().flatten().filter(|trip| now - trip.ended < RECENT);
-        let sites = recent.clone().count();
-        let least = recent.map(|trip| trip.late).fold(late, Duration::min);
+        let mut lates: SmallVec<[_; SITES]> = recent.map(|trip| trip.late).collect();
+        lates.sort_unstable();
+        let (sites, least) = (lates.len(), lates[0]);
         if sites >= SITES_FOR_CONGESTION {
             // A round trip waits for two of this node's own rounds, which pauses would only add to.
             let own = 2 * cx.overwork.longest(now).min(LONGEST_ROUND_EXCUSED);
-            let mut lates: Vec<_> = self.trips.iter().flatten().filter(|trip| now - trip.ended < RECENT).map(|it| it.late).collect();
-            lates.sort();
-            let v = std::env::var("V").unwrap();
-            let on = least.saturating_sub(own) > super::congestion::HARMLESS || v.contains('s') && cx.must_spare_network() || v.contains('e') && !self.congestion.excess(now).is_zero();
-            let typical = if on { lates[if v.contains('x') { sites - 2 } else { sites / 2 }] } else { least };
-            self.congestion.on_backlog(now, typical.saturating_sub(own));
+            // The least says whether there is a queue. It is also the oldest news of one that grows,
+            // and leaves out the peers' queues, in which a lease's round trip waits too.
+            let queue = if least > HARMLESS + own { lates[sites / 2] } else { least };
+            self.congestion.on_backlog(now, queue.saturating_sub(own));
         }
         let least = if sites == SITES { least } else { Duration::ZERO };
         self.delay = least.max(self.congestion.excess(now)).min(MAX_DELAY);
