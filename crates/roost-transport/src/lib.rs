@@ -412,9 +412,8 @@ impl Links {
         let entry = self.links.get_mut(&peer).expect("only links are touched");
         let PathSelector { table, path, .. } = entry.link.selector;
         self.reporter.note(cx.now.instant, peer, entry.link.slow_rtt(cx));
-        // Behind a queue that grows quickly, round trips end too late to warn of it.
         if let Some(late) = entry.link.overdue_by(cx) {
-            self.backlog.on_round_trip(cx, table.site, late);
+            self.backlog.on_overdue(cx, table.site, late);
         }
         // A detour is late enough as it is.
         let is_paced = path == Path::Direct || !is_network_full && path == table.planned(cx);

@@ -42,6 +42,14 @@ struct Trip {
 }
 
 impl QueueDelay {
+    /// Behind a queue that grows quickly, round trips end too late to show its length. So those that
+    /// are overdue count too, but only after one has ended late: behind a cut, none ends at all.
+    pub fn on_overdue(&mut self, cx: &Context, site: SiteId, late: Duration) {
+        if self.trips[0].is_some_and(|latest| latest.late > HARMLESS) {
+            self.on_round_trip(cx, site, late);
+        }
+    }
+
     pub fn on_round_trip(&mut self, cx: &Context, site: SiteId, late: Duration) {
         let now = cx.now.instant;
         let replaced = self.trips.iter().position(|trip| trip.is_some_and(|it| it.site == site));
