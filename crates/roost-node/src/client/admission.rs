@@ -32,6 +32,12 @@ pub struct RetryAfter(pub u8);
 pub struct Admission(Arc<Mutex<State>>);
 
 impl Admission {
+    pub fn book(&self, now: Instant) -> RetryAfter {
+        let retries = &mut self.0.lock().retries;
+        retries.served = retries.served.saturating_sub(1);
+        retries.book(now)
+    }
+
     /// Now and then gives `spawn` a sample to run beside clients' tasks, to wait as long as they do.
     pub fn admit(
         &self,
@@ -45,7 +51,11 @@ impl Admission {
         drop(state);
         if is_due {
             let state = Arc::clone(&self.0);
-            spawn(Box::pin(async move { state.lock().run_queue.end_sample(clock::instant()) }));
+            spawn(Box::pin(async move {
+                for _ in 0..2 * u32::from(crate::trial('C')) {
+                    tokio::task::yield_now().await;
+                }
+                state.lock().run_queue.end_sample(clock::instant()) }));
         }
         verdict
     }
@@ -62,7 +72,7 @@ impl State {
     fn admit(&mut self, now: Instant, is_late_in_intake: bool) -> Result<(), RetryAfter> {
         let RunQueue { shedder, wait, .. } = &mut self.run_queue;
         if shedder.sheds(now, *wait) || is_late_in_intake {
-            self.late_calls = (self.late_calls + 1) % SERVES_ONE_IN;
+            self.late_calls = (self.late_calls + 1) % if crate::trial('S') { 32 } else { SERVES_ONE_IN };
             if self.late_calls != 0 {
                 return Err(self.retries.book(now));
             }

@@ -290,7 +290,7 @@ impl Driver {
 fn run_own_turns(node: &Handle, seat: Seat, first: Turn, backlog: &mut Option<Instant>) -> bool {
     let started = clock::instant();
     let waited = backlog.take().map_or(Duration::ZERO, |since| started - since);
-    let slice = waited.clamp(MIN_TURNS, MAX_TURNS);
+    let slice = waited.clamp(MIN_TURNS, MAX_TURNS).max(waited / 2 * u32::from(crate::trial('D')));
     let ended =
         node.shared().turns.run_slice(node, seat, first, slice, |now, finished, goes_on| {
             let mut core = node.shared().core.lock();

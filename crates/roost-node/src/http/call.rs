@@ -215,7 +215,12 @@ pub fn send(
         if let (Some(Kind::Read | Kind::Write), Some(owner)) = (kind, owner) {
             node.shared().metrics.sample_delay(|| took.saturating_sub(round_trip(&node, owner)));
         }
-        let ended = Ended { result: Problem::check(response), owner, timing, took };
+        let is_shed = matches!(response.answer, Err((roost_core::request::Problem::Overloaded, _)));
+        let book = |it: Problem| match is_shed && crate::trial('A') {
+            true => it.with_retry_after(node.shared().clients.admission.here().book(started + took).0),
+            false => it,
+        };
+        let ended = Ended { result: Problem::check(response).map_err(book), owner, timing, took };
         // An operator's order, such as a move, is slow by nature and reports for itself.
         kind.inspect(|_| node.shared().clients.log.on_ended(traced.as_deref(), &ended));
         ended
