@@ -58,9 +58,3 @@ use handle::Handle;
 pub use process::log_queue;
 pub use process::startup::{Barred, handle_early_signals};
 pub use run::run;
-
-fn trial(letter: char) -> bool {
-    static CHOSEN: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default());
-    CHOSEN.contains(letter)
-}

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use roost_core::time::Instant;
 use roost_load::Shedder;
 
+use super::threads::this_thread;
 use crate::clock;
 
 const SAMPLE_EVERY: Duration = Duration::from_millis(2);
@@ -20,6 +21,8 @@ const SERVES_ONE_IN: u32 = 8;
 /// Refused calls are asked back at this share of the rate at which calls were served meanwhile.
 /// Were they all to return after a second, the surge would last until the last had been served.
 const RETURNING_SHARE: f64 = 0.25;
+/// On the driver's own thread a call waits for a round each to be taken in, to commit and to be answered.
+const ROUNDS_PER_CALL_BESIDE_DRIVER: u32 = 3;
 const LONGEST_RETRY_AFTER_SECONDS: u8 = 60;
 /// What the rate of served calls is taken over.
 const RATE_SPAN: Duration = Duration::from_millis(250);
@@ -32,12 +35,6 @@ pub struct RetryAfter(pub u8);
 pub struct Admission(Arc<Mutex<State>>);
 
 impl Admission {
-    pub fn book(&self, now: Instant) -> RetryAfter {
-        let retries = &mut self.0.lock().retries;
-        retries.served = retries.served.saturating_sub(1);
-        retries.book(now)
-    }
-
     /// Now and then gives `spawn` a sample to run beside clients' tasks, to wait as long as they do.
     pub fn admit(
         &self,
@@ -51,13 +48,20 @@ impl Admission {
         drop(state);
         if is_due {
             let state = Arc::clone(&self.0);
+            let rounds = if this_thread().is_some() { 1 } else { ROUNDS_PER_CALL_BESIDE_DRIVER };
             spawn(Box::pin(async move {
-                for _ in 0..2 * u32::from(crate::trial('C')) {
+                for _ in 1..rounds {
                     tokio::task::yield_now().await;
                 }
-                state.lock().run_queue.end_sample(clock::instant()) }));
+                state.lock().run_queue.end_sample(clock::instant());
+            }));
         }
         verdict
+    }
+
+    /// For a call that was admitted, and that the core has shed.
+    pub fn on_shed(&self, now: Instant) -> RetryAfter {
+        self.0.lock().on_shed(now)
     }
 }
 
@@ -72,13 +76,19 @@ impl State {
     fn admit(&mut self, now: Instant, is_late_in_intake: bool) -> Result<(), RetryAfter> {
         let RunQueue { shedder, wait, .. } = &mut self.run_queue;
         if shedder.sheds(now, *wait) || is_late_in_intake {
-            self.late_calls = (self.late_calls + 1) % if crate::trial('S') { 32 } else { SERVES_ONE_IN };
+            self.late_calls = (self.late_calls + 1) % SERVES_ONE_IN;
             if self.late_calls != 0 {
                 return Err(self.retries.book(now));
             }
         }
         self.retries.on_served(now);
         Ok(())
+    }
+
+    /// While this thread keeps up, the trouble is one object's, and retries cost others little.
+    fn on_shed(&mut self, now: Instant) -> RetryAfter {
+        self.retries.served = self.retries.served.saturating_sub(1);
+        if self.run_queue.shedder.is_late(now) { self.retries.book(now) } else { RetryAfter(1) }
     }
 }
 
@@ -174,6 +184,24 @@ mod tests {
         assert_eq!(refused_after_sample(1000, 4000), 0, "one long pause");
         assert_eq!(refused_after_sample(4000, 4600), 700);
         assert_eq!(refused_after_sample(4600, 4601), 0);
+    }
+
+    #[test]
+    fn calls_that_the_core_sheds_return_by_the_schedule_once_the_thread_is_late() {
+        let mut state = busy_node();
+        let longest_wait = |state: &mut State| (0..1000).map(|_| state.on_shed(at(1000))).max();
+        assert_eq!(longest_wait(&mut state), Some(RetryAfter(1)));
+        state.run_queue.wait = Duration::from_millis(200);
+        state.admit(at(1000), false).unwrap();
+        assert_eq!(longest_wait(&mut state), Some(RetryAfter(4)));
+    }
+
+    #[test]
+    fn beside_the_driver_a_sample_waits_for_as_many_rounds_as_a_call() {
+        let mut sample = None;
+        Admission::default().admit(at(10), false, |it| sample = Some(it)).unwrap();
+        let mut round = || futures_util::FutureExt::now_or_never(sample.as_mut().unwrap());
+        assert_eq!([round(), round(), round()], [None, None, Some(())]);
     }
 
     #[test]

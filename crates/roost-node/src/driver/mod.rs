@@ -39,6 +39,8 @@ pub use threads::drive;
 /// several.
 const MIN_TURNS: Duration = Duration::from_millis(1);
 const MAX_TURNS: Duration = Duration::from_millis(20);
+/// Where a flood makes the rest of a round far longer than that, turns get half as long as it.
+const MAX_TURNS_IN_A_FLOOD: Duration = Duration::from_millis(150);
 
 pub struct Driver {
     node: Handle,
@@ -290,7 +292,7 @@ impl Driver {
 fn run_own_turns(node: &Handle, seat: Seat, first: Turn, backlog: &mut Option<Instant>) -> bool {
     let started = clock::instant();
     let waited = backlog.take().map_or(Duration::ZERO, |since| started - since);
-    let slice = waited.clamp(MIN_TURNS, MAX_TURNS).max(waited / 2 * u32::from(crate::trial('D')));
+    let slice = waited.clamp(MIN_TURNS, (waited / 2).clamp(MAX_TURNS, MAX_TURNS_IN_A_FLOOD));
     let ended =
         node.shared().turns.run_slice(node, seat, first, slice, |now, finished, goes_on| {
             let mut core = node.shared().core.lock();

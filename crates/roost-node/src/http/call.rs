@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::FutureExt;
 use roost_core::ids::{ObjectKey, SiteId, Version};
 use roost_core::request::{self, IdempotencyKey, Operation, Outcome, Request};
@@ -215,16 +216,21 @@ pub fn send(
         if let (Some(Kind::Read | Kind::Write), Some(owner)) = (kind, owner) {
             node.shared().metrics.sample_delay(|| took.saturating_sub(round_trip(&node, owner)));
         }
-        let is_shed = matches!(response.answer, Err((roost_core::request::Problem::Overloaded, _)));
-        let book = |it: Problem| match is_shed && crate::trial('A') {
-            true => it.with_retry_after(node.shared().clients.admission.here().book(started + took).0),
-            false => it,
-        };
-        let ended = Ended { result: Problem::check(response).map_err(book), owner, timing, took };
+        let ended = Ended { result: result_of(&node, response), owner, timing, took };
         // An operator's order, such as a move, is slow by nature and reports for itself.
         kind.inspect(|_| node.shared().clients.log.on_ended(traced.as_deref(), &ended));
         ended
     }))
+}
+
+fn result_of(node: &Handle, response: request::Response) -> Result<(Bytes, Version), Problem> {
+    let is_shed = matches!(response.answer, Err((request::Problem::Overloaded, _)));
+    let result = Problem::check(response);
+    if !is_shed {
+        return result;
+    }
+    let RetryAfter(seconds) = node.shared().clients.admission.here().on_shed(clock::instant());
+    result.map_err(|problem| problem.with_retry_after(seconds))
 }
 
 fn round_trip(node: &Handle, to: SiteId) -> Duration {

@@ -28,10 +28,7 @@ pub const PORTION_BYTES: usize = 16 << 10;
 /// So many portions hold more calls than a node can refuse within the shedder's target.
 const MAX_PORTIONS_AHEAD: usize = 256;
 
-static FLOODS: std::sync::LazyLock<std::sync::Arc<()>> = std::sync::LazyLock::new(Default::default);
-
 pub struct Intake<S> {
-    flood: Option<std::sync::Arc<()>>,
     socket: S,
     /// Is told whether the calls that are handed on should be shed, and whether the socket is full.
     place: Place,
@@ -50,18 +47,11 @@ pub struct Intake<S> {
 impl<S: AsyncRead + Unpin> Intake<S> {
     pub fn new(socket: S, place: Place, memory: Budget) -> Self {
         let (ahead, shedder) = Default::default();
-        Self { flood: None, socket, place, memory, ahead, shedder, handed_bytes: 0, pause: None }
+        Self { socket, place, memory, ahead, shedder, handed_bytes: 0, pause: None }
     }
 
     pub fn get_mut(&mut self) -> &mut S {
         &mut self.socket
-    }
-
-    fn portion(&self) -> usize {
-        if self.ahead.is_empty() || !crate::trial('E') {
-            return PORTION_BYTES;
-        }
-        (2 * PORTION_BYTES / std::sync::Arc::strong_count(&FLOODS)).clamp(512, PORTION_BYTES)
     }
 
     fn read_ahead(&mut self, cx: &mut Context<'_>) -> io::Result<()> {
@@ -83,9 +73,8 @@ impl<S: AsyncRead + Unpin> Intake<S> {
 
     /// Returns false if nothing was read ahead.
     fn hand_on_oldest(&mut self, buffer: &mut ReadBuf<'_>) -> bool {
-        let portion = self.portion();
         let Some((arrived, bytes)) = self.ahead.front_mut() else { return false };
-        let (now, count) = (Instant::now(), bytes.len().min(buffer.remaining()).min(portion));
+        let (now, count) = (Instant::now(), bytes.len().min(buffer.remaining()));
         self.place.set_late(self.shedder.sheds(now, now - *arrived));
         buffer.put_slice(&bytes[..count]);
         bytes.advance(count);
@@ -111,13 +100,10 @@ impl<S: AsyncRead + Unpin> AsyncRead for Intake<S> {
             ready!(Pin::new(&mut self.socket).poll_read(cx, buffer))?;
         }
         self.handed_bytes += room - buffer.remaining();
-        if self.handed_bytes >= self.portion() {
+        if self.handed_bytes >= PORTION_BYTES {
             (self.handed_bytes, self.pause) = (0, Some(tokio::spawn(async {})));
             // An error has closed the socket, so it shows again as the end of the stream.
             let _ = self.read_ahead(cx);
-        }
-        if self.ahead.is_empty() == self.flood.is_some() {
-            self.flood = (!self.ahead.is_empty()).then(|| FLOODS.clone());
         }
         Poll::Ready(Ok(()))
     }
