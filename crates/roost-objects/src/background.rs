@@ -28,6 +28,9 @@ impl Owner<'_> {
             state.send_slot(txn, stray);
         }
         self.review_held_mail();
+        while let Some(key) = self.tasks().next_rested() {
+            self.with_object(&key, |_, object| object.is_resting = false);
+        }
         for key in self.tasks().next_failing_objects() {
             let saved = self.with_object(&key, |owner, object| {
                 owner.tasks().begin_review(object);

@@ -295,6 +295,8 @@ impl Owner<'_> {
             };
         if let Task::Message { from, .. } = &due.task {
             self.tasks().slow_sender_of_effects(object, from, &changes);
+        } else if due.task.is_timer() {
+            self.tasks().slow_timers(object, &changes);
         }
         let step = self.tasks().chain_step(object, (due.id, &due.task), time, &mut changes);
         self.tasks().end_task(object, due.id, &due.task);

@@ -95,6 +95,18 @@ impl Diarist {
         turn.set_timer(&token.to_string(), due, Self::CALL.charge(token));
     }
 
+    /// Sends a message `times` times by a timer, or with no receiver runs an effect.
+    pub fn tick(&mut self, turn: &mut Turn<Self>, times: u64, gap_ms: u64, to: Option<String>) {
+        let Some(token) = times.checked_sub(1) else { return };
+        self.diary.push(&Note::AlarmSet { token });
+        match &to {
+            Some(to) => turn.send(to, Self::CALL.receive(token, turn.id())),
+            None => turn.run(Notify { token }),
+        }
+        let due = turn.now() + Duration::from_millis(gap_ms);
+        turn.set_timer("tick", due, Self::CALL.tick(token, gap_ms, to));
+    }
+
     /// Rings `times` times, setting the same timer for "now" each time.
     pub fn chime(&mut self, turn: &mut Turn<Self>, times: u64) {
         if let Some(token) = times.checked_sub(1) {

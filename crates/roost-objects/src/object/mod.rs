@@ -103,6 +103,8 @@ pub struct Object {
     pub waiting: FairQueue,
     /// A turn that may write is running, so no other may start.
     pub running: bool,
+    /// Its timers have made more work than can be handled, so its alarms do not wake it for now.
+    pub is_resting: bool,
     /// Where it waits for a turn.
     queued: Option<RunQueue>,
     /// The last of its tasks that somebody waits for: a message, an effect or its result.
@@ -218,6 +220,7 @@ impl Object {
             None if self.has_due_task(wall) && self.awaited_task.is_some() => {
                 Some(RunQueue::Foreground)
             }
+            None if self.is_resting => None,
             None => (self.has_due_task(wall) || self.has_chores(wall)).then_some(RunQueue::Alarms),
         }
     }

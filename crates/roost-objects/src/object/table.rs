@@ -123,6 +123,7 @@ impl Objects {
             last_write: LastWrite::default(),
             waiting: FairQueue::default(),
             running: false,
+            is_resting: false,
             queued: None,
             awaited_task: None,
             timers_since: None,
@@ -177,6 +178,7 @@ impl Objects {
             if object.running
                 || object.waiting.has_reads_out()
                 || object.queued.is_some()
+                || object.is_resting
                 || object.rate.idle_for(now) < allowed
             {
                 self.checks.push_back((now, instance));

@@ -36,9 +36,9 @@ impl Tasks<'_, '_> {
         let receivers = changes.messages.iter().filter_map(|message| {
             ObjectKey::new(object.key.tenant(), &message.to.class, &message.to.id).ok()
         });
-        match self.state.swamped.has_any(self.txn.cx.now.instant, receivers.clone()) {
-            true => MailRoom::None,
-            false => self.room_for_mail(receivers),
+        match self.swamped_receiver(object, changes) {
+            Some(_) => MailRoom::None,
+            None => self.room_for_mail(receivers),
         }
     }
 

@@ -151,6 +151,11 @@ impl EffectPlaces {
         self.waiting >= EFFECT_BACKLOG / EFFECTS_AT_ONCE * self.at_once()
     }
 
+    /// By half, which requests alone never bring about, so they cannot hold timers up.
+    pub fn is_backlog_overgrown(&self) -> bool {
+        self.waiting >= EFFECT_BACKLOG / EFFECTS_AT_ONCE * self.at_once() * 3 / 2
+    }
+
     pub fn take(&mut self, now: Instant, effect: EffectId, name: &str, run: u32) {
         let (lapses, name) = (now + PLACE_KEPT, xxh3_64(name.as_bytes()));
         *self.by_name.entry(name).or_default() += 1;

@@ -17,6 +17,7 @@ mod newer_schema;
 mod next;
 mod passing;
 mod queue;
+mod resting;
 mod search;
 mod spinning;
 mod swamped;
@@ -41,6 +42,7 @@ pub use self::failed_orders::{FailedPage, FailedReport};
 use self::held_mail::MailReview;
 pub use self::mail::unsent_prefix;
 pub use self::queue::{DueTask, Task, decode_task};
+use self::resting::TimerRests;
 use self::swamped::Swamped;
 use crate::channel::Channels;
 use crate::gates::OutputGate;
@@ -55,6 +57,7 @@ pub struct TaskState {
     pub addressing: Addressing,
     held_mail: MailReview,
     pub swamped: Swamped,
+    rests: TimerRests,
 }
 
 impl TaskState {
@@ -65,6 +68,7 @@ impl TaskState {
             addressing: Addressing::load(log, now),
             held_mail: MailReview::due(now),
             swamped: Swamped::default(),
+            rests: TimerRests::default(),
         }
     }
 
@@ -78,8 +82,12 @@ impl TaskState {
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        let reviews =
-            [self.held_mail.wake_at(), self.failed.wake_at(), self.addressing.search_at()];
+        let reviews = [
+            self.held_mail.wake_at(),
+            self.failed.wake_at(),
+            self.addressing.search_at(),
+            self.rests.wake_at(),
+        ];
         reviews.into_iter().flatten().min()
     }
 

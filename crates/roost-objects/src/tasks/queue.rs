@@ -64,7 +64,7 @@ impl Task {
         Self::first_try(None, call)
     }
 
-    pub(super) fn is_timer(&self) -> bool {
+    pub fn is_timer(&self) -> bool {
         matches!(self, Self::Own { timer: Some(_), .. })
     }
 

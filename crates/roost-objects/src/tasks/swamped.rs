@@ -34,24 +34,31 @@ impl Swamped {
         self.0.insert(receiver, now + pause.min(LONGEST_PAUSE));
     }
 
-    /// The receivers are read only if some object has said so.
-    pub fn has_any(
-        &mut self,
-        now: Instant,
-        mut receivers: impl Iterator<Item = ObjectKey>,
-    ) -> bool {
-        !self.0.is_empty()
-            && receivers.any(|receiver| {
-                let is_paused = self.0.get(&receiver).is_some_and(|&until| now < until);
-                if !is_paused {
-                    self.0.remove(&receiver);
-                }
-                is_paused
-            })
+    pub fn has(&mut self, now: Instant, receiver: &ObjectKey) -> bool {
+        let is_paused = self.0.get(receiver).is_some_and(|&until| now < until);
+        if !is_paused {
+            self.0.remove(receiver);
+        }
+        is_paused
     }
 }
 
 impl Tasks<'_, '_> {
+    /// One to which the changes send a message.
+    pub(super) fn swamped_receiver(
+        &mut self,
+        sender: &Object,
+        changes: &Changes,
+    ) -> Option<ObjectKey> {
+        if self.state.swamped.0.is_empty() {
+            return None;
+        }
+        let mut receivers = changes.messages.iter().filter_map(|message| {
+            ObjectKey::new(sender.key.tenant(), &message.to.class, &message.to.id).ok()
+        });
+        receivers.find(|receiver| self.state.swamped.has(self.txn.cx.now.instant, receiver))
+    }
+
     /// Messages from that shard have just joined the object's queue.
     pub(super) fn slow_sender_if_swamped(&mut self, object: &Object, sender: ShardId) {
         if let Some(excess) = object.mail.foreseen_wait().checked_sub(LONGEST_WAIT) {

@@ -86,6 +86,7 @@ mod stand_ins;
 mod stopped_clocks;
 mod tasks;
 mod timed_shop;
+mod timer_floods;
 mod trusted_keys;
 mod upgrades;
 mod watched_rows;

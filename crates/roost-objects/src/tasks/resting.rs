@@ -1,0 +1,68 @@
+//! Slows timers that make effects or messages faster than those can be handled.
+//!
+//! An object whose timer has added to such a backlog *rests*: its alarms do not wake it. Whatever else
+//! comes for it still does, and runs its due timers first. So nothing passes a timer, and nobody waits
+//! for the backlog. A new leader finds the object by its alarm, so no rest is stored.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use roost_sdk::runtime::Changes;
+use roost_types::ids::ObjectKey;
+use roost_types::time::Instant;
+
+use super::Tasks;
+use crate::object::Object;
+
+const REVIEWED_EVERY: Duration = Duration::from_secs(1);
+
+/// Sorted by `review_at`.
+#[derive(Default)]
+pub struct TimerRests(VecDeque<TimerRest>);
+
+struct TimerRest {
+    object: ObjectKey,
+    review_at: Instant,
+    /// The receiver that it waits for. With none, it waits for the node's effects.
+    swamped: Option<ObjectKey>,
+}
+
+impl TimerRests {
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.0.front().map(|rest| rest.review_at)
+    }
+}
+
+impl Tasks<'_, '_> {
+    /// One of the object's timers has made these changes.
+    pub fn slow_timers(&mut self, object: &mut Object, changes: &Changes) {
+        let swamped = self.swamped_receiver(object, changes);
+        let adds_to_effects = || {
+            !changes.effects.is_empty()
+                && self.would_lengthen_effect_backlog(changes)
+                && self.places.lock().is_backlog_overgrown()
+        };
+        if !object.is_resting && (swamped.is_some() || adds_to_effects()) {
+            object.is_resting = true;
+            let (object, review_at) =
+                (object.key.clone(), self.txn.cx.now.instant + REVIEWED_EVERY);
+            self.state.rests.0.push_back(TimerRest { object, review_at, swamped });
+        }
+    }
+
+    /// An object whose rest is over.
+    pub fn next_rested(&mut self) -> Option<ObjectKey> {
+        let now = self.txn.cx.now.instant;
+        loop {
+            let rest = self.state.rests.0.pop_front_if(|rest| rest.review_at <= now)?;
+            let goes_on = match &rest.swamped {
+                Some(receiver) => self.state.swamped.has(now, receiver),
+                None => self.places.lock().is_backlog_overgrown(),
+            };
+            if !goes_on {
+                return Some(rest.object);
+            }
+            self.state.rests.0.push_back(TimerRest { review_at: now + REVIEWED_EVERY, ..rest });
+        }
+    }
+}

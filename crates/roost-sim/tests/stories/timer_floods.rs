@@ -1,0 +1,52 @@
+//! Timers that make more effects or messages than can be handled are slowed, and nobody else is.
+
+use std::time::Duration;
+
+use roost_core::ids::NodeId;
+use roost_core::owner::EFFECT_BACKLOG;
+use roost_sim::{Hazards, Sim, diarist_key, ms, secs};
+use serde_json::json;
+
+use crate::known_bugs::setup::cluster;
+use crate::raw::write;
+
+fn start_ticking(sim: &mut Sim, node: NodeId, id: &str, gap: Duration, to: Option<&str>) {
+    let args = json!({"times": 1000, "gap_ms": gap.as_millis(), "to": to});
+    write(sim, node, &diarist_key(id), "tick", args);
+}
+
+fn waiting_effects(sim: &Sim, node: NodeId) -> usize {
+    let core = sim.core(node).unwrap();
+    core.owners().effects(core.context().now.instant).waiting
+}
+
+// Twenty objects would make 20,000 effects in 4 s, and none ends for 8 s.
+#[test]
+fn timers_that_set_themselves_again_keep_a_backlog_of_effects_within_twice_its_limit() {
+    let mut sim = cluster(&[5], 1);
+    let node = sim.node("nyc1");
+    sim.set_hazards(Hazards { effect_time: Some(secs(8)), ..Hazards::default() });
+    (0..20).for_each(|nth| start_ticking(&mut sim, node, &format!("{nth}@nyc1"), ms(4), None));
+    assert!(!sim.run_until(secs(7), |sim| waiting_effects(sim, node) > 2 * EFFECT_BACKLOG));
+    assert!(waiting_effects(&sim, node) > EFFECT_BACKLOG);
+
+    let before = sim.diary(node, "0@nyc1").expect("it answers calls").len();
+    sim.run_for(ms(10));
+    assert_eq!(sim.diary(node, "0@nyc1").unwrap().len(), before + 1, "a call passes no timer");
+    sim.set_hazards(Hazards::default());
+    sim.run_for(secs(15));
+    assert_eq!(sim.diary(node, "1@nyc1").unwrap().len(), 1000, "they go on unasked");
+}
+
+// Twenty objects would each send 300 messages in 30 s, four times what the receiver can handle.
+#[test]
+fn timers_that_swamp_an_object_go_at_its_pace() {
+    let (mut sim, hall) = (cluster(&[5], 1), "hall@nyc1");
+    let (node, clocks) = (sim.node("nyc2"), || (0..20).map(|nth| format!("{nth}@nyc2")));
+    sim.slow_down("receive", ms(20));
+    clocks().for_each(|id| start_ticking(&mut sim, node, &id, ms(100), Some(hall)));
+    sim.run_for(secs(30));
+    let sent: usize = clocks().map(|id| sim.diary(node, &id).unwrap().len()).sum();
+    let handled = sim.diary(node, hall).unwrap().len();
+    assert!(handled > 1200 && sent < 2 * handled, "{sent} were sent and {handled} handled");
+}
