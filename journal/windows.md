@@ -67,6 +67,14 @@ where a driver stops after 1 ms. It now does the same, and they take 8 ms. Most 
 - **No limit was deleted.** The limit for each object still holds back callers of a slow handler, which closes no window, and all callers until `finish-upgrade`. The failover's pace is skipped while a window binds, and is needed otherwise.
 - Full disks and narrow networks are as they were, and so is a flood that fills the gateways themselves.
 
+## Timers rest
+
+A third way to slow a timer was missed above. A timer must ring before anything else sees its object, but until then it may be late. So an object whose timer adds to a backlog is no longer woken by its alarms, and
+anything else still wakes it. A timer that sets itself again then rings once for each result or call.
+
+Stopping the object would also bound timers that were set beforehand, such as 24 on each of 1,000 objects, at the price of 429 for its callers. Each of those was an accepted request, so their number has an end,
+and `known_bug_timers_keep_a_backlog_of_effects_within_twice_its_limit` stays. Only two stories have tried the rule, and no real process.
+
 ## Whole shards go to idle neighbours (`fba8bc66`)
 
 Objects moved at 0 to 9 a second while half of their writes were refused. A follower has a shard's rows already, so handing it the lead moves any number of objects and copies nothing.

@@ -23,7 +23,7 @@ THREADS = 6
 # The calm, the surge and the recovery each take this long.
 PHASE_S = 12
 SETUP_S = 10
-RECOVERY_S = 5
+RECOVERY_S = 1
 # A second is normal if all its requests are answered, and its p99 is within this factor of the
 # worst before the surge, or under the floor.
 NORMAL_FACTOR, NORMAL_FLOOR_MS = 2, 50
@@ -52,7 +52,10 @@ def measure_capacity() -> int:
     with cluster_on_one_core() as cluster:
         report = cluster.ask("bench surge", *surge_options(PROBE_RATE, PROBE_S), "--warmup", 1)
     surging = report["seconds"][PROBE_S : 2 * PROBE_S]
-    return int(statistics.median(second["answers"] for second in surging))
+    answers = [second["answers"] for second in surging]
+    if 2 * statistics.median(answers) < max(answers):
+        raise Stuck(f"the cluster collapsed while its capacity was measured: {answers}")
+    return int(statistics.median(answers))
 
 
 def counter(node: Node, name: str) -> int:

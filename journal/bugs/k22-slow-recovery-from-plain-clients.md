@@ -1,6 +1,6 @@
 # After a surge of plain clients, service takes over 5 s to be normal
 
-**Open.** Covers K22, seen in [the measurements of overload](../one-rule-for-load.md), and again by [the surge drill](../surge-drill.md).
+**Fixed** since this was written: [the drill's entry](../surge-drill.md#a-collapse-that-the-drill-passed) has the causes. Covers K22, seen in [the measurements of overload](../one-rule-for-load.md), and again by [the surge drill](../surge-drill.md).
 
 **How it shows.** Five nodes on one core get three times their capacity for 12 s, from clients that never hold back, and lose a site. They answer about a third of their capacity, and are normal
 7 to 11 s after the surge. No answer is wrong. K22's elections are gone: load alone caused none in eleven runs.

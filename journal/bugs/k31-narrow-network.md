@@ -6,6 +6,8 @@ Covers K31. Found in the simulator, and never shown on real processes.
 
 **Cause.** Heartbeats wait in the same queue as calls. [Pacing](../full-networks.md) bounds a node's packets by its peers and not by its network, does nothing about bytes, and refuses nothing. The simulator has no cap on bytes, so that half is untested.
 
+**Less so now.** [Seeing the queue sooner](../full-networks.md#seeing-the-queue-sooner) saves most of those leases.
+
 **A fix.** Shedding at gateways failed by itself, since a central node's packets are mostly for others' requests. The journal on full networks has those trials.
 
 **Test.** `known_bug_load_on_a_narrow_network_costs_no_shard_its_lease`, in the simulator's stories.
