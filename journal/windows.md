@@ -56,6 +56,12 @@ A window whose held calls are late now outlasts a change of leader.
 
 That change made nodes panic. A call that waited for the leader kept its place, and was then admitted a second time. One of the 300 random stories showed it, but I had run only the others.
 
+### 2,000 objects again
+
+After calls became cheaper and [turns kept a share of long rounds](surge-drill.md#a-collapse-that-the-drill-passed), on the same kind of bed, as means over 7 s. I did not time those two apart.
+Just full, the owner made 46,000 and 43,000 writes a second. Offered 300,000 it made 57,000, 49,000 and 57,000, so 90% is met.
+In the third run a neighbour took a shard: 84,000 a second were answered within 1 s and 640 later, and the gateways refused 7% of the calls to their own objects. In the others they refused none, at a p99 of 70 and 77 ms.
+
 ## A story that passed by luck
 
 A hot object's neighbours were answered in 83 ms, against a limit of 100, so any stall of the store failed their story. Those 83 ms were the simulator's: it ran 64 turns in a round however dear they were,
