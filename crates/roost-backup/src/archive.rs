@@ -68,6 +68,10 @@ impl Archive {
         Ok(archive)
     }
 
+    pub async fn is_in(store: &Store) -> Result<bool> {
+        Ok(store.get(IDENTITY).await?.is_some())
+    }
+
     pub async fn open(store: Store, key: Key) -> Result<Self> {
         let archive = Self { store, key };
         archive.check().await?;

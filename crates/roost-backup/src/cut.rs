@@ -14,7 +14,7 @@ use roost_core::storage::{RebuiltShard, ShardView};
 use crate::Stamp;
 use crate::archive::Charter;
 use crate::moment::Moment;
-use crate::reader::{Reader, Spaces};
+use crate::reader::{Reader, Spaces, Unrestorable};
 
 pub(crate) const SHARDS_AT_ONCE: usize = 4;
 
@@ -35,7 +35,7 @@ impl<'a> Cut<'a> {
         let load = async |&shard| anyhow::Ok((shard, reader.load(shard, stamp, &spaces).await?.0));
         let loads = stream::iter(&charter.shards).map(load).buffer_unordered(SHARDS_AT_ONCE);
         let mut views: BTreeMap<_, _> = loads.try_collect().await?;
-        for shard in check_balance(&views)?.receivers() {
+        for shard in reader.check_balance(&views)?.receivers() {
             views.entry(shard).or_insert_with(|| empty(shard));
         }
         let mut export = Export::new(views.keys().copied(), filter);
@@ -82,14 +82,21 @@ pub(crate) fn empty(shard: ShardId) -> ShardView {
     RebuiltShard::new(shard).into_view()
 }
 
-pub(crate) fn check_balance(views: &BTreeMap<ShardId, ShardView>) -> Result<ChannelBalance> {
-    let mut balance = ChannelBalance::default();
-    views.iter().for_each(|(&shard, view)| balance.add(shard, view));
-    if let Some((sender, receiver)) = balance.first_mismatch() {
-        bail!(
-            "the backup is not one state at that time: shards {sender} and {receiver} disagree on \
-             what had passed between them"
-        );
+impl Reader {
+    /// A shard that was taken to be empty must have had no traffic. Two that were read can disagree only
+    /// as they did in the cluster, after one had lost writes. Refusing that would leave it no backup.
+    pub(crate) fn check_balance(
+        &self,
+        views: &BTreeMap<ShardId, ShardView>,
+    ) -> Result<ChannelBalance> {
+        let mut balance = ChannelBalance::default();
+        views.iter().for_each(|(&shard, view)| balance.add(shard, view));
+        for pair in balance.mismatches() {
+            if let Some(&absent) = pair.iter().find(|shard| !views.contains_key(shard)) {
+                bail!(Unrestorable::NoBase(absent));
+            }
+            self.disagreement.lock().get_or_insert(pair);
+        }
+        Ok(balance)
     }
-    Ok(balance)
 }

@@ -14,7 +14,7 @@ use roost_core::owner::backup::{Departure, Export, Exported, spaces_about};
 use roost_core::storage::ShardView;
 
 use crate::Stamp;
-use crate::cut::{SHARDS_AT_ONCE, check_balance, empty};
+use crate::cut::{SHARDS_AT_ONCE, empty};
 use crate::moment::Moment;
 use crate::reader::{Reader, Spaces, lacks_base};
 
@@ -72,7 +72,7 @@ impl<'a> Search<'a> {
         loop {
             let Some(shard) = leads.pop() else {
                 if std::mem::replace(&mut has_all, true) {
-                    return check_balance(&self.views).map(|_| None);
+                    return self.reader.check_balance(&self.views).map(|_| None);
                 }
                 self.load_all().await?;
                 leads.extend(self.views.keys());

@@ -31,6 +31,8 @@ pub struct Reader {
     bad: Mutex<BTreeMap<String, BadFile>>,
     /// A shard that had no entry for long around a time that was read, and from when to when.
     silence: Mutex<Option<(ShardId, Moment, Moment)>>,
+    /// Two shards of a cut whose channel does not add up.
+    pub(crate) disagreement: Mutex<Option<[ShardId; 2]>>,
 }
 
 /// Why the store cannot give the state at some time, though it answers.
@@ -86,7 +88,13 @@ impl Plan {
 impl Reader {
     pub async fn open(archive: Archive) -> Result<Self> {
         let erased = archive.erasures().await?;
-        Ok(Self { archive, erased, bad: Mutex::default(), silence: Mutex::default() })
+        Ok(Self {
+            archive,
+            erased,
+            bad: Mutex::default(),
+            silence: Mutex::default(),
+            disagreement: Mutex::default(),
+        })
     }
 
     /// What an operator should know of reads that have succeeded.
@@ -97,8 +105,15 @@ impl Reader {
                  It may have been stopped, or the cluster's time may have leapt"
             )
         });
+        let disagreement = self.disagreement.lock().map(|[sender, receiver]| {
+            format!(
+                "this is not one state: shards {sender} and {receiver} disagree on what had passed \
+                 between them, as they do once a cluster has lost writes. A message or a moving \
+                 object may be missing, or there twice"
+            )
+        });
         let spared = |bad| format!("{bad}, but others had all that it held");
-        self.bad.lock().values().map(spared).chain(silence).collect()
+        self.bad.lock().values().map(spared).chain(silence).chain(disagreement).collect()
     }
 
     pub(crate) async fn shards(&self) -> Result<BTreeSet<ShardId>> {

@@ -51,6 +51,16 @@ impl ClusterConfig {
         BackupRun { number, plan: plan.cloned() }
     }
 
+    /// Even if that backup has been stopped since.
+    pub fn last_plan_for(&self, store: &Address) -> Option<&BackupPlan> {
+        self.changes_after(0).iter().rev().find_map(|change| match change {
+            ConfigChange::Backup(BackupChange::Start(plan) | BackupChange::Revise(plan)) => {
+                Some(plan).filter(|plan| plan.store == *store)
+            }
+            _ => None,
+        })
+    }
+
     pub(super) fn check_backup_change(&self, change: &BackupChange) -> Result<()> {
         ensure!(self.map.wire_6_in_force(), "a continuous backup needs `roost finish-upgrade`");
         if let BackupChange::Revise(new) = change {

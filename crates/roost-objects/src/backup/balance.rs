@@ -42,10 +42,10 @@ impl ChannelBalance {
         self.0.keys().map(|&(_, to)| to)
     }
 
-    /// A sender and a receiver between which a record is lost, or was received and never sent.
-    pub fn first_mismatch(&self) -> Option<(ShardId, ShardId)> {
+    /// Each sender and receiver between which a record is lost, or was received and never sent.
+    pub fn mismatches(&self) -> impl Iterator<Item = [ShardId; 2]> {
         let is_sound =
             |it: &ChannelEnds| it.received <= it.sent && it.sent.0 - it.received.0 <= it.kept;
-        self.0.iter().find(|(_, ends)| !is_sound(ends)).map(|(&pair, _)| pair)
+        self.0.iter().filter(move |(_, ends)| !is_sound(ends)).map(|(&pair, _)| pair.into())
     }
 }

@@ -20,6 +20,7 @@ use crate::output::printable;
 use crate::remote::{CALLS_AT_ONCE, Remote, Targeted};
 use crate::status::Survey;
 
+const DEFAULT_KEEP: Duration = Duration::from_hours(30 * 24);
 const SHORTEST_KEEP: Duration = Duration::from_secs(10);
 const FIRST_BASES_PATIENCE: Duration = Duration::from_secs(30);
 /// A delete's stamp may be this far ahead of the node that tells the time.
@@ -47,9 +48,9 @@ pub enum Action {
 pub struct StartArgs {
     /// `s3://BUCKET/PREFIX`, with the usual AWS_ variables, or a folder that every node has at this path
     store: Address,
-    /// How far back a restore can go
-    #[arg(long, default_value = "30d", value_parser = humantime::parse_duration)]
-    keep: Duration,
+    /// How far back a restore can go [default: as last set for this store, or 30d]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    keep: Option<Duration>,
     /// The site that the store counts as lying in. Every confinement must include it
     #[arg(long)]
     site: Option<String>,
@@ -69,13 +70,13 @@ pub async fn run(Targeted { target, action }: Targeted<Action>) -> Result<()> {
 async fn start(mut remote: Remote, args: StartArgs) -> Result<()> {
     let StartArgs { store, keep, site, keys } = args;
     ensure!(remote.config.map.wire_6_in_force(), "run `roost finish-upgrade` first");
+    let last = remote.config.last_plan_for(&store);
+    let keep = keep.or(last.map(|plan| plan.keep)).unwrap_or(DEFAULT_KEEP);
     ensure!(keep >= SHORTEST_KEEP, "--keep is at least {SHORTEST_KEEP:?}");
     let site = site.map(|name| remote.site_named(&name)).transpose()?;
+    let site = site.or(last.and_then(|plan| plan.site));
     check_confinements(&remote, site).await?;
     let key_file = keys.file(remote.dir())?;
-    if !key_file.exists() {
-        files::write_secret(&key_file, String::from(Key::generate()?))?;
-    }
     let claimed = claim(&remote, &store, &keys).await;
     let (archive, for_nodes) = claimed.with_context(|| format!("cannot back up to {store}"))?;
     if for_nodes.access.will_expire() {
@@ -118,9 +119,18 @@ async fn claim(remote: &Remote, store: &Address, keys: &Keys) -> Result<(Archive
     if let Address::Folder(folder) = store {
         std::fs::create_dir_all(folder)?;
     }
-    let (key, access) = (keys.key(remote.dir())?, keys.access(store));
-    let archive =
-        Archive::claim(Store::open(store, &access)?, key.clone(), &remote.config.id).await?;
+    let (key_file, access) = (keys.file(remote.dir())?, keys.access(store));
+    let opened = Store::open(store, &access)?;
+    if !key_file.exists() {
+        ensure!(
+            !Archive::is_in(&opened).await?,
+            "it holds a backup already. Unless that is of another cluster, put its key back as {}",
+            key_file.display()
+        );
+        files::write_secret(&key_file, String::from(Key::generate()?))?;
+    }
+    let key = keys.key(remote.dir())?;
+    let archive = Archive::claim(opened, key.clone(), &remote.config.id).await?;
     let check = (store, BackupKeys { key, access: access.for_nodes() });
     let (nodes, path) = (remote.config.nodes(), "/v1/admin/backup/check");
     for (node, answer) in remote.call_each::<()>(nodes, Method::POST, path, &check).await {

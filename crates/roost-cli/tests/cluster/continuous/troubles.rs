@@ -92,6 +92,13 @@ async fn a_store_that_cannot_be_used_is_refused_and_nothing_starts() {
         assert!(refusal.contains(why), "{refusal}");
     }
     assert!(ours.roost(&["backup", "status"]).await.ok().contains("No backup is running"));
+    assert!(!ours.dir().join("operator/backup.key").exists());
+
+    let own = ours.dir().join("store");
+    ours.roost(&["backup", "start", own.to_str().unwrap(), "--keep", "2y"]).await.ok();
+    assert!(ours.roost(&["backup", "start", store]).await.error().contains("another cluster"));
+    let again = ours.roost(&["backup", "start", own.to_str().unwrap()]).await.ok();
+    assert!(again.contains("keeping 2years"), "{again}");
     let refusal = ours.roost(&["export", "--from", store, "--at", "latest", "-"]).await.error();
     assert!(refusal.contains("another key"), "{refusal}");
 }
