@@ -31,3 +31,8 @@ and writes' p99 went from 100 and 24 ms to 20 and 15. On the quiet machine the m
 On thirty separate machines, pinned nodes had medians of 9.0, 9.7 and 7.3 ms against 10.5, 12.9 and 8.6, and no better p99. That trial also halved the threads and pinned the generator, so it does not show which helped.
 
 Pinning has a price in a node. Threads and a restarted process inherit their parent's cores, a thread that spins in a handler must be moved off its replacement's core, and a pinned thread cannot leave a core that another program takes.
+
+## What is left
+
+At 50,000 a site the busiest client thread is 95 to 98% busy, so five cores still do not hold 10 ms. At 25,000 the run with a p99 of 10.2 ms was the one in which the store's thread did least: 5% of a core, against 11 to 13% in the other five.
+A checkpoint is a sixth busy thread on five cores, and a node's threads waited for 20 to 30 ms of their worst 100. A lower priority or a slower pace for checkpoints was not tried.

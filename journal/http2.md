@@ -25,6 +25,18 @@ Requests still become `http::Request`s and go through the same routes as those o
 
 ## What each change gained
 
+Instructions and allocations of a client thread for each request, outside the kernel. A node ran under `callgrind`, and `h2load` sent it 4,000 requests, 32 at a time.
+For that the build needs rustix's feature `use-libc-auxv`, without which it crashes as it looks for the clock.
+
+| | A cached snapshot read | One that runs its handler | A write | The first, over HTTP/1.1 |
+|---|---|---|---|---|
+| hyper and `h2` | 55,000, 18 | 63,000, 23 | 56,800, 18 | 34,900, 21 |
+| nghttp2, and one task | 42,500, 27 | 49,400, 31 | 43,600, 29 | 34,300, 21 |
+| And four small changes | 41,400, 26 | 47,000, 29 | 42,600, 28 | 35,300, 20 |
+
+Those four were not counted apart. Each thread keeps the build's gaps, for which every handler took a shared lock. Two header values are built on the stack. The node checks requests in nghttp2's place, and it joins cookies.
+The changes to the Rust client were not counted. The generator's time for each request stayed at 23 µs, since it too spends what it saves on smaller rounds.
+
 In time, one client thread under the whole on-sale at 35,000 requests/s took 26.8 µs a request before and 21.5 after. That is one pair of runs without LTO, on a busy machine.
 With release builds on a 32-core machine whose host was busy, each under its own generator:
 
@@ -49,10 +61,11 @@ A client thread at 25,000 requests/s, by `perf`:
 | Building the request's head and future | 7% |
 | The rest | 10% |
 
-No function of ours has over 2%. The 3 to 6 µs of a bare HTTP/2 server are the first two rows in large batches. A third of the old cost would need our own protocol, and calls that bypass the `http` crate's types.
+No function of ours has over 3%. The 3 to 6 µs of a bare HTTP/2 server are the first two rows in large batches. A third of the old cost would need our own protocol, and calls that bypass the `http` crate's types.
 The gateway is as flat, at about 12% of the driver, and was left alone.
 
-Over HTTP/1.1 a request has a packet of its own, and the kernel is half of the thread. hyper also fills room for 1,000 headers at each request, which was 5% without LTO. The limit is documented, so it stays.
+Over HTTP/1.1 a request has a packet of its own, and the kernel is half of the thread. hyper seemed to spend 5% on room for 1,000 headers, but only in builds with `lto = "off"`.
+Neither it nor the WebSocket was changed.
 
 ## What nghttp2 does unasked
 
