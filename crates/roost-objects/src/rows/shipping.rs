@@ -4,7 +4,7 @@ use roost_types::ids::{LogIndex, SiteId};
 use roost_types::wire::objects::EntryStamp;
 use serde::{Deserialize, Serialize};
 
-/// The row of [`SHIPPING`](super::SHIPPING).
+/// The row of the space `SHIPPING`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Shipping {
     pub run: u32,
