@@ -61,6 +61,7 @@ The row for an idempotency key took its lifetime from the compiled-in classes on
 | Change | Gain |
 |---|---|
 | The engine and its extensions compile on two threads, and the nodes of `roost dev` share the result | A first deploy to five nodes took 2.7 to 3.8 s, and takes 1.6. The two were not timed apart |
+| Machine code is kept | A restarted node listens after 0.09 s, not 1.0 to 1.4 |
 | Small files are sent without asking, the last piece closes its file, and the first is fetched with the count | Twelve saves on ten nodes took 0.42 to 0.53 s, and take 0.28 to 0.42 |
 
 The first run on 240 nodes, all on one machine, missed two targets ([figures](../docs/releases.md#speed)). A profile failed, so what follows is from reading. Each node passes a change to every linked peer at once, so each hears it up to 239 times,
