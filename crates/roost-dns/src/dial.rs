@@ -22,6 +22,7 @@ const HEAD_START: Duration = Duration::from_millis(250);
 const ALL_TRIED_WITHIN: Duration = Duration::from_secs(1);
 
 pub struct Dialled {
+    pub address: SocketAddr,
     pub socket: TcpStream,
     /// How long the address that answered took, without the wait for those before it.
     pub round_trip: Duration,
@@ -33,7 +34,7 @@ pub async fn dial(addresses: Vec<SocketAddr>) -> io::Result<Dialled> {
         let began = Instant::now();
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
-        Ok(Dialled { socket, round_trip: began.elapsed() })
+        Ok(Dialled { address, socket, round_trip: began.elapsed() })
     })
     .await
 }

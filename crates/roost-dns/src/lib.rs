@@ -7,6 +7,7 @@
 //! Every connection to a name is then opened by [`dial()`], which no silent address can hold up.
 
 mod dial;
+mod greet;
 mod http_dialer;
 #[cfg(test)]
 mod tests;
@@ -22,6 +23,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 pub use self::dial::{Dialled, dial};
+pub use self::greet::first_to_greet;
 pub use self::http_dialer::{HttpDialer, host_and_port};
 
 /// For any server. An old address may have passed to another, so it is kept no longer than a
@@ -78,7 +80,18 @@ impl Resolver {
 
     /// Looks a `host:port` up and dials it. The caller sets the time limit.
     pub async fn connect(&'static self, address: &str) -> io::Result<TcpStream> {
-        Ok(dial(self.resolve(address).await?).await?.socket)
+        Ok(self.connect_except(address, &[]).await?.1)
+    }
+
+    /// The same, but not to those that were `tried`. It also says which address it has reached.
+    pub async fn connect_except(
+        &'static self,
+        address: &str,
+        tried: &[SocketAddr],
+    ) -> io::Result<(SocketAddr, TcpStream)> {
+        let mut found = self.resolve(address).await?;
+        found.retain(|address| !tried.contains(address));
+        dial(found).await.map(|dialled| (dialled.address, dialled.socket))
     }
 
     /// Gives a slow name server its time, ahead of a call whose own limit is too short for that.

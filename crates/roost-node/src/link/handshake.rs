@@ -37,14 +37,18 @@ pub async fn dial(node: Handle, peer: NodeId, is_urgent: bool, healed: Arc<Notif
     let outcome = async {
         let config = node.folder().config();
         let address = &config.addresses.get(peer.0 as usize).context("it has no address")?.peer;
-        let socket = connect(|| roost_dns::PEERS.connect(address), is_urgent, &healed).await?;
-        let connector = TlsConnector::from(node.folder().tls().peer_client.clone());
-        let handshake = async {
-            let began = clock::instant();
-            let stream = connector.connect(config.server_name(peer), socket).await?;
-            greet(&node, began, stream.into()).await
+        let (node, config, healed) = (&node, &config, &healed);
+        let reach = |tried: Vec<_>| async move {
+            let attempt = || roost_dns::PEERS.connect_except(address, &tried);
+            Ok(connect(attempt, is_urgent, healed).await?)
         };
-        timeout(HANDSHAKE_TIMEOUT, handshake).await?
+        let handshake = |socket| async move {
+            let (began, tls) = (clock::instant(), node.folder().tls().peer_client.clone());
+            let stream = TlsConnector::from(tls).connect(config.server_name(peer), socket).await?;
+            greet(node, began, stream.into()).await
+        };
+        let in_time = |socket| async move { timeout(HANDSHAKE_TIMEOUT, handshake(socket)).await? };
+        roost_dns::first_to_greet(reach, in_time).await
     };
     let outcome = outcome.await;
     node.shared().inbox.push(Event::Dialled(peer, outcome));
