@@ -38,7 +38,7 @@ impl PathTable {
 
     /// The direct path, and one through this node's counterpart in each third site. Shortest first.
     pub fn all(self, cx: &Context) -> Vec<Path> {
-        let is_third = |site: &&SiteId| self.joins_sites(cx) && **site != self.site;
+        let is_third = |site: &&SiteId| **site != self.site;
         let sites = cx.map.site(cx.site()).nearest.iter().filter(is_third);
         let relays = sites.filter_map(|&site| cx.map.counterpart(cx.me, site));
         let mut paths: Vec<_> = [Path::Direct].into_iter().chain(relays.map(Path::Relay)).collect();

@@ -183,3 +183,27 @@ fn every_gateway_finds_every_site_of_a_metro_that_it_is_cut_from() {
         assert_eq!(failures(&mut sim), 0, "seed {seed}");
     }
 }
+
+#[test]
+fn a_gateway_reaches_an_owner_in_its_own_site_round_a_cut_and_directly_once_that_heals() {
+    for cut in [Sim::partition, Sim::cut_one_way] {
+        let mut sim = cluster(&[5], 2);
+        let register = register_in(&mut sim, "nyc1");
+        let owner = sim.owner(&register.key).unwrap();
+        let mut site = sim.map().site_of(owner).nodes.iter().copied();
+        let sibling = site.find(|&node| node != owner).unwrap();
+        put(&mut sim, sibling, &register, 2);
+        cut(&mut sim, &[sibling], &[owner]);
+        (3..6).for_each(|value| put(&mut sim, sibling, &register, value));
+
+        sim.mend_links();
+        for value in 6..26 {
+            put(&mut sim, sibling, &register, value);
+            sim.run_for(ms(100));
+        }
+        let relayed = sim.total(|counters| counters.relayed);
+        put(&mut sim, sibling, &register, 26);
+        assert_eq!(sim.total(|counters| counters.relayed), relayed);
+        sim.finish();
+    }
+}
