@@ -10,7 +10,7 @@ use std::fmt;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use roost_client::Method;
 use roost_core::cluster::Waiver;
-use roost_core::ids::NodeId;
+use roost_core::ids::{NodeId, ShardId};
 use roost_node::admin::{FenceOrder, FencePlan};
 use roost_node::config::{ClusterConfig, ConfigVersion};
 
@@ -19,9 +19,10 @@ use crate::status::{FenceCheck, Survey};
 
 const PLANS: &str = "/v1/admin/fence-plan";
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Caution {
-    Checked,
+#[derive(Clone, Copy)]
+pub enum Caution<'a> {
+    /// For every shard but these, in which the nodes are known to have no part.
+    Checked(&'a [ShardId]),
     Forced,
 }
 
@@ -35,7 +36,7 @@ impl fmt::Display for Refusal {
     }
 }
 
-pub async fn fence(remote: &mut Remote, nodes: &[NodeId], caution: Caution) -> Result<()> {
+pub async fn fence(remote: &mut Remote, nodes: &[NodeId], caution: Caution<'_>) -> Result<()> {
     let declare = |config: &mut ClusterConfig, _: &Survey| {
         nodes.iter().try_for_each(|&node| config.declare_lost(node))
     };
@@ -53,11 +54,11 @@ pub async fn waive(remote: &mut Remote, nodes: &[NodeId]) -> Result<Option<Waive
         waiver.iter().for_each(|it| config.add_waiver(it.clone()));
         Ok(waiver)
     };
-    go_on_without(remote, nodes, Caution::Checked, grant).await.map_err(|error| {
-        match error.downcast_ref::<Refusal>() {
-            Some(Refusal(why)) => anyhow!("nothing was changed: {why}"),
-            None => error,
-        }
+    go_on_without(remote, nodes, Caution::Checked(&[]), grant).await.map_err(|error| match error
+        .downcast_ref::<Refusal>(
+    ) {
+        Some(Refusal(why)) => anyhow!("nothing was changed: {why}"),
+        None => error,
     })
 }
 
@@ -65,7 +66,7 @@ pub async fn waive(remote: &mut Remote, nodes: &[NodeId]) -> Result<Option<Waive
 async fn go_on_without<T>(
     remote: &mut Remote,
     nodes: &[NodeId],
-    caution: Caution,
+    caution: Caution<'_>,
     change: impl FnOnce(&mut ClusterConfig, &Survey) -> Result<T>,
 ) -> Result<T> {
     let survey = Survey::take_afresh(remote).await;
@@ -85,18 +86,19 @@ fn check(
     config: &ClusterConfig,
     survey: &Survey,
     nodes: &[NodeId],
-    caution: Caution,
+    caution: Caution<'_>,
 ) -> Result<()> {
-    match FenceCheck::of(&config.map, survey).objection(nodes) {
-        Some(why) if caution == Caution::Checked => bail!(Refusal(why)),
-        _ => Ok(()),
+    let Caution::Checked(unconcerned) = caution else { return Ok(()) };
+    match FenceCheck::of(&config.map, survey).but_for(unconcerned).objection(nodes) {
+        Some(why) => bail!(Refusal(why)),
+        None => Ok(()),
     }
 }
 
 struct Fence<'a> {
     remote: &'a mut Remote,
     nodes: &'a [NodeId],
-    caution: Caution,
+    caution: Caution<'a>,
     /// The nodes that have answered every call so far.
     witnesses: Vec<NodeId>,
     /// `None` until a decider has taken it.

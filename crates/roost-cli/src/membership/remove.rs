@@ -3,11 +3,11 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use roost_client::{Method, Target};
 use roost_core::cluster::{MEMBERS, MapChange, MembershipError};
-use roost_core::ids::NodeId;
+use roost_core::ids::{NodeId, ShardId};
 use roost_node::config::{ClusterConfig, ConfigChange};
 
 use super::fence::{Caution, Refusal, fence};
@@ -17,6 +17,9 @@ use crate::status::{FenceCheck, Survey, confinements_in_the_way};
 
 /// How long a replacement is given that has only just been started.
 const JOINS_WITHIN: Duration = Duration::from_secs(30);
+
+/// Shards that have not served for this long wait for an operator, so a removal does not wait for them.
+const LONGEST_STOP: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("what").required(true).multiple(true))]
@@ -65,11 +68,14 @@ pub async fn remove(args: RemoveArgs) -> Result<()> {
             remote.propose(change).await?;
         }
     }
-    until_replaced(&mut remote, &nodes).await?;
+    let unconcerned = until_replaced(&mut remote, &nodes).await?;
+    if !unconcerned.is_empty() {
+        take_landmarks_of(&mut remote, &nodes).await?;
+    }
     // A node that does not answer is serving no clients, so fencing it is enough.
     let running = nodes.iter().filter(|&&node| remote.config.admits(node));
     join_all(running.map(|&node| stop(&remote, node))).await;
-    fence(&mut remote, &nodes, Caution::Checked).await?;
+    fence(&mut remote, &nodes, Caution::Checked(&unconcerned)).await?;
     super::update_listing(&remote).await?;
     println!(
         "Removed {}. They hold nothing now, and their folders can be deleted.",
@@ -116,11 +122,38 @@ async fn require_room(remote: &Remote, survey: &Survey, nodes: &[NodeId]) -> Res
     Ok(())
 }
 
-async fn until_replaced(remote: &mut Remote, nodes: &[NodeId]) -> Result<()> {
+/// A former member may be the only node in reach that knows how far a stopped shard had come.
+async fn take_landmarks_of(remote: &mut Remote, nodes: &[NodeId]) -> Result<()> {
+    let running = Vec::from_iter(nodes.iter().copied().filter(|&node| remote.config.admits(node)));
+    for (node, theirs) in remote.call_each(running, Method::GET, "/v1/admin/charter", &()).await {
+        let theirs: ClusterConfig =
+            theirs.with_context(|| format!("{} has stopped answering", remote.name(node)))?;
+        remote.config.raise_landmarks(theirs.map.landmarks());
+    }
+    Ok(())
+}
+
+/// Returns the shards that it has not waited for, since they are stopped and do not need the nodes.
+async fn until_replaced(remote: &mut Remote, nodes: &[NodeId]) -> Result<Vec<ShardId>> {
+    let mut moving_at = Instant::now();
     let (mut reported, mut stall) = (String::new(), Stall::new());
     loop {
         let survey = Survey::take_afresh(remote).await;
-        let Some(hindrance) = hindrance(remote, &survey, nodes) else { return Ok(()) };
+        let unconcerned = FenceCheck::of(&remote.config.map, &survey).stopped_without(nodes);
+        let Some(hindrance) = hindrance(remote, &survey, nodes, &unconcerned) else {
+            return Ok(unconcerned);
+        };
+        let awaited = awaited(&survey, nodes, &unconcerned);
+        if awaited.is_empty() || awaited.iter().any(|shard| survey.shards[shard].serving) {
+            moving_at = Instant::now();
+        }
+        ensure!(
+            moving_at.elapsed() < LONGEST_STOP,
+            "every shard that serves has replaced {}, but {} that are stopped may still need them. \
+             Keep their disks, see `roost status`, and run this again once those serve",
+            remote.names(nodes),
+            awaited.len()
+        );
         // An object may have been confined since the first check, or its shard not have answered.
         require_room(remote, &survey, nodes).await?;
         if let Some(change) = refounding(&remote.config, &survey, nodes) {
@@ -130,7 +163,7 @@ async fn until_replaced(remote: &mut Remote, nodes: &[NodeId]) -> Result<()> {
             }
         }
         if let Some(founders) = founders_to_fence_first(remote, &survey, nodes) {
-            fence(remote, &founders, Caution::Checked).await?;
+            fence(remote, &founders, Caution::Checked(&[])).await?;
             continue;
         }
         if hindrance != reported {
@@ -173,12 +206,22 @@ fn founders_to_fence_first(
         .then_some(founders)
 }
 
+/// The shards that may have yet to replace the nodes. Only one that serves is sure of its members.
+fn awaited(survey: &Survey, nodes: &[NodeId], unconcerned: &[ShardId]) -> Vec<ShardId> {
+    let shards = survey.shards.iter().filter(|(shard, _)| !unconcerned.contains(shard));
+    let left = shards.filter(|(_, it)| !it.serving || nodes.iter().any(|&node| it.needs(node)));
+    left.map(|(&shard, _)| shard).collect()
+}
+
 /// Why the nodes cannot be stopped yet.
-fn hindrance(remote: &Remote, survey: &Survey, nodes: &[NodeId]) -> Option<String> {
+fn hindrance(
+    remote: &Remote,
+    survey: &Survey,
+    nodes: &[NodeId],
+    unconcerned: &[ShardId],
+) -> Option<String> {
     let map = &remote.config.map;
-    // Only a shard that serves is sure of its members.
-    let shards = survey.shards.values();
-    let left = shards.filter(|it| !it.serving || nodes.iter().any(|&node| it.needs(node))).count();
+    let left = awaited(survey, nodes, unconcerned).len();
     if left > 0 {
         return Some(format!(
             "{left} shards have yet to replace them. If that stays, see `roost status`."
@@ -189,7 +232,7 @@ fn hindrance(remote: &Remote, survey: &Survey, nodes: &[NodeId]) -> Option<Strin
     let leaving = survey.answers().filter(|(node, _)| nodes.contains(node));
     let held = leaving.flat_map(|(_, report)| &report.status.shards).map(|status| status.shard);
     let mut unfounded = held.filter(|&it| map.is_live(it) && !survey.shards.contains_key(&it));
-    let check = FenceCheck::of(map, survey);
+    let check = FenceCheck::of(map, survey).but_for(unconcerned);
     if let Some(shard) = unfounded.next() {
         let anchor = map.shard(shard).anchor;
         let name = remote.name(anchor);
@@ -218,13 +261,13 @@ async fn stop(remote: &Remote, node: NodeId) -> Result<()> {
 pub async fn declare_lost(args: DeclareLostArgs) -> Result<()> {
     let mut remote = Remote::connect(args.target).await?;
     let nodes = named_anywhere(&mut remote, &args.nodes).await?;
-    let caution = if args.force { Caution::Forced } else { Caution::Checked };
+    let caution = if args.force { Caution::Forced } else { Caution::Checked(&[]) };
     fence(&mut remote, &nodes, caution).await.map_err(|error| match error.is::<Refusal>() {
         true => anyhow!("{error:#}; --force fences them all the same"),
         false => error,
     })?;
     let outlook = match caution {
-        Caution::Checked => "Their shards recover without them.",
+        Caution::Checked(_) => "Their shards recover without them.",
         Caution::Forced => "`roost status` says whether their shards recover.",
     };
     println!("Fenced {} for good. {outlook}", remote.names(&nodes));

@@ -24,6 +24,8 @@ pub struct FenceCheck<'a> {
     views: BTreeMap<ShardId, Views<'a>>,
     /// Those that a fence would bring.
     landmarks: Landmarks,
+    /// These are not checked.
+    unconcerned: &'a [ShardId],
 }
 
 /// The worst first.
@@ -53,7 +55,13 @@ impl<'a> FenceCheck<'a> {
         answers: impl Iterator<Item = (NodeId, &'a [ShardStatus])>,
         landmarks: Landmarks,
     ) -> Self {
-        let mut check = Self { map, heard: BTreeSet::new(), views: BTreeMap::new(), landmarks };
+        let mut check = Self {
+            map,
+            heard: BTreeSet::new(),
+            views: BTreeMap::new(),
+            landmarks,
+            unconcerned: &[],
+        };
         for (node, statuses) in answers {
             check.heard.insert(node);
             for status in statuses {
@@ -61,6 +69,25 @@ impl<'a> FenceCheck<'a> {
             }
         }
         check
+    }
+
+    /// The shards that do not serve, and in which these nodes have no part by their own word. If one
+    /// has forgotten its part, its disk is lost to that shard already.
+    pub fn stopped_without(&self, nodes: &[NodeId]) -> Vec<ShardId> {
+        let is_fenced = |node| self.map.node(node).state == NodeState::Gone;
+        let all_speak = nodes.iter().all(|&node| self.hears(node) || is_fenced(node));
+        let is_unconcerned = |shard: &ShardId| {
+            self.views.get(shard).into_iter().flatten().all(|(member, view)| {
+                let mut known =
+                    view.electorate.iter().flatten().chain(&view.members).chain([member]);
+                !leads(view) && !known.any(|node| nodes.contains(node))
+            })
+        };
+        self.map.live_shards().filter(|shard| all_speak && is_unconcerned(shard)).collect()
+    }
+
+    pub fn but_for(self, unconcerned: &'a [ShardId]) -> Self {
+        Self { unconcerned, ..self }
     }
 
     pub fn hears(&self, node: NodeId) -> bool {
@@ -125,7 +152,8 @@ impl<'a> FenceCheck<'a> {
     }
 
     fn worst_objection(&self, nodes: &[NodeId]) -> Option<(Objection, ShardId)> {
-        self.map.live_shards().filter_map(|it| Some((self.objection_of(it, nodes)?, it))).min()
+        let shards = self.map.live_shards().filter(|it| !self.unconcerned.contains(it));
+        shards.filter_map(|it| Some((self.objection_of(it, nodes)?, it))).min()
     }
 
     fn objection_of(&self, shard: ShardId, nodes: &[NodeId]) -> Option<Objection> {

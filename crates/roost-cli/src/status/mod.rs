@@ -258,7 +258,11 @@ fn advice_on_founders(remote: &Remote, survey: &Survey) -> BTreeSet<String> {
     let map = &remote.config.map;
     let check = FenceCheck::of(map, survey);
     let advice = |shard| {
-        let (anchor, awaited) = (map.shard(shard).anchor, check.awaited_founders(shard));
+        let anchor = map.shard(shard).anchor;
+        // Once its shards serve, it still has to hear every member's time.
+        let serving = survey.shards.get(&shard).filter(|_| check.hears(anchor));
+        let awaited =
+            serving.map_or_else(|| check.awaited_founders(shard), |it| it.waits_for.clone());
         (map.is_joining(anchor) && !awaited.is_empty()).then(|| {
             let (name, names) = (remote.name(anchor), remote.names(&awaited));
             let or_remove = match check.objection(&awaited) {

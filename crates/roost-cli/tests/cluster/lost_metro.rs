@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::os::unix::fs::symlink;
 
+use roost_core::cluster::{Topology, TopologySite};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -143,4 +144,47 @@ async fn a_cluster_that_gains_a_third_metro_comes_to_outlast_each_of_the_others(
     let sites = |nodes: [&str; 5]| nodes.map(|node| &node[..4]).join(",");
     cluster.roost(&["fault", "partition", &sites(NYC), &(sites(LONDON) + ",mad1")]).await.ok();
     roost(&["tenant", "set", "cut", "--url", &cluster.node(NYC[0]).url]).await.ok();
+}
+
+#[tokio::test]
+async fn a_removal_does_not_wait_for_the_shards_of_a_metro_that_is_down() {
+    let mut cluster = cluster_of_three_metros().await;
+    let [kept, lost] = [NYC, LONDON];
+    for site in [0, 1].map(|at| &kept[at][..4]) {
+        let address = cluster.free_address();
+        cluster.roost(&["add", site, &address]).await.ok();
+        start_added_node(&mut cluster, &format!("{site}-1")).await;
+    }
+    let ids = [kept, lost].map(|metro| format!("r@{}", &metro[0][..4]));
+    put(&cluster.client(kept[0]), &ids[0], 1).await;
+    put(&cluster.client(lost[0]), &ids[1], 1).await;
+
+    cluster.kill(&lost).await;
+    cluster.roost(&["remove", kept[0]]).await.ok();
+    let are_whole = async || (cluster.status().await["shards_short"] == 0).then_some(());
+    until("the wide shards can stand another loss", are_whole).await;
+    // A node that is down cannot say that it has no part in the stopped shards.
+    cluster.kill(&kept[1..2]).await;
+    let refusal = cluster.roost(&["remove", kept[1]]).await.error();
+    assert!(refusal.contains("that are stopped may still need them"), "{refusal}");
+
+    cluster.start(&lost);
+    cluster.roost(&["remove", kept[1]]).await.ok();
+    for id in ids {
+        assert_eq!(get(&cluster.client(kept[2]), &id).await, 1);
+    }
+}
+
+async fn cluster_of_three_metros() -> Cluster {
+    let metros = [("nyc", 5, 40.7, -74.0), ("lon", 5, 51.5, -0.1), ("mad", 1, 40.4, -3.7)];
+    let sites = Vec::from_iter(metros.into_iter().flat_map(|(metro, count, lat, lon)| {
+        (1..=count).map(move |number| TopologySite { name: format!("{metro}{number}"), lat, lon })
+    }));
+    let rtt = |from: &TopologySite, to| if from == to { 0.0 } else { from.estimate_rtt_ms(to) };
+    let rtt_ms = sites.iter().map(|from| sites.iter().map(|to| rtt(from, to)).collect()).collect();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    serde_json::to_writer(&file, &Topology { sites, rtt_ms }).unwrap();
+    let mut cluster = Cluster::empty();
+    cluster.run_dev_with(&["--topology", file.path().to_str().unwrap()]).await;
+    cluster
 }

@@ -131,3 +131,15 @@ fn a_joining_node_passes_over_a_founder_that_keeps_crashing() {
     });
     assert!(has_joined, "it names that founder again");
 }
+
+#[test]
+fn a_node_joins_though_a_founder_dies_before_it_has_told_its_time() {
+    for (sites, nodes_per_site) in [(6, 1), (5, 2)] {
+        let mut sim = cluster(&[sites], nodes_per_site);
+        let added = sim.add_node(sim.site("nyc1"));
+        sim.wait_until_healthy();
+        sim.crash(sim.map().shards.last().unwrap().founders[1]);
+        sim.restart(added);
+        assert!(all_join_within(&mut sim, secs(20), &[added]), "{sites} x {nodes_per_site}");
+    }
+}

@@ -134,10 +134,14 @@ impl Cluster {
 
     /// Starts `roost dev` on this cluster's folder, and waits until it serves.
     pub async fn run_dev(&mut self) {
+        self.run_dev_with(&[]).await;
+    }
+
+    pub async fn run_dev_with(&mut self, options: &[&str]) {
         let listing = self.dir().join("cluster.json");
         let _ = std::fs::remove_file(&listing);
         let mut command = Command::new(ROOST);
-        command.args(["dev", "--port", "0", "--dir"]).arg(self.dir());
+        command.args(["dev", "--port", "0", "--dir"]).arg(self.dir()).args(options);
         command.envs(self.environment.clone());
         let dev = self.dev.insert(command.stdout(Stdio::null()).spawn().unwrap());
         until("roost dev serves", async || {
