@@ -29,7 +29,7 @@ impl KnownGaps {
         let heard = self.heard.get_or_insert_with(|| saved.clone());
         let known = heard.change_count();
         // Whoever saves the news reports what is wrong with it.
-        if heard.learn(news).is_ok() {
+        if heard.skim(news).is_ok() {
             self.last_news = news.into();
         }
         if may_change_gaps(heard, known) {

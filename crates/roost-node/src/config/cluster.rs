@@ -340,6 +340,40 @@ impl ClusterConfig {
         lost.into_iter().try_for_each(|node| self.declare_lost(node))
     }
 
+    /// Whether to [learn](Self::learn) it would change nothing. Every peer tells the same news.
+    pub fn knows(&self, news: &[u8]) -> bool {
+        serde_json::from_slice(news).is_ok_and(|news: News| {
+            news.after.saturating_add(news.changes.len()) <= self.changes.len()
+                && news.lost.is_subset(&self.lost)
+                && news.waivers.iter().all(|waiver| self.has_waiver(waiver))
+                && self.has_landmarks(&news.landmarks)
+        })
+    }
+
+    fn has_waiver(&self, waiver: &Waiver) -> bool {
+        self.map.waivers().any(|known| known == waiver)
+    }
+
+    fn has_landmarks(&self, landmarks: &Landmarks) -> bool {
+        let known = |shard| self.map.landmarks().get(shard).copied().unwrap_or_default();
+        landmarks.iter().all(|(shard, &entry)| entry <= known(shard))
+    }
+
+    /// As [`Self::learn`], but it only counts the changes of sites and nodes, which are slow to make
+    /// in a large cluster. The result must not be saved, nor its map used.
+    pub fn skim(&mut self, news: &[u8]) -> Result<()> {
+        let News { after, changes, .. } = serde_json::from_slice(news)?;
+        let known = self.changes.len().checked_sub(after).context("changes are missing")?;
+        for change in changes.into_iter().skip(known) {
+            match change {
+                ConfigChange::Map(MapChange::RaiseWireVersion(_)) => self.apply(change)?,
+                ConfigChange::Map(_) | ConfigChange::AddNode { .. } => self.changes.push(change),
+                _ => self.apply(change)?,
+            }
+        }
+        Ok(())
+    }
+
     /// Takes in all that another configuration of the same cluster has.
     pub fn merge(&mut self, other: &Self) -> Result<()> {
         ensure!(other.id == self.id, "{} and {} are different clusters", self.id, other.id);
@@ -361,13 +395,14 @@ impl ClusterConfig {
     }
 
     pub fn add_waiver(&mut self, waiver: Waiver) {
-        if !self.map.waivers().any(|known| *known == waiver) {
+        if !self.has_waiver(&waiver) {
             Arc::make_mut(&mut self.map).add_waiver(waiver);
         }
     }
 
     pub fn raise_landmarks(&mut self, landmarks: &Landmarks) {
-        if !landmarks.is_empty() {
+        // To change a map that is shared is to copy it.
+        if !self.has_landmarks(landmarks) {
             Arc::make_mut(&mut self.map).raise_landmarks(landmarks);
         }
     }
@@ -525,7 +560,9 @@ mod tests {
             })
             .unwrap();
         let news = sender.news_since(receiver.config_version()).unwrap();
+        assert!(!receiver.knows(&news));
         receiver.learn(&news).unwrap();
+        assert!(receiver.knows(&news));
         receiver.learn(&news).unwrap();
         assert_eq!(receiver, sender);
     }

@@ -47,6 +47,8 @@ const READ_BYTES: usize = 256 << 10;
 /// Over all links. Past it only what keeps leases is queued.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 const CLOSE_AFTER_IDLE: Duration = Duration::from_secs(300);
+/// So many peers are drawn to hear of a change. Each passes it on, so hardly any node is missed.
+const TOLD_AT_ONCE: usize = 16;
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
 
 pub struct Links {
@@ -180,6 +182,7 @@ impl Links {
                 link.arrival = Some(at.instant().min(clock::instant() + LEAD * 2))
             }
             Frame::News(news) if self.node.shared().blocks.hear(&news) => {}
+            Frame::News(news) if self.config.knows(&news) => {}
             Frame::News(news) => {
                 self.node.shared().build.hear(&self.node.folder().config(), &news);
                 tokio::spawn(learn(self.node.clone(), peer, news));
@@ -214,14 +217,26 @@ impl Links {
             self.links.values_mut().for_each(Link::close);
         }
         self.config = config;
-        self.on_faults();
+        self.follow_faults();
+        self.spread_news();
+    }
+
+    /// Every link tells the news before its next message. If each did so at once, a change would cost
+    /// the square of the nodes in messages.
+    fn spread_news(&mut self) {
+        let open = self.links.iter().filter(|(_, link)| link.open().is_some());
+        self.touched.extend(fastrand::choose_multiple(open.map(|(&peer, _)| peer), TOLD_AT_ONCE));
     }
 
     /// The node's faults have changed.
     pub fn on_faults(&mut self) {
+        self.follow_faults();
+        self.touched.extend(self.links.keys());
+    }
+
+    fn follow_faults(&mut self) {
         self.node.shared().faults.lock().faults.shift_clock(self.node.folder());
         self.faults = faults_here(&self.node, &self.config);
-        self.touched.extend(self.links.keys());
         for (&peer, link) in &mut self.links {
             link.path = path(&self.faults, &self.node, &self.config, peer);
             if link.path.loses_sent {

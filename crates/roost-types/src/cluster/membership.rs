@@ -95,7 +95,7 @@ impl ClusterMap {
         for (site, &count) in map.site_ids().zip(node_counts) {
             map.site_mut(site).nodes = (0..count).map(|_| map.push_node(site)).collect();
         }
-        map.rank_sites();
+        map.find_all_paths();
         for site in map.site_ids() {
             let anchors = map.site(site).nodes.repeat(SHARDS_PER_NODE);
             let shards: Vec<_> =
@@ -114,14 +114,11 @@ impl ClusterMap {
             &MapChange::Enlist(node) => self.enlist(node)?,
             MapChange::Retire(nodes) => self.retire(nodes)?,
             MapChange::RoundTrips { from, rtt_micros } => self.set_rtts(*from, rtt_micros)?,
-            MapChange::UseRelays => self.next_hops = Some(Vec::new()),
+            MapChange::UseRelays => self.find_all_paths(),
             &MapChange::RaiseWireVersion(to) => self.wire_version = self.wire_version.max(to),
             MapChange::Refound { node, absent } => self.refound(*node, absent)?,
             MapChange::AddWideShards(plan) => self.add_wide_shards(plan)?,
             &MapChange::EnlistWideShard(shard) => self.enlist_wide_shard(shard)?,
-        }
-        if !matches!(change, MapChange::AddWideShards(_) | MapChange::EnlistWideShard(_)) {
-            self.rank_sites();
         }
         self.version += 1;
         Ok(())
@@ -244,6 +241,7 @@ impl ClusterMap {
             other.rtt_micros.push(rtt);
         }
         self.push_site(site, [rtt_micros, &[0]].concat());
+        self.on_site_changed(SiteId(rtt_micros.len() as u16));
         Ok(())
     }
 
@@ -272,6 +270,9 @@ impl ClusterMap {
             for shard in Vec::from_iter(self.own_shards(node)) {
                 self.shards[shard.0 as usize].was_enlisted = true;
             }
+            if self.site(site).nodes == [node] {
+                self.on_site_changed(site);
+            }
         }
         Ok(())
     }
@@ -289,8 +290,10 @@ impl ClusterMap {
             }
             let site = info.site;
             self.set_service(site, self.site(site).nodes.iter().copied().filter(stays).collect());
+            if self.site(site).nodes.is_empty() {
+                self.on_site_changed(site);
+            }
         }
-        self.rank_sites();
         for shard in self.shard_ids() {
             let anchor = self.shard(shard).anchor;
             if !stays(&anchor) {
@@ -310,6 +313,7 @@ impl ClusterMap {
             self.site_mut(from).rtt_micros[usize::from(to.0)] = rtt;
             self.site_mut(to).rtt_micros[usize::from(from.0)] = rtt;
         }
+        self.on_site_changed(from);
         Ok(())
     }
 
@@ -373,25 +377,45 @@ impl ClusterMap {
         ShardId(self.shards.len() as u32 - 1)
     }
 
-    /// Works out all that follows from the round trips.
-    fn rank_sites(&mut self) {
-        if self.uses_relays() {
-            self.next_hops = Some(paths::next_hops(&self.sites));
+    /// Its time grows with the cube of the sites, so it is done only once.
+    pub(super) fn find_all_paths(&mut self) {
+        self.next_hops = Some(paths::next_hops(&self.sites));
+        self.rank_sites();
+    }
+
+    /// The site is new, has other round trips, or has come into service or left it.
+    fn on_site_changed(&mut self, site: SiteId) {
+        if let Some(hops) = &mut self.next_hops {
+            paths::update_next_hops(hops, &self.sites, site);
         }
-        let in_service: Vec<_> =
-            self.site_ids().filter(|&site| !self.site(site).nodes.is_empty()).collect();
+        self.rank_sites();
+    }
+
+    /// Works out all that follows from the best paths.
+    fn rank_sites(&mut self) {
+        let serves = Vec::from_iter(self.sites.iter().map(|site| !site.nodes.is_empty()));
         let mut centres: Vec<SiteId> = Vec::new();
         for site in self.site_ids() {
-            let mut nearest: Vec<_> = in_service.iter().copied().filter(|&id| id != site).collect();
-            nearest.sort_by_cached_key(|&other| self.rtt(site, other));
+            let nearest = self.ranked_from(site, serves.clone());
             let closest = centres.iter().copied().min_by_key(|&centre| self.rtt(site, centre));
             let region = closest.filter(|&centre| self.rtt(site, centre) <= REGION_RADIUS);
-            if region.is_none() && in_service.contains(&site) {
+            if region.is_none() && serves[usize::from(site.0)] {
                 centres.push(site);
             }
             let info = self.site_mut(site);
             (info.nearest, info.region) = (nearest, region.unwrap_or(site));
         }
+    }
+
+    /// The other sites that are `wanted`, nearest first.
+    fn ranked_from(&self, site: SiteId, mut wanted: Vec<bool>) -> Vec<SiteId> {
+        wanted[usize::from(site.0)] = false;
+        // The last ranking is nearly right, which makes the sort quick.
+        let candidates = self.site(site).nearest.iter().copied().chain(self.site_ids());
+        let others = candidates.filter(|other| std::mem::take(&mut wanted[usize::from(other.0)]));
+        let mut ranked = Vec::from_iter(others.map(|other| (self.rtt(site, other), other)));
+        ranked.sort();
+        ranked.iter().map(|&(_, other)| other).collect()
     }
 
     fn require_site(&self, site: SiteId) -> Result<(), MembershipError> {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use fastrand::Rng;
+
 use super::*;
 use crate::ids::{NodeId, ObjectKey, SiteId};
 
@@ -167,4 +169,34 @@ fn an_older_map_founds_shards_as_it_did_until_it_is_told_to_use_relays() {
     assert!(!nyc3_is_founder(&mut map));
     map.apply(&MapChange::UseRelays).unwrap();
     assert!(nyc3_is_founder(&mut map));
+}
+
+#[test]
+fn paths_that_are_updated_change_by_change_are_those_that_are_found_afresh() {
+    let topology = Topology::parse(include_str!("../../../../topologies/rough-30.json"));
+    let (mut map, mut random) = (ClusterMap::found(&topology.unwrap(), 1), Rng::with_seed(1));
+    for step in 0..600 {
+        let (sites, nodes) = (map.sites.len() as u16, map.nodes.len() as u32);
+        // Few values, so that many paths tie.
+        let mut rtts = Vec::from_iter((0..sites).map(|to| (SiteId(to), 2000 << random.u32(..7))));
+        let (site, node) = (SiteId(random.u16(..sites)), NodeId(random.u32(..nodes)));
+        let change = match random.u8(..12) {
+            0 => MapChange::AddSite {
+                site: TopologySite { name: format!("new{step}"), lat: 0.0, lon: 0.0 },
+                rtt_micros: rtts.iter().map(|&(_, rtt)| rtt).collect(),
+            },
+            1..=3 => MapChange::AddNode { site, absent: Vec::new() },
+            4..=7 => MapChange::Enlist(NodeId(nodes - 1)),
+            8 | 9 => MapChange::Retire(vec![node, NodeId(random.u32(..nodes))]),
+            _ => {
+                rtts.retain(|_| random.bool());
+                MapChange::RoundTrips { from: site, rtt_micros: rtts }
+            }
+        };
+        _ = map.apply(&change);
+        let mut afresh = map.clone();
+        afresh.sites.iter_mut().for_each(|site| site.nearest.clear());
+        afresh.find_all_paths();
+        assert!(map == afresh, "after {change:?}");
+    }
 }
