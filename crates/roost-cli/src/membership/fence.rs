@@ -51,7 +51,15 @@ pub async fn waive(remote: &mut Remote, nodes: &[NodeId]) -> Result<Option<Waive
             "this waits for `roost finish-upgrade`; until then, start the nodes or declare them lost"
         );
         let waiver = survey.waiver_for(&config.map, nodes);
-        waiver.iter().for_each(|it| config.add_waiver(it.clone()));
+        if let Some(waiver) = &waiver {
+            if let Some(node) = survey.isolated_witness(waiver) {
+                let name = &config.map.node(node).name;
+                bail!(Refusal(format!(
+                    "{name} runs, but hears none of the other members. Reconnect it, or name it too"
+                )));
+            }
+            config.add_waiver(waiver.clone());
+        }
         Ok(waiver)
     };
     go_on_without(remote, nodes, Caution::Checked(&[]), grant).await.map_err(|error| match error
@@ -137,7 +145,7 @@ impl Fence<'_> {
         let order = FenceOrder { run, news: serde_json::from_slice(&news)? };
         let done = self.remote.call::<()>(decider, Method::PUT, "/v1/admin/fence", &order).await;
         let name = self.remote.name(decider);
-        done.with_context(|| format!("{name} did not confirm the fence; see `roost status`"))?;
+        done.with_context(|| format!("{name} did not confirm the change; see `roost status`"))?;
         self.remote.config = config;
         // The fenced nodes are told too, if they answer, so that they vouch for nobody.
         let absent = self.remote.tell_news(self.witnesses.iter().copied()).await?;

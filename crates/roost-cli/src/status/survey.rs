@@ -68,6 +68,21 @@ impl Survey {
         waiver_for(map, without, self.answers().map(|(node, report)| (node, &report.status)))
     }
 
+    /// One that the recovery would need, and that is cut off from all its other voters.
+    pub fn isolated_witness(&self, waiver: &Waiver) -> Option<NodeId> {
+        let is_witness = |node: &NodeId| waiver.witnesses.contains_key(node);
+        let is_isolated = |(node, report): &(NodeId, &NodeReport)| {
+            let mut waived =
+                report.status.shards.iter().filter(|it| waiver.shards.contains_key(&it.shard));
+            waived.any(|it| {
+                let mut others =
+                    it.members.iter().filter(|&other| is_witness(other) && other != node);
+                others.all(|other| it.waits_for.contains(other)) && !it.waits_for.is_empty()
+            })
+        };
+        self.answers().filter(|(node, _)| is_witness(node)).find(is_isolated).map(|(node, _)| node)
+    }
+
     fn of(remote: &Remote, reports: Vec<(NodeId, Result<NodeReport, Error>)>) -> Self {
         let mut best: BTreeMap<ShardId, &ShardStatus> = BTreeMap::new();
         let mut caught_up = BTreeSet::new();

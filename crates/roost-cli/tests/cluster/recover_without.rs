@@ -88,3 +88,17 @@ async fn a_node_with_writes_that_the_recovery_lost_sets_them_aside_and_says_so()
     assert_eq!(cluster.metric("nyc1-0", "roost_set_aside_has_lost_writes").await, 1.0);
     until_status_says(&cluster, "WRITES WERE LOST").await;
 }
+
+#[tokio::test]
+async fn it_refuses_to_count_on_a_second_node_that_is_cut_off() {
+    let mut cluster = Cluster::dev().await;
+    let others = "nyc3,nyc4,nyc5,lon1,lon2,lon3,lon4,lon5";
+    cluster.roost(&["fault", "partition", "nyc1,nyc2", others]).await.ok();
+    cluster.kill(&NYC[2..]).await;
+    cluster.start(&NYC[2..]);
+    let have_stopped = async || (cluster.status().await["shards_serving"] == 20).then_some(());
+    until("New York's shards have stopped", have_stopped).await;
+    let refusal = cluster.roost(&["recover", "--without", "nyc1-0"]).await.error();
+    assert!(refusal.contains("nyc2-0 runs, but hears none"), "{refusal}");
+    cluster.roost(&["recover", "--without", "nyc1-0", "nyc2-0"]).await.ok();
+}

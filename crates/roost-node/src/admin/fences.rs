@@ -66,7 +66,7 @@ pub(super) fn carry_out(node: &Handle, order: &FenceOrder) -> Result<(), Problem
             && clock::instant() - *at < LONGEST_CHECK
     };
     if !load(node).map_err(failed)?.iter().any(is_current) {
-        let why = "another command began a fence meanwhile, or this one was held up; run it again";
+        let why = "another command began a fence or a recovery meanwhile, or this one was held up; run it again";
         return Err(Problem::new(409, "overtaken", why));
     }
     node.folder().learn(order.news.get().as_bytes()).map_err(super::unusable("bad_news"))
