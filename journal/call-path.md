@@ -66,6 +66,18 @@ Its clients retry, so an overloaded queue also pays for their retries. Every ans
 The neighbours' p99 stayed under 10 ms up to 125,000. At 60,000 the shard thread was 77 to 87% busy, which is 13 to 14 µs a join. The busy machine gave 12.5 at that rate, against 8.7 when the
 thread never rests. Every part is slower by about as much, so it is not the cost of a step. Caches that go cold while the thread sleeps are the likely cause, which we did not show.
 
+### Thirteen million in the queue
+
+One run after step 4, with five nodes that shared 32 quiet cores, built with link-time optimisation in 32 units. Keyed joins of random buyers came over WebSocket, and were never retried.
+
+| | |
+|---|---|
+| Filling, with 120,000 offered a second | 13.03 million in 149 s, which is 88,000 a second where the target is 90 s. The rate fell from about 95,000 to 80,000. The owner had 180 to 260 MiB |
+| A move to the next site, under 5,000 joins a second | 229 s. No join was refused. The middle half second had a median of 5.7 ms and a p99 of 10.2. The slowest join took 37 ms, midway, so **it missed the 20 ms that a move may add**, if the move was its cause. None near the cut-over took over 23 |
+| The new owner killed, under the same load | No join failed, and the slowest took 264 ms |
+
+After filling and at the end, the queue counted at least as many buyers as had been acknowledged. Their positions were not checked.
+
 ## What is left
 
 Of a join's 8.7 µs:
