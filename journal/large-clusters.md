@@ -24,6 +24,9 @@ One node's work in ms, by the simulator's example `growth`. Each is the least of
 | 240 | over 7.3 | 0.8 | 0.1 | 0.9 | 3.0 |
 | 480 | over 48.9 | 2.9 | 0.4 | 3.5 | 17.3 |
 
+With 240 real nodes on eight cores, one run each, `roost add` of a site went from 11.2 s to 3.2, and each node's CPU time until all had enlisted it from 0.38 s to 0.15. The two builds differ in other changes too,
+and the nodes were less settled in the slower run. 480 and 1,000 real nodes were not run.
+
 What is left still grows with the square, since the map has a table of all pairs.
 
 ## Why idle nodes have so many links
@@ -38,3 +41,9 @@ bounded by geography, so the cluster's links grow only as its sites do once the 
 
 I left the links open. An idle one sends nothing and is not polled. Closing them, or passing lists on through regions, would move some 200 handshakes for each node into the opening second of a sale,
 and add their round trips to each site's first far request. Neither was built, so that is reasoning and no measurement.
+
+## An idle node misses its budget
+
+The aim was 40 MiB and 0.5% of a core among 240. In four runs a node had 41 to 44 MiB resident, of which 14 to 16 were its own and the rest the shared binary's pages. The calmest run took 1.1% of a core, at 36 packets a second, nearly all on the driver.
+In the others the machine was full, and a node took 2 to 3% at 68 to 190 packets: probes and relayed packets rose up to tenfold, presumably since starved peers look like slow links. Each probe for a detour sorts a path through every site.
+The profile was otherwise flat. Nothing here was changed for it.
