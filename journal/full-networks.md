@@ -89,6 +89,6 @@ Four seconds of that surge, seeds 7 to 10, or the first two or three of them. Th
 | That, for 5 s more | 3,090 to 3,110 | 0 | 0 to 4 |
 | The median for those 5 s, and no overdue round trips | 2,830 to 3,060 | 14 to 81 | 23 to 65 |
 
-A story then failed, rightly: a site that was cut off took that for a full network, and its first call after the cut waited 503 ms. Overdue round trips now count only after one has ended late. The table is from before that.
+A story then failed, rightly: a site that was cut off took that for a full network, and its first call after the cut waited 503 ms. Overdue round trips now count only after one has ended late. The table is from before that. As it is now, five seconds of the surge on seeds 7 to 9 give 3,200 answers a second and 2 to 22 elections, with 29 to 74 shards without a lease.
 
 The rows that lose fewer leases were not taken. With them, two slow links after one hiccup would keep all of a node's links paused. That is by reasoning, and was not run. So [the bug](bugs/k31-narrow-network.md) is smaller, and still open.

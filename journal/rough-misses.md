@@ -136,3 +136,34 @@ In most other traces the one lost message was the leader's reply, or ahead of it
 
 **A quicker handover was not built.** It holds a shard for a drain, an election and a first commit. Votes that go straight to the successor, and serving before that commit, would take about 20 ms to 11.
 Sixty handovers in 18 s, of shards with 1.5% of the requests each, then spare 0.05% of them. That is little for changing when a leader may serve.
+
+### On fresh seeds
+
+Real processes on a quiet 32-core machine, release builds in turn, one generator for both: `on-sale --rough --rate 10000 --seconds 30`, seeds 4471 to 4473.
+`39c1fa68` has these remedies and much other work, such as shorter rests and cheaper calls. The remedies were not timed by themselves on real processes.
+
+| Avoidable, % | Writes | Refusals | Owner reads | Writes' p50 and p99, ms | Requests/s a core | Packets a write |
+|---|---|---|---|---|---|---|
+| 7224fecd | 2.94 · 2.85 · 4.44 | 3.7 · 5.6 · 6.5 | 4.76 · 3.66 · 7.69 | 5.8, 13.1 · 5.7, 16.9 · 6.1, 12.0 | 1,070 to 1,107 | 19.6 to 20.1 |
+| `39c1fa68` | 1.65 · 1.84 · 1.69 | 2.9 · 3.2 · 2.0 | 0.63 · 1.44 · 0.59 | 5.4, 12.8 · 5.3, 15.9 · 5.4, 10.7 | 943 to 945 | 22.8 to 23.6 |
+
+The target is **still missed**, and at this low rate a request costs a seventh more than it did. The largest cause has changed. Missed writes of those runs, of 166,000:
+
+| Least network time by its owner | 7224fecd | `39c1fa68` |
+|---|---|---|
+| Under 7 ms | 1,920 | 526 |
+| 7 to 9 ms | 1,866 | 527 |
+| Over 9 ms | 1,038 | **1,414** |
+| An ocean away | 270 | 304 |
+| The generator was late | 518 | 86 |
+
+Paths over 9 ms are now half of the misses, and there are more of them than in the release. Those histories were not kept. In simulated ones, most were from a site that had lost its two nearest links and whose best owner was no member.
+The rest were a few users whom a leader next door had left behind for the sake of the others, which may explain the rise. Neither gains from shorter waits: they need other members, or objects that move.
+
+The simulator as above, on seeds 61 to 63, before and after the same work. Topologies are drawn by `scripts/draw-topology --sites 30`.
+
+| Avoidable, % | Writes before | After | Refusals after | Owner reads after |
+|---|---|---|---|---|
+| `rough-30.json` | 0.36 · 3.16 · 1.58 | 0.23 · 2.76 · 1.12 | 0.8 · 6.2 · 0.7 | 0.08 · 2.10 · 0.62 |
+| From seed 5521 | 0.75 · 0.21 · 0.24 | 0.56 · 0.20 · 0.27 | 0.8 · 2.1 · 0.7 | 2.37 · 0.11 · 2.26 |
+| From seed 5522, two nodes a site | 0.64 · 0.70 · 0.47 | 0.46 · 0.55 · 0.44 | 1.5 · 3.1 · 1.9 | 0.27 · 3.70 · 0.27 |
