@@ -39,6 +39,9 @@ One metro at 8,333 requests/s for each site, with five cores a node, for 28 s. O
 That is 0.9 to 2.0% more CPU. Three pairs cannot tell a change of 0.2 ms in the p99 from none. The stamps, the shipping and the larger checkpoints were not timed apart. No base fell within these runs, and
 the store was a folder, so TLS is not counted.
 
+With a store of 10.2 GB in memory, filled at 40 MB/s, the backup was at most 4.0 s behind. The slowest of ten reads of a small object took 0.72 s, against 0.18 s at 1.1 GB. It follows the size of two shards,
+and not that of the store. Neither a real bucket's latency nor a store of small rows was timed at that size.
+
 ## What went wrong
 
 The simulator read 2,369 cuts in 150 seeds, under moves, failovers, joins and outages of the store, and spoiled 750 files. It found nothing. Every bug was in what could be restored, or in what was said of it,
