@@ -55,7 +55,7 @@ and real processes found them: the first two in our own tests, and most of the r
 | **After a lost metro, the survivors pruned their halves of the last cut** | Retention was each shard's own affair | One leader notes the last whole cut, and all count back from that |
 | After a recovery that lost writes, every later restore failed | Leaders shipped over entries that they no longer had | A new leader looks for the store's last entry in its log, and otherwise starts a new run |
 | The same, if only one metro had lost writes | The channels then really disagree, and the second check refused for good | It warns, unless a whole shard is absent |
-| Adding a node left a gap of 4.5 s | Its shards were in use before they had a base | The node waits for them |
+| Adding a node left a gap of 4.5 s | Its shards were in use before they had a base | The node waits for them, and so does a new wide shard |
 | A start with new keys reset `--keep` | A default | The last value stays |
 | `history` miscounted rows, and showed an import as empty | One version can span many entries | It counts no rows, and skips an object that is partly in |
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_backup::Moment;
+use roost_core::cluster::ClusterMap;
 use roost_core::ids::ShardId;
 use roost_core::time::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -69,17 +70,16 @@ pub fn led_shards(node: &Handle) -> Vec<ShardId> {
     led
 }
 
-/// Gives a new node's shards time for their first bases, since a shard that is in use without one is a gap.
-pub async fn wait_for_first_bases(node: &Handle) {
+/// Gives new shards time for their first bases, since a shard that is in use without one is a gap.
+pub async fn wait_for_first_bases(node: &Handle, is_new: impl Fn(&ClusterMap, ShardId) -> bool) {
     const PATIENCE: Duration = Duration::from_secs(10);
 
     // Others may lead them. A leader notes its progress in the log a round after it began its base.
     let lacks_base = |core: &mut roost_core::Node| {
         let (cx, shards) = (core.context(), core.shards());
-        let mut own = cx.map.live_shards().filter(|&shard| cx.map.shard(shard).anchor == cx.me);
-        own.any(|it| {
-            shards.is_served(it, cx.now.instant) && shards.storage().log_kept_after(it).is_none()
-        })
+        cx.map
+            .live_shards()
+            .any(|it| is_new(&cx.map, it) && shards.storage().log_kept_after(it).is_none())
     };
     let wait = async {
         while node.folder().config().backup().plan.is_some() && node.with_node(lacks_base) {

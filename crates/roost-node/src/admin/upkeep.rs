@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{NodeReport, ledger};
 use crate::Handle;
+use crate::backup_progress::wait_for_first_bases;
 use crate::config::{ClusterConfig, ConfigChange};
 
 const MEASURING_PERIOD: Duration = Duration::from_mins(10);
@@ -55,7 +56,10 @@ pub async fn enlist(node: Handle) {
             // The map names the founders whatever their times.
             true if !node.with_node(|it| it.context().clock.shares_time_with_all_fellows()) => None,
             true => {
-                crate::backup_progress::wait_for_first_bases(&node).await;
+                wait_for_first_bases(&node, |map, it| {
+                    map.shard(it).anchor == me && !map.is_wide(it)
+                })
+                .await;
                 Some(MapChange::Enlist(me))
             }
             false => node.with_node(|core| core.refounding(&mut joining)),

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use roost_core::cluster::Slot;
+use roost_core::cluster::{MapChange, Slot};
 use roost_core::ids::ObjectKey;
 use roost_core::shard::Widening;
 use tokio::time::sleep;
 
 use super::{catalog, ledger, release_files, secrets};
 use crate::Handle;
+use crate::backup_progress::wait_for_first_bases;
 use crate::config::{ClusterConfig, ConfigChange, FileHash};
 
 pub async fn widen(node: Handle) {
@@ -19,7 +20,13 @@ pub async fn widen(node: Handle) {
         let config = configs.borrow_and_update().clone();
         let is_due = Widening::is_due(&config.map);
         if is_due && let Some(change) = node.with_node(|core| core.widening(&mut widening)) {
-            let after = config.change_count();
+            let mut after = config.change_count();
+            if let MapChange::EnlistWideShard(shard) = change
+                && config.backup().plan.is_some()
+            {
+                wait_for_first_bases(&node, |_, it| it == shard).await;
+                after = node.folder().config().change_count();
+            }
             if ledger::propose(&node, after, ConfigChange::Map(change)).await.is_err() {
                 widening = Widening::default();
             }
