@@ -59,5 +59,5 @@ and real processes found them: the first two in our own tests, and most of the r
 | A start with new keys reset `--keep` | A default | The last value stays |
 | `history` miscounted rows, and showed an import as empty | One version can span many entries | It counts no rows, and skips an object that is partly in |
 
-One is open. A cut takes the configuration that its last files name, which is up to 4 s later. That is safe for shapes, which only grow, but not if an app took over a class's name in those seconds.
-Putting the configuration's number in the stamp would close it.
+A cut takes the configuration that its last files name, which is up to 4 s later. That is safe for shapes, which only grow, but not if an app took over a class's name in those seconds.
+Such times are refused. Putting the configuration's number in the stamp would make them exact.

@@ -134,6 +134,19 @@ impl Reader {
         self.archive.read(file.clone()).await.map_err(|error| self.note_if_bad(file, error))
     }
 
+    /// One from some seconds before `at`, or from the start of its run. A cut's own may be from after it.
+    pub async fn charter_before(&self, at: Moment) -> Result<Charter> {
+        let before = Stamp { micros: at.minus(Duration::from_secs(2)).0, ..self.stamp(at).await? };
+        let shard = self.shards().await?.pop_first().ok_or(Unrestorable::TooEarly)?;
+        let mut bases = self.archive.bases(shard).await?;
+        bases.retain(|base| base.stamp.run == before.run);
+        let base = bases.iter().rfind(|base| base.stamp <= before).or(bases.first());
+        let base = base.ok_or(Unrestorable::TooEarly)?;
+        let logs = self.archive.logs(shard, base.stamp, before.micros).await?;
+        let earlier = logs.iter().filter(|(log, _)| log.through <= before);
+        self.charter(earlier.map(|(log, _)| log.charter).fold(base.charter, u64::max)).await
+    }
+
     pub async fn newest_charter(&self) -> Result<Charter> {
         let newest = self.charters().await?.pop_last();
         self.charter(newest.context("the store has no charter yet")?.number).await

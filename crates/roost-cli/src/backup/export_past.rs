@@ -13,7 +13,7 @@ use roost_node::admin::releases::{file_in_rows, file_key};
 use roost_node::config::{Bundle, ClusterConfig};
 
 use super::continuous::get::data_in;
-use super::continuous::{config_of, print_warnings};
+use super::continuous::{check_class_names, config_of, print_warnings};
 use super::format::Header;
 use super::output::{OpenObject, Output};
 use super::progress::Progress;
@@ -29,6 +29,7 @@ pub async fn write(
     let cut = Cut::at(reader, at, filter.clone()).await?;
     let config = config_of(&cut.charter)?;
     check_filter(&config, &filter)?;
+    check_class_names(reader, at, &config, |tenant, class| filter.admits(tenant, class)).await?;
     let (floor, only_class) = (cut.version_floor(), filter.class.clone());
     let mut header = Header::of_cut(&config, Epoch(at.0), at.timestamp(), floor, only_class);
     let release = async |bundle: &Bundle| release(reader, at, &config.map, bundle).await;

@@ -14,7 +14,7 @@ use roost_node::admin::shipping::Report;
 use roost_node::config::{ClusterConfig, DEFAULT_TENANT};
 use roost_sdk::shape::ShapeRecord;
 
-use super::source::{Keys, When, config_of};
+use super::source::{Keys, When, check_class_names, config_of};
 use crate::remote::Remote;
 
 pub const REPORT_PATH: &str = "/v1/admin/backup/progress";
@@ -75,6 +75,8 @@ impl ObjectArgs {
             let found =
                 reader.object(&key, at, &config_of(&reader.newest_charter().await?)?.map).await?;
             let config = config_of(&reader.charter(found.charter).await?)?;
+            let is_ours = |tenant: &str, class: &str| tenant == self.tenant && class == self.class;
+            check_class_names(reader, at, &config, is_ours).await?;
             anyhow::Ok(Past { at, pages: found.pages, config })
         };
         loop {

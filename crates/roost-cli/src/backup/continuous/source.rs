@@ -57,6 +57,33 @@ pub fn config_of(charter: &Charter) -> Result<ClusterConfig> {
     serde_json::from_slice(&charter.json).context("the backup's charter is of a later release")
 }
 
+/// Fails if an app took a compiled-in class's name so near `at` that the objects could be of either.
+/// `config` is that of the cut.
+pub async fn check_class_names(
+    reader: &Reader,
+    at: Moment,
+    config: &ClusterConfig,
+    is_wanted: impl Fn(&str, &str) -> bool,
+) -> Result<()> {
+    let mut taken = Vec::new();
+    for (tenant, app) in &config.apps {
+        let is_taken = |class: &&str| app.names.is_own(class) && is_wanted(tenant, class);
+        taken.extend(config.shapes.class_names().filter(is_taken).map(|class| (tenant, class)));
+    }
+    if taken.is_empty() {
+        return Ok(());
+    }
+    let earlier = config_of(&reader.charter_before(at).await?)?;
+    for (tenant, class) in taken {
+        ensure!(
+            earlier.apps.get(tenant).is_some_and(|app| app.names.is_own(class)),
+            "the app of `{tenant}` took the name `{class}` within seconds of {at}, so the backup cannot \
+             tell which class its objects were of. Choose a time 15 s earlier or later"
+        );
+    }
+    Ok(())
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum When {
     At(Moment),
