@@ -177,3 +177,8 @@ With the threads and the gateways' [windows](windows.md), is it served now? If n
 Their profile showed drivers that keep other metros' copies current, which one metro on one machine never does. So a second question: what does each cure gain there, in turn, and do fewer threads do better at peak?
 
 A third, once one machine had shown threads that queue on one core beside idle ones: does keeping them apart shorten the tail there too?
+
+## The question for 240 machines
+
+Thirty now serve both on-sales at peak, and a frozen site, with nothing shed. But there the ten busiest objects take 5,000 requests/s each, and at full size 40,000, from 240 sites.
+A region also gets eight times the changes to copy. Is the brief's whole load served, and if not, what is full? No smaller bed has both those rates and that many peers.
