@@ -182,3 +182,5 @@ A third, once one machine had shown threads that queue on one core beside idle o
 
 Thirty now serve both on-sales at peak, and a frozen site, with nothing shed. But there the ten busiest objects take 5,000 requests/s each, and at full size 40,000, from 240 sites.
 A region also gets eight times the changes to copy. Is the brief's whole load served, and if not, what is full? No smaller bed has both those rates and that many peers.
+
+It was not, and the profiles of the full nodes were lost. So 36 machines, with only the sites of that region, at the rate that its busiest had: what fills a gateway there?
