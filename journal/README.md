@@ -14,6 +14,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [clocks](clocks.md) | Only a quorum of clocks sets the time; objects that are ahead run slow; leases on an unslewed clock |
 | [placement](placement.md) | Place by the whole cost, follow a rush at once, and sit out swings: the policies against hindsight |
 | [regional-copies](regional-copies.md) | Each region is sent the shared objects of the classes that it reads, with one proof for a shard |
+| [copies-that-pay](copies-that-pay.md) | What keeping copies costs a driver in a large cluster, two cuts, and the redesign that is still needed |
 | [snapshot-feed](snapshot-feed.md) | Snapshot copies are pushed to, and a version is their only position |
 | **Replication and storage** | |
 | [consensus](consensus.md) | A Raft of our own, and what it costs beside the `raft` crate |
@@ -35,6 +36,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [stand-ins](stand-ins.md) | A sibling with only the log restores a near quorum, and why a write still survives two more losses |
 | [no-more-stand-ins](no-more-stand-ins.md) | None is started any more, and what that costs |
 | [clean-stops](clean-stops.md) | Members that stayed up vouch for one that stopped cleanly: the argument, and a model that needs each rule |
+| [waivers](waivers.md) | Recovering without a node that may come back, and why that is no less safe than a fence |
 | **Routing** | |
 | [finding-leaders](finding-leaders.md) | Objects and leaders are found without a flood |
 | [slow-links](slow-links.md) | A hedge first, then a detour, round a slow link, and what the slowest requests wait for |
@@ -60,9 +62,12 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [hung-handlers](hung-handlers.md) | A handler that hangs loses its thread, and costs no lease |
 | [crashing-handlers](crashing-handlers.md) | The thread that crashes names its work, which every node then refuses |
 | [membership](membership.md) | Changes to the cluster are a log of amendments, carried by the links |
+| [large-clusters](large-clusters.md) | Why a new site was slow, and why idle nodes keep their links |
+| [plain-hangs](plain-hangs.md) | Mute addresses, cut siblings, and removals beside a lost metro |
 | [health](health.md) | A shard serves only if it can commit, and `drain` asks every member before it lets one go |
 | [ordinary-plumbing](ordinary-plumbing.md) | Proxies without HTTP/2, keys that a group can read, effects that block, and partitions that look healthy |
 | [backup](backup.md) | Objects are listed by their registrars, so that moves hide none, and imported a page at a time |
+| [continuous-backup](continuous-backup.md) | A backup that follows the logs |
 | [restores](restores.md) | An export is one cut, and a restore keeps effects' keys and raises every version |
 | [one-rule-for-restores](one-rule-for-restores.md) | Work is restored only with all of a cut; a live object gets its old data as a new write |
 | [partial-exports](partial-exports.md) | What can be restored from a cut that lacks a metro |
@@ -72,6 +77,8 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [sdk](sdk.md) | The shape of a class |
 | [sandbox](sandbox.md) | QuickJS in wasmtime, with only the written memory restored after each turn |
 | [deploys](deploys.md) | One row in each shard and one record in each channel keep an object from going back to earlier code |
+| [tenants-apps](tenants-apps.md) | Keeping tenants from compiled-in code and from each other's failures |
+| [shapes-by-schema](shapes-by-schema.md) | One walk of a JSON schema replaces the guessing |
 | [failed-work](failed-work.md) | Work that a build lacks or fails is kept in order, and its sender hears nothing until it ends |
 | [stored-shapes](stored-shapes.md) | The charter records what builds store, and a rewrite keeps what its build does not know |
 | [checkout](checkout.md) | Each charge ends in one sale or one refund, with no transaction |
@@ -130,6 +137,10 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [per-core-cost](per-core-cost.md) | What a request costs, and each attempt to lower it |
 | [one-core-each](one-core-each.md) | A busy node claims a core; the allocator; and the seven wrong guesses before that |
 | [cadence](cadence.md) | A busy node rests between batches, its links get a thread, and why each core still serves too little |
+| [rests-that-listen](rests-that-listen.md) | A resting node still syncs and answers, and a quiet one never rests |
+| [http2](http2.md) | nghttp2 in place of hyper and `h2`, and what a client thread still costs |
+| [cores-apart](cores-apart.md) | Why the generator was late, and why only its threads are pinned |
+| [call-path](call-path.md) | Rows in pages, prefetching and remembered reads, and how builds with no inlining misled us |
 | [cold-turns](cold-turns.md) | Why three times the peak took seconds, and the helper thread that runs cold objects' turns |
 | [pacing](pacing.md) | Busy links send together, the simulator pays for its work, and why that saved packets but little CPU |
 | [threads](threads.md) | Clients move to worker threads when rounds grow long; the arrangements that lost, and what was deleted |

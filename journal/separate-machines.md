@@ -184,3 +184,36 @@ Thirty now serve both on-sales at peak, and a frozen site, with nothing shed. Bu
 A region also gets eight times the changes to copy. Is the brief's whole load served, and if not, what is full? No smaller bed has both those rates and that many peers.
 
 It was not, and the profiles of the full nodes were lost. So 36 machines, with only the sites of that region, at the rate that its busiest had: what fills a gateway there?
+
+## The fifth time
+
+All of those were run. Near writes' p50 / p99 in ms, with 1% of links slow unless it says otherwise. No run gave a wrong answer. The hosts withheld a fifth to a third of the processor time that the machines asked for,
+and over half on the worst ones, which the bare program, with far less to do, suffers less from.
+
+| Thirty 8-core machines, 250,000 requests/s | Build | Bare hops and syncs | Roost |
+|---|---|---|---|
+| Smooth | `8770f939` | 4.3 / 16 · 5.0 / 18 | 11.8 / 78, and 9.9 / 43 with no slow link |
+| Rough, 25 s, no inlining between crates | The same | | 20 / 92, **with nothing shed for the first time** |
+| Smooth, a second set | [Cheaper copies](copies-that-pay.md) | 3.9 / 12 · 3.5 / 11 · 4.3 / 16 | 12.7 / 52 · 9.5 / 31 · 9.6 / 49 |
+| With one client thread and no shard thread | | | 9.7 / 59 · 11.2 / 35 · 9.8 / 42, at 28% more for each core |
+| With one of each | | | 8.7 / 43 · 9.3 / 35 · 10.0 / 38, at 15% more |
+| A site and one more machine frozen | | | Nothing shed. The longest wait for an orphan was 2.1 s, and the worst second had a p99 of 1.8 s |
+| Smooth, a third set | And [listening rests](rests-that-listen.md), [nghttp2](http2.md), [rows in pages](call-path.md) | 3.3 / 11 | 10.5 / 44 · 12.9 / 44 · 8.6 / 24 |
+| With two threads of each kind, pinned, and the generator apart | | | 9.0 / 38 · 9.7 / 56 · 7.3 / 27 |
+| With one of each, likewise | | | 8.6 / 56 · 10.9 / 40 · 7.3 / 30 |
+| Rough, 10 s, two of each and pinned | | | 12.8 / 52 |
+
+Fewer threads are cheaper at peak and no slower, but a node must also stand a neighbour's load, so the counts stay. In the frozen run, the site that took the displaced users was a machine that got half of its time, and made 63 batches a second.
+A shard's lead stays on such a machine: owners that lost 1.5 cores or more mostly had medians of 13 to 19 ms, and those that lost next to none 9 to 13. Handing over from a node whose rounds are held up, before it is full, is untried.
+
+**240 six-core machines, 8 million objects and 2 million requests/s: missed.** One run each, near `3d0fb47d`. The bare program gave 5.0 / 23.
+
+| | Answers a second | Not sent, since a generator had 50,000 in flight | Near writes' p50 and p90 | Checked |
+|---|---|---|---|---|
+| Smooth, 12 s | 1,855,000 | 6.8% | 42 ms and 5.9 s | 53 million requests |
+| Rough, 15 s | 1,867,000 | 6.0%, and 360 unanswered | 1.2 and 12.6 s | 59 million |
+
+In the smooth run two regions were overloaded. Gateways there were offered 20,000 requests/s and more, made 20 to 800 batches a second, and refused up to 25,000 tries a second. [Snapshot copies](copies-that-pay.md#what-is-left-and-is-now-the-limit) are
+the largest cause that we found. The first release served this load at a p99 of 35 ms, on faster 8-core machines and with four drivers a site, before regions had copies. So by this measure we have gone backwards.
+
+I should have profiled one busy region first: 36 machines showed the same thing for a fortieth of the cost. There, near writes took 39 / 1,660, with nothing shed.
