@@ -52,7 +52,7 @@ async fn a_trace_shows_every_step_of_a_write() {
     let cluster = Cluster::dev().await;
     let report = bench(&cluster, "on-sale --rate 400 --seconds 3 --slow-links 0 --trace").await;
     let steps = report["trace"].as_object().unwrap();
-    assert_eq!(steps.len(), 9, "{steps:?}");
+    assert_eq!(steps.len(), 11, "{steps:?}");
     // No two of its sites are nearer than this.
     assert!(steps["to_owner_and_back"]["p50_ms"].as_f64() > Some(1.0), "{steps:?}");
 }
