@@ -10,6 +10,7 @@ mod session;
 mod status;
 mod watch;
 
+use std::borrow::Cow;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -191,6 +192,8 @@ impl Client {
         attempt_timeout: Duration,
         attempt: impl Fn(&'a Gateway) -> F,
     ) -> Result<T, Error> {
+        // The deadline may cut the last attempt short, which must not hide why the others failed.
+        let mut timeout_cause = Cow::Borrowed("timed out");
         loop {
             let gateway = retries.gateway();
             let (deadline, limit) = (retries.deadline, Instant::now() + attempt_timeout);
@@ -201,8 +204,13 @@ impl Client {
             };
             let ended = tokio::select! {
                 biased;
-                result = attempt(gateway) => Some(result),
-                () = timed_out => Some(Err(Error::lost(&gateway.endpoint.url, "timed out"))),
+                result = attempt(gateway) => {
+                    if let Err(Error::Unreachable { cause, .. }) = &result {
+                        timeout_cause = format!("timed out, after this failure: {cause}").into();
+                    }
+                    Some(result)
+                }
+                () = timed_out => Some(Err(Error::lost(&gateway.endpoint.url, &timeout_cause))),
                 () = retries.until_deserting(gateway) => None,
             };
             let result = ended
@@ -231,5 +239,29 @@ impl Client {
             session.observe(object, version, Instant::now().into_std());
         }
         !is_behind
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_last_attempt_that_is_cut_short_does_not_hide_why_the_first_failed() {
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", silent.local_addr().unwrap());
+        let client = Client::builder([url]).build().unwrap();
+        let has_failed = Cell::new(false);
+        let attempt = |_| async {
+            if has_failed.replace(true) {
+                std::future::pending::<()>().await;
+            }
+            Err::<(), _>(Error::lost("a gateway", "a bad certificate"))
+        };
+        let error = client.retrying(0, Repeat::Harmless, retry::MAX_PATIENCE, attempt).await;
+        let text = error.unwrap_err().to_string();
+        assert!(text.contains("timed out") && text.contains("a bad certificate"), "{text}");
     }
 }
