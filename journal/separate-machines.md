@@ -217,3 +217,5 @@ In the smooth run two regions were overloaded. Gateways there were offered 20,00
 the largest cause that we found. The first release served this load at a p99 of 35 ms, on faster 8-core machines and with four drivers a site, before regions had copies. So by this measure we have gone backwards.
 
 I should have profiled one busy region first: 36 machines showed the same thing for a fortieth of the cost. There, near writes took 39 / 1,660, with nothing shed.
+
+A last question for thirty: what does the finished build give with its own choice of threads, over the whole minute of the rough on-sale?
