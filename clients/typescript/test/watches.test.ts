@@ -27,13 +27,16 @@ test("a watch resumes at the next gateway with no step back", async (t) => {
   const first = await fakeGateway(t, answer(null, 5));
   const second = await fakeGateway(t, answer(null, 5));
   const stop = new AbortController();
+  t.after(() => stop.abort());
   const nextVersion = watchAt([first, second], stop.signal);
   assert.equal(await nextVersion(), 5);
 
   const resumed = nextVersion();
   (await nextWatch(first.sockets)).socket.terminate();
   const { after, push, socket } = await nextWatch(second.sockets);
-  assert.deepEqual([after, second.requests[0]?.["roost-min-version"]], [4, "5"]);
+  // If the first gateway was slow, the second has been probed too.
+  const firstRead = second.requests.find((headers) => headers["roost-read"]);
+  assert.deepEqual([after, firstRead?.["roost-min-version"]], [4, "5"]);
   for (const version of [4, 5, 6]) push(version);
   assert.equal(await resumed, 6);
 
