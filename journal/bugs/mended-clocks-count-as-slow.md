@@ -31,3 +31,12 @@ Noting an error only during a dispute would survive the empty disk, but is early
 
 **Tests,** in the model. `two_mended_clocks_look_like_two_more_that_went_wrong_and_the_time_is_early_in_neither_run` plays both runs, and `clocks_that_were_put_right_during_an_outage_never_make_the_time_early` 250 seeds.
 Expected to fail: `known_bug_two_mended_clocks_beside_a_slow_one_leave_the_time_right`, `known_bug_clocks_that_were_put_right_during_an_outage_do_not_count_as_wrong` and `known_bug_most_clocks_that_are_put_right_during_a_longer_outage_leave_the_time_right`.
+
+## One mended clock beside two lost members
+
+Seed 288 at `5e9e9564` met this. Two members were lost, every machine rebooted, and one of the three clocks that were left had been 14 s fast as its node stopped. All three were right at the start, and the time was 14 s late, and disputed.
+
+**A third attempt.** Believe the only clock with a noted error if two others agree with it. We wrote it and threw it away unrun: three fast clocks, of which two have emptied disks, show just the same, and every hold would be freed.
+
+**The simulator was wrong.** With members lost it excused a slow clock, but not a mended one, which counts as slow. It now excuses lateness up to that former error, and only if a member is lost and no running clock measured the outage. It excuses no early time.
+`known_bug_one_mended_clock_beside_two_lost_members_leaves_the_time_right` keeps the case in sight.

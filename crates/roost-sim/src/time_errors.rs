@@ -186,6 +186,20 @@ impl Sim {
         if is_outvoted && keepers < 2 || has_lost && !is_measured {
             self.excuse_clocks_that_no_log_shows_to_be_slow();
         }
+        if has_lost && !is_measured {
+            self.excuse_clocks_that_are_taken_to_be_still_fast();
+        }
+    }
+
+    /// One that was put right during the outage then counts as slow, by its former error.
+    fn excuse_clocks_that_are_taken_to_be_still_fast(&mut self) {
+        let unrefuted = MAX_STEERING..=self.now + MAX_STEERING + MAX_ROUND_TRIP;
+        let TimeErrors { former_offsets, excused, .. } = &mut self.time_errors;
+        for &(_, _, offset_ms) in former_offsets.iter() {
+            if offset_ms > 0 && unrefuted.contains(&ms(offset_ms.unsigned_abs())) {
+                excused.cover(-offset_ms);
+            }
+        }
     }
 
     fn has_had_a_far_jump(&self) -> bool {

@@ -254,6 +254,18 @@ fn known_bug_a_clock_that_is_slow_by_less_than_an_outage_makes_the_time_late() {
     assert_eq!(shop.chart(), "h.", "KNOWN BUG: a hold is 30 s overdue");
 }
 
+/// No node can tell this from a shorter outage in which the other two clocks became as fast.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_one_mended_clock_beside_two_lost_members_leaves_the_time_right() {
+    let mut shop = Shop::open();
+    shop.step_first_clocks(1, 60_000);
+    shop.sim.run_for(secs(5));
+    shop.hold(1, 100_000);
+    shop.cut_power(120, 3, 1, 0);
+    assert_eq!(shop.chart(), "h.", "KNOWN BUG: a hold is 30 s overdue");
+}
+
 #[test]
 fn a_jump_back_that_is_undone_by_a_restart_of_all_nodes_frees_no_seat() {
     let mut shop = Shop::open();
