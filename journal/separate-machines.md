@@ -219,3 +219,6 @@ the largest cause that we found. The first release served this load at a p99 of 
 I should have profiled one busy region first: 36 machines showed the same thing for a fortieth of the cost. There, near writes took 39 / 1,660, with nothing shed.
 
 A last question for thirty: what does the finished build give with its own choice of threads, over the whole minute of the rough on-sale?
+
+The finished build's runs on thirty are in [Benchmarks](../docs/benchmarks.md#separate-machines). Two of the three rough minutes had a second with a p99 of 3 to 4 s, both about 30 s in. Each time it was the same machine, which led a busy sale while
+its host withheld over three cores, and made 35 batches a second. Why both came at that moment is not traced.
