@@ -38,5 +38,6 @@ Seed 288 at `5e9e9564` met this. Two members were lost, every machine rebooted, 
 
 **A third attempt.** Believe the only clock with a noted error if two others agree with it. We wrote it and threw it away unrun: three fast clocks, of which two have emptied disks, show just the same, and every hold would be freed.
 
-**The simulator was wrong.** With members lost it excused a slow clock, but not a mended one, which counts as slow. It now excuses lateness up to that former error, and only if a member is lost and no running clock measured the outage. It excuses no early time.
+**The simulator was wrong.** With members lost it excused a slow clock, but not a mended one, which counts as slow. It now excuses lateness up to that former error, and only if three of the shard's clocks are mended, slow or lost, and no running clock measured the outage. It excuses no early time.
+Our first form excused any clock that had ever been fast once any node was lost, and a second model found that too wide.
 `known_bug_one_mended_clock_beside_two_lost_members_leaves_the_time_right` keeps the case in sight.

@@ -234,7 +234,7 @@ impl Sim {
         });
         setting.into_iter().for_each(|setting| node.carry_on_time(setting));
         let runners = node.take_runners(self.shard_threads);
-        self.time_errors.on_start(self.now, id, node.context().clock.keeps_time());
+        self.time_errors.on_start(self.now, id, &node.context().clock);
         machine.process = Some(Process {
             reader: LocalReader::new(node.snapshots().views().clone()),
             node,

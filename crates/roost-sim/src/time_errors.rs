@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use roost_core::cluster::NodeState;
 use roost_core::ids::NodeId;
-use roost_core::time::{LONGEST_UNMEASURED_OUTAGE, MAX_STEERING};
+use roost_core::time::{ClusterClock, LONGEST_UNMEASURED_OUTAGE, MAX_STEERING};
 
 use crate::Sim;
 use crate::clock::MAX_DRIFT_PPM;
@@ -51,6 +51,8 @@ pub struct TimeErrors {
     pub longest_delay: Duration,
     /// Since when the last process of each node has kept the time.
     keepers: BTreeMap<NodeId, Duration>,
+    /// How fast each node's log said that its clock was, as it last started.
+    noted_fast_ms: BTreeMap<NodeId, i64>,
     /// When a node that looked for the time may last have been kept from hearing another.
     hindered_at: Option<Duration>,
     /// Outages up to this moment have been excused already, in case they were not counted.
@@ -68,9 +70,10 @@ impl TimeErrors {
         self.former_offsets.extend((before_ms != 0).then_some((now, id, before_ms)));
     }
 
-    pub fn on_start(&mut self, now: Duration, id: NodeId, keeps_time: bool) {
+    pub fn on_start(&mut self, now: Duration, id: NodeId, clock: &ClusterClock) {
         self.keepers.remove(&id);
-        self.keepers.extend(keeps_time.then_some((id, now)));
+        self.keepers.extend(clock.keeps_time().then_some((id, now)));
+        self.noted_fast_ms.insert(id, clock.noted_fast_by_ms());
     }
 
     pub fn may_be_wrong(&self) -> bool {
@@ -186,19 +189,28 @@ impl Sim {
         if is_outvoted && keepers < 2 || has_lost && !is_measured {
             self.excuse_clocks_that_no_log_shows_to_be_slow();
         }
-        if has_lost && !is_measured {
-            self.excuse_clocks_that_are_taken_to_be_still_fast();
+        if !is_measured {
+            shards.iter().for_each(|voters| self.excuse_mended_clocks_among(voters));
         }
     }
 
-    /// One that was put right during the outage then counts as slow, by its former error.
-    fn excuse_clocks_that_are_taken_to_be_still_fast(&mut self) {
-        let unrefuted = MAX_STEERING..=self.now + MAX_STEERING + MAX_ROUND_TRIP;
-        let TimeErrors { former_offsets, excused, .. } = &mut self.time_errors;
-        for &(_, _, offset_ms) in former_offsets.iter() {
-            if offset_ms > 0 && unrefuted.contains(&ms(offset_ms.unsigned_abs())) {
-                excused.cover(-offset_ms);
-            }
+    /// One that was put right during the outage counts as slow, by its former error. That holds the
+    /// time back only if no three of the shard's clocks are left.
+    fn excuse_mended_clocks_among(&mut self, voters: &[NodeId]) {
+        let wrong = self.wrong_offsets();
+        let late_ms = |id: &NodeId| {
+            let noted_ms = self.time_errors.noted_fast_ms.get(id).filter(|it| **it > 0)?;
+            (self.machines[id.0 as usize].clock.wall_offset_ms < *noted_ms).then_some(*noted_ms)
+        };
+        let is_no_help = |id: &&NodeId| {
+            late_ms(id).is_some()
+                || wrong.iter().any(|&(it, offset_ms)| it == **id && offset_ms < 0)
+                || self.map().node(**id).state == NodeState::Gone
+                || self.map().waivers().any(|it| it.without.contains(id))
+        };
+        if voters.iter().filter(is_no_help).count() > HARMLESS {
+            let latest_ms = voters.iter().filter_map(late_ms).max().unwrap_or(0);
+            self.time_errors.excused.cover(-latest_ms);
         }
     }
 
