@@ -21,3 +21,9 @@ in `stories/kept_time.rs` fail on the old core. `checkout/clock_jumps.rs` runs t
 
 **Cost, and what is left.** See the decision, which shows why fast clocks are still followed after every member has restarted.
 `known_bug_three_fast_clocks_after_a_power_cut_expire_objects` shows that.
+
+## Beside nodes that are still joining
+
+Seed 190941904634531 at `e66c9609` met this loss. Every node in service rebooted while the clocks jumped 13 hours, and two that were still joining stayed up with the true time.
+The others heard them, but [go by no joining node](../measured-outages.md#foreign-times), so they followed the clocks, and the two then followed them.
+The simulator counts those two as clocks that ran, and so failed. We left it strict: a joining node's time could bound such an outage, which was not built.
