@@ -198,8 +198,11 @@ impl Sim {
     /// time back only if no three of the shard's clocks are left.
     fn excuse_mended_clocks_among(&mut self, voters: &[NodeId]) {
         let wrong = self.wrong_offsets();
+        // No outage is longer than the simulation, and the log refutes a larger correction.
+        let unrefuted_ms = 1..=(self.now + MAX_STEERING + MAX_ROUND_TRIP).as_millis() as i64;
         let late_ms = |id: &NodeId| {
-            let noted_ms = self.time_errors.noted_fast_ms.get(id).filter(|it| **it > 0)?;
+            let noted_ms =
+                self.time_errors.noted_fast_ms.get(id).filter(|it| unrefuted_ms.contains(it))?;
             (self.machines[id.0 as usize].clock.wall_offset_ms < *noted_ms).then_some(*noted_ms)
         };
         let is_no_help = |id: &&NodeId| {
