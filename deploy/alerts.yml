@@ -1,4 +1,4 @@
-# Prometheus alert rules for nodes scraped as the job `roost`. docs/runbook.md says what to do.
+# Prometheus alert rules for nodes scraped as the job `roost`. docs/operations/runbook.md says what to do.
 # They hold for scrapes up to a minute apart. A rate needs two samples, so no range is under two minutes.
 groups:
   - name: roost

@@ -61,7 +61,7 @@ dropping and encoding the configuration, which holds every build's description. 
 
 So copies now share their facts, a deploy leaves compiled-in gaps and watches alone, and the configuration is encoded on another thread. The same runs then gave 17.4, 19.8 and 13.6 ms, against
 10.4, 11.0 and 10.4 with no deploy: **no gain that the noise would show.** The guess had been wrong, or at least not the main cause. The generator was late for up to 1.7% of writes, because Node.js and esbuild ran on
-the same eight cores. With the command on other cores, runs with and without deploys cannot be told apart ([figures](../docs/releases.md#speed)). The changes stayed, since the work that they remove grows with the app and with
+the same eight cores. With the command on other cores, runs with and without deploys cannot be told apart ([figures](../docs/operations/releases.md#speed)). The changes stayed, since the work that they remove grows with the app and with
 the number of watches. The first deploy still doubles the p99 here, where five nodes compile on eight cores.
 
 The compiling thread first had a niceness of 10. On a machine with a load of 130, ten nodes then took 81 s to load their first release. It now has 5.

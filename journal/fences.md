@@ -1,6 +1,6 @@
 # A check that holds until the fence
 
-The rule is in `docs/replication.md`. Only the chosen options were built, and nothing was timed.
+The rule is in `docs/internals/replication.md`. Only the chosen options were built, and nothing was timed.
 
 ## What counts
 

@@ -1,6 +1,6 @@
 # The figures of 0.2.0, before the node had fixed threads
 
-This was the page of benchmarks then. Every target stands here beside what was measured, misses included. [bench.md](../docs/bench.md) defines the workloads and the
+This was the page of benchmarks then. Every target stands here beside what was measured, misses included. [bench.md](../docs/reference/bench.md) defines the workloads and the
 figures. Every run checked every answer, and none was wrong.
 
 ## Targets
@@ -40,7 +40,7 @@ The names are those of `scripts/figures/experiments.py`, and the runs on one mac
 
 ## On separate machines
 
-Each site is an 8-core virtual machine with one node and one [generator](../docs/bench.md#several-generators), joined by user-space tunnels. Their processors differ, and so do their days.
+Each site is an 8-core virtual machine with one node and one [generator](../docs/reference/bench.md#several-generators), joined by user-space tunnels. Their processors differ, and so do their days.
 A bare round trip on three of the links had a median of 2.2 to 3.5 ms and a p99 of 2.9 to 6.6 when idle, and under the smooth load 1.4 to 3.1 and 2.8 to 7.1.
 At 250,000 requests/s the generators were late, with both builds.
 
@@ -64,7 +64,7 @@ The release gave 42.3 · 58.7 · 23.3 on the same sets. An hour at peak has not 
 
 ## The rough on-sale
 
-In the [simulator](../docs/bench.md#in-the-simulator) at `9b590ed`, at 10,000 requests/s for 60 s, with seeds 81, 82 and 83.
+In the [simulator](../docs/reference/bench.md#in-the-simulator) at `9b590ed`, at 10,000 requests/s for 60 s, with seeds 81, 82 and 83.
 [The release](rough-benchmark.md#the-release-measured) gave a p99 of 138 to 153 ms with other seeds.
 
 | | `rough-30` | `rough-240` | 60 sites, drawn from seed 204 |
@@ -138,8 +138,8 @@ The generator fell behind in every run of the hot object, and left over 1% of it
 
 | Check | Result |
 |---|---|
-| [The simulator](../docs/testing.md#the-simulator): `roost-sim 1500000000 --count 1500` | At `e79eb89`, **seed 1500000111 fails**: [a leader's time jumps](bugs/keepers-follow-a-jump.md) while nearly every clock is wrong. The rest pass |
-| [The audit](../docs/testing.md#the-audit), with seed 7, but for `repair` and `deploys` | At `ce19bd8`, on a busy machine, 145 checks held and **one failed**: 467 of a crowd's answers took over 5 s. Gateways now give up sooner, and the audit has not been run since |
+| [The simulator](../docs/internals/testing.md#the-simulator): `roost-sim 1500000000 --count 1500` | At `e79eb89`, **seed 1500000111 fails**: [a leader's time jumps](bugs/keepers-follow-a-jump.md) while nearly every clock is wrong. The rest pass |
+| [The audit](../docs/internals/testing.md#the-audit), with seed 7, but for `repair` and `deploys` | At `ce19bd8`, on a busy machine, 145 checks held and **one failed**: 467 of a crowd's answers took over 5 s. Gateways now give up sooner, and the audit has not been run since |
 | `scripts/drills surge`: five nodes on one core get three times their capacity, and lose a site | At `c4516a3`, on a busy machine: no wrong answer, and no election by load alone. Normal 1 to 2 s after the surge if clients hold back, and **7 to 11 s if they do not**. [Three runs of each](surge-drill.md) |
 | `scripts/drills rejoin`: a follower stops for 12 s while its queue takes 50,000 keyed joins/s | At `9778d8f` it was back within 49 s, while the joins went on. On a starved machine it took 184 s. One run each |
 

@@ -4,7 +4,7 @@
 links took the shards' messages out of the driver's list to pace them, and watches fished in it for the responses to their polls. The router decoded the
 owner's rows. Messages were defined beside the code that handled them, so `io.rs` needed every layer and every layer needed `io.rs`.
 
-**Decision.** Six crates, listed in [the architecture](../docs/architecture.md#the-code). Every message is defined in `roost-types/src/wire`. Each layer
+**Decision.** Six crates, listed in [the architecture](../docs/internals/architecture.md#the-code). Every message is defined in `roost-types/src/wire`. Each layer
 keeps its own outputs, and `node.rs` collects them after each call.
 
 | Layer | What it can emit |

@@ -2,7 +2,7 @@
 
 Queues with no deadline made calls wait [31 s](bugs/snapshot-queue.md), and a method serve nobody for [12 s after its load](bugs/slow-method-backlog.md). So a model
 listed them all, by reading the code and its constants. The list was not checked by measuring. The manual has the limits that users meet, in
-[HTTP](../docs/http.md#limits), [routing](../docs/routing.md#bounds) and [classes](../docs/classes.md#slow-handlers).
+[HTTP](../docs/reference/http.md#limits), [routing](../docs/internals/routing.md#bounds) and [classes](../docs/reference/classes.md#slow-handlers).
 
 The rule: a queue of calls has a deadline and shares, and refuses only what has not run. A queue of accepted work drops nothing, and pushes back on the requests that
 feed it. A queue between nodes may drop, since its sender tries again.

@@ -1,6 +1,6 @@
 # Which disks a recovery may trust
 
-The rule and its argument are in `docs/replication.md`. This is how it was chosen. Only the chosen options were built; the others were set aside by reasoning.
+The rule and its argument are in `docs/internals/replication.md`. This is how it was chosen. Only the chosen options were built; the others were set aside by reasoning.
 
 ## The problem
 

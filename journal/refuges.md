@@ -10,7 +10,7 @@ it could not see the slow link from its refuge, and a busy sale is too large to 
 ## What was built
 
 A node that goes round a short link tells its metro, so all members rank leaders by the same distances. The leader counts its requests by site, and hands
-over to the member that would answer fewest of them late. The hand-over is the one that drains and [limping](../docs/replication.md#a-node-that-limps) use.
+over to the member that would answer fewest of them late. The hand-over is the one that drains and [limping](../docs/internals/replication.md#a-node-that-limps) use.
 
 Near writes that missed 10 ms avoidably, in %, in the simulator on `rough-30.json` at 4,000 requests/s for 24 s. These are seeds 11, 12 and 13, on which
 everything was tuned. Other work landed between the rows.

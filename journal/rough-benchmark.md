@@ -8,7 +8,7 @@ tuning had fitted the design to exactly that.
 
 ## What was built
 
-`on-sale --rough` is [described with the other workloads](../docs/bench.md#the-rough-on-sale). Its shares were fixed before any
+`on-sale --rough` is [described with the other workloads](../docs/reference/bench.md#the-rough-on-sale). Its shares were fixed before any
 change to the product was measured with it, and have not been changed since.
 
 | Choice | Options | Why |

@@ -64,7 +64,7 @@ The row for an idempotency key took its lifetime from the compiled-in classes on
 | Machine code is kept | A restarted node listens after 0.09 s, not 1.0 to 1.4 |
 | Small files are sent without asking, the last piece closes its file, and the first is fetched with the count | Twelve saves on ten nodes took 0.42 to 0.53 s, and take 0.28 to 0.42 |
 
-The first run on 240 nodes, all on one machine, missed two targets ([figures](../docs/releases.md#speed)). A profile failed, so what follows is from reading. Each node passes a change to every linked peer at once, so each hears it up to 239 times,
+The first run on 240 nodes, all on one machine, missed two targets ([figures](../docs/operations/releases.md#speed)). A profile failed, so what follows is from reading. Each node passes a change to every linked peer at once, so each hears it up to 239 times,
 and each copy was parsed on the driver and then applied to a copy of the whole configuration. Repeats are now passed over. Each node also writes its configuration whole, which is 1 MB there, and for a first deploy fetches the engine from a few owners, as base64.
 
 The outside checker of [deploys](deploys.md#what-an-outside-test-found) passed again in all three modes, with 75,000 answers, 61 commands and 20 faults.

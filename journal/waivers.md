@@ -1,7 +1,7 @@
 # Recovering without a node, and not fencing it
 
 After a power cut a shard needs all five members, so one machine that stayed off stopped its metro until it was fenced for good. No node can decide alone to go on: with two disks possibly old,
-the absent one may have a write's only copy. An operator can take that risk, and now need not give up the machine for it. The rule is in `docs/replication.md`.
+the absent one may have a write's only copy. An operator can take that risk, and now need not give up the machine for it. The rule is in `docs/internals/replication.md`.
 
 ## What is hard
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Seven losses and wrong answers were said to have no fix. One that truly has none belongs among the [assumptions](../docs/guarantees.md#what-is-assumed). One that is only costly to fix is still a bug, and must stay on the list.
+Seven losses and wrong answers were said to have no fix. One that truly has none belongs among the [assumptions](../docs/reference/guarantees.md#what-is-assumed). One that is only costly to fix is still a bug, and must stay on the list.
 A model that wrote neither the code nor the arguments tried to refute each.
 
 An argument stands if it shows two runs that look the same to the node that must act, and that need different answers. It falls if some design tells them apart, in bounded space, and keeps the other promises. Attempts are on paper unless they say otherwise.

@@ -1,4 +1,4 @@
-//! The names of a backup's files. They are part of its format, which `docs/continuous-backup.md` gives.
+//! The names of a backup's files. They are part of its format, which `docs/operations/continuous-backup.md` gives.
 
 use roost_core::ids::ShardId;
 

@@ -39,5 +39,5 @@ pub use transport::Protocol;
 
 /// Compiles the manual's example as a test.
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/rust-client.md")]
+#[doc = include_str!("../../../docs/reference/rust-client.md")]
 struct Manual;

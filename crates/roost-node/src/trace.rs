@@ -27,7 +27,7 @@ const WINDOW: Duration = Duration::from_secs(1);
 static IS_ON: AtomicBool = AtomicBool::new(false);
 static RECORDING: Mutex<Option<Recording>> = Mutex::new(None);
 
-/// `docs/bench.md` says where each begins and ends.
+/// `docs/reference/bench.md` says where each begins and ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Step {

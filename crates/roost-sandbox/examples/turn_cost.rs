@@ -1,4 +1,4 @@
-//! Prints the CPU time of a turn in TypeScript and in Rust. `docs/sandbox.md` has the command.
+//! Prints the CPU time of a turn in TypeScript and in Rust. `docs/internals/sandbox.md` has the command.
 //!
 //! The argument is the folder of a bundle of `sdk/typescript/test/apps/seats.ts`.
 

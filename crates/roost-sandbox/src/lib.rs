@@ -1,7 +1,7 @@
 //! Runs a TypeScript app as a [`roost_sdk::App`], in QuickJS inside wasmtime.
 //!
 //! Nothing in the sandbox's memory outlasts a turn. Code that throws, loops, recurses or fills its
-//! memory fails its own turn and no other. `docs/sandbox.md` has the design and the limits.
+//! memory fails its own turn and no other. `docs/internals/sandbox.md` has the design and the limits.
 
 mod classes;
 mod description;

@@ -68,8 +68,8 @@ compile_error!("a panic must undo its turn and spare its node: remove `panic = \
 
 /// Runs the manual's examples as tests.
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/classes.md")]
-#[doc = include_str!("../../../docs/effects.md")]
+#[doc = include_str!("../../../docs/reference/classes.md")]
+#[doc = include_str!("../../../docs/reference/effects.md")]
 struct Manual;
 
 #[cfg(doctest)]

@@ -1,4 +1,4 @@
-//! Checks every leader's time against the truth, by what `docs/clocks.md` promises.
+//! Checks every leader's time against the truth, by what `docs/operations/clocks.md` promises.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

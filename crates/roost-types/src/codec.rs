@@ -2,7 +2,7 @@
 //!
 //! It is positional: changing the fields or the order of variants of an encoded type changes the
 //! format. So an encoded type only gains variants, at its end, and they are used only once the
-//! cluster's map has the [`WIRE_VERSION`] that added them. `docs/links.md` has the steps.
+//! cluster's map has the [`WIRE_VERSION`] that added them. `docs/internals/links.md` has the steps.
 
 use std::cell::Cell;
 

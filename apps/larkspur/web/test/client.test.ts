@@ -18,7 +18,7 @@ test("the page's types are what the cluster's classes generate", () => {
 });
 
 test("the manual's example compiles and runs", () => {
-  const manual = readFileSync("../../../docs/typescript.md", "utf8");
+  const manual = readFileSync("../../../docs/reference/typescript-client.md", "utf8");
   writeFileSync("build/example.ts", /```ts\n(.*?)```/s.exec(manual)?.[1] ?? "");
   copyFileSync("src/api.ts", "build/api.ts");
   run(

@@ -133,7 +133,7 @@ async function laggingLink(t: TestContext, url: string) {
 
 /** Shows on the page's body how many seats are held, and whether that is stale. */
 async function watchAsInTheManual(page: Page, path: string): Promise<void> {
-  const manual = readFileSync("../../../docs/http.md", "utf8");
+  const manual = readFileSync("../../../docs/reference/http.md", "utf8");
   await page.evaluate(`{ ${/```js\n(function watch.*?)```/s.exec(manual)?.[1]}
     watch("${path}",
       (result) => { document.body.dataset.held = result?.held; },

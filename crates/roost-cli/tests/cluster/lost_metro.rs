@@ -14,7 +14,7 @@ const LONDON: [&str; 5] = ["lon1-0", "lon2-0", "lon3-0", "lon4-0", "lon5-0"];
 
 /// The commands of the runbook's section, block by block.
 fn runbook_steps() -> [&'static str; 3] {
-    let mut sections = include_str!("../../../../docs/runbook.md").split("\n## ");
+    let mut sections = include_str!("../../../../docs/operations/runbook.md").split("\n## ");
     let section = sections.find(|it| it.starts_with("A metro is lost for good")).unwrap();
     let blocks = section.split("```sh").skip(1).map(|it| it.split("```").next().unwrap());
     Vec::from_iter(blocks).try_into().unwrap()

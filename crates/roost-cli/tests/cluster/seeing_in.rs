@@ -117,7 +117,7 @@ async fn the_manual_and_the_alerts_name_the_metrics_that_a_node_serves() {
         .filter(|line| line.starts_with("# TYPE"))
         .flat_map(metrics_named_in)
         .collect();
-    assert_eq!(metrics_named_in(include_str!("../../../../docs/metrics.md")), served);
+    assert_eq!(metrics_named_in(include_str!("../../../../docs/operations/metrics.md")), served);
     // An alert names series, and those of a histogram have suffixes.
     let sampled = lines.filter(|line| !line.starts_with('#')).flat_map(metrics_named_in);
     let series = sampled.chain(served).collect();

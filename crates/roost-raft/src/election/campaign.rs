@@ -88,7 +88,7 @@ impl Campaign {
     }
 
     /// `None` unless the votes so far are enough. The argument for a recovery is in
-    /// `docs/replication.md`, and `roost-check` has a model of it.
+    /// `docs/internals/replication.md`, and `roost-check` has a model of it.
     pub fn mandate(&self, cx: &Context, member: &Member) -> Option<Mandate> {
         let state = &member.state;
         let trust = |node| self.votes.get(&node).map(|vote| vote.trust);

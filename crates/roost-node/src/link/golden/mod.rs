@@ -103,7 +103,11 @@ fn every_version_that_this_build_speaks_keeps_its_bytes() {
 fn nothing_joins_the_wire_without_a_new_version() {
     for (bytes, line) in examples(WIRE_VERSION) {
         let recorded = line.split(' ').nth(1).unwrap();
-        assert_eq!(fingerprint(&bytes), recorded, "see docs/links.md, since this changed: {line}");
+        assert_eq!(
+            fingerprint(&bytes),
+            recorded,
+            "see docs/internals/links.md, since this changed: {line}"
+        );
     }
 }
 
