@@ -6,6 +6,7 @@ import type { AddressInfo } from "node:net";
 import type { TestContext } from "node:test";
 import { WebSocketServer } from "ws";
 import { Roost } from "../src/index.js";
+import "./steady-clock.js";
 
 export type Step = (response: ServerResponse) => void;
 

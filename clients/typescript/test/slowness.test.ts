@@ -23,7 +23,8 @@ test("a token that never comes outlasts neither the timeout nor a signal", {
 test("a write is not sent once its time is up", async (t) => {
   const fetch = t.mock.fn(async () => Response.json({ result: null, version: 1 }));
   const token = () => {
-    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 50);
+    const readyAt = performance.now() + 50;
+    while (performance.now() < readyAt);
     return "late";
   };
   const roost = new Roost({ gateways: ["http://127.0.0.1"], fetch, token, timeoutMs: 20 });
