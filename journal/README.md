@@ -158,3 +158,4 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [replica-parts](replica-parts.md) | A replica is split into parts that own their state, at a cost in lines; one send window, backoff and failure detector, and what stays apart |
 | [owner-parts](owner-parts.md) | A shard's leader is split into layered parts, and two conventions become types, at a cost in lines |
 | [names](names.md) | Metaphors give way to the field's words, and which names had to stay |
+| [short-manual](short-manual.md) | What left the manual, and the tuned rules that it used to give |

@@ -1,0 +1,24 @@
+# A shorter manual
+
+## The problem
+
+The manual had grown to 68,700 words in one folder, by `wc -w`. Each fix had added a sentence to the page nearest to it, so a page for app writers gave
+the rules for data from three old releases, and one for operators gave a heuristic's thresholds. The only tutorial that ended on a real cluster needed five machines.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Compress the sentences further | Earlier passes did that, and it made the prose hard to decode |
+| Drop the rare cases | Most are limits of a promise, and leaving one out strengthens the promise |
+| Part the pages by reader, and move out whatever no reader acts on | Chosen |
+
+## The rule
+
+A number stays in the manual if a user can rely on it or run into it: a limit, a timeout, a default, a format. A number that only tunes a heuristic stays in the code, beside its reason.
+All that concerns an old release is on the upgrade page. The tuned rules that were cut are kept in [`tuning/`](tuning), as they stood that day, since several were written down whole nowhere else.
+
+## A wrong guess
+
+We expected repetition to be most of the excess. It was not: the internals halved once their constants left, but the reference and the runbook hardly shrank, since nearly every sentence there is a separate limit or step.
+They will get shorter only as the product gets fewer special cases. The longest lists of those are for changing a stored type, restoring, clocks, and shares of a node's memory.
