@@ -13,16 +13,6 @@ These details left the manual when it was [shortened](../short-manual.md). The c
 
 The first answer is whole, and so is the first after a refusal. So is a result of under 128 bytes, and one whose steps would take over half its size or 15 KiB. A node works out each step once for all its watchers.
 
-## Shares of memory
-
-Those who hold little may go past a full share, so that a few greedy callers shut nobody else out:
-
-| Who | Holds little up to | And may take |
-|---|---|---|
-| A tenant | 16 MiB | The node to 320 MiB |
-| A connection with no token | 1 MiB, or one answer | The answers of such callers 16 MiB further, and the node to 320 MiB |
-| An address with no token, or an IPv6 /64. Behind a proxy all have the proxy's | 4 MiB, or one answer | The same, and 32 MiB further with both |
-
 ## The Rust client
 
 From the first `next` on, a task follows the object and keeps only its newest result, so a slow loop skips versions. `next` never returns
@@ -123,3 +113,19 @@ until none has been slow for a second. The wait for a core does not count, so ne
 | A stack overflow or an abort of any kind | Serves on without that thread for 5 s, and 5 s more for each neighbour that crashed just before it. It then hands over its shards, and restarts once they can spare it or none of them serves |
 | The same, if the node then stands still, as on a lock that the thread held | Restarts after 0.5 s, or after 5 s if it had time to tell its peers, and its shards fail over |
 | A bad address or instruction, or `exit()` | Restarts at once, since its memory cannot be trusted |
+
+## Reserves and overdrafts
+
+So that a few greedy callers shut nobody out, those who hold little may go past a full share, until the node holds 320 MiB:
+
+- A tenant that holds up to 16 MiB.
+- With no token, a connection that holds up to 1 MiB, or an address or IPv6 /64 that holds up to 4 MiB, or either with a single answer. Each of the two adds 16 MiB to such callers' share for answers. Behind a proxy, all have the proxy's address.
+
+Beside its own share, a caller may have one answer that is larger than that share. Each connection has room of its own for one answer of `/metrics`.
+
+A request or a read's answer that does not fit gets 429 `overloaded`. A write's answer is sent all the same, as an *overdraft*. Until it is taken,
+that caller may get 429 for each new write, before it applies. If writes in flight together take one caller past twice its own share, it gets
+429 with the outcome `unknown` for the rest of them, and a repeat under the same key fetches the answer. So does anyone once overdrafts reach 192 MiB for
+a tenant's users, 320 MiB for a tenant or 384 MiB for the node.
+
+Among callers with no token, an overdraft stops only the writes of its own connection. An address's writes are refused once its overdrafts reach 16 MiB, and those of all such callers at 32 MiB.

@@ -1,4 +1,4 @@
-# Deploys, as tuned at `193d4183`
+# Deploys and restores, as tuned at `193d4183`
 
 These details left the manual when it was [shortened](../short-manual.md). The code has the present values.
 
@@ -25,3 +25,15 @@ CPU time of a request, summed over all server processes, on eight cores of a bus
 |---|---|---|---|
 | One object | 84 µs (80 to 89) | 98 µs (94 to 103) | 366 µs (279 to 456) |
 | 2,000 objects | 124 µs (89 to 160) | 184 µs (136 to 212) | 1,120 µs (662 to 2,970, falling with each run) |
+
+## Putting one object back
+
+Medians of three runs under `roost dev`, in the optimised test profile on a busy 32-core machine.
+
+| Object | The command takes | Its calls wait |
+|---|---|---|
+| Small, in a small file | 0.13 s | |
+| Small, in a file of a million objects (349 MiB) | 3.2 s | |
+| 10 MB, in rows of 1 kB | 0.8 s | 0.2 s |
+| 100 MB, in rows of 1 kB | 5 s | 1.1 s |
+| A million small rows | 10 s | Over 4 s, so some get a 503 and must be repeated |

@@ -79,3 +79,13 @@ An object of under 16 KiB that goes to its users, or of under 64 KiB that follow
    source tells every site that has lately used the object where it is, and others learn from their
    next reply.
 4. The source tells the registrar, and drops its forwarding pointer a minute later.
+
+## First writes beside wide shards
+
+| First write to a plain id, p50 and p99 in ms | Ordinary registrars | Wide |
+|---|---|---|
+| `world-30` | 130, 155 | 194, 244 |
+| `rough-30` | 105, 253 | 83, 158 |
+| `rough-240` | 107, 189 | 101, 166 |
+
+These figures are from the simulator's example `first_writes`, on idle clusters.
