@@ -20,5 +20,7 @@ All that concerns an old release is on the upgrade page. The tuned rules that we
 
 ## A wrong guess
 
-We expected repetition to be most of the excess. It was not: the internals halved once their constants left, but the reference and the runbook hardly shrank, since nearly every sentence there is a separate limit or step.
+We expected repetition to be most of the excess. It was not: the internals lost two fifths once their constants left, but the reference and the operations pages far less, since nearly every sentence there is a separate limit or step.
 They will get shorter only as the product gets fewer special cases. The longest lists of those are for changing a stored type, restoring, clocks, and shares of a node's memory.
+
+So the aim of 45,000 words was missed. The manual has 55,000: 2,900 in the guide, 17,200 in operations, 20,800 in the reference, 10,200 in the internals, and 4,000 in the index, benchmarks and known issues.
