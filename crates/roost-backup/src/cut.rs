@@ -63,12 +63,17 @@ impl<'a> Cut<'a> {
         };
         let (mut views, mut erased) = (stream::iter(shards).map(load).buffered(SHARDS_AT_ONCE), 0);
         while let Some((shard, view)) = views.try_next().await? {
+            let mut has_begun = false;
             while let Some(query) = export.query(shard) {
                 for exported in export.on_answer(shard, query.answer(&view))? {
-                    if reader.erased_through(&exported.object) >= Some(stamp) {
-                        erased += u64::from(exported.page.first);
-                    } else {
+                    let Some(erasure) = reader.erasure(&exported.object) else {
                         take(exported).await?;
+                        continue;
+                    };
+                    if stamp <= erasure.through {
+                        erased += u64::from(exported.page.first);
+                    } else if let Some(page) = erasure.clean(exported.page, &mut has_begun) {
+                        take(Exported { page, ..exported }).await?;
                     }
                 }
             }

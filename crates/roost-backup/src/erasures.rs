@@ -3,43 +3,67 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use roost_core::ids::ObjectKey;
+use roost_core::ids::{ObjectKey, Version};
+use roost_core::owner::backup::{ObjectPage, is_left_from};
 
 use crate::Stamp;
 use crate::archive::Archive;
 use crate::moment::Moment;
-use crate::names::ERASED;
+use crate::names::{ERASED, numbers};
 use crate::reader::Reader;
 
+/// By then the id had neither data nor work.
+#[derive(Clone, Copy, Default)]
+pub struct Erasure {
+    /// Up to this stamp the id is hidden altogether.
+    pub through: Stamp,
+    /// After that it still has idempotency records. Those up to this version are hidden.
+    pub version: Version,
+}
+
+impl Erasure {
+    /// Takes from a later page what the erased life left in it. `None` if the page is then needless.
+    /// `has_begun` says whether an earlier page of the object was kept.
+    pub(crate) fn clean(self, mut page: ObjectPage, has_begun: &mut bool) -> Option<ObjectPage> {
+        page.rows.retain(|(row, value)| !is_left_from(self.version, row, value));
+        if page.rows.is_empty() && !page.last {
+            return None;
+        }
+        page.first = !std::mem::replace(has_begun, !page.last);
+        Some(page)
+    }
+}
+
 impl Archive {
-    /// By pseudonym, the stamp through which each id is hidden.
-    pub(crate) async fn erasures(&self) -> Result<BTreeMap<String, Stamp>> {
+    /// By pseudonym.
+    pub(crate) async fn erasures(&self) -> Result<BTreeMap<String, Erasure>> {
         let parse = |name: &str| {
-            let (id, (run, micros)) =
-                name.split_once('-').and_then(|it| Some((it.0, it.1.split_once('-')?)))?;
-            Some((id.to_owned(), Stamp { run: run.parse().ok()?, micros: micros.parse().ok()? }))
+            let (id, rest) = name.split_once('-')?;
+            let [run, micros, version] = numbers(rest)?;
+            Some((id.to_owned(), Stamp { run: run.try_into().ok()?, micros }, Version(version)))
         };
-        let mut erased = BTreeMap::<_, Stamp>::new();
-        for (id, stamp) in
+        let mut erased = BTreeMap::<_, Erasure>::new();
+        for (id, stamp, version) in
             self.store.list(ERASED).await?.files.iter().filter_map(|it| parse(&it.name))
         {
-            let through = erased.entry(id).or_default();
-            *through = stamp.max(*through);
+            let all = erased.entry(id).or_default();
+            *all = Erasure { through: stamp.max(all.through), version: version.max(all.version) };
         }
         Ok(erased)
     }
 }
 
 impl Reader {
-    /// Hides all that the id has had up to then from every later reader. A later run is not affected,
-    /// even if its times are earlier.
-    pub async fn erase(&self, object: &ObjectKey, through: Moment) -> Result<()> {
-        let run = self.runs().await?.pop().unwrap_or_default().run;
-        let name = format!("{ERASED}/{}-{run}-{}", self.archive.pseudonym(object), through.0);
-        self.archive.write(name, &()).await
+    /// Hides all that the id has had from every later reader. The erasure is in the cluster's terms. `now`
+    /// is for the store of an earlier cluster, whose runs have other numbers.
+    pub async fn erase(&self, object: &ObjectKey, erasure: Erasure, now: Moment) -> Result<()> {
+        let last_run = self.runs().await?.pop().unwrap_or_default();
+        let Stamp { run, micros } = erasure.through.max(Stamp { micros: now.0, ..last_run });
+        let (id, version) = (self.archive.pseudonym(object), erasure.version.0);
+        self.archive.write(format!("{ERASED}/{id}-{run}-{micros}-{version}"), &()).await
     }
 
-    pub(crate) fn erased_through(&self, object: &ObjectKey) -> Option<Stamp> {
+    pub(crate) fn erasure(&self, object: &ObjectKey) -> Option<Erasure> {
         self.erased.first_key_value()?;
         self.erased.get(&self.archive.pseudonym(object)).copied()
     }

@@ -49,7 +49,7 @@ impl Reader {
         limit: usize,
     ) -> Result<History> {
         let (mut history, erased) =
-            (History::default(), self.erased_through(object).unwrap_or_default());
+            (History::default(), self.erasure(object).unwrap_or_default().through);
         for mut window in self.coverage(within).await?.windows {
             let Stamp { run, .. } = self.stamp(window.from).await?;
             if run == erased.run {

@@ -35,15 +35,16 @@ pub use roost_core::wire::objects::EntryStamp as Stamp;
 
 pub use self::archive::{Archive, Charter};
 pub use self::cut::Cut;
+pub use self::erasures::Erasure;
 pub use self::history::{History, PastVersion};
 pub use self::key::Key;
-pub use self::moment::Moment;
+pub use self::moment::{Moment, RunMoment};
 pub use self::object::FoundObject;
 pub use self::reader::{Reader, Unrestorable};
 pub use self::shipper::{FILE_BYTES, Shipment, Shipper};
 pub use self::store::{Access, Address, Store};
 pub use self::upkeep::Upkeep;
-pub use self::windows::{Coverage, Window};
+pub use self::windows::{Coverage, Repeated, Window};
 
 /// How many requests one step has under way at a store.
 const REQUESTS_AT_ONCE: usize = 32;

@@ -64,3 +64,23 @@ impl Serialize for Moment {
         serializer.collect_str(self)
     }
 }
+
+/// A time, with its run if that is not the last to have had it. It is shown as `TIME@RUN`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RunMoment {
+    pub at: Moment,
+    pub run: Option<u32>,
+}
+
+impl fmt::Display for RunMoment {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.at)?;
+        self.run.map_or(Ok(()), |run| write!(f, "@{run}"))
+    }
+}
+
+impl Serialize for RunMoment {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}

@@ -13,7 +13,7 @@ pub const LAST_CUT: &str = "last-cut";
 const MICROS_PER_HOUR: u64 = 3_600_000_000;
 
 /// Whatever else lies among the files, such as an upload that is under way, does not parse.
-fn numbers<const N: usize>(name: &str) -> Option<[u64; N]> {
+pub fn numbers<const N: usize>(name: &str) -> Option<[u64; N]> {
     name.split('-').map(|part| part.parse().ok()).collect::<Option<Vec<_>>>()?.try_into().ok()
 }
 

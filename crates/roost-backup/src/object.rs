@@ -34,8 +34,9 @@ impl Reader {
         map: &ClusterMap,
     ) -> Result<FoundObject> {
         let at = self.stamp(at).await?;
-        if let Some(through) = self.erased_through(key).filter(|&through| at <= through) {
-            bail!("{key:?} has been erased from the backup, up to {}", Moment(through.micros));
+        let (erasure, mut has_begun) = (self.erasure(key), false);
+        if erasure.is_some_and(|erasure| at <= erasure.through) {
+            bail!("{key:?} has been erased from the backup since then");
         }
         let mut search = Search::new(self, key, at, map);
         let mut pages = Vec::new();
@@ -43,6 +44,12 @@ impl Reader {
             while let Some(query) = export.query(shard) {
                 pages.extend(export.on_answer(shard, query.answer(&search.views[&shard]))?);
             }
+        }
+        if let Some(erasure) = erasure {
+            let clean = |it: Exported| {
+                Some(Exported { page: erasure.clean(it.page, &mut has_begun)?, ..it })
+            };
+            pages = pages.into_iter().filter_map(clean).collect();
         }
         Ok(FoundObject { pages, charter: search.charter })
     }

@@ -12,8 +12,9 @@ use roost_core::storage::{RebuiltShard, ShardView, Space, WriteSet};
 
 use crate::archive::{Archive, BadFile, Charter, on_any_core};
 use crate::base::{BaseIndex, BasePart};
+use crate::erasures::Erasure;
 use crate::listing::chain;
-use crate::moment::Moment;
+use crate::moment::{Moment, RunMoment};
 use crate::names::{BaseName, CHARTERS, CharterName, LogName, SHARDS};
 use crate::shipper::LogFile;
 use crate::{REQUESTS_AT_ONCE, Stamp};
@@ -25,8 +26,10 @@ const LONG_SILENCE: Duration = Duration::from_mins(1);
 
 pub struct Reader {
     pub(crate) archive: Archive,
-    /// By pseudonym, the stamp through which each id is hidden.
-    pub(crate) erased: BTreeMap<String, Stamp>,
+    /// By pseudonym.
+    pub(crate) erased: BTreeMap<String, Erasure>,
+    /// If set, times are those of this run alone.
+    only_run: Option<u32>,
     /// The files that have turned out to be missing or damaged. Plans go round them where they can.
     bad: Mutex<BTreeMap<String, BadFile>>,
     /// A shard that had no entry for long around a time that was read, and from when to when.
@@ -91,10 +94,23 @@ impl Reader {
         Ok(Self {
             archive,
             erased,
+            only_run: None,
             bad: Mutex::default(),
             silence: Mutex::default(),
             disagreement: Mutex::default(),
         })
+    }
+
+    /// Once the cluster's time has been set back, a later run has the times of an earlier one again.
+    /// This is the way to the earlier.
+    #[must_use]
+    pub fn in_run(self, only_run: Option<u32>) -> Self {
+        Self { only_run, ..self }
+    }
+
+    /// How an operator names what this reader gives for that time.
+    pub fn name_of(&self, at: Moment) -> RunMoment {
+        RunMoment { at, run: self.only_run }
     }
 
     /// What an operator should know of reads that have succeeded.
@@ -180,6 +196,7 @@ impl Reader {
         let Some(shard) = self.shards().await?.pop_first() else { return Ok(Vec::new()) };
         let mut runs = Vec::from_iter(self.archive.bases(shard).await?.iter().map(|it| it.stamp));
         runs.dedup_by_key(|stamp| stamp.run);
+        runs.retain(|stamp| self.only_run.is_none_or(|run| run == stamp.run));
         Ok(runs)
     }
 

@@ -8,7 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_core::ids::ShardId;
 use serde::Serialize;
 
-use crate::moment::Moment;
+use crate::moment::{Moment, RunMoment};
 use crate::reader::{Reader, Unrestorable};
 use crate::{REQUESTS_AT_ONCE, Stamp};
 
@@ -28,6 +28,13 @@ pub struct Coverage {
     pub windows: Vec<Window>,
     /// The last entry of any shard.
     pub newest: Moment,
+}
+
+/// Times that can be restored only by naming their run, since the cluster's time was then set back.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Repeated {
+    pub from: RunMoment,
+    pub to: RunMoment,
 }
 
 /// What one file adds to a shard's history. A base begins and ends at its stamp.
@@ -50,6 +57,26 @@ impl Reader {
         }
         coverage.windows.sort();
         Ok(coverage)
+    }
+
+    /// What [`Self::coverage`] leaves out because a later run has taken its times. Oldest run first.
+    pub async fn repeated(&self, within: Window) -> Result<Vec<Repeated>> {
+        let (runs, mut repeated) = (self.runs().await?, Vec::new());
+        let Some(shard) = self.shards().await?.pop_first() else { return Ok(repeated) };
+        for (position, &Stamp { run, micros }) in runs.iter().enumerate() {
+            let Some(taken) = runs[position + 1..].iter().map(|it| it.micros).min() else { break };
+            let from = within.from.max(Moment(micros.max(taken)));
+            // Most runs ended before the next began, and one shard's files show that.
+            let before = Stamp { run, micros: from.0.saturating_sub(1) };
+            if from > within.to || self.archive.logs(shard, before, from.0).await?.is_empty() {
+                continue;
+            }
+            let (mut found, name) = (Coverage::default(), |at| RunMoment { at, run: Some(run) });
+            self.cover_run(run, Window { from, ..within }, &mut found).await?;
+            let named = |it: &Window| Repeated { from: name(it.from), to: name(it.to) };
+            repeated.extend(found.windows.iter().map(named));
+        }
+        Ok(repeated)
     }
 
     async fn cover_run(&self, run: u32, within: Window, coverage: &mut Coverage) -> Result<()> {
@@ -160,7 +187,8 @@ impl Reader {
         if !error.is::<Unrestorable>() {
             return error;
         }
-        let nearest = match self.nearest(at).await {
+        let name = |time: Option<Moment>| time.map(|it| self.name_of(it));
+        let nearest = match self.nearest(at).await.map(|both| both.map(name)) {
             Ok([Some(before), Some(after)]) => {
                 format!("The nearest times that can be restored are {before} and {after}")
             }
@@ -170,7 +198,7 @@ impl Reader {
             Ok([None, None]) => "No other time can be restored either".to_owned(),
             Err(error) => format!("The search for other times failed: {error:#}"),
         };
-        anyhow!("the backup lacks the state at {at}: {error:#}. {nearest}")
+        anyhow!("the backup lacks the state at {}: {error:#}. {nearest}", self.name_of(at))
     }
 
     async fn nearest(&self, at: Moment) -> Result<[Option<Moment>; 2]> {

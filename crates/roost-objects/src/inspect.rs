@@ -7,6 +7,7 @@ use bytes::Bytes;
 use roost_storage::SpaceView;
 use roost_types::ids::{NodeId, ObjectKey, ShardId, SiteId, Version};
 use roost_types::time::{Instant, Timestamp};
+use roost_types::wire::objects::EntryStamp;
 use serde::{Deserialize, Serialize};
 
 use super::leader::{LeaderState, Owner};
@@ -95,6 +96,9 @@ pub struct Inspection {
     pub move_given_up: Option<String>,
     /// The last few, oldest first.
     pub moves: Vec<MoveReport>,
+    /// A continuous backup has by this stamp all that was committed before the inspection.
+    #[serde(default)]
+    pub backup_stamp: EntryStamp,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -216,6 +220,7 @@ impl Owner<'_> {
                 .abort_reason(&object.key)
                 .map(|why| why.to_string()),
             moves: past_moves.into_iter().map(|past_move| self.move_report(past_move)).collect(),
+            backup_stamp: self.txn.outputs.stamp(),
         }
     }
 

@@ -14,7 +14,7 @@ use roost_core::owner::backup::{Doubt, Export, Exported, Filter};
 use roost_node::admin::backup::Record;
 use roost_node::config::Bundle;
 
-use super::continuous::{Keys, When, own_time, wait_if_recent};
+use super::continuous::{Keys, When, mention_repeats, own_time, wait_if_recent};
 use super::cut::Cut;
 use super::draft::Draft;
 use super::export_past;
@@ -59,7 +59,8 @@ pub async fn run(
     let filter = Filter { tenant, class };
     if let Some((store, when)) = from.zip(at) {
         let reader = keys.reader(&store, target.dir.as_deref()).await?;
-        let at = when.resolve(&reader, own_time()?).await?;
+        let (reader, at) = when.resolve(reader, own_time()?).await?;
+        mention_repeats(&reader, at, at).await?;
         wait_if_recent(&reader, at, own_time()?).await?;
         let write = async |output, folder: Option<&Path>| match export_past::write(
             (&reader, at),

@@ -31,7 +31,9 @@ pub async fn write(
     check_filter(&config, &filter)?;
     check_class_names(reader, at, &config, |tenant, class| filter.admits(tenant, class)).await?;
     let (floor, only_class) = (cut.version_floor(), filter.class.clone());
-    let mut header = Header::of_cut(&config, Epoch(at.0), at.timestamp(), floor, only_class);
+    // An import tells files apart by their cuts, and two runs may have the same time.
+    let name = Epoch(at.0 ^ (u64::from(reader.name_of(at).run.unwrap_or(0)) << 32));
+    let mut header = Header::of_cut(&config, name, at.timestamp(), floor, only_class);
     let release = async |bundle: &Bundle| release(reader, at, &config.map, bundle).await;
     header.apps = super::apps::gather(&config, &filter, false, release).await?;
 
@@ -47,7 +49,7 @@ pub async fn write(
         Ok(erased)
     };
     let (erased, (objects, progress)) = tokio::try_join!(read, written)?;
-    progress.finish(&format!("Exported {objects} objects as of {at}"));
+    progress.finish(&format!("Exported {objects} objects as of {}", reader.name_of(at)));
     if erased > 0 {
         eprintln!("Left out {erased} that `roost backup erase` has erased.");
     }

@@ -238,3 +238,12 @@ async fn an_earlier_releases_file_of_one_class_starts_work_only_if_it_is_said_to
     let order = new.roost(&["inspect", "checkout", "ada~1", "--json"]).await.json();
     assert_eq!(order["has_work"], true);
 }
+
+#[tokio::test]
+async fn an_id_is_not_erased_from_the_backup_while_it_has_an_effect_to_see_through() {
+    let (cluster, store) = (cluster_with_unpaid_order().await, tempfile::tempdir().unwrap());
+    cluster.roost(&["backup", "start", store.path().to_str().unwrap()]).await.ok();
+    cluster.client("nyc1-0").object("checkout", "ada~1").delete().await.unwrap();
+    let refusal = cluster.roost(&["backup", "erase", "checkout", "ada~1"]).await.error();
+    assert!(refusal.contains("effects to see through"), "{refusal}");
+}

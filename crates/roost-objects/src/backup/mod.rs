@@ -23,6 +23,8 @@ mod replace;
 mod sighting;
 mod stamps;
 
+use roost_types::ids::Version;
+
 pub use self::balance::{ChannelBalance, has_received_any};
 pub(crate) use self::barrier::Barred;
 pub use self::barrier::{BarrierId, LONGEST_BARRIER};
@@ -44,6 +46,7 @@ pub use self::stamps::{
     stamp_of_entry, stamp_of_view,
 };
 pub(crate) use self::stamps::{inherit_stamp, stamp_open_entry};
+use crate::dedup::version_of_exported_key;
 pub use crate::directory::SlotTraffic;
 pub use crate::messages::{Epoch, ObjectPage, PageNumber};
 pub use crate::rows::lives::first_life_row;
@@ -77,6 +80,12 @@ fn is_portable(row: &[u8]) -> bool {
 /// Whether the row of an exported page is an idempotency record.
 pub fn is_key(row: &[u8]) -> bool {
     row.starts_with(KEY)
+}
+
+/// Whether the exported row may tell of a life that had ended, with all its work, by `version`. Failed
+/// effects name no version, and only `roost inspect` reads them.
+pub fn is_left_from(version: Version, row: &[u8], value: &[u8]) -> bool {
+    row == FAILED_EFFECTS_ROW || is_key(row) && version_of_exported_key(value) <= version
 }
 
 /// Whether the exported row says what its object is, and nothing of what it has yet to do.

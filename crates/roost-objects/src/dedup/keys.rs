@@ -12,7 +12,7 @@ use roost_sdk::fingerprint::{fingerprint, is_fingerprint_of};
 use roost_sdk::runtime::{Caller, Rows};
 use roost_storage::{Patch, SpaceView};
 use roost_types::codec;
-use roost_types::ids::LogIndex;
+use roost_types::ids::{LogIndex, Version};
 use roost_types::request::{Answer, Operation, Problem, Request};
 use roost_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -132,6 +132,11 @@ pub fn export_key(generations: &Generations, (row, value): (Bytes, Bytes)) -> (B
     let expires = generations.expiry_of(id).expect("a generation's rows go when it does");
     let record = decode::<KeyRecord>(&value).expiring(expires);
     (GenerationId::LEGACY.row(name), codec::encode(&record))
+}
+
+/// The version that the record's answer names.
+pub fn version_of_exported_key(value: &[u8]) -> Version {
+    decode::<KeyRecord<Timestamp>>(value).answer.version
 }
 
 /// The first answer under this key, or `None` if the write is new.

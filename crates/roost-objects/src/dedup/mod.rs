@@ -10,5 +10,6 @@ mod log_ages;
 pub use self::attempts::Attempts;
 pub use self::keys::{
     KeyRecord, KeyRow, expire_keys, export_key, file_key, import_key, recall_key, record_log_age,
+    version_of_exported_key,
 };
 pub use self::log_ages::LogAges;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use roost_backup::{Address, Archive, Key, Moment, Reader, Store};
+use roost_backup::{Address, Archive, Erasure, Key, Moment, Reader, Store};
 use roost_client::Method;
 use roost_core::ids::SiteId;
 use roost_node::admin::confinements::{Page, Query};
@@ -23,8 +23,6 @@ use crate::status::Survey;
 const DEFAULT_KEEP: Duration = Duration::from_hours(30 * 24);
 const SHORTEST_KEEP: Duration = Duration::from_secs(10);
 const FIRST_BASES_PATIENCE: Duration = Duration::from_secs(30);
-/// A delete's stamp may be this far ahead of the node that tells the time.
-const CLOCK_ERROR: Duration = Duration::from_secs(2);
 
 #[derive(clap::Subcommand)]
 pub enum Action {
@@ -203,14 +201,20 @@ async fn erase(remote: &Remote, object: &ObjectArgs) -> Result<()> {
     let (name, store) = (object.name(), store_of(remote, object.from.as_ref())?);
     let reader = object.keys.reader(&store, remote.dir()).await?;
     remote.config.require_tenant(&name.tenant)?;
+    let found = inspect(remote, &name).await?;
     ensure!(
-        !inspect(remote, &name).await?.exists,
+        !found.exists && found.importing != Some(true),
         "{name} still has data, which a restore of the cluster would then lack. Delete it first"
     );
-    let through = cluster_time(remote).await?.plus(CLOCK_ERROR);
-    reader.erase(&object.key()?, through).await?;
-    // So that whatever is written to the id after this command is backed up.
-    tokio::time::sleep(CLOCK_ERROR).await;
-    println!("No command will read {name} from {store} as of any time up to {through}.");
+    ensure!(
+        found.has_work != Some(true),
+        "{name} still has messages or effects to see through, which the backup must keep. Wait for \
+         them, or discard those that `roost failed list` shows"
+    );
+    // The first inspection may have seen an entry that had no stamp yet.
+    let through = inspect(remote, &name).await?.backup_stamp;
+    let erasure = Erasure { through, version: found.version };
+    reader.erase(&object.key()?, erasure, cluster_time(remote).await?).await?;
+    println!("No command will read from {store} anything that {name} has had so far.");
     Ok(())
 }

@@ -33,7 +33,7 @@ pub async fn run(Args { target, object, at }: Args) -> Result<()> {
     let name = Name::from(&object.key()?);
     let (data, config, when) = if let Some(when) = at {
         let (reader, now) = object.reader_of(target).await?;
-        let past = object.past(&reader, when, now).await?;
+        let past = object.past(reader, when, now).await?;
         (data_in(past.pages), past.config, format!("as of {}", past.at))
     } else {
         let remote = Remote::connect(target).await?;

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use roost_backup::{History, Moment, Window};
+use roost_backup::{History, Moment, RunMoment, Window};
 use roost_client::Target;
 use roost_core::ids::Version;
 use serde::Serialize;
 
 use super::past::{ObjectArgs, print_warnings, wait_if_recent};
-use super::source::{When, config_of};
+use super::source::{When, config_of, mention_repeats};
 use crate::output::{Table, print, print_json};
 
 #[derive(clap::Args)]
@@ -38,7 +38,7 @@ fn span(text: &str) -> Result<Duration, humantime::DurationError> {
 
 #[derive(Serialize)]
 struct Line<'a> {
-    time: Moment,
+    time: RunMoment,
     version: Version,
     site: &'a str,
     has_data: bool,
@@ -48,8 +48,10 @@ struct Line<'a> {
 
 pub async fn run(Args { target, object, since, until, limit, json }: Args) -> Result<()> {
     let (key, (reader, now)) = (object.key()?, object.reader_of(target).await?);
-    let to = until.unwrap_or(When::At(now)).resolve(&reader, now).await?;
+    let (reader, to) = until.unwrap_or(When::NOW).resolve(reader, now).await?;
     let within = Window { from: to.minus(since), to };
+    // Without `--until`, the versions that are asked for may have times that are yet to come again.
+    mention_repeats(&reader, within.from, until.map_or(Moment::END, |_| to)).await?;
     if object.from.is_none() {
         wait_if_recent(&reader, to, now).await?;
     }
@@ -58,7 +60,7 @@ pub async fn run(Args { target, object, since, until, limit, json }: Args) -> Re
         reader.history(&key, within, &map, limit.get()).await?;
     ensure!(!windows.is_empty(), "the backup covers no time from {} to {to}", within.from);
     let lines = versions.into_iter().map(|past| Line {
-        time: past.at,
+        time: reader.name_of(past.at),
         version: past.version,
         site: &map.site(map.shard_site(past.shard)).name,
         has_data: past.has_data,

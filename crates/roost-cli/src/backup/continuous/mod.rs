@@ -10,4 +10,4 @@ mod source;
 mod status;
 
 pub use self::past::{own_time, print_warnings, wait_if_recent};
-pub use self::source::{Keys, When, check_class_names, config_of};
+pub use self::source::{Keys, When, check_class_names, config_of, mention_repeats};

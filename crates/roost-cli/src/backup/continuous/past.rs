@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use roost_backup::{Address, Moment, Reader, Unrestorable, Window};
+use roost_backup::{Address, Moment, Reader, RunMoment, Unrestorable, Window};
 use roost_client::Method;
 use roost_core::ids::ObjectKey;
 use roost_core::owner::Inspection;
@@ -14,7 +14,7 @@ use roost_node::admin::shipping::Report;
 use roost_node::config::{ClusterConfig, DEFAULT_TENANT};
 use roost_sdk::shape::ShapeRecord;
 
-use super::source::{Keys, When, check_class_names, config_of};
+use super::source::{Keys, When, check_class_names, config_of, mention_repeats};
 use crate::remote::Remote;
 
 pub const REPORT_PATH: &str = "/v1/admin/backup/progress";
@@ -39,7 +39,7 @@ pub struct ObjectArgs {
 }
 
 pub struct Past {
-    pub at: Moment,
+    pub at: RunMoment,
     /// None if there was no such object.
     pub pages: Vec<Exported>,
     pub config: ClusterConfig,
@@ -68,8 +68,10 @@ impl ObjectArgs {
         Ok((self.reader(&remote).await?, cluster_time(&remote).await?))
     }
 
-    pub async fn past(&self, reader: &Reader, when: When, now: Moment) -> Result<Past> {
-        let (key, at, began) = (self.key()?, when.resolve(reader, now).await?, Instant::now());
+    pub async fn past(&self, reader: Reader, when: When, now: Moment) -> Result<Past> {
+        let (ref reader, at) = when.resolve(reader, now).await?;
+        mention_repeats(reader, at, at).await?;
+        let (key, began) = (self.key()?, Instant::now());
         let is_recent = now.since(at).max(at.since(now)) < SHIPPING_PATIENCE;
         let read = async || {
             let found =
@@ -77,7 +79,7 @@ impl ObjectArgs {
             let config = config_of(&reader.charter(found.charter).await?)?;
             let is_ours = |tenant: &str, class: &str| tenant == self.tenant && class == self.class;
             check_class_names(reader, at, &config, is_ours).await?;
-            anyhow::Ok(Past { at, pages: found.pages, config })
+            anyhow::Ok(Past { at: reader.name_of(at), pages: found.pages, config })
         };
         loop {
             let error = match read().await {

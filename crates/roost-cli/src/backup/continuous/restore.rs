@@ -32,7 +32,7 @@ pub async fn run(Args { target, object, at, copy, mut options }: Args) -> Result
     let mut name = Name::from(&object.key()?);
     let mut remote = Remote::connect_agreed(target).await?;
     let (reader, now) = (object.reader(&remote).await?, cluster_time(&remote).await?);
-    let Past { at, pages, config } = object.past(&reader, at, now).await?;
+    let Past { at, pages, config } = object.past(reader, at, now).await?;
     let had_data = pages.first().is_some_and(|first| first.page.schema.is_some());
     ensure!(had_data, "nothing was changed: {name} had no data as of {at}");
     let mut past = PastObject::new();

@@ -5,7 +5,9 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use roost_backup::{Access, Address, Archive, Charter, Key, Moment, Reader, Store};
+use roost_backup::{
+    Access, Address, Archive, Charter, Key, Moment, Reader, Repeated, Store, Window,
+};
 use roost_node::config::{ClusterConfig, files};
 
 use crate::operator::Operator;
@@ -85,7 +87,13 @@ pub async fn check_class_names(
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum When {
+pub struct When {
+    time: Time,
+    run: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Time {
     At(Moment),
     Ago(Duration),
     Latest,
@@ -95,34 +103,56 @@ impl FromStr for When {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let when = match text.strip_suffix("-ago") {
-            Some(span) => humantime::parse_duration(span).ok().map(Self::Ago),
-            None if text == "latest" => Some(Self::Latest),
-            None => text.parse().ok().map(Self::At),
+        let (text, run) = match text.split_once('@') {
+            Some((text, run)) => (text, Some(run.parse().context("a run's number follows the @")?)),
+            None => (text, None),
         };
-        when.context("a time is such as 2027-01-05T09:30:00Z, 10m-ago or latest")
+        let time = match text.strip_suffix("-ago") {
+            Some(span) => humantime::parse_duration(span).ok().map(Time::Ago),
+            None if text == "latest" => Some(Time::Latest),
+            None => text.parse().ok().map(Time::At),
+        };
+        let time = time.context("a time is such as 2027-01-05T09:30:00Z, 10m-ago or latest")?;
+        Ok(Self { time, run })
     }
 }
 
 impl When {
-    pub async fn resolve(self, reader: &Reader, now: Moment) -> Result<Moment> {
-        match self {
-            Self::At(moment) => Ok(moment),
-            Self::Ago(span) => {
+    pub const NOW: Self = Self { time: Time::Ago(Duration::ZERO), run: None };
+
+    /// With the reader that takes the time as it is meant.
+    pub async fn resolve(self, reader: Reader, now: Moment) -> Result<(Reader, Moment)> {
+        if let Some(run) = self.run {
+            ensure!(reader.has_run(run).await?, "the backup has no run {run}");
+        }
+        let reader = reader.in_run(self.run);
+        let at = match self.time {
+            Time::At(moment) => moment,
+            Time::Ago(span) => {
                 ensure!(now.minus(span) > Moment(0), "that is before 1970");
-                Ok(now.minus(span))
+                now.minus(span)
             }
-            Self::Latest => {
+            Time::Latest => {
                 let (latest, newest) = reader.latest(now).await?;
                 if newest.since(latest) > USUAL_SPREAD {
                     eprintln!(
                         "Some shards go on to {newest}, but the last time that all have is {latest}."
                     );
                 }
-                Ok(latest)
+                latest
             }
-        }
+        };
+        Ok((reader, at))
     }
+}
+
+/// Says how to name those of the times that the cluster had already had before it was set back.
+pub async fn mention_repeats(reader: &Reader, from: Moment, to: Moment) -> Result<()> {
+    for Repeated { from, to } in reader.repeated(Window { from, to }).await? {
+        let span = if from == to { from.to_string() } else { format!("{from} to {to}") };
+        eprintln!("The backup also has {span}, from before the cluster's time was set back.");
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -131,11 +161,14 @@ mod tests {
 
     #[test]
     fn a_time_needs_its_zone_and_is_read_as_it_is_printed() {
-        let moment = Moment(1_799_141_400_000_123);
-        assert_eq!(moment.to_string().parse::<When>().unwrap(), When::At(moment));
-        assert_eq!("2027-01-05T11:30:00.000123+02:00".parse::<When>().unwrap(), When::At(moment));
-        assert_eq!("90s-ago".parse::<When>().unwrap(), When::Ago(Duration::from_secs(90)));
-        for text in ["2027-01-05T09:30:00", "10m", "-ago", "1969-01-01T00:00:00Z", ""] {
+        let (at, parse) = (Moment(1_799_141_400_000_123), |it: &str| it.parse::<When>().unwrap());
+        for run in [None, Some(7)] {
+            let printed = roost_backup::RunMoment { at, run }.to_string();
+            assert_eq!(parse(&printed), When { time: Time::At(at), run });
+        }
+        assert_eq!(parse("2027-01-05T11:30:00.000123+02:00").time, Time::At(at));
+        assert_eq!(parse("90s-ago").time, Time::Ago(Duration::from_secs(90)));
+        for text in ["2027-01-05T09:30:00", "10m", "-ago", "1969-01-01T00:00:00Z", "", "latest@"] {
             assert!(text.parse::<When>().is_err(), "{text}");
         }
     }

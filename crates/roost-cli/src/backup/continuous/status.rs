@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use roost_backup::{Moment, Window};
+use roost_backup::{Moment, Repeated, Window};
 use roost_client::Method;
 use roost_node::admin::shipping::Report;
 use roost_node::config::BackupPlan;
@@ -42,6 +42,8 @@ struct Status {
     restorable: Vec<Window>,
     /// Between those. Their own ends can be restored.
     gaps: Vec<Window>,
+    /// From before the cluster's time was set back.
+    repeated: Vec<Repeated>,
     troubles: Vec<String>,
 }
 
@@ -54,8 +56,12 @@ pub async fn show(mut remote: Remote, args: Args) -> Result<()> {
         (status.store, status.keep_seconds) = (Some(store.to_string()), keep.as_secs());
         status.ask_nodes(&remote).await;
         let within = Window { from: now.minus(args.since), to: Moment::END };
-        match async { args.keys.reader(&store, remote.dir()).await?.coverage(within).await }.await {
-            Ok(coverage) => status.restorable = coverage.windows,
+        let look = async {
+            let reader = args.keys.reader(&store, remote.dir()).await?;
+            anyhow::Ok((reader.coverage(within).await?.windows, reader.repeated(within).await?))
+        };
+        match look.await {
+            Ok(found) => (status.restorable, status.repeated) = found,
             Err(why) => status.troubles.insert(0, format!("{why:#}")),
         }
         let between = |pair: &[Window]| Window { from: pair[0].to, to: pair[1].from };
@@ -124,6 +130,9 @@ impl fmt::Display for Status {
             facts.push(("Restorable", span(window)));
             facts.extend(self.gaps.get(position).map(|gap| ("Gap", span(gap))));
         }
+        let repeated =
+            |Repeated { from, to }: &_| format!("{from} to {to}, before it was set back");
+        facts.extend(self.repeated.iter().map(|it| ("Earlier time", repeated(it))));
         facts.extend(self.restorable.is_empty().then(|| ("Restorable", "no time is known".into())));
         facts.extend(self.troubles.iter().take(TROUBLES_SHOWN).map(|why| ("Trouble", why.clone())));
         let more = self.troubles.len().saturating_sub(TROUBLES_SHOWN);

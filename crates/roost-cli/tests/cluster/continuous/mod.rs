@@ -5,6 +5,8 @@ mod troubles;
 
 use std::time::SystemTime;
 
+use roost_core::owner::backup::is_key;
+use roost_node::admin::backup::Record;
 use serde_json::{Value, json};
 
 use crate::harness::{Cluster, call, get, put, until};
@@ -114,7 +116,8 @@ async fn an_erased_id_is_never_read_back_and_can_be_used_again() {
     assert!(erase().await.error().contains("Delete it first"));
     client.object("register", "forget-me").delete().await.unwrap();
     erase().await.ok();
-    put(&client, "forget-me", "another's").await;
+    let unused = moment().await;
+    put(&cluster.client("nyc2-0"), "forget-me", "another's").await;
 
     for command in ["get", "restore"] {
         let refusal =
@@ -124,8 +127,16 @@ async fn an_erased_id_is_never_read_back_and_can_be_used_again() {
     let history = cluster.roost(&["history", "register", "forget-me", "--json"]).await.json();
     let versions = history["versions"].as_array().unwrap().iter();
     assert_eq!(versions.filter(|it| it["has_data"] == true).count(), 1, "{history}");
-    let export = cluster.roost(&["export", "--from", store, "--at", &then, "-"]).await.ok();
-    assert!(export.contains("keep-me") && !export.contains("forget-me"));
+    let export =
+        async |at: &str| cluster.roost(&["export", "--from", store, "--at", at, "-"]).await.ok();
+    for time in [then, unused] {
+        let export = export(&time).await;
+        assert!(export.contains("keep-me") && !export.contains("forget-me"), "{export}");
+    }
+    let later = export(&moment().await).await;
+    let line = later.lines().find(|line| line.contains("forget-me")).unwrap();
+    let rows = serde_json::from_str::<Record>(line).unwrap().decoded_page().unwrap().rows;
+    assert_eq!(rows.iter().filter(|(row, _)| is_key(row)).count(), 1, "only the new write's");
     let again = cluster.roost(&["get", "register", "forget-me", "--at", &moment().await]).await;
     assert_eq!(again.json(), json!({"value": "another's"}));
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde_json::json;
 
 use super::{moment, until_backed_up};
-use crate::harness::{Cluster, NYC, copy_folder, put, until};
+use crate::harness::{Cluster, NYC, copy_folder, get, put, until};
 
 /// In the order of their times.
 fn log_files(store: &Path, shard: u32) -> Vec<PathBuf> {
@@ -135,12 +135,32 @@ async fn the_backup_follows_the_time_when_it_is_set_back() {
         .await;
         if offset_ms != "0" {
             until_backed_up(&cluster, &an_hour_on.to_string()).await;
+            put(&cluster.roaming_client("nyc3-0"), "r", "ahead").await;
+            until("the backup has that write", async || {
+                let got = cluster.roost(&["get", "register", "r", "--at", "latest"]).await;
+                (got.has_succeeded() && got.json()["value"] == "ahead").then_some(())
+            })
+            .await;
         }
     }
     until_a_second_run(&cluster).await;
     put(&cluster.client("nyc2-0"), "r", "after").await;
     assert_eq!(value_at(&cluster, "0s-ago").await, "after");
     assert_eq!(value_at(&cluster, &before).await, "before");
+
+    let status = cluster.roost(&["backup", "status", "--json"]).await.json();
+    let end = status["repeated"].as_array().unwrap().last().unwrap()["to"].as_str().unwrap();
+    let history =
+        cluster.roost(&["history", "register", "r", "--until", end, "--json"]).await.json();
+    let ahead = history["versions"].as_array().unwrap().last().unwrap()["time"].as_str().unwrap();
+    let (bare, _) = ahead.split_once('@').unwrap();
+    let refusal = cluster.roost(&["get", "register", "r", "--at", bare]).await.error();
+    assert!(refusal.contains(ahead), "{refusal}");
+    let store = store.path().to_str().unwrap();
+    let export = cluster.roost(&["export", "--from", store, "--at", ahead, "-"]).await.ok();
+    assert!(export.contains("ImFoZWFkIg"), "it lacks the value's base64: {export}");
+    cluster.roost(&["restore", "register", "r", "--at", ahead]).await.ok();
+    assert_eq!(get(&cluster.client("nyc2-0"), "r").await, "ahead");
 }
 
 #[tokio::test]
