@@ -76,3 +76,6 @@ Neither it nor the WebSocket was changed.
 | Ends a connection that resets over 33 streams a second, after 1,000 | Do the same when users leave their pages | The limit is 100,000 |
 | Drops a head of over 64 KiB that it is given to send | Leave the client waiting | There is no such limit |
 | Hashes streams' ids with a seed of zero | Let a client choose ids that collide | The seed is random |
+| Ends the connection for one name or value of over 64 KiB, and has no option for that | Drop all of a proxy's users, where 0.2.0 answered 431 | A head that spans frames is held, and such a string is replaced by one of 64 KiB |
+
+For the last we could have patched the library, and would then have had to carry a copy of it. The filter reads only frames' headers, unless a head is over 64 KiB.

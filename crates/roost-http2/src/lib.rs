@@ -5,6 +5,7 @@
 
 mod callbacks;
 mod fields;
+mod long_heads;
 mod session;
 mod streams;
 mod wire;

@@ -12,7 +12,8 @@ use std::{fmt, io, slice};
 
 use libnghttp2_sys::*;
 
-use crate::{Fields, StreamId, Streams, callbacks};
+use crate::long_heads::{LongHeads, MAX_HEAD_FRAMES, MAX_STRING_BYTES};
+use crate::{Fields, PREFACE, StreamId, Streams, callbacks};
 
 const NO_FLAGS: u8 = 0;
 /// A peer may reset this many streams a second, and send as many frames that come too late to matter.
@@ -44,7 +45,7 @@ impl fmt::Display for Reason {
 pub struct Settings {
     /// That it opens.
     pub max_streams: u32,
-    /// It is only told of this one. [`Streams::on_field`] must enforce it.
+    /// At most 64 KiB. The peer is only told of this one, and [`Streams::on_field`] must enforce it.
     pub max_head_bytes: u32,
     /// Of one body, ahead of its being released.
     pub stream_window_bytes: u32,
@@ -58,6 +59,7 @@ pub struct Session<S> {
     raw: *mut nghttp2_session,
     /// After a fatal error the library allows nothing but freeing the session.
     has_failed: bool,
+    long_heads: LongHeads,
     streams: PhantomData<fn(&mut S)>,
 }
 
@@ -74,6 +76,7 @@ impl<S: Streams> Session<S> {
     }
 
     fn new(settings: Settings, is_server: bool) -> Self {
+        assert!(settings.max_head_bytes as usize <= MAX_STRING_BYTES, "a filler would be accepted");
         let (mut table, mut options, mut raw) = (null_mut(), null_mut(), null_mut());
         let create =
             if is_server { nghttp2_session_server_new2 } else { nghttp2_session_client_new2 };
@@ -89,6 +92,7 @@ impl<S: Streams> Session<S> {
             // HTTP/1.1 accepts blanks around a value too.
             nghttp2_option_set_no_rfc9113_leading_and_trailing_ws_validation(options, 1);
             nghttp2_option_set_max_send_header_block_length(options, MAX_SENT_HEAD_BYTES);
+            nghttp2_option_set_max_continuations(options, MAX_HEAD_FRAMES - 1);
             let rate = RESETS_PER_SECOND;
             nghttp2_option_set_stream_reset_rate_limit(options, 2 * rate, rate);
             nghttp2_option_set_glitch_rate_limit(options, 2 * rate, rate);
@@ -96,7 +100,8 @@ impl<S: Streams> Session<S> {
             nghttp2_option_del(options);
             nghttp2_session_callbacks_del(table);
         }
-        let mut session = Self { raw, has_failed: false, streams: PhantomData };
+        let long_heads = LongHeads::after(if is_server { PREFACE.len() } else { 0 });
+        let mut session = Self { raw, has_failed: false, long_heads, streams: PhantomData };
         session.announce(settings, is_server);
         session
     }
@@ -124,6 +129,13 @@ impl<S: Streams> Session<S> {
     /// Takes in all of `bytes`. A peer that breaks the protocol is sent the reason, and the session then
     /// [is over](Self::is_over). An error is for one that floods, or does not speak HTTP/2 at all.
     pub fn receive(&mut self, streams: &mut S, bytes: &[u8]) -> io::Result<()> {
+        let mut long_heads = std::mem::replace(&mut self.long_heads, LongHeads::after(0));
+        let outcome = long_heads.receive(bytes, |bytes| self.decode(streams, bytes));
+        self.long_heads = long_heads;
+        outcome
+    }
+
+    fn decode(&mut self, streams: &mut S, bytes: &[u8]) -> io::Result<()> {
         // SAFETY: the library keeps no pointer into `bytes`.
         let receive = |raw| unsafe { nghttp2_session_mem_recv2(raw, bytes.as_ptr(), bytes.len()) };
         self.with_callbacks(streams, receive).map(drop)

@@ -122,6 +122,23 @@ async fn a_head_past_the_limit_gets_431() {
     assert_eq!(padded(6).add("c", 1).await, 1);
 }
 
+#[tokio::test]
+async fn one_very_long_header_gets_431_and_costs_no_other_stream() {
+    let cluster = Cluster::start().await;
+    let mut line = Line::to(&cluster.client(0)).await;
+    // Huffman coding takes five bits for the letter, and eight for the star.
+    let values = ["a".repeat(70_000), "*".repeat(70_000), "a".repeat(250_000), "*".repeat(250_000)];
+    for (value, total) in values.into_iter().zip(1..) {
+        let (bystander, mut upload) = line.begin_post(ADD).await;
+        poll_fn(|cx| line.0.poll_ready(cx)).await.unwrap();
+        let long = Request::post(format!("http://node{ADD}")).header("x-padding", value);
+        let (refusal, _) = line.0.send_request(long.body(()).unwrap(), true).unwrap();
+        assert_eq!(json_of(refusal).await["status"], 431);
+        upload.send_data(ONE, true).unwrap();
+        assert_eq!(json_of(bystander).await["result"], total);
+    }
+}
+
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const RESET: u8 = 3;
