@@ -64,6 +64,11 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} will soon stop for lack of disk space" }
 
+      - alert: RoostShardHasGoneBack
+        expr: roost_shards_gone_back > 0 or roost_arrivals_refused_total > 0
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} has found that a shard recovered from old disks; run `roost status`" }
+
       - alert: RoostWritesWereLost
         expr: roost_set_aside_has_lost_writes > 0
         labels: { severity: page }

@@ -1,12 +1,39 @@
-**Open.** After a recovery that lost writes, an id can have two owners.
+# After a recovery that lost writes, an id had two owners
+
+**Fixed,** but for a case that no design can prevent. `docs/internals/replication.md` has the rule.
 
 **Who found it.** A model tester, on real processes with two metros.
 
-**How it shows.** One metro comes back with three old disks, which is beyond the promise, and is recovered without a node that has newer entries. Six seconds later a node of the other metro stopped, since an object "arrived at a shard that has it".
-An export from the continuous backup had eight objects twice. In a second run three nodes of the healthy metro stopped so, and in a third the rewound metro's backup was stuck for the minute that was left.
+**How it showed.** One metro came back with three old disks, which is beyond the promise, and was recovered without the nodes that had newer entries. Six seconds later a node of the other metro stopped, since an object "arrived at a shard that has it".
+An export from the continuous backup had eight objects twice. In a second run three nodes of the healthy metro stopped so.
 
-**Cause.** The rewound shards forget births and moves that the other metro has committed. The channel between shards rests on no committed entry ever being lost.
+**Cause.** The rewound shards forgot births and moves that the other metro had committed. The channel between shards rests on no committed entry ever being lost.
 
-**A fix.** None is built. Two shards can see from their channel's numbers that one has gone back, as the backup's reader already does. The one that went back should then stop serving.
+## Options
 
-**Test.** None.
+| Option | Verdict |
+|---|---|
+| Compare the channel's numbers whenever two shards talk | Not enough. A shard that forgot a departure need never talk to the new owner. And its next record takes the lost one's number, after which the numbers agree. |
+| Make the shard whole from what the others remember | No. An object that arrived in a lost entry exists nowhere else, since its sender dropped it on the acknowledgement. |
+| Put log positions in every message, and treat them as landmarks | No. A recovery from five old disks reuses terms and indexes, and every message would pay. |
+| After a recovery, serve only once every other shard has answered | No. One metro's outage would keep every other from recovering. |
+| **Have the command compare the numbers before it acts** | Built. It reaches nearly every node anyway. It is the only moment at which nothing is lost yet: the absent nodes return and the shard is whole. |
+| **After a recovery, ask all, wait 1 s at most, and keep the channel to each shut until it answers** | Built, for `--force` and for recoveries that need no command. |
+
+The audit costs a recovery one round trip to the furthest shard, or 1 s if any shard is down, and one small message each way for each pair of shards. A failover makes none.
+
+## Wrong guesses
+
+- I first meant to tie the audit to an election by recovery. But that leader can die or hand over before it has written anything. So a member notes the incarnations under which it last saw the shard serve, and any leader audits if fewer than three are left.
+- I first hid a waiting leader's lease. Two planted bugs were then caught by a later check than their stories name, so the simulator sees that lease again.
+
+## What is left
+
+- **A shard with three old disks that reaches none of the shards which remember serves what its disks hold,** from 1 s after its recovery until one answers. It is bit for bit a metro that lost power when those disks were copied and is cut off, which has to serve.
+  `roost recover` cannot lead here, since it refuses while three other nodes are silent. If it sends such an object to a shard that has the twin, that shard keeps its own, stores the other and raises the alert.
+- **Lost writes that no other shard has heard of** leave no trace but on an absent node, which says so when it returns.
+
+One more could be closed, by a term in every message between shards: a lost record that is still in the network when its receiver answers the audit. Its acknowledgement stops the sender, unless the sender has reused the number within that round trip.
+The packet would have to outlast the swap of three disks and the recovery.
+
+**Tests.** `lost_writes.rs` among the stories, and the last two of `recover_without.rs` on real processes.

@@ -19,6 +19,9 @@ const MAX_FORWARDS: u8 = 4;
 impl Owner<'_> {
     /// Admits a request that is new to this shard, unless it is a write that must wait for a cut.
     pub fn on_delivery(&mut self, delivery: Delivery, arrived: Instant) {
+        if self.txn.log().withheld().is_some() {
+            return self.decline(delivery.reply_to, Verdict::Declined(Problem::Unavailable));
+        }
         let barrier = &mut self.state.cuts.barrier;
         if !barrier.is_up() || !delivery.request.operation.writes() {
             self.admit_since(delivery, arrived);

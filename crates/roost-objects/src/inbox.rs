@@ -18,7 +18,7 @@ use super::messages::{
 };
 use super::migration::BirthHints;
 use super::object::{Life, Object};
-use super::rows::CHANNELS;
+use super::rows::{CHANNELS, REFUSED_ARRIVALS, row};
 use crate::placement::Demand;
 
 impl Owner<'_> {
@@ -26,11 +26,20 @@ impl Owner<'_> {
         if epoch > self.state.cuts.epoch() && !Bug::UnheededEpoch.is_planted() {
             self.state.cuts.enter_epoch(&mut self.txn, epoch);
         }
+        let (txn, LeaderState { channels, output, cuts, .. }) = (&mut self.txn, &mut *self.state);
         match body {
-            OwnerPayload::Records { first, records } => self.on_records(from, first, records),
-            OwnerPayload::Received(seq) => {
-                self.state.channels.on_received(self.txn.cx.now.instant, from, seq)
+            OwnerPayload::Audit(term) => {
+                let (index, counts) = channels.counts_for_audit(txn, from);
+                output.hold(index, HeldOutput::Message(from, OwnerPayload::Audited(term, counts)));
+                channels.audit.on_question(txn, (from, term), cuts.epoch());
             }
+            OwnerPayload::Audited(term, counts) if term == txn.log().term() => {
+                channels.audit.on_answer(txn, from, counts)
+            }
+            OwnerPayload::Audited(..) => {}
+            _ if channels.audit.bars(from) => {}
+            OwnerPayload::Records { first, records } => self.on_records(from, first, records),
+            OwnerPayload::Received(seq) => channels.on_received(txn, from, seq),
             OwnerPayload::Chunk { object, transfer, number, pass, chunk } => {
                 self.migrations().on_chunk(from, object, transfer, (number, pass), chunk)
             }
@@ -79,7 +88,7 @@ impl Owner<'_> {
             ChannelRecord::Resume { object, transfer } => {
                 self.migrations().on_resume(via, &object, transfer)
             }
-            ChannelRecord::Arrive(handoff) => self.on_handoff(via.from, *handoff),
+            ChannelRecord::Arrive(handoff) => self.on_handoff(via, *handoff),
             ChannelRecord::Located { object, location } => {
                 on_located(txn, channels, object, location)
             }
@@ -108,12 +117,16 @@ impl Owner<'_> {
         }
     }
 
-    fn on_handoff(&mut self, from: ShardId, handoff: Handoff) {
+    fn on_handoff(&mut self, Via { from, seq }: Via, handoff: Handoff) {
         let key = handoff.object.clone();
-        assert!(
-            self.with_object(&key, |_, _| ()).is_none(),
-            "{key:?} arrived at a shard that has it"
-        );
+        let is_twin = self.with_object(&key, |_, _| ()).is_some();
+        if is_twin || !self.migrations().has_rows_for(&handoff) {
+            // Some shard has gone back, and has yet to reach the one that can show it.
+            self.txn.cx.counters.arrivals_refused += 1;
+            let place = row(&[&from.0.to_be_bytes(), &seq.0.to_be_bytes()]);
+            self.txn.put(&REFUSED_ARRIVALS, place, &handoff);
+            return tracing::error!(?key, %from, is_twin, "an object that arrived is set aside");
+        }
         let is_newborn = handoff.reason == MoveReason::Birth
             && from == self.txn.cx.map.registrar(Slot::of(&key));
         let (header, patch) = self.migrations().on_arrival(from, handoff);

@@ -357,6 +357,7 @@ impl<'t> Owner<'t> {
                 self.on_effect_done(ticket, result);
             }
         }
+        self.state.channels.audit.flush(&mut self.txn, self.state.cuts.epoch());
         self.state.log_full = !self.txn.log().has_room();
         if !self.state.log_full {
             self.do_background_work();

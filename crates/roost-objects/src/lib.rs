@@ -29,6 +29,7 @@ mod channel;
 pub mod confined;
 mod dedup;
 mod directory;
+mod forgotten;
 mod gates;
 mod growth;
 mod inbox;
@@ -64,6 +65,7 @@ use roost_types::{Context, PreparedTurn, TurnResult};
 
 use self::dedup::record_log_age;
 pub use self::directory::{Standing, directory_entry, locate, predates_restore, residents_page};
+pub use self::forgotten::{ChannelReport, ForgottenRecord};
 use self::gates::disown;
 pub use self::gates::{LargeBodies, is_large};
 pub use self::inspect::{HotObject, Inspection};
@@ -124,6 +126,7 @@ impl Owners {
                 }
                 if let Some(mut owner) = self.owner(cx, shards, shard) {
                     backup::inherit_stamp(&mut owner.txn);
+                    owner.state.channels.audit.begin_if_due(&mut owner.txn);
                     owner.migrations().inherit_transfers();
                     owner.migrations().inherit_newborns();
                     publish_confinement(&mut owner.txn);

@@ -60,7 +60,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use self::membership::OldLeaders;
-use roost_storage::{Damage, Disk, DiskEvent, Storage};
+use roost_storage::{Damage, Disk, DiskEvent, Patch, Space, Storage};
 use roost_types::Context;
 use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, NodeId, ShardId, Term};
@@ -76,7 +76,7 @@ use self::host::Hub;
 pub use self::host::{RaftOutputs, ShardEvent};
 pub use self::joining::Joining;
 use self::leader::Leadership;
-pub use self::leader::{Leader, ReadBarrier};
+pub use self::leader::{Leader, ReadBarrier, Withheld};
 use self::lending::{Borrower, LeaderSummary, Loan};
 pub use self::lending::{LedShards, RaftParcel, RaftReport, RunnerId};
 pub use self::log::founding_preamble;
@@ -370,9 +370,18 @@ impl Shards {
             || leadership().is_some_and(|it| it.lease().is_held(now))
     }
 
+    /// Whether this node leads the shard, and it is [`Withheld`].
+    pub fn withholds(&self, shard: ShardId) -> bool {
+        self.summary(shard).is_some_and(|it| it.is_withheld)
+            || self.replicas.get(&shard).is_some_and(|it| it.withheld().is_some())
+    }
+
     /// For a read of the committed rows of a shard that this node leads.
     pub fn begin_read(&mut self, cx: &Context, shard: ShardId) -> Option<ReadBarrier> {
-        let begin = |shards: &mut Self| Some(shards.leader(shard)?.read_barrier(cx.now.instant));
+        let begin = |shards: &mut Self| {
+            let mut leader = shards.leader(shard).filter(|it| it.withheld().is_none())?;
+            Some(leader.read_barrier(cx.now.instant))
+        };
         let barrier = self.gathered(cx, begin);
         self.wake_all_runners();
         barrier
@@ -390,7 +399,10 @@ impl Shards {
     /// [`committed`](Self::committed), were sure to have every write that had been answered. It is
     /// `now` unless an entry with a shortcut is in flight.
     pub fn current_at(&self, shard: ShardId, now: Instant) -> Option<Instant> {
-        let at = self.summary(shard).filter(|it| it.holds_lease(now))?.ahead_of_gateways_at(now);
+        let at = self
+            .summary(shard)
+            .filter(|it| it.holds_lease(now) && !it.is_withheld)?
+            .ahead_of_gateways_at(now);
         Some(if Bug::UndatedProof.is_planted() { now } else { at })
     }
 
@@ -430,6 +442,16 @@ impl Shards {
             Some(loan) => loan.summary.commit_term,
             None => Some(self.replicas[&shard].member().state.log().position(applied)?.term),
         }
+    }
+
+    /// What the entries that this node holds of the shard, beyond its rows, do to the space.
+    pub fn unapplied_changes(&self, shard: ShardId, space: &Space) -> Vec<Patch> {
+        let changes = self.read_all(|all| {
+            let state = all.iter().map(|it| &it.member().state).find(|it| it.shard == shard)?;
+            let applied = if state.is_whole() { state.commit() } else { state.log().base_index() };
+            state.log().changes_after(applied, space)
+        });
+        changes.unwrap_or_default()
     }
 
     pub fn storage(&self) -> &Storage {
@@ -523,6 +545,13 @@ impl Shards {
     /// can rejoin it only with an empty disk.
     pub fn forked(&self) -> Option<ShardId> {
         self.forked
+    }
+
+    /// The shards that this node leads, and that have lost writes which another shard remembers.
+    pub fn gone_back(&self) -> Vec<ShardId> {
+        self.read_all(|all| {
+            all.iter().filter(|it| it.has_gone_back()).map(|it| it.member().state.shard).collect()
+        })
     }
 
     /// The shards of which this node holds the log, but not all the rows.

@@ -6,6 +6,7 @@ use roost_types::wire::raft::{Holding, QUORUM, Trust};
 use serde::{Deserialize, Serialize};
 
 use crate::host::Peers;
+use crate::leader::Withheld;
 use crate::replica::{Replica, Role};
 use crate::replication::FollowerProgress;
 use crate::roster;
@@ -33,6 +34,9 @@ pub struct ShardStatus {
     pub leader: Option<NodeId>,
     /// Whether the shard can commit, as far as this member knows.
     pub serving: bool,
+    /// It has lost writes that another shard remembers, and serves no more. Only a leader knows.
+    #[serde(default)]
+    pub has_gone_back: bool,
     pub confirmed: bool,
     /// This member is unconfirmed, or lacks committed entries.
     #[serde(default)]
@@ -131,6 +135,7 @@ impl ShardStatus {
             term: state.term(),
             leader: replica.leader(cx.me),
             serving: replica.is_served(now),
+            has_gone_back: replica.has_gone_back(),
             confirmed: member.is_confirmed(),
             catching_up: !replica.is_caught_up(now),
             awaits_anchor: member.awaits_its_anchor(cx),
@@ -168,6 +173,13 @@ impl ShardStatus {
             let is_empty = replica.blank_members().contains(&node);
             is_empty || (node == cx.me && self.was_emptied) || roster::is_lost(&cx.map, node)
         };
+        if let Some(Withheld::GoneBack { witness }) = replica.withheld() {
+            return Some(format!(
+                "HAS GONE BACK: it recovered from old disks, and has forgotten births, moves or \
+                 messages that shard {witness} remembers. It serves no more, so that no id has two \
+                 owners: see \"A shard has gone back\" in the runbook"
+            ));
+        }
         let absent = names(missing);
         Some(match role {
             ShardRole::Follower if replica.member().stands_in() => {
@@ -179,6 +191,9 @@ impl ShardStatus {
                 "cannot commit until more of {} answer and have caught up",
                 names(&[&missing[..], lagging].concat())
             ),
+            ShardRole::Leader if replica.withheld().is_some() => {
+                "has recovered, and asks the other shards whether it has forgotten anything".into()
+            }
             ShardRole::Leader if !self.serving => "has a leader, but does not commit".into(),
             ShardRole::Leader if missing.is_empty() && lagging.is_empty() => return None,
             ShardRole::Leader if !missing.is_empty() && !self.stand_ins.is_empty() => format!(

@@ -115,8 +115,10 @@ impl Sim {
         self.leases().find(|(shard, id)| self.header(*id, *shard, object).is_some())
     }
 
+    /// Of the shards that serve.
     pub(crate) fn leases(&self) -> impl Iterator<Item = (ShardId, NodeId)> {
-        self.nodes().flat_map(|id| self.leases_of(id).map(move |shard| (shard, id)))
+        let all = self.nodes().flat_map(|id| self.leases_of(id).map(move |shard| (shard, id)));
+        all.filter(|&(shard, id)| self.core(id).is_some_and(|it| !it.shards().withholds(shard)))
     }
 
     /// Every lease that is in force by the node's own clock, though it may be paused.

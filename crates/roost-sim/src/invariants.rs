@@ -34,6 +34,8 @@ pub struct Invariants {
     /// Nodes that have had a bad disk, and those of them not yet known to have caught up.
     spoiled: BTreeSet<NodeId>,
     behind: BTreeSet<NodeId>,
+    may_go_back: bool,
+    may_have_two_owners: bool,
 }
 
 struct Followed {
@@ -74,12 +76,29 @@ impl Invariants {
 }
 
 impl Sim {
+    /// For a story with more bad disks than a shard can stand: logs and versions may go back, once.
+    pub fn expect_lost_entries(&mut self) {
+        let Invariants { leaders, committed, holders, followed, may_go_back, .. } =
+            &mut self.invariants;
+        (*leaders, *committed, *holders) = Default::default();
+        followed.iter_mut().for_each(|it| it.version = Version(0));
+        *may_go_back = true;
+    }
+
+    pub fn expect_two_owners(&mut self) {
+        self.invariants.may_have_two_owners = true;
+    }
+
     pub(crate) fn assert_invariants(&mut self) {
         self.assert_gateways_answer_in_time();
         let patrol = self.now.div_duration_f64(PATROL_PERIOD) as usize;
         for node in self.nodes().filter_map(|id| self.core(id)) {
             node.shards().validate();
             assert_eq!(node.shards().forked(), None, "node {} has forked", node.context().me);
+            if !self.invariants.may_go_back {
+                assert_eq!(node.shards().gone_back(), [], "these shards have stopped for good");
+                assert_eq!(node.context().counters.arrivals_refused, 0, "an object was refused");
+            }
             if patrol.is_multiple_of(1 + node.owners().live_objects() / VALIDATED_PER_PATROL) {
                 node.owners().validate();
                 node.router().validate();
@@ -89,6 +108,9 @@ impl Sim {
         self.validate_watches();
         self.assert_logs_agree();
         self.assert_stand_ins_are_backed();
+        if self.invariants.may_have_two_owners {
+            return;
+        }
         let leases: Vec<_> = self.leases().collect();
         (0..self.invariants.followed.len()).for_each(|at| self.assert_one_holder(at, &leases));
     }

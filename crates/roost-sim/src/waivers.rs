@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use roost_core::ids::NodeId;
+use roost_core::owner::{ChannelReport, ForgottenRecord};
 use roost_core::shard::waiver_for;
 
 use crate::dice::{Dice, ms, secs};
@@ -81,12 +82,22 @@ fn leave_some_out(sim: &mut Sim, traffic: &mut Traffic) {
 impl Sim {
     /// Does what `roost recover` does. Each node that is left out counts as a bad disk.
     pub fn recover_without(&mut self, away: &[NodeId]) {
+        self.try_recover_without(away).expect("two bad disks forget nothing");
+    }
+
+    pub fn try_recover_without(&mut self, away: &[NodeId]) -> Result<(), ForgottenRecord> {
         let others = self.others(away);
         let running = others.iter().filter_map(|&id| Some((id, self.core(id)?)));
         let reports =
             Vec::from_iter(running.map(|(id, it)| (id, it.shards().status(it.context()))));
         let answers = reports.iter().map(|(id, status)| (*id, status));
-        let Some(waiver) = waiver_for(&self.map, away, answers) else { return };
+        let Some(waiver) = waiver_for(&self.map, away, answers) else { return Ok(()) };
+        let recovering = Vec::from_iter(waiver.shards.keys().copied());
+        let cores = others.iter().filter_map(|&id| self.core(id));
+        let channels = Vec::from_iter(
+            cores.map(|it| it.owners().channel_report(it.context(), it.shards(), &recovering)),
+        );
+        ChannelReport::check(&channels, &channels)?;
         self.gather_landmarks();
         Arc::make_mut(&mut self.map).add_waiver(waiver);
         self.publish_map();
@@ -95,5 +106,6 @@ impl Sim {
             self.invariants.doubt(id);
             self.fault(id, "fault: left out of a recovery");
         }
+        Ok(())
     }
 }

@@ -47,6 +47,8 @@ counters! {
     pub shards_spread: u64,
     /// Directory slots sent or received.
     pub slot_moves: u64,
+    /// Objects that arrived twice or in part, since some shard has gone back.
+    pub arrivals_refused: u64,
     /// Requests declined for overload.
     pub shed: u64,
     /// Requests that waited at this gateway, since their shard was behind.

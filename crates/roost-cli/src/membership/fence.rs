@@ -11,6 +11,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use roost_client::Method;
 use roost_core::cluster::Waiver;
 use roost_core::ids::{NodeId, ShardId};
+use roost_core::owner::ChannelReport;
 use roost_node::admin::{FenceOrder, FencePlan};
 use roost_node::config::{ClusterConfig, ConfigVersion};
 
@@ -18,6 +19,7 @@ use crate::remote::Remote;
 use crate::status::{FenceCheck, Survey};
 
 const PLANS: &str = "/v1/admin/fence-plan";
+const CHANNELS: &str = "/v1/admin/channels";
 
 #[derive(Clone, Copy)]
 pub enum Caution<'a> {
@@ -137,6 +139,7 @@ impl Fence<'_> {
                 false => refusal,
             }
         })?;
+        self.check_channels(&survey, &fenced).await?;
 
         let mut config = self.remote.config.clone();
         config.raise_landmarks(&survey.landmarks());
@@ -151,6 +154,31 @@ impl Fence<'_> {
         let absent = self.remote.tell_news(self.witnesses.iter().copied()).await?;
         self.witnesses.retain(|node| !absent.contains(node));
         Ok(outcome)
+    }
+
+    /// Refuses if a shard would recover from logs that lack what another shard remembers.
+    async fn check_channels(&self, survey: &Survey, fenced: &[NodeId]) -> Result<()> {
+        let map = &self.remote.config.map;
+        let check = FenceCheck::of(map, survey);
+        let concerned =
+            survey.shards.iter().filter(|(_, it)| fenced.iter().any(|&node| it.needs(node)));
+        let recovering =
+            Vec::from_iter(concerned.map(|it| *it.0).filter(|&it| check.must_recover(it)));
+        if recovering.is_empty()
+            || !map.wire_6_in_force()
+            || matches!(self.caution, Caution::Forced)
+        {
+            return Ok(());
+        }
+        let reports_but_from = async |absent: &[NodeId]| -> Result<Vec<ChannelReport>> {
+            let asked = map.node_ids().filter(|it| check.hears(*it) && !absent.contains(it));
+            let answers = self.remote.call_each(asked, Method::POST, CHANNELS, &recovering).await;
+            let silent =
+                |node| Refusal(format!("{} has stopped answering", self.remote.name(node)));
+            answers.into_iter().map(|(node, answer)| answer.with_context(|| silent(node))).collect()
+        };
+        let (all, remaining) = (reports_but_from(&[]).await?, reports_but_from(fenced).await?);
+        ChannelReport::check(&all, &remaining).map_err(|why| anyhow!(Refusal(why.to_string())))
     }
 
     /// Returns this plan and those of other commands. The decider takes it first, so that whoever

@@ -102,3 +102,73 @@ async fn it_refuses_to_count_on_a_second_node_that_is_cut_off() {
     assert!(refusal.contains("nyc2-0 runs, but hears none"), "{refusal}");
     cluster.roost(&["recover", "--without", "nyc1-0", "nyc2-0"]).await.ok();
 }
+
+/// New York's disks are from before the register moved to London, and its nodes are down.
+async fn cluster_with_old_disks(old: &[&str]) -> Cluster {
+    let mut cluster = Cluster::dev().await;
+    put(&cluster.client("nyc1-0"), ID, 1).await;
+    let backup = |node: &str| format!("{node}-backup");
+    cluster.kill(&NYC).await;
+    old.iter().for_each(|it| copy_folder(&cluster.data_dir(it), &cluster.dir().join(backup(it))));
+    cluster.start(&NYC);
+    cluster.until_healthy(&NYC).await;
+    move_to(&cluster, "lon1").await;
+    put(&cluster.client("lon1-0"), ID, 2).await;
+    cluster.kill(&NYC).await;
+    swap_disks(&cluster, old);
+    cluster
+}
+
+async fn move_to(cluster: &Cluster, site: &str) {
+    until("the register has moved", async || {
+        cluster.roost(&["move", "register", ID, site]).await.failure().is_none().then_some(())
+    })
+    .await;
+}
+
+fn swap_disks(cluster: &Cluster, nodes: &[&str]) {
+    for node in nodes {
+        let (data, spare) = (cluster.data_dir(node), cluster.dir().join("spare"));
+        let backup = cluster.dir().join(format!("{node}-backup"));
+        for (from, to) in [(&data, &spare), (&backup, &data), (&spare, &backup)] {
+            std::fs::rename(from, to).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn it_refuses_to_forget_a_move_that_another_metro_remembers() {
+    let mut cluster = cluster_with_old_disks(&NYC[..3]).await;
+    cluster.start(&NYC[..3]);
+    for command in [&["recover", "--without"][..], &["declare-lost"]] {
+        let command = [command, &NYC[3..]].concat();
+        let refuses = async || cluster.roost(&command).await.error().find("would forget");
+        until("it says what would be forgotten", refuses).await;
+    }
+    cluster.start(&NYC[3..]);
+    cluster.until_healthy(&NYC).await;
+    assert_eq!(get(&cluster.client("nyc1-0"), ID).await, 2);
+}
+
+#[tokio::test]
+async fn a_shard_that_has_gone_back_stops_until_its_current_disks_are_put_back() {
+    let mut cluster = cluster_with_old_disks(&NYC).await;
+    cluster.start(&NYC);
+    until_status_says(&cluster, "HAS GONE BACK").await;
+    assert_eq!(get(&cluster.client("lon1-0"), ID).await, 2);
+    let file = cluster.dir().join("survivors.jsonl");
+    // It fails while New York's other shards are still changing their leaders.
+    let export = ["export", "--partial", file.to_str().unwrap()];
+    until("the rest is exported", async || {
+        cluster.roost(&export).await.failure().is_none().then_some(())
+    })
+    .await;
+    let exported = std::fs::read_to_string(file).unwrap();
+    assert_eq!(exported.lines().filter(|line| line.contains(ID)).count(), 1, "{exported}");
+
+    cluster.kill(&NYC).await;
+    swap_disks(&cluster, &NYC);
+    cluster.start(&NYC);
+    move_to(&cluster, "nyc1").await;
+    assert_eq!(get(&cluster.client("nyc1-0"), ID).await, 2);
+}

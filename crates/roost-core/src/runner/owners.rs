@@ -2,8 +2,9 @@
 
 use std::cmp::Reverse;
 
-use roost_objects::{EffectLoad, FailedCounts, HotObject, Owners, backup};
+use roost_objects::{ChannelReport, EffectLoad, FailedCounts, HotObject, Owners, backup};
 use roost_raft::Shards;
+use roost_types::Context;
 use roost_types::ids::ShardId;
 use roost_types::time::Instant;
 
@@ -17,7 +18,19 @@ impl AllOwners<'_> {
     pub fn cut_status(&self, shards: &Shards, shard: ShardId) -> Option<backup::CutStatus> {
         let runner = self.0.runner(shards.runner_of(shard)?).lock();
         let led = &mut runner.shards.lock();
-        led.leader(shard).and_then(|_| runner.owners.cut_status(shards.storage(), shard))
+        led.leader(shard).filter(|it| it.withheld().is_none())?;
+        runner.owners.cut_status(shards.storage(), shard)
+    }
+
+    pub fn channel_report(
+        &self,
+        cx: &Context,
+        shards: &Shards,
+        recovering: &[ShardId],
+    ) -> ChannelReport {
+        let mut report = ChannelReport::of(cx, shards, recovering);
+        self.0.ids().for_each(|id| report.add_acknowledgements(&self.0.runner(id).lock().owners));
+        report
     }
 
     /// The caller can lock it after it has let go of the node, so that the node does not wait too.

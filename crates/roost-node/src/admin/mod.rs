@@ -184,6 +184,12 @@ pub(crate) async fn serve(
             let run = parse(body)?;
             json(&node.with_files(move |node| fences::forget(node, run)).await?)
         }
+        "/v1/admin/channels" if methods.take(Method::POST) => {
+            let recovering: Vec<_> = parse(body)?;
+            json(&node.with_node(|core| {
+                core.owners().channel_report(core.context(), core.shards(), &recovering)
+            }))
+        }
         "/v1/admin/fence" if methods.take(Method::PUT) => {
             let order = parse(body)?;
             json(&node.with_files(move |node| fences::carry_out(node, &order)).await?)

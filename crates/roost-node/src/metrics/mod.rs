@@ -114,6 +114,9 @@ fn shards(page: &mut Page, node: &Handle) {
     shards.retain(|shard| !shard.awaits_anchor);
     let stopped = shards.iter().filter(|shard| !shard.serving).count();
     page.gauge("roost_shards_stopped", "Shards of this member that cannot commit.", stopped);
+    let gone_back = shards.iter().filter(|shard| shard.has_gone_back).count();
+    let help = "Shards led here that have lost writes which another shard remembers.";
+    page.gauge("roost_shards_gone_back", help, gone_back);
     let led = shards.iter().filter(|shard| shard.role == ShardRole::Leader);
     let short: Vec<_> = led.map(|shard| shard.copies().len()).filter(|&it| it < MEMBERS).collect();
     let help = "Shards led here that have fewer than five current copies.";

@@ -2,22 +2,33 @@
 //!
 //! A record is written in the sender's log with whatever caused it, sent once that commits, and
 //! kept until the receiver has committed both its effects and its number. So anything handed over
-//! in a record, an object above all, is at every moment in exactly one place.
+//! in a record, an object above all, is at every moment in exactly one place. That rests on no
+//! committed entry being lost, so a shard that may have lost some makes an `audit`.
+
+mod audit;
+mod numbers;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use roost_raft::Leader;
-use roost_storage::{Patch, ShardView};
+use roost_storage::Patch;
 use roost_types::codec;
 use roost_types::collections::SendWindow;
 use roost_types::ids::{ChannelSeq, LogIndex, ShardId};
 use roost_types::request::Via;
 use roost_types::time::Instant;
+use roost_types::wire::objects::ChannelCounts;
 
+use self::audit::ChannelAudit;
+pub use self::numbers::{
+    CountsByPeer, committed_counts, has_received, last_received, last_sent, logged_counts,
+    outbox_position,
+};
+use self::numbers::{RECEIVED, SENT, last_received_from, last_sent_to, outbox_row, peer_row};
 use crate::messages::{ChannelRecord, Epoch, OwnerMessage, OwnerPayload};
-use crate::rows::{CHANNELS, OUTBOX, RowsExt, decode, number, row};
+use crate::rows::{CHANNELS, OUTBOX, RowsExt, decode};
 use crate::txn::Txn;
 
 /// Beyond this in a shard's outbox, nothing that can wait is added to it.
@@ -35,16 +46,14 @@ const TRIM_AFTER: Duration = Duration::from_secs(10);
 /// How long an acknowledgement shows that its shard can commit. A lease says as much for as long.
 const ANSWER_LASTS: Duration = Duration::from_millis(500);
 
-const RECEIVED: &[u8] = b"r";
-const SENT: &[u8] = b"s";
-
 #[derive(Default)]
 pub struct Channels {
+    pub audit: ChannelAudit,
     /// Only shards with unacknowledged records.
     outbound: BTreeMap<ShardId, Outbound>,
     bytes: usize,
-    /// When each shard last acknowledged a record.
-    answered_at: BTreeMap<ShardId, Instant>,
+    /// When each shard last acknowledged a record, and which.
+    answered: BTreeMap<ShardId, (Instant, ChannelSeq)>,
     /// Rows of acknowledged records, and when the first was acknowledged.
     spent: Option<(Instant, Patch)>,
     /// Messages that came before their predecessors, by sender and first number.
@@ -74,12 +83,14 @@ impl Channels {
 
     /// Whether the shard has lately failed to acknowledge in time.
     pub fn is_stalled(&self, peer: ShardId) -> bool {
-        self.is_full() || self.outbound.get(&peer).is_some_and(|outbound| outbound.timeouts > 0)
+        self.is_full()
+            || self.audit.bars(peer)
+            || self.outbound.get(&peer).is_some_and(|outbound| outbound.timeouts > 0)
     }
 
     /// Whether the shard has committed a record a moment ago, and failed to acknowledge none since.
     pub fn has_just_answered(&self, peer: ShardId, now: Instant) -> bool {
-        let is_recent = self.answered_at.get(&peer).is_some_and(|&at| now - at < ANSWER_LASTS);
+        let is_recent = self.answered.get(&peer).is_some_and(|&(at, _)| now - at < ANSWER_LASTS);
         is_recent && !self.is_stalled(peer)
     }
 
@@ -88,8 +99,24 @@ impl Channels {
         oldest.is_none_or(|(oldest, _)| oldest.seq > seq)
     }
 
+    pub fn acknowledged_in_this_term(&self, peer: ShardId) -> ChannelSeq {
+        self.answered.get(&peer).map(|&(_, seq)| seq).unwrap_or_default()
+    }
+
+    /// For the audit of `peer`. They may be told once the entry has committed, which shows that this
+    /// leader had not been deposed.
+    pub fn counts_for_audit(&self, txn: &mut Txn<'_>, peer: ShardId) -> (LogIndex, ChannelCounts) {
+        let (sent, received) = (last_sent_to(txn, peer), last_received_from(txn, peer));
+        let kept = self.outbound.get(&peer).map_or(0, |outbound| outbound.window.items().len());
+        let counts =
+            ChannelCounts { sent, acknowledged: ChannelSeq(sent.0 - kept as u64), received };
+        // No record has this number, so the entry changes nothing.
+        (txn.remove(&OUTBOX, outbox_row(peer, ChannelSeq(0))), counts)
+    }
+
     pub fn wake_at(&self) -> Option<Instant> {
-        self.outbound.values().filter_map(|outbound| outbound.resend_at).min()
+        let open = self.outbound.iter().filter(|it| !self.audit.bars(*it.0));
+        open.filter_map(|(_, outbound)| outbound.resend_at).chain(self.audit.wake_at()).min()
     }
 
     fn enqueue(&mut self, peer: ShardId, queued: OutboxEntry) {
@@ -115,7 +142,7 @@ impl Channels {
     }
 
     pub fn load(log: &Leader<'_>) -> Self {
-        let mut channels = Self::default();
+        let mut channels = Self { audit: ChannelAudit::load(log), ..Self::default() };
         for (row, record) in log.space(&OUTBOX).under(b"", None, usize::MAX) {
             let (peer, seq) = outbox_position(&row);
             channels.enqueue(peer, OutboxEntry { seq, index: LogIndex(0), record });
@@ -127,8 +154,8 @@ impl Channels {
         if let Some(deploy) = txn.take_untold_deploy(peer) {
             self.send_record(txn, peer, &ChannelRecord::Deploy(deploy));
         }
-        let seq = txn.read::<ChannelSeq>(&CHANNELS, &sent_row(peer)).unwrap_or_default().next();
-        txn.put(&CHANNELS, sent_row(peer), &seq);
+        let seq = last_sent_to(txn, peer).next();
+        txn.put(&CHANNELS, peer_row(SENT, peer), &seq);
         let record = codec::encode(record);
         let rows = [(outbox_row(peer, seq), Some(record.clone()))].into();
         let index = txn.write(&OUTBOX, Patch { rows, ..Patch::default() });
@@ -138,7 +165,7 @@ impl Channels {
 
     pub fn flush(&mut self, txn: &mut Txn<'_>, epoch: Epoch) {
         let (now, committed) = (txn.cx.now.instant, txn.log().committed());
-        for (&peer, outbound) in &mut self.outbound {
+        for (&peer, outbound) in self.outbound.iter_mut().filter(|it| !self.audit.bars(*it.0)) {
             if outbound.resend_at.take_if(|at| *at <= now).is_some() {
                 outbound.window.rewind();
                 outbound.timeouts += 1;
@@ -161,13 +188,18 @@ impl Channels {
         }
     }
 
-    pub fn on_received(&mut self, now: Instant, peer: ShardId, through: ChannelSeq) {
+    pub fn on_received(&mut self, txn: &mut Txn<'_>, peer: ShardId, through: ChannelSeq) {
+        if through > last_sent_to(txn, peer) && txn.cx.map.wire_6_in_force() {
+            // A forgotten record was still on its way when the peer answered the audit.
+            return self.audit.on_forgotten_record(txn, peer);
+        }
+        let now = txn.cx.now.instant;
         let Some(outbound) = self.outbound.get_mut(&peer) else { return };
         while let Some(OutboxEntry { seq, record, .. }) =
             outbound.window.pop_if(|queued| queued.seq <= through)
         {
             self.bytes -= record.len();
-            self.answered_at.insert(peer, now);
+            self.answered.insert(peer, (now, seq));
             (outbound.resend_at, outbound.timeouts) = (None, 0);
             let (_, spent) = self.spent.get_or_insert_with(|| (now, Patch::default()));
             spent.rows.insert(outbox_row(peer, seq), None);
@@ -206,7 +238,7 @@ impl Channels {
             let record = inbound.records.get((seq.0 - inbound.first.0) as usize);
             if let Some(record) = record.filter(|_| !txn.is_entry_full()) {
                 inbound.last = seq;
-                txn.put(&CHANNELS, received_row(from), &seq);
+                txn.put(&CHANNELS, peer_row(RECEIVED, from), &seq);
                 return Some((Via { from, seq }, decode(record)));
             }
             (inbound.first, inbound.records) = self.take_ahead(from, seq)?;
@@ -242,38 +274,6 @@ impl Outbound {
     }
 }
 
-fn outbox_row(peer: ShardId, seq: ChannelSeq) -> Bytes {
-    row(&[&u64::from(peer.0).to_be_bytes(), &seq.0.to_be_bytes()])
-}
-
-/// The receiver and the number of the record in this row of the outbox.
-pub fn outbox_position(row: &[u8]) -> (ShardId, ChannelSeq) {
-    (ShardId(number(row) as u32), ChannelSeq(number(&row[8..])))
-}
-
-/// The last record that the shard has acted on, from each that has sent it any.
-pub fn last_received(shard: &ShardView) -> BTreeMap<ShardId, ChannelSeq> {
-    numbers_under(shard, RECEIVED)
-}
-
-pub fn last_sent(shard: &ShardView) -> BTreeMap<ShardId, ChannelSeq> {
-    numbers_under(shard, SENT)
-}
-
-fn numbers_under(shard: &ShardView, prefix: &[u8]) -> BTreeMap<ShardId, ChannelSeq> {
-    let peer = |row: &[u8]| u32::from_be_bytes(*row.last_chunk().expect("it ends with a shard"));
-    let rows = shard.space(&CHANNELS).under(prefix, None, usize::MAX);
-    rows.iter().map(|(row, last)| (ShardId(peer(row)), decode(last))).collect()
-}
-
-fn sent_row(peer: ShardId) -> Bytes {
-    row(&[SENT, &peer.0.to_be_bytes()])
-}
-
-fn received_row(peer: ShardId) -> Bytes {
-    row(&[RECEIVED, &peer.0.to_be_bytes()])
-}
-
 /// Records from one shard that are being acted on.
 pub struct InboundRecords {
     peer: ShardId,
@@ -282,13 +282,4 @@ pub struct InboundRecords {
     records: Vec<Bytes>,
     /// The last that has been acted on.
     pub last: ChannelSeq,
-}
-
-/// Whether the shard has acted on that record.
-pub fn has_received(txn: &Txn<'_>, via: Via) -> bool {
-    last_received_from(txn, via.from) >= via.seq
-}
-
-fn last_received_from(txn: &Txn<'_>, peer: ShardId) -> ChannelSeq {
-    txn.read(&CHANNELS, &received_row(peer)).unwrap_or_default()
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::Migrations;
 use super::confinement::{count_confinement, lies_within};
 use crate::gates::HeldOutput;
-use crate::messages::{ChunkAck, Invitation, MigrationChunk, OwnerPayload, TransferId};
+use crate::messages::{ChunkAck, Handoff, Invitation, MigrationChunk, OwnerPayload, TransferId};
 use crate::rows::{HEADER_ROW, Header, HeaderRow, PatchExt, Presence, STAGING_ROW};
 
 #[derive(Serialize, Deserialize)]
@@ -85,6 +85,11 @@ impl Migrations<'_, '_> {
         if self.staging(key).is_some_and(|staging| staging.transfer == transfer) {
             self.discard_staged_copy(key);
         }
+    }
+
+    /// Whether the rows that were copied ahead of the object are here, if any were.
+    pub fn has_rows_for(&self, Handoff { object, transfer, .. }: &Handoff) -> bool {
+        transfer.is_none() || self.staging(object).map(|staging| staging.transfer) == *transfer
     }
 
     pub(super) fn accept_staged_copy(&mut self, key: &ObjectKey, transfer: TransferId) {

@@ -92,7 +92,8 @@ pub static ALARMS: Space = space(b"A");
 /// A number: the attempts of one log entry. The empty key: the horizon.
 pub static ATTEMPTS: Space = space(b"B");
 
-/// `s` or `r` and a shard: the last record sent to it, or received from it.
+/// `s` or `r` and a shard: the last record sent to it, or received from it. The audit's rows are here
+/// too, from disk format 5 on.
 pub static CHANNELS: Space = space(b"C");
 
 /// A shard and a number: a record that it has not acknowledged.
@@ -155,6 +156,10 @@ pub static STAMP: Space = space(b"0");
 
 /// The empty key: how far that backup has come. From disk format 5 on.
 pub static SHIPPING: Space = space(b"1");
+
+/// A shard and a record's number: an object that could not be taken in. It may be the only copy, so
+/// it is kept, though nothing reads it.
+pub static REFUSED_ARRIVALS: Space = space(b"J");
 
 /// The first slot's space sorts after this, and nothing else does.
 pub static BEFORE_SLOTS: Space = space(b"s");

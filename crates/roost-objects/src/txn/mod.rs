@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_raft::{Condition, Leader, RollCall};
+use roost_raft::{Condition, Leader, RollCall, Withheld};
 use roost_storage::{Patch, Space, SpaceView};
 use roost_types::Context;
 use roost_types::cluster::Slot;
@@ -222,6 +222,10 @@ impl<'a> Txn<'a> {
 
     pub fn keep_log_for_backup(&mut self, index: Option<LogIndex>) {
         self.log.keep_log_for_backup(index);
+    }
+
+    pub fn withhold(&mut self, why: Option<Withheld>) {
+        self.log.withhold(why);
     }
 
     pub fn confine(&mut self, sites: Option<Vec<SiteId>>) {

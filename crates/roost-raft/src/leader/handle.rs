@@ -7,9 +7,9 @@ use roost_types::Context;
 use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, NodeId, SiteId, Term};
 use roost_types::time::Instant;
-use roost_types::wire::raft::{Condition, LogEntry, Payload, QUORUM};
+use roost_types::wire::raft::{Condition, LogEntry, QUORUM};
 
-use super::Leadership;
+use super::{Leadership, Withheld};
 use crate::host::{Host, Peers};
 use crate::member::Member;
 use crate::membership::Confinement;
@@ -65,6 +65,22 @@ impl<'a> Leader<'a> {
 
     pub fn term(&self) -> Term {
         self.member.state.term()
+    }
+
+    pub fn withheld(&self) -> Option<Withheld> {
+        self.leadership.withheld
+    }
+
+    pub fn withhold(&mut self, why: Option<Withheld>) {
+        if std::mem::replace(&mut self.leadership.withheld, why) == why {
+            return;
+        }
+        self.leadership.wake();
+        self.leadership.needs_broadcast = true;
+        if let Some(Withheld::GoneBack { witness }) = why {
+            let shard = self.member.state.shard;
+            tracing::error!(%shard, %witness, "the shard has lost writes that another remembers, and stops");
+        }
     }
 
     /// With uncommitted writes.
@@ -182,14 +198,16 @@ impl<'a> Leader<'a> {
         self.leadership.roll_calls.first_unanswered()
     }
 
-    /// False while too much is uncommitted, while the lead is about to be handed over, and while a
-    /// member must catch up. The owner then starts no turns, so that the log drains.
+    /// False while too much is uncommitted, while the lead is about to be handed over, while a
+    /// member must catch up, and while the shard is withheld.
+    /// The owner then starts no turns, so that the log drains.
     pub fn has_room(&self) -> bool {
         let log = self.member.state.log();
         let sealed = log.bytes_between(self.committed(), log.last_index());
         let open = self.open_bytes() as u64;
         sealed + open < UNCOMMITTED_BYTES
             && !self.is_handing_over()
+            && self.withheld().is_none()
             && self.leadership.throttle.admits(open)
             && !self.storage.is_behind()
     }
@@ -243,14 +261,7 @@ impl<'a> Leader<'a> {
 
     /// What each sealed entry after `index` did to the space, if the log reaches back so far.
     pub fn changes_after(&self, index: LogIndex, space: &Space) -> Option<Vec<Patch>> {
-        let log = self.member.state.log();
-        log.position(index)?;
-        let entries = log.entries_after(index, u64::MAX).into_iter();
-        let patches = entries.filter_map(|entry| match entry.payload {
-            Payload::Writes(writes) => writes.patch_of(space),
-            Payload::Members(_) => None,
-        });
-        Some(patches.collect())
+        self.member.state.log().changes_after(index, space)
     }
 
     /// The size of what has been written to the open entry.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use roost_types::Context;
 use roost_types::bugs::Bug;
-use roost_types::ids::{LogIndex, NodeId};
+use roost_types::ids::{LogIndex, NodeId, ShardId};
 use roost_types::time::Instant;
 use roost_types::wire::raft::{
     AppendReject, AppendReply, Incarnations, LogEntry, MAX_ENTRY_BYTES, Membership, Payload,
@@ -46,6 +46,15 @@ impl StepDown {
     }
 }
 
+/// Why a shard serves nobody, though its leader can commit. Only the owner of its objects ends that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Withheld {
+    /// It may have lost committed entries, and asks the other shards what they remember.
+    ForAudit,
+    /// It has forgotten what this shard remembers.
+    GoneBack { witness: ShardId },
+}
+
 #[derive(Default)]
 pub struct Leadership {
     /// The term's first entry. Earlier ones commit only along with it.
@@ -56,6 +65,7 @@ pub struct Leadership {
     fanout: Fanout,
     shortcuts: Shortcuts,
     lease: Lease,
+    withheld: Option<Withheld>,
     roll_calls: RollCalls,
     read_shortcuts: ReadShortcuts,
     throttle: WriteThrottle,
@@ -97,7 +107,12 @@ impl Leadership {
         cx.counters.elections += 1;
 
         let (first, lease) = (state.log().last_index().next(), Lease::new(cx.now.instant, promise));
-        let mut leadership = Self { first, recovery, lease, ..Self::default() };
+        let is_new =
+            state.log().last_index() == LogIndex::default() || cx.map.awaits_enlistment(shard);
+        let withheld =
+            (!is_new && cx.map.wire_6_in_force() && member.may_have_gone_back(cx, &membership))
+                .then_some(Withheld::ForAudit);
+        let mut leadership = Self { first, recovery, lease, withheld, ..Self::default() };
         leadership.kept_for_backup = host.storage.log_kept_after(shard);
         leadership.append_members(cx, host, member, membership);
         leadership
@@ -418,6 +433,10 @@ impl Leadership {
         &self.lease
     }
 
+    pub fn withheld(&self) -> Option<Withheld> {
+        self.withheld
+    }
+
     /// Until a quorum answers a new heartbeat.
     pub fn forfeit_lease(&mut self) {
         self.lease.forfeit();
@@ -436,6 +455,7 @@ impl Leadership {
     pub fn can_commit(&self, now: Instant, state: &PersistentState) -> bool {
         let is_current = |node| self.followers.has_current_copy(node, now, state.log());
         self.lease.is_held(now)
+            && self.withheld.is_none()
             && state.log().membership().has_quorum(is_current)
             && self.fanout.oldest_sent_at().is_none_or(|at| now - at < LONGEST_LAG)
     }

@@ -13,6 +13,7 @@ use crate::replica::Replica;
 pub struct LeaderSummary {
     pub commit: LogIndex,
     pub commit_term: Option<Term>,
+    pub is_withheld: bool,
     pub is_readable: bool,
     pub membership: Arc<Membership>,
     /// It steps down then, unless it hears from a quorum.
@@ -34,6 +35,7 @@ impl LeaderSummary {
         Some(Self {
             commit,
             commit_term: state.log().position(commit).map(|position| position.term),
+            is_withheld: leadership.withheld().is_some(),
             is_readable: member.is_readable(),
             membership: Arc::clone(state.log().membership()),
             supported_until: leadership.lease().supported_until(),

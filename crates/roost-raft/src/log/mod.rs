@@ -9,6 +9,7 @@ mod unsendable;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use roost_storage::{Patch, Space};
 use roost_types::ids::{LogIndex, Term};
 use roost_types::wire::raft::{LogBase, LogEntry, LogPosition, Membership, Payload};
 
@@ -38,6 +39,17 @@ impl Log {
 
     pub fn last_index(&self) -> LogIndex {
         LogIndex(self.base_index().0 + self.entries.len() as u64)
+    }
+
+    /// What each entry after `index` does to the space, if the log reaches back so far.
+    pub fn changes_after(&self, index: LogIndex, space: &Space) -> Option<Vec<Patch>> {
+        self.position(index)?;
+        let entries = self.entries_after(index, u64::MAX).into_iter();
+        let patches = entries.filter_map(|entry| match entry.payload {
+            Payload::Writes(writes) => writes.patch_of(space),
+            Payload::Members(_) => None,
+        });
+        Some(patches.collect())
     }
 
     pub fn last(&self) -> LogPosition {

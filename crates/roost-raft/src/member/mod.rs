@@ -2,6 +2,7 @@
 //! confirmed, and the messages that tell others about either.
 
 mod confirmation;
+mod continuity;
 mod emptied;
 mod left_behind;
 mod removal;
@@ -17,6 +18,7 @@ use roost_types::ids::{LogIndex, NodeId, Term};
 use roost_types::wire::raft::{Holding, LogPosition, RaftMessage, Rpc, Trust};
 
 use self::confirmation::Confirmation;
+use self::continuity::LastService;
 use self::emptied::EmptiedMark;
 use crate::host::{Host, ReplicaOutput};
 use crate::log::{PersistentState, StateChange};
@@ -30,12 +32,20 @@ pub struct Member {
     /// The current term is durable once this record is.
     term_record: RecordSeq,
     has_forked: bool,
+    last_service: Option<LastService>,
 }
 
 impl Member {
     pub fn new(state: PersistentState) -> Self {
         let (confirmation, emptied) = (Confirmation::new(), EmptiedMark::default());
-        Self { state, confirmation, emptied, term_record: RecordSeq::default(), has_forked: false }
+        Self {
+            state,
+            confirmation,
+            emptied,
+            term_record: RecordSeq::default(),
+            has_forked: false,
+            last_service: None,
+        }
     }
 
     pub fn is_confirmed(&self) -> bool {

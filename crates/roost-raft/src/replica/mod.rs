@@ -14,7 +14,7 @@ use roost_types::wire::raft::{AppendEntries, Holding, RaftMessage, Rpc, SenderIn
 
 use crate::election::{Campaign, EarlyPreVotes, ElectionTimer, Voter};
 use crate::host::{Host, HostView, Observation};
-use crate::leader::{HandoverBackoff, Leader, Leadership, StepDown};
+use crate::leader::{HandoverBackoff, Leader, Leadership, StepDown, Withheld};
 use crate::log::{PersistentState, StateChange, StopReceipts};
 use crate::member::Member;
 use crate::replication::{DueTimers, Follower};
@@ -223,6 +223,9 @@ impl Replica {
             Role::Following(follower) => follower.flush(cx, host, &self.member),
             Role::Waiting { .. } | Role::Campaigning(_) => {}
         }
+        if !self.member.has_seen_these_members_serve() && self.is_served(cx.now.instant) {
+            self.member.note_service();
+        }
         let applied = self.member.is_readable().then(|| self.member.state.commit());
         host.storage.set_applied(self.member.state.shard, applied);
     }
@@ -302,6 +305,14 @@ impl Replica {
     /// From [`Leading`](crate::ShardEvent::Leading) until it steps down.
     pub fn is_serving(&self) -> bool {
         self.leadership().is_some_and(|it| it.lease().is_serving())
+    }
+
+    pub fn withheld(&self) -> Option<Withheld> {
+        self.leadership()?.withheld()
+    }
+
+    pub fn has_gone_back(&self) -> bool {
+        matches!(self.withheld(), Some(Withheld::GoneBack { .. }))
     }
 
     pub fn is_member(&self) -> bool {

@@ -42,6 +42,7 @@ mod lifetimes;
 mod live_imports;
 mod long_errors;
 mod lost_charges;
+mod lost_writes;
 mod mail_backlogs;
 mod mail_routes;
 mod membership;

@@ -30,6 +30,8 @@ impl OwnerMessage {
             | OwnerPayload::Progress { .. }
             | OwnerPayload::WhoHas { .. }
             | OwnerPayload::Swamped { .. }
+            | OwnerPayload::Audit(_)
+            | OwnerPayload::Audited(..)
             | OwnerPayload::Has { .. } => Priority::Request,
         }
     }
@@ -72,6 +74,26 @@ pub enum OwnerPayload {
         object: ObjectKey,
         pause: Duration,
     },
+    /// The sender has recovered, and leads in this term. It asks what the receiver remembers of their
+    /// channels. From wire version 6 on.
+    Audit(Term),
+    Audited(Term, ChannelCounts),
+}
+
+/// One shard's count of the records between it and another.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ChannelCounts {
+    pub sent: ChannelSeq,
+    /// Of those sent.
+    pub acknowledged: ChannelSeq,
+    pub received: ChannelSeq,
+}
+
+impl ChannelCounts {
+    /// Whether the other shard remembers a record that this one has no trace of.
+    pub fn lack_some_of(self, other: Self) -> bool {
+        self.sent < other.received || self.received < other.acknowledged
+    }
 }
 
 /// Numbers the mail that waits in one shard, in the order in which it came.

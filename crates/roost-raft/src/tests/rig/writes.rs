@@ -91,6 +91,10 @@ impl Rig {
             if let ShardEvent::SteppedDown { shard: SHARD, committed, .. } = event {
                 settle(&mut process.pending, committed);
                 process.pending.clear();
+            } else if let ShardEvent::Leading { shard, .. } = event
+                && let Some(mut leader) = process.shards.leader(shard)
+            {
+                leader.withhold(None); // Bare shards have no channels to audit.
             }
         }
         if let Some(leader) = process.shards.leader(SHARD) {

@@ -1,0 +1,182 @@
+//! With more than two old disks a shard can lose committed entries. That must harm no other shard,
+//! and give no id two owners.
+
+use roost_core::ids::{NodeId, ShardId};
+use roost_core::storage::MemoryDisk;
+use roost_sim::{Ask, Call, Class, Object, Seed, Sim, metros, ms, secs};
+
+use crate::{get, holds, put};
+
+/// London's disks as they were, with a register that held 1.
+struct Past {
+    sim: Sim,
+    register: Object,
+    disks: Vec<(NodeId, MemoryDisk)>,
+}
+
+impl Past {
+    fn with_register_in(site: &str, seed: u64) -> Self {
+        Self::of(Sim::new(Seed(seed)), site)
+    }
+
+    fn of(mut sim: Sim, site: &str) -> Self {
+        let (register, gateway) =
+            (Object::new(Class::Register, &format!("r@{site}")), sim.node(site));
+        put(&mut sim, gateway, &register, 1);
+        sim.run_for(secs(1));
+        let disks = sim.nodes().skip(5).take(5).map(|id| (id, sim.copy_disk(id))).collect();
+        Self { sim, register, disks }
+    }
+
+    fn london(&self) -> Vec<NodeId> {
+        self.disks.iter().map(|it| it.0).collect()
+    }
+
+    /// Returns the shard that it left.
+    fn move_register_and_write(&mut self, site: &str, value: u64) -> ShardId {
+        self.move_register_and_write_by(self.sim.node(site), site, value)
+    }
+
+    fn move_register_and_write_by(&mut self, gateway: NodeId, site: &str, value: u64) -> ShardId {
+        let Self { sim, register, .. } = self;
+        let (source, _) = sim.holding_lease(&register.key).unwrap();
+        let order = sim.begin_move(gateway, &register.key, sim.site(site));
+        assert!(sim.wait_for(order).unwrap().answer.is_ok());
+        put(sim, gateway, register, value);
+        sim.run_for(secs(1));
+        source
+    }
+
+    /// London loses power, and so many of its nodes return, with their old disks.
+    fn bring_back(&mut self, count: usize) {
+        self.london().into_iter().for_each(|id| self.sim.crash(id));
+        for (id, disk) in &self.disks[..count] {
+            self.sim.roll_back_disk(*id, disk.clone());
+            self.sim.start(*id);
+        }
+    }
+
+    fn rewind_london(&mut self) {
+        self.bring_back(5);
+        self.sim.expect_lost_entries();
+    }
+
+    fn gone_back(&self) -> Vec<ShardId> {
+        let statuses = self.sim.nodes().flat_map(|id| self.sim.statuses(id));
+        statuses.filter(|it| it.has_gone_back).map(|it| it.shard).collect()
+    }
+}
+
+#[test]
+fn recover_refuses_to_forget_a_move_and_the_absent_nodes_make_the_shard_whole() {
+    for (from, to) in [("lon1", "nyc1"), ("nyc1", "lon1")] {
+        let mut past = Past::with_register_in(from, 7);
+        past.move_register_and_write(to, 2);
+        past.bring_back(3);
+        let (london, Past { mut sim, register, .. }) = (past.london(), past);
+        sim.run_for(secs(3));
+        assert!(sim.try_recover_without(&london[3..]).is_err());
+
+        sim.heal();
+        sim.wait_until_healthy();
+        assert_eq!(get(&mut sim, london[0], &register), holds(2));
+        sim.finish();
+    }
+}
+
+#[test]
+fn a_shard_that_has_forgotten_a_departure_never_serves_though_no_record_crosses() {
+    for seed in 0..4 {
+        let mut past = Past::with_register_in("lon1", seed);
+        let source = past.move_register_and_write("nyc1", 2);
+        past.rewind_london();
+        let (london, Past { sim, register, .. }) = (past.london(), &mut past);
+        for _ in 0..100 {
+            sim.begin(london[0], Ask::new(register, Call::Get));
+            sim.begin(london[1], Ask::new(register, Call::Get).snapshot());
+            sim.run_for(ms(40));
+        }
+        let mut answers = sim.poll_all().filter_map(|(_, response)| response?.answer.ok());
+        assert!(answers.all(|it| it.result.unwrap() == "2"), "the old owner has answered");
+        assert_eq!(past.gone_back(), [source]);
+
+        // The finding lasts, though nobody is in reach who could repeat it.
+        let Past { sim, register, .. } = &mut past;
+        sim.isolate(&london);
+        london.iter().for_each(|&id| sim.restart(id));
+        sim.run_for(secs(5));
+        assert_eq!(get(sim, london[0], register), None);
+        assert_eq!(get(sim, sim.node("nyc1"), register), holds(2));
+        put(sim, london[1], &Object::new(Class::Register, "other@lon2"), 1);
+        assert_eq!(past.gone_back(), [source]);
+    }
+}
+
+#[test]
+fn a_shard_that_has_forgotten_an_arrival_stops() {
+    let mut past = Past::with_register_in("nyc1", 7);
+    past.move_register_and_write("lon1", 2);
+    let (target, _) = past.sim.holding_lease(&past.register.key).unwrap();
+    past.rewind_london();
+    past.sim.run_for(secs(5));
+    assert_eq!(past.gone_back(), [target]);
+}
+
+/// Its new records have the numbers of those that it forgot, so afterwards the numbers would agree.
+#[test]
+fn a_shard_that_went_back_while_cut_off_sends_nothing_and_stops_when_the_cut_heals() {
+    let mut past = Past::with_register_in("lon1", 7);
+    let source = past.move_register_and_write("nyc1", 2);
+    past.move_register_and_write("lon1", 3);
+    let london = past.london();
+    past.sim.isolate(&london);
+    past.rewind_london();
+    let Past { sim, register, .. } = &mut past;
+    sim.run_for(secs(5));
+    assert_eq!(get(sim, london[0], register), holds(1));
+    for _ in 0..4 {
+        let order = sim.begin_move(london[0], &register.key, sim.site("nyc1"));
+        sim.wait_for(order);
+    }
+    sim.heal();
+    sim.run_for(secs(5));
+    assert_eq!(sim.owner(&register.key), None);
+    assert_eq!(past.gone_back(), [source]);
+}
+
+/// The register has gone to New York by way of a third metro. While that is down, London bears it anew.
+#[test]
+fn a_healthy_shard_keeps_serving_an_object_whose_twin_arrives() {
+    let mut past = Past::of(Sim::in_world(Seed(7), &metros(&[5, 5, 5]), 1), "lon1");
+    past.register = Object::new(Class::Register, "later@lon1");
+    let london = past.sim.node("lon1");
+    put(&mut past.sim, london, &past.register, 1);
+    let far = Vec::from_iter(past.sim.nodes().skip(10));
+    let far_site = past.sim.map().site(past.sim.site_of(far[0])).name.clone();
+    let source = past.move_register_and_write(&far_site, 2);
+    past.london().into_iter().for_each(|id| past.sim.crash(id));
+    past.move_register_and_write_by(far[0], "nyc1", 3);
+    far.iter().for_each(|&id| past.sim.crash(id));
+    past.rewind_london();
+    let Past { sim, register, .. } = &mut past;
+    sim.expect_two_owners();
+    sim.run_for(secs(5));
+    let birth_site = Some(sim.site("nyc1"));
+    sim.begin(london, Ask { birth_site, ..Ask::new(register, Call::Put { value: 4 }) });
+    assert!(sim.run_until(secs(5), |sim| sim.total(|it| it.arrivals_refused) == 1));
+    assert_eq!(get(sim, sim.node("nyc1"), register), holds(3));
+    sim.heal();
+    sim.run_for(secs(5));
+    assert_eq!(past.gone_back(), [source]);
+}
+
+/// London is just what it would be after a power cut at the time of its disks, when it has to serve.
+#[test]
+#[should_panic(expected = "at once")]
+fn known_bug_a_metro_with_five_old_disks_that_is_cut_off_serves_no_object_that_has_left() {
+    let mut past = Past::with_register_in("lon1", 7);
+    past.move_register_and_write("nyc1", 2);
+    past.sim.isolate(&past.london());
+    past.rewind_london();
+    past.sim.run_for(secs(5));
+}
