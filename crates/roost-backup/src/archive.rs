@@ -61,7 +61,7 @@ impl Archive {
             archive.probe().await?;
             archive.store.create(IDENTITY, serde_json::to_vec(&ours)?).await?;
         }
-        let owner = archive.identity().await?.context("it has lost a file at once")?.cluster;
+        let owner = archive.cluster().await?;
         ensure!(owner == cluster, "it holds the backup of another cluster, {owner:?}");
         archive.check().await?;
         archive.probe().await?;
@@ -92,6 +92,10 @@ impl Archive {
             "it was written under another key, by the cluster {cluster:?}"
         );
         Ok(())
+    }
+
+    pub(crate) async fn cluster(&self) -> Result<String> {
+        Ok(self.identity().await?.with_context(|| format!("it has lost {IDENTITY}"))?.cluster)
     }
 
     async fn identity(&self) -> Result<Option<Identity>> {

@@ -9,7 +9,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `store`, `key`, `archive` | Reaching a store, and its sealed files |
+//! | `store`, `key`, `archive`, `stores` | Reaching a store, its sealed files, and several stores as one |
 //! | `names`, `listing` | Which files a shard has, and what they cover |
 //! | `shipper`, `base`, `upkeep` | A leader's part: log files, bases and retention |
 //! | `reader`, `windows`, `erasures` | One shard as of a stamp, the times that can be restored, and hidden ids |
@@ -28,6 +28,7 @@ mod object;
 mod reader;
 mod shipper;
 mod store;
+mod stores;
 mod upkeep;
 mod windows;
 
@@ -43,6 +44,7 @@ pub use self::object::FoundObject;
 pub use self::reader::{Reader, Unrestorable};
 pub use self::shipper::{FILE_BYTES, Shipment, Shipper};
 pub use self::store::{Access, Address, Store};
+pub use self::stores::StoreLink;
 pub use self::upkeep::Upkeep;
 pub use self::windows::{Coverage, Repeated, Window};
 

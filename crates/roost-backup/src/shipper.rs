@@ -3,11 +3,14 @@
 //! It keeps no copy of them. While the store is away they stay in the members' logs, and if those have
 //! let them go it begins again further on. That gap ends with the next base.
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use roost_core::ids::{ShardId, SiteId};
+use roost_core::ids::ShardId;
 use roost_core::owner::backup::{
-    CommittedTail, LogPoint, Order, Shipping, ShippingOrder, confines_away_from, stamp_of_entry,
+    CommittedTail, LogPoint, Order, Shipping, ShippingOrder, StoreSites, confines_away_from,
+    stamp_of_entry,
 };
 use roost_core::shard::Leader;
 use roost_core::storage::WriteSet;
@@ -25,6 +28,7 @@ pub(crate) type LogFile = Vec<(u64, WriteSet)>;
 pub struct Shipper {
     shard: ShardId,
     state: Shipping,
+    stores: Arc<StoreSites>,
     /// The store's last entry has been found in the shard's own log.
     is_store_ours: bool,
 }
@@ -45,9 +49,10 @@ pub enum Shipment {
 }
 
 impl Shipper {
-    /// `site` is where the store is said to be.
-    pub fn new(shard: ShardId, run: u32, site: Option<SiteId>) -> Self {
-        Self { shard, state: Shipping { run, site, shipped: None }, is_store_ours: false }
+    /// `other` says which of the stores it sends to.
+    pub fn new(shard: ShardId, run: u32, stores: StoreSites, other: Option<usize>) -> Self {
+        let state = Shipping { run, site: stores.site_of(other), shipped: None };
+        Self { shard, state, stores: stores.into(), is_store_ours: false }
     }
 
     pub fn shipped(&self) -> Option<LogPoint> {
@@ -56,7 +61,7 @@ impl Shipper {
 
     /// For the leader, before each shipment. It makes an entry, and tells later leaders where to go on.
     pub fn order(&self) -> Order {
-        Order::Shipping(ShippingOrder::Note(self.state))
+        Order::Shipping(ShippingOrder::Note(self.state, self.stores.clone()))
     }
 
     /// The leader waits for this, so it shares the entries and looks at none.

@@ -7,12 +7,15 @@ use std::time::Duration;
 use std::{env, fmt};
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::path::Path;
-use object_store::{ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{
+    ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::moment::Moment;
@@ -69,15 +72,33 @@ pub struct Access {
 }
 
 impl Access {
-    pub fn from_environment(address: &Address, instance_keys: bool) -> Self {
+    /// For a store in the `site` lon1, `AWS_REGION_LON1` comes before `AWS_REGION`, and so on.
+    pub fn from_environment(address: &Address, site: Option<&str>, instance_keys: bool) -> Self {
         let is_bucket = matches!(address, Address::Bucket { .. });
-        let variable = |name| env::var(name).ok().filter(|it| is_bucket && !it.is_empty());
+        let variable = |name: &str| env::var(name).ok().filter(|it| is_bucket && !it.is_empty());
+        Self { instance_keys, ..Self::from_variables(variable, site) }
+    }
+
+    fn from_variables(variable: impl Fn(&str) -> Option<String>, site: Option<&str>) -> Self {
+        let read = |suffix: &str| {
+            let variable = |name| variable(&format!("AWS_{name}{suffix}"));
+            Self {
+                endpoint: variable("ENDPOINT_URL_S3").or(variable("ENDPOINT_URL")),
+                region: variable("REGION").or(variable("DEFAULT_REGION")),
+                keys: variable("ACCESS_KEY_ID").zip(variable("SECRET_ACCESS_KEY")),
+                session_token: variable("SESSION_TOKEN"),
+                instance_keys: false,
+            }
+        };
+        let Some(site) = site else { return read("") };
+        let suffix = site.to_ascii_uppercase().replace(|it: char| !it.is_ascii_alphanumeric(), "_");
+        let (own, common) = (read(&format!("_{suffix}")), read(""));
+        // A token goes with its keys.
+        let keys = if own.keys.is_some() { own.clone() } else { common.clone() };
         Self {
-            endpoint: variable("AWS_ENDPOINT_URL_S3").or(variable("AWS_ENDPOINT_URL")),
-            region: variable("AWS_REGION").or(variable("AWS_DEFAULT_REGION")),
-            keys: variable("AWS_ACCESS_KEY_ID").zip(variable("AWS_SECRET_ACCESS_KEY")),
-            session_token: variable("AWS_SESSION_TOKEN"),
-            instance_keys,
+            endpoint: own.endpoint.or(common.endpoint),
+            region: own.region.or(common.region),
+            ..keys
         }
     }
 
@@ -130,15 +151,20 @@ impl Access {
     }
 }
 
+/// Several can be taken as one. That has the files of all, and each write goes to all.
 #[derive(Clone)]
-pub struct Store {
+pub struct Store(Vec<Place>);
+
+#[derive(Clone)]
+struct Place {
     files: Arc<dyn ObjectStore>,
     prefix: Path,
     /// False in the simulator, which must not depend on the date.
     has_clock: bool,
 }
 
-/// What lies directly in a folder, in no order.
+/// What lies directly in a folder.
+#[derive(Default)]
 pub(crate) struct Folder {
     pub files: Vec<Listed>,
     pub folders: Vec<String>,
@@ -151,63 +177,12 @@ pub(crate) struct Listed {
     pub written: Moment,
 }
 
-impl Store {
-    pub fn open(address: &Address, access: &Access) -> Result<Self> {
-        Ok(match address {
-            Address::Folder(path) => {
-                ensure!(path.is_dir(), "there is no folder {}", path.display());
-                let folder = LocalFileSystem::new_with_prefix(path)?;
-                let files = Arc::new(folder.with_fsync(true).with_automatic_cleanup(true));
-                Self { files, prefix: Path::default(), has_clock: true }
-            }
-            Address::Bucket { name, prefix } => Self {
-                files: Arc::new(access.bucket(name)?),
-                prefix: Path::parse(prefix)?,
-                has_clock: true,
-            },
-        })
-    }
-
-    /// For the simulator. Its futures are ready at once, and need no runtime.
-    pub fn in_memory() -> Self {
-        Self { files: Arc::new(InMemory::new()), prefix: Path::default(), has_clock: false }
-    }
-
+impl Place {
     fn path(&self, name: &str) -> Path {
         self.prefix.parts().chain(Path::from(name).parts()).collect()
     }
 
-    pub async fn get(&self, name: &str) -> Result<Option<Vec<u8>>> {
-        match self.files.get(&self.path(name)).await {
-            Err(Error::NotFound { .. }) => Ok(None),
-            found => Ok(Some(found.map_err(flat)?.bytes().await.map_err(flat)?.into())),
-        }
-    }
-
-    pub async fn put(&self, name: &str, contents: Vec<u8>) -> Result<()> {
-        self.files.put(&self.path(name), contents.into()).await.map(drop).map_err(flat)
-    }
-
-    /// False if there is such a file already.
-    pub(crate) async fn create(&self, name: &str, contents: Vec<u8>) -> Result<bool> {
-        match self.files.put_opts(&self.path(name), contents.into(), PutMode::Create.into()).await {
-            Err(Error::AlreadyExists { .. }) => Ok(false),
-            put => put.map(|_| true).map_err(flat),
-        }
-    }
-
-    pub async fn delete(&self, names: Vec<String>) -> Result<()> {
-        let paths = Vec::from_iter(names.iter().map(|name| Ok(self.path(name))));
-        let mut outcomes = self.files.delete_stream(stream::iter(paths).boxed());
-        while let Some(outcome) = outcomes.next().await {
-            if !matches!(outcome, Err(Error::NotFound { .. })) {
-                outcome.map_err(flat)?;
-            }
-        }
-        Ok(())
-    }
-
-    pub(crate) async fn list(&self, folder: &str) -> Result<Folder> {
+    async fn list(&self, folder: &str) -> Result<Folder> {
         let found = self.files.list_with_delimiter(Some(&self.path(folder))).await.map_err(flat)?;
         let name = |path: &Path| path.filename().unwrap_or_default().to_owned();
         let files = found.objects.iter().map(|file| Listed {
@@ -220,6 +195,90 @@ impl Store {
         });
         let folders = found.common_prefixes.iter().map(name).collect();
         Ok(Folder { files: files.collect(), folders })
+    }
+}
+
+impl Store {
+    pub fn open(address: &Address, access: &Access) -> Result<Self> {
+        Ok(Self(vec![match address {
+            Address::Folder(path) => {
+                ensure!(path.is_dir(), "there is no folder {}", path.display());
+                let folder = LocalFileSystem::new_with_prefix(path)?;
+                let files = Arc::new(folder.with_fsync(true).with_automatic_cleanup(true));
+                Place { files, prefix: Path::default(), has_clock: true }
+            }
+            Address::Bucket { name, prefix } => Place {
+                files: Arc::new(access.bucket(name)?),
+                prefix: Path::parse(prefix)?,
+                has_clock: true,
+            },
+        }]))
+    }
+
+    /// For the simulator. Its futures are ready at once, and need no runtime.
+    pub fn in_memory() -> Self {
+        let files = Arc::new(InMemory::new());
+        Self(vec![Place { files, prefix: Path::default(), has_clock: false }])
+    }
+
+    pub(crate) fn include(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+
+    pub async fn get(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        for place in &self.0 {
+            match place.files.get(&place.path(name)).await {
+                Err(Error::NotFound { .. }) => {}
+                found => return Ok(Some(found.map_err(flat)?.bytes().await.map_err(flat)?.into())),
+            }
+        }
+        Ok(None)
+    }
+
+    pub async fn put(&self, name: &str, contents: Vec<u8>) -> Result<()> {
+        self.put_as(PutMode::Overwrite, name, contents).await.map_err(flat)
+    }
+
+    /// False if there is such a file already.
+    pub(crate) async fn create(&self, name: &str, contents: Vec<u8>) -> Result<bool> {
+        match self.put_as(PutMode::Create, name, contents).await {
+            Err(Error::AlreadyExists { .. }) => Ok(false),
+            put => put.map(|()| true).map_err(flat),
+        }
+    }
+
+    async fn put_as(&self, mode: PutMode, name: &str, contents: Vec<u8>) -> Result<(), Error> {
+        let contents = PutPayload::from(contents);
+        for place in &self.0 {
+            place.files.put_opts(&place.path(name), contents.clone(), mode.clone().into()).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn delete(&self, names: Vec<String>) -> Result<()> {
+        for place in &self.0 {
+            let paths = Vec::from_iter(names.iter().map(|name| Ok(place.path(name))));
+            let mut outcomes = place.files.delete_stream(stream::iter(paths).boxed());
+            while let Some(outcome) = outcomes.next().await {
+                if !matches!(outcome, Err(Error::NotFound { .. })) {
+                    outcome.map_err(flat)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn list(&self, folder: &str) -> Result<Folder> {
+        let mut all = Folder::default();
+        for found in try_join_all(self.0.iter().map(|place| place.list(folder))).await? {
+            all.files.extend(found.files);
+            all.folders.extend(found.folders);
+        }
+        all.files.sort_by(|a, b| a.name.cmp(&b.name));
+        all.files.dedup_by(|a, b| a.name == b.name);
+        all.folders.sort();
+        all.folders.dedup();
+        Ok(all)
     }
 
     /// The full name of every file at any depth, in order.
@@ -251,6 +310,20 @@ mod tests {
             assert!(text.parse::<Address>().is_err(), "{text}");
         }
         assert_eq!("s3://b/p/q/".parse::<Address>().unwrap().to_string(), "s3://b/p/q");
+    }
+
+    #[test]
+    fn a_sites_own_variables_come_first_and_its_keys_take_no_others_token() {
+        let variable = |name: &str| {
+            let is_own =
+                name.ends_with("_EU_1") && name.contains("KEY") || name == "AWS_REGION_EU_1";
+            (is_own || !name.ends_with("_1")).then(|| name.to_owned())
+        };
+        let own = Access::from_variables(variable, Some("eu-1"));
+        assert_eq!(own.region.unwrap(), "AWS_REGION_EU_1");
+        assert_eq!(own.endpoint.unwrap(), "AWS_ENDPOINT_URL_S3");
+        assert_eq!((&*own.keys.unwrap().0, own.session_token), ("AWS_ACCESS_KEY_ID_EU_1", None));
+        assert!(Access::from_variables(variable, Some("us-1")).will_expire());
     }
 
     #[test]

@@ -190,10 +190,10 @@ impl Sim {
             for (shard, id) in self.leases().collect::<Vec<_>>() {
                 let core = self.core(id).expect("it holds a lease");
                 let Some(status) = core.owners().cut_status(core.shards(), shard) else { continue };
-                if status.has_obeyed(order) {
+                if status.has_obeyed(&order) {
                     obeyed.insert(shard, status);
                 } else if self.dice.bool() {
-                    self.deliver(id, Input::Backup(shard, order).into());
+                    self.deliver(id, Input::Backup(shard, order.clone()).into());
                 }
             }
             if obeyed.len() == self.exported_shards().len() {

@@ -10,7 +10,9 @@ use roost_backup::{
 use roost_core::cluster::ClusterMap;
 use roost_core::ids::{ClusterId, NodeId, ShardId};
 use roost_core::io::Input;
-use roost_core::owner::backup::{Exported, FileId, Filter, ObjectPage, has_received_any};
+use roost_core::owner::backup::{
+    Exported, FileId, Filter, ObjectPage, StoreSites, has_received_any,
+};
 
 use crate::{Backup, Sim};
 
@@ -70,8 +72,12 @@ impl ContinuousBackup {
         {
             return None;
         }
-        let shipper =
-            self.shippers.entry((id, shard)).or_insert(Shipper::new(shard, self.run, None));
+        let shipper = self.shippers.entry((id, shard)).or_insert(Shipper::new(
+            shard,
+            self.run,
+            StoreSites::default(),
+            None,
+        ));
         at_once(archive.keep_charter(&charter)).expect("it is stored");
         // In a node these steps lie apart, and any of them can be the first or the last of a term.
         if sim.dice.chance(0.7) {

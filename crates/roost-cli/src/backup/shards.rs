@@ -67,7 +67,7 @@ impl Shards {
 
     /// Returns once every shard has committed the order.
     pub async fn order(&self, order: Order) -> Result<BTreeMap<ShardId, CutStatus>> {
-        let give = async |shard| Ok((shard, self.give(shard, order).await?.status));
+        let give = async |shard| Ok((shard, self.give(shard, order.clone()).await?.status));
         stream::iter(self.ids()).map(give).buffer_unordered(ORDERS_AT_ONCE).try_collect().await
     }
 
@@ -96,7 +96,7 @@ impl Shards {
     }
 
     async fn give(&self, shard: ShardId, order: Order) -> Result<OrderDone> {
-        self.ask_members(shard, async |client| give_once(client, shard, order).await).await
+        self.ask_members(shard, async |client| give_once(client, shard, order.clone()).await).await
     }
 
     /// Asks each member in turn until one answers.

@@ -61,14 +61,14 @@ pub(super) async fn order(
     node: &Handle,
     (shard, order): (ShardId, Order),
 ) -> Result<OrderDone, Problem> {
-    node.input(Input::Backup(shard, order));
+    node.input(Input::Backup(shard, order.clone()));
     let obeyed = async {
         loop {
             let (status, time) = node.with_node(|core| {
                 (core.owners().cut_status(core.shards(), shard), core.context().now.wall)
             });
             match status? {
-                status if status.has_obeyed(order) => return Some(OrderDone { status, time }),
+                status if status.has_obeyed(&order) => return Some(OrderDone { status, time }),
                 _ => tokio::time::sleep(ORDER_POLL).await,
             }
         }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use roost_backup::{Access, Address, Archive, Key, Store};
 use roost_core::ids::ShardId;
@@ -35,6 +36,9 @@ const CHECK_TIMEOUT: Duration = Duration::from_millis(2500);
 pub struct BackupKeys {
     pub key: Key,
     pub access: Access,
+    /// For each of the plan's other stores.
+    #[serde(default)]
+    pub others: Vec<Access>,
 }
 
 impl BackupKeys {
@@ -89,20 +93,35 @@ async fn follow_plans(node: &Handle) {
 
 async fn carry_out(node: &Handle, run: &BackupRun) {
     let Some(plan) = &run.plan else { return end_stamps(node, run.number).await };
+    join_all(plan.stores().map(|other| ship_to(node, run.number, plan, other))).await;
+}
+
+/// Ships the shards that send to one of the stores. No other store holds it up.
+async fn ship_to(node: &Handle, run: u32, plan: &BackupPlan, other: Option<usize>) {
+    let sites = plan.sites();
+    let its_shards = || {
+        let (config, mut led) = (node.folder().config(), Vec::from_iter(led_shards(node)));
+        let map = &config.map;
+        led.retain(|&it| map.has_shard(it) && sites.other_for(map.shard_site(it)) == other);
+        led
+    };
     let archive = loop {
-        match connect(node, plan).await {
+        while its_shards().is_empty() {
+            sleep(LOOK_FOR_SHARDS_EVERY).await;
+        }
+        match connect(node, plan, other).await {
             Ok(archive) => break archive,
             Err(why) => {
                 let note = |shard| backup_progress::note_log(shard, Some(format!("{why:#}")));
-                led_shards(node).into_iter().for_each(note);
+                its_shards().into_iter().for_each(note);
             }
         }
         sleep(RETRY_AFTER).await;
     };
-    let destination = &Destination::new(node, run.number, plan, archive);
+    let destination = &Destination::new(node, run, (plan, other), archive);
     let (mut shipping, mut tasks) = (BTreeSet::<ShardId>::new(), FuturesUnordered::new());
     loop {
-        for shard in led_shards(node).into_iter().filter(|&shard| shipping.insert(shard)) {
+        for shard in its_shards().into_iter().filter(|&shard| shipping.insert(shard)) {
             tasks.push(async move {
                 ship_while_leading(destination, shard).await;
                 // The node may take a moment to hear that it no longer leads.
@@ -117,11 +136,19 @@ async fn carry_out(node: &Handle, run: &BackupRun) {
     }
 }
 
-async fn connect(node: &Handle, plan: &BackupPlan) -> Result<Archive> {
+pub(super) async fn connect(
+    node: &Handle,
+    plan: &BackupPlan,
+    other: Option<usize>,
+) -> Result<Archive> {
     let secrets = super::secrets::read(node, SYSTEM_TENANT).await;
     let secrets = secrets.map_err(|why| anyhow!("cannot read the backup's keys: {why}"))?;
     let keys = secrets.get(&plan.secret).context("its keys are gone; run `roost backup start`")?;
-    serde_json::from_str::<BackupKeys>(keys)?.open(&plan.store).await
+    let mut keys: BackupKeys = serde_json::from_str(keys)?;
+    if let Some(other) = other {
+        keys.access = keys.others.get(other).context("a store has no keys")?.clone();
+    }
+    keys.open(plan.address_of(other)).await
 }
 
 /// Goes on for good, since a shard that had no leader at the stop may come to this node at any time.

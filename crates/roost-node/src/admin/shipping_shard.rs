@@ -42,11 +42,13 @@ const DEPOSED: &str = "it has another leader";
 
 thread_local!(static RENEWED_AT: Cell<Option<Instant>> = const { Cell::new(None) });
 
-/// What all of a node's shards share.
+/// What a node's shards share that send to one store.
 pub struct Destination<'a> {
     node: &'a Handle,
     run: u32,
     plan: &'a BackupPlan,
+    /// Which of the plan's stores it is.
+    other: Option<usize>,
     archive: Archive,
     /// The last charter that was seen in the store, and when.
     charter: Mutex<Option<(u64, Instant)>>,
@@ -55,11 +57,17 @@ pub struct Destination<'a> {
 }
 
 impl<'a> Destination<'a> {
-    pub fn new(node: &'a Handle, run: u32, plan: &'a BackupPlan, archive: Archive) -> Self {
+    pub fn new(
+        node: &'a Handle,
+        run: u32,
+        (plan, other): (&'a BackupPlan, Option<usize>),
+        archive: Archive,
+    ) -> Self {
         Self {
             node,
             run,
             plan,
+            other,
             archive,
             charter: Mutex::default(),
             one_base: Semaphore::new(1),
@@ -78,6 +86,15 @@ impl<'a> Destination<'a> {
             *kept = Some((number, Instant::now()));
         }
         Ok(number)
+    }
+
+    /// All the plan's stores as one. A shard may have sent to any of them before.
+    async fn whole_backup(&self) -> Result<Archive> {
+        let mut all = self.archive.clone();
+        for other in self.plan.stores().filter(|&other| other != self.other) {
+            all.include(super::shipping::connect(self.node, self.plan, other).await?).await?;
+        }
+        Ok(all)
     }
 
     async fn begin_another_run(&self, why: &str) {
@@ -132,7 +149,8 @@ impl LedShard<'_> {
 
     /// Ends once the node no longer leads the shard.
     async fn ship_log(&self) -> Option<()> {
-        let mut shipper = Shipper::new(self.shard, self.to.run, self.to.plan.site);
+        let mut shipper =
+            Shipper::new(self.shard, self.to.run, self.to.plan.sites(), self.to.other);
         loop {
             // Shards that began together drift apart.
             let due = Instant::now() + SHIP_EVERY.mul_f64(1.0 - fastrand::f64() / 4.0);
@@ -225,7 +243,8 @@ impl LedShard<'_> {
         // First, since it may make room for the base. But a store that refuses deletes still gets that.
         let mut pruning = Ok(());
         if let Some(kept) = upkeep.keeps_from.filter(|_| upkeep.keeps_from > *pruned) {
-            pruning = archive.prune(self.shard, kept).await.map(|()| *pruned = Some(kept));
+            let prune = async { self.to.whole_backup().await?.prune(self.shard, kept).await };
+            pruning = prune.await.map(|()| *pruned = Some(kept));
         }
         if upkeep.wants_base {
             self.take_base().await.context("cannot write a base")?;
@@ -235,7 +254,9 @@ impl LedShard<'_> {
         if self.shard == ShardId(0) && self.to.cut_noted_at.get().is_none_or(is_due) {
             self.to.cut_noted_at.set(Some(Instant::now()));
             let lately = Moment(shipped.micros).minus(REVIEW_EVERY);
-            pruning = pruning.and(archive.note_last_cut(self.to.run, lately).await);
+            let note =
+                async { self.to.whole_backup().await?.note_last_cut(self.to.run, lately).await };
+            pruning = pruning.and(note.await);
         }
         pruning.context("cannot delete old files")
     }
@@ -243,7 +264,8 @@ impl LedShard<'_> {
     async fn take_base(&self) -> Result<()> {
         let _turn = self.to.one_base.acquire().await?;
         let view = self.with_log(|log| log.committed_view()).context(DEPOSED)?;
-        ensure!(!is_confined_away_from(&view, self.to.plan.site), CONFINED);
+        let site = self.to.plan.sites().site_of(self.to.other);
+        ensure!(!is_confined_away_from(&view, site), CONFINED);
         ensure!(stamp_of_view(&view).run == self.to.run, "the backup has changed");
         // A reader takes the base of a shard that is not yet in use as proof that it had always been empty.
         let is_in_use = self.to.node.folder().config().is_in_use(self.shard);

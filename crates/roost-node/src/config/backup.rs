@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use roost_backup::{Address, Charter};
 use roost_core::ids::SiteId;
+use roost_core::owner::backup::StoreSites;
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterConfig, ConfigChange};
@@ -15,8 +16,34 @@ pub struct BackupPlan {
     pub keep: Duration,
     /// Where the operator says that the store is, for confined objects.
     pub site: Option<SiteId>,
+    /// The shards of these stores' sites send to them instead.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub others: Vec<OtherStore>,
     /// The name of the secret that has its keys. They are never in the configuration.
     pub secret: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OtherStore {
+    pub store: Address,
+    /// It lies in the first.
+    pub sites: Vec<SiteId>,
+}
+
+impl BackupPlan {
+    pub fn sites(&self) -> StoreSites {
+        let others = self.others.iter().map(|other| other.sites.clone()).collect();
+        StoreSites { main: self.site, others }
+    }
+
+    /// `None` for the main store, and then the position of each other one.
+    pub fn stores(&self) -> impl Iterator<Item = Option<usize>> + use<> {
+        [None].into_iter().chain((0..self.others.len()).map(Some))
+    }
+
+    pub fn address_of(&self, other: Option<usize>) -> &Address {
+        other.map_or(&self.store, |other| &self.others[other].store)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

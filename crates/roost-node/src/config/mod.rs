@@ -22,7 +22,7 @@ mod token_key;
 
 pub use apps::{AppChange, Bundle, Deploy, FileHash, TenantApp, Trial};
 pub use authority::{Authority, Identity, expiry_of};
-pub use backup::{BackupChange, BackupPlan, BackupRun};
+pub use backup::{BackupChange, BackupPlan, BackupRun, OtherStore};
 pub use class_names::{Claim, ClassNames};
 pub use cluster::{
     Addresses, ClusterConfig, ConfigChange, ConfigVersion, DEFAULT_AUDIENCE, DEFAULT_TENANT, Mode,

@@ -54,7 +54,7 @@ use crate::rows::{
     AWAITED, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, KEY, KEY_GENERATION, LAST_WRITE_ROW,
     LIVES_ROW, REPLACEMENT, TASK, TIMER, UNSENT,
 };
-pub use crate::rows::{FileId, LogPoint, Shipping};
+pub use crate::rows::{FileId, LogPoint, Shipping, StoreSites};
 
 /// The rows that mean the same in another cluster, apart from idempotency keys.
 pub const PORTABLE: [&[u8]; 10] = [

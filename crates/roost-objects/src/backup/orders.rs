@@ -16,7 +16,7 @@ use crate::messages::Epoch;
 use crate::rows::{RowsExt, VERSION_FLOOR, number, version_floor};
 use crate::txn::Txn;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
     /// Changes nothing.
     Report,
@@ -69,8 +69,8 @@ impl CutStatus {
 
     /// Whether the order has no more to do. A cut that a later one overtook before it was planned
     /// is then not among those that are kept.
-    pub fn has_obeyed(&self, order: Order) -> bool {
-        match order {
+    pub fn has_obeyed(&self, order: &Order) -> bool {
+        match *order {
             Order::Report | Order::Shipping(_) => true,
             Order::KeepCut(epoch) => self.epoch >= epoch,
             Order::ReleaseCut(epoch) => self.epoch >= epoch && !self.kept.contains(&epoch),

@@ -5,6 +5,8 @@
 //! it, and it rises to any stamp that it hears or inherits. So an entry's stamp is above those of all
 //! its causes, and the entries up to any stamp are a state of the whole cluster.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use roost_raft::Leader;
 use roost_storage::{KEPT_LOG, ShardView, SpaceView, WriteSet};
@@ -12,24 +14,27 @@ use roost_types::ids::{LogIndex, SiteId};
 use roost_types::wire::objects::EntryStamp;
 use roost_types::wire::raft::{LogEntry, Payload};
 
-use crate::rows::{CONFINEMENTS, LogPoint, RowsExt, SHIPPING, STAMP, Shipping, decode};
+use crate::rows::{CONFINEMENTS, LogPoint, RowsExt, SHIPPING, STAMP, Shipping, StoreSites, decode};
 use crate::txn::Txn;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum ShippingOrder {
     /// It also makes an entry, whose stamp shows that an idle shard has had no other.
-    Note(Shipping),
+    Note(Shipping, Arc<StoreSites>),
     /// Ends every run before this one.
     Stop { run: u32 },
 }
 
 pub(super) fn on_shipping_order(txn: &mut Txn<'_>, order: ShippingOrder) {
     match order {
-        ShippingOrder::Note(shipping) if shipping.run >= txn.outputs.stamp().run => {
+        ShippingOrder::Note(shipping, stores) if shipping.run >= txn.outputs.stamp().run => {
             txn.outputs.raise_stamp(EntryStamp { run: shipping.run, micros: 1 });
             // A new leader's first order knows nothing of what the last one shipped.
             let shipped = shipping.shipped.max(shipped_in(&txn.space(&SHIPPING), shipping.run));
             txn.put(&SHIPPING, Bytes::new(), &Shipping { shipped, ..shipping });
+            if StoreSites::in_space(&txn.space(&SHIPPING)).as_ref() != Some(&stores) {
+                txn.put(&SHIPPING, StoreSites::ROW.into(), &*stores);
+            }
             if let Some(shipped) = shipped {
                 txn.put(&KEPT_LOG, Bytes::new(), &shipped.index);
             }
@@ -39,10 +44,11 @@ pub(super) fn on_shipping_order(txn: &mut Txn<'_>, order: ShippingOrder) {
             txn.outputs.raise_stamp(end);
             txn.put(&STAMP, Bytes::new(), &end);
             txn.remove(&SHIPPING, Bytes::new());
+            txn.remove(&SHIPPING, StoreSites::ROW.into());
             txn.remove(&KEPT_LOG, Bytes::new());
             txn.keep_log_for_backup(None);
         }
-        ShippingOrder::Note(_) | ShippingOrder::Stop { .. } => {}
+        ShippingOrder::Note(..) | ShippingOrder::Stop { .. } => {}
     }
 }
 

@@ -16,13 +16,13 @@ use crate::gates::HeldOutput;
 use crate::messages::{ChannelRecord, MoveReason};
 use crate::object::{Life, Object};
 use crate::placement::{Advice, Evidence, Hysteresis, Situation};
-use crate::rows::{SHIPPING, Shipping};
+use crate::rows::{SHIPPING, StoreSites};
 
 const MAX_ORDERS: usize = 16;
 const NO_PLACE: &str = "an object's five copies lie in its site and the four nearest, which must \
                         exist and be within its confinement";
-const BACKED_UP_ELSEWHERE: &str = "a continuous backup copies every object, so a confinement must \
-                                   include the `--site` of `roost backup start`";
+const BACKED_UP_ELSEWHERE: &str = "the continuous backup would copy it out of those sites; see \
+                                   `--site` and `--also` of `roost backup start`";
 
 /// The object's shard in `site`, if the site exists and the shard lies within `confined_to`.
 pub fn shard_in(
@@ -243,8 +243,8 @@ impl Migrations<'_, '_> {
         confined_to.sort_unstable();
         confined_to.dedup();
         if !confined_to.is_empty()
-            && let Some(Shipping { site, .. }) = self.txn.read(&SHIPPING, b"")
-            && site.is_none_or(|site| !confined_to.contains(&site))
+            && let Some(stores) = StoreSites::in_space(&self.txn.space(&SHIPPING))
+            && !stores.respect(&confined_to)
         {
             return Err(Failure::refused("no_place", BACKED_UP_ELSEWHERE));
         }

@@ -31,7 +31,7 @@ pub use self::layout::{
     VERSION_FLOOR, decode, number, row, slot_of_space, slot_space,
 };
 pub use self::lineage::{Descendants, Lineage, LineageStep};
-pub use self::shipping::{LogPoint, Shipping};
+pub use self::shipping::{LogPoint, Shipping, StoreSites};
 pub use self::turn_rows::TurnRows;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -1,19 +1,20 @@
 //! `roost backup`: starts and stops the continuous backup, and erases ids from it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use roost_backup::{Address, Archive, Erasure, Key, Moment, Reader, Store};
+use roost_backup::{Access, Address, Archive, Erasure, Key, Moment, Store, StoreLink};
 use roost_client::Method;
-use roost_core::ids::SiteId;
+use roost_core::owner::backup::StoreSites;
 use roost_node::admin::confinements::{Page, Query};
 use roost_node::admin::secrets::SecretOrder;
 use roost_node::admin::shipping::BackupKeys;
-use roost_node::config::{BackupChange, BackupPlan, ConfigChange, files};
+use roost_node::config::{BackupChange, BackupPlan, ConfigChange, OtherStore, files};
 
 use super::past::{ObjectArgs, SHIPPING_PATIENCE, cluster_time, inspect, store_of, wait_for};
-use super::source::Keys;
+use super::source::{Also, Keys};
 use super::status;
 use crate::operator::{hex, random_bytes};
 use crate::output::printable;
@@ -49,9 +50,12 @@ pub struct StartArgs {
     /// How far back a restore can go [default: as last set for this store, or 30d]
     #[arg(long, value_parser = humantime::parse_duration)]
     keep: Option<Duration>,
-    /// The site that the store counts as lying in. Every confinement must include it
+    /// The site that the store counts as lying in. Confined objects need it
     #[arg(long)]
     site: Option<String>,
+    /// Send everything to this store, and no longer to those that --also has named
+    #[arg(long, conflicts_with = "also")]
+    alone: bool,
     #[command(flatten)]
     keys: Keys,
 }
@@ -65,27 +69,44 @@ pub async fn run(Targeted { target, action }: Targeted<Action>) -> Result<()> {
     }
 }
 
-async fn start(mut remote: Remote, args: StartArgs) -> Result<()> {
-    let StartArgs { store, keep, site, keys } = args;
-    ensure!(remote.config.map.wire_6_in_force(), "run `roost finish-upgrade` first");
-    let last = remote.config.last_plan_for(&store);
+/// An option that is left out stays as it last was for this store.
+fn plan_of(remote: &Remote, args: &StartArgs) -> Result<BackupPlan> {
+    let StartArgs { store, keep, site, alone, keys } = args;
+    let last = remote.config.last_plan_for(store);
     let keep = keep.or(last.map(|plan| plan.keep)).unwrap_or(DEFAULT_KEEP);
     ensure!(keep >= SHORTEST_KEEP, "--keep is at least {SHORTEST_KEEP:?}");
-    let site = site.map(|name| remote.site_named(&name)).transpose()?;
+    let site = site.as_ref().map(|name| remote.site_named(name)).transpose()?;
     let site = site.or(last.and_then(|plan| plan.site));
-    check_confinements(&remote, site).await?;
-    let key_file = keys.file(remote.dir())?;
-    let claimed = claim(&remote, &store, &keys).await;
-    let (archive, for_nodes) = claimed.with_context(|| format!("cannot back up to {store}"))?;
-    if for_nodes.access.will_expire() {
+    let (mut others, mut named) = (Vec::<OtherStore>::new(), BTreeSet::new());
+    for Also { sites, store: other } in &keys.also {
+        let is_new = other != store && others.iter().all(|it| it.store != *other);
+        ensure!(is_new, "{other} is named twice");
+        if let Some(twice) = sites.iter().find(|&site| !named.insert(site)) {
+            bail!("--also names the site {twice:?} twice");
+        }
+        let sites = sites.iter().map(|name| remote.site_named(name)).collect::<Result<_>>()?;
+        others.push(OtherStore { store: other.clone(), sites });
+    }
+    if let Some(last) = last.filter(|_| others.is_empty() && !alone) {
+        others.clone_from(&last.others);
+    }
+    Ok(BackupPlan { store: store.clone(), keep, site, others, secret: hex(&random_bytes::<8>()?) })
+}
+
+async fn start(mut remote: Remote, args: StartArgs) -> Result<()> {
+    ensure!(remote.config.map.wire_6_in_force(), "run `roost finish-upgrade` first");
+    let (plan, StartArgs { store, keys, .. }) = (plan_of(&remote, &args)?, args);
+    check_confinements(&remote, &plan.sites()).await?;
+    let (key_file, keep, others) = (keys.file(remote.dir())?, plan.keep, plan.others.clone());
+    let for_nodes = claim_all(&remote, &plan, &keys).await?;
+    if for_nodes.others.iter().chain([&for_nodes.access]).any(Access::will_expire) {
         eprintln!("The nodes get your AWS_SESSION_TOKEN, so run this again before it expires.");
     }
 
-    let (old, secret) = (remote.config.backup().plan, hex(&random_bytes::<8>()?));
-    set_secret(&remote, &secret, Some(serde_json::to_string(&for_nodes)?)).await?;
-    let plan = BackupPlan { store: store.clone(), keep, site, secret };
+    let old = remote.config.backup().plan;
+    set_secret(&remote, &plan.secret, Some(serde_json::to_string(&for_nodes)?)).await?;
     // The same address may now lead to another store, or to one that has been emptied.
-    let reader = Reader::open(archive).await?;
+    let reader = keys.whole_reader(&store, remote.dir()).await?;
     let goes_on = old.as_ref().is_some_and(|old| old.store == store)
         && reader.has_run(remote.config.backup().number).await?;
     // The same keys may not open the old store, so this goes by what the nodes say.
@@ -99,6 +120,13 @@ async fn start(mut remote: Remote, args: StartArgs) -> Result<()> {
         set_secret(&remote, &old.secret, None).await?;
     }
     println!("Backing up to {store}, and keeping {}.", humantime::format_duration(keep));
+    for other in &others {
+        println!(
+            "The shards of {} go to {}.",
+            status::sites_of(&remote, other).join(","),
+            other.store
+        );
+    }
     println!(
         "Keep a copy of {} elsewhere. Nothing can be restored without it.",
         key_file.display()
@@ -112,13 +140,29 @@ async fn start(mut remote: Remote, args: StartArgs) -> Result<()> {
     Ok(())
 }
 
+async fn claim_all(remote: &Remote, plan: &BackupPlan, keys: &Keys) -> Result<BackupKeys> {
+    let (mut stores, mut accesses) = (Vec::new(), Vec::new());
+    for other in plan.stores() {
+        let address = plan.address_of(other).clone();
+        let site =
+            plan.sites().site_of(other).map(|site| remote.config.map.site(site).name.clone());
+        let access = keys.access(&address, other.and(site.as_deref()));
+        let claimed = claim(remote, &address, &access, keys).await;
+        let archive = claimed.with_context(|| format!("cannot back up to {address}"))?;
+        stores.push((StoreLink { address, site, is_current: true }, archive));
+        accesses.push(access.for_nodes());
+    }
+    let (key, access) = (keys.key(remote.dir())?, accesses.remove(0));
+    Archive::link(&stores).await?;
+    Ok(BackupKeys { key, access, others: accesses })
+}
+
 /// Fails unless this command and every node that answers can use the store.
-async fn claim(remote: &Remote, store: &Address, keys: &Keys) -> Result<(Archive, BackupKeys)> {
+async fn claim(remote: &Remote, store: &Address, access: &Access, keys: &Keys) -> Result<Archive> {
     if let Address::Folder(folder) = store {
         std::fs::create_dir_all(folder)?;
     }
-    let (key_file, access) = (keys.file(remote.dir())?, keys.access(store));
-    let opened = Store::open(store, &access)?;
+    let (key_file, opened) = (keys.file(remote.dir())?, Store::open(store, access)?);
     if !key_file.exists() {
         ensure!(
             !Archive::is_in(&opened).await?,
@@ -129,7 +173,7 @@ async fn claim(remote: &Remote, store: &Address, keys: &Keys) -> Result<(Archive
     }
     let key = keys.key(remote.dir())?;
     let archive = Archive::claim(opened, key.clone(), &remote.config.id).await?;
-    let check = (store, BackupKeys { key, access: access.for_nodes() });
+    let check = (store, BackupKeys { key, access: access.clone().for_nodes(), others: Vec::new() });
     let (nodes, path) = (remote.config.nodes(), "/v1/admin/backup/check");
     for (node, answer) in remote.call_each::<()>(nodes, Method::POST, path, &check).await {
         let (name, Err(error)) = (remote.name(node), answer) else { continue };
@@ -138,23 +182,23 @@ async fn claim(remote: &Remote, store: &Address, keys: &Keys) -> Result<(Archive
             None => eprintln!("{name} does not answer, so it has not tried the store."),
         }
     }
-    Ok((archive, check.1))
+    Ok(archive)
 }
 
 /// A shard that does not answer now holds its log back by itself, if it must.
-async fn check_confinements(remote: &Remote, site: Option<SiteId>) -> Result<()> {
+async fn check_confinements(remote: &Remote, stores: &StoreSites) -> Result<()> {
     let check = async |(shard, leader)| {
         for with_names in [false, true] {
             let query = Query { shard, with_names, after: None };
             let page = remote.call::<Page>(leader, Method::POST, "/v1/admin/confinements", &query);
             let mut all = page.await.into_iter().flat_map(|page| page.confinements);
-            let found = all.find(|it| site.is_none_or(|site| !it.sites.contains(&site)));
+            let found = all.find(|it| !stores.respect(&it.sites));
             if with_names {
                 let name =
                     found.and_then(|it| it.names.first().map(|it| printable(&it.to_string())));
                 bail!(
-                    "{} is confined, and a backup copies every object. If the store lies within every \
-                     confinement, name a site that they all have with --site",
+                    "{} is confined, so each of its sites must send to a store that lies within them. \
+                     Say where the store lies with --site, or give those sites their own with --also",
                     name.unwrap_or(format!("an object of shard {shard}"))
                 );
             } else if found.is_none() {
@@ -175,7 +219,7 @@ async fn set_secret(remote: &Remote, name: &str, value: Option<String>) -> Resul
 
 /// Waits until the store that is about to be left has every write up to `now`.
 async fn finish(remote: &Remote, store: &Address, keys: &Keys, now: Moment) -> Result<Moment> {
-    let reader = keys.reader(store, remote.dir()).await?;
+    let reader = keys.whole_reader(store, remote.dir()).await?;
     wait_for(&reader, now, SHIPPING_PATIENCE).await?.context("it is behind")
 }
 
@@ -199,7 +243,7 @@ async fn stop(mut remote: Remote, keys: &Keys) -> Result<()> {
 
 async fn erase(remote: &Remote, object: &ObjectArgs) -> Result<()> {
     let (name, store) = (object.name(), store_of(remote, object.from.as_ref())?);
-    let reader = object.keys.reader(&store, remote.dir()).await?;
+    let reader = object.keys.whole_reader(&store, remote.dir()).await?;
     remote.config.require_tenant(&name.tenant)?;
     let found = inspect(remote, &name).await?;
     ensure!(

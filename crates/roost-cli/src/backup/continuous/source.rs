@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use roost_backup::{
-    Access, Address, Archive, Charter, Key, Moment, Reader, Repeated, Store, Window,
+    Access, Address, Archive, Charter, Key, Moment, Reader, Repeated, Store, StoreLink, Window,
 };
 use roost_node::config::{ClusterConfig, files};
 
@@ -24,6 +24,25 @@ pub struct Keys {
     /// Allow a bucket's keys to come from the cloud's metadata address
     #[arg(long)]
     instance_keys: bool,
+    /// Another store of the backup, which lies in the first of these sites and has the shards of them all.
+    /// After `backup start`, commands need it only if that store has moved
+    #[arg(long, value_name = "SITE,...=STORE")]
+    pub also: Vec<Also>,
+}
+
+#[derive(Clone)]
+pub struct Also {
+    pub sites: Vec<String>,
+    pub store: Address,
+}
+
+impl FromStr for Also {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (sites, store) = text.split_once('=').context("it is such as lon1,lon2=s3://bucket")?;
+        Ok(Self { sites: sites.split(',').map(Into::into).collect(), store: store.parse()? })
+    }
 }
 
 impl Keys {
@@ -40,18 +59,45 @@ impl Keys {
         Key::try_from(files::read_secret(&file)?).with_context(|| file.display().to_string())
     }
 
-    pub fn access(&self, store: &Address) -> Access {
-        Access::from_environment(store, self.instance_keys)
+    pub fn access(&self, store: &Address, site: Option<&str>) -> Access {
+        Access::from_environment(store, site, self.instance_keys)
     }
 
-    async fn archive(&self, store: &Address, dir: Option<&Path>) -> Result<Archive> {
+    /// With the backup's other stores, and why any that is in use cannot be read.
+    async fn archive(&self, store: &Address, dir: Option<&Path>) -> Result<(Archive, Vec<Error>)> {
         let key = self.key(dir)?;
-        let open = async { Archive::open(Store::open(store, &self.access(store))?, key).await };
-        open.await.with_context(|| format!("cannot read {store}"))
+        let open = async |store: &Address, site: Option<&str>| {
+            Archive::open(Store::open(store, &self.access(store, site))?, key.clone()).await
+        };
+        let mut all = open(store, None).await.with_context(|| format!("cannot read {store}"))?;
+        let (mut links, mut troubles) = match all.links().await {
+            Ok(links) => (links, Vec::new()),
+            Err(why) => (Vec::new(), vec![why.context("name the other stores with --also")]),
+        };
+        for Also { sites, store } in &self.also {
+            let site = sites.first().cloned();
+            links.retain(|link| link.site != site || !link.is_current);
+            links.push(StoreLink { address: store.clone(), site, is_current: true });
+        }
+        for StoreLink { address, site, is_current } in links {
+            let include = async { all.include(open(&address, site.as_deref()).await?).await };
+            let outcome = include.await.with_context(|| format!("cannot read {address}"));
+            troubles.extend(outcome.err().filter(|_| is_current));
+        }
+        Ok((all, troubles))
     }
 
+    /// If one of the other stores is away, only the reads that need it fail.
     pub async fn reader(&self, store: &Address, dir: Option<&Path>) -> Result<Reader> {
-        Reader::open(self.archive(store, dir).await?).await
+        let (archive, troubles) = self.archive(store, dir).await?;
+        troubles.iter().for_each(|why| eprintln!("Warning: {why:#}."));
+        Reader::open(archive).await
+    }
+
+    pub async fn whole_reader(&self, store: &Address, dir: Option<&Path>) -> Result<Reader> {
+        let (archive, mut troubles) = self.archive(store, dir).await?;
+        troubles.pop().map_or(Ok(()), Err)?;
+        Reader::open(archive).await
     }
 }
 

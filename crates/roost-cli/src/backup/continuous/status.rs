@@ -8,7 +8,7 @@ use anyhow::Result;
 use roost_backup::{Moment, Repeated, Window};
 use roost_client::Method;
 use roost_node::admin::shipping::Report;
-use roost_node::config::BackupPlan;
+use roost_node::config::{BackupPlan, OtherStore};
 use serde::Serialize;
 
 use super::past::{REPORT_PATH, SHIPPING_PATIENCE, SHIPPING_POLL, cluster_time};
@@ -36,6 +36,8 @@ pub struct Args {
 struct Status {
     /// `None` if no backup runs.
     store: Option<String>,
+    /// Each with the sites whose shards send to it.
+    other_stores: BTreeMap<String, Vec<String>>,
     keep_seconds: u64,
     /// Of the shard that is furthest behind, among those whose leaders answer.
     behind_ms: u64,
@@ -52,12 +54,14 @@ pub async fn show(mut remote: Remote, args: Args) -> Result<()> {
     let now = cluster_time(&remote).await?;
     Survey::take_afresh(&mut remote).await;
     let mut status = Status::default();
-    if let Some(BackupPlan { store, keep, .. }) = remote.config.backup().plan {
+    if let Some(BackupPlan { store, keep, others, .. }) = remote.config.backup().plan {
         (status.store, status.keep_seconds) = (Some(store.to_string()), keep.as_secs());
+        let describe = |it: &OtherStore| (it.store.to_string(), sites_of(&remote, it));
+        status.other_stores = others.iter().map(describe).collect();
         status.ask_nodes(&remote).await;
         let within = Window { from: now.minus(args.since), to: Moment::END };
         let look = async {
-            let reader = args.keys.reader(&store, remote.dir()).await?;
+            let reader = args.keys.whole_reader(&store, remote.dir()).await?;
             anyhow::Ok((reader.coverage(within).await?.windows, reader.repeated(within).await?))
         };
         match look.await {
@@ -68,6 +72,10 @@ pub async fn show(mut remote: Remote, args: Args) -> Result<()> {
         status.gaps = status.restorable.windows(2).map(between).collect();
     }
     if args.json { print_json(&status) } else { print(&status) }
+}
+
+pub fn sites_of(remote: &Remote, other: &OtherStore) -> Vec<String> {
+    other.sites.iter().map(|&site| remote.config.map.site(site).name.clone()).collect()
 }
 
 /// Waits until the leaders say that they have shipped every write so far. False if they do not.
@@ -126,6 +134,8 @@ impl fmt::Display for Status {
             ),
             ("Behind", format!("{:.1} s", self.behind_ms as f64 / 1e3)),
         ];
+        let also = |(store, sites): (_, &Vec<_>)| ("Also", format!("{}={store}", sites.join(",")));
+        facts.splice(1..1, self.other_stores.iter().map(also));
         for (position, window) in self.restorable.iter().enumerate() {
             facts.push(("Restorable", span(window)));
             facts.extend(self.gaps.get(position).map(|gap| ("Gap", span(gap))));

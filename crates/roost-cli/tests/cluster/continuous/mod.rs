@@ -1,6 +1,7 @@
 //! The continuous backup, as an operator uses it.
 
 mod bucket;
+mod stores;
 mod troubles;
 
 use std::time::SystemTime;

@@ -1,0 +1,76 @@
+//! A backup that is spread over several stores, so that confined objects stay within their sites.
+//!
+//! Each store is an archive of some shards, with the charters that those name. A shard's leader needs
+//! no other to ship. A reader takes them all as one, and finds the rest from any of them.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::archive::{Archive, BadFile};
+use crate::names::{ERASED, OTHER_STORES};
+use crate::store::Address;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct StoreLink {
+    pub address: Address,
+    /// The name of the site that it lies in.
+    pub site: Option<String>,
+    /// False once nothing is sent there. It still has earlier times, unless it has been removed.
+    pub is_current: bool,
+}
+
+impl Archive {
+    pub async fn links(&self) -> Result<Vec<StoreLink>> {
+        match self.read(OTHER_STORES.into()).await {
+            Err(error) if error.downcast_ref().is_some_and(|it: &BadFile| it.is_missing) => {
+                Ok(vec![])
+            }
+            links => links,
+        }
+    }
+
+    /// From now on, this one reads and writes that store too.
+    pub async fn include(&mut self, other: Self) -> Result<()> {
+        let theirs = other.cluster().await?;
+        ensure!(
+            theirs == self.cluster().await?,
+            "it holds the backup of another cluster, {theirs:?}"
+        );
+        self.store.include(other.store);
+        Ok(())
+    }
+
+    /// Tells each of a backup's stores of the others and of their erasures.
+    pub async fn link(stores: &[(StoreLink, Self)]) -> Result<()> {
+        let mut links = Vec::from_iter(stores.iter().map(|(link, _)| link.clone()));
+        for (_, archive) in stores {
+            let earlier = match archive.links().await {
+                Err(error) if error.is::<BadFile>() => Vec::new(),
+                earlier => earlier?,
+            };
+            for link in earlier {
+                if links.iter().all(|known| known.address != link.address) {
+                    links.push(StoreLink { is_current: false, ..link });
+                }
+            }
+        }
+        if links.len() == 1 {
+            return Ok(());
+        }
+        let mut erasures = BTreeSet::new();
+        for (own, archive) in stores {
+            let others = Vec::from_iter(links.iter().filter(|it| it.address != own.address));
+            archive.write(OTHER_STORES.into(), &others).await?;
+            erasures.extend(archive.store.all_under(ERASED).await?);
+        }
+        for (_, archive) in stores {
+            let own = archive.store.all_under(ERASED).await?;
+            for name in erasures.iter().filter(|name| own.binary_search(name).is_err()) {
+                archive.write(name.clone(), &()).await?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,98 @@
+//! A backup with a store for each of two confinements that share no site.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+
+use super::{moment, until_backed_up};
+use crate::harness::{Cluster, put, until};
+
+const LONDON: &str = "lon1,lon2,lon3,lon4,lon5";
+const NEW_YORK: &str = "nyc1,nyc2,nyc3,nyc4,nyc5";
+
+fn names_in(folder: impl AsRef<Path>) -> BTreeSet<String> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    entries.map(|it| it.file_name().into_string().unwrap()).collect()
+}
+
+#[tokio::test]
+async fn confinements_that_share_no_site_are_each_backed_up_within_their_own() {
+    let (cluster, disk) = (Cluster::dev().await, tempfile::tempdir().unwrap());
+    let [us, uk, moved] =
+        ["us", "uk", "moved"].map(|it| disk.path().join(it).display().to_string());
+    let (client, also) = (cluster.client("nyc1-0"), format!("{LONDON}={uk}"));
+    let confine = async |id, site, sites| {
+        cluster.roost(&["move", "register", id, site, "--confine", sites]).await
+    };
+    let start =
+        async |more: &[&str]| cluster.roost(&[&["backup", "start", &us], more].concat()).await;
+    confine("american", "nyc1", NEW_YORK).await.ok();
+    assert!(start(&["--also", &also]).await.error().contains("register/american is confined"));
+    assert!(start(&["--also", &also, "--also", &also]).await.error().contains("twice"));
+    start(&["--site", "nyc1", "--also", &also]).await.ok();
+    until_backed_up(&cluster, &moment().await).await;
+    confine("british", "lon1", LONDON).await.ok();
+    // It could come to live in nyc2, whose store lies in nyc1.
+    let astride = confine("astride", "lon1", "lon1,lon2,lon3,lon4,lon5,nyc2").await;
+    assert!(astride.error().contains("continuous backup"));
+    for id in ["american", "british"] {
+        put(&client, id, id).await;
+    }
+    let then = moment().await;
+    assert_eq!(until_backed_up(&cluster, &then).await["other_stores"][&uk][0], "lon1");
+
+    for (id, own, other) in [("american", &us, &uk), ("british", &uk, &us)] {
+        let found = cluster.roost(&["inspect", "register", id, "--json"]).await.json();
+        let has_it =
+            |store| names_in(format!("{store}/shards")).contains(&found["shard"].to_string());
+        assert!(has_it(own) && !has_it(other), "{id}");
+        assert_eq!(
+            cluster.roost(&["get", "register", id, "--at", &then]).await.json()["value"],
+            id
+        );
+    }
+    cluster.roost(&["backup", "stop"]).await.ok();
+    let export = async |from: &[&str]| {
+        cluster.roost(&[&["export", "-", "--at", &then, "--from"], from].concat()).await
+    };
+    let whole = export(&[&us]).await.ok();
+    assert!(whole.contains("american") && whole.contains("british"));
+    assert_eq!(export(&[&uk]).await.ok(), whole);
+    fs::rename(&uk, &moved).unwrap();
+    assert!(export(&[&us]).await.error().contains(&format!("cannot read {uk}")));
+    assert_eq!(export(&[&us, "--also", &format!("lon1={moved}")]).await.ok(), whole);
+}
+
+#[tokio::test]
+async fn shards_change_stores_without_a_gap_and_their_old_files_expire() {
+    let (cluster, disk) = (Cluster::dev().await, tempfile::tempdir().unwrap());
+    let [us, uk] = ["us", "uk"].map(|it| disk.path().join(it).display().to_string());
+    let start =
+        async |more: &[&str]| cluster.roost(&[&["backup", "start", &us], more].concat()).await;
+    let (also, client) = (format!("{LONDON}={uk}"), cluster.client("lon1-0"));
+    let mut times = Vec::new();
+    for (value, options) in
+        [&[][..], &["--also", &also], &["--alone"], &["--also", &also]].iter().enumerate()
+    {
+        start(options).await.ok();
+        until_backed_up(&cluster, &moment().await).await;
+        put(&client, "r@lon1", value).await;
+        times.push(moment().await);
+    }
+    let status = until_backed_up(&cluster, &moment().await).await;
+    assert_eq!(status["restorable"].as_array().unwrap().len(), 1, "{status}");
+    for (value, time) in times.iter().enumerate() {
+        assert_eq!(
+            cluster.roost(&["get", "register", "r@lon1", "--at", time]).await.json()["value"],
+            value
+        );
+    }
+
+    assert!(start(&["--keep", "10s"]).await.ok().contains(&uk));
+    until("London's shards have left the first store", async || {
+        let [first, second] = [&us, &uk].map(|store| names_in(format!("{store}/shards")));
+        let has_base = |shard| !names_in(format!("{us}/shards/{shard}/bases")).is_empty();
+        (!second.is_empty() && !first.intersection(&second).any(has_base)).then_some(())
+    })
+    .await;
+}
