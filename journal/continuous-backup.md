@@ -23,8 +23,22 @@ became a second check, which owes nothing to the stamps. With the planted bug `U
 - **No spool.** The members' logs already keep 64 MiB for a slow follower, on five machines, and a spool dies with its leader.
 - **No agreed file boundaries, and no conditional writes for data.** A name gives a file's two stamps, and files may overlap. Only the claim of a store is conditional.
 - **No fuzzy bases.** A base is one view, as an export's is, so it is right by itself.
-- **One store.** Filtering a confined object out of a log would have to follow it through outboxes, stored answers and messages. So the store must lie within every confinement.
+- **No filter.** Filtering a confined object out of a log would have to follow it through outboxes, stored answers and messages. So a whole shard goes to one store.
 - Reviving a lost metro's shards beside the survivors is not built.
+
+## Confinements that share no site
+
+With one store, such a cluster could have no backup at all.
+
+| Option | Verdict |
+|---|---|
+| Leave confined objects out | Their loss is as bad as any other's, and no cut would be whole |
+| A separate backup for each region | No cut across regions, so a message between two could be lost or doubled |
+| Each shard sends to the nearest store | Nothing to list, but borders do not follow distance: Geneva's nearest store may be in another country |
+| **The operator lists each further store's sites** | Built. It is the list that `--confine` has already |
+
+The reader takes all stores as one set of files. So it need not know which shard went where, and a shard that changes stores leaves no gap. A store that is missing looks like
+shards with no base, which it already refused. Each store has its own charters, so one's outage holds up no other's shards. Two buckets have not been tried, only two folders.
 
 ## Cost
 
