@@ -17,7 +17,7 @@ const NAMES: [&str; 6] = ["content-length", "cookie", "x", ":path", "te", "A b"]
 const MAX_VALUE_BYTES: usize = 200_000;
 const MAX_STEPS: usize = 200;
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| _ = run(&mut Unstructured::new(input)));
+libfuzzer_sys::fuzz_target!(|input: &[u8]| run(&mut Unstructured::new(input)).unwrap_or_default());
 
 fn run(input: &mut Unstructured<'_>) -> Result<()> {
     let mut client = End::new(Session::client(SETTINGS));
