@@ -122,6 +122,18 @@ impl Method {
         type_inside(kind, "Outcome")
     }
 
+    /// The output as a `NamedAnswer`, if it may be the SDK's `Answer`.
+    fn as_answer(&self) -> Option<TokenStream> {
+        let output = &self.output;
+        type_inside(output, "Answer").map(|_| quote!(<#output as ::roost_sdk::glue::NamedAnswer>))
+    }
+
+    /// The type that a caller gets.
+    fn value(&self) -> TokenStream {
+        let output = &self.output;
+        self.as_answer().map_or_else(|| quote!(#output), |answer| quote!(#answer::Value))
+    }
+
     pub fn definition(&self) -> TokenStream {
         let Self { ident, doc, read_only, .. } = self;
         let name = ident.unraw().to_string();
@@ -148,10 +160,17 @@ impl Method {
             let is_outcome = name == "outcome" && self.awaited().is_some();
             is_outcome.then(|| quote!(#[serde(deserialize_with = "glue::read_outcome")]))
         });
+        let returned = quote!(state(draft).#ident(#turn #(arguments.#names),*) #refuse);
+        let (is_callback, undo_check) = (self.awaited().is_some(), self.undo_check());
+        let encoded = match self.as_answer() {
+            Some(answer) => quote!(#answer::encode(#returned, invocation.caller, #is_callback)),
+            None => quote!(glue::encode_result(invocation.caller, &#returned)),
+        };
         quote! {{
             use ::roost_sdk::glue;
 
             #alias_check
+            #undo_check
 
             #[derive(::roost_sdk::serde::Deserialize)]
             #[serde(crate = "::roost_sdk::serde", deny_unknown_fields)]
@@ -167,7 +186,7 @@ impl Method {
                 arguments: ::std::boxed::Box::new(|| #carried),
                 run: ::std::boxed::Box::new(|invocation, draft| {
                     let arguments: Arguments = glue::parse(&invocation.call.args)?;
-                    glue::encode_result(invocation.caller, &state(draft).#ident(#turn #(arguments.#names),*) #refuse)
+                    #encoded
                 }),
             }
         }}
@@ -202,11 +221,22 @@ impl Method {
         })
     }
 
+    /// An `Err` would undo what the callback does to take the call back, and answer nobody.
+    fn undo_check(&self) -> Option<TokenStream> {
+        let answer = self.as_answer().filter(|_| self.fallible && self.awaited().is_some())?;
+        Some(quote_spanned! {self.output.span()=>
+            const _: () = assert!(
+                !<#answer::Started as ::roost_sdk::glue::Started>::IS_ANSWER,
+                "a callback that answers returns no `Result`: refuse with `Answer::refuse`"
+            );
+        })
+    }
+
     fn signature(&self) -> TokenStream {
         if self.options.audience == Audience::Internal {
             return quote!(None);
         }
-        let Self { ident, output, .. } = self;
+        let (ident, value) = (&self.ident, self.value());
         let parameters = self.arguments.iter().map(|(name, kind)| {
             let name = name.unraw().to_string();
             let required = type_inside(kind, "Option").is_none();
@@ -220,17 +250,20 @@ impl Method {
         } else {
             quote!(&[])
         };
-        quote!(Some(glue::Signature::new::<#output>(vec![#(#parameters),*], #refusals)))
+        let later = self.as_answer().map(|answer| quote!(.with_codes(#answer::CODES)));
+        quote!(Some(glue::Signature::new::<#value>(vec![#(#parameters),*], #refusals) #later))
     }
 
     pub fn typed_call(&self, class: &Ident) -> TokenStream {
-        let Self { ident, doc, output, .. } = self;
+        let Self { ident, doc, .. } = self;
+        let (value, started) = (self.value(), self.as_answer().map(|it| quote!(#it::Started)));
         let name = ident.unraw().to_string();
         let (returned, arguments) = match self.awaited() {
             Some(awaited) => {
-                (quote!(Then::<#class, #awaited>), &self.arguments[..self.arguments.len() - 1])
+                let then = quote!(Then::<#class, #awaited, #started>);
+                (then, &self.arguments[..self.arguments.len() - 1])
             }
-            None => (quote!(Call::<#class, #output>), &self.arguments[..]),
+            None => (quote!(Call::<#class, #value>), &self.arguments[..]),
         };
         let passed = arguments.iter().map(|(argument, kind)| {
             let name = argument.unraw().to_string();

@@ -53,7 +53,7 @@ impl Owner<'_> {
         if !request.operation.writes() || self.may_grow(object) {
             return true;
         }
-        let Changes { delete, rows, timers, messages, effects } = changes;
+        let Changes { delete, rows, timers, messages, effects, .. } = changes;
         let written =
             rows.iter().filter_map(|(key, value)| Some(key.len() + value.as_ref()?.len()));
         let written: usize = written.sum();

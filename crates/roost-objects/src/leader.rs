@@ -18,7 +18,7 @@ use super::backup::Cuts;
 use super::channel::Channels;
 use super::dedup::Attempts;
 use super::directory::{Standing, StraySlots, send_slot};
-use super::gates::{InputGate, Lag, OutputGate, disown};
+use super::gates::{InputGate, Lag, OutputGate, PromisedTries, disown};
 use super::growth::RemovalAllowance;
 use super::messages::EffectTicket;
 use super::migration::{MigrationState, Migrations};
@@ -44,6 +44,7 @@ pub(super) struct LeaderState {
     pub input: InputGate,
     pub lag: Lag,
     pub output: OutputGate,
+    pub promised: PromisedTries,
     pub attempts: Attempts,
     pub removals: RemovalAllowance,
     pub alarms: Alarms,
@@ -93,6 +94,7 @@ impl LeaderState {
             input: InputGate::default(),
             lag: Lag::default(),
             output: OutputGate::default(),
+            promised: PromisedTries::default(),
             attempts: Attempts::load(log),
             removals: RemovalAllowance::default(),
             alarms: Alarms::load(log),
@@ -171,6 +173,7 @@ impl LeaderState {
         leader: Option<NodeId>,
     ) {
         self.output.close(out, now, (shard, self.cuts.epoch()), committed, leader);
+        self.promised.close(out, shard);
         let waiting = self.objects.into_waiting().chain(self.input.into_early());
         let barred = self.cuts.barrier.into_writes();
         for delivery in waiting.chain(self.migrations.into_orders()).chain(barred) {
@@ -275,6 +278,7 @@ impl<'t> Owner<'t> {
         let result = work(self, &mut object);
         if let Life::Left(_) = object.life {
             self.tasks().index_failed(&object.key, FailedCounts::default());
+            self.state.promised.on_departure(self.txn.outputs, self.txn.shard, &object.key);
             self.readmit(object.waiting.into_iter());
         } else {
             self.state.objects.put_back(object, self.txn.cx.now.wall);

@@ -42,6 +42,7 @@ mod node_shared;
 mod object;
 mod overdue;
 pub mod placement;
+mod promises;
 mod requests;
 mod restores;
 mod rows;

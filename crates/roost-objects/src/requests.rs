@@ -2,7 +2,7 @@
 //! runs it, records its answer and hands the reply to the output gate.
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Caller, Changes, Completion, DeployNumber, Failure};
+use roost_sdk::runtime::{Caller, Changes, Completion, DeployNumber, Ending, Failure};
 use roost_storage::{Patch, SpaceView};
 use roost_types::PreparedTurn;
 use roost_types::bugs::Bug;
@@ -15,10 +15,11 @@ use roost_types::time::{Instant, Timestamp};
 use super::backup::is_bare_claim;
 use super::dedup::{KeyRow, file_key, recall_key};
 use super::directory::{predates_restore, relist_resident};
-use super::gates::{Excess, HeldOutput, HeldReply};
+use super::gates::{Excess, HeldOutput, HeldReply, PromisedTry};
 use super::leader::Owner;
 use super::migration::{BirthHints, site_on_time};
 use super::object::{Applied, Life, Object};
+use super::rows::{AnswerPromise, PromiseId};
 use super::tasks::MailRoom;
 use super::turns::{ChainStart, OwnerTicket, TurnCause};
 
@@ -101,8 +102,7 @@ impl Owner<'_> {
             }
             Operation::Delete => {
                 let changes = Changes { delete: true, ..Changes::default() };
-                let completion =
-                    Completion { result: NULL, changes, unfit_as_reply: None, is_postponed: false };
+                let completion = Completion { result: NULL, changes, ending: Ending::Result };
                 let time = object.time(self.txn.cx.now.wall);
                 self.finish_request(object, &serving, time, Ok(completion));
             }
@@ -154,9 +154,10 @@ impl Owner<'_> {
             Ok(Some(_)) | Err(_) if object.header.importing && serving.key.is_some() => {
                 Some(Verdict::Declined(Problem::Unavailable))
             }
-            Ok(answer) => {
-                answer.map(|answer| Verdict::Answered { answer, recorded: true, location })
-            }
+            Ok(answer) => answer.map(|answer| {
+                let broken = self.verdict_if_broken(object, &answer);
+                broken.unwrap_or(Verdict::Answered { answer, recorded: true, location })
+            }),
             Err(verdict) => Some(verdict),
         }
     }
@@ -168,7 +169,7 @@ impl Owner<'_> {
         time: Timestamp,
         result: Result<Completion, Failure>,
     ) {
-        let is_postponed = result.as_ref().is_ok_and(|it| it.is_postponed);
+        let is_postponed = result.as_ref().is_ok_and(|it| matches!(it.ending, Ending::Postponed));
         let (result, changes) = match result {
             Ok(Completion { result, changes, .. }) => (Ok(result), changes),
             Err(failure) => (Err(failure), Changes::default()),
@@ -182,6 +183,10 @@ impl Owner<'_> {
                     self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild))
                 }
             };
+        }
+        // A node of wire version 5 would take the placeholder for the answer.
+        if changes.answered_by.is_some() && !self.txn.cx.map.wire_6_in_force() {
+            return self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild));
         }
         let answer_bytes = result.as_ref().map_or(0, Bytes::len);
         if !self.disks_admit(object, &serving.delivery.request, &changes, answer_bytes) {
@@ -201,9 +206,17 @@ impl Owner<'_> {
         }
         let start = ChainStart::New(serving.delivery.request.trace.as_deref());
         let applied = self.apply(object, changes, time, start);
-        match is_postponed {
-            true => self.postpone(object, &serving.delivery, applied),
-            false => self.conclude(object, serving, result, applied),
+        match applied.as_ref().and_then(|it| it.promise) {
+            None if is_postponed => self.postpone(object, &serving.delivery, applied),
+            None => self.conclude(object, serving, result, applied),
+            Some(id) => {
+                let promise = match &serving.key {
+                    Some(key) => key.promise(&self.txn, object, &serving.delivery.request),
+                    None => AnswerPromise::Attempt(serving.delivery.attempt),
+                };
+                self.make_promise(object, id, &promise);
+                self.conclude(object, serving, Ok(id.placeholder()), applied);
+            }
         }
     }
 
@@ -312,6 +325,15 @@ impl Owner<'_> {
             ..Timing::default()
         };
         let to = serving.delivery.reply_to;
+        if let Verdict::Answered { answer, .. } = &verdict
+            && let Some(id) = PromiseId::of_placeholder(&answer.result)
+        {
+            return self.state.promised.add(
+                &object.key,
+                id,
+                PromisedTry { to, timing, since: now },
+            );
+        }
         let reply =
             HeldReply { to, verdict, logged, timing, since: Some(now), read_shortcut: None };
         self.state.output.hold(index, HeldOutput::Reply(Box::new(reply)));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_sdk::fingerprint::fingerprint;
-use roost_sdk::runtime::{Call, Caller, Changes, Completion, Effect, Failure};
+use roost_sdk::runtime::{Call, Caller, Changes, Completion, Effect, Ending, Failure, StartedWork};
 use roost_storage::SpaceView;
 use roost_types::background::{Job, OBJECT_COST, ROW_COST, SLICE};
 use roost_types::bugs::Bug;
@@ -20,7 +20,7 @@ use super::object::{
     Applied, InstanceId, Life, Object, RunQueue, raise_version, receipts, rise_to_floor,
 };
 use super::requests::Serving;
-use super::rows::{Descendants, Lineage, LineageStep, TenantRows, TurnRows};
+use super::rows::{Descendants, Lineage, LineageStep, PromiseId, TenantRows, TurnRows};
 use super::tasks::{DueTask, Task};
 
 /// Steps that need no handler still take time, so control returns to the driver after this many.
@@ -288,7 +288,13 @@ impl Owner<'_> {
         let is_awaited =
             matches!(&due.task, Task::Message { message, .. } if message.reply.is_some());
         let result = result.and_then(|done| done.checked(is_awaited));
-        let Completion { result, mut changes, .. } =
+        let result = result.and_then(|done| match done.ending {
+            Ending::Later if !self.txn.cx.map.wire_6_in_force() => Err(Failure::BadArguments(
+                "no callback can answer until `roost finish-upgrade`".into(),
+            )),
+            _ => Ok(done),
+        });
+        let Completion { result, mut changes, ending } =
             match result.and_then(|done| self.tasks().check_backlog(object, &due.task, done)) {
                 Ok(done) => done,
                 Err(failure) => return self.tasks().on_task_failed(object, due, failure),
@@ -303,8 +309,13 @@ impl Owner<'_> {
         object.header.time = object.header.time.max(time);
         let applied = self.apply(object, changes, time, ChainStart::Task(due.lineage));
         self.tasks().follow_chain(object, step);
-        self.tasks().answer_task(object, due.task, due.lineage, &Ok(result));
-        self.save_with(object, |rows| applied.unwrap_or_default().write(rows));
+        let applied = applied.unwrap_or_default();
+        let outcome = match ending {
+            Ending::Refusal(refusal) => Err(*refusal),
+            _ => Ok(applied.promise.map_or(result, PromiseId::placeholder)),
+        };
+        self.pass_on_outcome(object, due.task, due.lineage, outcome);
+        self.save_with(object, |rows| applied.write(rows));
     }
 
     /// Puts a turn's changes into effect, but for the returned patch, which the caller saves.
@@ -316,7 +327,7 @@ impl Owner<'_> {
         origin: ChainStart<'_>,
     ) -> Option<Applied> {
         let (fills, was_empty) = (changes.fills(), object.header.schema.is_none());
-        let Changes { delete, rows, timers, messages, effects } = changes;
+        let Changes { delete, rows, timers, messages, effects, answered_by } = changes;
         let edits = !was_empty && (delete || !rows.is_empty() || !timers.is_empty());
         let sends = !messages.is_empty() || !effects.is_empty();
         rise_to_floor(&self.txn, object);
@@ -333,6 +344,7 @@ impl Owner<'_> {
         if fills || object.header.schema.is_some() {
             object.header.schema = object.class_schema;
         }
+        let mut promise = None;
         if sends || !timers.is_empty() {
             let (node, version) = (self.txn.cx.incarnation, object.header.version);
             let new_chain = || Lineage::of_request(node, &object.key, version).marked_if(true);
@@ -346,14 +358,21 @@ impl Owner<'_> {
                 let timer = timer.map(|timer| (timer, descendants.next(LineageStep::Timer(&name))));
                 self.tasks().set_timer(object, name, timer, time);
             }
-            for effect in effects {
+            for (effect, place) in effects.into_iter().zip(0..) {
                 let lineage = descendants.next(step_to(&effect, cause));
+                if answered_by == Some(StartedWork::Effect(place)) {
+                    promise = Some(PromiseId::after_effect(lineage));
+                }
                 self.tasks().record_effect(object, lineage, effect);
             }
-            for message in messages {
-                self.tasks().send_message(object, descendants.next(&message), message);
+            for (message, place) in messages.into_iter().zip(0..) {
+                let lineage = descendants.next(&message);
+                if answered_by == Some(StartedWork::Message(place)) {
+                    promise = Some(PromiseId::after_message(lineage));
+                }
+                self.tasks().send_message(object, lineage, message);
             }
         }
-        Some(Applied { data: rows, filled: fills && was_empty, ..Applied::default() })
+        Some(Applied { data: rows, filled: fills && was_empty, promise, ..Applied::default() })
     }
 }

@@ -87,6 +87,9 @@ pub struct Method {
     pub refusals: Option<Vec<String>>,
     /// What it hears of a success, if it is a callback.
     pub outcome: Option<Type>,
+    /// It is a callback that answers the caller of the turn that named it.
+    #[serde(default)]
+    pub answers: bool,
     #[serde(skip)]
     pub carried: OnceLock<Vec<Carried>>,
 }

@@ -32,6 +32,8 @@ pub struct Exports {
     pub effects: Vec<Value>,
     pub routes: Vec<Value>,
     pub turn: Value,
+    /// What a turn returns to have its callback answer. It is undefined in an older bundle.
+    pub later: Value,
     pub is_refusal: Value,
     pub settle: Value,
     pub result: Value,
@@ -117,6 +119,7 @@ fn read_exports(js: &mut Js) -> Result<(&'static Description, Exports)> {
         effects: list(js, "effects")?,
         routes: list(js, "routes")?,
         turn: js.get_named(all, "turn")?,
+        later: js.get_named(all, "later")?,
         is_refusal: js.get_named(all, "isRefusal")?,
         settle: js.get_named(all, "settle")?,
         result: js.get_named(all, "result")?,

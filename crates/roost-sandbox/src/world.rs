@@ -14,7 +14,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_sdk::edge::Problem;
 use roost_sdk::guest::{panic_message, to_json};
-use roost_sdk::testing::{FailedWork, StartedEffect, World};
+use roost_sdk::runtime::Call;
+use roost_sdk::testing::{FailedWork, StartedCall, StartedEffect, World};
 use roost_sdk::{App, Failure, Secrets};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -47,6 +48,10 @@ enum Command {
         id: String,
         method: String,
         args: String,
+    },
+    /// Asks again about a call that was waiting.
+    Answer {
+        call: usize,
     },
     Request {
         method: String,
@@ -100,6 +105,7 @@ struct Session {
     /// The test names these by their places. An effect has the number of its world.
     effects: Vec<Option<(u32, StartedEffect<Bytes>)>>,
     failed: Vec<FailedWork>,
+    calls: Vec<StartedCall<Value>>,
 }
 
 /// Answers commands until the input ends.
@@ -142,8 +148,11 @@ impl Session {
                 self.worlds.remove(&number);
             }
             Command::Call { class, id, method, args } => {
-                answer = serde_json::from_str(&world?.call_json(&class, &id, &method, &args)?)?;
+                let call = world?.start_in(&class, &id, &Call { method, args: args.into() });
+                answer = progress(&call, self.calls.len())?;
+                self.calls.extend(answer.get("waiting").map(|_| call));
             }
+            Command::Answer { call } => answer = progress(&self.calls[call], call)?,
             Command::Request { method, url, headers, body } => {
                 let mut request = http::Request::builder().method(&*method).uri(url).body(body)?;
                 *request.headers_mut() = headers.parse()?;
@@ -197,6 +206,11 @@ fn load(sandbox: &mut Option<Sandbox>, folder: &Path) -> Answer<App> {
         None => sandbox.insert(Sandbox::compile(folder)?),
     };
     Ok(sandbox.load(folder, Arc::new(NoFetch))?)
+}
+
+fn progress(call: &StartedCall<Value>, place: usize) -> Answer {
+    let result = call.answer().transpose()?;
+    Ok(result.map_or_else(|| json!({"waiting": place}), |result| json!({"result": result})))
 }
 
 fn describe((place, work): (usize, &FailedWork)) -> Value {

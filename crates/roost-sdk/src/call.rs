@@ -37,14 +37,15 @@ impl<C, R> From<Call<C, R>> for runtime::Call {
 /// A message's reply or an effect's result.
 pub type Outcome<T> = Result<T, Failure>;
 
-/// A call of a method of `C` that still lacks its last argument, `outcome: Outcome<T>`.
+/// A call of a method of `C` that still lacks its last argument, `outcome: Outcome<T>`. `A` is the
+/// [`Answer`](crate::Answer) that the method returns, if it does.
 #[must_use = "a callback does nothing until it is given to a message or an effect"]
-pub struct Then<C, T> {
+pub struct Then<C, T, A = ()> {
     pub(crate) callback: Callback,
-    types: PhantomData<fn() -> (C, T)>,
+    types: PhantomData<fn(A) -> (C, T)>,
 }
 
-impl<C, T> Then<C, T> {
+impl<C, T, A> Then<C, T, A> {
     #[doc(hidden)]
     pub fn new(method: &str, arguments: Members) -> Self {
         let callback = Callback { method: method.into(), context: arguments.close() };

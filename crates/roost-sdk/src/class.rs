@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use crate::call::to_json_within;
-use crate::runtime::{Access, Invocation};
+use crate::runtime::{Access, Ending, Invocation};
 use crate::shape::Carried;
 use crate::state::{Draft, FieldType};
 use crate::{Caller, Failure, limits, lossless, outcome};
@@ -142,6 +142,13 @@ impl Signature {
         Self { parameters, result: schema_of::<R>(), refusals: codes.into() }
     }
 
+    /// Adds the codes of the callback that answers for the method.
+    pub fn with_codes(mut self, codes: &[&'static str]) -> Self {
+        self.refusals.retain(|own| !codes.contains(own));
+        self.refusals.extend(codes);
+        self
+    }
+
     /// `result` is a JSON schema.
     pub fn declared(
         parameters: Vec<Parameter>,
@@ -224,34 +231,48 @@ pub fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Failure> {
 
 pub struct EncodedResult {
     pub(crate) json: Bytes,
-    pub(crate) unfit_as_reply: Option<Failure>,
+    pub(crate) ending: Ending,
 }
 
 impl EncodedResult {
     /// For a result that JSON cannot carry. It fails the turn only if someone awaits it.
     pub fn unfit(caller: &Caller, why: String) -> Result<Self, Failure> {
-        let unfit_as_reply = match caller {
+        let ending = match caller {
             Caller::Server(_) | Caller::User(_) => return Err(Failure::Panicked(why)),
             // The data may be the cause, so no deploy need mend it. Kept, it would hold up its sender.
-            Caller::Object(_) => Some(Failure::refused("unfit_reply", why)),
-            Caller::Itself => None,
+            Caller::Object(_) => Ending::UnfitAsReply(Failure::refused("unfit_reply", why).into()),
+            Caller::Itself => Ending::Result,
         };
-        Ok(Self { json: Bytes::from_static(b"null"), unfit_as_reply })
+        Ok(Self::without_result(ending))
+    }
+
+    pub(crate) fn without_result(ending: Ending) -> Self {
+        Self { json: Bytes::from_static(b"null"), ending }
     }
 }
 
 pub fn encode_result(caller: &Caller, result: &impl Serialize) -> Result<EncodedResult, Failure> {
-    let mut json = to_json_within(result, limits::RESULT_BYTES);
-    limits::enforce(json.len(), limits::RESULT_BYTES, "a turn may return");
-    match caller {
-        Caller::Server(_) | Caller::User(_) => lossless::check_result(result)?,
-        Caller::Object(_) => match lossless::check_outcome(result) {
-            Ok(false) => {}
-            Ok(true) => json = to_json_within(&outcome::exact(result), limits::RESULT_BYTES),
-            Err(why) => return EncodedResult::unfit(caller, why),
-        },
-        Caller::Itself => {}
+    if let Caller::Object(_) = caller {
+        return encode_reply(result).or_else(|why| EncodedResult::unfit(caller, why));
     }
+    let json = result_json(result);
+    if *caller != Caller::Itself {
+        lossless::check_result(result)?;
+    }
+    Ok(EncodedResult { json, ending: Ending::Result })
+}
+
+/// The result as a callback must be sent it, or why that would misread it.
+pub(crate) fn encode_reply(result: &impl Serialize) -> Result<EncodedResult, String> {
+    let mut json = result_json(result);
+    if lossless::check_outcome(result)? {
+        json = result_json(&outcome::exact(result));
+    }
+    Ok(EncodedResult { json, ending: Ending::Result })
+}
+
+fn result_json(result: &impl Serialize) -> Bytes {
+    let json = to_json_within(result, limits::RESULT_BYTES);
     limits::enforce(json.len(), limits::RESULT_BYTES, "a turn may return");
-    Ok(EncodedResult { json, unfit_as_reply: None })
+    json
 }

@@ -52,11 +52,18 @@ impl GuestTurn {
         self.draft.set_timer(name, Some(timer));
     }
 
-    pub fn send(&self, message: Message) {
+    /// `answers` says whether its callback answers the turn's caller.
+    pub fn send(&self, message: Message, answers: bool) {
         self.with(|turn| turn.post_untyped(message));
+        if answers {
+            self.draft.answer_by_last_message();
+        }
     }
 
-    pub fn run(&self, effect: Effect) {
+    pub fn run(&self, effect: Effect, answers: bool) {
         self.draft.push_effect(effect);
+        if answers {
+            self.draft.answer_by_last_effect();
+        }
     }
 }

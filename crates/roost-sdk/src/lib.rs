@@ -4,6 +4,7 @@
 //! A method call is a *turn*. It runs alone and to its end, and a refusal or a panic undoes all of
 //! it. Nothing that it returns, sends or starts leaves the object before its writes are durable.
 
+mod answer;
 mod app;
 mod call;
 mod class;
@@ -37,6 +38,7 @@ mod turn;
 #[doc(hidden)]
 pub mod unordered;
 
+pub use answer::Answer;
 pub use app::App;
 pub use call::{Call, Outcome, Then};
 pub use class::{Class, Refusal, State, owner_of};
@@ -53,6 +55,7 @@ pub use {http, schemars, serde, serde_json};
 /// What the macros' output refers to.
 #[doc(hidden)]
 pub mod glue {
+    pub use crate::answer::{NamedAnswer, Started};
     pub use crate::call::Members;
     pub use crate::class::{
         Audience, ClassDefinition, DEFAULT_KEY_LIFETIME, MethodDefinition, NoResult, Parameter,
@@ -70,6 +73,7 @@ compile_error!("a panic must undo its turn and spare its node: remove `panic = \
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/reference/classes.md")]
 #[doc = include_str!("../../../docs/reference/effects.md")]
+#[doc = include_str!("../../../docs/guide/transfers.md")]
 struct Manual;
 
 #[cfg(doctest)]

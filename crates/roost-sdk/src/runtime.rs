@@ -217,16 +217,38 @@ pub struct Completion {
     /// JSON.
     pub result: Bytes,
     pub changes: Changes,
-    /// Why a callback would misread `result`. It is looked for only in the turn of a message.
-    pub unfit_as_reply: Option<Failure>,
-    /// The call is to run again, and `result` is not its answer.
-    pub is_postponed: bool,
+    pub ending: Ending,
+}
+
+/// What the caller of a turn that succeeded is to hear.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// The completion's `result`.
+    Result,
+    /// Nothing yet: the call is to run again.
+    Postponed,
+    /// What the callback of [`Changes::answered_by`] says.
+    Later,
+    /// A callback's refusal, which keeps its changes.
+    Refusal(Box<Failure>),
+    /// Why a callback would misread the result. It is looked for only in the turn of a message.
+    UnfitAsReply(Box<Failure>),
+}
+
+/// One of a turn's messages or effects, by its place among those.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StartedWork {
+    Message(u32),
+    Effect(u32),
 }
 
 impl Completion {
     /// Fails the turn if a callback awaits its result, and would misread it.
-    pub fn checked(mut self, is_awaited: bool) -> Result<Self, Failure> {
-        self.unfit_as_reply.take().filter(|_| is_awaited).map_or(Ok(self), Err)
+    pub fn checked(self, is_awaited: bool) -> Result<Self, Failure> {
+        match self.ending {
+            Ending::UnfitAsReply(why) if is_awaited => Err(*why),
+            _ => Ok(self),
+        }
     }
 }
 
@@ -240,12 +262,14 @@ pub struct Changes {
     pub timers: BTreeMap<String, Option<Timer>>,
     pub messages: Vec<Message>,
     pub effects: Vec<Effect>,
+    /// The work whose callback answers the turn's caller.
+    pub answered_by: Option<StartedWork>,
 }
 
 impl Changes {
     /// When the timer `name` is to make `call` again, if that is all that changes.
     pub fn only_repeats(&self, name: &str, call: &Call) -> Option<Timestamp> {
-        let Self { delete, rows, timers, messages, effects } = self;
+        let Self { delete, rows, timers, messages, effects, .. } = self;
         let is_idle = !delete && rows.is_empty() && messages.is_empty() && effects.is_empty();
         let next = timers.get(name)?.as_ref()?;
         (is_idle && timers.len() == 1 && next.call == *call).then_some(next.at)
@@ -342,6 +366,12 @@ impl Failure {
     /// What a callback hears of an effect that has used up its attempts.
     pub fn effect_failed(last_error: impl Into<String>) -> Self {
         Self::refused("effect_failed", last_error)
+    }
+
+    /// What an object hears if the callback that was to answer it has been dropped.
+    pub fn callback_dropped() -> Self {
+        let detail = "the call began, and the callback that was to end it has been dropped";
+        Self::refused("callback_dropped", detail)
     }
 
     /// The code of a refusal.

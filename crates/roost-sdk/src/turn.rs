@@ -3,6 +3,7 @@
 
 use std::marker::PhantomData;
 
+use crate::answer::Started;
 use crate::call::to_argument;
 use crate::limits::{self, InvalidId};
 use crate::runtime::{self, Address, Callback, Invocation, Message, Timer};
@@ -96,8 +97,19 @@ impl<'a, C> Turn<'a, C> {
 
     /// Like [`send`](Self::send), and `then` receives the result or the refusal. It also hears of an
     /// id that is not valid, so that does not fail this turn.
-    pub fn ask<To: Class, R>(&mut self, id: &str, call: Call<To, R>, then: Then<C, R>) {
+    ///
+    /// If `then` returns an [`Answer`](crate::Answer), so does this, and the method must return it.
+    pub fn ask<To: Class, R, A: Started>(
+        &mut self,
+        id: &str,
+        call: Call<To, R>,
+        then: Then<C, R, A>,
+    ) -> A {
         self.post(id, call, Some(then.callback));
+        if A::IS_ANSWER {
+            self.draft.answer_by_last_message();
+        }
+        A::started()
     }
 
     /// Runs `effect` at least once, after this turn is durable.
@@ -105,13 +117,18 @@ impl<'a, C> Turn<'a, C> {
         self.start(effect, None);
     }
 
-    /// Like [`run`](Self::run), and `then` receives the result, once.
-    pub fn run_then<E: Effect>(&mut self, effect: E, then: Then<C, E::Output>) {
+    /// Like [`run`](Self::run), and `then` receives the result, once. It may answer the caller, as
+    /// that of [`ask`](Self::ask) may.
+    pub fn run_then<E: Effect, A: Started>(&mut self, effect: E, then: Then<C, E::Output, A>) -> A {
         self.start(effect, Some(then.callback));
+        if A::IS_ANSWER {
+            self.draft.answer_by_last_effect();
+        }
+        A::started()
     }
 
-    /// Has the call run again shortly, for one that needs an answer from another object first. The
-    /// turn's changes are kept, and its result is dropped. A refusal undoes this like any change.
+    /// Has the call run again shortly, for one that waits for something other than a callback of its
+    /// own. The turn's changes are kept, and its result is dropped. A refusal undoes this like any change.
     ///
     /// # Panics
     /// In the turn of a message, a timer or a callback.

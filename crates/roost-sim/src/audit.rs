@@ -6,9 +6,10 @@ use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::io::{ClientId, EffectRun, Input};
 use roost_core::request::{Operation, Outcome, Response};
 use roost_sdk::runtime::Call;
-use roost_sdk::{Class, Failure, runtime};
+use roost_sdk::{Class, Effect, Failure, runtime};
 
 use crate::Sim;
+use crate::account::Receipt;
 use crate::ask::{object_key, plain_request};
 use crate::diarist::{Charge, Diarist, Note};
 use crate::dice::{ms, secs};
@@ -87,7 +88,8 @@ impl Sim {
                 Input::EffectDone(run.ticket, Err(failure)).into(),
             );
         }
-        let output = self.payments.serve(&run).unwrap_or_else(|| {
+        let receipt = (run.name == Receipt::NAME).then(|| "null".into());
+        let output = receipt.or_else(|| self.payments.serve(&run)).unwrap_or_else(|| {
             let Charge { token } = serde_json::from_slice(&run.args).expect("a diarist's effect");
             let first = *self.audit.effects.entry(run.key.clone()).or_insert(token);
             assert_eq!(first, token, "two effects ran under the key {}", run.key);

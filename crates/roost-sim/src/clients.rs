@@ -216,7 +216,8 @@ impl Sim {
             | Problem::Overloaded
             | Problem::OldBuild
             | Problem::DiskFull
-            | Problem::Blocked => waiting.may_fail,
+            | Problem::Blocked
+            | Problem::CallbackDropped => waiting.may_fail,
         };
         let Waiting { gateway, sent, .. } = waiting;
         assert!(is_excused, "{problem:?} at node {gateway}, asked at {sent:?}: {ask:?}");

@@ -16,6 +16,7 @@
 //! sim.finish();
 //! ```
 
+pub mod account;
 mod ask;
 mod audit;
 mod backups;
@@ -59,6 +60,7 @@ mod thin_quorums;
 mod time_errors;
 mod trace;
 mod traffic;
+mod transfers;
 mod waivers;
 mod wall_clocks;
 mod watches;
@@ -90,11 +92,12 @@ use roost_core::io::ClientId;
 use roost_core::storage::MemoryDisk;
 use roost_sdk::runtime::Classes;
 pub use run::{Summary, run_seeds};
-pub use scenario::{run_hindered_outage, run_rush, run_seed};
+pub use scenario::{run_hindered_outage, run_rush, run_seed, run_transfers};
 pub use shipping::{ContinuousBackup, at_once};
 pub use strangers::{Second, Strangers};
 pub use tally::Tally;
 pub use traffic::Traffic;
+pub use transfers::{account_key, payment_request};
 pub use waivers::run_waiver;
 pub use world::{first_sites, metros};
 
@@ -220,7 +223,9 @@ impl Sim {
             dice: dice::Dice::new(seed),
             now,
             events: event_queue::EventQueue::new(),
-            classes: Arc::new(larkspur::app().with_class::<diarist::Diarist>()),
+            classes: Arc::new(
+                larkspur::app().with_class::<diarist::Diarist>().with_class::<account::Account>(),
+            ),
             lifespans: None,
             lifespans_set: Default::default(),
             machines: map.nodes.iter().map(machine).collect(),

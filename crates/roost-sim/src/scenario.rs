@@ -10,6 +10,7 @@ use crate::departures::{ROOMY_WORLDS, departures};
 use crate::dice::{Dice, ms, secs, us};
 use crate::shard_threads::SHARD_THREADS;
 use crate::thin_quorums::{SMALL_METROS, clean_stops, stand_ins};
+use crate::transfers::transfers;
 use crate::{CpuCosts, Cue, Flood, Nemesis, Seed, Sim, Tally, Traffic, metros};
 
 /// The sites in each metro, and the nodes in each site. Small worlds meet the most faults for the
@@ -70,6 +71,8 @@ pub fn run_seed(seed: Seed) -> Tally {
         return run_rush(seed);
     } else if dice.chance(0.06) {
         return crate::run_waiver(seed);
+    } else if Dice::new(Seed(seed.0.rotate_left(24))).chance(0.1) {
+        return run_transfers(seed);
     } else {
         (|sim, mut traffic| storm(sim, &mut traffic), world)
     };
@@ -101,6 +104,17 @@ pub fn run_rush(seed: Seed) -> Tally {
     sim.draw_reboots();
     let traffic = Traffic::random(&mut sim);
     rush(&mut sim, traffic);
+    sim.finish()
+}
+
+/// Calls that callbacks answer, under random faults.
+pub fn run_transfers(seed: Seed) -> Tally {
+    let mut dice = Dice::new(Seed(!seed.0));
+    let (sites, nodes_per_site) = dice.pick(&WORLDS);
+    let mut sim = Sim::threaded(seed, &metros(sites), nodes_per_site, dice.pick(&SHARD_THREADS));
+    sim.draw_reboots();
+    let traffic = Traffic::random(&mut sim);
+    transfers(&mut sim, traffic);
     sim.finish()
 }
 

@@ -14,6 +14,7 @@ use crate::audit::{Task, diarist_key};
 use crate::calls::{read, read_all, write};
 use crate::dice::{Dice, ms, us};
 use crate::on_call::OnCall;
+use crate::transfers::Transfers;
 
 const DIARISTS: [&str; 3] = ["ann", "bob@nyc2", "cy"];
 const SESSIONS: u32 = 3;
@@ -80,6 +81,7 @@ pub struct Traffic {
     last_key: u32,
     watches: Vec<ClientId>,
     on_call: OnCall,
+    pub(crate) transfers: Option<Transfers>,
 }
 
 impl Traffic {
@@ -95,6 +97,7 @@ impl Traffic {
             last_key: 1 << 20,
             watches: Vec::new(),
             on_call: OnCall::default(),
+            transfers: None,
         }
     }
 
@@ -204,6 +207,7 @@ impl Traffic {
     }
 
     fn act(&mut self, sim: &mut Sim) {
+        self.transfers.iter_mut().for_each(|transfers| transfers.act(sim));
         if self.mix.reviews > 0.0 && sim.dice.chance(self.mix.reviews) {
             let diarist = diarist_key(sim.dice.pick(&DIARISTS));
             self.on_call.act(sim, diarist);

@@ -6,6 +6,7 @@ export {
   callback,
   type Expiry,
   expireAfter,
+  type Later,
   type Method,
   type Migration,
   migration,

@@ -55,7 +55,7 @@ export abstract class Callable {
   /** @internal */
   place: number = UNLISTED;
   /** @internal */
-  readonly declared: object;
+  readonly declared: { [option: string]: unknown };
   /** @internal */
   readonly handler: Handler;
 
@@ -69,23 +69,36 @@ export class Method<Args, Result, Code = string, ReadOnly = boolean> extends Cal
   declare readonly signature: { call: (args: Args) => Result; code: Code; readOnly: ReadOnly };
 }
 
-export class Callback<Context, Value> extends Callable {
-  declare readonly receives: (context: Context, value: Value) => void;
+/** `Started` is what a turn gets for naming it: a `Later` if it answers. */
+export class Callback<Context, Value, Started = void> extends Callable {
+  declare readonly receives: (context: Context, value: Value) => Started;
 }
+
+/** Stands for what a callback will answer. Return it: the turn commits, and its caller waits. */
+export class Later<Result, Code = string> {
+  declare readonly answer: { result: Result; code: Code };
+}
+
+/** @internal A turn has at most one, so one object serves for all. */
+export const later = new Later<never, never>();
 
 /** A turn cannot wait, so its handler may not be `async`. */
 type NoPromise<R> = R extends PromiseLike<unknown> ? never : R;
+
+/** What the caller gets of a handler that returns `R`. */
+type Answered<R> = R extends Later<infer Result> ? Result : R;
+type OrNull<R> = undefined extends R ? NonNullable<R> | null : R;
 
 /** With `returns`, the result is checked and described to clients. Without, it is any JSON. */
 interface DeclareMethod<Extra extends unknown[], ReadOnly> {
   <R extends Type, M extends Members = NoMembers, const Code extends string = string>(
     options: MethodOptions<M, Code> & { returns: R },
-    handler: (args: ObjectOutput<M>, ...extra: Extra) => Input<R>,
+    handler: (args: ObjectOutput<M>, ...extra: Extra) => Input<R> | Later<Input<R>, NoInfer<Code>>,
   ): Method<ObjectInput<M>, Output<R>, Code, ReadOnly>;
   <R, M extends Members = NoMembers, const Code extends string = string>(
     options: MethodOptions<M, Code>,
     handler: (args: ObjectOutput<M>, ...extra: Extra) => NoPromise<R>,
-  ): Method<ObjectInput<M>, undefined extends R ? NonNullable<R> | null : R, Code, ReadOnly>;
+  ): Method<ObjectInput<M>, OrNull<Answered<R>>, Code, ReadOnly>;
 }
 
 /** A method that only reads. It has no clock and no caller, so it can be watched or read from a copy. */
@@ -101,10 +114,29 @@ export const write: DeclareMethod<[turn: Turn], false> = (options: object, handl
  * with a member that it lacks is kept as failed work, since that member would be lost.
  */
 export function callback<V extends Type, M extends Members = NoMembers>(
-  options: { args?: M; outcome: V },
+  options: { args?: M; outcome: V; returns?: never },
   handler: (args: ObjectOutput<M> & { outcome: Outcome<Output<V>> }, turn: Turn) => void,
-): Callback<ObjectInput<M>, Input<V>> {
-  return new Callback({ ...options, allow: "internal" }, handler);
+): Callback<ObjectInput<M>, Input<V>>;
+/**
+ * With `returns`, it also answers the caller of the turn that named it. It refuses by returning a
+ * `Refusal`, which keeps its changes: they should take back those of the call.
+ */
+export function callback<
+  V extends Type,
+  R extends Type,
+  M extends Members = NoMembers,
+  const Code extends string = string,
+>(
+  options: { args?: M; outcome: V; returns: R; refusals?: readonly Code[] },
+  handler: (
+    args: ObjectOutput<M> & { outcome: Outcome<Output<V>> },
+    turn: Turn,
+  ) => Input<R> | Refusal | Later<Input<R>, NoInfer<Code>>,
+): Callback<ObjectInput<M>, Input<V>, Later<Output<R>, Code>>;
+export function callback(options: { returns?: Type }, handler: Handler): Callable {
+  const { returns = t.json() } = options;
+  const answers = options.returns !== undefined;
+  return new Callback({ ...options, returns, answers, allow: "internal" }, handler);
 }
 
 export class Migration {

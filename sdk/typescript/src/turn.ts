@@ -3,13 +3,13 @@
 
 import type { Effect } from "./effect.js";
 import { host, type TurnFacts } from "./host.js";
-import type { Callable, Callback, Method } from "./methods.js";
+import { type Callable, type Callback, later, type Method } from "./methods.js";
 import { type ArgumentList, type Class, type Signatures, stub } from "./stub.js";
 
-/** The methods whose result is a `Reply`. Each sends a message and returns nothing. */
-export type Mailbox<C extends Class, Reply = unknown> = {
+/** The methods whose result is a `Reply`. Each sends a message. */
+export type Mailbox<C extends Class, Reply = unknown, Started = void> = {
   [Name in keyof Signatures<C>]: Signatures<C>[Name] extends { args: infer Args; result: Reply }
-    ? (...args: ArgumentList<Args>) => void
+    ? (...args: ArgumentList<Args>) => Started
     : never;
 };
 
@@ -27,24 +27,27 @@ export interface Turn extends TurnFacts {
   /** Calls another object: once, and in order with this object's other messages to it. */
   send<C extends Class>(to: C, id: string): Mailbox<C>;
 
-  /** Like `send`, and `then` receives the result or the refusal, with `context` as its arguments. */
-  ask<C extends Class, Context, Reply>(
+  /**
+   * Like `send`, and `then` receives the result or the refusal, with `context` as its arguments. If
+   * `then` has `returns`, it answers the caller, and the method must return what this gives.
+   */
+  ask<C extends Class, Context, Reply, Started>(
     to: C,
     id: string,
-    then: Callback<Context, Reply>,
+    then: Callback<Context, Reply, Started>,
     ...context: ArgumentList<NoInfer<Context>>
-  ): Mailbox<C, Reply>;
+  ): Mailbox<C, Reply, Started>;
 
   /** Runs the effect at least once, after this turn is durable. */
   run<Args>(effect: Effect<Args, unknown>, args: NoInfer<Args>): void;
 
-  /** The same, and `then` receives the result once, with `context` as its arguments. */
-  run<Args, Result, Context>(
+  /** The same, and `then` receives the result once, with `context` as its arguments. It too may answer. */
+  run<Args, Result, Context, Started>(
     effect: Effect<Args, Result>,
     args: NoInfer<Args>,
-    then: Callback<Context, NoInfer<Result>>,
+    then: Callback<Context, NoInfer<Result>, Started>,
     ...context: ArgumentList<NoInfer<Context>>
-  ): void;
+  ): Started;
 
   /** Keeps the turn's changes, drops its result, and has the client's call run again shortly. */
   postpone(): void;
@@ -52,6 +55,8 @@ export interface Turn extends TurnFacts {
   /** Drops the object's state and timers. Its messages and effects still go out. */
   delete(): void;
 }
+
+const started = (then?: Callable) => (then?.declared.answers ? later : undefined);
 
 /** One object serves every turn, since the host knows which is running. */
 export const turn: Turn = {
@@ -81,9 +86,14 @@ export const turn: Turn = {
   cancelTimer: (name) => host.cancelTimer(name),
   send: (to, id) => stub(to, (method, args) => host.send(method, id, args)),
   ask: <Stub>(to: Class, id: string, then: Callable, context: unknown = {}) =>
-    stub<Stub>(to, (method, args) => host.send(method, id, args, then.place, context)),
-  run: (effect: Callable, args: unknown, then?: Callable, context: unknown = {}) =>
-    host.run(effect.place, args, then?.place, context),
+    stub<Stub>(to, (method, args) => {
+      host.send(method, id, args, then.place, context);
+      return started(then);
+    }),
+  run: (effect: Callable, args: unknown, then?: Callable, context: unknown = {}) => {
+    host.run(effect.place, args, then?.place, context);
+    return started(then);
+  },
   postpone: () => host.postpone(),
   delete: () => host.deleteObject(),
 };

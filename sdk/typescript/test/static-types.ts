@@ -19,6 +19,10 @@ export class Mistakes {
   // @ts-expect-error: the result has another type.
   returns = read({ returns: t.int() }, () => "1");
 
+  onPaid = callback({ outcome: t.json(), returns: t.int(), refusals: ["declined"] }, () => 1);
+  // @ts-expect-error: the callback answers with another type.
+  pays = write({ returns: t.string() }, (_, turn) => turn.run(charge, { buyer: "" }, this.onPaid));
+
   others = write({}, (_, turn) => {
     // @ts-expect-error: a member is missing.
     this.seats.set(["a", 1], {});

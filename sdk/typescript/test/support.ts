@@ -4,7 +4,7 @@ import { after } from "node:test";
 
 // Inside the package, so that the files can import it by its name.
 mkdirSync("dist", { recursive: true });
-const folder = mkdtempSync(join("dist", "apps-"));
+export const folder = mkdtempSync(join("dist", "apps-"));
 after(() => rmSync(folder, { recursive: true }));
 let files = 0;
 

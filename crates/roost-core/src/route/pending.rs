@@ -149,7 +149,10 @@ impl PendingRequest {
                 Next::Answer(answer, location)
             }
             Verdict::Declined(
-                problem @ (Problem::KeyReused | Problem::KeySuperseded | Problem::KeyAmbiguous),
+                problem @ (Problem::KeyReused
+                | Problem::KeySuperseded
+                | Problem::KeyAmbiguous
+                | Problem::CallbackDropped),
             ) => Next::Fail(problem),
             // An open try is most likely the one that crashed its node, and will get no verdict.
             Verdict::Declined(Problem::Blocked) => Next::Fail(Problem::Blocked),
@@ -191,7 +194,8 @@ impl PendingRequest {
         let may_be_moving = matches!(operation, Operation::Place(_))
             && self.tries > 0
             && problem != Problem::KeyReused;
-        if changes && (self.open != 0 || may_be_repeat || may_be_moving) {
+        let has_begun = problem == Problem::CallbackDropped;
+        if changes && (self.open != 0 || may_be_repeat || may_be_moving || has_begun) {
             Outcome::Unknown
         } else {
             Outcome::NotApplied

@@ -217,6 +217,9 @@ impl From<request::Problem> for Problem {
                     "the owner's build lacks the class, method, member or schema that this needs";
                 Self::new(503, "old_build", detail)
             }
+            request::Problem::CallbackDropped => {
+                Self::new(500, "callback_dropped", Failure::callback_dropped())
+            }
             request::Problem::Blocked => {
                 Self::new(500, "blocked", "this has crashed a node, or an operator has blocked it")
             }

@@ -20,9 +20,9 @@ use crate::messages::{MailItem, ObjectPage, PageNumber};
 use crate::object::{Applied, Life, Object, raise_version, receipts, rise_to_floor};
 use crate::rows::lives::{self, Lives};
 use crate::rows::{
-    AWAITED, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, FileId, Header, IMPORT_ROW, KEY,
-    LAST_WRITE_ROW, LIVES_ROW, LastWrite, LastWriteRow, Lineage, PatchExt, RECEIPTS, RowsExt, TASK,
-    TIMER, TaskId, UNSENT, decode,
+    AWAITED, AnswerPromise, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, FileId, Header,
+    IMPORT_ROW, KEY, LAST_WRITE_ROW, LIVES_ROW, LastWrite, LastWriteRow, Lineage, PROMISE,
+    PatchExt, RECEIPTS, RowsExt, TASK, TIMER, TaskId, UNSENT, decode,
 };
 use crate::tasks::{EffectRecord, Task, Tasks, is_failed_work_row};
 use crate::txn::Txn;
@@ -93,6 +93,7 @@ pub(super) fn is_well_formed(row: &[u8], value: &[u8]) -> bool {
         FAILED => is_failed_work_row(row, value),
         KEY => holds::<KeyRecord<Timestamp>>(value),
         UNSENT => holds::<MailItem>(value),
+        AWAITED if row.starts_with(PROMISE) => holds::<AnswerPromise>(value),
         AWAITED => value.is_empty(),
         LAST_WRITE_ROW => row == LAST_WRITE_ROW && holds::<LastWriteRow>(value),
         LIVES_ROW => row == LIVES_ROW && holds::<Lives>(value),

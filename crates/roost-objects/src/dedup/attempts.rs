@@ -19,7 +19,7 @@ use roost_types::time::{Era, Now, Timestamp};
 
 use crate::messages::Attempt;
 use crate::object::Object;
-use crate::rows::{ATTEMPTS, PatchExt, RowsExt, decode, number, row};
+use crate::rows::{ATTEMPTS, PatchExt, PromiseId, RowsExt, decode, number, row};
 use crate::txn::Txn;
 
 /// A gateway's five seconds, and some for its clock to be behind.
@@ -85,7 +85,11 @@ impl Attempts {
         id: AttemptId,
         wall: Timestamp,
     ) -> Result<Option<Answer>, Verdict> {
-        if let Some(answer) = self.answers.get(&(object.stable_hash(), id)) {
+        // A placeholder may be left from an earlier stay, and its answer forgotten elsewhere.
+        let holds = |it: &&Answer| {
+            id.stamp > self.horizon || PromiseId::of_placeholder(&it.result).is_none()
+        };
+        if let Some(answer) = self.answers.get(&(object.stable_hash(), id)).filter(holds) {
             return Ok(Some(answer.clone()));
         }
         let ((era, horizon), (_, stamped)) = (Era::split(self.horizon), Era::split(id.stamp));

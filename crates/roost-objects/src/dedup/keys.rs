@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_sdk::fingerprint::{fingerprint, is_fingerprint_of};
+use roost_sdk::limits::KEY_LIFETIME;
 use roost_sdk::runtime::{Caller, Rows};
 use roost_storage::{Patch, SpaceView};
 use roost_types::codec;
@@ -21,7 +22,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::log_ages::LogAges;
 use crate::object::Object;
 use crate::rows::{
-    GenerationId, Generations, KEY, MARGIN, MIN_LIFETIME, OLD_THROUGH, PatchExt, RowsExt, decode,
+    AnswerPromise, GenerationId, Generations, KEY, MARGIN, MIN_LIFETIME, OLD_THROUGH, PROMISE,
+    PatchExt, PromiseId, RowsExt, decode,
 };
 use crate::txn::{RowWriter, Txn};
 
@@ -29,6 +31,9 @@ use crate::txn::{RowWriter, Txn};
 const USUAL_NAME_BYTES: usize = 96;
 
 const LEGACY_KEYS_PER_STEP: usize = 32;
+
+/// An object with as many open promises keeps all its keys until it has fewer.
+const PROMISES_CHECKED: usize = 1024;
 
 /// In a generation it has no expiry of its own. A legacy key has one, and so has an exported one.
 #[derive(Serialize, Deserialize)]
@@ -77,6 +82,10 @@ impl KeyRow {
     /// A key belongs to its caller, so nobody can guess their way to another's answer.
     pub fn of(request: &Request) -> Option<Self> {
         Self::of_caller(request, &request.caller)
+    }
+
+    pub fn promise(&self, txn: &Txn<'_>, object: &Object, request: &Request) -> AnswerPromise {
+        AnswerPromise::Key { name: self.name.clone(), lifetime: lifetime_of(txn, object, request) }
     }
 
     fn of_caller(request: &Request, caller: &Caller) -> Option<Self> {
@@ -206,13 +215,49 @@ pub fn file_key<'a>(
     request: &Request,
     key: &'a KeyRow,
 ) -> FiledKey<'a> {
+    let lifetime = lifetime_of(txn, object, request);
+    let id = file(txn, object, object.header.time, lifetime, key.earlier);
+    FiledKey { key, id, fingerprint: fingerprint_of(request) }
+}
+
+#[inline]
+fn lifetime_of(txn: &Txn<'_>, object: &Object, request: &Request) -> Duration {
     let classes = object.release.as_ref().map_or(&*txn.cx.classes, |it| &*it.classes);
     let class = classes.class(object.key.class());
     let method =
         class.zip(request.operation.call()).and_then(|(class, call)| class.method(&call.method));
-    let lifetime = method.map_or(MIN_LIFETIME, |method| method.key_lifetime.max(MIN_LIFETIME));
-    let id = file(txn, object, object.header.time, lifetime + MARGIN, key.earlier);
-    FiledKey { key, id, fingerprint: fingerprint_of(request) }
+    method.map_or(MIN_LIFETIME, |method| method.key_lifetime.max(MIN_LIFETIME)) + MARGIN
+}
+
+/// Puts the answer in place of the promise's placeholder, unless the session has gone on to a later
+/// write. The key's lifetime begins again.
+pub fn answer_key(
+    txn: &mut Txn<'_>,
+    object: &mut Object,
+    (name, lifetime): (&[u8], Duration),
+    promise: PromiseId,
+    answer: &Answer,
+) {
+    let found = find_key(&txn.space(&object.space), object, name);
+    let Some((earlier, stored)) = found.filter(|it| it.0 != GenerationId::LEGACY) else { return };
+    let KeyRecord::<()> { sequence, fingerprint, answer: first, .. } = decode(&stored);
+    if PromiseId::of_placeholder(&first.result) == Some(promise) {
+        let earlier = Some(Replaced::of(earlier, &stored));
+        let key = KeyRow { name: name.to_vec(), other_names: Vec::new(), sequence, earlier };
+        // A file can be edited to hold any lifetime.
+        let lifetime = lifetime.min(KEY_LIFETIME + MARGIN);
+        let id = file(txn, object, object.header.time, lifetime, earlier);
+        let filed = FiledKey { key: &key, id, fingerprint };
+        txn.write_with(&object.space, |rows| filed.write(rows, answer));
+    }
+}
+
+/// Whether a call under one of the generation's keys may still be waiting for its callback.
+fn has_open_promise(txn: &Txn<'_>, object: &Object, id: GenerationId) -> bool {
+    let rows = txn.space(&object.space);
+    let is_of_generation = |(_, promise): &(Bytes, Bytes)| matches!(decode(promise), AnswerPromise::Key { name, .. } if rows.get(&id.row(&name)).is_some());
+    let promises = rows.under(PROMISE, None, PROMISES_CHECKED);
+    promises.len() == PROMISES_CHECKED || promises.iter().any(is_of_generation)
 }
 
 /// The generation for a record that must last for `lifetime`, and as long as any that it replaces.
@@ -278,6 +323,9 @@ pub fn expire_keys(txn: &mut Txn<'_>, log_ages: &Mutex<LogAges>, object: &mut Ob
     if !unsure.is_zero() && txn.read(&OLD_THROUGH, b"") <= Some(committed) {
         object.legacy_keys_read = None;
         return object.header.keys.postpone(id, now.wall + unsure + MARGIN);
+    }
+    if object.header.awaited > 0 && has_open_promise(txn, object, id) {
+        return object.header.keys.postpone(id, now.wall + MARGIN);
     }
     if id != GenerationId::LEGACY || have_legacy_keys_expired(txn, object) {
         object.header.keys.remove(id);

@@ -6,9 +6,11 @@ mod input;
 mod lag;
 mod large_bodies;
 mod output;
+mod promised;
 
 pub use self::fair_queue::{Excess, FairQueue, WaitingRequest};
 pub use self::input::InputGate;
 pub use self::lag::Lag;
 pub use self::large_bodies::{LargeBodies, is_large};
 pub use self::output::{HeldOutput, HeldReply, OutputGate, disown};
+pub use self::promised::{PromisedTries, PromisedTry};

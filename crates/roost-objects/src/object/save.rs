@@ -12,7 +12,9 @@ use super::alarms::Alarms;
 use super::receipts::inherit_receipts;
 use super::reservation::end_reservation;
 use super::{Life, Object};
-use crate::rows::{DATA_PREFIX, HEADER_ROW, LAST_WRITE_ROW, RESERVATION_ROW, slot_space};
+use crate::rows::{
+    DATA_PREFIX, HEADER_ROW, LAST_WRITE_ROW, PromiseId, RESERVATION_ROW, slot_space,
+};
 use crate::txn::{RowWriter, Txn};
 
 /// What is left to save of a turn that changed its object.
@@ -23,6 +25,8 @@ pub struct Applied {
     pub data: BTreeMap<Bytes, Option<Bytes>>,
     /// The object was empty before, so to its users it is born now.
     pub filled: bool,
+    /// Names the callback that is to answer the turn's caller.
+    pub promise: Option<PromiseId>,
 }
 
 impl Applied {

@@ -68,8 +68,9 @@ pub struct Header {
     pub(crate) next_task: Option<TaskId>,
     /// The last number given to a task, an effect or a message.
     pub(crate) serial: u64,
-    /// Messages that wait behind others, and receivers that have yet to acknowledge some.
+    /// Messages that wait behind others.
     pub(crate) unsent: u32,
+    /// Receivers that have yet to acknowledge messages, and callbacks that have yet to answer.
     pub(crate) awaited: u32,
     /// Every idempotency key of the object is in one of these.
     pub(crate) keys: Generations,

@@ -45,6 +45,10 @@ pub const UNSENT: &[u8] = b"m";
 /// Receiver: messages to it are under way.
 pub const AWAITED: &[u8] = b"w";
 
+/// A callback's lineage: whom it is to answer. These are among the [`AWAITED`] rows and are counted
+/// with them, so they too keep an empty object from retiring. From disk format 5 on.
+pub const PROMISE: &[u8] = b"w?";
+
 /// Work that has failed, and messages that wait behind it: see `failed`.
 pub const FAILED: &[u8] = b"x";
 

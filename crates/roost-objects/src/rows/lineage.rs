@@ -91,6 +91,10 @@ impl Lineage {
         self
     }
 
+    pub(super) fn name(self) -> [u8; 16] {
+        self.name
+    }
+
     pub fn is_marked(self) -> bool {
         self.name.ends_with(&MARK)
     }

@@ -8,6 +8,7 @@ mod last_write;
 mod layout;
 mod lineage;
 pub mod lives;
+mod promise;
 mod shipping;
 mod turn_rows;
 
@@ -25,12 +26,13 @@ pub use self::layout::{
     ALARMS, ATTEMPTS, AWAITED, BEFORE_SLOTS, BOOKMARKS, CHANNELS, CONFINEMENTS, CUTS, DATA_PREFIX,
     DEPLOYS, EFFECT, FAILED, FAILED_EFFECTS_ROW, FAILING_OBJECTS, HEADER_ROW, HELD_MAIL,
     IMPORT_ROW, KEY, KEY_GENERATION, LAST_ALARM_SET, LAST_WRITE_ROW, LIFESPANS, LIVES_ROW,
-    NEWBORNS, OLD_THROUGH, OUTBOX, OWED, PASSING, PAST_MOVES_ROW, PatchExt, RECEIPTS,
+    NEWBORNS, OLD_THROUGH, OUTBOX, OWED, PASSING, PAST_MOVES_ROW, PROMISE, PatchExt, RECEIPTS,
     REFUSED_ARRIVALS, REPLACEMENT, REPLACEMENT_ROW, RESERVATION_ROW, RESIDENTS, RowsExt, SHIPPING,
     SLOT_TRAFFIC, STAGING_ROW, STAMP, TASK, TIMER, TRANSFERS, UNADDRESSED, UNSENT, UNUSED_SLOTS,
     VERSION_FLOOR, decode, number, row, slot_of_space, slot_space,
 };
 pub use self::lineage::{Descendants, Lineage, LineageStep};
+pub use self::promise::{AnswerPromise, PromiseId};
 pub use self::shipping::{LogPoint, Shipping, StoreSites};
 pub use self::turn_rows::TurnRows;
 

@@ -74,8 +74,8 @@ pub struct Addressing {
     found: Map<ObjectKey, Instant>,
     /// Questions that leave with the next flush.
     questions: BTreeMap<ShardId, Vec<ObjectKey>>,
-    /// Answers that wait for proof that this node still leads. Sorted.
-    answers: VecDeque<(RollCall, ShardId, OwnerPayload)>,
+    /// Answers, and the roll calls that must first show that this node still leads. Sorted.
+    answers: VecDeque<(Option<RollCall>, ShardId, OwnerPayload)>,
 }
 
 #[derive(Default)]
@@ -358,16 +358,24 @@ impl Tasks<'_, '_> {
                 send(shard, OwnerPayload::WhoHas { objects: objects.to_vec(), mark: *mark });
             }
         }
-        while let Some((_, asker, answer)) = answers.pop_front_if(|it| it.0 < unanswered) {
+        while let Some((_, asker, answer)) = answers.pop_front_if(|it| it.0 < Some(unanswered)) {
             send(asker, answer);
         }
     }
 
     pub fn on_who_has(&mut self, asker: ShardId, objects: &[ObjectKey], mark: MailMark) {
         let objects = objects.iter().map(|it| (it.clone(), next_shard(self.txn, it))).collect();
-        // A leader that has been replaced would answer for objects that have left since.
-        let answer = (self.txn.call_roll(), asker, OwnerPayload::Has { objects, mark });
-        self.state.addressing.answers.push_back(answer);
+        let (answer, map) = (OwnerPayload::Has { objects, mark }, &self.txn.cx.map);
+        let founders = |shard| map.shard(shard).founders.iter().map(|&it| map.node(it).site);
+        let is_twin = map.has_shard(asker)
+            && founders(self.txn.shard).all(|site| founders(asker).any(|theirs| theirs == site));
+        // A leader that has been replaced would answer for objects that have left since. Between shards
+        // of the same sites its lease is proof enough, since a wrong answer there costs only a hop.
+        let answers = &mut self.state.addressing.answers;
+        match is_twin {
+            true => answers.push_front((None, asker, answer)),
+            false => answers.push_back((Some(self.txn.call_roll()), asker, answer)),
+        }
     }
 
     pub fn on_has(

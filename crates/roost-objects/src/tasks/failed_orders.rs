@@ -103,14 +103,13 @@ impl Tasks<'_, '_> {
     fn discard_failed(&mut self, object: &mut Object, id: u64) -> Result<(), Failure> {
         let FailedWork { kind, name, task, .. } = self.require_failed(object, id)?;
         tracing::warn!(object = ?object.key, id, %kind, name, "failed work was discarded");
-        let outcome = Err(discarded(kind));
         if let Some(record) = self.effect(object, id) {
-            self.end_effect(object, id, record, outcome);
+            self.end_effect(object, id, record, Err(discarded(kind)));
         } else if let Some((work, lineage)) = self.task(object, task)
             && !self.drop_if_cancelled(object, task, &work)
         {
             self.end_task(object, task, &work);
-            self.answer_task(object, work, lineage, &outcome);
+            self.report_failure(object, work, lineage, &discarded(kind));
         }
         self.forget_failed(object, id); // An edited backup can hold a record with no work.
         Ok(())

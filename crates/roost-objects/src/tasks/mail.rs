@@ -48,7 +48,7 @@ impl Tasks<'_, '_> {
     }
 
     /// `lineage` is that of the message.
-    pub(super) fn send_reply(
+    pub fn send_reply(
         &mut self,
         object: &mut Object,
         to: &ObjectKey,

@@ -17,7 +17,8 @@ use super::Tasks;
 use super::failed::FailedWork;
 use crate::object::{Object, Precedence};
 use crate::rows::{
-    Lineage, PatchExt, REPLACEMENT, REPLACEMENT_ROW, RowsExt, TASK, TIMER, TaskId, decode, row,
+    AnswerPromise, Lineage, PatchExt, PromiseId, REPLACEMENT, REPLACEMENT_ROW, RowsExt, TASK,
+    TIMER, TaskId, decode, row,
 };
 
 /// Removing this many takes a delete about one slice of background work.
@@ -331,7 +332,7 @@ impl Tasks<'_, '_> {
             }
             None => {
                 self.end_task(object, id, &task);
-                self.answer_task(object, task, lineage, &Err(failure));
+                self.report_failure(object, task, lineage, &failure);
             }
         }
         self.save(object, Patch::default());
@@ -368,16 +369,36 @@ impl Tasks<'_, '_> {
         Some(next)
     }
 
-    /// Tells whoever waits for the task how it ended.
-    pub fn answer_task(
+    /// Tells whoever waits for the task that it has ended with no turn committed.
+    pub(super) fn report_failure(
         &mut self,
         object: &mut Object,
         task: Task,
         lineage: Lineage,
-        outcome: &Result<Bytes, Failure>,
+        failure: &Failure,
     ) {
-        if let Task::Message { from, message: Message { reply: Some(callback), .. } } = task {
-            self.send_reply(object, &from, callback.call(outcome.as_deref()), lineage);
+        match task {
+            Task::Message { from, message: Message { reply: Some(callback), .. } } => {
+                self.send_reply(object, &from, callback.call(Err(failure)), lineage);
+            }
+            // The turn that made the promise stands, so this is no refusal. A client learns that from
+            // its next try.
+            Task::Own { timer: None, .. } => {
+                let promise = self.take_promise(object, PromiseId::of_callback(lineage));
+                if let Some(AnswerPromise::Reply { to, callback, lineage }) = promise {
+                    let call = callback.call(Err(&Failure::callback_dropped()));
+                    self.send_reply(object, &to, call, lineage);
+                }
+            }
+            _ => {}
         }
+    }
+
+    pub fn take_promise(&mut self, object: &mut Object, id: PromiseId) -> Option<AnswerPromise> {
+        let awaited = object.header.awaited.checked_sub(1)?;
+        let promise = self.txn.read(&object.space, &id.row())?;
+        object.header.awaited = awaited;
+        self.txn.remove(&object.space, id.row());
+        Some(promise)
     }
 }

@@ -73,3 +73,27 @@ impl ChangeBuffer {
         assert_eq!(self.bytes, self.changes.bytes());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use roost_types::ids::Version;
+    use roost_types::request::{Answer, AttemptId};
+
+    use super::*;
+
+    #[test]
+    fn the_records_of_an_attempt_leave_in_the_order_in_which_they_came() {
+        let (mut buffer, id) =
+            (ChangeBuffer::default(), AttemptId { stamp: Default::default(), nonce: 1 });
+        for version in (0..5).map(Version) {
+            buffer.note_attempt(Attempt {
+                object: 1,
+                id,
+                answer: Answer { result: Ok("1".into()), version },
+            });
+        }
+        let sent =
+            [buffer.take(buffer.bytes() / 2), buffer.take_all()].map(|it| it.attempts).concat();
+        assert!(sent.iter().map(|it| it.answer.version.0).eq(0..5));
+    }
+}

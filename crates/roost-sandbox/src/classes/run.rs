@@ -26,6 +26,8 @@ enum Ending {
     /// The result does not fit its type, for this reason.
     Unfit(String),
     Refused(Failure),
+    /// A callback will answer.
+    Later,
 }
 
 pub fn method(
@@ -65,20 +67,34 @@ pub fn method(
         }
         let result = match call(js, exports.methods[place], &[args, turn]) {
             Ok(result) => result,
-            Err(error) => return as_refusal(js, program, method, error).map(Ending::Refused),
+            Err(error) => {
+                let Some(&Thrown(thrown)) = error.downcast_ref() else { return Err(error) };
+                let refusal = as_refusal(js, program, method, thrown)?.ok_or(error)?;
+                // It would undo what the callback did to take the call back.
+                ensure!(!method.answers, "`{}` threw a Refusal: return it", method.name);
+                return Ok(Ending::Refused(refusal));
+            }
         };
-        // As a result it would commit the turn, and tell the caller that it had succeeded.
-        ensure!(
-            !is_refusal(js, program, result)?,
-            "`{}` returned a Refusal: throw it",
-            method.name
-        );
+        if result.tag() == Tag::Object && result == exports.later {
+            return Ok(Ending::Later);
+        }
+        if let Some(refusal) = as_refusal(js, program, method, result)? {
+            // As a result it would commit the turn, and tell the caller that it had succeeded.
+            ensure!(method.answers, "`{}` returned a Refusal: throw it", method.name);
+            return Ok(Ending::Refused(refusal));
+        }
         match program.take_result(js, &method.returns, result) {
             Err(error) if error.is::<Mismatch>() => Ok(Ending::Unfit(format!("{error:#}"))),
             taken => taken.map(Ending::Returned),
         }
     })?;
     match ending {
+        Ending::Later => Ok(EncodedResult::later()),
+        Ending::Returned(result) if method.answers => EncodedResult::of_callback(Ok(result)),
+        Ending::Refused(refusal) if method.answers => {
+            EncodedResult::of_callback(Err::<(), _>(refusal))
+        }
+        Ending::Unfit(why) if method.answers => Err(Failure::Panicked(why)),
         Ending::Returned(result) => glue::encode_result(invocation.caller, &result),
         Ending::Unfit(why) => EncodedResult::unfit(invocation.caller, why),
         Ending::Refused(refusal) => Err(refusal),
@@ -120,22 +136,20 @@ fn call(js: &mut Js, handler: Value, arguments: &[Value]) -> Result<Value> {
     Ok(result)
 }
 
-/// Any error but a thrown `Refusal` is passed on.
 fn as_refusal(
     js: &mut Js,
     program: &Program,
     method: &Method,
-    error: wasmtime::Error,
-) -> Result<Failure> {
-    let Some(&Thrown(thrown)) = error.downcast_ref() else { return Err(error) };
-    if !is_refusal(js, program, thrown)? {
-        return Err(error);
+    value: Value,
+) -> Result<Option<Failure>> {
+    if !is_refusal(js, program, value)? {
+        return Ok(None);
     }
-    let mut text = |name| js.get_named(thrown, name).and_then(|value| js.lossy_text(value));
+    let mut text = |name| js.get_named(value, name).and_then(|value| js.lossy_text(value));
     let (code, detail) = (text("code")?, text("detail")?);
     let is_listed = method.refusals.as_ref().is_none_or(|codes| codes.contains(&code));
     ensure!(is_listed, "`{}` refused with `{code}`, which its `refusals` do not list", method.name);
-    Ok(Failure::Refused { code, detail })
+    Ok(Some(Failure::Refused { code, detail }))
 }
 
 fn is_refusal(js: &mut Js, program: &Program, value: Value) -> Result<bool> {

@@ -68,7 +68,8 @@ fn send(js: &mut Js, [method, id, args, then, context]: Arguments) -> Result<Val
         let method = listed(&scope.program.description.methods, method, "method")?;
         let to = Address { class: method.class.clone(), id: text(js, id, "an id")? };
         let call = scope.program.take_call(js, method, args)?;
-        turn.send(Message { to, call, reply: scope.callback(js, then, context)? });
+        let (reply, answers) = scope.callback(js, then, context)?;
+        turn.send(Message { to, call, reply }, answers);
         Ok(Value::UNDEFINED)
     })
 }
@@ -76,12 +77,14 @@ fn send(js: &mut Js, [method, id, args, then, context]: Arguments) -> Result<Val
 fn run(js: &mut Js, [effect, args, then, context, ..]: Arguments) -> Result<Value> {
     with_turn(js, |js, scope, turn| {
         let effect = listed(&scope.program.description.effects, effect, "effect")?;
-        turn.run(Effect {
+        let (then, answers) = scope.callback(js, then, context)?;
+        let effect = Effect {
             name: effect.name.clone(),
             args: scope.program.take(js, &effect.args, args, &effect.name)?.to_json(),
             max_attempts: effect.max_attempts.map_or(DEFAULT_MAX_ATTEMPTS, u32::from),
-            then: scope.callback(js, then, context)?,
-        });
+            then,
+        };
+        turn.run(effect, answers);
         Ok(Value::UNDEFINED)
     })
 }
@@ -117,13 +120,19 @@ impl TurnScope {
         Ok(method)
     }
 
-    fn callback(&self, js: &mut Js, method: Value, context: Value) -> Result<Option<Callback>> {
+    /// With whether it answers the turn's caller.
+    fn callback(
+        &self,
+        js: &mut Js,
+        method: Value,
+        context: Value,
+    ) -> Result<(Option<Callback>, bool)> {
         if method == Value::UNDEFINED {
-            return Ok(None);
+            return Ok((None, false));
         }
         let method = self.own_method(method)?;
         ensure!(method.outcome.is_some(), "`{}` must be declared with `callback`", method.name);
-        let Call { method, args: context } = self.program.take_call(js, method, context)?;
-        Ok(Some(Callback { method, context }))
+        let Call { method: name, args: context } = self.program.take_call(js, method, context)?;
+        Ok((Some(Callback { method: name, context }), method.answers))
     }
 }

@@ -16,7 +16,9 @@ use futures_util::future::BoxFuture;
 use crate::class::{ClassDefinition, EncodedResult, MethodDefinition};
 use crate::edge::{self, Edge, Objects, Route, Router};
 use crate::effect::{Attempt, EffectHandlers, panic_message};
-use crate::runtime::{self, Changes, ClassInfo, Classes, Completion, Invocation, MethodInfo};
+use crate::runtime::{
+    self, Changes, ClassInfo, Classes, Completion, Ending, Invocation, MethodInfo,
+};
 use crate::shape::{Carried, ClassShape, Declared, Description, Gaps, Manifest};
 use crate::state::{Draft, Guard, Unreadable};
 use crate::{Caller, Class, Effect, EffectError, Failure, limits};
@@ -332,7 +334,7 @@ fn run_turn(
         }
         _ => {}
     }
-    let EncodedResult { json: result, unfit_as_reply } = (method.run)(invocation, &draft)?;
+    let EncodedResult { json: result, ending } = (method.run)(invocation, &draft)?;
     let changes = draft.take_changes();
     // A message's result may go to a callback, which may store it. That of a writing method is kept
     // under its key, and would outlast the deploy.
@@ -342,5 +344,10 @@ fn run_turn(
         return Err(waiting_for(path, caller));
     }
     let result = if draft.guard.met().is_some() { edge::mark_as_partial(&result) } else { result };
-    Ok(Completion { result, changes, unfit_as_reply, is_postponed: draft.is_postponed.get() })
+    let ending = if draft.is_postponed.get() { Ending::Postponed } else { ending };
+    if changes.answered_by.is_some() != matches!(ending, Ending::Later) {
+        let rule = "a turn whose callback answers must return what `ask` or `run` gave it";
+        return Err(Failure::Panicked(rule.into()));
+    }
+    Ok(Completion { result, changes, ending })
 }

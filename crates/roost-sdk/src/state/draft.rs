@@ -7,7 +7,9 @@ use bytes::Bytes;
 
 use super::Guard;
 use crate::limits;
-use crate::runtime::{Call, Callback, Changes, Direction, Effect, KeyRange, Message, Rows, Timer};
+use crate::runtime::{
+    Call, Callback, Changes, Direction, Effect, KeyRange, Message, Rows, StartedWork, Timer,
+};
 
 /// Counted for each row, timer, message and effect, so that tiny ones are limited too.
 const ITEM_OVERHEAD_BYTES: usize = 16;
@@ -100,6 +102,22 @@ impl Draft {
         self.count_write(effect.args.len() + callback_bytes(&effect.then));
         self.changes.borrow_mut().effects.push(effect);
         self.count_tasks();
+    }
+
+    /// Has the callback of the last message answer the turn's caller.
+    pub(crate) fn answer_by_last_message(&self) {
+        let count = self.changes.borrow().messages.len() as u32;
+        self.answer_by(StartedWork::Message(count - 1));
+    }
+
+    pub(crate) fn answer_by_last_effect(&self) {
+        let count = self.changes.borrow().effects.len() as u32;
+        self.answer_by(StartedWork::Effect(count - 1));
+    }
+
+    fn answer_by(&self, work: StartedWork) {
+        let earlier = self.changes.borrow_mut().answered_by.replace(work);
+        assert!(earlier.is_none(), "a turn may name only one callback that answers");
     }
 
     pub(crate) fn delete_object(&self) {

@@ -7,10 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::kept::{Kept, KeptWork, Work};
+use super::asker::{AnswerSlot, Asker};
+use super::kept::{Kept, KeptWork, WaitingEffect, Work};
 use crate::failed::{Cause, History, NEVER, discarded};
 use crate::limits::{InvalidId, is_valid_id};
-use crate::runtime::{Address, Call, Changes, Classes, Effect, Invocation, Message, Timer};
+use crate::runtime::{
+    Address, Call, Changes, Classes, Ending, Invocation, Message, StartedWork, Timer,
+};
 use crate::shape::{Gaps, Misfit, ShapeRecord};
 use crate::{App, Caller, Failure, Outcome, Timestamp};
 
@@ -35,7 +38,7 @@ pub struct Host {
     mail: VecDeque<Mail>,
     /// Counts the timers that have been set.
     timers_set: u64,
-    effects: Vec<(Address, Effect)>,
+    effects: Vec<WaitingEffect>,
     pub kept: KeptWork,
     minted_ids: u64,
 }
@@ -52,8 +55,17 @@ struct Object {
 }
 
 enum Mail {
-    Message { from: Address, message: Message },
-    Reply { to: Address, call: Call },
+    Message { from: Address, message: Message, asker: Asker },
+    Reply { to: Address, call: Call, asker: Asker },
+}
+
+/// How a turn that committed has ended.
+enum Turned {
+    Answered(Outcome<Bytes>),
+    Postponed,
+    /// The callback of the mail at this place answers.
+    AfterMail(usize),
+    AfterEffect(usize),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -144,17 +156,26 @@ impl Host {
     }
 
     pub fn call(&mut self, object: &Address, call: &Call, caller: &Caller) -> Outcome<Bytes> {
+        let waits = "the callback that is to answer waits for an effect, or for failed work";
+        let answer = self.start(object, call, caller).get().cloned();
+        answer.unwrap_or_else(|| Err(Failure::refused("unavailable", waits)))
+    }
+
+    pub fn start(&mut self, object: &Address, call: &Call, caller: &Caller) -> AnswerSlot {
         let deadline = self.now + LONGEST_POSTPONEMENT;
         let mut pause = Duration::ZERO;
         while self.now < deadline {
-            let outcome = self.turn(object, call, caller, Occasion::Other);
-            self.advance(Duration::ZERO);
-            if let Some(outcome) = outcome.transpose() {
-                return outcome;
+            let turned = self.turn(object, call, caller, Occasion::Other);
+            if !matches!(turned, Ok(Turned::Postponed)) {
+                let slot = AnswerSlot::default();
+                self.pass_on(Asker::Client(Arc::clone(&slot)), turned);
+                self.advance(Duration::ZERO);
+                return slot;
             }
             self.advance(std::mem::replace(&mut pause, BETWEEN_TRIES));
         }
-        Err(Failure::refused("unavailable", "the call was postponed until its time was up"))
+        let late = Failure::refused("unavailable", "the call was postponed until its time was up");
+        Arc::new(Err(late).into())
     }
 
     /// Those that this build cannot read are kept as failed work.
@@ -163,25 +184,27 @@ impl Host {
         &mut self,
         name: &str,
         read: impl Fn(&Bytes, &Gaps) -> Outcome<E>,
-    ) -> Option<(Address, Effect, E)> {
+    ) -> Option<(WaitingEffect, E)> {
         loop {
-            let oldest = self.effects.iter().position(|(_, effect)| effect.name == name)?;
-            let (origin, effect) = self.effects.remove(oldest);
-            match read(&effect.args, &self.gaps) {
-                Ok(args) => return Some((origin, effect, args)),
-                Err(why) => {
-                    self.kept.keep_effect((origin, effect), Cause::Unsupported, &why, self.now)
-                }
+            let oldest = self.effects.iter().position(|(_, effect, _)| effect.name == name)?;
+            let waiting = self.effects.remove(oldest);
+            match read(&waiting.1.args, &self.gaps) {
+                Ok(args) => return Some((waiting, args)),
+                Err(why) => self.kept.keep_effect(waiting, Cause::Unsupported, &why, self.now),
             }
         }
     }
 
-    pub fn finish_effect(&mut self, origin: Address, effect: Effect, outcome: Outcome<Bytes>) {
+    pub fn finish_effect(
+        &mut self,
+        (origin, effect, asker): WaitingEffect,
+        outcome: Outcome<Bytes>,
+    ) {
         match (&effect.then, outcome) {
             (None, Err(failure)) => {
-                self.kept.keep_effect((origin, effect), Cause::Exhausted, &failure, self.now)
+                self.kept.keep_effect((origin, effect, asker), Cause::Exhausted, &failure, self.now)
             }
-            (_, outcome) => self.answer(origin, Work::Effect(effect), &outcome),
+            (_, outcome) => self.call_back((origin, effect, asker), outcome),
         }
         self.advance(Duration::ZERO);
     }
@@ -194,7 +217,7 @@ impl Host {
     pub fn discard(&mut self, number: u64) {
         let Kept { object, work, .. } = self.kept.all.remove(&number).expect(HAS_ENDED);
         let outcome = Err(discarded(work.kind()));
-        self.answer(object, work, &outcome);
+        self.answer(object, work, outcome);
         self.advance(Duration::ZERO);
     }
 
@@ -262,7 +285,7 @@ impl Host {
 
     fn next_mail(&mut self) -> Option<Mail> {
         let may_pass = |mail: &Mail| match mail {
-            Mail::Message { from, message } => {
+            Mail::Message { from, message, .. } => {
                 self.kept.senders_to(&message.to).all(|it| it != from)
             }
             Mail::Reply { .. } => true,
@@ -272,14 +295,16 @@ impl Host {
 
     fn deliver(&mut self, mail: Mail) {
         let (to, work) = match mail {
-            Mail::Message { from, message } => {
-                (message.to.clone(), Work::Message { from, message })
+            Mail::Message { from, message, asker } => {
+                (message.to.clone(), Work::Message { from, message, asker })
             }
-            Mail::Reply { to, call } => return self.run(to, Work::Callback(call), None),
+            Mail::Reply { to, call, asker } => {
+                return self.run(to, Work::Callback(call, asker), None);
+            }
         };
         match is_valid_id(&to.id) {
             true => self.run(to, work, None),
-            false => self.answer(to, work, &Err(Failure::BadArguments(InvalidId.to_string()))),
+            false => self.answer(to, work, Err(Failure::BadArguments(InvalidId.to_string()))),
         }
     }
 
@@ -291,8 +316,11 @@ impl Host {
 
     /// Keeps the work if it fails, under the number that it had if this is not its first try.
     fn run(&mut self, object: Address, work: Work, earlier: Option<(u64, History, bool)>) {
+        if let Work::Effect(effect, asker) = work {
+            return self.effects.push((object, effect, asker));
+        }
         let outcome = match &work {
-            Work::Message { from, message } => self.turn(
+            Work::Message { from, message, .. } => self.turn(
                 &object,
                 &message.call,
                 &Caller::Object(from.clone()),
@@ -301,10 +329,9 @@ impl Host {
             Work::Timer { name, call } => {
                 self.turn(&object, call, &Caller::Itself, Occasion::Timer(name))
             }
-            Work::Callback(call) => self.turn(&object, call, &Caller::Itself, Occasion::Other),
-            Work::Effect(effect) => return self.effects.push((object, effect.clone())),
+            Work::Callback(call, _) => self.turn(&object, call, &Caller::Itself, Occasion::Other),
+            Work::Effect(..) => unreachable!("it has been put back"),
         };
-        let outcome = outcome.map(|result| result.expect("only a call can be postponed"));
         if let Err(failure) = &outcome {
             let (number, history, is_seen) = match earlier {
                 Some((number, history, is_seen)) => (number, Some(history), is_seen),
@@ -316,31 +343,61 @@ impl Host {
                 return;
             }
         }
-        self.answer(object, work, &outcome);
+        self.answer(object, work, outcome);
     }
 
     /// Tells whoever waits for the work how it ended.
-    fn answer(&mut self, object: Address, work: Work, outcome: &Outcome<Bytes>) {
+    fn answer(&mut self, object: Address, work: Work, outcome: Outcome<Turned>) {
         match work {
-            // It follows the messages that the answering turn has sent.
-            Work::Message { from, message: Message { reply: Some(callback), .. } } => self
-                .mail
-                .push_back(Mail::Reply { to: from, call: callback.call(outcome.as_deref()) }),
-            Work::Effect(Effect { then: Some(callback), .. }) => {
-                self.run(object, Work::Callback(callback.call(outcome.as_deref())), None)
+            Work::Message { from, message: Message { reply: Some(callback), .. }, asker } => {
+                self.pass_on(Asker::Object(from, callback, asker.into()), outcome)
+            }
+            Work::Effect(effect, asker) => {
+                let failure = outcome.err().expect("an effect has no turn to succeed in");
+                self.call_back((object, effect, asker), Err(failure));
+            }
+            Work::Callback(_, asker) => {
+                self.pass_on(asker, outcome.or(Err(Failure::callback_dropped())))
             }
             _ => {}
         }
     }
 
-    /// `None` if the call was postponed.
+    fn call_back(&mut self, (origin, effect, asker): WaitingEffect, outcome: Outcome<Bytes>) {
+        if let Some(callback) = effect.then {
+            self.run(origin, Work::Callback(callback.call(outcome.as_deref()), asker), None);
+        }
+    }
+
+    /// Comes straight after the turn, while its mail and its effects are still in their places.
+    fn pass_on(&mut self, asker: Asker, turned: Outcome<Turned>) {
+        match (turned.unwrap_or_else(|failure| Turned::Answered(Err(failure))), asker) {
+            (_, Asker::Nobody) => {}
+            (Turned::Answered(outcome), Asker::Client(slot)) => _ = slot.set(outcome),
+            // It follows the messages that the answering turn has sent.
+            (Turned::Answered(outcome), Asker::Object(to, callback, asker)) => {
+                let call = callback.call(outcome.as_deref());
+                self.mail.push_back(Mail::Reply { to, call, asker: *asker });
+            }
+            (Turned::AfterMail(place), waiting) => {
+                let (Mail::Message { asker, .. } | Mail::Reply { asker, .. }) =
+                    &mut self.mail[place];
+                *asker = waiting;
+            }
+            (Turned::AfterEffect(place), waiting) => self.effects[place].2 = waiting,
+            (Turned::Postponed, _) => {
+                unreachable!("only a call can be postponed, and it runs again")
+            }
+        }
+    }
+
     fn turn(
         &mut self,
         address: &Address,
         call: &Call,
         caller: &Caller,
         occasion: Occasion<'_>,
-    ) -> Outcome<Option<Bytes>> {
+    ) -> Outcome<Turned> {
         let object = self.objects.get(address);
         let completion = self.app.invoke_lacking(
             &self.gaps,
@@ -356,6 +413,17 @@ impl Host {
             },
         );
         let completion = completion?.checked(occasion == Occasion::Asked)?;
+        let turned = match (completion.changes.answered_by, completion.ending) {
+            (Some(StartedWork::Message(nth)), _) => {
+                Turned::AfterMail(self.mail.len() + nth as usize)
+            }
+            (Some(StartedWork::Effect(nth)), _) => {
+                Turned::AfterEffect(self.effects.len() + nth as usize)
+            }
+            (None, Ending::Postponed) => Turned::Postponed,
+            (None, Ending::Refusal(refusal)) => Turned::Answered(Err(*refusal)),
+            (None, _) => Turned::Answered(Ok(completion.result)),
+        };
         if completion.changes != Changes::default() {
             let spins = match occasion {
                 Occasion::Timer(name) => (completion.changes.only_repeats(name, call))
@@ -365,16 +433,19 @@ impl Host {
             };
             self.commit(address, completion.changes, spins);
         }
-        Ok((!completion.is_postponed).then_some(completion.result))
+        Ok(turned)
     }
 
     /// `spins` is the turn's timer, if `changes` only set it again for now.
     fn commit(&mut self, address: &Address, changes: Changes, spins: Option<&str>) {
         *self.versions.entry(address.clone()).or_default() += 1;
         let fills = changes.fills();
-        let posted = |message| Mail::Message { from: address.clone(), message };
+        let posted =
+            |message| Mail::Message { from: address.clone(), message, asker: Asker::Nobody };
         self.mail.extend(changes.messages.into_iter().map(posted));
-        self.effects.extend(changes.effects.into_iter().map(|started| (address.clone(), started)));
+        self.effects.extend(
+            changes.effects.into_iter().map(|started| (address.clone(), started, Asker::Nobody)),
+        );
         self.kept.cancel_timers(address, |name| changes.timers.contains_key(name));
         if changes.delete {
             self.delete(address);

@@ -2,15 +2,19 @@
 
 use std::collections::BTreeMap;
 
+use super::asker::Asker;
 use crate::failed::{Cause, History, Kind, NEVER};
 use crate::runtime::{Address, Call, Effect, Message};
 use crate::{Failure, Timestamp};
 
+/// With the object that started it.
+pub type WaitingEffect = (Address, Effect, Asker);
+
 pub enum Work {
-    Message { from: Address, message: Message },
+    Message { from: Address, message: Message, asker: Asker },
     Timer { name: String, call: Call },
-    Callback(Call),
-    Effect(Effect),
+    Callback(Call, Asker),
+    Effect(Effect, Asker),
 }
 
 impl Work {
@@ -18,8 +22,8 @@ impl Work {
         match self {
             Self::Message { .. } => Kind::Message,
             Self::Timer { .. } => Kind::Timer,
-            Self::Callback(_) => Kind::Callback,
-            Self::Effect(_) => Kind::Effect,
+            Self::Callback(..) => Kind::Callback,
+            Self::Effect(..) => Kind::Effect,
         }
     }
 
@@ -28,8 +32,8 @@ impl Work {
         match self {
             Self::Message { message: Message { call, .. }, .. }
             | Self::Timer { call, .. }
-            | Self::Callback(call) => &call.method,
-            Self::Effect(effect) => &effect.name,
+            | Self::Callback(call, _) => &call.method,
+            Self::Effect(effect, _) => &effect.name,
         }
     }
 }
@@ -59,13 +63,14 @@ impl KeptWork {
     /// Until an operator retries it, or a deploy if `cause` blames the build.
     pub fn keep_effect(
         &mut self,
-        (object, effect): (Address, Effect),
+        (object, effect, asker): WaitingEffect,
         cause: Cause,
         why: &Failure,
         now: Timestamp,
     ) {
         let history = History { cause, ..History::after(None, why, now) };
-        let kept = Kept { object, work: Work::Effect(effect), history, due: NEVER, is_seen: false };
+        let kept =
+            Kept { object, work: Work::Effect(effect, asker), history, due: NEVER, is_seen: false };
         let number = self.next_number();
         self.all.insert(number, kept);
     }

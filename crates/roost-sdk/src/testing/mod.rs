@@ -1,9 +1,11 @@
 //! Tests classes with no cluster. Time moves only when the test moves it, messages arrive before
 //! the call that sent them returns, and effects wait for the test to answer them.
 
+mod asker;
 mod host;
 mod kept;
 
+use std::marker::PhantomData;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -11,7 +13,9 @@ use bytes::Bytes;
 use futures_util::future::{self, BoxFuture};
 use serde::de::DeserializeOwned;
 
+pub use self::asker::StartedCall;
 use self::host::Host;
+use self::kept::WaitingEffect;
 use crate::edge::{ObjectCall, Objects, Problem, Response};
 use crate::effect::encode_output;
 use crate::failed::{Cause, Kind};
@@ -41,6 +45,17 @@ impl World {
     pub fn call<C: Class, R: DeserializeOwned>(&self, id: &str, call: Call<C, R>) -> Outcome<R> {
         let json = self.host().call(&address(C::NAME, id), &call.untyped, &self.caller)?;
         Ok(serde_json::from_slice(&json).expect("the result reads back as its own type"))
+    }
+
+    /// For a call that is answered only once the test has ended an effect, or mended failed work.
+    pub fn start<C: Class, R>(&self, id: &str, call: Call<C, R>) -> StartedCall<R> {
+        self.start_in(C::NAME, id, &call.untyped)
+    }
+
+    #[doc(hidden)]
+    pub fn start_in<R>(&self, class: &str, id: &str, call: &runtime::Call) -> StartedCall<R> {
+        let slot = self.host().start(&address(class, id), call, &self.caller);
+        StartedCall { slot, result: PhantomData }
     }
 
     /// A call as it arrives over HTTP, for input that the types would not allow.
@@ -90,8 +105,8 @@ impl World {
         name: &str,
         read: impl Fn(&Bytes, &Gaps) -> Outcome<E>,
     ) -> Option<StartedEffect<E>> {
-        let (origin, effect, args) = self.host().take_effect(name, read)?;
-        Some(StartedEffect { args, origin, effect, host: Arc::clone(&self.host) })
+        let (waiting, args) = self.host().take_effect(name, read)?;
+        Some(StartedEffect { args, waiting, host: Arc::clone(&self.host) })
     }
 
     /// The work whose last try failed, oldest first, as `roost failed list` shows it.
@@ -198,8 +213,7 @@ pub struct FailedWork {
 /// An effect whose result the test decides.
 pub struct StartedEffect<E> {
     pub args: E,
-    origin: Address,
-    effect: runtime::Effect,
+    waiting: WaitingEffect,
     host: Arc<Mutex<Host>>,
 }
 
@@ -207,7 +221,7 @@ impl<E: Effect> StartedEffect<E> {
     /// # Panics
     /// If a cluster would not take the output.
     pub fn succeed(self, output: E::Output) {
-        let output = encode_output(&output, self.effect.then.is_some())
+        let output = encode_output(&output, self.waiting.1.then.is_some())
             .unwrap_or_else(|why| panic!("{}: {why}", E::NAME));
         self.finish(Ok(output));
     }
@@ -222,7 +236,7 @@ impl<E> StartedEffect<E> {
     /// An output is JSON.
     #[doc(hidden)]
     pub fn finish(self, outcome: Outcome<Bytes>) {
-        lock(&self.host).finish_effect(self.origin, self.effect, outcome);
+        lock(&self.host).finish_effect(self.waiting, outcome);
     }
 }
 

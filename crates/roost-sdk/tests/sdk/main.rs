@@ -1,5 +1,6 @@
 //! The SDK's promises, told through small classes.
 
+mod answers;
 mod callers;
 mod describing;
 mod edge;

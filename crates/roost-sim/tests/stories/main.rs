@@ -1,5 +1,6 @@
 //! Short stories on a simulated cluster. Most end with [`Sim::finish`], which checks their history.
 
+mod answering_callbacks;
 mod backups;
 mod bad_disks;
 mod barriers;

@@ -217,6 +217,8 @@ pub enum Problem {
     DiskFull,
     /// The call has crashed a node, or an operator has blocked it. From wire version 6 on.
     Blocked,
+    /// The call began, and the callback that was to answer it has been dropped. From wire version 6 on.
+    CallbackDropped,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -344,7 +346,7 @@ pub enum Verdict {
     /// This try was not applied, since its flow wants more than its share of the object's time.
     OverShare,
     /// The leader lost its place before this try's turn was committed, and it may yet be. Or the
-    /// turn changed something and postponed the call.
+    /// turn changed something, and postponed the call or left it to a callback that has yet to run.
     Unknown { shard: ShardId },
     /// Takes the place of `Answered` for a snapshot read, from wire version 6 on.
     ReadBy { answer: Answer, location: Option<Location>, process: ProcessId },

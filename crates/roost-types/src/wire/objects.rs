@@ -172,21 +172,23 @@ impl MigrationChunk {
     }
 
     /// Takes out about `budget` bytes. Cleared prefixes go first, or they would drop later rows.
+    /// Attempts keep their order, since a callback's answer follows its placeholder.
     pub fn split_off(&mut self, budget: usize) -> Self {
         let mut part = Self::default();
         part.patch.cleared = std::mem::take(&mut self.patch.cleared);
         let mut bytes = 0;
-        while bytes < budget {
-            if let Some((key, value)) = self.patch.rows.pop_first() {
-                bytes += row_cost(&key, value.as_ref());
-                part.patch.rows.insert(key, value);
-            } else if let Some(attempt) = self.attempts.pop() {
-                bytes += attempt.bytes();
-                part.attempts.push(attempt);
-            } else {
-                break;
-            }
+        while bytes < budget
+            && let Some((key, value)) = self.patch.rows.pop_first()
+        {
+            bytes += row_cost(&key, value.as_ref());
+            part.patch.rows.insert(key, value);
         }
+        let mut count = 0;
+        while bytes < budget && count < self.attempts.len() {
+            bytes += self.attempts[count].bytes();
+            count += 1;
+        }
+        part.attempts.extend(self.attempts.drain(..count));
         part
     }
 }

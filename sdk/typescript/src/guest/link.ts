@@ -3,7 +3,7 @@
 
 import type { App } from "../app.js";
 import { UNLISTED } from "../host.js";
-import { type Callable, Callback, Expiry, Method, Migration, Refusal } from "../methods.js";
+import { type Callable, Callback, Expiry, later, Method, Migration, Refusal } from "../methods.js";
 import { Field } from "../state.js";
 import { type Class, defineStub } from "../stub.js";
 import { turn } from "../turn.js";
@@ -84,6 +84,7 @@ export function link(app: App | undefined) {
     effects: effects.map(effectRunner),
     routes: routes.map(routeRunner),
     turn,
+    later,
     isRefusal: (thrown: unknown) => thrown instanceof Refusal,
     settle,
     result,

@@ -44,7 +44,11 @@ export type TestObject<C extends Class> = {
 
 type ClassName<A extends App> = keyof A["classes"] & string;
 
+type Progress = { result: unknown } | { waiting: number };
+
 let worlds = 0;
+/** Each wakes a call that waits for its callback, once the test has done something more. */
+const waitingCalls: (() => void)[] = [];
 
 /** An app's objects in memory, called as a server unless `user` says otherwise. */
 export class World<A extends App> {
@@ -76,10 +80,13 @@ export class World<A extends App> {
     return new World(this.#identity.world, name);
   }
 
-  /** A call that is refused or fails rejects with a `Problem`. */
+  /**
+   * A call that is refused or fails rejects with a `Problem`. One that an effect's callback answers
+   * settles once the test has ended that effect.
+   */
   object<Name extends ClassName<A>>(name: Name, id: string): TestObject<A["classes"][Name]> {
     const call = (method: string, args: unknown = {}) =>
-      this.#send("call", { class: name, id, method, args: JSON.stringify(args) });
+      this.#call({ class: name, id, method, args: JSON.stringify(args) });
     // With a method `then`, the object would be taken for a promise.
     const get = (_: object, method: string | symbol) =>
       typeof method === "string" && method !== "then" ? call.bind(null, method) : undefined;
@@ -160,7 +167,20 @@ export class World<A extends App> {
     return this.close();
   }
 
+  async #call(details: object): Promise<unknown> {
+    let asked = this.#send<Progress>("call", details);
+    for (;;) {
+      const nextStep = new Promise<void>((wake) => waitingCalls.push(wake));
+      const progress = await asked;
+      if ("result" in progress) return progress.result;
+      await nextStep;
+      asked = send({ ...this.#identity, command: "answer", call: progress.waiting });
+    }
+  }
+
   #send<Result>(command: string, details: object = {}): Promise<Result> {
-    return send({ ...this.#identity, command, ...details });
+    const sent = send<Result>({ ...this.#identity, command, ...details });
+    for (const wake of waitingCalls.splice(0)) wake();
+    return sent;
   }
 }

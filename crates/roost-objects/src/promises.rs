@@ -1,0 +1,88 @@
+//! Lets a callback answer the call or the message whose turn asked for it.
+//!
+//! That turn commits with a [`AnswerPromise`], and a client's call is recorded as any write is, with a
+//! placeholder for its result. So no repeat runs it again. The callback's turn puts its answer in the
+//! record, in the same log entry as its changes. All of this is rows, so it outlasts whatever they do.
+
+use bytes::Bytes;
+use roost_sdk::runtime::{Failure, Message};
+use roost_types::request::{Answer, Problem, Verdict};
+
+use super::dedup::answer_key;
+use super::gates::{HeldOutput, HeldReply, PromisedTry};
+use super::leader::Owner;
+use super::object::Object;
+use super::rows::{AnswerPromise, Lineage, PromiseId};
+use super::tasks::Task;
+
+/// The caller saves the object after each of these.
+impl Owner<'_> {
+    pub fn make_promise(&mut self, object: &mut Object, id: PromiseId, promise: &AnswerPromise) {
+        object.header.awaited += 1;
+        self.txn.put(&object.space, id.row(), promise);
+    }
+
+    /// Tells whoever waits for a task how its turn ended. If the outcome is a placeholder, they go on
+    /// to wait for that promise.
+    pub fn pass_on_outcome(
+        &mut self,
+        object: &mut Object,
+        task: Task,
+        lineage: Lineage,
+        result: Result<Bytes, Failure>,
+    ) {
+        let id = PromiseId::of_callback(lineage);
+        let promise = match task {
+            Task::Message { from, message: Message { reply: Some(callback), .. } } => {
+                Some(AnswerPromise::Reply { to: from, callback, lineage })
+            }
+            Task::Own { timer: None, .. } => self.tasks().take_promise(object, id),
+            _ => None,
+        };
+        let Some(promise) = promise else { return };
+        let next = PromiseId::of_placeholder(&result);
+        if let Some(next) = next {
+            self.make_promise(object, next, &promise);
+        }
+        let answer = Answer { result, version: object.header.version };
+        match promise {
+            AnswerPromise::Reply { .. } if next.is_some() => return,
+            AnswerPromise::Reply { to, callback, lineage: asked } => {
+                let call = callback.call(answer.result.as_deref());
+                return self.tasks().send_reply(object, &to, call, asked.traced(lineage.trace));
+            }
+            AnswerPromise::Key { name, lifetime } => {
+                answer_key(&mut self.txn, object, (&name, lifetime), id, &answer);
+            }
+            AnswerPromise::Attempt(Some(attempt)) => {
+                self.state.attempts.record(&mut self.txn, object, attempt, &answer);
+            }
+            AnswerPromise::Attempt(None) => {}
+        }
+        for waiting in self.state.promised.take(&object.key, id) {
+            match next {
+                Some(next) => self.state.promised.add(&object.key, next, waiting),
+                None => self.answer_try(object, waiting, answer.clone()),
+            }
+        }
+    }
+
+    fn answer_try(&mut self, object: &Object, waiting: PromisedTry, answer: Answer) {
+        let (PromisedTry { to, mut timing, since }, now) = (waiting, self.txn.cx.now.instant);
+        timing.turn += now - since;
+        let location = object.location(self.txn.shard);
+        let verdict = Verdict::Answered { answer, recorded: true, location };
+        let reply =
+            HeldReply { to, verdict, logged: true, timing, since: Some(now), read_shortcut: None };
+        // The promise has just been removed, so this is the open entry.
+        let index = self.txn.last_write(&object.space);
+        self.state.output.hold(index, HeldOutput::Reply(Box::new(reply)));
+    }
+
+    /// What to say to a repeat whose record holds a placeholder, if no callback will replace that.
+    pub fn verdict_if_broken(&self, object: &Object, answer: &Answer) -> Option<Verdict> {
+        let id = PromiseId::of_placeholder(&answer.result)?;
+        let is_open = self.txn.read::<AnswerPromise>(&object.space, &id.row()).is_some();
+        (!is_open).then_some(Verdict::Declined(Problem::CallbackDropped))
+    }
+}
