@@ -96,7 +96,7 @@ pub(crate) fn start(node: &Handle) {
     tokio::spawn(drains::watch_members(node.clone()));
     tokio::spawn(landmarks::note_changes_of_voters(node.clone()));
     if node.is_open() {
-        tokio::spawn(crate::link::reload_faults_after_pauses(node.clone()));
+        tokio::spawn(crate::link::take_up_missed_faults(node.clone()));
     } else {
         tokio::spawn(upkeep::get_informed(node.clone()));
         tokio::spawn(upkeep::measure_round_trips(node.clone()));

@@ -2,17 +2,21 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roost_core::cluster::MEMBERS;
 use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::timeout;
 
 use super::handshake;
 use crate::Handle;
 use crate::config::Mode;
-use crate::faults::FaultsInForce;
+use crate::faults::{Faults, FaultsInForce};
 use crate::inbox::Event;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 /// Blocks. The file is not synced: after a power cut a node hears the faults from its peers.
 ///
@@ -29,19 +33,22 @@ pub fn save_faults(node: &Handle) -> io::Result<()> {
     file.write_all(&[text, vec![b' '; blanks as usize]].concat())
 }
 
-/// `roost fault` cannot call a paused node. Under `roost dev` it leaves the change in the node's
-/// folder, and on a test bed only the node's peers have it.
-pub async fn reload_faults_after_pauses(node: Handle) -> io::Result<()> {
+/// `roost fault` cannot call a node that is paused or still starting. Under `roost dev` it leaves the
+/// change in the node's folder, and on a test bed only the node's peers have it.
+pub async fn take_up_missed_faults(node: Handle) -> io::Result<()> {
     let mut resumed = signal(SignalKind::from_raw(Signal::CONT.as_raw()))?;
     let is_dev = node.folder().config().mode == Mode::Dev;
-    while resumed.recv().await.is_some() {
-        if is_dev {
-            node.with_files(reload_from_folder).await
-        } else {
-            reload_from_neighbours(&node)
+    loop {
+        let has_resumed = timeout(LOOK_EVERY, resumed.recv()).await.is_ok();
+        node.shared().faults.lock().told &= !has_resumed;
+        if node.shared().faults.lock().told {
+            continue;
+        }
+        match is_dev {
+            true => node.with_files(reload_from_folder).await,
+            false => ask_neighbours(&node, has_resumed),
         }
     }
-    Ok(())
 }
 
 fn reload_from_folder(node: &Handle) {
@@ -53,10 +60,20 @@ fn reload_from_folder(node: &Handle) {
     }
 }
 
-/// Only a new connection brings a peer's faults.
-fn reload_from_neighbours(node: &Handle) {
-    node.shared().faults.lock().told = false;
-    for neighbour in node.map().candidates(node.me()).take(MEMBERS).skip(1) {
+/// Only a new connection brings a peer's faults. Unless the node `has_resumed`, it asks only
+/// across a partition, where a new connection disturbs nothing.
+fn ask_neighbours(node: &Handle, has_resumed: bool) {
+    let (map, me) = (node.map(), node.me());
+    let partition = node.shared().faults.lock().faults.partition.clone();
+    if !has_resumed && partition.as_ref().is_none_or(|it| it.from.is_empty()) {
+        return;
+    }
+    let faults = Faults { partition, ..Faults::default() };
+    let is_asked = |&peer: &_| {
+        let path = faults.path(&map, me, peer);
+        has_resumed || path.loses_sent || path.loses_received
+    };
+    for neighbour in map.candidates(me).skip(1).filter(is_asked).take(MEMBERS - 1) {
         tokio::spawn(handshake::dial(node.clone(), neighbour, false, Default::default()));
     }
 }

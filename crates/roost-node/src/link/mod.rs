@@ -35,7 +35,7 @@ use crate::connection::frame::{self, Frame};
 use crate::faults::{Faults, Path};
 use crate::{Handle, clock, trace};
 pub use early_news::tell_neighbours;
-pub use fault_sync::{reload_faults_after_pauses, save_faults};
+pub use fault_sync::{save_faults, take_up_missed_faults};
 pub use handshake::accept;
 use in_transit::{InTransit, LEAD};
 use outbox::Outbox;

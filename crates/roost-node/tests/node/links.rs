@@ -82,6 +82,24 @@ async fn a_node_of_a_test_bed_that_was_paused_while_a_partition_healed_is_not_le
 }
 
 #[tokio::test]
+async fn nor_is_one_that_was_connected_but_still_starting() {
+    let mut cluster = Cluster::plan(Mode::TestBed, 0.0).launch().await;
+    set_faults(
+        &cluster,
+        0..5,
+        json!({ "partition": { "from": ["e"], "to": &SITES[..4], "one_way": true } }),
+    )
+    .await;
+    cluster.stop(4).await;
+    cluster.spawn(4);
+    cluster.until_listening(4).await;
+    let started = cluster.client(4);
+    eventually("it is connected", async || started.metric("roost_links").await == 4.0).await;
+    set_faults(&cluster, 0..4, json!({ "partition": { "from": [], "to": [] } })).await;
+    eventually("it is answered", async || started.read("c@a/total").await.status == 200).await;
+}
+
+#[tokio::test]
 async fn a_node_with_the_certificate_of_another_cluster_is_refused() {
     let mut cluster = Cluster::start().await;
     cluster.stop(4).await;
