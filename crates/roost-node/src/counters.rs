@@ -51,6 +51,7 @@ impl Counter {
 pub struct Metrics {
     pub batches: Counter,
     pub driver_micros: Counter,
+    pub driver_withheld_micros: Counter,
     /// Of whichever shard thread was busiest in each span.
     pub shard_thread_micros: Counter,
     pub packets_sent: Counter,

@@ -11,6 +11,7 @@ use crate::{clock, trace};
 pub struct HoldUps {
     /// When the last round ended, and the processor time of its thread by then.
     last: Option<(Instant, Duration)>,
+    withheld: Duration,
 }
 
 impl HoldUps {
@@ -23,6 +24,12 @@ impl HoldUps {
         let worked = ran.saturating_sub(had_run).min(now - ended);
         let held_up = (now - due.max(ended)).saturating_sub(worked);
         trace::on_round(worked, held_up);
+        self.withheld += held_up;
         HoldUp::of(worked, held_up)
+    }
+
+    /// The time that the thread was not given since the last call, however short each wait was.
+    pub fn take_withheld(&mut self) -> Duration {
+        std::mem::take(&mut self.withheld)
     }
 }

@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 use std::ops::AddAssign;
 use std::time::Duration;
 
-use roost_core::Counters;
 use roost_core::io::{Output, PeerMessage};
-use roost_core::placement::Load;
+use roost_core::placement::{Effort, Efforts, Load};
 use roost_core::storage::DiskTask;
 use roost_core::wire::raft::{AppendKind, Payload, Rpc};
+use roost_core::{Counters, HoldUp};
 
 use crate::dice::{ms, us};
 
@@ -104,32 +104,29 @@ impl CpuCosts {
     }
 }
 
-/// Measures a node's load as its driver would: that of its busiest thread.
+/// Measures a node's load as its driver would.
 #[derive(Default)]
 pub(crate) struct Meter {
     since: Duration,
-    /// How long each thread has run, and in how many rounds. The driver is `None`.
-    efforts: BTreeMap<Option<usize>, (Duration, u32)>,
-    calls: u64,
+    efforts: Efforts,
+    shard_threads: BTreeMap<usize, Effort>,
 }
 
 impl Meter {
-    pub fn count_round(&mut self, shard_thread: Option<usize>, took: Duration) {
-        let (ran, rounds) = self.efforts.entry(shard_thread).or_default();
-        (*ran, *rounds) = (*ran + took, *rounds + 1);
+    pub fn count_round(&mut self, shard_thread: usize, took: Duration) {
+        self.shard_threads.entry(shard_thread).or_default().count_round(took);
     }
 
-    /// For a round of the driver.
-    pub fn on_round(&mut self, now: Duration, took: Duration, calls: u64) -> Option<Load> {
-        self.count_round(None, took);
-        self.calls += calls;
-        let span = Some(now + took - self.since).filter(|&span| span >= MEASURE_EVERY)?;
-        let Self { efforts, calls, .. } =
-            std::mem::replace(self, Self { since: now + took, ..Self::default() });
-        let (ran, rounds) = efforts.into_values().max()?;
-        let (busy, calls_per_second) =
-            (ran.min(span).div_duration_f32(span), calls as f32 / span.as_secs_f32());
-        Some(Load { busy, round: ran / rounds, calls_per_second })
+    /// For a round of the driver that `ends` then.
+    pub fn on_round(&mut self, ends: Duration, round: HoldUp, calls: u64) -> Option<Load> {
+        self.efforts.driver.count_round(round.worked);
+        self.efforts.withheld += round.stalled;
+        self.efforts.calls += calls;
+        let span = Some(ends - self.since).filter(|&span| span >= MEASURE_EVERY)?;
+        let Self { efforts, shard_threads, .. } =
+            std::mem::replace(self, Self { since: ends, ..Self::default() });
+        let busiest_shard_thread = shard_threads.into_values().max().unwrap_or_default();
+        Some(Efforts { span, busiest_shard_thread, ..efforts }.into())
     }
 }
 

@@ -114,6 +114,11 @@ impl Sim {
         self.fault(id, "fault: slow disk");
     }
 
+    /// Its driver waits for a processor `times` as long as it runs. Work must be charged for.
+    pub fn starve(&mut self, id: NodeId, times: u32) {
+        self.machines[id.0 as usize].starvation = times;
+    }
+
     fn free_disk(&mut self, id: NodeId) {
         self.machines[id.0 as usize].slow_disk = None;
         self.machines[id.0 as usize].disk_hung = false;

@@ -16,7 +16,7 @@ use roost_core::storage::{Disk, DiskTask, MemoryDisk};
 use roost_core::time::{Instant, Now};
 use roost_core::turn::{FinishedTurn, Turn};
 use roost_core::watch::{WatchInput, Watches};
-use roost_core::{Node, Start, codec};
+use roost_core::{HoldUp, Node, Start, codec};
 use roost_sdk::runtime::Classes;
 
 use crate::clock::Clock;
@@ -44,6 +44,8 @@ pub struct Machine {
     pub disk_hung: bool,
     /// How long each write takes, if the disk is slow.
     pub slow_disk: Option<Duration>,
+    /// Its driver waits for a processor this many times as long as it runs.
+    pub starvation: u32,
     pub clock: Clock,
     /// `None` while it is off.
     pub boot: Option<Boot>,
@@ -164,6 +166,7 @@ impl Machine {
             disk,
             disk_hung: false,
             slow_disk: None,
+            starvation: 0,
             clock,
             boot: None,
             map,
@@ -373,6 +376,7 @@ impl Sim {
             }
             work.hand_offs += self.post_parcels(id);
         }
+        let starvation = self.machines[id.0 as usize].starvation;
         let process = self.machines[id.0 as usize].process.as_mut().expect("it is running");
         let longest_us = if is_held { 2000 } else { 100 };
         work.writes = process.node.context().counters.writes - writes_before - writes_elsewhere;
@@ -380,12 +384,16 @@ impl Sim {
         work.reads = (turns - turns_elsewhere).saturating_sub(work.writes);
         work.count(&outputs);
         self.work += work;
-        let took = self.cpu_costs.map(|costs| costs.of_thread(&work));
+        let round = self.cpu_costs.map(|costs| {
+            let worked = costs.of_thread(&work);
+            HoldUp { worked, stalled: worked * starvation }
+        });
+        let took = round.map(|it| it.worked + it.stalled);
         process.busy_until = self.now + took.unwrap_or_else(|| us(self.dice.u64(10..longest_us)));
         let calls = work.requests + turns;
-        let load = took.and_then(|took| process.meter.on_round(self.now, took, calls));
+        let load = round.and_then(|it| process.meter.on_round(process.busy_until, it, calls));
         process.inbox.extend(load.map(|load| Input::Load(load).into()));
-        let hold_up = took.and_then(|took| roost_core::HoldUp::of(took, Duration::ZERO));
+        let hold_up = round.and_then(|it| HoldUp::of(it.worked, it.stalled));
         process.inbox.extend(hold_up.map(|it| Input::HeldUp(it).into()));
         let idle = !worked && outputs.is_empty() && process.node.wake_at() <= now.instant;
         let has_flushed = u32::from(!process.owes_flush);

@@ -235,7 +235,7 @@ impl Sim {
         self.work += work;
         let Some(costs) = self.cpu_costs else { return us(self.dice.u64(5..50)) };
         let took = costs.of_thread(&work);
-        self.process(id).expect("it is running").meter.count_round(Some(at), took);
+        self.process(id).expect("it is running").meter.count_round(at, took);
         if let Some(hold_up) = HoldUp::of(took, Duration::ZERO) {
             self.deliver_after(took, id, Input::HeldUp(hold_up).into());
         }

@@ -4,7 +4,8 @@
 //! shard from going to and fro:
 //!
 //! - It goes only if its new leader will then have clearly less work than the old one has now. So the
-//!   shard that fills a node by itself stays, and its neighbours go.
+//!   shard that fills a node by itself stays, and its neighbours go. Work counts for more on a
+//!   machine that is starved of processor time.
 //! - One goes at a time, and the next waits until that has been measured.
 //! - The node remembers how much work filled it, and tells its neighbours how much room it has.
 
@@ -25,12 +26,12 @@ const REVIEW_EVERY: Duration = Duration::from_millis(200);
 const REPORT_LASTS: Duration = Duration::from_secs(2);
 /// A write costs an owner about as much as this many reads.
 const WORK_OF_A_WRITE: u32 = 3;
-/// A thread that runs for this share of the time takes no shard. Its own objects would pay for that.
+/// A node that needs this share of a thread's time takes no shard. Its own objects would pay for that.
 const BUSY: f32 = 0.7;
 /// Below this a shard is behind for want of room in its log, which no other leader would have either.
 const IDLE: f32 = 0.4;
 /// A write waits for several rounds, so with these it cannot end in 10 ms.
-const LONG_ROUNDS: Duration = Duration::from_millis(3);
+const LONG_ROUNDS: Duration = Duration::from_micros(1500);
 /// A handover holds calls up, so it is not worth it for a burst or a pause.
 const ACTS_WHEN_BEHIND_FOR: Duration = Duration::from_millis(600);
 const ACTS_WHEN_SLOW_FOR: Duration = Duration::from_secs(2);
@@ -42,6 +43,8 @@ const LEAST_SHARE: f32 = 0.03;
 const REFILLED_TO: f32 = 0.6;
 /// That work may have been dearer than today's, or shared the node with something else.
 const FILLING_WORK_KEPT: Duration = Duration::from_mins(5);
+/// A node that is given less of its time has been paused, which says nothing of its speed.
+const LEAST_GIVEN: f32 = 0.1;
 
 #[derive(Default)]
 pub(super) struct Balance {
@@ -49,8 +52,11 @@ pub(super) struct Balance {
     brought: Vec<(ShardId, u32)>,
     reviewed: Instant,
     was_behind: bool,
-    /// The share of the time that its thread runs, smoothed.
-    busy: f32,
+    /// As in its [`Load`], smoothed.
+    needed: f32,
+    withheld: f32,
+    /// How long an input waits for a round, as a share of [`LONG_ROUNDS`], smoothed.
+    wait: f32,
     /// For each shard that it leads, a second, smoothed.
     work: BTreeMap<ShardId, f32>,
     /// Since when every review has found it so, or since it last gave a shard away.
@@ -84,7 +90,7 @@ impl Balance {
 
     pub fn on_load(&mut self, cx: &mut Context, out: &mut Outbox, shards: &Shards, load: Load) {
         let now = cx.now.instant;
-        self.busy += (load.busy - self.busy) / 4.0;
+        self.smooth(load);
         if now - self.reviewed < REVIEW_EVERY || !cx.map.wire_6_in_force() {
             return;
         }
@@ -97,8 +103,9 @@ impl Balance {
         self.neighbours.retain(|_, (_, at)| now - *at < REPORT_LASTS);
         let strain = match std::mem::take(&mut self.was_behind) && load.busy >= IDLE {
             true => Strain::Behind,
-            false if load.round.mul_f32(load.busy) >= LONG_ROUNDS => Strain::Slow,
-            false if self.busy >= BUSY => Strain::Busy,
+            // Withheld time makes each round longer, and an input likelier to meet one.
+            false if self.wait * self.slowdown().powi(2) >= 1.0 => Strain::Slow,
+            false if self.needed * self.slowdown() >= BUSY => Strain::Busy,
             false => Strain::Calm,
         };
         self.strained = (strain >= Strain::Slow).then(|| self.strained.unwrap_or(now));
@@ -109,6 +116,19 @@ impl Balance {
         self.offered = takers.first().map(|&(shard, _)| shard);
         cx.spreading = Spreading { takers, barred: self.barred() };
         self.report(cx, out, shards, strain);
+    }
+
+    fn smooth(&mut self, load: Load) {
+        // Bounded, so that one long round is soon forgotten.
+        let wait = (load.busy * load.round.div_duration_f32(LONG_ROUNDS)).min(2.0);
+        self.wait += (wait - self.wait) / 4.0;
+        self.needed += (load.needed - self.needed) / 4.0;
+        self.withheld += (load.withheld - self.withheld) / 4.0;
+    }
+
+    /// How many times as long its work takes for the time that its machine withholds.
+    fn slowdown(&self) -> f32 {
+        (1.0 - self.withheld).max(LEAST_GIVEN).recip()
     }
 
     fn measure(&mut self, now: Instant, shards: &Shards) {
@@ -130,16 +150,17 @@ impl Balance {
 
     /// Of the shards that some neighbour could take, the one that evens the two out best.
     fn takers(&self) -> Vec<(ShardId, NodeId)> {
-        let total = self.total();
+        let (total, slowdown) = (self.total(), self.slowdown());
         let reports =
             || self.neighbours.values().map(|it| it.0).filter(|it| it.strain == Strain::Calm);
         let fits = |report: BalanceReport, work: f32| {
             work > LEAST_SHARE * total
-                && report.work as f32 + work <= CLEARLY_LESS * total
+                && report.work as f32 + work <= CLEARLY_LESS * total * slowdown
                 && has_room(report, work)
         };
         let peaks = self.work.iter().flat_map(|(&shard, &work)| {
-            let peak = move |it: BalanceReport| (it.work as f32 + work).max(total - work);
+            let peak =
+                move |it: BalanceReport| (it.work as f32 + work).max((total - work) * slowdown);
             reports().filter(move |&it| fits(it, work)).map(move |it| (peak(it), shard, work))
         });
         let Some((_, shard, work)) = peaks.min_by(|a, b| a.0.total_cmp(&b.0)) else {
@@ -166,7 +187,8 @@ impl Balance {
             let is_measured = cx.now.instant - at >= REPORT_LASTS && strain < Strain::Slow;
             if is_measured { ((REFILLED_TO * filling - total) / away as f32) as u32 } else { 0 }
         });
-        let report = BalanceReport { node: cx.me, work: total as u32, strain, room };
+        let work = (total * self.slowdown()) as u32;
+        let report = BalanceReport { node: cx.me, work, strain, room };
         let nearby = map.neighbourhood(here).flat_map(|site| &map.site(site).nodes);
         for &node in nearby.filter(|&&it| it != cx.me && map.node(it).state != NodeState::Gone) {
             let is_asking = |(it, _): &(BalanceReport, _)| it.strain >= Strain::Slow;

@@ -119,11 +119,12 @@ impl Driver {
                 self.mid_round = Some(began);
                 return Poll::Ready(pause);
             }
-            let due = began.min(self.core_due);
+            let due = began.min(self.core_due.max(self.cadence.rests_until()));
             self.end_round(&mut core, began);
             self.inputs.extend(self.hold_ups.end_round(due).map(Input::HeldUp));
         }
-        let load = self.load.review(clock::instant(), &self.node.shared().metrics, &self.shards);
+        let metrics = &self.node.shared().metrics;
+        let load = self.load.review(clock::instant(), metrics, &self.shards, &mut self.hold_ups);
         self.inputs.extend(load.map(Input::Load));
         self.wait(cx);
         Poll::Pending

@@ -36,6 +36,12 @@ fn process(page: &mut Page, node: &Handle) {
     page.add("process_cpu_seconds_total", "CPU time of all threads.", cpu);
     let driver = ConstCounter::new(node.shared().metrics.driver_micros.get() as f64 / 1e6);
     page.add("roost_driver_cpu_seconds_total", "CPU time of the driver.", driver);
+    let withheld = node.shared().metrics.driver_withheld_micros.get() as f64 / 1e6;
+    page.add(
+        "roost_driver_withheld_seconds_total",
+        "Time in which the driver had work and was given no processor.",
+        ConstCounter::new(withheld),
+    );
     let shard = ConstCounter::new(node.shared().metrics.shard_thread_micros.get() as f64 / 1e6);
     page.add(
         "roost_shard_thread_seconds_total",

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use roost_core::io::Input;
+use roost_core::placement::Effort;
 use roost_core::runner::{Parcel, Report, RunnerId, SharedRunner};
 use roost_core::time::Instant;
 use smallvec::SmallVec;
@@ -53,13 +54,6 @@ struct Mailbox {
     is_behind: bool,
     /// Since the driver last asked.
     effort: Effort,
-}
-
-/// What a thread's steps have taken.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Effort {
-    pub time: Duration,
-    pub steps: u32,
 }
 
 /// The runners that the driver should step itself.
@@ -130,8 +124,7 @@ impl ShardThreads {
             let Some(mut state) = self.step(id, seat) else { return };
             let mailbox = &mut state.mailboxes[id.0];
             mailbox.is_awake = mailbox.is_behind || !mailbox.parcels.is_empty();
-            mailbox.effort.time += clock::instant() - began;
-            mailbox.effort.steps += 1;
+            mailbox.effort.count_round(clock::instant() - began);
             drop(state);
             inbox.push(Event::Wake);
             storage.apply_backlogs();

@@ -17,6 +17,7 @@ use roost_types::ids::NodeId;
 use roost_types::time::Instant;
 pub use roost_types::wire::LoadReport;
 
+use super::Load;
 use super::cost::millis;
 
 /// A shorter wait is that of any working node, and costs nothing.
@@ -44,17 +45,6 @@ const LEAST_SHARE: f32 = 0.001;
 const MEASURED: Duration = Duration::from_millis(500);
 const BOOKED: Duration = Duration::from_secs(1);
 const REPORTED: Duration = Duration::from_secs(4);
-
-/// What a driver has measured of its thread, since it last said.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Load {
-    /// The share of the time that the thread ran.
-    pub busy: f32,
-    /// How long it ran for each round.
-    pub round: Duration,
-    /// Requests and turns.
-    pub calls_per_second: f32,
-}
 
 #[derive(Default)]
 pub struct Loads {
@@ -152,14 +142,18 @@ mod tests {
     /// A node with 10,000 calls a second and rounds of this length, and what it reports.
     fn node(id: NodeId, round_micros: u64) -> (Loads, Option<LoadReport>) {
         let (mut loads, round) = (Loads::default(), Duration::from_micros(round_micros));
-        let report = loads.on_measured(at(0), id, Load { busy: 1.0, round, calls_per_second: 1e4 });
+        let report = loads.on_measured(
+            at(0),
+            id,
+            Load { busy: 1.0, round, calls_per_second: 1e4, ..Load::default() },
+        );
         (loads, report)
     }
 
     #[test]
     fn a_calm_node_says_nothing_and_charges_nothing() {
         let (mut loads, round) = (Loads::default(), Duration::from_micros(750));
-        let load = Load { busy: 0.4, round, calls_per_second: 1e4 };
+        let load = Load { busy: 0.4, round, calls_per_second: 1e4, ..Load::default() };
         assert!(loads.on_measured(at(0), ME, load).is_none());
         assert_eq!(loads.surcharge(at(0), OTHER, 1000), 0.0);
     }

@@ -13,6 +13,7 @@
 
 mod challenge;
 mod cost;
+mod effort;
 mod hysteresis;
 mod load;
 mod settling;
@@ -27,9 +28,10 @@ use serde::{Deserialize, Serialize};
 
 use challenge::Challenge;
 pub use cost::write_time;
+pub use effort::{Effort, Efforts, Load};
 pub use hysteresis::Hysteresis;
 use hysteresis::Wait;
-pub use load::{Load, LoadReport, Loads};
+pub use load::{LoadReport, Loads};
 pub use tally::Tally;
 
 /// Sites are compared whenever a tally has grown by this share, so a hot object pays next to

@@ -396,6 +396,27 @@ fn the_shard_of_an_object_that_would_fill_any_node_stays_and_the_others_go() {
 }
 
 #[test]
+fn neighbours_take_shards_though_many_short_rounds_keep_them_running() {
+    let mut bed = Bed::new(&metros(&[5]));
+    bed.costs.wake_up = us(450) * 50;
+    let load = bed.stream("nyc1", 100, CAPACITY);
+    bed.run(secs(5), [&load]);
+    assert!(bed.leaders(&load).len() > 1, "no shard was handed over");
+}
+
+#[test]
+fn a_starved_node_gives_up_even_its_only_busy_shard() {
+    let mut bed = Bed::new(&metros(&[5]));
+    let load = bed.stream("nyc1", 1, CAPACITY / 3);
+    bed.sim.starve(bed.owner, 2);
+    bed.run(secs(5), [&load]);
+    let elections = bed.elections();
+    let [later] = bed.run(secs(10), [&load]).map(|it| bed.tally(it));
+    assert!(later.refused == 0 && later.slowest < ms(20), "{later:?}");
+    assert_eq!(bed.elections(), elections);
+}
+
+#[test]
 fn no_shard_leaves_for_another_metro_or_for_a_neighbour_that_is_full_too() {
     let mut bed = Bed::new(&metros(&[3, 5]));
     let loads = ["nyc1", "nyc2", "nyc3"].map(|site| bed.stream(site, 40, 3 * CAPACITY / 2));
