@@ -222,3 +222,9 @@ A last question for thirty: what does the finished build give with its own choic
 
 The finished build's runs on thirty are in [Benchmarks](../docs/benchmarks.md#separate-machines). Two of the three rough minutes had a second with a p99 of 3 to 4 s, both about 30 s in. Each time it was the same machine, which led a busy sale while
 its host withheld over three cores, and made 35 batches a second. Why both came at that moment is not traced.
+
+## Questions for the sixth time
+
+1. That machine handed over no shard, since every neighbour's driver ran for over 70% of the time. Does [judging them by their rounds](starved-leaders.md) end those seconds? One machine has no host that starves one node of five.
+2. With snapshot copies off the driver, what is full next in a region of 36 machines?
+3. If that region holds, do 240 machines serve the full load?
