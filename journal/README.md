@@ -21,6 +21,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [leases-and-handover](leases-and-handover.md) | Lease lengths, the order of succession, and a handover that cannot abort |
 | [short-promises](short-promises.md) | Failover in a quarter of a second, and coming back after a cut |
 | [limping](limping.md) | Who judges a leader that limps, and by what |
+| [starved-leaders](starved-leaders.md) | Which neighbour has time for a shard, when every driver is always running |
 | [two-followers-first](two-followers-first.md) | Entries go to two followers first, not all four |
 | [three-hops](three-hops.md) | Followers tell the gateway of a commit: the rules, why they are safe, and what they cost |
 | [reads-in-three-hops](reads-in-three-hops.md) | Followers answer a roll call to the gateway |
