@@ -135,7 +135,7 @@ function quote(text: string): string {
   return JSON.stringify(text);
 }
 
-function segment(text: string): string {
+export function segment(text: string): string {
   // URLs drop these even when they are escaped, which would address something else.
   if (/^\.{0,2}$/.test(text)) throw new TypeError(`"${text}" cannot be used in a URL's path`);
   return encodeURIComponent(text);

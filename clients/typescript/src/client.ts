@@ -2,7 +2,8 @@
 
 import { Gateways, MAX_TIMEOUT_MS, type Token } from "./gateways.js";
 import { type Fetch, Http } from "./http.js";
-import { optional } from "./inputs.js";
+import { optional, optionsOf } from "./inputs.js";
+import { type IdPage, type ListOptions, listing } from "./list.js";
 import { type Connection, type Method, type Methods, ObjectHandle } from "./object.js";
 import { Session } from "./session.js";
 import { WatchSockets } from "./watch-sockets.js";
@@ -41,6 +42,23 @@ export class Roost<Api extends { [Name in keyof Api]: Methods<Api[Name]> } = Unt
   /** Names an object, which need not exist yet. Nothing is sent. */
   object<Name extends keyof Api & string>(className: Name, id: string): ObjectHandle<Api[Name]> {
     return new ObjectHandle(this.#connection, className, id);
+  }
+
+  /** A page of the ids of the class's objects. It needs a server's token, and asks every shard. */
+  async list(className: keyof Api & string, given?: ListOptions): Promise<IdPage> {
+    const options = optionsOf(given);
+    const { gateways } = this.#connection;
+    return (await gateways.send<IdPage>(listing(className, options), options.signal)).body;
+  }
+
+  /** The ids of every page in turn. */
+  async *ids(className: keyof Api & string, options?: ListOptions): AsyncGenerator<string, void> {
+    let after = optionsOf(options).after;
+    do {
+      const page = await this.list(className, { ...options, after });
+      yield* page.ids;
+      after = page.next;
+    } while (after !== null);
   }
 
   /** A fresh id whose object is born in the gateway's site, at local speed. */

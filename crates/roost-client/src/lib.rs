@@ -30,7 +30,8 @@ mod transport;
 pub use ::http::Method;
 pub use call::Reply;
 pub use client::{
-    Builder, Client, Object, Placement, StatusReceiver, StatusRef, Watch, WatchStatus,
+    Builder, Client, IdPage, ListOptions, Object, Placement, StatusReceiver, StatusRef, Watch,
+    WatchStatus,
 };
 pub use cluster::{Cluster, Node, Process, Target};
 pub use error::{Error, Outcome, Problem};

@@ -21,6 +21,7 @@ use crate::client::Clients;
 use crate::client::threads::{self, Asker, ClientThreads};
 use crate::config::NodeFolder;
 use crate::counters::Metrics;
+use crate::errands::Errands;
 use crate::faults::FaultsInForce;
 use crate::inbox::{Event, Inbox};
 use crate::local_reads::LocalReads;
@@ -44,6 +45,7 @@ pub(crate) struct Shared {
     pub core: Mutex<Node>,
     pub views: Arc<PublishedViews>,
     pub inbox: Arc<Inbox>,
+    pub errands: Errands,
     pub turns: Turns,
     pub watches: Arc<Watches>,
     pub faults: Mutex<FaultsInForce>,
@@ -86,6 +88,7 @@ impl Handle {
             views: Arc::clone(core.snapshots().views()),
             core: Mutex::new(core),
             inbox,
+            errands: Errands::default(),
             turns: Turns::default(),
             faults: Mutex::new(faults),
             tenant: Tenant::default(),

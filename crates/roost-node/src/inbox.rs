@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 
 use crate::client::threads::{Asker, PerThread};
 use crate::connection::Connection;
+use crate::connection::frame::Errand;
 
 pub enum Event {
     Input(Input),
@@ -21,6 +22,8 @@ pub enum Event {
     Dialled(NodeId, anyhow::Result<Box<Connection>>),
     /// The faults in force have changed.
     Faults,
+    /// To be sent to that peer.
+    Errand(NodeId, Errand),
     CountLinks(oneshot::Sender<usize>),
     /// The core or the configuration has changed between batches.
     Wake,

@@ -29,6 +29,7 @@ mod counters;
 mod crash;
 pub mod disk;
 mod driver;
+mod errands;
 mod faults;
 mod file_work;
 mod handle;

@@ -28,6 +28,20 @@ test("the manual's example compiles and runs", () => {
   assert.match(run("node", "build/example.js"), /seats are free.*\nThe hold has lapsed/);
 });
 
+test("ids are listed by their prefix, in order and over pages", async () => {
+  const wanted = ["a&b +é1", "a&b +é2", "a&b +é3"];
+  for (const [node, id] of [...wanted, "a&b"].entries()) {
+    await through(3 * node)
+      .object("register", id)
+      .call("put", { value: 1 });
+  }
+  const listed: string[] = [];
+  for await (const id of through(0).ids("register", { prefix: "a&b +é", limit: 2 }))
+    listed.push(id);
+  assert.deepEqual(listed, wanted);
+  await assert.rejects(through(0).list("register", { limit: 0 }), { status: 422 });
+});
+
 test("wrong calls fail to compile, and at the cluster too", async () => {
   const hall = through(0).object("seatmap", "typed");
   // @ts-expect-error: seats is a number.

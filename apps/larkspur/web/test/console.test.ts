@@ -48,6 +48,24 @@ test("a hot object shows by its name, as text, and is seen to move", async (t) =
   assert.equal(await page.locator("b").count(), 0);
 });
 
+test("an object's data shows as text, with its numbers whole", async () => {
+  const value = ["<b>bold</b>", 18446744073709551615n];
+  await through(-2).object("register", "far").call("put", { value });
+  const page = await open(0);
+  await page.getByText("10 of 10 nodes are up.").waitFor();
+  await page.getByLabel("Class").fill("register");
+  for (const [id, shown] of Object.entries({ far: "18446744073709551615", none: "has no data" })) {
+    await page.getByLabel("Id", { exact: true }).fill(id);
+    await page.getByRole("button", { name: "Show data" }).click();
+    await page
+      .getByRole("dialog", { name: `register/${id}` })
+      .getByText(shown)
+      .waitFor();
+    assert.equal(await page.locator("b").count(), 0);
+    await page.getByRole("button", { name: "Close" }).click();
+  }
+});
+
 test("the page asks for a token when the node does, and sends it from then on", async () => {
   const page = await browser.newPage();
   await page.route("**/v1/admin/node", (route) =>

@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -19,7 +18,7 @@ use super::cut::Cut;
 use super::draft::Draft;
 use super::export_past;
 use super::format::{Header, Partial};
-use super::output::{OpenObject, Output};
+use super::output::{OpenObject, Output, Sink};
 use super::progress::Progress;
 use crate::objects::check_filter;
 use crate::output::printable;
@@ -38,6 +37,9 @@ pub struct Args {
     /// Only this class's objects
     #[arg(long)]
     class: Option<String>,
+    /// Write only the data, as readable JSON with a row on each line. It cannot be imported
+    #[arg(long)]
+    plain: bool,
     /// If some shards do not serve, export the others, name those, and mark the file as partial
     #[arg(long)]
     partial: bool,
@@ -51,10 +53,8 @@ pub struct Args {
     keys: Keys,
 }
 
-type Sink = Box<dyn Write + Send>;
-
 pub async fn run(
-    Args { target, file, tenant, class, partial, from, at, keys }: Args,
+    Args { target, file, tenant, class, plain, partial, from, at, keys }: Args,
 ) -> Result<()> {
     let filter = Filter { tenant, class };
     if let Some((store, when)) = from.zip(at) {
@@ -62,18 +62,11 @@ pub async fn run(
         let (reader, at) = when.resolve(reader, own_time()?).await?;
         mention_repeats(&reader, at, at).await?;
         wait_if_recent(&reader, at, own_time()?).await?;
-        let write = async |output, folder: Option<&Path>| match export_past::write(
-            (&reader, at),
-            filter,
-            output,
-            folder,
-        )
-        .await
-        {
+        let write = async |sink| match export_past::write((&reader, at), filter, sink).await {
             Err(error) => Err(reader.explain(at, error).await),
             written => written,
         };
-        return write_to(&file, write).await;
+        return write_to(&file, plain, write).await;
     }
     let (remote, outage) = Outage::connect(target.clone()).await?;
     if !partial && !outage.is_empty() {
@@ -82,41 +75,35 @@ pub async fn run(
         );
     }
     check_filter(&remote, &filter).await?;
-    write_to(&file, async |output, folder| export(&target, partial, filter, output, folder).await)
-        .await
+    write_to(&file, plain, async |sink| export(&target, partial, filter, sink).await).await
 }
 
-/// `write` also gets the file's folder, unless it is a pipe.
 async fn write_to(
     file: &Path,
-    write: impl AsyncFnOnce(Sink, Option<&Path>) -> Result<()>,
+    is_plain: bool,
+    write: impl AsyncFnOnce(Sink) -> Result<()>,
 ) -> Result<()> {
     if super::is_pipe(file) {
-        return write(Box::new(std::io::stdout()), None).await;
+        return write(Sink { output: Box::new(std::io::stdout()), folder: None, is_plain }).await;
     }
     // Through any link, which would otherwise be replaced and leave its file as it was.
     let path = file.canonicalize().or_else(|_| std::path::absolute(file))?;
     let cannot_write = || format!("cannot write {}", path.display());
     ensure!(!path.exists() || path.is_file(), "{} is not a plain file", path.display());
     let draft = Draft::create(&path).with_context(cannot_write)?;
-    write(Box::new(draft.file().try_clone()?), Some(draft.folder())).await?;
+    let output = Box::new(draft.file().try_clone()?);
+    write(Sink { output, folder: Some(draft.folder().into()), is_plain }).await?;
     draft.publish().with_context(cannot_write)
 }
 
-async fn export(
-    target: &Target,
-    may_be_partial: bool,
-    filter: Filter,
-    output: impl Write + Send + 'static,
-    folder: Option<&Path>,
-) -> Result<()> {
+async fn export(target: &Target, may_be_partial: bool, filter: Filter, sink: Sink) -> Result<()> {
     let (mut stop, progress) = (StopSignals::listen()?, Progress::new("Exported", None));
     let cut = tokio::select! {
         cut = Cut::take(target, may_be_partial) => cut.context("cannot cut the cluster")?,
         () = stop.arrive() => bail!(INTERRUPTED),
     };
     let written = tokio::select! {
-        written = write(&cut, filter, progress, output, folder) => written,
+        written = write(&cut, filter, progress, sink) => written,
         () = cut.keep() => unreachable!("it is kept until it has been read"),
         () = stop.arrive() => Err(anyhow::anyhow!(INTERRUPTED)),
     };
@@ -126,13 +113,7 @@ async fn export(
 
 const INTERRUPTED: &str = "interrupted; there is no export";
 
-async fn write(
-    cut: &Cut,
-    filter: Filter,
-    progress: Progress,
-    output: impl Write + Send + 'static,
-    folder: Option<&Path>,
-) -> Result<()> {
+async fn write(cut: &Cut, filter: Filter, progress: Progress, sink: Sink) -> Result<()> {
     let (only_class, missing) = (filter.class.clone(), &cut.shards.missing);
     let partial = Partial { missing: missing.clone(), only_tenant: filter.tenant.clone() };
     let remote = &cut.shards.remote;
@@ -149,7 +130,7 @@ async fn write(
     let mut header = if missing.is_empty() { header } else { header.marked(partial) };
     header.apps = apps;
     let began = header.began.clone();
-    let (output, written) = Output::begin(output, folder, header, progress);
+    let (output, written) = Output::begin(sink, header, progress);
     let read = async {
         while reading.export.borrow_mut().next_round() {
             reading.round(Some(&output)).await?;

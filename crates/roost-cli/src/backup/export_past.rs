@@ -1,8 +1,6 @@
 //! `roost export --from`: every object as it was at some time, from a continuous backup alone.
 
 use std::collections::BTreeMap;
-use std::io::Write;
-use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use roost_backup::{Cut, Moment, Reader};
@@ -15,16 +13,11 @@ use roost_node::config::{Bundle, ClusterConfig};
 use super::continuous::get::data_in;
 use super::continuous::{check_class_names, config_of, print_warnings};
 use super::format::Header;
-use super::output::{OpenObject, Output};
+use super::output::{OpenObject, Output, Sink};
 use super::progress::Progress;
 use crate::apps::Files;
 
-pub async fn write(
-    (reader, at): (&Reader, Moment),
-    filter: Filter,
-    output: impl Write + Send + 'static,
-    folder: Option<&Path>,
-) -> Result<()> {
+pub async fn write((reader, at): (&Reader, Moment), filter: Filter, sink: Sink) -> Result<()> {
     let progress = Progress::new("Exported", None);
     let cut = Cut::at(reader, at, filter.clone()).await?;
     let config = config_of(&cut.charter)?;
@@ -37,7 +30,7 @@ pub async fn write(
     let release = async |bundle: &Bundle| release(reader, at, &config.map, bundle).await;
     header.apps = super::apps::gather(&config, &filter, false, release).await?;
 
-    let (output, written) = Output::begin(output, folder, header, progress);
+    let (output, written) = Output::begin(sink, header, progress);
     let read = async {
         let mut object = OpenObject::default();
         let pass = async |page| match Record::of(page, &config.map) {

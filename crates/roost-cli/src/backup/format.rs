@@ -154,6 +154,14 @@ fn importable_line(record: &Record) -> Result<String> {
     Ok(line)
 }
 
+pub trait RecordWriter {
+    /// An object's records must follow each other.
+    fn write(&mut self, record: &Record) -> Result<()>;
+
+    /// Returns how many objects the file has.
+    fn finish(&mut self) -> Result<u64>;
+}
+
 pub struct Writer<W> {
     output: W,
     tally: Tally,
@@ -166,16 +174,16 @@ impl<W: Write> Writer<W> {
         writeln!(output, "{line}")?;
         Ok(Self { output, tally })
     }
+}
 
-    /// An object's records must follow each other.
-    pub fn write(&mut self, record: &Record) -> Result<()> {
+impl<W: Write> RecordWriter for Writer<W> {
+    fn write(&mut self, record: &Record) -> Result<()> {
         let line = importable_line(record)?;
         self.tally.add(&line, record);
         Ok(writeln!(self.output, "{line}")?)
     }
 
-    /// Returns how many objects the file has.
-    pub fn finish(mut self) -> Result<u64> {
+    fn finish(&mut self) -> Result<u64> {
         writeln!(self.output, "{}", serde_json::to_string(&self.tally.trailer())?)?;
         self.output.flush()?;
         Ok(self.tally.objects)
@@ -219,8 +227,9 @@ impl<R: BufRead> Reader<R> {
         let mut reader = Self { input, line: 0, tally: Tally::new(), open: None };
         let first = reader.next_line().ok().flatten().unwrap_or_default();
         let first = first.trim_start_matches('\u{feff}');
-        let Format { roost_export: format } =
-            serde_json::from_str(first).ok().context("it is not a Roost export")?;
+        let Format { roost_export: format } = serde_json::from_str(first)
+            .ok()
+            .context("it is not a Roost export, or was made with --plain")?;
         ensure!(
             (1..=FORMAT).contains(&format),
             "it has export format {format}, and this release knows 1 to {FORMAT}"

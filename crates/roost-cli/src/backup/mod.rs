@@ -9,6 +9,7 @@ mod export_past;
 mod format;
 pub mod import;
 mod output;
+mod plain;
 mod progress;
 mod put_back;
 mod shapes;

@@ -2,7 +2,7 @@
 //! signals however slowly the file is taken.
 
 use std::io::{BufWriter, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -11,7 +11,8 @@ use roost_core::owner::backup::CUT_LIFETIME;
 use roost_node::admin::backup::Record;
 use tokio::sync::{mpsc, oneshot};
 
-use super::format::{Header, Writer};
+use super::format::{Header, RecordWriter, Writer};
+use super::plain::PlainWriter;
 use super::progress::Progress;
 use super::spool::Spool;
 
@@ -20,6 +21,14 @@ const QUEUED_OBJECTS: usize = 32;
 
 /// An object's last record, and any that come before it.
 struct WholeObject(Option<Spool<Record>>, Record);
+
+/// Where an export goes, and in which form.
+pub struct Sink {
+    pub output: Box<dyn Write + Send>,
+    /// The file's, unless it is a pipe.
+    pub folder: Option<PathBuf>,
+    pub is_plain: bool,
+}
 
 pub struct Output {
     /// `None` ends the file. One that merely closes gets no trailer.
@@ -32,17 +41,20 @@ pub struct Output {
 impl Output {
     /// The future gives the number of objects once the file is whole, or why it will not be.
     pub fn begin(
-        output: impl Write + Send + 'static,
-        folder: Option<&Path>,
+        Sink { output, folder, is_plain }: Sink,
         header: Header,
         mut progress: Progress,
     ) -> (Self, impl Future<Output = Result<(u64, Progress)>>) {
         let ((queue, mut queued), (end, ended)) =
             (mpsc::channel(QUEUED_OBJECTS), oneshot::channel());
-        let this = Self { queue, records_written: Arc::default(), folder: folder.map(Into::into) };
+        let this = Self { queue, records_written: Arc::default(), folder };
         let records_written = this.records_written.clone();
         let write = move || {
-            let mut writer = Writer::begin(BufWriter::new(output), &header)?;
+            let output = BufWriter::new(output);
+            let writer: &mut dyn RecordWriter = match is_plain {
+                true => &mut PlainWriter::new(output, header),
+                false => &mut Writer::begin(output, &header)?,
+            };
             while let Some(WholeObject(spool, last)) = queued.blocking_recv().context("given up")? {
                 let records = spool.map(Spool::read).transpose()?.into_iter().flatten();
                 for record in records.chain([Ok(last)]) {

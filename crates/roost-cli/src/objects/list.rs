@@ -1,16 +1,17 @@
-//! `roost list`: the objects of a class, printed as they are found, in no particular order.
+//! `roost list`: the objects of a class, printed as they are found.
 
 use std::pin::pin;
 
 use anyhow::Result;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use roost_client::{Method, Target};
-use roost_node::admin::catalog::Summary;
+use roost_node::admin::catalog::{MAX_LISTED, Name, Summary};
+use roost_node::admin::ids::{IdPage, IdQuery, MAX_IDS};
 use roost_node::config::DEFAULT_TENANT;
 
-use super::{Batch, Catalog, Filter};
+use super::{Batch, Catalog, Filter, check_filter};
 use crate::output::{print, printable};
-use crate::remote::Gateways;
+use crate::remote::{Gateways, Remote};
 use crate::status::Outage;
 
 const BATCHES_AT_ONCE: usize = 16;
@@ -21,6 +22,9 @@ pub struct Args {
     target: Target,
     /// Only this class
     class: Option<String>,
+    /// Only the ids that start with this. With a class, they come in order, and no others are read
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    prefix: Option<String>,
     /// Whose objects to list
     #[arg(long, default_value = DEFAULT_TENANT)]
     tenant: String,
@@ -34,17 +38,34 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let (remote, outage) = Outage::connect(args.target).await?;
-    let filter = Filter { tenant: Some(args.tenant), class: args.class };
-    let catalog = Catalog::gather_without(&remote, &outage, &filter).await?;
-    let gateways = &Gateways::new(&remote);
-    let summarize = |batch: Result<Batch>| async move {
-        let Batch { node, names } = batch?;
-        let summaries: Vec<Summary> =
-            gateways.near(node)?.request(Method::PUT, "/v1/admin/summaries", &names).await?;
+    let filter = Filter { tenant: Some(args.tenant.clone()), class: args.class.clone() };
+    let can_page = outage.is_empty() && remote.config.map.wire_6_in_force();
+    let batches = match (args.class, args.prefix) {
+        (Some(class), Some(prefix)) if can_page => {
+            check_filter(&remote, &filter).await?;
+            let limit = args.limit.unwrap_or(MAX_IDS).clamp(1, MAX_IDS);
+            let query = IdQuery { tenant: args.tenant, class, prefix, after: None, limit };
+            in_order(&remote, query).map_ok(|names| (None, names)).left_stream()
+        }
+        (_, prefix) => {
+            let catalog = Catalog::gather_without(&remote, &outage, &filter).await?;
+            let wanted = move |Batch { node, mut names }| {
+                names.retain(|name| name.id.starts_with(prefix.as_deref().unwrap_or("")));
+                (Some(node), names)
+            };
+            stream::iter(catalog.batches()).map_ok(wanted).right_stream()
+        }
+    };
+    let (gateways, any) = (&Gateways::new(&remote), &remote.client()?);
+    let summarize = |(node, names): (Option<_>, Vec<Name>)| async move {
+        let client = node.map_or(Ok(any.clone()), |node| gateways.near(node))?;
+        let summaries: Vec<Summary> = match names.is_empty() {
+            true => Vec::new(),
+            false => client.request(Method::PUT, "/v1/admin/summaries", &names).await?,
+        };
         anyhow::Ok(stream::iter(summaries).map(anyhow::Ok))
     };
-    let summaries =
-        stream::iter(catalog.batches()).map(summarize).buffer_unordered(BATCHES_AT_ONCE);
+    let summaries = batches.map_ok(summarize).try_buffered(BATCHES_AT_ONCE);
     let mut summaries = pin!(summaries.try_flatten().take(args.limit.unwrap_or(usize::MAX)));
 
     print(&if args.json {
@@ -65,6 +86,24 @@ pub async fn run(args: Args) -> Result<()> {
     }
     print(&if args.json { "\n]\n" } else { "" })?;
     outage.require_none()
+}
+
+/// In batches that are small enough for a gateway that is far from their objects.
+fn in_order(remote: &Remote, query: IdQuery) -> impl Stream<Item = Result<Vec<Name>>> {
+    let read = move |query: Option<IdQuery>| async move {
+        let Some(query) = query else { return Ok(None) };
+        let IdPage { ids, next } =
+            remote.client()?.request(Method::PUT, "/v1/admin/ids", &query).await?;
+        let name = |id: &String| Name {
+            tenant: query.tenant.clone(),
+            class: query.class.clone(),
+            id: id.clone(),
+        };
+        let batches = ids.chunks(MAX_LISTED / 4).map(|ids| Ok(ids.iter().map(name).collect()));
+        let batches = stream::iter(Vec::from_iter(batches));
+        anyhow::Ok(Some((batches, next.map(|last| IdQuery { after: Some(last), ..query }))))
+    };
+    stream::try_unfold(Some(query), read).try_flatten()
 }
 
 /// Fixed widths, since the rows to come are not known.

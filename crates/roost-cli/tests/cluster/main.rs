@@ -36,6 +36,7 @@ mod recover_without;
 mod recovery;
 mod restore_outcomes;
 mod security;
+mod seeing_data;
 mod seeing_in;
 mod shared_machines;
 mod slow_names;

@@ -3,6 +3,7 @@
 mod builder;
 mod follower;
 mod keys;
+mod list;
 mod mailbox;
 mod object;
 mod retry;
@@ -22,6 +23,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 pub use self::builder::Builder;
 use self::keys::Keys;
+pub use self::list::{IdPage, ListOptions};
 pub use self::object::{Object, Placement};
 use self::retry::{Repeat, Retries};
 use self::session::Session;

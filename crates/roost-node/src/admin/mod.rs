@@ -17,6 +17,8 @@ mod deploys;
 mod drains;
 pub mod failed;
 mod fences;
+pub mod fields;
+pub mod ids;
 mod landmarks;
 mod ledger;
 mod lifespans;
@@ -91,6 +93,7 @@ pub(crate) fn start(node: &Handle) {
     tokio::spawn(deploys::follow_deploys(node.clone()));
     tokio::spawn(secrets::keep_ready(node.clone()));
     tokio::spawn(shipping::start_when_needed(node.clone()));
+    tokio::spawn(ids::answer_peers(node.clone()));
     tokio::spawn(widening::widen(node.clone()));
     tokio::spawn(blocks::follow_changes(node.clone()));
     tokio::spawn(drains::watch_members(node.clone()));
@@ -129,6 +132,7 @@ pub(crate) async fn serve(
         "/v1/admin/list" if methods.take(Method::POST) => {
             json(&catalog::list(node, parse(body)?).await?)
         }
+        "/v1/admin/ids" if methods.take(Method::PUT) => json(&ids::page(node, parse(body)?).await?),
         "/v1/admin/confinements" if methods.take(Method::POST) => {
             json(&confinements::read(node, parse(body)?).await?)
         }
@@ -157,6 +161,9 @@ pub(crate) async fn serve(
             json(&shipping::Report::of(node))
         }
         "/v1/admin/data" if methods.take(Method::POST) => data::read(node, parse(body)?).await?,
+        "/v1/admin/data/text" if methods.take(Method::POST) => {
+            data::show(node, parse(body)?).await?
+        }
         "/v1/admin/import" if methods.take(Method::PUT) => {
             json(&backup::import(node, parse(body)?).await)
         }

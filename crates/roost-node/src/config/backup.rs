@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use roost_backup::{Address, Charter};
 use roost_core::ids::SiteId;
 use roost_core::owner::backup::StoreSites;
+use roost_sdk::shape::ShapeRecord;
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterConfig, ConfigChange};
@@ -95,6 +96,12 @@ impl ClusterConfig {
             ensure!(is_same, "no backup to that store is running");
         }
         Ok(())
+    }
+
+    /// Those that have the tenant's class, and whether they are of a deployed app.
+    pub fn shapes_of(&self, tenant: &str, class: &str) -> (ShapeRecord, bool) {
+        let app = self.apps.get(tenant).filter(|app| app.names.is_own(class));
+        (app.map_or_else(|| self.shapes_in_use(), |app| app.shapes.clone()), app.is_some())
     }
 
     pub fn charter(&self) -> Charter {

@@ -23,10 +23,19 @@ pub enum Frame<M = PeerMessage> {
     /// The messages after it have not arrived before this time. From wire version 6 on, and only
     /// on an emulated link within one machine.
     Arrival(MachineTime),
+    /// From wire version 6 on.
+    Errand(Errand),
     #[cfg(feature = "next-release")]
     Dated(M, Instant),
     #[cfg(feature = "next-release")]
     Echo(Instant),
+}
+
+/// Between two nodes' tasks. An answer has its question's number.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Errand {
+    Question(u64, Bytes),
+    Answer(u64, Bytes),
 }
 
 /// Appends one frame, or nothing and returns false if it would be too large.

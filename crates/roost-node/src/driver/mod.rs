@@ -227,6 +227,7 @@ impl Driver {
             Event::Accepted(connection) => self.links.on_connected(*connection),
             Event::Dialled(peer, outcome) => self.links.on_dialled(peer, outcome),
             Event::Faults => self.links.on_faults(),
+            Event::Errand(peer, errand) => self.links.send_errand(peer, errand),
             Event::CountLinks(asker) => drop(asker.send(self.links.count_open())),
             Event::Wake | Event::Stop => {}
         }

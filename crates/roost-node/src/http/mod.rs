@@ -17,6 +17,7 @@ mod handshakes;
 mod health;
 mod http2;
 mod intake;
+mod listing;
 mod objects;
 mod query_headers;
 pub mod renewal;

@@ -10,7 +10,9 @@ use hyper::body::Body;
 use serde_json::json as object;
 
 use super::upload::{MAX_BODY_BYTES, Upload};
-use super::{access, call, cors, edge, events, health, objects, query_headers, socket, stamps};
+use super::{
+    access, call, cors, edge, events, health, listing, objects, query_headers, socket, stamps,
+};
 use crate::client::budget::attach;
 use crate::client::token::{Grant, Identity};
 use crate::client::{
@@ -175,6 +177,9 @@ async fn route(exchange: &mut Exchange) -> Result<Response, Problem> {
     } else if let Some(answer) = cors::preflight(&exchange.head) {
         Ok(answer)
     } else if exchange.head.uri.path().starts_with(objects::CALLS) {
+        if listing::is_asked_for(exchange.head.uri.path()) {
+            return Box::pin(listing::serve(exchange)).await;
+        }
         objects::call(exchange).await
     } else {
         // Boxed, so that the calls above do not carry the size of every rarer request.

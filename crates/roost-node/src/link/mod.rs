@@ -31,7 +31,7 @@ use roost_core::time::{Instant, pop_due};
 
 use crate::config::ClusterConfig;
 use crate::connection::Connection;
-use crate::connection::frame::{self, Frame};
+use crate::connection::frame::{self, Errand, Frame};
 use crate::faults::{Faults, Path};
 use crate::{Handle, clock, trace};
 pub use early_news::tell_neighbours;
@@ -187,6 +187,8 @@ impl Links {
                 self.node.shared().build.hear(&self.node.folder().config(), &news);
                 tokio::spawn(learn(self.node.clone(), peer, news));
             }
+            Frame::Errand(_) if link.path.loses_received => {}
+            Frame::Errand(errand) => self.node.shared().errands.hear(peer, errand),
             Frame::Ping(sent) => link.send_control(&Frame::Pong(sent)),
             Frame::Pong(sent) => link.on_pong(clock::instant() - sent),
             #[cfg(feature = "next-release")]
@@ -314,6 +316,13 @@ impl Links {
             self.node.shared().metrics.messages_dropped.add(1);
         }
         self.write_buffer = encoded;
+    }
+
+    pub fn send_errand(&mut self, peer: NodeId, errand: Errand) {
+        let mut encoded = Vec::new();
+        if self.config.admits(peer) && frame::encode(&Frame::<()>::Errand(errand), &mut encoded) {
+            self.queue(clock::instant(), peer, Priority::Bulk, &encoded);
+        }
     }
 
     fn queue(&mut self, now: Instant, peer: NodeId, priority: Priority, frame: &[u8]) {

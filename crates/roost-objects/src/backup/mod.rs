@@ -34,7 +34,7 @@ pub use self::errors::with_short_errors;
 pub use self::export::{Export, Exported, PartlyImported};
 pub use self::floor::{floor_for_restore, wait_for_restore};
 pub(crate) use self::import::{discard_import, import, is_at_first_page, is_bare_claim};
-pub use self::listing::{registered, resident};
+pub use self::listing::{KeyPage, registered, resident};
 pub use self::orders::{CutStatus, Order};
 pub use self::partial::Doubt;
 pub use self::reading::{CutAnswer, Filter, Query, spaces_between_objects};

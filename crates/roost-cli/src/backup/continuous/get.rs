@@ -9,9 +9,9 @@ use roost_core::owner::backup::Exported;
 use roost_node::admin::catalog::Name;
 use roost_node::admin::cuts::Packed;
 use roost_node::admin::data::ObjectData;
+use roost_node::admin::fields::Fields;
 
-use super::fields::Fields;
-use super::past::{ObjectArgs, inspect, shapes_of};
+use super::past::{ObjectArgs, inspect};
 use super::source::When;
 use crate::backup::shards::{PATIENCE, PAUSE};
 use crate::output::print_json;
@@ -43,7 +43,7 @@ pub async fn run(Args { target, object, at }: Args) -> Result<()> {
     let Some(ObjectData { version, schema: Some(schema), rows }) = data else {
         bail!("{name} has no data {when}");
     };
-    let (shapes, _) = shapes_of(&config, &name);
+    let (shapes, _) = config.shapes_of(&name.tenant, &name.class);
     let class = shapes.class(&name.class).filter(|class| class.schema == schema);
     print_json(&Fields::of(&rows, class)?)?;
     eprintln!("That is {name} {when}, at version {version}.");

@@ -1,7 +1,6 @@
 //! The commands of a continuous backup. The nodes write to the store, and these read it themselves.
 
 pub mod control;
-mod fields;
 pub mod get;
 pub mod history;
 mod past;

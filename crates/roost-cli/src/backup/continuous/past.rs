@@ -12,7 +12,6 @@ use roost_node::admin::backup::{PutBackOrder, PutBackRequest};
 use roost_node::admin::catalog::Name;
 use roost_node::admin::shipping::Report;
 use roost_node::config::{ClusterConfig, DEFAULT_TENANT};
-use roost_sdk::shape::ShapeRecord;
 
 use super::source::{Keys, When, check_class_names, config_of, mention_repeats};
 use crate::remote::Remote;
@@ -145,10 +144,4 @@ pub async fn inspect(remote: &Remote, name: &Name) -> Result<Inspection> {
     let request =
         PutBackRequest { name: name.clone(), birth_site: None, order: PutBackOrder::Inspect };
     Ok(remote.client()?.request(Method::PUT, "/v1/admin/put-back", &request).await?)
-}
-
-/// Those that have the object's class, and whether they are of a deployed app.
-pub fn shapes_of(config: &ClusterConfig, name: &Name) -> (ShapeRecord, bool) {
-    let app = config.apps.get(&name.tenant).filter(|app| app.names.is_own(&name.class));
-    (app.map_or_else(|| config.shapes_in_use(), |app| app.shapes.clone()), app.is_some())
 }

@@ -6,7 +6,7 @@ use roost_core::ids::ClusterId;
 use roost_node::admin::backup::Record;
 use roost_node::admin::catalog::Name;
 
-use super::past::{ObjectArgs, Past, cluster_time, shapes_of};
+use super::past::{ObjectArgs, Past, cluster_time};
 use super::source::When;
 use crate::backup::put_back::{Options, PastObject, PutBack, Source, Timers};
 use crate::remote::Remote;
@@ -46,7 +46,7 @@ pub async fn run(Args { target, object, at, copy, mut options }: Args) -> Result
     } else {
         options.replace = true;
     }
-    let (mut shapes, is_deployed) = shapes_of(&config, &name);
+    let (mut shapes, is_deployed) = config.shapes_of(&name.tenant, &name.class);
     options.retire.retain(|name| !is_deployed || !shapes.retire(name));
     let source = Source { object: past, time: at.to_string(), shapes: Some(shapes), is_deployed };
     let put_back = PutBack::prepare(&mut remote, &name, source, &options).await?;

@@ -1,6 +1,7 @@
 // The console: asks every node what it is doing, and shows the answers. The browser does the
 // gathering, so watching costs each node one small request a round and no node more than another.
 
+import { showData } from "./data.js";
 import { WorldMap } from "./map.js";
 
 /**
@@ -187,7 +188,8 @@ function showSites(cluster, readings) {
 function showObjects(readings) {
   const objects = readings.flatMap(({ site, activity }) =>
     (activity?.hot_objects ?? []).map(({ tenant, class: kind, id, turns }) => {
-      return { name: `${tenant === "default" ? "" : `${tenant}/`}${kind}/${id}`, site, turns };
+      const name = `${tenant === "default" ? "" : `${tenant}/`}${kind}/${id}`;
+      return { name, site, turns, parts: { tenant, class: kind, id } };
     }),
   );
   // In mid-move two sites may report an object. The busier is where it is.
@@ -213,6 +215,10 @@ function showObjects(readings) {
     "hot-rows",
     hottest.map(({ name, site, turns }, rank) => [`${rank + 1}. ${name}`, site, figure(turns)]),
   );
+  hottest.forEach(({ parts }, rank) => {
+    // The row may be replaced before a click would end.
+    element("hot-rows").children[rank]?.addEventListener("pointerup", () => lookUp(parts));
+  });
   fill("move-rows", moves);
 }
 
@@ -227,6 +233,18 @@ function showLinks(readings) {
     links.map((it) => [`${it.from}:${it.to}`, it.state, it.expected_ms.toFixed(1)]),
   );
 }
+
+/** @param {import("./data.js").Name} name */
+function lookUp(name) {
+  const up = latestReadings.filter(({ activity }) => activity);
+  void showData(name, up, ask);
+}
+
+element("look-up").onsubmit = (event) => {
+  event.preventDefault();
+  const form = new FormData(/** @type {HTMLFormElement} */ (event.target));
+  lookUp(/** @type {import("./data.js").Name} */ (Object.fromEntries(form)));
+};
 
 /** @type {Cluster | null} */
 let cluster = null;

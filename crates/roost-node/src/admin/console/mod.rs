@@ -14,6 +14,7 @@ pub fn file(path: &str) -> Option<Response> {
         "/console" | "/console/" => ("text/html; charset=utf-8", include_str!("index.html")),
         "/console/console.css" => ("text/css", include_str!("console.css")),
         "/console/console.js" => ("text/javascript", include_str!("console.js")),
+        "/console/data.js" => ("text/javascript", include_str!("data.js")),
         "/console/map.js" => ("text/javascript", include_str!("map.js")),
         "/console/land.svg" => ("image/svg+xml", include_str!("land.svg")),
         _ => return None,

@@ -7,8 +7,6 @@ use roost_sdk::shape::ClassShape;
 use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
 
-use crate::operator::hex;
-
 pub struct Fields<'a>(Vec<(&'a str, Field<'a>)>);
 
 struct Field<'a> {
@@ -35,6 +33,28 @@ impl<'a> Fields<'a> {
         }
         Ok(Self(fields))
     }
+
+    /// Each value with its field, and its key or position unless it is a cell's.
+    pub fn rows(&self) -> impl Iterator<Item = (&str, Option<String>, &RawValue)> {
+        self.0.iter().flat_map(|(name, field)| {
+            field.rows.iter().filter_map(move |&(key, value)| {
+                let key = match (field.layout, key) {
+                    (Some("List"), []) => return None,
+                    (Some("List"), _) => Some(show(key, Some("u64"))),
+                    (_, []) if field.keys().is_none() => None,
+                    _ => Some(show(key, field.keys())),
+                };
+                Some((*name, key, value))
+            })
+        })
+    }
+}
+
+impl Field<'_> {
+    /// Their layout, if it is a table.
+    fn keys(&self) -> Option<&str> {
+        self.layout?.strip_prefix("Table<")?.strip_suffix(", _>")
+    }
 }
 
 impl Serialize for Fields<'_> {
@@ -45,7 +65,7 @@ impl Serialize for Fields<'_> {
 
 impl Serialize for Field<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let keys = self.layout.and_then(|it| it.strip_prefix("Table<")?.strip_suffix(", _>"));
+        let keys = self.keys();
         match (self.layout, &self.rows[..]) {
             // The row with no key has the length.
             (Some("List"), rows) => {
@@ -64,7 +84,9 @@ fn show(key: &[u8], layout: Option<&str>) -> String {
         "String" => String::decode(&mut rest),
         _ => json_of(&mut layout, &mut rest),
     });
-    text.filter(|_| rest.is_empty()).unwrap_or_else(|| format!("0x{}", hex(key)))
+    text.filter(|_| rest.is_empty()).unwrap_or_else(|| {
+        key.iter().fold("0x".to_owned(), |hex, byte| hex + &format!("{byte:02x}"))
+    })
 }
 
 /// Takes one type from the front of `layout`, and a key of it from the front of `key`.
