@@ -46,6 +46,9 @@ export function drawHall(onPick: (seat: number) => void): (look: (seat: number) 
       draw("text", row, offset(column, length), { class: "row-name" }).append(rowName(row));
     }
   });
+  // On a phone the hall is wider than the page, and opens at its middle.
+  const floor = element("floor");
+  floor.scrollLeft = (floor.scrollWidth - floor.clientWidth) / 2;
   return (look) => {
     shapes.forEach((shape, seat) => {
       shape.setAttribute("class", look(seat));

@@ -1,4 +1,4 @@
-// The seats that this buyer holds. The public chart names no buyers, so the tab remembers its own.
+// The seats that this buyer holds. The public chart names no buyers, so the browser remembers its own.
 
 import type { Memory } from "./memory.js";
 
@@ -7,15 +7,16 @@ export const HOLD_MS = 120_000;
 export class Holds {
   readonly #memory: Memory;
   /** When each seat's hold ends, by this browser's clock. */
-  readonly #ends: Map<number, number>;
+  #ends = new Map<number, number>();
   /** The same for seats with an unanswered call. That may still apply, so only the hall can tell. */
-  readonly #doubts: Map<number, number>;
+  #doubts = new Map<number, number>();
   #changes = 0;
 
   constructor(memory: Memory) {
     this.#memory = memory;
-    this.#ends = new Map(memory.holds);
-    this.#doubts = new Map(memory.doubts);
+    this.#load();
+    // Another of the buyer's tabs has changed them.
+    addEventListener("storage", () => this.#load());
   }
 
   get seats(): number[] {
@@ -41,11 +42,20 @@ export class Holds {
   }
 
   remove(seats: number[]): void {
+    // A needless save could undo what another tab has just saved.
+    if (!seats.some((seat) => this.#ends.has(seat) || this.#doubts.has(seat))) return;
     for (const seat of seats) {
       this.#ends.delete(seat);
       this.#doubts.delete(seat);
     }
     this.#save();
+  }
+
+  /** Returns the seats whose holds have ended since it was last called. */
+  takeLapsed(): number[] {
+    const lapsed = [...this.#ends.keys()].filter((seat) => !this.has(seat));
+    if (lapsed.length > 0) this.remove(lapsed);
+    return lapsed;
   }
 
   /** Comes before a hold or a release is sent, since the tab may be gone before its answer. */
@@ -65,6 +75,12 @@ export class Holds {
     if (has) this.#ends.set(seat, end);
     else this.#ends.delete(seat);
     this.#save();
+  }
+
+  #load(): void {
+    this.#changes++;
+    this.#ends = new Map(this.#memory.holds);
+    this.#doubts = new Map(this.#memory.doubts);
   }
 
   #save(): void {

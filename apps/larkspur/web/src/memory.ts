@@ -1,4 +1,4 @@
-// What a tab remembers of one buyer at one sale. It outlasts a reload.
+// What a browser remembers of one buyer at one sale. It outlasts the tab, and the buyer's tabs share it.
 //
 // A browser keeps storage apart by origin, and each site is another origin. So when the buyer changes
 // site, the memory travels in the address's fragment, which no server sees.
@@ -36,7 +36,7 @@ export class Memory {
   }
 
   set holds(holds: Contents["holds"]) {
-    sessionStorage.setItem(this.#keyOf("holds"), JSON.stringify(holds));
+    localStorage.setItem(this.#keyOf("holds"), JSON.stringify(holds));
   }
 
   get doubts(): Contents["doubts"] {
@@ -44,7 +44,7 @@ export class Memory {
   }
 
   set doubts(doubts: Contents["doubts"]) {
-    sessionStorage.setItem(this.#keyOf("doubts"), JSON.stringify(doubts));
+    localStorage.setItem(this.#keyOf("doubts"), JSON.stringify(doubts));
   }
 
   get order(): Order | null {
@@ -52,16 +52,24 @@ export class Memory {
   }
 
   set order(order: Order | null) {
-    sessionStorage.setItem(this.#keyOf("order"), JSON.stringify(order));
+    localStorage.setItem(this.#keyOf("order"), JSON.stringify(order));
   }
 
-  get asFragment(): string {
+  /** Another tab may have begun a later order by now. */
+  forget(order: Order): void {
+    if (this.order?.id === order.id) this.order = null;
+  }
+
+  /** Returns a fragment. What stays here may soon be out of date, so its holds become doubts. */
+  takeAlong(): string {
     const contents: Contents = { holds: this.holds, doubts: this.doubts, order: this.order };
+    this.doubts = [...contents.doubts, ...contents.holds];
+    this.holds = [];
     return `#${encodeURIComponent(JSON.stringify(contents))}`;
   }
 
   #read<Part extends keyof Contents>(part: Part): Contents[Part] | null {
-    return JSON.parse(sessionStorage.getItem(this.#keyOf(part)) ?? "null");
+    return JSON.parse(localStorage.getItem(this.#keyOf(part)) ?? "null");
   }
 }
 

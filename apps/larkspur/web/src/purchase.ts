@@ -1,6 +1,6 @@
 // One order, followed to its end.
 //
-// The tab remembers it from before it is sent until its end has been shown. A second order for the
+// The browser remembers it from before it is sent until its end has been shown. A second order for the
 // same seats would fail on the first one's lock, and tell the buyer that nothing was charged.
 //
 // A server may delete a checkout, which cancels nothing, and a `start` after that is a second order.
@@ -10,7 +10,7 @@ import { RoostError } from "roost-client";
 import type { Reason, Stage } from "./api.js";
 import { seatName } from "./hall.js";
 import type { Order } from "./memory.js";
-import { element, say, warnBy } from "./page.js";
+import { element, say, sleep, warnBy } from "./page.js";
 import { timed, type Visit } from "./visit.js";
 
 const REASONS: Record<Reason, string> = {
@@ -45,7 +45,7 @@ export async function purchase(visit: Visit, order: Order): Promise<Stage | unde
     while (!(await start(visit, order))) {
       isRepeat = true;
       element("stale-order").hidden = false;
-      await new Promise((resolve) => setTimeout(resolve, PAUSE_MS));
+      await sleep(PAUSE_MS);
     }
     const stages = roost.object("checkout", order.id).watch("status", {}, warnBy("stale-order"));
     for await (const { result: status } of stages) {
@@ -56,12 +56,12 @@ export async function purchase(visit: Visit, order: Order): Promise<Stage | unde
       ) {
         const isSold = await hasTickets(visit, order);
         say("notice", isSold ? describe({ stage: "sold" }, order) : describeDoubt(status));
-        memory.order = null;
+        memory.forget(order);
         return isSold ? { stage: "sold" } : (status ?? undefined);
       }
       say("notice", describe(status, order));
       if (status.stage === "reserving" || status.stage === "paying") continue;
-      memory.order = null;
+      memory.forget(order);
       return status;
     }
   } finally {
@@ -76,7 +76,8 @@ async function hasTickets(visit: Visit, { seats }: Order): Promise<boolean> {
 }
 
 /** Says whether the order is known to have started. This may be repeated. */
-async function start(visit: Visit, { id, seats }: Order): Promise<boolean> {
+async function start(visit: Visit, order: Order): Promise<boolean> {
+  const { id, seats } = order;
   const { roost, sale, memory, terms } = visit;
   // With no payment server the page acts as the box office, which only `roost dev` lets it do.
   const card = terms.takes_cards ? "test-card" : null;
@@ -89,7 +90,7 @@ async function start(visit: Visit, { id, seats }: Order): Promise<boolean> {
     if (!(error instanceof RoostError)) throw error;
     if (error.retryable) return false;
     if (error.refused && error.code === "exists") return true;
-    if (error.refused) memory.order = null;
+    if (error.refused) memory.forget(order);
     throw error;
   }
 }

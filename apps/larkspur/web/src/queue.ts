@@ -1,11 +1,11 @@
 // The waiting room.
 
 import { element, say, warnBy } from "./page.js";
-import { timed, type Visit } from "./visit.js";
+import { timed, untilOpen, type Visit } from "./visit.js";
 
 export async function waitInQueue({ roost, sale, buyer }: Visit, onAdmitted: () => void) {
   const queue = roost.object("queue", sale);
-  const { result: position } = await timed(queue.call("join", { buyer }));
+  const { result: position } = await untilOpen(() => timed(queue.call("join", { buyer })));
   // Everyone watches the same read, so the site encodes each change once.
   for await (const { result } of queue.watch("progress", {}, warnBy("stale-queue"))) {
     const isIn = position < result.admitted;

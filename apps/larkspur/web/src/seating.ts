@@ -3,11 +3,12 @@
 import { RoostError } from "roost-client";
 import { drawHall, type Look, SEAT_COUNT, seatName } from "./hall.js";
 import { HOLD_MS, Holds } from "./holds.js";
-import { create, dollars, element, say, warnBy } from "./page.js";
+import { create, dollars, element, say, sleep, warnBy } from "./page.js";
 import { cartId, namesOf, newOrder, purchase } from "./purchase.js";
 import { timed, type Visit } from "./visit.js";
 
 const CHECK_EVERY_MS = 1_000;
+const TOO_EARLY = "Hang on: it is not your turn yet.";
 
 export class Seating {
   readonly #visit: Visit;
@@ -31,6 +32,7 @@ export class Seating {
 
   admit(): void {
     this.#admitted = true;
+    if (element("notice").textContent === TOO_EARLY) say("notice", "");
   }
 
   async watchChart(): Promise<void> {
@@ -62,7 +64,7 @@ export class Seating {
 
   async #pick(seat: number): Promise<void> {
     if (this.#buying || this.#pending.has(seat)) return;
-    if (!this.#admitted) return say("notice", "Hang on: it is not your turn yet.");
+    if (!this.#admitted) return say("notice", TOO_EARLY);
     say("notice", "");
     const choice = { buyer: this.#visit.buyer, seats: [seat] };
     this.#pending.add(seat);
@@ -108,7 +110,7 @@ export class Seating {
         // If the hall cannot say, the seat stays in doubt until the next round.
         if (!this.#pending.has(seat)) await this.#check(seat).catch(() => {});
       }
-      await new Promise((resolve) => setTimeout(resolve, CHECK_EVERY_MS));
+      await sleep(CHECK_EVERY_MS);
     }
   }
 
@@ -128,6 +130,8 @@ export class Seating {
       const end = await purchase(this.#visit, order);
       // One lapsed hold fails the order and leaves the others standing.
       if (!(end?.stage === "failed" && end.reason === "not_held")) this.#holds.remove(order.seats);
+      // What the order has said of that must stay on the page.
+      else this.#holds.takeLapsed();
     } finally {
       this.#buying = false;
       this.#render();
@@ -140,7 +144,15 @@ export class Seating {
     return this.#chart[seat] === "." ? "free" : this.#chart[seat] === "h" ? "held" : "sold";
   }
 
+  /** An order tells of its own seats, which it may keep for longer than their holds. */
+  #tellOfLapses(): void {
+    if (this.#buying || this.#visit.memory.order) return;
+    const lapsed = this.#holds.takeLapsed().map(seatName);
+    if (lapsed.length > 0) say("notice", `Your hold on ${lapsed.join(", ")} has run out.`);
+  }
+
   #render(): void {
+    this.#tellOfLapses();
     this.#paint((seat) => this.#look(seat));
     for (const [id, letter] of Object.entries({ free: ".", held: "h", sold: "s" })) {
       say(id, this.#chart === "" ? "–" : this.#chart.split(letter).length - 1);

@@ -1,10 +1,12 @@
-// Who is visiting which sale, and through which site. Each tab is its own buyer.
+// Who is visiting which sale, and through which site.
 
-import { type Answer, Roost } from "roost-client";
+import { type Answer, Roost, RoostError } from "roost-client";
 import type { Api } from "./api.js";
+import { identify, introduce, newName, shortName } from "./buyer.js";
 import { SEAT_COUNT } from "./hall.js";
 import { Memory } from "./memory.js";
-import { element, say } from "./page.js";
+import { element, say, sleep } from "./page.js";
+import { type Entrance, offerSites } from "./sites.js";
 
 export interface Visit {
   roost: Roost<Api>;
@@ -14,29 +16,55 @@ export interface Visit {
   terms: { takes_cards: boolean; seat_price_cents: number };
 }
 
-interface Cluster {
-  nodes: { site: string; url: string }[];
-}
+const RETRY_PAUSE_MS = 1_000;
+/** A node answers within five seconds. */
+const FETCH_PATIENCE_MS = 8_000;
 
-const BIRDS = ["wren", "finch", "swift", "robin", "heron", "plover", "linnet", "kestrel"];
+/** Another try may do better. */
+class Outage extends Error {}
 
 export async function beginVisit(): Promise<Visit> {
-  const query = new URLSearchParams(location.search);
-  const sale = query.get("sale") || "night-herons";
-  const buyer = query.get("buyer") || sessionStorage.getItem("buyer") || randomName();
-  sessionStorage.setItem("buyer", buyer);
-  say("buyer", buyer);
+  const sale = new URLSearchParams(location.search).get("sale") || "night-herons";
+  const buyer = identify();
+  say("buyer", shortName(buyer));
+  element("another").onclick = () => {
+    open(`/?${new URLSearchParams({ sale, buyer: newName() })}`, "_blank", "noopener");
+  };
   const memory = new Memory(sale, buyer);
 
-  const opening = JSON.stringify({ seats: SEAT_COUNT, admitted_per_second: 2 });
-  const [terms, { nodes }] = await Promise.all([
-    fetchJson<Visit["terms"]>("/shop/terms"),
-    fetchJson<Cluster>("/v1/cluster"),
-    fetchJson(`/shop/sales/${encodeURIComponent(sale)}`, { method: "POST", body: opening }),
-  ]);
-  offerSites(nodes, new URLSearchParams({ sale, buyer }), memory);
+  const { nodes } = await untilOpen(() => fetchJson<{ nodes: Entrance[] }>("/v1/cluster"));
   const gateways = [...new Set([location.origin, ...nodes.map(({ url }) => url)])];
-  return { roost: new Roost<Api>({ gateways }), sale, buyer, memory, terms };
+  const roost = new Roost<Api>({ gateways });
+  const leaveFor = (url: string) => {
+    const query = new URLSearchParams({ sale, ...introduce(buyer) });
+    // The Back button must not lead to this site's memory, which is about to fall behind.
+    location.replace(`${url}/?${query}${memory.takeAlong()}`);
+  };
+  void offerSites(nodes, () => roost.gateway, leaveFor);
+
+  const body = JSON.stringify({ seats: SEAT_COUNT, admitted_per_second: 2 });
+  const [terms] = await untilOpen((tries) => {
+    const shop = `${gateways[tries % gateways.length]}/shop`;
+    return Promise.all([
+      fetchJson<Visit["terms"]>(`${shop}/terms`),
+      fetchJson(`${shop}/sales/${encodeURIComponent(sale)}`, { method: "POST", body }),
+    ]);
+  });
+  return { roost, sale, buyer, memory, terms };
+}
+
+/** Repeats a step of entering the shop for as long as an outage lasts. */
+export async function untilOpen<Result>(step: (tries: number) => Promise<Result>): Promise<Result> {
+  for (let tries = 0; ; tries++) {
+    try {
+      return await step(tries);
+    } catch (error) {
+      if (!(error instanceof Outage || (error instanceof RoostError && error.retryable)))
+        throw error;
+    }
+    say("place", "The shop cannot be reached. Trying again…");
+    await sleep(RETRY_PAUSE_MS * (1 + Math.random()));
+  }
 }
 
 /** Shows how long a write took, and which site's object answered it. */
@@ -48,24 +76,12 @@ export async function timed<A extends Answer>(write: Promise<A>): Promise<A> {
   return answer;
 }
 
-function offerSites(nodes: Cluster["nodes"], query: URLSearchParams, memory: Memory): void {
-  const sites = element<HTMLSelectElement>("site");
-  const { port } = location;
-  sites.append(
-    ...nodes.map(({ site, url }) => new Option(site, url, false, new URL(url).port === port)),
-  );
-  // The Back button must not lead to this site's memory, which is about to fall behind.
-  sites.onchange = () => location.replace(`${sites.value}/?${query}${memory.asFragment}`);
-}
-
-async function fetchJson<Body>(path: string, init?: RequestInit): Promise<Body> {
-  const response = await fetch(path, init);
-  const body = await response.json();
+async function fetchJson<Body>(url: string, init?: RequestInit): Promise<Body> {
+  const lost = () => Promise.reject(new Outage());
+  const signal = AbortSignal.timeout(FETCH_PATIENCE_MS);
+  const response = await fetch(url, { ...init, signal }).catch(lost);
+  if (response.status >= 500 || response.status === 429) throw new Outage();
+  const body = await response.json().catch(lost);
   if (!response.ok) throw new Error(body.detail);
   return body;
-}
-
-function randomName(): string {
-  const pick = (count: number) => Math.floor(Math.random() * count);
-  return `${BIRDS[pick(BIRDS.length)]}${100 + pick(900)}`;
 }
