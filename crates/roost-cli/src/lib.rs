@@ -150,11 +150,12 @@ pub fn main(app: App) -> ExitCode {
 }
 
 fn run(command: Command, app: App) -> Result<ExitCode> {
+    raise_file_limit();
     if matches!(command, Command::Node(_)) {
+        roost_node::make_room_for_files();
         roost_node::handle_early_signals()?;
     }
     overflow::require_checks(&app)?;
-    raise_file_limit();
     allocator::purge_in_background()?;
     match command {
         Command::Demo => return block_on(demo::run()),

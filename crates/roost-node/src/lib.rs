@@ -56,6 +56,7 @@ pub use connection::WireVersions;
 pub use crash::{StackChecked, catch_crash_signals};
 pub use faults::{Faults, Partition, Slow};
 use handle::Handle;
+pub use process::descriptors::make_room_for_files;
 pub use process::log_queue;
 pub use process::startup::{Barred, handle_early_signals};
 pub use run::run;
