@@ -10,7 +10,7 @@ use std::time::Duration;
 use roost_load::{Shedder, Window};
 use roost_types::collections::{FairLines, Line, Map};
 use roost_types::ids::ShardId;
-use roost_types::request::Flow;
+use roost_types::request::{Flow, Operation};
 use roost_types::time::Instant;
 
 use super::pending::PendingRequest;
@@ -108,7 +108,8 @@ impl Windows {
     ///
     /// One that waited for a leader may have a place already. It keeps that, unless its shard is another now.
     pub fn admits(&mut self, pending: &mut PendingRequest) -> bool {
-        if pending.in_flight.is_some_and(|(shard, _)| shard == pending.shard) {
+        let has_place = pending.in_flight.is_some_and(|(shard, _)| shard == pending.shard);
+        if has_place || !needs_place(pending) {
             return true;
         }
         self.leave(pending);
@@ -136,6 +137,9 @@ impl Windows {
 
     /// Counts the call as in flight to its shard, until it [leaves](Self::leave).
     pub fn enter(&mut self, now: Instant, pending: &mut PendingRequest) {
+        if !needs_place(pending) {
+            return;
+        }
         self.leave(pending);
         pending.in_flight = Some((pending.shard, now));
         *self.in_flight.entry(pending.shard).or_default() += 1;
@@ -219,6 +223,11 @@ impl Limit {
     fn has_room(&self, in_flight: &Map<ShardId, u32>, shard: ShardId) -> bool {
         self.is_lifted || self.window.has_room(count(in_flight, shard))
     }
+}
+
+/// A placement order waits for a move and not for its shard's thread, so it could hold a place for minutes.
+fn needs_place(pending: &PendingRequest) -> bool {
+    !matches!(pending.request.operation, Operation::Place(_))
 }
 
 fn count(in_flight: &Map<ShardId, u32>, shard: ShardId) -> u32 {

@@ -343,6 +343,26 @@ fn slow_handlers_close_no_window_on_other_objects() {
     assert!(slow.refused > 0 && bed.sim.total(|counters| counters.held) == 0, "{slow:?}");
 }
 
+// The quiet gateway has one call in flight when it is told that the shard is behind, so its window has one place.
+#[test]
+fn an_order_that_waits_for_a_move_takes_no_place_in_its_gateways_window() {
+    let mut bed = Bed::new(&metros(&[5, 5]));
+    let (mut flood, others) = (bed.narrow_stream(1, 3 * CAPACITY), bed.narrow_stream(2, 0).objects);
+    flood.gateways.truncate(4);
+    let quiet = flood.gateways.pop().unwrap();
+    let one_call = Stream { objects: flood.objects.clone(), gateways: vec![quiet], rate: 1000 };
+    bed.run(secs(1), [&flood]);
+    let [_, told] = bed.run(ms(1), [&flood, &one_call]);
+    assert!(bed.tally(told).slowest > ms(25));
+
+    let (sim, london) = (&mut bed.sim, ["lon1", "lon2", "lon3", "lon4", "lon5"]);
+    london.into_iter().for_each(|site| sim.pause(sim.node(site)));
+    let order = sim.begin_move(quiet, &others[0], sim.site("lon1"));
+    write(sim, quiet, &others[1], "put", json!({"value": 1}));
+    assert!(sim.poll(order).is_none(), "the order did not wait");
+    assert_eq!(sim.core(quiet).unwrap().context().counters.held, 0);
+}
+
 #[test]
 fn before_an_upgrade_is_finished_no_shard_says_that_it_is_behind() {
     let mut bed = Bed::of(Sim::before_finish_upgrade(Seed(7), &metros(&[5])));
