@@ -107,6 +107,14 @@ impl Diarist {
         turn.set_timer("tick", due, Self::CALL.tick(token, gap_ms, to));
     }
 
+    /// Runs `count` effects with callbacks every `gap_ms`, until it has run `left` in all.
+    pub fn bill(&mut self, turn: &mut Turn<Self>, left: u64, count: u64, gap_ms: u64) {
+        let Some(rest) = left.checked_sub(count) else { return };
+        (rest..left).for_each(|token| self.charge(turn, token));
+        let due = turn.now() + Duration::from_millis(gap_ms);
+        turn.set_timer("bill", due, Self::CALL.bill(rest, count, gap_ms));
+    }
+
     /// Rings `times` times, setting the same timer for "now" each time.
     pub fn chime(&mut self, turn: &mut Turn<Self>, times: u64) {
         if let Some(token) = times.checked_sub(1) {

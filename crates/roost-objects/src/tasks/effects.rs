@@ -61,7 +61,7 @@ fn effect_row(id: u64) -> Bytes {
 impl Tasks<'_, '_> {
     pub fn record_effect(&mut self, object: &mut Object, lineage: Lineage, effect: Effect) {
         let (id, key) = (object.header.next_serial(), lineage.to_string());
-        let task = self.schedule_now(object, &Task::Effect { id }, None);
+        let task = self.schedule_own(object, &Task::Effect { id }, None);
         object.precedence.on_effect(task);
         let record =
             EffectRecord { effect, key, runs: 0, last_error: None, task, trace: lineage.trace };
@@ -216,7 +216,7 @@ impl Tasks<'_, '_> {
         if let Some(callback) = &record.effect.then {
             let call = callback.call(result.as_deref());
             let lineage = Lineage::after_effect(&record.key).traced(record.trace);
-            self.schedule_now(object, &Task::callback(call), Some(lineage));
+            self.schedule_own(object, &Task::callback(call), Some(lineage));
         }
         let mut patch = Patch::default().remove(effect_row(id));
         if let Err(failure) = result {

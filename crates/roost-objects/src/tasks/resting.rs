@@ -1,8 +1,8 @@
 //! Slows timers that make effects or messages faster than those can be handled.
 //!
-//! An object whose timer has added to such a backlog *rests*: its alarms do not wake it. Whatever else
-//! comes for it still does, and runs its due timers first. So nothing passes a timer, and nobody waits
-//! for the backlog. A new leader finds the object by its alarm, so no rest is stored.
+//! An object whose timer has added to such a backlog *rests*: neither its alarms nor its own effects and
+//! their results wake it. A call or a message still does, and runs all that is due first. So nothing passes a
+//! timer, and no caller waits for the backlog. A new leader finds the object by its alarm, so no rest is stored.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,8 +11,9 @@ use roost_sdk::runtime::Changes;
 use roost_types::ids::ObjectKey;
 use roost_types::time::Instant;
 
-use super::Tasks;
+use super::{Task, Tasks};
 use crate::object::Object;
+use crate::rows::{Lineage, TaskId};
 
 const REVIEWED_EVERY: Duration = Duration::from_secs(1);
 
@@ -47,6 +48,20 @@ impl Tasks<'_, '_> {
             let (object, review_at) =
                 (object.key.clone(), self.txn.cx.now.instant + REVIEWED_EVERY);
             self.state.rests.0.push_back(TimerRest { object, review_at, swamped });
+        }
+    }
+
+    /// Queues an effect or its callback. If those woke a resting object, its due timers would ring first,
+    /// so one that starts several effects would multiply them.
+    pub(super) fn schedule_own(
+        &mut self,
+        object: &mut Object,
+        task: &Task,
+        lineage: Option<Lineage>,
+    ) -> TaskId {
+        match object.is_resting {
+            true => self.schedule_after(object, Duration::ZERO, task, lineage),
+            false => self.schedule_now(object, task, lineage),
         }
     }
 

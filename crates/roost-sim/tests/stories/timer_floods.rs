@@ -38,6 +38,30 @@ fn timers_that_set_themselves_again_keep_a_backlog_of_effects_within_twice_its_l
     assert_eq!(sim.diary(node, "1@nyc1").unwrap().len(), 1000, "they go on unasked");
 }
 
+// About a thousand effects end each second. If each callback let its timer ring, they would start 20,000.
+#[test]
+fn so_do_timers_that_start_several_effects_with_callbacks_at_each_ring() {
+    let (mut sim, ids) = (cluster(&[5], 1), || (0..20).map(|nth| format!("{nth}@nyc1")));
+    let (node, each) = (sim.node("nyc1"), 1500);
+    sim.set_hazards(Hazards { effect_time: Some(secs(1)), ..Hazards::default() });
+    // These take the places one by one, so that results come evenly.
+    start_ticking(&mut sim, node, "first@nyc1", ms(1), None);
+    sim.run_for(secs(1));
+    for id in ids() {
+        let args = json!({"left": each, "count": 20, "gap_ms": 4});
+        write(&mut sim, node, &diarist_key(&id), "bill", args);
+    }
+    assert!(sim.run_until(secs(5), |sim| waiting_effects(sim, node) > EFFECT_BACKLOG));
+    let outgrows = |sim: &Sim| waiting_effects(sim, node) > EFFECT_BACKLOG * 13 / 8;
+    assert!(!sim.run_until(secs(12), outgrows));
+
+    sim.set_hazards(Hazards::default());
+    sim.run_for(secs(15));
+    for id in ids() {
+        assert_eq!(sim.diary(node, &id).unwrap().len(), 2 * each, "each is charged and settled");
+    }
+}
+
 // Twenty objects would each send 300 messages in 30 s, four times what the receiver can handle.
 #[test]
 fn timers_that_swamp_an_object_go_at_its_pace() {
