@@ -38,19 +38,29 @@ pub(super) fn overlay<V: Into<Option<Bytes>>>(
     bottom: impl Iterator<Item = (Bytes, V)>,
     direction: Direction,
 ) -> impl Iterator<Item = (Bytes, Option<Bytes>)> {
+    overlay_by(top, bottom.map(|(key, value)| (key, value.into())), direction, |(key, _)| key)
+}
+
+/// As [`overlay`], for rows of any type.
+pub(super) fn overlay_by<R>(
+    top: impl Iterator<Item = R>,
+    bottom: impl Iterator<Item = R>,
+    direction: Direction,
+    key: impl Fn(&R) -> &[u8],
+) -> impl Iterator<Item = R> {
     let (mut top, mut bottom) = (top.peekable(), bottom.peekable());
     std::iter::from_fn(move || {
-        let comes_first = |(key, _): &(Bytes, V)| {
-            top.peek().is_none_or(|(rival, _)| match direction {
-                Direction::Ascending => key < rival,
-                Direction::Descending => key > rival,
+        let comes_first = |row: &R| {
+            top.peek().is_none_or(|rival| match direction {
+                Direction::Ascending => key(row) < key(rival),
+                Direction::Descending => key(row) > key(rival),
             })
         };
-        if let Some((key, value)) = bottom.next_if(comes_first) {
-            return Some((key, value.into()));
+        if let Some(row) = bottom.next_if(comes_first) {
+            return Some(row);
         }
         let row = top.next()?;
-        bottom.next_if(|(key, _)| *key == row.0);
+        bottom.next_if(|hidden| key(hidden) == key(&row));
         Some(row)
     })
 }

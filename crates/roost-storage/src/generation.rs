@@ -12,6 +12,7 @@ use super::Space;
 use super::arena::Arena;
 use super::compact::Compact;
 use super::layer::Layer;
+use super::reading::ReadTasks;
 
 /// A place in the table, which is a little over half full on average.
 const SPACE_OVERHEAD_BYTES: usize = 2 * size_of::<(Compact, Layer)>();
@@ -81,15 +82,21 @@ impl Generation {
     }
 
     /// Returns about how many bytes of memory that took.
-    pub fn edit(&mut self, space: &[u8], edits: Edits<'_>, arena: &mut Arena) -> usize {
+    pub fn edit(
+        &mut self,
+        space: &[u8],
+        edits: Edits<'_>,
+        arena: &mut Arena,
+        tasks: &ReadTasks,
+    ) -> usize {
         let (hash, hash_of) = (xxh3_64(space), |(name, _): &(Compact, Layer)| xxh3_64(name));
         if let Some((_, layer)) = self.layers.find_mut(hash, |(name, _)| **name == *space) {
-            return layer.edit(edits, arena);
+            return layer.edit(edits, arena, tasks);
         }
         self.sorted.take();
         self.layers.reserve(std::mem::take(&mut self.expected_spaces), hash_of);
         let new = (Compact::new(space, || arena.copy(space)), Layer::default());
         let (_, layer) = self.layers.insert_unique(hash, new, hash_of).into_mut();
-        SPACE_OVERHEAD_BYTES + layer.edit(edits, arena)
+        SPACE_OVERHEAD_BYTES + layer.edit(edits, arena, tasks)
     }
 }

@@ -19,13 +19,17 @@ impl KeyFilter {
     pub fn of(bytes: usize, hashes: impl Iterator<Item = u64>) -> Self {
         let words = bytes.div_ceil(size_of::<AtomicU64>()).max(1);
         let filter = Self((0..words).map(|_| AtomicU64::new(0)).collect());
-        hashes.for_each(|hash| filter.add(hash));
+        hashes.for_each(|hash| _ = filter.add(hash));
         filter
     }
 
+    /// Returns whether the key is surely new. Only one thread at a time may add.
     #[inline]
-    pub fn add(&self, hash: u64) {
-        self.word_of(hash).fetch_or(bits_of(hash), Relaxed);
+    pub fn add(&self, hash: u64) -> bool {
+        let (word, bits) = (self.word_of(hash), bits_of(hash));
+        let before = word.load(Relaxed);
+        word.store(before | bits, Relaxed);
+        !before & bits != 0
     }
 
     #[inline]

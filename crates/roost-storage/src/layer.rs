@@ -12,6 +12,7 @@ use super::arena::Arena;
 use super::cow_map::SoughtKey;
 use super::cursor::Cursor;
 use super::packed::Packed;
+use super::reading::ReadTasks;
 use super::tree::Tree;
 
 /// The cache lines that a small object's changes take.
@@ -32,7 +33,7 @@ impl Default for Layer {
 
 impl Layer {
     /// Applies committed edits. Returns about how many bytes of memory that took.
-    pub fn edit(&mut self, edits: Edits<'_>, arena: &mut Arena) -> usize {
+    pub fn edit(&mut self, edits: Edits<'_>, arena: &mut Arena, tasks: &ReadTasks) -> usize {
         match self {
             Self::Packed(packed) if let Some(merged) = packed.with(edits, arena) => {
                 *packed = merged;
@@ -40,11 +41,12 @@ impl Layer {
             }
             Self::Packed(packed) => {
                 let mut tree = Tree::default();
-                let bytes = grow(&mut tree, packed.edits(), arena) + grow(&mut tree, edits, arena);
+                let bytes = grow(&mut tree, packed.edits(), arena, tasks)
+                    + grow(&mut tree, edits, arena, tasks);
                 *self = Self::Tree(Arc::new(tree));
                 size_of::<Tree>() + bytes
             }
-            Self::Tree(tree) => grow(Arc::make_mut(tree), edits, arena),
+            Self::Tree(tree) => grow(Arc::make_mut(tree), edits, arena, tasks),
         }
     }
 
@@ -105,6 +107,6 @@ impl Layer {
     }
 }
 
-fn grow(tree: &mut Tree, edits: Edits<'_>, arena: &mut Arena) -> usize {
-    edits.0.len() + tree.edit_all(edits, arena) + tree.filter_if_large()
+fn grow(tree: &mut Tree, edits: Edits<'_>, arena: &mut Arena, tasks: &ReadTasks) -> usize {
+    edits.0.len() + tree.edit_all(edits, arena, tasks) + tree.filter_if_large()
 }

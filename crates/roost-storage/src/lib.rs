@@ -19,6 +19,7 @@ mod cow_map;
 mod cursor;
 mod disk;
 mod empty_spans;
+mod fresh_rows;
 mod generation;
 mod kept_log;
 mod key_filter;
@@ -159,7 +160,9 @@ impl Storage {
 
     /// What the disk is to do, in order. Every task must be given to it.
     pub fn drain_tasks(&self) -> impl Iterator<Item = DiskTask> + use<> {
-        self.0.log.change(|log| std::mem::take(&mut log.tasks)).into_iter()
+        let orderings = std::mem::take(&mut *self.0.news.tasks.lock());
+        let tasks = self.0.log.change(|log| std::mem::take(&mut log.tasks));
+        tasks.into_iter().chain(orderings.into_iter().map(DiskTask::Read))
     }
 
     /// Has another thread run the task.

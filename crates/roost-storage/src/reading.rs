@@ -1,4 +1,4 @@
-//! Reads of many rows, which run on a thread that no request waits for.
+//! Reading or ordering many rows, which is done on a thread that no request waits for.
 
 use std::sync::Arc;
 
@@ -7,7 +7,14 @@ use parking_lot::Mutex;
 /// The driver's half. It may use only views that it owns.
 pub struct ReadTask(Box<dyn FnOnce() + Send>);
 
+/// Those that came up on any thread, until the driver takes them.
+pub(super) type ReadTasks = Mutex<Vec<ReadTask>>;
+
 impl ReadTask {
+    pub(super) fn new(work: impl FnOnce() + Send + 'static) -> Self {
+        Self(Box::new(work))
+    }
+
     pub fn run(self) {
         (self.0)();
     }
@@ -25,7 +32,7 @@ impl<T: Send + 'static> PendingRead<T> {
             let read = read();
             *result.lock() = Some(read);
         };
-        (reading, ReadTask(Box::new(run)))
+        (reading, ReadTask::new(run))
     }
 
     /// `None` until the task has run.

@@ -17,6 +17,7 @@ use super::generation::Generation;
 use super::layer::Layer;
 use super::pins::Pins;
 use super::proofs::ShardProofs;
+use super::reading::ReadTasks;
 use super::staging::Staging;
 use super::tracker::{Touched, TrackedSpaces};
 use super::{PINS, ShardView, Space, SpaceView, StoreView, WriteSet};
@@ -40,6 +41,7 @@ pub(super) struct ShardRows {
 #[derive(Default)]
 pub(super) struct AppliedNews {
     pub touched: Touched,
+    pub tasks: ReadTasks,
     /// About how much memory it has taken since this was last emptied.
     pub memory_bytes: AtomicUsize,
 }
@@ -108,7 +110,7 @@ impl ShardRows {
         self.is_behind.store(false, Release);
         drop(backlog);
         let counted = entries.iter().map(WriteSet::len).sum();
-        let took = committed.apply(&entries, &self.news.touched);
+        let took = committed.apply(&entries, &self.news);
         self.news.memory_bytes.fetch_add(took.saturating_sub(counted), Relaxed);
         entries.clear();
         committed.spare = entries;
@@ -139,7 +141,7 @@ impl ShardRows {
     /// Applies the rows at once, and leaves no view pinned.
     pub fn install(&self, index: LogIndex, rows: &WriteSet) {
         let mut committed = self.committed();
-        let took = committed.apply(std::slice::from_ref(rows), &self.news.touched);
+        let took = committed.apply(std::slice::from_ref(rows), &self.news);
         self.news.memory_bytes.fetch_add(took, Relaxed);
         committed.proofs.applied = committed.proofs.applied.and(Some(index));
         self.backlog.lock().ends_at = committed.proofs.applied;
@@ -182,7 +184,8 @@ impl ShardRows {
 
 impl Committed {
     /// Returns about how many bytes of memory that took.
-    fn apply(&mut self, entries: &[WriteSet], touched: &Touched) -> usize {
+    fn apply(&mut self, entries: &[WriteSet], news: &AppliedNews) -> usize {
+        let AppliedNews { touched, tasks, .. } = news;
         let Self { view, pins, tracked, arena, .. } = self;
         let mut memory_bytes = 0;
         let mut spaces =
@@ -199,7 +202,7 @@ impl Committed {
                     pins.apply(edits, view);
                 }
                 tracked.on_edits((view.shard, space), edits, writes, touched);
-                memory_bytes += Arc::make_mut(&mut view.current).edit(space, edits, arena);
+                memory_bytes += Arc::make_mut(&mut view.current).edit(space, edits, arena, tasks);
             }
         }
     }

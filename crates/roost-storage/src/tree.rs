@@ -1,6 +1,5 @@
 //! A layer that can take any number of edits, each at a cost that hardly grows with its size.
 
-use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
 use arrayvec::ArrayVec;
@@ -12,9 +11,11 @@ use roost_types::rows::edit::{Edit, Edits};
 
 use super::arena::Arena;
 use super::cow_map::{CowMap, Cuttings, NewRow, PREFETCHED_KEYS, RowRef, SoughtKey};
-use super::cursor::{Cursor, overlay, uncleared};
+use super::cursor::{Cursor, overlay, overlay_by, uncleared};
 use super::empty_spans::EmptySpans;
+use super::fresh_rows::{FreshEdits, FreshRows};
 use super::key_filter::KeyFilter;
+use super::reading::ReadTasks;
 use super::repeats::RepeatedReads;
 
 /// How many removed rows in a row are worth noting as an empty span. Where a scan begins it can
@@ -34,6 +35,15 @@ const FILTERED_FROM_ROWS: usize = 8192;
 /// About ten bits for each row of the largest tree that a checkpoint allows.
 const FILTER_BYTES: usize = 1 << 20;
 
+/// Only a rush or a copy brings a space this many bytes of edits at once. Other trees are spared a second map.
+const RUSH_BYTES: usize = 512;
+
+/// A fresh row is copied twice, which for a longer one costs more than its insertion.
+const MAX_FRESH_BYTES: usize = 512;
+
+/// Each edit with its key and its encoding.
+type EditBatch<'a> = ArrayVec<(SoughtKey<'a>, Edit<&'a [u8]>, &'a [u8]), PREFETCHED_KEYS>;
+
 /// Cheap to clone, whatever its size. Each edit is marked with the low bits of its entry's index.
 #[derive(Clone, Default)]
 pub(super) struct Tree {
@@ -41,10 +51,12 @@ pub(super) struct Tree {
     cleared: CowMap,
     /// One with no value hides the row beneath.
     rows: CowMap,
+    /// These lie beneath `rows`, and above all else. Only a tree with a filter has any.
+    fresh: Option<Box<FreshRows>>,
     /// Rows that were cleared. They are freed with the tree, which is not on the core's thread.
     garbage: Vec<Arc<Cuttings>>,
     empty_spans: EmptySpans,
-    /// If there is one, it has every key of `rows`.
+    /// If there is one, it has every key of `rows` and `fresh`.
     filter: Option<KeyFilter>,
     /// Only in a layer of many staged rows.
     pub repeats: Option<Box<RepeatedReads>>,
@@ -74,38 +86,70 @@ impl Tree {
             self.drop_under(key.key);
             return self.cleared.set(NewRow { key, value: None, mark, share });
         };
+        self.note_set(key, value);
+        self.rows.set(NewRow { key, value, mark, share })
+    }
+
+    /// Returns whether the tree has surely never had the key.
+    #[inline]
+    fn note_set(&mut self, key: &SoughtKey<'_>, value: Option<&[u8]>) -> bool {
         if value.is_some() {
             self.empty_spans.split(key.key);
         }
-        self.filter.iter().for_each(|filter| filter.add(key.hash()));
         self.repeats.iter_mut().for_each(|repeats| repeats.forget(key));
-        self.rows.set(NewRow { key, value, mark, share })
+        self.filter.as_ref().is_some_and(|filter| filter.add(key.hash()))
     }
 
     fn drop_under(&mut self, prefix: &[u8]) {
         let span = Span::of_prefix(&Bytes::copy_from_slice(prefix));
         self.repeats = None;
         self.cleared.remove_range(span.bounds());
-        let cleared = self.rows.remove_range(span.bounds());
-        if cleared.row_count() >= MANY_ROWS {
-            self.garbage.push(Arc::new(cleared));
-        }
+        let fresh = self.fresh.as_mut().map(|fresh| fresh.remove_range(span.bounds()));
+        let cleared = fresh.into_iter().chain([self.rows.remove_range(span.bounds())]);
+        self.garbage.extend(cleared.filter(|it| it.row_count() >= MANY_ROWS).map(Arc::new));
     }
 
     /// As [`Self::edit`] for each committed edit in turn, with fewer waits for memory. Even a small tree
     /// has most likely left the cache since its last entry.
-    pub fn edit_all(&mut self, mut edits: Edits<'_>, arena: &mut Arena) -> usize {
+    pub fn edit_all(
+        &mut self,
+        mut edits: Edits<'_>,
+        arena: &mut Arena,
+        tasks: &ReadTasks,
+    ) -> usize {
         let (share, mut bytes) = (&mut |value: &[u8]| arena.copy(value), 0);
+        let is_rush = self.is_large() && edits.0.len() >= RUSH_BYTES;
         while !edits.0.is_empty() {
-            let mut batch = ArrayVec::<_, PREFETCHED_KEYS>::new();
-            let next = edits.by_ref().take(PREFETCHED_KEYS);
-            batch.extend(next.map(|edit| (SoughtKey::new(edit.key()), edit)));
-            let keys = || batch.iter().map(|(key, _)| key);
-            keys().for_each(|key| self.prefetch_filter(key));
-            self.rows.prefetch(keys());
-            batch.iter().for_each(|(key, edit)| bytes += self.edit_at(key, *edit, 0, share));
+            let mut batch = EditBatch::new();
+            let next = std::iter::from_fn(|| edits.next_encoded()).take(PREFETCHED_KEYS);
+            batch.extend(next.map(|(edit, encoded)| (SoughtKey::new(edit.key()), edit, encoded)));
+            batch.iter().for_each(|(key, ..)| self.prefetch_filter(key));
+            if is_rush && batch.iter().all(|(_, edit, _)| matches!(edit, Edit::Set(..))) {
+                bytes += self.take_fresh(&mut batch, tasks);
+            }
+            self.rows.prefetch(batch.iter().map(|(key, ..)| key));
+            batch.iter().for_each(|(key, edit, _)| bytes += self.edit_at(key, *edit, 0, share));
         }
         bytes
+    }
+
+    /// Takes the rows that are new out of the batch. Returns how many bytes of nodes they will take.
+    fn take_fresh(&mut self, batch: &mut EditBatch<'_>, tasks: &ReadTasks) -> usize {
+        let mut fresh = FreshEdits::default();
+        batch.retain(|&mut (ref key, edit, encoded)| {
+            let is_fresh = encoded.len() <= MAX_FRESH_BYTES
+                && matches!(edit, Edit::Set(_, value) if self.note_set(key, value));
+            if is_fresh {
+                fresh.hashes.push(key.hash());
+                fresh.encoded.push(encoded);
+            }
+            !is_fresh
+        });
+        if fresh.hashes.is_empty() {
+            0
+        } else {
+            self.fresh.get_or_insert_default().add(fresh, tasks)
+        }
     }
 
     /// Returns how many bytes of memory that took.
@@ -133,6 +177,10 @@ impl Tree {
         self.rows.visit_marked(mark_of(last), |row| edits.push(Edit::Set(row.key(), row.value())));
     }
 
+    pub fn is_large(&self) -> bool {
+        self.filter.is_some()
+    }
+
     #[inline]
     pub fn prefetch_filter(&self, key: &SoughtKey<'_>) {
         self.filter.iter().for_each(|filter| filter.prefetch(key.hash()));
@@ -140,10 +188,11 @@ impl Tree {
 
     /// `None` if the answer lies beneath.
     pub fn get(&self, key: &SoughtKey<'_>) -> Option<Option<Bytes>> {
+        let fresh = || self.fresh.as_ref()?.get(key);
         if self.filter.as_ref().is_none_or(|filter| filter.may_contain(key.hash()))
-            && let Some(row) = self.rows.find(key)
+            && let Some(value) = self.rows.find(key).map(RowRef::owned_value).or_else(fresh)
         {
-            return Some(row.owned_value());
+            return Some(value);
         }
         let is_cleared =
             !self.cleared.is_empty() && self.cleared().any(|it| key.key.starts_with(it));
@@ -160,7 +209,8 @@ impl Tree {
     }
 
     pub fn rows(&self) -> impl Iterator<Item = (&[u8], Option<Bytes>)> {
-        self.rows.iter().map(|row| (row.key(), row.owned_value()))
+        let rows = self.rows_of(&Span::default(), Direction::Ascending);
+        rows.map(|row| (row.key(), row.owned_value()))
     }
 
     fn rows_of<'a>(
@@ -168,8 +218,11 @@ impl Tree {
         span: &Span,
         direction: Direction,
     ) -> impl Iterator<Item = RowRef<'a>> + use<'a> {
-        let Span { start, end } = span.clone();
-        self.rows.range((Included(start), end.map_or(Unbounded, Excluded)), direction)
+        let rows = self.rows.span(span.clone(), direction);
+        // Boxed, so that the scans of all other trees do not carry a second cursor about.
+        let mut fresh = self.fresh.as_ref().map(|it| Box::new(it.range(span.clone(), direction)));
+        let fresh = std::iter::from_fn(move || fresh.as_mut()?.next());
+        overlay_by(rows, fresh, direction, |row| row.key())
     }
 
     pub fn stride_end(&self, span: Span, limit: usize) -> Option<Bytes> {
@@ -244,7 +297,7 @@ mod tests {
                 }
             };
             let encoded = Vec::from_iter((0..37).map(edit).flat_map(|it| codec::encode(&it)));
-            together.edit_all(Edits(&encoded), &mut Arena::default());
+            together.edit_all(Edits(&encoded), &mut Arena::default(), &ReadTasks::default());
             together.filter_if_large();
             for edit in Edits(&encoded) {
                 apart.edit(edit, LogIndex(1), &mut Bytes::copy_from_slice);

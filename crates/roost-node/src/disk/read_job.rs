@@ -1,4 +1,4 @@
-//! The work of the thread that reads the rows for copies of shards.
+//! The work of the thread that reads the rows for copies of shards, and puts a hot object's new rows in order.
 
 use std::sync::Arc;
 

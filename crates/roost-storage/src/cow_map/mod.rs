@@ -19,6 +19,7 @@ use std::slice;
 use arrayvec::ArrayVec;
 use bytes::Bytes;
 use roost_sdk::runtime::{Direction, KeyRange};
+use roost_types::rows::Span;
 use smallvec::SmallVec;
 // It has no weak references, so it can tell that a node is not shared without an atomic write.
 use triomphe::Arc;
@@ -34,6 +35,8 @@ use crate::compact::Compact;
 /// What each kind of node takes, with its count of references.
 const NODE_BYTES: usize = 2048;
 const BRANCH_CHILDREN: usize = 30;
+/// Random keys leave a leaf two thirds full.
+const USUAL_LEAF_ROWS: usize = 22;
 
 const _: () = assert!(size_of::<(usize, Leaf)>() <= NODE_BYTES);
 const _: () = assert!(size_of::<(usize, Branch)>() <= NODE_BYTES);
@@ -83,6 +86,11 @@ impl CowMap {
 
     pub fn is_empty(&self) -> bool {
         self.root.is_none()
+    }
+
+    /// About what the nodes take for so many short rows, with so many bytes in all.
+    pub(crate) fn usual_bytes(rows: usize, bytes: usize) -> usize {
+        (rows * NODE_BYTES / USUAL_LEAF_ROWS).max(2 * bytes)
     }
 
     pub fn get(&self, key: &[u8]) -> Option<RowRef<'_>> {
@@ -187,6 +195,14 @@ impl CowMap {
                 }
             }
         })
+    }
+
+    pub(crate) fn span(
+        &self,
+        span: Span,
+        direction: Direction,
+    ) -> impl Iterator<Item = RowRef<'_>> {
+        self.range((Included(span.start), span.end.map_or(Unbounded, Excluded)), direction)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = RowRef<'_>> {

@@ -1,5 +1,6 @@
 mod backlogs;
 mod checkpoints;
+mod fresh_rows;
 mod layers;
 mod log;
 mod pages;

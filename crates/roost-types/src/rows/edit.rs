@@ -72,14 +72,17 @@ impl<'a> Edits<'a> {
 
     /// Each edit's key, which is `None` if it clears, and all of its bytes.
     pub fn encoded(mut self) -> impl Iterator<Item = (Option<&'a [u8]>, &'a [u8])> {
-        std::iter::from_fn(move || {
-            let all = self.0;
-            let key = match self.next()? {
-                Edit::Clear(_) => None,
-                Edit::Set(key, _) => Some(key),
-            };
-            Some((key, &all[..all.len() - self.0.len()]))
+        std::iter::from_fn(move || match self.next_encoded()? {
+            (Edit::Clear(_), bytes) => Some((None, bytes)),
+            (Edit::Set(key, _), bytes) => Some((Some(key), bytes)),
         })
+    }
+
+    /// Takes the first edit, with all of its bytes.
+    #[inline]
+    pub fn next_encoded(&mut self) -> Option<(Edit<&'a [u8]>, &'a [u8])> {
+        let all = self.0;
+        Some((self.next()?, &all[..all.len() - self.0.len()]))
     }
 
     pub fn cleared(self) -> impl Iterator<Item = &'a [u8]> {
