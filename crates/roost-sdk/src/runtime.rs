@@ -139,6 +139,10 @@ pub struct Address {
 pub trait Rows: Send + Sync {
     fn get(&self, key: &[u8]) -> Option<Bytes>;
 
+    /// A hint that the key may soon be read. It changes no result.
+    #[doc(hidden)]
+    fn prefetch(&self, _key: &[u8]) {}
+
     /// The first `limit` rows of the range, taken in `direction`.
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)>;
 

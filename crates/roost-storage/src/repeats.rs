@@ -17,14 +17,22 @@ pub(super) struct RepeatedReads(Mutex<[RepeatPlace; PLACES]>);
 
 #[derive(Default)]
 struct RepeatPlace {
-    /// The hash of the last key that was noted here. A key is kept only if it comes twice in a row.
+    /// The hash of the last unknown key that was read here. A key is kept only if it comes twice in a row.
     candidate: u64,
     known: Option<Box<KnownRow>>,
 }
 
 struct KnownRow {
+    hash: u64,
     key: Box<[u8]>,
     value: Option<Bytes>,
+}
+
+impl KnownRow {
+    #[inline]
+    fn is_of(&self, key: &SoughtKey<'_>) -> bool {
+        self.hash == key.hash() && *self.key == *key.key
+    }
 }
 
 impl Default for RepeatedReads {
@@ -40,27 +48,35 @@ impl Clone for RepeatedReads {
     }
 }
 
+pub(super) enum Repeat {
+    /// The key was not read lately, so its answer is not worth noting.
+    First,
+    Unknown,
+    Known(Option<Bytes>),
+}
+
 impl RepeatedReads {
-    /// `None` if the answer is not known.
     #[inline]
-    pub fn get(&self, key: &SoughtKey<'_>) -> Option<Option<Bytes>> {
-        let places = self.0.lock();
-        let known = places[place_of(key)].known.as_ref().filter(|it| *it.key == *key.key)?;
-        Some(known.value.clone())
+    pub fn get(&self, key: &SoughtKey<'_>) -> Repeat {
+        let RepeatPlace { candidate, known } = &mut self.0.lock()[place_of(key)];
+        match known.as_ref().filter(|it| it.is_of(key)) {
+            Some(known) => Repeat::Known(known.value.clone()),
+            None if std::mem::replace(candidate, key.hash()) == key.hash() => Repeat::Unknown,
+            None => Repeat::First,
+        }
     }
 
     pub fn note(&self, key: &SoughtKey<'_>, value: Option<&Bytes>) {
-        let RepeatPlace { candidate, known } = &mut self.0.lock()[place_of(key)];
-        let is_small = key.key.len() + value.map_or(0, Bytes::len) <= MAX_ROW_BYTES;
-        if std::mem::replace(candidate, key.hash()) == key.hash() && is_small {
-            *known = Some(Box::new(KnownRow { key: key.key.into(), value: value.cloned() }));
+        if key.key.len() + value.map_or(0, Bytes::len) <= MAX_ROW_BYTES {
+            let row = KnownRow { hash: key.hash(), key: key.key.into(), value: value.cloned() };
+            self.0.lock()[place_of(key)].known = Some(Box::new(row));
         }
     }
 
     #[inline]
     pub fn forget(&mut self, key: &SoughtKey<'_>) {
         if !Bug::StaleRepeatedRead.is_planted() {
-            self.0.get_mut()[place_of(key)].known.take_if(|it| *it.key == *key.key);
+            self.0.get_mut()[place_of(key)].known.take_if(|it| it.is_of(key));
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Views of rows that stay as they were when they were taken.
 
+use std::cell::LazyCell;
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use super::cow_map::SoughtKey;
 use super::cursor::Cursor;
 use super::generation::Generation;
 use super::layer::Layer;
+use super::repeats::Repeat;
 use super::store::{self, Paging, StoreView, first_stride};
 
 /// One space as it was at some moment. Cheap to take, and later writes do not show in it.
@@ -57,21 +59,24 @@ impl Rows for SpaceView {
         let sought = &SoughtKey::new(key);
         let [staged, committed @ ..] = &self.layers;
         let repeats = staged.as_ref().and_then(|layer| layer.tree()?.repeats.as_ref());
-        if let Some(known) = repeats.and_then(|repeats| repeats.get(sought)) {
-            return known;
+        let repeats = match repeats.map(|repeats| repeats.get(sought)) {
+            Some(Repeat::Known(value)) => return value,
+            Some(Repeat::Unknown) => repeats,
+            Some(Repeat::First) | None => None,
+        };
+        // The filters of a large space come from memory while its staged rows are searched.
+        let large =
+            || committed.iter().flatten().filter_map(Layer::tree).filter(|it| it.is_large());
+        large().for_each(|tree| tree.prefetch_filter(sought));
+        let stored_key = LazyCell::new(|| store::row_key(self.shard, &self.space.0, key));
+        if let (Some(store), Some(_), None) = (&self.store, large().next(), repeats) {
+            store.prefetch(&stored_key);
         }
-        // The filters of committed rows come from memory while the staged ones are searched.
-        committed
-            .iter()
-            .flatten()
-            .filter_map(Layer::tree)
-            .for_each(|it| it.prefetch_filter(sought));
         if let Some(value) = staged.as_ref().and_then(|layer| layer.get(sought)) {
             return value;
         }
         let recent = committed.iter().flatten().find_map(|layer| layer.get(sought));
-        let stored = || self.store.as_ref()?.get(&store::row_key(self.shard, &self.space.0, key));
-        let value = recent.unwrap_or_else(stored);
+        let value = recent.unwrap_or_else(|| self.store.as_ref()?.get(&stored_key));
         repeats.into_iter().for_each(|repeats| repeats.note(sought, value.as_ref()));
         value
     }

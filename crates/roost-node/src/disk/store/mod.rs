@@ -10,6 +10,7 @@ mod policy;
 mod recent;
 mod run;
 mod runs;
+mod shared_filters;
 mod space_filter;
 mod table;
 #[cfg(test)]
@@ -138,6 +139,7 @@ impl Store {
     pub fn view(&self) -> StoreView {
         Arc::new(View {
             runs: self.runs.clone(),
+            filters: self.tables.shared_filters.clone(),
             recent: self.recent.clone(),
             reads: self.reads(),
             on_failure: self.on_failure.clone(),

@@ -11,6 +11,7 @@ use lsm_tree::{Result, Slice};
 use roost_core::storage::Span;
 use roost_sdk::runtime::KeyRange;
 
+use super::shared_filters::FilterEra;
 use super::space_filter::SpaceHash;
 use super::table::{Entry, Table, bytes_of, key_of};
 
@@ -82,12 +83,15 @@ pub(super) struct Run {
     extents: Arc<[Extent]>,
     /// Its entries are on their way into the next older run that is not draining.
     pub is_draining: bool,
+    /// The earliest of its tables'.
+    pub era: FilterEra,
 }
 
 impl Run {
     pub fn new(extents: Vec<Extent>, is_draining: bool) -> Self {
         assert!(extents.is_sorted_by(|one, next| one.last < next.first), "a run's extents overlap");
-        Self { extents: extents.into(), is_draining }
+        let era = extents.iter().map(|it| it.table.era()).min().unwrap_or_default();
+        Self { extents: extents.into(), is_draining, era }
     }
 
     pub fn extents(&self) -> &[Extent] {

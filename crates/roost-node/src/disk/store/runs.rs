@@ -8,6 +8,7 @@ use roost_sdk::runtime::{Direction, KeyRange};
 use smallvec::SmallVec;
 
 use super::run::Run;
+use super::shared_filters::FilterEra;
 use super::table::{Entry, Probe, Table};
 
 /// An entry and the table that it is in.
@@ -15,9 +16,20 @@ pub(super) type Found<'a> = (Entry, &'a Table);
 
 /// The tables whose filters do not rule the key out, newest first. This reads no block.
 pub(super) fn suspects<'a>(runs: &'a [Run], probe: Probe<'a>) -> impl Iterator<Item = &'a Table> {
+    suspects_before(runs, probe, FilterEra::NEVER)
+}
+
+/// As [`suspects`], among the tables of earlier eras.
+pub(super) fn suspects_before<'a>(
+    runs: &'a [Run],
+    probe: Probe<'a>,
+    era: FilterEra,
+) -> impl Iterator<Item = &'a Table> {
+    let extents = runs.iter().filter(|run| run.era < era).filter_map(|run| run.around(probe.key));
+    let earlier = extents.map(|extent| &*extent.table).filter(|table| table.era() < era);
     // All the filters are asked for before any is read, so that their waits for memory overlap.
     let mut tables = SmallVec::<[&Table; 12]>::new();
-    tables.extend(around(runs, probe.key).inspect(|table| table.prefetch_filter(probe)));
+    tables.extend(earlier.inspect(|table| table.prefetch_filter(probe)));
     tables.into_iter().filter(move |table| table.may_contain(probe))
 }
 

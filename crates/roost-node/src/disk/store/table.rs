@@ -17,6 +17,7 @@ use lsm_tree::{Cache, Checksum, DescriptorTable, InternalValue, Result, SeqNo, S
 use roost_core::storage::{CHECKPOINT_KEY, KeyFilter};
 use serde::{Deserialize, Serialize};
 
+use super::shared_filters::{FilterEra, SharedFilters};
 use super::space_filter::{SpaceFilter, SpaceFilterBuilder, SpaceHash};
 use super::trailer;
 use crate::disk::folder::{SHRINK_BYTES, sync_folder};
@@ -101,6 +102,7 @@ struct OwnFilters {
     spaces: SpaceFilter,
     /// The stored filter takes several waits for memory, and lets one absent key in a hundred read a block.
     keys: KeyFilter,
+    era: FilterEra,
 }
 
 impl Table {
@@ -133,6 +135,10 @@ impl Table {
     pub fn keys(&self) -> (&[u8], &[u8]) {
         let range = &self.file.metadata.key_range;
         (range.min(), range.max())
+    }
+
+    pub fn era(&self) -> FilterEra {
+        self.filters.as_ref().map(|own| own.era).unwrap_or_default()
     }
 
     pub fn prefetch_filter(&self, probe: Probe<'_>) {
@@ -172,6 +178,7 @@ pub(super) struct Tables {
     open: BTreeMap<TableId, Arc<Table>>,
     /// Above that of every file.
     next_id: TableId,
+    pub shared_filters: SharedFilters,
 }
 
 impl Tables {
@@ -185,6 +192,7 @@ impl Tables {
             descriptors: Arc::new(DescriptorTable::new(Descriptors::of_process().tables)),
             open: BTreeMap::new(),
             next_id: 0,
+            shared_filters: SharedFilters::default(),
         };
         fs::create_dir_all(&tables.folder)?;
         for &info in listed {
@@ -241,8 +249,11 @@ impl Tables {
         Ok(file.map(|file| {
             let info = TableInfo { stamp: stamp_of(&file), ..table.info };
             let filter_bytes = table.hashes.len() * FILTER_BITS_PER_KEY / 8;
+            let others = self.open.values().filter(|it| it.filters.is_some());
+            let other_keys = || others.map(|it| it.file.metadata.item_count as usize).sum();
+            let era = self.shared_filters.add_table(&table.hashes, other_keys);
             let keys = KeyFilter::of(filter_bytes, table.hashes.into_iter());
-            self.hold(file, info, Some(OwnFilters { spaces: table.spaces.build(), keys }))
+            self.hold(file, info, Some(OwnFilters { spaces: table.spaces.build(), keys, era }))
         }))
     }
 

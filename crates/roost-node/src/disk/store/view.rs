@@ -8,12 +8,14 @@ use roost_sdk::runtime::{Direction, KeyRange, Rows, Stride};
 
 use super::recent::Recent;
 use super::run::Run;
+use super::shared_filters::SharedFilters;
 use super::table::{Entry, Probe, key_of};
 use super::{OnFailure, into_io, runs};
 
 /// Rows are copied out of their blocks, so that a kept row does not keep its block in memory.
 pub(super) struct View {
     pub runs: Arc<[Run]>,
+    pub filters: SharedFilters,
     pub recent: Arc<Recent>,
     pub reads: Arc<OpenReads>,
     pub on_failure: OnFailure,
@@ -40,7 +42,9 @@ impl View {
 impl Rows for View {
     fn get(&self, key: &[u8]) -> Option<Bytes> {
         let probe = Probe::new(key);
-        let mut suspects = runs::suspects(&self.runs, probe).peekable();
+        let absent_from = self.filters.absent_from(probe.hash);
+        self.runs.iter().find(|run| run.era < absent_from)?;
+        let mut suspects = runs::suspects_before(&self.runs, probe, absent_from).peekable();
         // Most rows that are asked for do not exist, and would crowd out those that do.
         suspects.peek()?;
         let read = || {
@@ -48,6 +52,10 @@ impl Rows for View {
             (!row.is_tombstone()).then(|| Bytes::copy_from_slice(&row.value))
         };
         self.recent.get(key, read)
+    }
+
+    fn prefetch(&self, key: &[u8]) {
+        self.filters.prefetch(Probe::new(key).hash);
     }
 
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
