@@ -42,6 +42,7 @@ mod store;
 mod tests;
 mod tracker;
 mod tree;
+mod unsorted_rows;
 mod view;
 mod wal;
 

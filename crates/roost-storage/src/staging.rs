@@ -95,6 +95,7 @@ impl Staging {
         write(&mut rows);
         if rows.layer.len() >= HOT_FROM_ROWS {
             rows.layer.repeats.get_or_insert_default();
+            rows.layer.defer_sorting(index);
         }
         rows.bytes
     }

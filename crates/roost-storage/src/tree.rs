@@ -17,6 +17,7 @@ use super::fresh_rows::{FreshEdits, FreshRows};
 use super::key_filter::KeyFilter;
 use super::reading::ReadTasks;
 use super::repeats::RepeatedReads;
+use super::unsorted_rows::UnsortedRows;
 
 /// How many removed rows in a row are worth noting as an empty span. Where a scan begins it can
 /// skip one for nothing, but midway it must seek again.
@@ -41,6 +42,12 @@ const RUSH_BYTES: usize = 512;
 /// A fresh row is copied twice, which for a longer one costs more than its insertion.
 const MAX_FRESH_BYTES: usize = 512;
 
+/// A tree of fewer rows is about as quick as a hash table.
+const UNSORTED_FROM_ROWS: usize = if cfg!(test) { 4 } else { 64 };
+
+/// An object that needed its staged rows sorted will most likely do so again within so many entries.
+const SORTED_ENTRIES: u64 = if cfg!(test) { 0 } else { 64 };
+
 /// Each edit with its key and its encoding.
 type EditBatch<'a> = ArrayVec<(SoughtKey<'a>, Edit<&'a [u8]>, &'a [u8]), PREFETCHED_KEYS>;
 
@@ -60,20 +67,50 @@ pub(super) struct Tree {
     filter: Option<KeyFilter>,
     /// Only in a layer of many staged rows.
     pub repeats: Option<Box<RepeatedReads>>,
+    /// Likewise. These lie above `rows`.
+    unsorted: Option<Box<UnsortedRows>>,
+    /// No row is left unsorted before this entry.
+    sorts_until: LogIndex,
 }
 
 impl Tree {
-    /// `share` is asked for a value that is too long to copy. Returns how many bytes of nodes it took.
+    /// Stages an edit. `share` is asked for a value that is too long to copy.
     #[inline]
     pub fn edit(
         &mut self,
         edit: Edit<&[u8]>,
         index: LogIndex,
         share: &mut dyn FnMut(&[u8]) -> Bytes,
-    ) -> usize {
-        self.edit_at(&SoughtKey::new(edit.key()), edit, mark_of(index), share)
+    ) {
+        let (key, mark) = (&SoughtKey::new(edit.key()), mark_of(index));
+        if let Some(unsorted) = &mut self.unsorted {
+            if let (Edit::Set(_, value), true) = (edit, unsorted.takes(edit.size())) {
+                unsorted.set(key, value, mark);
+                self.note_set(key, value);
+                return;
+            }
+            self.sort(index);
+        }
+        self.edit_at(key, edit, mark, share);
     }
 
+    /// Lets the rows that are staged from this entry on go unsorted, if that is likely to pay.
+    pub fn defer_sorting(&mut self, index: LogIndex) {
+        if self.unsorted.is_none() && self.len() >= UNSORTED_FROM_ROWS && index >= self.sorts_until
+        {
+            self.unsorted = Some(Box::default());
+        }
+    }
+
+    #[cold]
+    fn sort(&mut self, index: LogIndex) {
+        let Some(mut unsorted) = self.unsorted.take() else { return };
+        let sorted = std::mem::take(&mut self.rows);
+        self.rows = unsorted.scanned.take().unwrap_or_else(|| unsorted.sorted_into(sorted));
+        self.sorts_until = LogIndex(index.0 + SORTED_ENTRIES);
+    }
+
+    /// Returns how many bytes of nodes it took.
     #[inline]
     fn edit_at(
         &mut self,
@@ -167,6 +204,10 @@ impl Tree {
         self.garbage.clear();
         // Far fewer entries are ever staged than a mark can tell apart.
         let is_later = |mark: u32| mark.wrapping_sub(mark_of(applied)).cast_signed() > 0;
+        match &mut self.unsorted {
+            Some(unsorted) if unsorted.scanned.get().is_none() => unsorted.retire(is_later),
+            _ => self.sort(applied),
+        }
         self.cleared.retain_marked(is_later);
         self.rows.retain_marked(is_later);
     }
@@ -174,7 +215,14 @@ impl Tree {
     /// Appends the edits of the last entry that changed this layer, each row once.
     pub fn list_edits<'a>(&'a self, last: LogIndex, edits: &mut Vec<Edit<&'a [u8]>>) {
         self.cleared.visit_marked(mark_of(last), |row| edits.push(Edit::Clear(row.key())));
+        let cleared = edits.len();
         self.rows.visit_marked(mark_of(last), |row| edits.push(Edit::Set(row.key(), row.value())));
+        if let Some(unsorted) = &self.unsorted {
+            let newer = unsorted.last_entry(mark_of(last)).into_iter();
+            let newer = newer.map(|(key, value)| Edit::Set(key, value));
+            let older = edits.split_off(cleared).into_iter();
+            edits.extend(overlay_by(newer, older, Direction::Ascending, |edit| edit.key()));
+        }
     }
 
     pub fn is_large(&self) -> bool {
@@ -188,6 +236,9 @@ impl Tree {
 
     /// `None` if the answer lies beneath.
     pub fn get(&self, key: &SoughtKey<'_>) -> Option<Option<Bytes>> {
+        if let Some(value) = self.unsorted.as_ref().and_then(|unsorted| unsorted.get(key)) {
+            return Some(value);
+        }
         let fresh = || self.fresh.as_ref()?.get(key);
         if self.filter.as_ref().is_none_or(|filter| filter.may_contain(key.hash()))
             && let Some(value) = self.rows.find(key).map(RowRef::owned_value).or_else(fresh)
@@ -199,8 +250,9 @@ impl Tree {
         is_cleared.then_some(None)
     }
 
+    /// Leaves out fresh rows, and may count a staged key more than once.
     pub fn len(&self) -> usize {
-        self.rows.len()
+        self.rows.len() + self.unsorted.as_ref().map_or(0, |unsorted| unsorted.len())
     }
 
     /// In key order.
@@ -218,7 +270,10 @@ impl Tree {
         span: &Span,
         direction: Direction,
     ) -> impl Iterator<Item = RowRef<'a>> + use<'a> {
-        let rows = self.rows.span(span.clone(), direction);
+        let all_sorted =
+            |it: &'a UnsortedRows| it.scanned.get_or_init(|| it.sorted_into(self.rows.clone()));
+        let rows =
+            self.unsorted.as_deref().map_or(&self.rows, all_sorted).span(span.clone(), direction);
         // Boxed, so that the scans of all other trees do not carry a second cursor about.
         let mut fresh = self.fresh.as_ref().map(|it| Box::new(it.range(span.clone(), direction)));
         let fresh = std::iter::from_fn(move || fresh.as_mut()?.next());
@@ -303,7 +358,7 @@ mod tests {
                 apart.edit(edit, LogIndex(1), &mut Bytes::copy_from_slice);
             }
         }
-        assert!(together.len() > 2 * FILTERED_FROM_ROWS);
+        assert!(together.rows().count() > 2 * FILTERED_FROM_ROWS);
         assert!(together.rows().eq(apart.rows()) && together.cleared().eq(apart.cleared()));
         assert!(apart.rows().all(|(key, value)| together.get(&SoughtKey::new(key)) == Some(value)));
     }

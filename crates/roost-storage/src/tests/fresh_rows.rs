@@ -7,7 +7,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use roost_sdk::runtime::{Direction, Rows};
 
-use super::{EVERYTHING, Rig, SHARD, SPACE};
+use super::{Rig, SHARD, SPACE, all_rows};
 use crate::{DiskTask, MemoryStore, Patch, ReadTask, SpaceView};
 
 fn random_key(random: &mut Rng) -> Bytes {
@@ -60,8 +60,7 @@ fn rush(seed: u64, mut run: impl FnMut(ReadTask)) -> usize {
     }
     rig.checkpoint();
     held.push((Rig::open(rig.disk).unwrap().0.storage.committed(SHARD, &SPACE), model));
-    let all = |rows: &dyn Rows| rows.scan(EVERYTHING, Direction::Ascending, usize::MAX);
-    assert!(held.len() > 2 && held.iter().all(|(view, rows)| all(view) == all(rows)));
+    assert!(held.len() > 2 && held.iter().all(|(view, rows)| all_rows(view) == all_rows(rows)));
     tasks
 }
 

@@ -9,7 +9,7 @@ use roost_sdk::runtime::{Direction, Rows};
 use roost_types::codec;
 use roost_types::ids::LogIndex;
 
-use super::{Rig, SHARD, SPACE, random_key, random_patch};
+use super::{Rig, SHARD, SPACE, all_rows, random_key, random_patch};
 use crate::{MemoryStore, Patch, ShardView, Space, SpaceView};
 
 type Model = BTreeMap<Space, MemoryStore>;
@@ -112,6 +112,45 @@ fn a_layer_that_is_large_enough_for_a_filter_has_the_rows_from_before_it_and_aft
         assert_eq!(late.get(&key(nth)).is_some(), (1..=20_000).contains(&nth));
     }
     assert!(early.get(b"cleared").is_some() && late.get(b"cleared").is_none());
+}
+
+#[test]
+fn staged_rows_that_are_seldom_scanned_are_read_and_sealed_as_they_were_written() {
+    let key = |random: &mut Rng| Bytes::from(random.u16(..1000).to_string());
+    for (seed, most_writes) in [(1, 5), (2, 50), (3, 2000)] {
+        let (random, mut rig, mut model) = (&mut Rng::with_seed(seed), Rig::new(), Model::new());
+        let (mut sealed, mut held) = (VecDeque::new(), None);
+        for index in (1..100).map(LogIndex) {
+            for _ in 0..random.usize(1..most_writes) {
+                let patch = match random.usize(..20 * most_writes) {
+                    0 => Patch::default().clear(key(random)),
+                    1 => Patch::default().put(key(random), vec![1; 300]),
+                    _ if random.u8(..8) == 0 => Patch::default().remove(key(random)),
+                    _ => Patch::default().put(key(random), random.u8(..).to_string()),
+                };
+                let rows = model.entry(SPACE).or_default();
+                patch.cleared.iter().for_each(|it| rows.0.retain(|key, _| !key.starts_with(it)));
+                rows.apply(patch.rows.clone());
+                rig.storage.stage(SHARD, index, &SPACE, patch);
+                let other = key(random);
+                assert_eq!(rig.storage.latest(SHARD, &SPACE).get(&other), rows.get(&other));
+            }
+            if random.u8(..20) == 0 {
+                let latest = (rig.storage.latest(SHARD, &SPACE), model[&SPACE].clone());
+                if let Some((view, rows)) = held.replace(latest) {
+                    assert_eq!(all_rows(&view), all_rows(&rows));
+                }
+            } else if random.u8(..20) == 0 {
+                assert_eq!(all_rows(&rig.storage.latest(SHARD, &SPACE)), all_rows(&model[&SPACE]));
+            }
+            sealed.push_back((index, rig.storage.seal(SHARD).unwrap(), model[&SPACE].clone()));
+            while let Some((index, writes, rows)) = sealed.pop_front_if(|it| it.0.0 + 5 < index.0) {
+                rig.storage.apply(SHARD, index, &codec::decode(&codec::encode(&writes)).unwrap());
+                assert_eq!(all_rows(&rig.storage.committed(SHARD, &SPACE)), all_rows(&rows));
+            }
+        }
+        rig.settle();
+    }
 }
 
 #[test]

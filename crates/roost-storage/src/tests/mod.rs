@@ -13,7 +13,7 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use roost_sdk::runtime::KeyRange;
+use roost_sdk::runtime::{Direction, KeyRange, Rows};
 use roost_types::ids::{LogIndex, ShardId};
 use roost_types::time::Instant;
 
@@ -89,6 +89,10 @@ impl Rig {
         self.storage.checkpoint(self.now, &mut self.random, || "preamble".into());
         self.settle();
     }
+}
+
+fn all_rows(rows: &impl Rows) -> Vec<(Bytes, Bytes)> {
+    rows.scan(EVERYTHING, Direction::Ascending, usize::MAX)
 }
 
 /// Few, so that keys and prefixes collide.
