@@ -333,13 +333,13 @@ impl Storage {
     }
 
     pub fn prove(&self, shard: ShardId, now: Instant, proof: RowsProof) {
-        self.change(shard, |rows| rows.committed().proofs.add(now, proof));
+        self.change(shard, |rows| rows.committed_for(None).proofs.add(now, proof));
     }
 
     /// Committed rows, if any proof covers them.
     pub fn proved(&self, shard: ShardId, space: &Space) -> Option<ProvedRows> {
         self.find(shard, |rows| {
-            let committed = rows.committed();
+            let committed = rows.committed_for(Some(space));
             let RowsProof { until, leader, .. } = committed.proofs.best()?;
             Some(ProvedRows { rows: committed.view.space(space), until, leader })
         })?

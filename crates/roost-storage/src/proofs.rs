@@ -27,7 +27,7 @@ pub struct ProvedRows {
 
 #[derive(Default)]
 pub(super) struct ShardProofs {
-    /// The rows are as of this entry. `None` while they are not whole, or may not be trusted.
+    /// With their backlog, the rows are as of this entry. `None` while they are not whole, or may not be trusted.
     pub applied: Option<LogIndex>,
     /// An older one serves while the newest one's entry has yet to be applied.
     proofs: Vec<RowsProof>,

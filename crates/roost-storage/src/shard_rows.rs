@@ -79,11 +79,21 @@ impl ShardRows {
 
     /// The same for one space, which most often leaves the backlog alone.
     pub fn committed_space(&self, space: &Space) -> SpaceView {
+        self.committed_for(Some(space)).view.space(space)
+    }
+
+    /// Only the proofs and that space are sure to be up to date.
+    pub fn committed_for(&self, space: Option<&Space>) -> MutexGuard<'_, Committed> {
         let mut committed = self.committed.lock();
-        if self.is_behind() && self.backlog.lock().may_change(&space.0) {
-            self.catch_up(&mut committed);
+        if self.is_behind() {
+            let backlog = self.backlog.lock();
+            committed.proofs.applied = backlog.ends_at;
+            if space.is_some_and(|space| backlog.may_change(&space.0)) {
+                drop(backlog);
+                self.catch_up(&mut committed);
+            }
         }
-        committed.view.space(space)
+        committed
     }
 
     /// Applies the backlog, unless another thread is at the rows and will.
