@@ -126,6 +126,10 @@ impl<'a> Digester<'a> {
         #[derive(Deserialize)]
         struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
+        if let Some(plain) = unescaped_start(self.rest) {
+            self.take(plain.len() + 2);
+            return Some(JsonHash::of(JsonKind::Text, plain.as_bytes()));
+        }
         let mut texts = serde_json::Deserializer::from_str(self.rest).into_iter();
         let Text(text) = texts.next()?.ok()?;
         self.take(texts.byte_offset());
@@ -174,6 +178,13 @@ impl<'a> Digester<'a> {
         self.rest = rest;
         taken
     }
+}
+
+/// The content of the string with which `json` begins, unless it has an escape or is malformed.
+fn unescaped_start(json: &str) -> Option<&str> {
+    let rest = json.strip_prefix('"')?;
+    let end = rest.bytes().position(|byte| matches!(byte, b'"' | b'\\' | ..b' '))?;
+    (rest.as_bytes()[end] == b'"').then(|| &rest[..end])
 }
 
 /// That feature shows a number as a map of one member, and gives its exponent a small `e` and a sign.
