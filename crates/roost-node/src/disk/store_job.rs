@@ -25,6 +25,12 @@ const POLL_VIEWS_EVERY: Duration = Duration::from_secs(1);
 /// Enough to win back several times the space that a checkpoint takes.
 const MAX_STEPS_BEFORE_CHECKPOINT: usize = 128;
 
+/// A checkpoint that comes this soon after the last has ended shows that they set the node's pace, as they
+/// do while it is rebuilt. Only then is it worth taking more of the cores and the disk from requests.
+const HURRIED_WITHIN: Duration = Duration::from_millis(500);
+/// So many keep up with the thread that gathers their rows.
+const HELPERS: usize = 2;
+
 pub(super) enum StoreTask {
     Checkpoint(Checkpoint),
     Discard(Box<dyn Send>),
@@ -40,6 +46,8 @@ pub(super) struct StoreJob {
     /// When the store's tables are next swept, and the log's segments trimmed.
     sweep_at: Option<Instant>,
     trim_at: Option<Instant>,
+    /// When the last checkpoint ended, or else when the node started.
+    checkpointed_at: Instant,
 }
 
 impl StoreJob {
@@ -51,13 +59,25 @@ impl StoreJob {
     ) -> Self {
         // The last run of the process may have ended with space still to give back.
         let sweep_at = Some(Instant::now() + SWEEP_AFTER);
-        Self { folder, store, trimmer, on_event, waiting: None, sweep_at, trim_at: None }
+        Self {
+            folder,
+            store,
+            trimmer,
+            on_event,
+            waiting: None,
+            sweep_at,
+            trim_at: None,
+            checkpointed_at: Instant::now(),
+        }
     }
 
     fn checkpoint(&mut self, checkpoint: &Checkpoint) {
+        let is_hurried = self.checkpointed_at.elapsed() < HURRIED_WITHIN;
+        self.store.helpers = if is_hurried { HELPERS } else { 0 };
         self.attempt("write a checkpoint", |this| {
             this.store.write(checkpoint.cleared(), checkpoint.changes())
         });
+        self.checkpointed_at = Instant::now();
         (self.on_event)(DiskEvent::Checkpointed(self.store.view()));
         self.trimmer.on_checkpointed(checkpoint.covers());
         self.sweep_at.get_or_insert(Instant::now() + SWEEP_AFTER);

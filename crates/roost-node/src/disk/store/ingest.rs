@@ -2,7 +2,11 @@
 //!
 //! The work follows the size of the checkpoint, not that of the store or of the ranges it clears.
 
+use std::collections::VecDeque;
+use std::iter::Peekable;
 use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::panic::resume_unwind;
+use std::thread;
 
 use bytes::Bytes;
 use fastrand::Rng;
@@ -14,7 +18,10 @@ use roost_sdk::runtime::KeyRange;
 use super::policy::TABLE_BYTES;
 use super::run::{Extent, Run};
 use super::runs;
-use super::table::{Entry, Probe, Table, TableWriter, Tables, bytes_of, key_of, stands_alone};
+use super::table::{
+    Entry, Probe, Table, TableName, TableWriter, Tables, WrittenTable, bytes_of, key_of,
+    stands_alone,
+};
 
 /// A range with this many entries is cut out of the runs. Fewer get tombstones, since each cut
 /// lengthens the manifest, and a scan passes so few about as fast as it seeks.
@@ -37,6 +44,7 @@ pub(super) fn ingest(
     cleared: impl Iterator<Item = Span>,
     changes: impl Iterator<Item = Change>,
     random: &mut Rng,
+    helpers: usize,
 ) -> Result<()> {
     let mut removed = clear(runs, cleared)?.into_iter().peekable();
     let mut changes = changes.peekable();
@@ -47,7 +55,8 @@ pub(super) fn ingest(
         }
         changes.next().inspect(|(key, _)| drop(removed.next_if_eq(key)))
     });
-    let run = write_run(runs, tables, changes, random)?;
+    let entries = changes.filter_map(|change| entry_of(runs, change, random).transpose());
+    let run = write_run(tables, entries, helpers)?;
     runs.insert(0, run);
     cut_tombstones(runs, 1, random)
 }
@@ -75,37 +84,65 @@ fn clear(runs: &mut [Run], cleared: impl Iterator<Item = Span>) -> Result<Vec<By
     Ok(keys)
 }
 
+fn entry_of(older: &[Run], (key, value): Change, random: &mut Rng) -> Result<Option<Entry>> {
+    let Some(value) = value else {
+        // Most removed rows came and went between two checkpoints, and need no tombstone.
+        return Ok(count_removed(older, Probe::new(&key))?.then(|| Entry::new_tombstone(key, 0)));
+    };
+    count_overwritten(older, Probe::new(&key), random)?;
+    Ok(Some(Entry::from_components(key, value, 0, ValueType::Value)))
+}
+
+/// With any `helpers`, this thread only gathers each table's entries, and so many others write them.
 fn write_run(
-    older: &[Run],
     tables: &mut Tables,
-    changes: impl Iterator<Item = Change>,
-    random: &mut Rng,
+    entries: impl Iterator<Item = Result<Entry>>,
+    helpers: usize,
 ) -> Result<Run> {
-    let (mut extents, mut open) = (Vec::new(), None::<TableWriter>);
-    for (key, value) in changes {
-        let entry = match value {
-            Some(value) => {
-                count_overwritten(older, Probe::new(&key), random)?;
-                Entry::from_components(key, value, 0, ValueType::Value)
+    let (mut entries, mut written) = (entries.peekable(), Vec::new());
+    thread::scope(|scope| -> Result<()> {
+        let mut writing = VecDeque::new();
+        while entries.peek().is_some() {
+            let (table, own) = (tables.name_next(), one_table_of(&mut entries));
+            if helpers == 0 {
+                written.push(fill(table, own)?);
+                continue;
             }
-            None if count_removed(older, Probe::new(&key))? => Entry::new_tombstone(key, 0),
-            // Most removed rows came and went between two checkpoints, and need no tombstone.
-            None => continue,
-        };
-        if let Some(table) = open.take_if(|_| stands_alone(&entry)) {
-            extents.extend(tables.finish(table)?.map(Extent::whole));
+            let own = Vec::from_iter(own);
+            writing.push_back(thread::Builder::new().spawn_scoped(scope, || fill(table, own))?);
+            let may_go_on = if entries.peek().is_some() { helpers } else { 0 };
+            for helper in writing.drain(..writing.len().saturating_sub(may_go_on)) {
+                written.push(helper.join().unwrap_or_else(|panic| resume_unwind(panic))?);
+            }
         }
-        let mut table = open.take().map_or_else(|| tables.create(false), Ok)?;
-        table.add(entry)?;
-        match table.bytes() < TABLE_BYTES {
-            true => open = Some(table),
-            false => extents.extend(tables.finish(table)?.map(Extent::whole)),
+        Ok(())
+    })?;
+    let adopted = written.into_iter().flatten().map(|it| tables.adopt(it).map(Extent::whole));
+    Ok(Run::new(adopted.collect::<Result<_>>()?, false))
+}
+
+fn one_table_of(
+    entries: &mut Peekable<impl Iterator<Item = Result<Entry>>>,
+) -> impl Iterator<Item = Result<Entry>> {
+    let mut bytes = 0;
+    std::iter::from_fn(move || {
+        if let Ok(next) = entries.peek()? {
+            if bytes >= TABLE_BYTES || bytes > 0 && stands_alone(next) {
+                return None;
+            }
+            bytes += bytes_of(next);
         }
-    }
-    if let Some(table) = open {
-        extents.extend(tables.finish(table)?.map(Extent::whole));
-    }
-    Ok(Run::new(extents, false))
+        entries.next()
+    })
+}
+
+fn fill(
+    name: TableName,
+    entries: impl IntoIterator<Item = Result<Entry>>,
+) -> Result<Option<WrittenTable>> {
+    let mut table = TableWriter::create(name, false)?;
+    entries.into_iter().try_for_each(|entry| table.add(entry?))?;
+    table.finish()
 }
 
 /// Reads one in several of a table's rows if they are all small, and counts it that many times.

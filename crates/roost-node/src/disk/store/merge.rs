@@ -14,7 +14,7 @@ use roost_sdk::runtime::Direction;
 use super::policy::{self, TABLE_BYTES};
 use super::run::{Extent, Run};
 use super::runs;
-use super::table::{Entry, Probe, Tables, bytes_of, stands_alone};
+use super::table::{Entry, Probe, TableWriter, Tables, bytes_of, stands_alone};
 
 /// Ends a step among entries that are nearly all dead, since a checkpoint may be waiting.
 const MAX_READ_BYTES: u64 = 8 * TABLE_BYTES;
@@ -75,7 +75,8 @@ impl Step {
         let (inputs, target) = (&runs[self.inputs.clone()], &runs[self.inputs.end - 1]);
         let stop = self.stop(inputs)?;
         let range = (Included(&self.start[..]), stop.as_deref().map_or(Unbounded, Excluded));
-        let mut output = tables.create(target.live_bytes() > MAX_BYTES_WITH_INDEX)?;
+        let mut output =
+            TableWriter::create(tables.name_next(), target.live_bytes() > MAX_BYTES_WITH_INDEX)?;
         let mut boundaries = target.overlapping(range).iter().map(|it| &it.last).peekable();
         let (mut last, mut read_bytes) = (None::<Slice>, 0);
         for found in runs::versions(inputs, range, Direction::Ascending) {
@@ -99,7 +100,8 @@ impl Step {
             }
         }
         let last = Bytes::copy_from_slice(&last.expect("a step starts at an entry"));
-        Ok((last, tables.finish(output)?.map(Extent::whole)))
+        let table = output.finish()?.map(|it| tables.adopt(it)).transpose()?;
+        Ok((last, table.map(Extent::whole)))
     }
 }
 

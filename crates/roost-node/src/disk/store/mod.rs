@@ -59,6 +59,8 @@ pub enum Tidied {
 
 /// After an error, it must be opened again before it is changed.
 pub struct Store {
+    /// How many more threads write the tables of a checkpoint.
+    pub helpers: usize,
     folder: PathBuf,
     tables: Tables,
     /// As the manifest lists them: newest first, none empty, and the last not draining.
@@ -100,6 +102,7 @@ impl Store {
         };
         let tables = Tables::open(folder, &manifest.tables).map_err(into_io)?;
         Ok(Self {
+            helpers: 0,
             folder: folder.to_owned(),
             runs: manifest.into_runs(&tables)?.into(),
             tables,
@@ -159,8 +162,15 @@ impl Store {
     ) -> io::Result<()> {
         let (mut runs, cleared, changes) =
             (self.runs.to_vec(), cleared.into_iter(), changes.into_iter());
-        ingest::ingest(&mut runs, &mut self.tables, cleared, changes, &mut self.random)
-            .map_err(into_io)?;
+        ingest::ingest(
+            &mut runs,
+            &mut self.tables,
+            cleared,
+            changes,
+            &mut self.random,
+            self.helpers,
+        )
+        .map_err(into_io)?;
         self.recent = Arc::default();
         self.commit(runs)
     }

@@ -227,34 +227,20 @@ impl Tables {
         self.open.values().map(|table| table.file_bytes()).sum()
     }
 
-    /// An index `in_pieces` is read as it is needed. A whole one stays in memory.
-    pub fn create(&mut self, in_pieces: bool) -> Result<TableWriter> {
+    pub fn name_next(&mut self) -> TableName {
         let id = self.next_id;
         self.next_id += 1;
-        let writer = lsm_tree::table::Writer::new(self.path(id), id, 0)?
-            .use_data_block_restart_interval(ROWS_PER_RESTART);
-        Ok(TableWriter {
-            writer: if in_pieces { writer.use_partitioned_index() } else { writer },
-            file: File::open(self.path(id))?,
-            info: TableInfo { id, ..TableInfo::default() },
-            spaces: SpaceFilterBuilder::default(),
-            hashes: Vec::new(),
-            synced_bytes: 0,
-        })
+        TableName { id, path: self.path(id) }
     }
 
-    /// Makes the table and its name durable. An empty one leaves no file.
-    pub fn finish(&mut self, table: TableWriter) -> Result<Option<Arc<Table>>> {
-        let file = table.writer.finish()?.map(|(id, _)| self.read(id)).transpose()?;
-        Ok(file.map(|file| {
-            let info = TableInfo { stamp: stamp_of(&file), ..table.info };
-            let filter_bytes = table.hashes.len() * FILTER_BITS_PER_KEY / 8;
-            let others = self.open.values().filter(|it| it.filters.is_some());
-            let other_keys = || others.map(|it| it.file.metadata.item_count as usize).sum();
-            let era = self.shared_filters.add_table(&table.hashes, other_keys);
-            let keys = KeyFilter::of(filter_bytes, table.hashes.into_iter());
-            self.hold(file, info, Some(OwnFilters { spaces: table.spaces.build(), keys, era }))
-        }))
+    pub fn adopt(&mut self, table: WrittenTable) -> Result<Arc<Table>> {
+        let WrittenTable { info, spaces, keys, hashes } = table;
+        let file = self.read(info.id)?;
+        let info = TableInfo { stamp: stamp_of(&file), ..info };
+        let others = self.open.values().filter(|it| it.filters.is_some());
+        let other_keys = || others.map(|it| it.file.metadata.item_count as usize).sum();
+        let era = self.shared_filters.add_table(&hashes, other_keys);
+        Ok(self.hold(file, info, Some(OwnFilters { spaces, keys, era })))
     }
 
     /// Deletes one table that neither the store nor any view reads. Returns false if there is none.
@@ -299,6 +285,12 @@ impl Tables {
     }
 }
 
+/// Of a table that is yet to be written. Unlike a writer, it can go to another thread.
+pub(super) struct TableName {
+    id: TableId,
+    path: PathBuf,
+}
+
 pub(super) struct TableWriter {
     writer: lsm_tree::table::Writer,
     /// A second handle, since the writer itself syncs only at the end.
@@ -311,6 +303,20 @@ pub(super) struct TableWriter {
 }
 
 impl TableWriter {
+    /// An index `in_pieces` is read as it is needed. A whole one stays in memory.
+    pub fn create(TableName { id, path }: TableName, in_pieces: bool) -> Result<Self> {
+        let writer = lsm_tree::table::Writer::new(path.clone(), id, 0)?
+            .use_data_block_restart_interval(ROWS_PER_RESTART);
+        Ok(Self {
+            writer: if in_pieces { writer.use_partitioned_index() } else { writer },
+            file: File::open(path)?,
+            info: TableInfo { id, ..TableInfo::default() },
+            spaces: SpaceFilterBuilder::default(),
+            hashes: Vec::new(),
+            synced_bytes: 0,
+        })
+    }
+
     pub fn bytes(&self) -> u64 {
         self.info.bytes
     }
@@ -328,4 +334,19 @@ impl TableWriter {
         entry.key.seqno = 0;
         self.writer.write(entry)
     }
+
+    /// Makes the table and its name durable. An empty one leaves no file.
+    pub fn finish(self) -> Result<Option<WrittenTable>> {
+        let Self { writer, info, spaces, hashes, .. } = self;
+        let keys = KeyFilter::of(hashes.len() * FILTER_BITS_PER_KEY / 8, hashes.iter().copied());
+        Ok(writer.finish()?.map(|_| WrittenTable { info, spaces: spaces.build(), keys, hashes }))
+    }
+}
+
+/// A table that has yet to be [adopted](Tables::adopt).
+pub(super) struct WrittenTable {
+    info: TableInfo,
+    spaces: SpaceFilter,
+    keys: KeyFilter,
+    hashes: Vec<u64>,
 }

@@ -73,6 +73,7 @@ impl Trial {
         ends.sort();
         let cleared = ends.chunks(2).map(|it| Span::of((Included(&it[0]), Excluded(&it[1]))));
         let changes = self.draw_changes();
+        self.store.helpers = changes.len() % 3;
         self.store.write(cleared.clone(), changes.clone()).unwrap();
         cleared.for_each(|span| self.model.clear(&span));
         self.model.apply(changes);
