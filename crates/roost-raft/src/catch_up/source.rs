@@ -17,6 +17,10 @@ use crate::log::PersistentState;
 /// a wake-up. Newer entries wait behind those pages.
 const READ_AHEAD: Duration = Duration::from_millis(8);
 
+/// A page is paced by the bytes that it puts on the network, since reading it holds no request up. Each row
+/// still costs its receiver, so a page of tiny ones counts for one part in this many of that work at least.
+const MOST_DISCOUNT: usize = 3;
+
 type Pieces = VecDeque<(Piece, Weight)>;
 
 pub struct PieceReader {
@@ -130,7 +134,8 @@ impl UnreadRows {
         loop {
             let ShardPage { rows, next, cost } = self.pages.read(piece.from.clone(), page_bytes);
             let change_bytes = piece.entries.iter().map(LogEntry::bytes).sum::<u64>() as usize;
-            let weight = Weight { change_bytes, page_cost: cost };
+            let page_cost = rows.len().clamp(cost / MOST_DISCOUNT, cost);
+            let weight = Weight { change_bytes, page_cost };
             pieces.push_back((Piece { rows, to: next.clone(), ..piece }, weight));
             spent += cost;
             let Some(from) = next else { return (pieces, None) };
