@@ -17,16 +17,6 @@ const STANDING: Duration = Duration::from_millis(50);
 const EXCUSED_PER_SECOND: Duration = Duration::from_millis(5);
 const MAX_EXCUSED: Duration = Duration::from_millis(200);
 
-pub fn trial_settings() -> &'static Vec<u64> {
-    static K: std::sync::OnceLock<Vec<u64>> = std::sync::OnceLock::new();
-    K.get_or_init(|| {
-        std::env::var("TRIAL")
-            .unwrap_or("50,0,0,100,0,0,100".into())
-            .split(',')
-            .map(|it| it.parse().unwrap())
-            .collect()
-    })
-}
 #[derive(Default)]
 pub(super) struct Congestion {
     /// It fades slowly, or all that was held back would leave at once and fill the queue again.
@@ -49,13 +39,9 @@ impl Congestion {
         let queue = backlog - self.excused;
         if queue <= HARMLESS {
             self.late_since = None;
-        } else if now - *self.late_since.get_or_insert(now)
-            >= Duration::from_millis(trial_settings()[0])
+        } else if now - *self.late_since.get_or_insert(now) >= STANDING
             || !self.excess(now).is_zero()
         {
-            let queue = queue
-                + queue.saturating_sub(Duration::from_millis(trial_settings()[1]))
-                    * trial_settings()[2] as u32;
             self.queue.raise(now, queue.min(HARMLESS + MAX_DELAY));
         }
     }

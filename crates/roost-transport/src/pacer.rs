@@ -100,13 +100,7 @@ impl LinkPacer {
 impl PacedLink {
     fn hold(&mut self, message: PeerMessage) {
         if is_pressing(&message) {
-            self.paused_until = self.paused_until.min(
-                self.sent_at
-                    + Duration::from_millis(
-                        super::congestion::trial_settings()
-                            [if matches!(message, PeerMessage::Shard(_)) { 3 } else { 6 }],
-                    ),
-            );
+            self.paused_until = self.paused_until.min(self.sent_at + LONGEST_IF_PRESSING);
         }
         self.held.push(message);
     }

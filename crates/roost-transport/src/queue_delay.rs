@@ -64,14 +64,7 @@ impl QueueDelay {
             let own = 2 * cx.overwork.longest(now).min(LONGEST_ROUND_EXCUSED);
             // The least says whether there is a queue. It is also the oldest news of one that grows,
             // and leaves out the peers' queues, in which a lease's round trip waits too.
-            let k = super::congestion::trial_settings();
-            let gate =
-                if cx.must_spare_network() { lates[(k[4] as usize).min(sites - 3)] } else { least };
-            let queue = if gate > HARMLESS + own {
-                lates[(sites / 2 + k[5] as usize).min(sites - 2)]
-            } else {
-                least
-            };
+            let queue = if least > HARMLESS + own { lates[sites / 2] } else { least };
             self.congestion.on_backlog(now, queue.saturating_sub(own));
         }
         let least = if sites == SITES { least } else { Duration::ZERO };
