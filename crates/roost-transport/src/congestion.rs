@@ -12,6 +12,9 @@ use super::rtt::Lateness;
 pub(super) const HARMLESS: Duration = Duration::from_millis(20);
 /// After a hiccup all that was in flight is late, but the next round trips are not.
 const STANDING: Duration = Duration::from_millis(50);
+/// Nor are they later still. A queue that grows by half of the time that passes is taken for real this soon,
+/// since it gets twice what the network can take, and could outlast a lease before it counted as standing.
+const GROWING: Duration = Duration::from_millis(20);
 /// A real queue empties now and then. A delay that never does is taken into the baseline, at this
 /// rate.
 const EXCUSED_PER_SECOND: Duration = Duration::from_millis(5);
@@ -21,7 +24,8 @@ const MAX_EXCUSED: Duration = Duration::from_millis(200);
 pub(super) struct Congestion {
     /// It fades slowly, or all that was held back would leave at once and fill the queue again.
     queue: Lateness<500>,
-    late_since: Option<Instant>,
+    /// With the queue as it was then.
+    late_since: Option<(Instant, Duration)>,
     excused: Duration,
     sampled_at: Instant,
 }
@@ -39,9 +43,11 @@ impl Congestion {
         let queue = backlog - self.excused;
         if queue <= HARMLESS {
             self.late_since = None;
-        } else if now - *self.late_since.get_or_insert(now) >= STANDING
-            || !self.excess(now).is_zero()
-        {
+            return;
+        }
+        let (since, first) = *self.late_since.get_or_insert((now, queue));
+        let is_growing = now - since >= GROWING && queue >= first + (now - since) / 2;
+        if is_growing || now - since >= STANDING || !self.excess(now).is_zero() {
             self.queue.raise(now, queue.min(HARMLESS + MAX_DELAY));
         }
     }
@@ -71,6 +77,11 @@ mod tests {
     #[test]
     fn a_standing_queue_is_and_then_fades() {
         assert_eq!(excesses([(60, 120), (500, 0), (800, 0)]), [99, 39, 0]);
+    }
+
+    #[test]
+    fn a_queue_that_grows_is_seen_sooner() {
+        assert_eq!(excesses([(15, 30), (15, 60)]), [0, 39]);
     }
 
     #[test]

@@ -62,9 +62,11 @@ impl QueueDelay {
         if sites >= SITES_FOR_CONGESTION {
             // A round trip waits for two of this node's own rounds, which pauses would only add to.
             let own = 2 * cx.overwork.longest(now).min(LONGEST_ROUND_EXCUSED);
-            // The least says whether there is a queue. It is also the oldest news of one that grows,
-            // and leaves out the peers' queues, in which a lease's round trip waits too.
-            let queue = if least > HARMLESS + own { lates[sites / 2] } else { least };
+            // A queue delays all. But pauses let it empty now and then, so after one most are enough.
+            let timely = if cx.must_spare_network() { (sites - 1) / 2 } else { 0 };
+            // The least is the oldest news of a queue that grows, and leaves out the peers' queues, in
+            // which a lease's round trip waits too. The greatest may be of a slow link.
+            let queue = if lates[timely] > HARMLESS + own { lates[sites - 2] } else { least };
             self.congestion.on_backlog(now, queue.saturating_sub(own));
         }
         let least = if sites == SITES { least } else { Duration::ZERO };

@@ -24,6 +24,24 @@ fn a_surge_that_fills_the_network_is_answered_and_costs_no_lease() {
     sim.finish();
 }
 
+/// Each node can send 200 packets a second, enough while idle, and at once gets 90 requests a second.
+/// Returns how many of the 160 shards had no lease at the worst moment.
+pub fn leases_lost_to_a_surge_on_a_narrow_network(seed: Seed) -> usize {
+    let (mut sim, mut load) = (Sim::in_world(seed, &first_sites(20), 2), Strangers::default());
+    sim.run_for(secs(3));
+    cap_all(&mut sim, 200);
+    load.run(&mut sim, 0, 2);
+    assert!(load.seconds.iter().all(|second| second.shards_without_lease == 0));
+    load.run(&mut sim, 90, 2);
+    load.seconds.iter().map(|second| second.shards_without_lease).max().unwrap()
+}
+
+#[test]
+fn on_a_far_narrower_network_nine_in_ten_shards_keep_their_leases() {
+    let lost = leases_lost_to_a_surge_on_a_narrow_network(Seed(7));
+    assert!(lost <= 16, "{lost} shards had no lease");
+}
+
 #[test]
 fn a_cluster_that_lost_every_lease_to_a_full_network_recovers_under_load() {
     let (mut sim, mut load) = (settled_cluster(), Strangers::default());
