@@ -92,3 +92,26 @@ Four seconds of that surge, seeds 7 to 10, or the first two or three of them. Th
 A story then failed, rightly: a site that was cut off took that for a full network, and its first call after the cut waited 503 ms. Overdue round trips now count only after one has ended late. The table is from before that. As it is now, five seconds of the surge on seeds 7 to 9 give 3,200 answers a second and 2 to 22 elections, with 29 to 74 shards without a lease.
 
 The rows that lose fewer leases were not taken. With them, two slow links after one hiccup would keep all of a node's links paused. That is by reasoning, and was not run. So [the bug](bugs/k31-narrow-network.md) is smaller, and still open.
+
+## Keeping the queue in view
+
+Leases were lost in two ways. Pauses empty the queue for a moment, one round trip is then on time, and the least of six said that all was well. And the first 100 ms of a surge queue up to 79 packets,
+which is 400 ms of the network, before anything counts as standing.
+
+`full_network --sites 20 --cap 200 --rate 0`, by seed from 7 on. The commit "Try more measures of a full network's queue" has all but the last row as variables.
+
+| | Most of 160 shards without a lease | Elections |
+|---|---|---|
+| Before | 74 · 40 | 22 · 16 |
+| Standing after 25 ms, not 50 | 21 · 43 | 0 · 17 |
+| Heartbeats pause for 150 ms, not 100 | 47 · 7 | 13 · 0 |
+| What is over 50 ms counts three times | 15 · 15, with 5% fewer answers | 1 · 0 |
+| Detours pause as long as calls | 41 · 18 · 28 · 55 · 46 | 0 to 10 |
+| A: for 5 s after a queue, it is enough that most round trips are late | 10 · 16 | 0 · 2 |
+| B: A, with the second-latest as the queue | 2 · 0 · 4 · 0 · 4 | 0 |
+| B, and heartbeats pause for 25 ms | 149 to 156 | 325 to 406 |
+| B, and standing after 20 ms | 0 on all five | 0 |
+| **B, and standing after 20 ms if the queue grows** | 0 · 0 · 1 · 0 · 0 · 0 · 4 · 9 | One in the last |
+
+Two slow links cannot keep a node paused under A, since most must be late. The row with no loss was not taken: on a noisy machine two hiccups in a row would pass for a full network,
+and that turns off commits in three hops for 5 s. That is by reasoning. Answers stayed at about 3,180 a second of the 3,600 offered, and nothing is refused.

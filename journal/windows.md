@@ -79,7 +79,19 @@ A third way to slow a timer was missed above. A timer must ring before anything 
 anything else still wakes it. A timer that sets itself again then rings once for each result or call.
 
 Stopping the object would also bound timers that were set beforehand, such as 24 on each of 1,000 objects, at the price of 429 for its callers. Each of those was an accepted request, so their number has an end,
-and `known_bug_timers_keep_a_backlog_of_effects_within_twice_its_limit` stays. Only two stories have tried the rule, and no real process.
+and they were left as a known bug. Only stories have tried the rule, and no real process.
+
+**A result must not wake it either.** Each callback let the timer ring first, so a timer that starts twenty effects made twenty for each one that ended. A resting object's own effects and their callbacks now wait
+with its timers, and only a call or a message wakes it. Waking it for the results of its last ring alone would also bound it, but takes more state, and a timer that catches up on missed rings would get round that.
+
+That mended the timers that were set beforehand too, which nobody expected. A ring's effect stood behind the object's 23 other due timers, and it was the wait for that effect which made them all ring.
+
+My first two stories passed without the fix. One ring's effects end together, so with 30 ms between rings their twenty results let the timer ring only once.
+
+## An order takes no place
+
+Seed 23874111819391 at `e66c9609` refused a write through an almost idle gateway. Its window had opened with one place, an order to move took that, and a window grows only by a verdict.
+An order waits for a move and not for its shard's thread, so it now takes no place. The first guess was the owner's input gate, which also gives up after exactly 1 s. A call with a slow handler can still hold such a place, for 2 s at most.
 
 ## Whole shards go to idle neighbours (`fba8bc66`)
 

@@ -6,7 +6,7 @@ Covers K31. Found in the simulator, and never shown on real processes.
 
 **Cause.** Heartbeats wait in the same queue as calls. [Pacing](../full-networks.md) bounds a node's packets by its peers and not by its network, does nothing about bytes, and refuses nothing. The simulator has no cap on bytes, so that half is untested.
 
-**Less so now.** [Seeing the queue sooner](../full-networks.md#seeing-the-queue-sooner) saves most of those leases.
+**Less so now.** [Seeing the queue sooner](../full-networks.md#seeing-the-queue-sooner) saved most of those leases. Since [the queue is kept in view](../full-networks.md#keeping-the-queue-in-view), five seeds of eight lose none, and the others 1 to 9 for a second or two. What is left is queued before any round trip can show it.
 
 **A fix.** Shedding at gateways failed by itself, since a central node's packets are mostly for others' requests. The journal on full networks has those trials.
 
