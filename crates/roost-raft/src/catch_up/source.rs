@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use roost_storage::copier::{Limits, ShardPage, ShardPages, Weight};
+use roost_storage::copier::{Limits, MESSAGE_COST_BYTES, ShardPage, ShardPages, Weight};
 use roost_storage::{PendingRead, ReadTask, ShardView, Storage, WriteSet};
 use roost_types::ids::LogIndex;
 use roost_types::wire::raft::{CopyCursor, LogBase, LogEntry, Payload, Piece, RowKey};
@@ -134,7 +134,7 @@ impl UnreadRows {
         loop {
             let ShardPage { rows, next, cost } = self.pages.read(piece.from.clone(), page_bytes);
             let change_bytes = piece.entries.iter().map(LogEntry::bytes).sum::<u64>() as usize;
-            let page_cost = rows.len().clamp(cost / MOST_DISCOUNT, cost);
+            let page_cost = rows.len().max(MESSAGE_COST_BYTES).clamp(cost / MOST_DISCOUNT, cost);
             let weight = Weight { change_bytes, page_cost };
             pieces.push_back((Piece { rows, to: next.clone(), ..piece }, weight));
             spent += cost;

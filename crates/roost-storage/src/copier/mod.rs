@@ -34,7 +34,7 @@ pub use self::shard_pages::{ShardPage, ShardPages};
 const LONGEST_PROBE_WAIT: Duration = Duration::from_secs(2);
 
 /// Sending a message costs the node about as much as this, whoever read it. No speed lessens that part.
-const MESSAGE_COST_BYTES: usize = 2 << 10;
+pub const MESSAGE_COST_BYTES: usize = 2 << 10;
 
 /// What a piece weighs.
 #[derive(Clone, Copy, Default)]

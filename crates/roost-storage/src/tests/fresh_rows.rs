@@ -75,7 +75,10 @@ fn so_they_are_if_no_task_ever_runs() {
 }
 
 #[test]
-#[expect(clippy::disallowed_methods, reason = "every order of the two threads must give the same rows")]
+#[expect(
+    clippy::disallowed_methods,
+    reason = "every order of the two threads must give the same rows"
+)]
 fn so_they_are_while_another_thread_runs_the_tasks() {
     let (tasks, queue) = mpsc::channel();
     let thread = std::thread::spawn(|| queue.into_iter().for_each(ReadTask::run));
