@@ -1,5 +1,6 @@
 """Runs commands side by side, each with a log of its own, and says how each ended and what it cost."""
 
+import math
 import os
 import signal
 import subprocess
@@ -9,6 +10,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 LINES_OF_A_FAILURE = 400
+# Time for a stage that is asked to stop. nextest takes up to 10 s, and names the tests that still ran.
+GRACE_S = 30
+POLL_S = 0.05
 
 
 @dataclass(frozen=True)
@@ -21,17 +25,23 @@ class Stage:
     """A stage that is not urgent runs at a low priority, on the cores that the others leave."""
 
 
-@dataclass(frozen=True)
+@dataclass
 class Running:
     stage: Stage
     process: subprocess.Popen[bytes]
     began: float
+    is_overdue: bool = False
+
+    def send(self, number: signal.Signals) -> None:
+        with suppress(ProcessLookupError):
+            os.killpg(self.process.pid, number)
 
 
 class Runner:
-    def __init__(self, logs: Path) -> None:
+    def __init__(self, logs: Path, grace_s: float = GRACE_S) -> None:
         logs.mkdir(parents=True, exist_ok=True)
         self.logs = logs
+        self.grace_s = grace_s
         self.began = time.monotonic()
         self.running: dict[int, Running] = {}
         self.passed: list[str] = []
@@ -39,12 +49,18 @@ class Runner:
         self.skipped: list[str] = []
         print(f"Each stage's output goes to {logs}.", flush=True)
 
-    def run(self, stages: list[Stage]) -> None:
-        """Returns once all have ended. A failure stops only the stages that need the failed one."""
+    def run(self, stages: list[Stage], limit_s: float = math.inf) -> None:
+        """Returns once all have ended. A failure stops only the stages that need the failed one.
+
+        A stage that still runs `limit_s` from now is stopped, and fails.
+        """
+        deadline = time.monotonic() + limit_s
         try:
             waiting = self.start_ready(stages)
             while self.running:
-                self.wait_for_one()
+                time.sleep(POLL_S)
+                self.stop_overdue(deadline)
+                self.collect_one()
                 waiting = self.start_ready(waiting)
         finally:
             self.stop_all()
@@ -82,11 +98,24 @@ class Runner:
         self.running[process.pid] = Running(stage, process, time.monotonic())
         self.announce(stage, "started")
 
-    def wait_for_one(self) -> None:
-        pid, status, usage = os.wait4(-1, 0)
+    def stop_overdue(self, deadline: float) -> None:
+        late_s = time.monotonic() - deadline
+        for running in self.running.values():
+            if late_s > 0 and not running.is_overdue:
+                running.is_overdue = True
+                self.announce(running.stage, "IS OUT OF TIME, and is being stopped")
+                running.send(signal.SIGTERM)
+            if late_s > self.grace_s:
+                running.send(signal.SIGKILL)
+
+    def collect_one(self) -> None:
+        pid, status, usage = os.wait4(-1, os.WNOHANG)
+        if pid == 0:
+            return
         ended = self.running.pop(pid)
         ended.process.returncode = os.waitstatus_to_exitcode(status)
-        verdict, names = ("passed", self.passed) if status == 0 else ("FAILED", self.failed)
+        has_passed = status == 0 and not ended.is_overdue
+        verdict, names = ("passed", self.passed) if has_passed else ("FAILED", self.failed)
         names.append(ended.stage.name)
         wall_s, cpu_s = time.monotonic() - ended.began, usage.ru_utime + usage.ru_stime
         self.announce(ended.stage, f"{verdict} in {wall_s:.0f} s, with {cpu_s:.0f} s of CPU")
@@ -96,9 +125,8 @@ class Runner:
                 print(f"{'':8}{line.strip()}", flush=True)
 
     def stop_all(self) -> None:
-        for pid in self.running:
-            with suppress(ProcessLookupError):
-                os.killpg(pid, signal.SIGTERM)
+        for running in self.running.values():
+            running.send(signal.SIGTERM)
         for running in self.running.values():
             running.process.wait()
 
