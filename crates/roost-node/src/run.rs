@@ -10,6 +10,7 @@ use roost_core::io::Input;
 use roost_core::{Node, Start};
 use roost_sdk::{App, Secrets};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{Instant, timeout_at};
 use tracing::field::display;
 
 use crate::blocks::Blocks;
@@ -29,7 +30,10 @@ use crate::{Barred, Handle, admin, clock, driver, http, link};
 /// How many client tasks run between two polls of the driver, at most.
 const TASKS_PER_ROUND: u32 = 256;
 
-const STOP_LIMIT: Duration = Duration::from_millis(1500);
+/// From the signal. Requests take 2 s of it at most, and the process must end within 5 s.
+const STOP_LIMIT: Duration = Duration::from_millis(3500);
+/// The core has this long to record its stop, however late the requests ended.
+const LEAST_TO_RECORD: Duration = Duration::from_millis(1500);
 const STOP_POLL: Duration = Duration::from_millis(5);
 
 /// Runs a node until SIGTERM or SIGINT, or until the cluster refuses its build. A panic in the core
@@ -102,6 +106,7 @@ fn start(
     let crashes = crashes.listen()?;
     startup::finish();
     let serving = node.clone();
+    let (note_deadline, deadline) = tokio::sync::oneshot::channel();
     let told_to_stop = tokio::spawn(async move {
         tokio::select! {
             _ = terminate.recv() => {}
@@ -109,19 +114,21 @@ fn start(
             () = admin::until_ready_to_restart(&serving, crashes) => {}
         }
         tracing::info!("stopping");
+        let _ = note_deadline.send(Instant::now() + STOP_LIMIT);
     });
     let served = http::serve(&node, clients, async { drop(told_to_stop.await) })?;
     let stopping = node.clone();
     tokio::spawn(async move {
         served.await;
-        stop_cleanly(&stopping).await;
+        let earliest = Instant::now() + LEAST_TO_RECORD;
+        stop_cleanly(&stopping, deadline.await.map_or(earliest, |it| it.max(earliest))).await;
     });
     admin::start(&node);
     Driver::new(node, disks, clock_file)
 }
 
 /// Gives the core time to record its stop, so that its next start needs no quorum to confirm it.
-async fn stop_cleanly(node: &Handle) {
+async fn stop_cleanly(node: &Handle, deadline: Instant) {
     let shared = node.shared();
     shared.inbox.push(Event::Input(Input::Stop));
     let recorded = async {
@@ -129,7 +136,7 @@ async fn stop_cleanly(node: &Handle) {
             tokio::time::sleep(STOP_POLL).await;
         }
     };
-    if tokio::time::timeout(STOP_LIMIT, recorded).await.is_err() {
+    if timeout_at(deadline, recorded).await.is_err() {
         tracing::warn!("the disk did not record the stop in time, so it counts as a crash");
     }
     shared.inbox.push(Event::Stop);
