@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
-import { type TestContext, test } from "node:test";
+import type { TestContext } from "node:test";
 import { sleep } from "../src/backoff.js";
 import { Roost } from "../src/index.js";
 import { answer, fakeGateway, hangUp, problem, type Step } from "./fake-gateway.js";
+import { test } from "./steady-test.js";
 
 /** Returns a function that moves the clock on. */
 function skippingClock(t: TestContext): (ms: number) => void {

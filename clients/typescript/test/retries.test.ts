@@ -1,10 +1,10 @@
 import assert from "node:assert/strict";
 import type { ServerResponse } from "node:http";
-import { test } from "node:test";
 import { sleep } from "../src/backoff.js";
 import { Roost } from "../src/index.js";
 import { Session } from "../src/session.js";
 import { answer, fakeGateway, hangUp, logAt, problem, type Step } from "./fake-gateway.js";
+import { test } from "./steady-test.js";
 
 function keyOf(headers: Record<string, unknown>): string {
   return `${headers["idempotency-key"]} ${headers["idempotency-sequence"]}`;

@@ -1,10 +1,11 @@
 // Slow tokens and slow links.
 
 import assert from "node:assert/strict";
-import { describe, test } from "node:test";
+import { describe } from "node:test";
 import { sleep } from "../src/backoff.js";
 import { Roost } from "../src/index.js";
 import { answer, fakeGateway, logAt } from "./fake-gateway.js";
+import { test } from "./steady-test.js";
 
 const never = () => new Promise<string>(() => {});
 

@@ -30,6 +30,25 @@ function setSteadyTimeout(ring: (...args: unknown[]) => void, ms = 0, ...args: u
   return timer;
 }
 
+function setSteadyInterval(ring: () => void, ms: number) {
+  let dueAt = now() + ms;
+  return setInterval(() => {
+    if (now() < dueAt) return;
+    dueAt += ms;
+    ring();
+  }, 1);
+}
+
+function abortAfter(ms: number): AbortSignal {
+  const controller = new AbortController();
+  const reason = new DOMException("The operation was aborted due to timeout", "TimeoutError");
+  setSteadyTimeout(() => controller.abort(reason), ms).unref();
+  return controller.signal;
+}
+
 setInterval(now, 1).unref();
 performance.now = now;
-Object.assign(globalThis, { setTimeout: setSteadyTimeout });
+// If the wall clock ran on, the client would take a stall for a machine's sleep.
+Date.now = () => Math.floor(performance.timeOrigin + now());
+AbortSignal.timeout = abortAfter;
+Object.assign(globalThis, { setTimeout: setSteadyTimeout, setInterval: setSteadyInterval });

@@ -2,8 +2,9 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { type TestContext, test } from "node:test";
+import type { TestContext } from "node:test";
 import { answer, fakeGateway, logAt, problem, type Step } from "./fake-gateway.js";
+import { test } from "./steady-test.js";
 
 const LIMIT = { timeout: 20_000 };
 

@@ -2,10 +2,11 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { type TestContext, test } from "node:test";
+import type { TestContext } from "node:test";
 import type { WebSocket } from "ws";
 import { Roost } from "../src/index.js";
 import { answer, fakeGateway, logAt, problem, type Step, snapshotsApart } from "./fake-gateway.js";
+import { test } from "./steady-test.js";
 
 const LIMIT = { timeout: 20_000 };
 const STALLED = { status: 503, retryable: true };

@@ -1,10 +1,10 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import type { ServerResponse } from "node:http";
-import { test } from "node:test";
 import type { WebSocket, WebSocketServer } from "ws";
 import { sleep } from "../src/backoff.js";
 import { answer, fakeGateway, logAt, problem, snapshotsApart } from "./fake-gateway.js";
+import { test } from "./steady-test.js";
 
 /** The next socket to open, once it has sent its first frame. */
 async function nextWatch(sockets: WebSocketServer) {
