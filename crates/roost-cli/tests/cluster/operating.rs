@@ -14,13 +14,22 @@ async fn healthz_code(cluster: &Cluster, node: &str) -> Option<String> {
     Some(answer.err()?.problem()?.code.to_string())
 }
 
+/// A stall can cause an election at any time, during which a node is `waiting`.
+async fn state_between_elections(cluster: &Cluster, node: usize) -> String {
+    until("its shards have leaders", async || {
+        let status = cluster.status().await;
+        status["nodes"][node]["state"].as_str().filter(|&it| it != "waiting").map(String::from)
+    })
+    .await
+}
+
 #[tokio::test]
 async fn a_node_whose_stop_would_stop_a_shard_is_not_drained() {
     let mut cluster = Cluster::production().await;
     cluster.kill(&NYC[..2]).await;
     let refusal = cluster.roost(&["drain", "nyc3-0"]).await.error();
     assert!(refusal.contains("nyc1-0 nyc2-0"), "{refusal}");
-    assert_eq!(cluster.status().await["nodes"][2]["state"], "up");
+    assert_eq!(state_between_elections(&cluster, 2).await, "up");
 
     cluster.start(&NYC[..1]);
     cluster.until_healthy(&NYC[..1]).await;
@@ -38,8 +47,8 @@ async fn of_two_drains_at_once_that_would_stop_a_shard_one_succeeds_and_one_leav
     let drain = async |name| cluster.roost(&["drain", name]).await;
     let mut runs = join_all(NYC[1..3].iter().copied().map(&drain)).await;
 
-    let status = cluster.status().await;
-    let states = [1, 2].map(|node| status["nodes"][node]["state"].as_str().unwrap());
+    let states = join_all([1, 2].map(|node| state_between_elections(&cluster, node))).await;
+    let states = Vec::from_iter(states.iter().map(String::as_str));
     if states[0] == "draining" {
         runs.reverse();
     }

@@ -8,7 +8,7 @@ use roost_core::owner::{EFFECT_BACKLOG, EFFECTS_AT_ONCE};
 use roost_sdk::serde_json::json;
 use roost_sdk::{App, Cell, Class, Effect, Outcome, State, Turn, class, data};
 
-use crate::cluster::{Cluster, eventually};
+use crate::cluster::{Cluster, SITES, eventually};
 
 pub fn add_to(app: App) -> App {
     static BEGUN: AtomicU64 = AtomicU64::new(0);
@@ -61,13 +61,26 @@ impl Till {
 
 #[tokio::test]
 async fn an_effect_that_has_waited_for_a_place_is_not_cut_off() {
-    let cluster = Cluster::start().await;
-    let (client, count) = (cluster.client(0), EFFECTS_AT_ONCE + 100);
-    let start = json!({"count": count, "millis": 5500}).to_string();
-    client.send("POST", "/v1/objects/till/t@a/start", start).await.result();
-    let read = async |method| client.get(&format!("/v1/objects/till/t@a/{method}")).await;
-    eventually("all have ended", async || read("ended").await.json["result"] == count).await;
-    assert_eq!(read("begun").await.result(), count, "each was begun once");
+    // A new leader rightly begins effects again, so a trial in which a stall causes one shows nothing.
+    for _ in 0..5 {
+        let cluster = Cluster::start().await;
+        let (client, count) = (cluster.client(0), EFFECTS_AT_ONCE + 100);
+        let changes_of_leader = || {
+            (0..SITES.len())
+                .map(|node| cluster.log(node).matches("stepping down").count())
+                .sum::<usize>()
+        };
+        let changes_before = changes_of_leader();
+        let start = json!({"count": count, "millis": 5500}).to_string();
+        client.send("POST", "/v1/objects/till/t@a/start", start).await.result();
+        let read = async |method| client.get(&format!("/v1/objects/till/t@a/{method}")).await;
+        eventually("all have ended", async || read("ended").await.json["result"] == count).await;
+        if read("begun").await.result() == count {
+            return;
+        }
+        assert!(changes_of_leader() > changes_before, "not each was begun once, under one leader");
+    }
+    panic!("no trial had one leader throughout");
 }
 
 #[tokio::test]

@@ -174,6 +174,8 @@ async fn a_write_that_hangs_takes_one_thread_however_often_it_is_repeated_and_sp
     until_applied(&client, "c@a/add", json!({"amount": 1})).await;
     let (keyed, hang) = (client.with("idempotency-key", "k"), json!({"millis": FOR_EVER_MS}));
     let stuck = r#"roost_stuck_threads{handler="counter.stall"}"#;
+    let elections = async |node| cluster.client(node).metric("roost_elections_total").await;
+    let elections_before = join_all((0..SITES.len()).map(elections)).await;
     let repeat = async || assert_ne!(keyed.call("c@a/stall", hang.to_string()).await.status, 200);
     eventually("it is abandoned", async || {
         repeat().await;
@@ -184,8 +186,10 @@ async fn a_write_that_hangs_takes_one_thread_however_often_it_is_repeated_and_sp
     let stall = async || keyed.call("c@a/stall", r#"{"millis":2}"#).await.status == 200;
     eventually("the method serves the object again, under the same key", stall).await;
     assert_eq!(client.read("c@a/total").await.result(), 2);
-    for node in 0..SITES.len() {
-        assert!(cluster.client(node).metric(stuck).await <= 1.0);
+    for (node, before) in elections_before.into_iter().enumerate() {
+        // A stall can cause an election, and each new term begins the turn again.
+        let threads = cluster.client(node).metric(stuck).await;
+        assert!(threads <= 1.0 + elections(node).await - before);
     }
 }
 

@@ -48,7 +48,8 @@ async fn writes_to_other_rows_run_no_watch_and_only_report_their_version_every_t
         updates_until(&last["version"], async || socket.next().await),
     );
     let beats = began.elapsed().as_secs() / 3;
-    assert!(counts.0 <= beats && counts.1 <= beats, "{counts:?} updates in {beats} beats");
+    // A stream's first beat is 3 s after it opens. A socket's may come at once.
+    assert!(counts.0 <= beats && counts.1 <= 1 + beats, "{counts:?} updates in {beats} beats");
     let runs = gateway.metric("roost_watch_runs_total").await;
     assert!(runs < WRITES as f64 * 1.5, "{runs} runs, where the totals need {WRITES}");
 }

@@ -389,11 +389,11 @@ async fn known_bug_bad_calls_that_a_server_passes_on_shut_no_object_for_others()
 #[tokio::test]
 #[should_panic(expected = "KNOWN BUG")]
 async fn known_bug_a_client_that_tries_each_gateway_with_a_bad_address_restarts_only_the_first() {
-    let cluster = founded_with("crashing").await;
-    let clients = NYC.map(|name| cluster.strict_client(name));
-    // The client nearly always wins that race, and gets two chances.
-    for path in ["/trap/segfault", "/trap/segfault2"] {
-        let started = start_times(&cluster).await;
+    // The client wins that race unless it stalls. The test ends at its first win.
+    for _ in 0..20 {
+        let cluster = founded_with("crashing").await;
+        let clients = NYC.map(|name| cluster.strict_client(name));
+        let (started, path) = (start_times(&cluster).await, "/trap/segfault");
         for client in &clients {
             client.request::<()>(Method::GET, "/trap/none", &()).await.unwrap();
         }
