@@ -15,6 +15,8 @@ export interface Options {
   token?: Token;
   /** How long a call is retried: 30 seconds by default, and ten minutes at most. */
   timeoutMs?: number;
+  // Unset by default, since a small write then takes 17 µs of CPU in Node, and 834 by `fetch`.
+  // Set it to route or observe calls. See journal/call-cost.md.
   /** Carries every call, in place of the global `fetch` and of Node's WebSocket for calls. */
   fetch?: Fetch;
 }

@@ -52,6 +52,9 @@ impl Builder {
         self
     }
 
+    /// Keeps to one protocol. The default is [`Protocol::Auto`].
+    // No other is the default, since a small write takes 3.8 µs of CPU by `Auto`, and 14 to 16 by HTTP.
+    // Choose one for a proxy that needs it, or to time it. See journal/call-cost.md.
     pub fn protocol(mut self, protocol: Protocol) -> Self {
         self.protocol = protocol;
         self

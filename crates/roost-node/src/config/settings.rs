@@ -23,6 +23,8 @@ pub struct Settings {
     #[serde(default = "default_data_dir")]
     pub data_dir: PathBuf,
     /// The web origins whose pages may call this node.
+    // None by default, since a listed origin's pages can call it from any visitor's browser. It gains
+    // no speed. List those of your own pages. See the row on CORS in journal/libraries.md.
     #[serde(default)]
     pub cors_origins: Vec<String>,
     /// Shown to clients in place of the node's own certificate.
@@ -33,6 +35,8 @@ pub struct Settings {
     #[serde(default, skip_serializing_if = "Threads::is_default")]
     pub threads: Threads,
     /// The hosts that a deployed app's `fetch` may reach though their addresses are not public.
+    // None by default, since any tenant's app could then reach into the node's network. It gains no
+    // speed. List a private service that effects must call. See journal/switches.md.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub private_hosts: Vec<String>,
 }

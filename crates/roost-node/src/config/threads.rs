@@ -16,6 +16,9 @@ const MAX_SHARD_THREADS: usize = 16;
 const MAX_HANDSHAKE_THREADS: usize = 8;
 
 /// `[threads]` in `node.toml`. A count that is not given follows from the cores.
+// None is set by default, since a fixed count would not follow the machine. Set `cores` on a shared
+// machine, and the others only where a profile shows one kind of thread full beside idle ones.
+// journal/shard-threads.md and journal/cores-apart.md have what threads gain.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Threads {

@@ -21,6 +21,8 @@ pub struct Keys {
     /// The file with the backup's key [default: DIR/operator/backup.key]
     #[arg(long, value_name = "FILE", env = "ROOST_BACKUP_KEY")]
     key: Option<PathBuf>,
+    // Off by default, so that nothing asks that address unbidden. It gains no speed, and spares you
+    // long-lived keys. Give it where the machines have a role for the bucket. See journal/switches.md.
     /// Allow a bucket's keys to come from the cloud's metadata address
     #[arg(long)]
     instance_keys: bool,
