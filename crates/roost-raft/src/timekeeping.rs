@@ -52,7 +52,14 @@ impl Shards {
         // A wide shard's members keep the time of their own metros, and do not go by each other.
         let links_metros = |shard| map.is_wide(shard) && !Bug::WideFellows.is_planted();
         let memberships = self.memberships().filter(|&(it, _)| counts(it) && !links_metros(it));
-        cx.clock.set_shards(memberships.flat_map(|(_, membership)| membership.sides()));
+        let sides = Vec::from_iter(memberships.flat_map(|(_, membership)| membership.sides()));
+        // A wide shard may need a leaving member's time before it can replace it. That node joins no
+        // other shard, so it can keep its time, as one that is cut off from its fellows does.
+        let is_needed =
+            || !roster::is_active(map, me) && self.memberships().any(|(it, _)| links_metros(it));
+        if !sides.is_empty() || !is_needed() {
+            cx.clock.set_shards(sides.into_iter());
+        }
         cx.clock.set_joining(map.is_joining(me));
         // A start that may recover without some nodes must not wait for their clocks either.
         let is_starting = !cx.clock.is_confirmed();

@@ -80,6 +80,31 @@ fn the_others_go_on_within_five_seconds_of_losing_any_metro_of_thirty_sites() {
     }
 }
 
+/// London is lost. A node of New York has left all but its wide shards when a stall causes elections.
+#[test]
+fn a_wide_shard_serves_again_though_one_of_its_last_three_members_is_leaving() {
+    let mut topology = metros(&[6, 6, 1]);
+    let metro_rtts_ms = [[1.0, 70.0, 90.0], [70.0, 1.0, 20.0], [90.0, 20.0, 1.0]];
+    for (from, row) in topology.rtt_ms.iter_mut().enumerate() {
+        for (to, rtt_ms) in row.iter_mut().enumerate().filter(|&(to, _)| to != from) {
+            *rtt_ms = metro_rtts_ms[from / 6][to / 6];
+        }
+    }
+    let (mut sim, leaver, third_metro) = (wide(&topology), NodeId(0), NodeId(12));
+    let [new_york, london] = [0, 6].map(|node| sim.metro_of(NodeId(node)));
+    let cold = cold_objects(&mut sim, new_york[2]);
+    sim.run_for(secs(1));
+    london.iter().for_each(|&id| sim.crash(id));
+    sim.run_for(secs(4));
+    assert!(sim.members(&own_object("register")).contains(&leaver));
+    sim.pause(third_metro);
+    sim.retire(leaver);
+    sim.run_for(secs(15));
+    sim.resume(third_metro);
+    sim.run_for(secs(5));
+    assert_all_served(&mut sim, &new_york[1..], &cold);
+}
+
 /// One caller in thirty is at the very node that leads its id's registrar.
 #[test]
 fn a_write_that_follows_an_ids_first_at_once_is_near() {

@@ -1,0 +1,34 @@
+# Real-time tests that survive a stall
+
+## The problem
+
+CI failed once because a process stood still for half a second. We wanted to find the other tests that could.
+
+## What finds them
+
+| Method | Result |
+|---|---|
+| Repeat the cluster tests at a load of 60 to 220 on 32 cores | No failure in over 500 runs. The scheduler is fair, so load slows everything and stops nothing |
+| Stop all of a test's processes for 0.3 to 1.3 s, every 0.3 to 3 s | Five tests failed |
+| The same, for the test and one of its processes | Two more failed |
+
+A stall of a second costs leases, so most causes were an election at a moment when the test assumed none.
+
+| Test | Cause | Change |
+|---|---|---|
+| A removal while a metro is down | [A bug](bugs/leaving-member-stops-wide-shard.md) | Fixed |
+| Two clean restarts beside a dead site | A stop had 1.5 s, and waiting for the dead site takes 1 s | It also gets the time that requests leave, up to 3.5 s from the signal |
+| Reports of a watch's version | A socket's first beat may come at once, and the test counted from 3 s. This needed no stall | It counts that beat |
+| A write that hangs takes one thread | Each new term begins the turn again | One more thread for each election |
+| An effect is begun once | A new leader begins it again | A trial with a change of leader does not count |
+| Health beside hung turns, and the state after a refused drain | Read during an election | They wait for its end |
+
+One failure was the method's own: continuing a whole process group also woke a node that its test had paused.
+
+The TypeScript client's tests already ran on a clock that stops with their process. Stalls of 2 to 6 s still failed three, since `Date.now`, intervals, `AbortSignal.timeout` and the tests' own timeouts ran on. All four now use that clock.
+
+## What is left
+
+Real nodes keep real time, and a gateway gives up after 4 s. A stall that long fails any test whose client does not retry. Retrying there would hide the errors that those tests look for, so we did not.
+
+A stage that hangs is now stopped and named. The limits count from the start of each phase, since limits for single stages add up along a chain of builds, to more than CI allows.
