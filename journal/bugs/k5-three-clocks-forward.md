@@ -25,5 +25,9 @@ in `stories/kept_time.rs` fail on the old core. `checkout/clock_jumps.rs` runs t
 ## Beside nodes that are still joining
 
 Seed 190941904634531 at `e66c9609` met this loss. Every node in service rebooted while the clocks jumped 13 hours, and two that were still joining stayed up with the true time.
-The others heard them, but [go by no joining node](../measured-outages.md#foreign-times), so they followed the clocks, and the two then followed them.
-The simulator counts those two as clocks that ran, and so failed. We left it strict: a joining node's time could bound such an outage, which was not built.
+The others followed the clocks, and the two then followed them.
+
+We first blamed the rule that [nobody goes by a joining node](../measured-outages.md#foreign-times). That was wrong: a node that starts goes by any clock that ran, once it has heard it. But it asked, and waited for, only the nodes in service,
+so with all of those heard it settled at once. It now asks those that are joining or leaving too. One that is down costs such a start 2 s.
+
+**Test.** `a_node_that_is_still_joining_measures_a_power_cut`.

@@ -41,3 +41,6 @@ Seed 288 at `5e9e9564` met this. Two members were lost, every machine rebooted, 
 **The simulator was wrong.** With members lost it excused a slow clock, but not a mended one, which counts as slow. It now excuses lateness up to that former error, and only if three of the shard's clocks are mended, slow or lost, and no running clock measured the outage. It excuses no early time.
 Our first form excused any clock that had ever been fast once any node was lost, and a second model found that too wide.
 `known_bug_one_mended_clock_beside_two_lost_members_leaves_the_time_right` keeps the case in sight.
+
+The second form was still looser than the manual. It took the whole run for the outage, counted errors of 1 ms, trusted the error that the node had noted, and excused the largest. With any waiver in the map, it also excused every slow clock.
+`late_starts.rs` now works the manual's rule out from what the simulator itself saw. The outage runs from the members' last sync, only an error of over 10 s that lasted until then counts, and the third-best clock of those that the start waits for decides.

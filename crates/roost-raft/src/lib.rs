@@ -60,7 +60,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use self::membership::OldLeaders;
-use roost_storage::{Damage, Disk, DiskEvent, Patch, Space, Storage};
+use roost_storage::{Damage, Disk, DiskEvent, Patch, Room, Space, Storage};
 use roost_types::Context;
 use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, NodeId, ShardId, Term};
@@ -523,6 +523,7 @@ impl Shards {
             incarnation: cx.incarnation.tag(),
             draining: self.hub.view.draining,
             limping: self.limps(),
+            is_out_of_room: self.hub.storage.room() == Room::Exhausted,
             shards: self.read_all(|all| {
                 let members = all.iter().filter(|replica| replica.is_member());
                 members.map(|replica| ShardStatus::of(cx, &self.hub.peers, replica)).collect()

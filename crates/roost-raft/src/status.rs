@@ -23,6 +23,9 @@ pub struct Status {
     /// It keeps its shards' leaders waiting again and again, so it leads only where no other can.
     #[serde(default)]
     pub limping: bool,
+    /// Its disk is so full that shards go on without it where they can.
+    #[serde(default)]
+    pub is_out_of_room: bool,
     pub shards: Vec<ShardStatus>,
 }
 

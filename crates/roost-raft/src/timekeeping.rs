@@ -70,16 +70,18 @@ impl Shards {
         if self.clock_knows_map.replace(map.version) != Some(map.version) {
             cx.clock.set_other_nodes(across_regions(map, me));
         }
-        cx.clock.borrow_time(|node| roster::rtt(map, me, node));
+        // A node that is joining or leaving may be down for good, so it lends its time last.
+        cx.clock.borrow_time(|node| {
+            if map.is_in_service(node) { roster::rtt(map, me, node) } else { Duration::MAX }
+        });
     }
 }
 
-/// The other nodes in service: one of each region, then a second of each, and so on. Nodes begin at
+/// The other nodes that may run: one of each region, then a second of each, and so on. Nodes begin at
 /// different places within a region, so together they ask more of it.
 fn across_regions(map: &ClusterMap, me: NodeId) -> Vec<NodeId> {
     let mut regions = BTreeMap::<_, Vec<_>>::new();
-    let serves = |node| map.is_in_service(node) && roster::is_present(map, node);
-    for node in map.node_ids().filter(|&node| node != me && serves(node)) {
+    for node in map.node_ids().filter(|&node| node != me && roster::is_present(map, node)) {
         regions.entry(map.site_of(node).region).or_default().push(node);
     }
     let mut ranked = Vec::new();

@@ -38,6 +38,7 @@ mod flaws;
 mod flood;
 mod inspect;
 mod invariants;
+mod late_starts;
 mod link;
 mod local_reads;
 mod lost_metros;

@@ -10,6 +10,7 @@ use roost_core::time::{ClusterClock, LONGEST_UNMEASURED_OUTAGE, MAX_STEERING};
 use crate::Sim;
 use crate::clock::MAX_DRIFT_PPM;
 use crate::dice::{ms, secs};
+use crate::late_starts::{LoggedClock, lateness_ms, millis};
 
 /// This many wrong clocks in each shard must not move any leader's time.
 pub const HARMLESS: usize = 2;
@@ -51,8 +52,7 @@ pub struct TimeErrors {
     pub longest_delay: Duration,
     /// Since when the last process of each node has kept the time.
     keepers: BTreeMap<NodeId, Duration>,
-    /// How fast each node's log said that its clock was, as it last started.
-    noted_fast_ms: BTreeMap<NodeId, i64>,
+    pub logs: BTreeMap<NodeId, LoggedClock>,
     /// When a node that looked for the time may last have been kept from hearing another.
     hindered_at: Option<Duration>,
     /// Outages up to this moment have been excused already, in case they were not counted.
@@ -73,7 +73,7 @@ impl TimeErrors {
     pub fn on_start(&mut self, now: Duration, id: NodeId, clock: &ClusterClock) {
         self.keepers.remove(&id);
         self.keepers.extend(clock.keeps_time().then_some((id, now)));
-        self.noted_fast_ms.insert(id, clock.noted_fast_by_ms());
+        self.logs.entry(id).or_default();
     }
 
     pub fn may_be_wrong(&self) -> bool {
@@ -93,7 +93,10 @@ impl Sim {
         let leads = node.shards().readable().any(|shard| node.shards().leads(shard));
         let error_ms = clock.now().wall.0.wrapping_sub(self.true_time().0).cast_signed();
         let has_just_begun = clock.keeps_time() && !self.time_errors.keepers.contains_key(&id);
-        if !clock.keeps_time() && self.may_hide_a_keeper() {
+        if clock.keeps_time() {
+            let lead_ms = self.machines[id.0 as usize].clock.wall_offset_ms - error_ms;
+            self.time_errors.logs.entry(id).or_default().on_step_of_keeper(self.now, lead_ms);
+        } else if self.may_hide_a_keeper() {
             self.time_errors.hindered_at = Some(self.now);
         }
         self.time_errors.keepers.extend(has_just_begun.then_some((id, self.now)));
@@ -110,6 +113,17 @@ impl Sim {
             let excess = self.time_errors.excused.distance_to(error_ms);
             assert!(excess <= self.leeway(), "node {id} leads with a time {error_ms} ms out");
             self.time_errors.seen.cover(error_ms);
+        }
+    }
+
+    /// A node that has only just found the time may have yet to note it.
+    pub(crate) fn note_sync_of(&mut self, id: NodeId) {
+        let has_noted =
+            self.time_errors.keepers.get(&id).is_some_and(|it| self.now - *it > secs(1));
+        let clock = self.core(id).map(|it| &it.context().clock);
+        if let Some(time) = clock.filter(|it| has_noted && it.keeps_time()).map(|it| it.now().wall)
+        {
+            self.time_errors.logs.entry(id).or_default().on_sync(self.now, time);
         }
     }
 
@@ -177,8 +191,6 @@ impl Sim {
         let is_measured = keepers > 0
             || self.time_errors.hindered_at.as_ref().is_none_or(is_past)
                 && self.nodes().any(|it| has_long_kept(it) && self.map().is_in_service(it));
-        let has_lost = self.nodes().any(|it| self.map().node(it).state == NodeState::Gone)
-            || self.map().waivers().next().is_some();
         let is_outvoted = self.is_outvoted();
         if is_outvoted && !is_measured {
             self.excuse_fast_clocks_up_to_a_day();
@@ -186,35 +198,34 @@ impl Sim {
         if running == 0 && (keepers > 0 || self.has_had_a_far_jump() && is_outvoted) {
             self.excuse_an_uncounted_outage();
         }
-        if is_outvoted && keepers < 2 || has_lost && !is_measured {
+        if is_outvoted && keepers < 2 {
             self.excuse_clocks_that_no_log_shows_to_be_slow();
         }
         if !is_measured {
-            shards.iter().for_each(|voters| self.excuse_mended_clocks_among(voters));
+            shards.iter().for_each(|voters| self.excuse_too_few_right_clocks(id, voters));
         }
     }
 
-    /// One that was put right during the outage counts as slow, by its former error. That holds the
-    /// time back only if no three of the shard's clocks are left.
-    fn excuse_mended_clocks_among(&mut self, voters: &[NodeId]) {
+    /// Slow and mended clocks hold the time back only if fewer than three right ones are left.
+    fn excuse_too_few_right_clocks(&mut self, id: NodeId, voters: &[NodeId]) {
+        let Some(incarnation) = self.core(id).map(|it| it.context().incarnation) else { return };
+        let is_awaited = |voter: &&NodeId| {
+            let mut waivers = self.map().waivers().filter(|it| it.has_witness(id, incarnation));
+            self.map().node(**voter).state != NodeState::Gone
+                && !waivers.any(|it| it.without.contains(voter))
+        };
+        let awaited = Vec::from_iter(voters.iter().filter(is_awaited).copied());
+        let log = |voter| &self.time_errors.logs[voter];
+        let outages = awaited.iter().filter_map(|it| log(it).outage_ms(self.now, self.true_time()));
+        let outage_ms = outages.min().unwrap_or(millis(self.now));
         let wrong = self.wrong_offsets();
-        // No outage is longer than the simulation, and the log refutes a larger correction.
-        let unrefuted_ms = 1..=(self.now + MAX_STEERING + MAX_ROUND_TRIP).as_millis() as i64;
-        let late_ms = |id: &NodeId| {
-            let noted_ms =
-                self.time_errors.noted_fast_ms.get(id).filter(|it| unrefuted_ms.contains(it))?;
-            (self.machines[id.0 as usize].clock.wall_offset_ms < *noted_ms).then_some(*noted_ms)
-        };
-        let is_no_help = |id: &&NodeId| {
-            late_ms(id).is_some()
-                || wrong.iter().any(|&(it, offset_ms)| it == **id && offset_ms < 0)
-                || self.map().node(**id).state == NodeState::Gone
-                || self.map().waivers().any(|it| it.without.contains(id))
-        };
-        if voters.iter().filter(is_no_help).count() > HARMLESS {
-            let latest_ms = voters.iter().filter_map(late_ms).max().unwrap_or(0);
-            self.time_errors.excused.cover(-latest_ms);
-        }
+        let slowness_ms = awaited.iter().filter_map(|voter| {
+            let recent = wrong.iter().filter(|it| it.0 == *voter).map(|it| it.1);
+            let offsets = recent.chain([self.machines[voter.0 as usize].clock.wall_offset_ms]);
+            offsets.filter_map(|offset_ms| log(voter).slowness_ms(offset_ms, outage_ms)).max()
+        });
+        let late_ms = lateness_ms(slowness_ms.collect(), outage_ms);
+        self.time_errors.excused.cover(-late_ms);
     }
 
     fn has_had_a_far_jump(&self) -> bool {

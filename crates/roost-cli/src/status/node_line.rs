@@ -14,6 +14,7 @@ use serde::Serialize;
 use crate::remote::Remote;
 
 const LIMP: &str = "it keeps pausing, restarting or losing its links: check its machine";
+const FULL: &str = "its disk is nearly full, so it falls behind its shards: add room";
 
 #[derive(Serialize)]
 pub struct NodeLine {
@@ -41,6 +42,9 @@ pub enum State {
     Failed,
     Leaving,
     Draining,
+    /// Its shards go on without it where they can.
+    #[serde(rename = "disk full")]
+    DiskFull,
     /// It keeps others waiting again and again, and has handed over what it led.
     Limping,
     #[serde(rename = "catching up")]
@@ -74,7 +78,8 @@ impl NodeLine {
                 Ok(report) => {
                     let limp = || report.status.limping.then(|| LIMP.to_owned());
                     let backlog = || report.effect_backlog.map(advice_on_backlog);
-                    report.status.fault.clone().or_else(limp).or_else(backlog)
+                    let full = || report.status.is_out_of_room.then(|| FULL.to_owned());
+                    report.status.fault.clone().or_else(full).or_else(limp).or_else(backlog)
                 }
                 Err(Error::Unreachable { cause, .. }) => Some(cause.clone()),
                 Err(error) => Some(error.to_string()),
@@ -99,6 +104,7 @@ impl State {
             Some(report) if report.status.fault.is_some() => Self::Failed,
             _ if map.node(node).state == NodeState::Leaving => Self::Leaving,
             Some(report) if report.status.draining => Self::Draining,
+            Some(report) if report.status.is_out_of_room => Self::DiskFull,
             Some(report) if report.status.limping => Self::Limping,
             Some(report) if !report.healthy && waits_for_others(report) => Self::Waiting,
             Some(report) if !report.healthy => Self::CatchingUp,

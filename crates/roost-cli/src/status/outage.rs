@@ -43,7 +43,8 @@ impl Outage {
             let answering = BTreeSet::from_iter(survey.answers().map(|(node, _)| node));
             let stopped = Vec::from_iter(survey.shards.iter().filter(|(_, view)| !view.serving));
             let may_serve_soon = stopped.iter().any(|(_, view)| {
-                view.members.iter().filter(|it| answering.contains(it)).count() > MEMBERS / 2
+                !view.has_gone_back()
+                    && view.members.iter().filter(|it| answering.contains(it)).count() > MEMBERS / 2
             });
             if !may_serve_soon || began.elapsed() >= PATIENCE {
                 let some_serve = stopped.len() < survey.shards.len();

@@ -133,6 +133,10 @@ impl ShardView {
         self.copies.len() < MEMBERS
     }
 
+    pub fn has_gone_back(&self) -> bool {
+        self.status.as_ref().is_some_and(|status| status.has_gone_back)
+    }
+
     /// While one is being replaced, those that will remain.
     pub fn voters(&self) -> &[NodeId] {
         self.status.as_ref().and_then(|status| status.voters.first()).map_or(&[], Vec::as_slice)

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, NYC, call, put};
+use crate::harness::{Cluster, NYC, call, put, until};
 use crate::known_bugs::{holds_within, preload};
 
 const MIB: u64 = 1 << 20;
@@ -60,6 +60,18 @@ async fn a_node_whose_disk_is_smaller_than_the_others_does_not_fill_it() {
         let has_stopped = cluster.log(NYC[4]).contains("No space left on device");
         assert!(!has_stopped, "it has stopped");
     }
+}
+
+#[tokio::test]
+async fn status_names_a_nearly_full_disk() {
+    let mut cluster = Cluster::production().await;
+    cluster.kill(&NYC[4..]).await;
+    let ballast = vec![0; 224 * MIB as usize];
+    fs::write(cluster.data_dir(NYC[4]).join("ballast"), ballast).unwrap();
+    preload(&mut cluster, "small_disk.c");
+    start_on_disk_of(&mut cluster, NYC[4], 256 * MIB);
+    let is_named = async || cluster.roost(&["status"]).await.ok().find("its disk is nearly full");
+    until("the disk is named", is_named).await;
 }
 
 /// A node finds damage on a disk that is over half full, and keeps that data on the same disk.

@@ -19,7 +19,12 @@ impl Member {
     pub fn ask_members(&self, cx: &Context, host: &mut Host<'_>, is_pre_voting: bool) {
         let electorate = self.state.electorate();
         let mut nodes = electorate.clone();
-        nodes.extend(cx.map.usual_members(self.state.shard));
+        let usual = cx.map.usual_members(self.state.shard);
+        if electorate.is_empty() {
+            // It has no log to name any, and the usual ones may all have made way for their siblings.
+            nodes.extend(usual.iter().flat_map(|&node| &cx.map.site_of(node).nodes));
+        }
+        nodes.extend(usual);
         nodes.retain(|node| *node != cx.me && !(is_pre_voting && electorate.contains(node)));
         nodes.sort_unstable();
         nodes.dedup();

@@ -91,13 +91,19 @@ impl Followers {
     }
 
     /// Those that are out of room get no entries while the others can commit. Once those cannot, the
-    /// owner refuses growth, so that little but deletes is left to send.
+    /// owner refuses growth, so that little but deletes is left to send. One that has restarted is
+    /// first confirmed, if that takes little room, so that it can vote.
     pub fn spare_full_disks(&mut self, now: Instant, log: &Log) {
         let takes_writes =
             |node| self.get(node).is_none_or(|it| !it.is_out_of_room && it.is_up_to_date(now, log));
         let can_spare =
             self.iter().any(|it| it.is_out_of_room) && log.membership().has_quorum(takes_writes);
-        self.iter_mut().for_each(|it| it.is_spared = it.is_out_of_room && can_spare);
+        for follower in self.iter_mut() {
+            let is_soon_confirmed = !follower.confirmed
+                && follower.lacks_little(log)
+                && log.membership().is_voter(follower.node);
+            follower.is_spared = follower.is_out_of_room && can_spare && !is_soon_confirmed;
+        }
     }
 
     pub fn on_reject(

@@ -309,12 +309,15 @@ impl FollowerProgress {
         self.copy.as_ref().map(CopySender::applied).or(may_return.then_some(self.matched))
     }
 
+    pub(super) fn lacks_little(&self, log: &Log) -> bool {
+        self.matched >= log.base_index()
+            && log.bytes_between(self.matched, log.last_index()) < CAUGHT_UP_BYTES
+    }
+
     /// Whether its ack of a new entry would count, and come soon.
     pub fn keeps_up(&self, now: Instant, log: &Log) -> bool {
-        let is_near = self.matched >= log.base_index()
-            && log.bytes_between(self.matched, log.last_index()) < CAUGHT_UP_BYTES;
         let is_fed = self.takes_entries() && !self.is_spared;
-        self.confirmed && is_near && is_fed && !self.is_silent(now)
+        self.confirmed && self.lacks_little(log) && is_fed && !self.is_silent(now)
     }
 
     /// Whether it keeps up and is whole, so that it holds a current copy and could lead.

@@ -49,6 +49,25 @@ fn a_new_leader_keeps_the_learner_that_is_to_replace_a_dead_member() {
     assert!(rig.members().contains(&5));
 }
 
+/// It has no log, so it knows none of the members. The usual ones are all down.
+#[test]
+fn a_learner_that_is_dropped_before_its_copy_begins_hears_of_that_from_a_sibling() {
+    let mut rig = Rig::serving(6, 2, 1);
+    for node in [0, 2, 4, 6, 8] {
+        rig.crash(node);
+        rig.run_until(ms(30_000), |rig| rig.members().len() == 5 && !rig.members().contains(&node));
+    }
+    rig.crash(9);
+    rig.run_for(ms(9000));
+    rig.creep_until(ms(5000), |rig| rig.status(10).is_some());
+    assert_eq!(rig.status(10).unwrap().members, []);
+    rig.isolate(10);
+    rig.start(9);
+    await_members(&mut rig, [1, 3, 5, 7, 9]);
+    rig.cuts.clear();
+    rig.run_until(ms(5000), |rig| rig.status(10).is_none());
+}
+
 #[test]
 fn a_slow_member_stays() {
     let mut rig = Rig::serving(6, 1, 1);

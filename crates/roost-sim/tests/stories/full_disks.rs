@@ -219,3 +219,15 @@ fn a_dead_member_is_replaced_though_the_nearest_spare_has_no_room() {
         assert_eq!(members.len(), 5, "the full spare is still a learner");
     }
 }
+
+#[test]
+fn a_node_that_restarts_with_a_nearly_full_disk_votes_again() {
+    let (mut sim, note) = (with_a_note(5, "a"), object_key("note", "a@nyc1"));
+    let [owner, second, gateway, full] = ["nyc1", "nyc2", "nyc3", "nyc5"].map(|it| sim.node(it));
+    sim.restart(full);
+    sim.set_room(full, Room::Exhausted);
+    sim.run_for(secs(5));
+    sim.crash(owner);
+    sim.crash(second);
+    assert_eq!(read(&mut sim, gateway, &note, "get", json!({})), "a");
+}

@@ -61,6 +61,18 @@ fn known_bug_another_region_outweighs_clocks_that_are_slow_by_less_than_the_outa
 }
 
 #[test]
+fn a_node_that_is_still_joining_measures_a_power_cut() {
+    let mut shop = Shop::open();
+    let site = shop.sim.add_site("new", shop.sim.site("nyc1"));
+    let joiner = shop.sim.add_node(site);
+    shop.sim.run_for(secs(8));
+    // The others hear each other before they hear it.
+    (0..5).for_each(|id| shop.sim.slow_link(NodeId(id), joiner, Duration::from_millis(200)));
+    interrupt(&mut shop, 5, HOUR_MS);
+    assert_on_time(&mut shop);
+}
+
+#[test]
 fn another_region_measures_a_power_cut() {
     for offset_ms in [HOUR_MS, 31 * DAY_MS, -40 * DAY_MS] {
         let mut shop = Shop::open_in(&[5, 5]);

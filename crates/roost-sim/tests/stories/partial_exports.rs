@@ -104,3 +104,36 @@ fn known_bug_a_message_from_the_lost_metro_is_delivered_after_the_restore() {
     send(&mut sim, lon, "bob@lon1", "ann@nyc1");
     assert_eq!(received_after_a_restore(sim, "ann@nyc1"), 2, "KNOWN BUG: it went with its sender");
 }
+
+/// London delivers it and sends its receiver on, but is lost before the sender hears of that.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_message_whose_receiver_has_left_the_lost_metro_is_delivered_once() {
+    [40, 80, 120, 160].map(ms).into_iter().for_each(lose_the_acknowledgements_after);
+}
+
+fn lose_the_acknowledgements_after(delay: std::time::Duration) {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5, 5, 5]), 1);
+    let [near, lost, far] = [0, 5, 10].map(|first| Vec::from_iter(sim.nodes().skip(first).take(5)));
+    let (sender, receiver) = ("ann@nyc1", "bob@lon1");
+    send(&mut sim, near[0], sender, receiver);
+    sim.run_for(secs(2));
+    send(&mut sim, near[0], sender, receiver);
+    sim.run_for(delay);
+    sim.bar_relays();
+    sim.cut_one_way(&lost, &near);
+    sim.run_for(secs(1));
+    let order = sim.begin_move(lost[0], &diarist_key(receiver), sim.site_of(far[0]));
+    assert!(sim.wait_for(order).unwrap().answer.is_ok());
+    lost.iter().for_each(|&id| sim.crash(id));
+    sim.run_for(secs(8));
+
+    let backup = sim.export_partial();
+    let is_named = backup.doubts.iter().any(|it| matches!(it, Doubt::MayRepeat { .. }));
+    let mut sim = restored_in_new_york(sim, &backup);
+    sim.run_for(secs(10));
+    let diary = sim.diary(near[0], receiver).unwrap();
+    let received = diary.iter().filter(|it| matches!(it, Note::Received { .. })).count();
+    assert!(received == 2 || is_named, "the export did not name it");
+    assert_eq!(received, 2, "KNOWN BUG: the second came twice");
+}

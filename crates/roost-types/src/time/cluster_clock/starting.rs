@@ -118,11 +118,6 @@ impl ClusterClock {
         earliest.earliest.min(if is_capped { walls.latest } else { i64::MAX }).max(floor)
     }
 
-    /// How fast the log says that this machine's wall clock was. Zero once the node has the time.
-    pub fn noted_fast_by_ms(&self) -> i64 {
-        self.own_note().map_or(0, |note| note.fast_by_ms())
-    }
-
     fn is_heard(&self, node: NodeId) -> bool {
         node == self.me || self.readings.contains_key(&node)
     }
