@@ -32,4 +32,4 @@ A listing goes by registrars, which name an object once however it moves. With s
 Only a commit that waited for another metro would end these, and that costs every write a far round trip.
 
 A message that is delivered twice is not of this kind. Its receiver took it in the lost metro and then moved out, while the acknowledgement was lost. The receiver could carry the numbers of the channels that had reached its shard.
-That is a row for each peer shard in every move, against a window of one round trip before a metro's loss, and the export already names such messages. It was not built, and has no test.
+That is a row for each peer shard in every move, against a window of one round trip before a metro's loss, and the export already names such messages. It was not built. `known_bug_a_message_whose_receiver_has_left_the_lost_metro_is_delivered_once` shows it, and that the export names it.

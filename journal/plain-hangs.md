@@ -13,4 +13,6 @@ A dead node cannot say so. To fence it would bring no landmark of the stopped sh
 - **A joining node waits for a dead founder's time.** A story shows that this ends with the repair, within 20 s, wherever there is a sixth site or a sibling. Only a cluster with four running sites waits on, and there a shard
   could not have been founded either. `roost status` now names the founder.
 - **A killed import** holds its objects' work until it is run again. To release it would run timers and messages beside objects that are missing.
-- **Wide shards do not grow.** That limits first writes, and hangs nothing. More would need slots to move between wide shards, which no code does yet.
+  No node can finish it instead, since only the command has the file.
+- **A dead node is not fenced while a metro is lost.** No member of the stopped shards answers, so a run in which one had just taken the node as a spare looks like a run in which none had. In the first, a fence could be that shard's third loss, and end it for good.
+  The node is replaced in every shard that serves, so the wait costs only that its certificate stays good.

@@ -63,8 +63,20 @@ It upgraded clusters of 9 and 15 nodes in three metros from 0.2.0, under a recor
 - Only the ledger was brought into a wide shard. A cluster that had deployed before it gained its third metro kept its secrets and its releases' files in one metro, and every release shares the engine's file. With that metro down, `roost deploy` and `roost secret` failed. All of Roost's own objects are now brought in.
 - A command used the first node that answered, and then tried the nodes in order. If the operator could still reach a metro that was cut off, five such tries used up its 30 s. It now asks a wide shard's members at once if the first node cannot read the ledger.
 
+## Growing
+
+At first their number was fixed, so a cluster that grew from 15 sites to 240 registered every plain id in seven shards.
+
+| Option | Verdict |
+|---|---|
+| Found 256 from the start | No. A small cluster would pay for their heartbeats, and their anchors would be its first few nodes for good. |
+| One more for every second node, by a jump hash | No. Each takes slots from all the others, and finding a registrar would take a hash for each shard. |
+| **Double them when there are four nodes for each** | Chosen. A group's shard is its number modulo their count, or modulo half of that while the new shard is not enlisted. So each old shard gives half of its slots to one new one. |
+
+Only that was built. It needs no new message or change of the map, since slots already moved by the channel. A wide shard now sweeps as any other does, and can pass on a group's unused slots in one record.
+Two nodes may propose the same step, which would now pass for a doubling, so a plan is refused if one of its anchors has a wide shard.
+
 ## Left open
 
-- The number of wide shards is fixed when they are added.
 - A slot of over 10,000 entries stays where it is. So does, until it is used, the empty slot of ids that end in `@` and a name that is no site's.
 - Nearest-first choice can make one node a follower in many wide shards.

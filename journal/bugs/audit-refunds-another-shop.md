@@ -16,5 +16,6 @@ So an audit refunds by itself only the charges of a hall that is here. For other
 A hall from before release 0.2 has no name, and must be named too.
 
 **What stays.** The audit of one order still looks at every hall with the sale's id, since that is how an order that is sent again to a remade hall pays once. It can therefore refund an order of another shop that has the same tenant, sale, id and seats.
+A name for the shop would narrow that, and not end it. A copy that is restored beside its live original carries the original's name, and sees just what a true successor sees, which has to refund. So the two must not share an account.
 
 **Tests.** In `stories/lost_charges.rs`, `an_audit_refunds_nothing_of_a_hall_that_its_cluster_has_never_had` and the two that follow it.

@@ -13,7 +13,8 @@ Now a full shard asks for a request's receivers before it accepts the mail, and 
 Judging by the registrar alone was ruled out by reasoning: a healthy registrar may point into the outage, and the bound would be gone.
 In a full shard the first message to a receiver in 30 s costs a round trip and a few runs of its handler. That was not measured.
 
-**Still so,** by reading. Moves and news for registrars share one outbox with mail that has been answered for. If 64 MiB are in it for a region as that is lost, every request that sends is shed.
+**A third bound.** Moves and news for registrars share one outbox with mail that has been answered for. If 64 MiB were in it for a region as that was lost, every request that sends was shed. What waits for a shard that has been silent for about 4 s no longer counts,
+since no mail or object goes to a shard that has not just answered. `an_outbox_that_was_full_as_its_region_was_lost_gets_no_healthy_checkout_refused` failed before.
 
 **Test.** `mail_for_a_lost_region_gets_no_other_sales_checkout_refused`, in `stories/mail_routes.rs`.
 

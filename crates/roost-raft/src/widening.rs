@@ -18,6 +18,8 @@ const REST: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub struct Widening {
     turn_at: Option<Instant>,
+    /// How many wide shards there were when the turns began.
+    count: usize,
 }
 
 impl Widening {
@@ -30,11 +32,15 @@ impl Widening {
     /// Called a few times a second. Returns a change to propose.
     pub fn next_change(&mut self, cx: &Context, shards: &mut Shards) -> Option<MapChange> {
         let (map, now) = (&*cx.map, cx.now.instant);
-        if !map.wide_shards().is_empty() {
-            let mut awaited =
-                map.wide_shards().iter().copied().filter(|&it| map.awaits_enlistment(it));
-            let founded = awaited.find(|&it| shards.leads(it) && shards.is_served(it, now));
-            return founded.map(MapChange::EnlistWideShard);
+        let mut awaited = map.wide_shards().iter().copied().filter(|&it| map.awaits_enlistment(it));
+        if let Some(founded) = awaited.find(|&it| shards.leads(it) && shards.is_served(it, now)) {
+            return Some(MapChange::EnlistWideShard(founded));
+        }
+        if !map.has_too_few_wide_shards() {
+            return None;
+        }
+        if std::mem::replace(&mut self.count, map.wide_shards().len()) != self.count {
+            self.turn_at = None;
         }
         let serves = |&node: &NodeId| map.is_in_service(node) && roster::is_present(map, node);
         let nodes = Vec::from_iter(map.node_ids().filter(serves));

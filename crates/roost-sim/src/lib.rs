@@ -81,7 +81,7 @@ pub use faults::Hazards;
 pub use flaws::Flaw;
 pub use flood::Flood;
 pub use link::Packet;
-pub use lost_metros::{run_lost_metro, run_widening};
+pub use lost_metros::{run_doubling, run_lost_metro, run_widening};
 pub use nemesis::Nemesis;
 pub use network::NetworkFaults;
 pub use past_restores::run_past_restore;

@@ -67,12 +67,37 @@ pub fn run_lost_metro(seed: Seed) -> Tally {
 pub fn run_widening(seed: Seed) -> Tally {
     let mut dice = Dice::new(Seed(!seed.0));
     let (sites, nodes_per_site) = dice.pick(&WORLDS[..4]);
-    let mut sim = Sim::threaded(seed, &metros(sites), nodes_per_site, dice.pick(&SHARD_THREADS));
+    widen_under_faults(Sim::threaded(
+        seed,
+        &metros(sites),
+        nodes_per_site,
+        dice.pick(&SHARD_THREADS),
+    ))
+}
+
+/// As [`run_widening`], in a cluster that has wide shards and has outgrown them.
+///
+/// # Panics
+///
+/// If a promise is broken.
+pub fn run_doubling(seed: Seed) -> Tally {
+    let mut dice = Dice::new(Seed(!seed.0));
+    let found = if dice.bool() { Sim::wide } else { Sim::threaded };
+    let mut sim = found(seed, &metros(&[3, 2, 1]), 1, dice.pick(&SHARD_THREADS));
+    sim.wait_until_healthy();
+    sim.widen();
+    sim.add_a_node_to_each_site();
+    assert!(!sim.try_widen(), "it has outgrown them");
+    widen_under_faults(sim)
+}
+
+fn widen_under_faults(mut sim: Sim) -> Tally {
+    let end = sim.now() + secs(20);
     let mut traffic = Traffic::random(&mut sim);
     sim.wait_until_healthy();
     traffic.run_for(&mut sim, ms(500));
     let mut nemesis = Nemesis::random(&mut sim);
-    while sim.now() < secs(20) {
+    while sim.now() < end {
         sim.try_widen();
         traffic.run_for(&mut sim, ms(200));
         sim.try_widen();
@@ -81,17 +106,28 @@ pub fn run_widening(seed: Seed) -> Tally {
     sim.heal();
     sim.wait_until_healthy();
     sim.restore_time();
-    // A real node asks this often. Its pings would not stay fresh across longer gaps.
-    let give_up = sim.now() + secs(300);
-    while !sim.try_widen() {
-        assert!(sim.now() < give_up, "it never gets its wide shards");
-        sim.run_for(ms(500));
-    }
+    sim.widen();
     sim.tally.add("slot moves", sim.total(|it| it.slot_moves));
     sim.finish()
 }
 
 impl Sim {
+    /// Runs until the cluster has all the wide shards that it should.
+    pub fn widen(&mut self) {
+        // A real node asks this often. Its pings would not stay fresh across longer gaps.
+        let give_up = self.now() + secs(300);
+        while !self.try_widen() {
+            assert!(self.now() < give_up, "it never gets its wide shards");
+            self.run_for(ms(500));
+        }
+    }
+
+    pub fn add_a_node_to_each_site(&mut self) {
+        let sites = Vec::from_iter(self.map.site_ids());
+        let added = Vec::from_iter(sites.into_iter().map(|site| self.add_node(site)));
+        added.into_iter().for_each(|id| self.enlist(id));
+    }
+
     /// The nodes whose sites' names differ from this one's only by their numbers.
     pub fn metro_of(&self, node: NodeId) -> Vec<NodeId> {
         let metro = |node| self.map.site_of(node).name.trim_end_matches(char::is_numeric);

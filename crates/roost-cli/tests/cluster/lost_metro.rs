@@ -114,17 +114,7 @@ async fn a_cluster_that_gains_a_third_metro_comes_to_outlast_each_of_the_others(
     let address = cluster.free_address();
     cluster.roost(&["add", "mad1", &address, "--lat", "40.4", "--lon", "-3.7"]).await.ok();
     start_added_node(&mut cluster, "mad1-0").await;
-    let mut moved = 0.0;
-    while moved < SLOT_MOVES {
-        moved = until("more slots have gone to wide shards", async || {
-            let mut sum = 0.0;
-            for name in cluster.names() {
-                sum += cluster.metric(&name, "roost_slot_moves_total").await;
-            }
-            (sum > moved).then_some(sum)
-        })
-        .await;
-    }
+    until_slots_have_moved(&cluster, SLOT_MOVES).await;
 
     for (lost, survivors, kept) in [(NYC, LONDON, "in-lon"), (LONDON, NYC, "in-nyc")] {
         let is_healthy = async || (cluster.status().await["healthy"] == true).then_some(());
@@ -148,7 +138,7 @@ async fn a_cluster_that_gains_a_third_metro_comes_to_outlast_each_of_the_others(
 
 #[tokio::test]
 async fn a_removal_does_not_wait_for_the_shards_of_a_metro_that_is_down() {
-    let mut cluster = cluster_of_three_metros().await;
+    let mut cluster = cluster_of_three_metros([5, 5, 1]).await;
     let [kept, lost] = [NYC, LONDON];
     for site in [0, 1].map(|at| &kept[at][..4]) {
         let address = cluster.free_address();
@@ -175,8 +165,45 @@ async fn a_removal_does_not_wait_for_the_shards_of_a_metro_that_is_down() {
     }
 }
 
-async fn cluster_of_three_metros() -> Cluster {
-    let metros = [("nyc", 5, 40.7, -74.0), ("lon", 5, 51.5, -0.1), ("mad", 1, 40.4, -3.7)];
+#[tokio::test]
+async fn a_cluster_that_has_doubled_hands_half_of_its_plain_ids_to_new_wide_shards() {
+    /// Those of the groups whose number leaves 3, 4 or 5 when divided by 6, counted at both ends.
+    const SLOT_MOVES: f64 = 2.0 * 511.0 * 240.0;
+    let mut cluster = cluster_of_three_metros([3, 2, 1]).await;
+    let client = cluster.client(NYC[0]);
+    for number in 0..24 {
+        put(&client, &format!("old-{number}"), number).await;
+    }
+    for site in ["nyc1", "nyc2", "nyc3", "lon1", "lon2", "mad1"] {
+        let address = cluster.free_address();
+        cluster.roost(&["add", site, &address]).await.ok();
+        start_added_node(&mut cluster, &format!("{site}-1")).await;
+    }
+    until_slots_have_moved(&cluster, SLOT_MOVES).await;
+    let client = cluster.client("mad1-1");
+    for number in 0..24 {
+        assert_eq!(get(&client, &format!("old-{number}")).await, number);
+        put(&client, &format!("new-{number}"), number).await;
+    }
+    cluster.roost(&["tenant", "set", "acme"]).await.ok();
+}
+
+async fn until_slots_have_moved(cluster: &Cluster, moves: f64) {
+    let mut moved = 0.0;
+    while moved < moves {
+        moved = until("more slots have gone to wide shards", async || {
+            let mut sum = 0.0;
+            for name in cluster.names() {
+                sum += cluster.metric(&name, "roost_slot_moves_total").await;
+            }
+            (sum > moved).then_some(sum)
+        })
+        .await;
+    }
+}
+
+async fn cluster_of_three_metros([nyc, lon, mad]: [u32; 3]) -> Cluster {
+    let metros = [("nyc", nyc, 40.7, -74.0), ("lon", lon, 51.5, -0.1), ("mad", mad, 40.4, -3.7)];
     let sites = Vec::from_iter(metros.into_iter().flat_map(|(metro, count, lat, lon)| {
         (1..=count).map(move |number| TopologySite { name: format!("{metro}{number}"), lat, lon })
     }));

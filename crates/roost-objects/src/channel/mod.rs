@@ -34,6 +34,9 @@ use crate::txn::Txn;
 /// Beyond this in a shard's outbox, nothing that can wait is added to it.
 const OUTBOX_BYTES: usize = 64 << 20;
 
+/// So many in a row take about 4 s.
+const TIMEOUTS_TO_BE_LOST: u32 = 10;
+
 /// Unacknowledged bytes in flight to one shard.
 const WINDOW_BYTES: usize = 4 << 20;
 
@@ -65,6 +68,7 @@ pub struct Channels {
 struct Outbound {
     /// Consecutive numbers, never empty.
     window: SendWindow<OutboxEntry>,
+    bytes: usize,
     resend_at: Option<Instant>,
     /// In a row. After one, a single message at a time probes for the receiver.
     timeouts: u32,
@@ -77,8 +81,17 @@ struct OutboxEntry {
 }
 
 impl Channels {
+    /// What waits for a lost shard does not count. Next to nothing is added to that, and it must not
+    /// stop the traffic with all the others.
     pub fn is_full(&self) -> bool {
-        self.bytes > OUTBOX_BYTES
+        let for_lost_shards = || -> usize {
+            self.outbound
+                .values()
+                .filter(|it| it.timeouts >= TIMEOUTS_TO_BE_LOST)
+                .map(|it| it.bytes)
+                .sum()
+        };
+        self.bytes > OUTBOX_BYTES && self.bytes - for_lost_shards() > OUTBOX_BYTES
     }
 
     /// Whether the shard has lately failed to acknowledge in time.
@@ -122,7 +135,9 @@ impl Channels {
     fn enqueue(&mut self, peer: ShardId, queued: OutboxEntry) {
         let bytes = queued.record.len();
         self.bytes += bytes;
-        self.outbound.entry(peer).or_default().window.push(queued, bytes);
+        let outbound = self.outbound.entry(peer).or_default();
+        outbound.bytes += bytes;
+        outbound.window.push(queued, bytes);
     }
 
     /// Detours reorder messages. Keeping a few saves waiting for them to be sent again.
@@ -199,6 +214,7 @@ impl Channels {
             outbound.window.pop_if(|queued| queued.seq <= through)
         {
             self.bytes -= record.len();
+            outbound.bytes -= record.len();
             self.answered.insert(peer, (now, seq));
             (outbound.resend_at, outbound.timeouts) = (None, 0);
             let (_, spent) = self.spent.get_or_insert_with(|| (now, Patch::default()));
@@ -251,7 +267,8 @@ impl Channels {
             let entries = || outbound.window.items().iter().map(|(entry, _)| entry);
             assert!(entries().next().is_some(), "an idle channel is kept");
             assert!(entries().is_sorted_by(|a, b| a.seq.next() == b.seq && a.index <= b.index));
-            bytes += entries().map(|entry| entry.record.len()).sum::<usize>();
+            assert_eq!(outbound.bytes, entries().map(|entry| entry.record.len()).sum::<usize>());
+            bytes += outbound.bytes;
         }
         assert_eq!(self.bytes, bytes);
         assert_eq!(self.ahead_bytes, self.ahead.values().flatten().map(Bytes::len).sum::<usize>());

@@ -136,10 +136,7 @@ pub fn on_retire(
         Ok(floor) => {
             attempts.raise_horizon(horizon);
             store_retired_receipts(txn, &object, &receipts);
-            let floor = Floor {
-                version: floor.version.max(last.version),
-                move_number: floor.move_number.max(last.move_number),
-            };
+            let floor = floor.above_both(last);
             let patch = Patch::default().remove(object.as_bytes().clone());
             txn.write(&slot_space(slot), patch.with(HEADER_ROW.into(), &SlotState::Held(floor)));
         }

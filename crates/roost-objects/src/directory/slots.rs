@@ -149,7 +149,7 @@ pub fn send_slot(
     let space = &slot_space(slot);
     let Ok(floor) = txn.floor(slot) else { return 0 };
     if txn.cx.map.is_wide(target) && is_unused(txn, slot) {
-        return send_unused_slots(txn, channels, attempts, objects, (slot, target), floor);
+        return send_unused_slots(txn, channels, attempts, objects, (slot, target));
     }
     let entries = txn.space(space).under(b"", Some(HEADER_ROW), MAX_ENTRIES_MOVED + 1);
     let passed = entries.len() + objects.len();

@@ -25,8 +25,8 @@ pub struct SlotSweep {
 
 struct SweepPass {
     registrars: usize,
-    /// A founder holds these without any row.
-    founded: std::vec::IntoIter<Slot>,
+    /// It may hold these without any row.
+    rowless: std::vec::IntoIter<Slot>,
     after: Space,
     is_clean: bool,
 }
@@ -41,19 +41,19 @@ impl SlotSweep {
             }
             self.rests_until = now + REST;
             let registrars = map.late_wide_registrars();
-            if registrars == self.clean_for || txn.is_wide() {
+            if registrars == self.clean_for || map.is_newest_wide(txn.shard) {
                 return None;
             }
-            let founded = map.plain_slots_founded_in(txn.shard).into_iter();
+            let rowless = map.plain_slots_to_hand_on(txn.shard).into_iter();
             self.pass = Some(SweepPass {
                 registrars,
-                founded,
+                rowless,
                 after: BEFORE_SLOTS.clone(),
                 is_clean: true,
             });
         }
         let pass = self.pass.as_mut()?;
-        let slot = pass.founded.next().or_else(|| {
+        let slot = pass.rowless.next().or_else(|| {
             pass.after = txn.log().next_committed_space(Bound::Excluded(&pass.after))?;
             slot_of_space(&pass.after)
         });

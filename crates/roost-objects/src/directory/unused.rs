@@ -15,22 +15,20 @@ use crate::object::{Life, Objects};
 use crate::rows::{Floor, RowsExt, SlotState, UNUSED_SLOTS, UnusedSlots, row, slot_space};
 use crate::txn::Txn;
 
-/// Such a slot has never been anywhere else, so no other shard has a row of it either.
+/// A slot that has had a row anywhere has a header from then on, so no other shard has one of this.
 pub fn is_unused(txn: &Txn<'_>, slot: Slot) -> bool {
     slot.is_plain()
-        && txn.cx.map.founding_registrar(slot) == txn.shard
         && txn.space(&slot_space(slot)).under(b"", None, 1).is_empty()
         && txn.holds_slot(slot)
 }
 
-/// Sends all that are in the slot's group. They share its `floor`. Returns how many slots it has read.
+/// Sends all that are in the slot's group. Returns how many slots it has read.
 pub fn send_unused_slots(
     txn: &mut Txn<'_>,
     channels: &mut Channels,
     attempts: &Attempts,
     objects: &Objects,
     (Slot { group, .. }, target): (Slot, ShardId),
-    floor: Floor,
 ) -> usize {
     let mut slots = Vec::from_iter(Slot::in_group(group).filter(|&it| is_unused(txn, it)));
     let read = slots.len();
@@ -45,7 +43,10 @@ pub fn send_unused_slots(
     }
     if !slots.is_empty() {
         let spreads = Bytes::from_iter(slots.iter().map(|slot| slot.spread));
-        let horizon = attempts.horizon();
+        // They may have come from several shards.
+        let floors = slots.iter().filter_map(|&slot| txn.floor(slot).ok());
+        let (floor, horizon) =
+            (floors.fold(Floor::default(), Floor::above_both), attempts.horizon());
         let record = ChannelRecord::UnusedSlots { group, spreads: spreads.clone(), floor, horizon };
         let via = channels.send_record(txn, target, &record);
         count_slots(txn, spreads.len(), |traffic| &mut traffic.sent);

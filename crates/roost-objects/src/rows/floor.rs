@@ -16,14 +16,22 @@ pub struct Floor {
     pub move_number: MoveNumber,
 }
 
+impl Floor {
+    pub(crate) fn above_both(self, other: Self) -> Self {
+        let move_number = self.move_number.max(other.move_number);
+        Self { version: self.version.max(other.version), move_number }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum SlotState {
     Held(Floor),
     Left(ShardId, Via),
 }
 
-/// Slots of one group that left their founder together, before any had a row. They have this state
-/// until they get a header of their own, so the many that nobody has used cost no row each.
+/// Slots of one group that came or went together, before any had a row. They have this state
+/// until they move again or get a header of their own,
+/// so the many that nobody has used cost no row each.
 #[derive(Serialize, Deserialize)]
 pub struct UnusedSlots {
     pub spreads: Bytes,
@@ -50,7 +58,7 @@ pub fn floor_in(
     let state = space.read(HEADER_ROW).or_else(|| {
         let moved =
             UnusedSlots::of_group(&slot.is_plain().then(|| view(&UNUSED_SLOTS))?, slot.group);
-        moved.into_iter().find(|it| it.spreads.contains(&slot.spread)).map(|it| it.state)
+        moved.into_iter().rfind(|it| it.spreads.contains(&slot.spread)).map(|it| it.state)
     });
     match (state, map.founding_registrar(slot)) {
         (Some(SlotState::Held(floor)), _) => Ok(floor),

@@ -166,3 +166,25 @@ fn mail_for_many_objects_of_a_lost_region_gets_no_healthy_checkout_refused() {
     let healthy = start(&orders[0], "gig@nyc2", "visa");
     assert!(healthy.is_ok(), "a checkout of a healthy sale got {healthy:?}");
 }
+
+// London answers for the receivers at once, but its disks are slow to take their mail.
+#[test]
+fn an_outbox_that_was_full_as_its_region_was_lost_gets_no_healthy_checkout_refused() {
+    let mut sim = cluster(&[5, 5], 1);
+    put_off_checkpoints(&mut sim);
+    nodes_in(&sim, "lon").into_iter().for_each(|id| sim.slow_disk(id, secs(1)));
+    let (gateway, site) = (sim.node("nyc1"), sim.site("nyc1"));
+    let shard = sim.map().site(site).shards[0];
+    let orders = (0..).map(|number| object_key("checkout", &format!("ada~{number}@nyc1")));
+    let in_shard = orders.filter(|order| sim.map().home_shard(site, order) == Some(shard));
+    let orders: Vec<_> = in_shard.take(3000).collect();
+    let starts = |sim: &mut Sim, order, sale: &str, card: &str| {
+        let args = json!({"sale": sale, "seats": [0], "card": card});
+        sim.request(gateway, write_request(order, "start", args)).unwrap().answer.is_ok()
+    };
+    let card = "4".repeat(60_000);
+    assert!(!orders[1..].iter().all(|order| starts(&mut sim, order, "gig@lon1", &card)));
+    crash_all_in(&mut sim, "lon");
+    sim.run_for(secs(10));
+    assert!(starts(&mut sim, &orders[0], "gig@nyc2", "visa"));
+}

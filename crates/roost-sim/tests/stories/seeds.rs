@@ -1,8 +1,8 @@
 //! Random stories. `roost-sim SEED` repeats one that fails.
 
 use roost_sim::{
-    Seed, run_hindered_outage, run_lost_metro, run_rush, run_seed, run_seeds, run_waiver,
-    run_widening,
+    Seed, run_doubling, run_hindered_outage, run_lost_metro, run_rush, run_seed, run_seeds,
+    run_waiver, run_widening,
 };
 
 fn cores() -> usize {
@@ -58,4 +58,11 @@ fn a_cluster_gets_its_wide_shards_under_faults() {
     let summary = run_seeds(0..count, cores(), 20, run_widening);
     assert_eq!(summary.failures, []);
     assert!(summary.tally.get("slot moves") > 10_000);
+}
+
+/// Set `ROOST_DOUBLINGS` for more seeds.
+#[test]
+fn a_cluster_doubles_its_wide_shards_under_faults() {
+    let count = std::env::var("ROOST_DOUBLINGS").map_or(2, |count| count.parse().unwrap());
+    assert_eq!(run_seeds(0..count, cores(), 20, run_doubling).failures, []);
 }

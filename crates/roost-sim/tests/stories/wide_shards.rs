@@ -178,6 +178,35 @@ fn an_upgraded_cluster_hands_every_slot_and_its_own_objects_to_wide_shards() {
     assert_all_served(&mut sim, &others, &cold[1..]);
 }
 
+#[test]
+fn wide_shards_double_as_the_cluster_does_and_the_new_ones_get_half_of_the_slots() {
+    for found in [Sim::wide, Sim::threaded] {
+        let mut sim = found(Seed(7), &metros(&[3, 2, 1]), 1, 0);
+        sim.wait_until_healthy();
+        let cold = cold_objects(&mut sim, NodeId(0));
+        sim.widen();
+        sim.run_for(secs(30));
+        for count in [6, 12] {
+            let moved = sim.total(|it| it.slot_moves);
+            while sim.nodes().count() < 2 * count {
+                sim.add_a_node_to_each_site();
+            }
+            sim.widen();
+            assert_eq!(sim.map().wide_shards().len(), count);
+            let groups = (0..1024).filter(|group| group % count >= count / 2).count() as u64;
+            let have_moved = |sim: &Sim| sim.total(|it| it.slot_moves) == moved + 2 * groups * 240;
+            sim.eventually(secs(60), |sim| {
+                have_moved(sim).then_some(()).ok_or("slots stay".into())
+            });
+        }
+        let gateways = Vec::from_iter(sim.nodes());
+        for (&gateway, object) in gateways.iter().zip(&cold) {
+            assert_eq!(read(&mut sim, gateway, object, "get", json!({})), 1);
+        }
+        assert_all_served(&mut sim, &gateways, &cold);
+    }
+}
+
 /// A hall in a wide shard has a hold of ten minutes when its owner's metro comes back hours ahead.
 /// Returns how far the other metros' time is then out, and the hall's chart.
 fn after_the_leaders_metro_jumps() -> (Duration, serde_json::Value) {

@@ -40,10 +40,13 @@ pub struct ClusterMap {
     /// Only grows.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(super) waivers: BTreeSet<Waiver>,
-    /// Set once.
+    /// Sorted. Only grows.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) wide_shards: Vec<ShardId>,
-    /// The wide shards were the first to hold their slots. Never changes.
+    /// How often their number has doubled.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub(super) wide_doublings: u32,
+    /// The first wide shards were the first to hold their slots. Never changes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) was_founded_wide: bool,
 }
@@ -259,14 +262,14 @@ impl ClusterMap {
         let named = self.named_groups.get(&slot.group).map(|site| usize::from(site.0));
         let named = named.filter(|&site| site < founding_sites);
         if named.is_none() && self.was_founded_wide {
-            return self.wide_registrar(slot).expect("they serve from the start");
+            return self.wide_registrars(slot).next_back().expect("they serve from the start");
         }
         let site = named.unwrap_or((slot.group % founding_sites as u64) as usize);
         slot.pick(&self.founding_shards[site]).expect("a founding site has shards")
     }
 
     /// Those of which it is the [founding registrar](Self::founding_registrar), unless it is wide.
-    pub fn plain_slots_founded_in(&self, shard: ShardId) -> Vec<Slot> {
+    pub(super) fn plain_slots_founded_in(&self, shard: ShardId) -> Vec<Slot> {
         let site = self.founding_shards.iter().position(|shards| shards.contains(&shard));
         let slots = site.into_iter().flat_map(|site| Slot::plain(site, self.founding_shards.len()));
         slots.filter(|&slot| self.founding_registrar(slot) == shard).collect()
@@ -288,6 +291,10 @@ impl ClusterMap {
         let info = self.site(site);
         if info.nodes.is_empty() { info.nearest[0] } else { site }
     }
+}
+
+fn is_zero(count: &u32) -> bool {
+    *count == 0
 }
 
 impl SiteInfo {

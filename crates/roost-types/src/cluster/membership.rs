@@ -87,6 +87,7 @@ impl ClusterMap {
             landmarks: Landmarks::new(),
             waivers: BTreeSet::new(),
             wide_shards: Vec::new(),
+            wide_doublings: 0,
             was_founded_wide: false,
         };
         for (site, rtt_ms) in topology.sites.iter().zip(&topology.rtt_ms) {
@@ -157,7 +158,7 @@ impl ClusterMap {
     pub fn awaits_enlistment(&self, shard: ShardId) -> bool {
         let info = self.shard(shard);
         match self.is_wide(shard) {
-            true => !self.was_founded_wide && !info.was_enlisted,
+            true => !self.is_founding_wide_shard(shard) && !info.was_enlisted,
             false => self.is_joining(info.anchor),
         }
     }

@@ -1,8 +1,9 @@
 //! Wide shards, which no one metro's loss can stop. They are the registrars of the ids that name no
 //! site, and hold Roost's own objects. Every other object leaves them, since they commit slowly.
 //!
-//! A cluster gets them once: as it is founded, or else as soon as it has three metros. They are then
-//! added empty, and each takes over its slots when it has been enlisted.
+//! A cluster gets the first as it is founded, or else as soon as it has three metros. Their number
+//! doubles whenever it has four nodes for each. Later ones are added empty, and each takes over its
+//! slots when it has been enlisted.
 
 use std::time::Duration;
 
@@ -19,15 +20,17 @@ const MOST_IN_A_METRO: usize = MEMBERS / 2;
 /// Each then has four groups of slots or more, so their loads are about even.
 const MAX_WIDE_SHARDS: usize = 256;
 
+/// With so many nodes for each they double, which leaves one for two nodes, as in a new cluster.
+const NODES_TO_DOUBLE: usize = 4;
+
 impl ClusterMap {
     pub fn wide_shards(&self) -> &[ShardId] {
         &self.wide_shards
     }
 
     pub fn is_wide(&self, shard: ShardId) -> bool {
-        // They were added together.
-        let ends = self.wide_shards.first().zip(self.wide_shards.last());
-        ends.is_some_and(|(&first, &last)| (first..=last).contains(&shard))
+        self.wide_shards.first().is_some_and(|&first| first <= shard)
+            && self.wide_shards.binary_search(&shard).is_ok()
     }
 
     /// The round trip to its farthest founder, which a commit needs while a metro is down. Zero for
@@ -50,8 +53,40 @@ impl ClusterMap {
 
     /// For a slot that is named after no site.
     pub(super) fn wide_registrar(&self, slot: Slot) -> Option<ShardId> {
-        let position = slot.group.checked_rem(self.wide_shards.len() as u64)?;
-        Some(self.wide_shards[position as usize]).filter(|&shard| !self.awaits_enlistment(shard))
+        self.wide_registrars(slot).find(|&shard| !self.awaits_enlistment(shard))
+    }
+
+    /// The slot's shard among all of them, then among their first half, and so on to the first ones.
+    /// So a doubling moves half of each shard's slots to one new shard, and no others.
+    pub(super) fn wide_registrars(&self, slot: Slot) -> impl DoubleEndedIterator<Item = ShardId> {
+        let counts = self.wide_counts().filter(|&count| count > 0);
+        counts.map(move |count| self.wide_shards[(slot.group % count as u64) as usize])
+    }
+
+    fn wide_counts(&self) -> impl DoubleEndedIterator<Item = usize> {
+        (0..=self.wide_doublings).map(|doublings| self.wide_shards.len() >> doublings)
+    }
+
+    /// Whether it came with the last that were added, so that no other has taken slots from it.
+    pub fn is_newest_wide(&self, shard: ShardId) -> bool {
+        let earlier = self.wide_counts().nth(1).unwrap_or(0);
+        self.wide_shards[earlier..].binary_search(&shard).is_ok()
+    }
+
+    /// Whether it has held its slots since the cluster began.
+    pub(super) fn is_founding_wide_shard(&self, shard: ShardId) -> bool {
+        let first_later = self.wide_shards.get(self.wide_shards.len() >> self.wide_doublings);
+        self.was_founded_wide && first_later.is_none_or(|&later| shard < later)
+    }
+
+    /// The plain slots that the shard may hold without a row of theirs, and that are due to another.
+    pub fn plain_slots_to_hand_on(&self, shard: ShardId) -> Vec<Slot> {
+        let Ok(position) = self.wide_shards.binary_search(&shard) else {
+            return self.plain_slots_founded_in(shard);
+        };
+        let count_then = self.wide_counts().rfind(|&count| position < count);
+        let slots = count_then.into_iter().flat_map(|count| Slot::plain(position, count));
+        slots.filter(|&slot| self.wide_registrar(slot) != Some(shard)).collect()
     }
 
     pub fn share_a_metro(&self, one: SiteId, other: SiteId) -> bool {
@@ -86,13 +121,19 @@ impl ClusterMap {
         })
     }
 
-    /// The founders of each wide shard that the cluster should have. `None` if it has them, if it has
+    pub fn has_too_few_wide_shards(&self) -> bool {
+        let (count, nodes) = (self.wide_shards.len(), self.sites.iter().map(|it| it.nodes.len()));
+        NODES_TO_DOUBLE * count <= nodes.sum() && 2 * count <= MAX_WIDE_SHARDS
+    }
+
+    /// The founders of each wide shard that the cluster should add. `None` if it has enough, if it has
     /// too few metros without the `absent` nodes, or if no metro holds most of any shard anyway.
     ///
     /// A first write goes to an anchor and waits for its commit. The half of the sites where that
-    /// is quickest, on average over all callers, get a wide shard on each node.
+    /// is quickest, on average over all callers, get a wide shard on each node. Later ones go to the
+    /// quickest nodes that have none.
     pub fn plan_wide_shards(&self, absent: &[NodeId]) -> Option<Vec<Vec<NodeId>>> {
-        if !self.wire_6_in_force() || !self.wide_shards.is_empty() {
+        if !self.wire_6_in_force() || !self.has_too_few_wide_shards() {
             return None;
         }
         let sites = Vec::from_iter(self.site_ids().filter(|&it| !self.site(it).nodes.is_empty()));
@@ -120,6 +161,13 @@ impl ClusterMap {
         };
         let mut ranked = Vec::from_iter(sites.iter().copied().filter_map(cost));
         ranked.sort_unstable();
+        let count = self.wide_shards.len();
+        if count > 0 {
+            let anchors = ranked.into_iter().flat_map(|(_, site)| present(site));
+            let free = anchors.filter(|&node| !self.anchors_a_wide_shard(node));
+            let plan = Vec::from_iter(free.filter_map(founders).take(count));
+            return (plan.len() == count).then_some(plan);
+        }
         let anchors = ranked.into_iter().take(sites.len() / 2).flat_map(|(_, site)| present(site));
         let plan = Vec::from_iter(anchors.filter_map(founders).take(MAX_WIDE_SHARDS));
         (!plan.is_empty()).then_some(plan)
@@ -141,9 +189,16 @@ impl ClusterMap {
             let sites: std::collections::BTreeSet<_> = founders.iter().filter_map(site).collect();
             founders.len() == MEMBERS && sites.len() == MEMBERS && self.is_in_service(founders[0])
         };
-        if !self.wire_6_in_force() || !self.wide_shards.is_empty() || !plan.iter().all(fits) {
+        // Two nodes may propose the same step, and the second must not pass for the next one.
+        let is_new = |founders: &Vec<NodeId>| !self.anchors_a_wide_shard(founders[0]);
+        let is_doubling = !self.wide_shards.is_empty();
+        if !self.wire_6_in_force()
+            || !plan.iter().all(|founders| fits(founders) && is_new(founders))
+            || is_doubling && plan.len() != self.wide_shards.len()
+        {
             return Err(MembershipError::Misfit);
         }
+        self.wide_doublings += u32::from(is_doubling);
         for founders in plan.iter().cloned() {
             self.wide_shards.push(ShardId(self.shards.len() as u32));
             self.shards.push(ShardInfo {
@@ -154,6 +209,10 @@ impl ClusterMap {
             });
         }
         Ok(())
+    }
+
+    fn anchors_a_wide_shard(&self, node: NodeId) -> bool {
+        self.wide_shards.iter().any(|&shard| self.shard(shard).anchor == node)
     }
 
     pub(super) fn enlist_wide_shard(&mut self, shard: ShardId) -> Result<(), MembershipError> {

@@ -1,6 +1,8 @@
 //! Faults that stop more than they must, or for longer.
 
-use roost_sim::{Ask, Call, Class, Object, ms, secs};
+use roost_core::cluster::Slot;
+use roost_core::request::{ObjectPage, PageNumber};
+use roost_sim::{Ask, Call, Class, Object, Seed, Sim, metros, ms, secs};
 
 use super::setup::{
     cluster, crash_all_in, id_registered_in, nodes_in, register_in, takes_a_write_within,
@@ -62,4 +64,65 @@ fn known_bug_a_write_with_no_key_outlasts_a_lost_try_and_an_accepted_jump() {
     let answer = sim.wait_for(write).unwrap().answer;
     assert!(takes_a_write_within(&mut sim, secs(1), gateway, &register), "it never recovers");
     assert!(answer.is_ok(), "KNOWN BUG: a write with an open try cannot be stamped anew");
+}
+
+/// A cluster of three metros, and a plain id that nobody has used.
+fn wide_cluster() -> (Sim, Object) {
+    let mut sim = Sim::wide(Seed(7), &metros(&[5, 5, 5]), 1, 0);
+    sim.wait_until_healthy();
+    (sim, Object::new(Class::Register, "plain"))
+}
+
+/// New York's own ids must serve meanwhile.
+fn new_york_creates(mut sim: Sim, plain: &Object) -> bool {
+    let (gateway, own) = (sim.node("nyc1"), Object::new(Class::Register, "new@nyc1"));
+    assert!(takes_a_write_within(&mut sim, secs(10), gateway, &own));
+    takes_a_write_within(&mut sim, secs(20), gateway, plain)
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_metro_that_is_cut_off_from_the_two_others_creates_a_plain_id() {
+    let (mut sim, plain) = wide_cluster();
+    sim.isolate(&nodes_in(&sim, "nyc"));
+    assert!(new_york_creates(sim, &plain), "KNOWN BUG: no wide shard has a quorum there");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_plain_ids_are_created_though_one_far_machine_misses_a_power_cut_everywhere() {
+    let (mut sim, plain) = wide_cluster();
+    let members = sim.map().usual_members(sim.map().registrar(Slot::of(&plain.key)));
+    let missing = members.into_iter().find(|it| !nodes_in(&sim, "nyc").contains(it)).unwrap();
+    sim.nodes().for_each(|id| sim.crash(id));
+    sim.others(&[missing]).into_iter().for_each(|id| sim.start(id));
+    assert!(new_york_creates(sim, &plain), "KNOWN BUG: its wide shard waits for all five");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_node_joins_while_only_four_sites_run() {
+    let mut sim = cluster(&[5], 1);
+    sim.crash(sim.node("nyc5"));
+    let new = sim.add_node(sim.site("nyc1"));
+    let joins = (0..30).any(|_| {
+        sim.run_for(secs(1));
+        sim.try_enlist(new)
+    });
+    assert!(joins, "KNOWN BUG: its shards need founders in five sites");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_an_object_serves_though_its_import_was_killed() {
+    let mut sim = cluster(&[5], 1);
+    let (register, gateway) = (register_in(&mut sim, "nyc1"), sim.node("nyc1"));
+    let backup = sim.export();
+    let mut sim = sim.into_successor(&metros(&[5]), secs(1));
+    let page = ObjectPage { last: false, ..backup.objects[&register.key][0].clone() };
+    sim.import_page(backup.id, &register.key, page, PageNumber { run: 1, index: 0 }).unwrap();
+    let serves = takes_a_write_within(&mut sim, secs(60), gateway, &register);
+    sim.import(&backup);
+    assert!(takes_a_write_within(&mut sim, secs(1), gateway, &register), "a second run fails too");
+    assert!(serves, "KNOWN BUG: it waits for the rest of the file");
 }

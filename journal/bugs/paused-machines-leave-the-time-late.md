@@ -1,0 +1,26 @@
+# Machines whose clocks a hypervisor stops leave the time late
+
+**Open.** Two cases are left, and [a design could prevent part of each](../what-no-design-prevents.md#those-that-fall). This is why neither was built. All of it is reasoning.
+
+## Most of a shard's members were paused
+
+Another metro's monotonic clock could measure the pause.
+
+- Each node would have to keep asking far nodes, since a reading from before the pause is needed. Today a running node asks none.
+- The answer takes a far round trip, and holds are taken meanwhile. Those lose the whole pause when the time catches up, which is the harm that the issue names. To prevent it, a shard must stop serving at every jump of its wall clocks until a far metro answers.
+  A failed time server would then stop a sale, where today it changes nothing.
+- If the wall clocks stay behind too, there is no sign to stop at.
+
+So it would only make the lateness shorter, and replace an operator's choice of a quiet moment for the jump by a jump in mid-sale.
+
+## A leader takes a hold as it resumes
+
+| Way | Cost |
+|---|---|
+| A roll call before each turn that reads the time | It works, and adds 2.6 ms to a near write of 3 ms. |
+| Followers refuse an entry whose time is far behind | The leader has synced the entry, and may not drop it: it cannot know that no follower took it. If it steps down, its longer log can win the election, and commits the entry after all. |
+| The leader withholds the answer | The hold is committed, and a retry gets the stored answer. A nearby gateway does not even wait for the leader. |
+
+A pause that outlasts the followers' promises, which are 0.9 s at most, elects another leader. So unless they too are paused or cut apart, the hold is short by under a second.
+
+**Tests.** `known_bug_a_metro_that_was_paused_catches_up_with_another_that_ran_on`, `known_bug_the_time_is_late_if_every_member_that_kept_it_was_paused` and `known_bug_a_hold_that_a_leader_takes_as_it_resumes_loses_the_pause`.
