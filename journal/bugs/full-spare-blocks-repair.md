@@ -11,7 +11,7 @@ And a node takes half a checkpoint's worth of copies even into its last room: 64
 
 The next tester found that the shard then chose the full node again, as the nearest, and kept it as a learner that failed `/healthz`. A shard with five good voters now passes over it too.
 
-**What is left.** A report does not say how short a node is. If every spare is short, the shard waits for the nearest, though another may have room for its copy.
+**What is left.** A report does not say how short a node is. If every spare is short, the shard waits for the nearest, though another may have room for its copy: `known_bug_a_shard_takes_the_spare_that_has_room_for_its_copy_though_all_are_short`.
 
 **Cost.** Until `finish-upgrade` no node reports its room, so a larger copy to such a spare still waits, where it used to end the spare.
 

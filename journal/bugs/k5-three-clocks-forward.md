@@ -31,3 +31,8 @@ We first blamed the rule that [nobody goes by a joining node](../measured-outage
 so with all of those heard it settled at once. It now asks those that are joining or leaving too. One that is down costs such a start 2 s.
 
 **Test.** `a_node_that_is_still_joining_measures_a_power_cut`.
+
+## Before a cluster has served
+
+Seed 7710001132 stopped every node 34 ms after the founding, before any log had a time, and started them with clocks 66 hours fast. They went by those, as the manual says that a new cluster does.
+The simulator allowed only a day. It now excuses three wrong clocks by any amount, but only until some node has first led a shard.

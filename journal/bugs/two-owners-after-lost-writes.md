@@ -36,4 +36,5 @@ The audit costs a recovery one round trip to the furthest shard, or 1 s if any s
 One more could be closed, by a term in every message between shards: a lost record that is still in the network when its receiver answers the audit. Its acknowledgement stops the sender, unless the sender has reused the number within that round trip.
 The packet would have to outlast the swap of three disks and the recovery.
 
-**Tests.** `lost_writes.rs` among the stories, and the last two of `recover_without.rs` on real processes.
+**Tests.** `lost_writes.rs` among the stories, and the last two of `recover_without.rs` on real processes. `run_rewind` gives a metro five old disks under random traffic, and passed 200 seeds.
+In the tester's script `roost recover` now refuses, and once the two absent nodes start, all 40 shards serve and the export is whole.

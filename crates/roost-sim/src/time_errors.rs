@@ -60,6 +60,8 @@ pub struct TimeErrors {
     /// Where leaders' times may be, since more clocks were wrong than is harmless.
     excused: Spread,
     was_outvoted: bool,
+    /// Until some node has, the cluster is new, and holds nothing.
+    has_led: bool,
     /// Where leaders' times have been.
     seen: Spread,
 }
@@ -100,8 +102,13 @@ impl Sim {
             self.time_errors.hindered_at = Some(self.now);
         }
         self.time_errors.keepers.extend(has_just_begun.then_some((id, self.now)));
+        let is_new = !self.time_errors.has_led;
+        self.time_errors.has_led |= leads;
         if self.time_errors.first_step.is_none() {
             return;
+        }
+        if has_just_begun && is_new && self.is_outvoted() {
+            self.excuse_any_clocks_time();
         }
         if has_just_begun {
             self.excuse_a_start_with_few_keepers(id);

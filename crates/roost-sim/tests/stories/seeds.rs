@@ -1,8 +1,8 @@
 //! Random stories. `roost-sim SEED` repeats one that fails.
 
 use roost_sim::{
-    Seed, run_doubling, run_hindered_outage, run_lost_metro, run_rush, run_seed, run_seeds,
-    run_waiver, run_widening,
+    Seed, run_doubling, run_hindered_outage, run_lost_metro, run_rewind, run_rush, run_seed,
+    run_seeds, run_waiver, run_widening,
 };
 
 fn cores() -> usize {
@@ -65,4 +65,13 @@ fn a_cluster_gets_its_wide_shards_under_faults() {
 fn a_cluster_doubles_its_wide_shards_under_faults() {
     let count = std::env::var("ROOST_DOUBLINGS").map_or(2, |count| count.parse().unwrap());
     assert_eq!(run_seeds(0..count, cores(), 20, run_doubling).failures, []);
+}
+
+/// Set `ROOST_REWINDS` for more seeds.
+#[test]
+fn a_metro_that_returns_with_old_disks_stops_no_node_and_gives_no_id_two_owners() {
+    let count = std::env::var("ROOST_REWINDS").map_or(12, |count| count.parse().unwrap());
+    let summary = run_seeds(0..count, cores(), 20, run_rewind);
+    assert_eq!(summary.failures, []);
+    assert!(summary.tally.get("shards that have gone back") > 0);
 }

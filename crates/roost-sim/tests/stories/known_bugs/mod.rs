@@ -2,6 +2,7 @@
 //! fail. When one is fixed, move its test among the others, and drop its line from the README.
 
 pub mod confinements;
+mod full_disks;
 mod hidden_pauses;
 mod loads;
 mod outages;

@@ -1,0 +1,50 @@
+//! Nearly full disks that leave a shard short of a member.
+
+use roost_core::storage::Room;
+use roost_sim::{Object, Sim, object_key, secs};
+use serde_json::json;
+
+use super::setup::{cluster, register_in, takes_a_write_within};
+use crate::raw::write;
+
+/// Adds 6 MB to the register's shard.
+fn grow_the_shard_of(sim: &mut Sim, register: &Object) {
+    let (gateway, site) = (sim.node("nyc1"), sim.site("nyc1"));
+    let shard = sim.map().home_shard(site, &register.key);
+    let others = (0..).map(|number| object_key("register", &format!("{number}@nyc1")));
+    for other in
+        Vec::from_iter(others.filter(|it| sim.map().home_shard(site, it) == shard).take(60))
+    {
+        write(sim, gateway, &other, "put", json!({"value": "x".repeat(100_000)}));
+    }
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_full_node_that_is_far_behind_votes_after_a_restart() {
+    let mut sim = cluster(&[5], 1);
+    let register = register_in(&mut sim, "nyc1");
+    let [owner, second, gateway, full] = ["nyc1", "nyc2", "nyc3", "nyc5"].map(|it| sim.node(it));
+    sim.crash(full);
+    grow_the_shard_of(&mut sim, &register);
+    sim.start(full);
+    sim.set_room(full, Room::Exhausted);
+    sim.run_for(secs(5));
+    sim.crash(owner);
+    sim.crash(second);
+    let serves = takes_a_write_within(&mut sim, secs(15), gateway, &register);
+    assert!(serves, "KNOWN BUG: it has no room for the entries that would confirm it");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_shard_takes_the_spare_that_has_room_for_its_copy_though_all_are_short() {
+    let mut sim = cluster(&[7], 1);
+    let (register, dead) = (register_in(&mut sim, "nyc1"), sim.node("nyc5"));
+    grow_the_shard_of(&mut sim, &register);
+    sim.set_room(sim.node("nyc6"), Room::Last);
+    sim.set_room(sim.node("nyc7"), Room::Short);
+    sim.crash(dead);
+    sim.run_for(secs(40));
+    assert!(!sim.members(&register.key).contains(&dead), "KNOWN BUG: it waits for the nearest");
+}
