@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
+use std::pin::Pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
@@ -16,9 +17,11 @@ use std::{io, thread};
 
 use parking_lot::{Mutex, MutexGuard};
 use roost_core::request::{Request, Response};
-use roost_core::snapshot::{LocalReader, Moment};
+use roost_core::snapshot::{LocalMiss, LocalReader, Moment, RETRY_AFTER};
+use roost_core::time::Instant;
 use roost_sdk::runtime::Invocation;
 use tokio::runtime::Runtime;
+use tokio::time::Sleep;
 
 use crate::blocks::MethodCall;
 use crate::client::threads::{Asker, become_thread};
@@ -32,6 +35,8 @@ use crate::{Handle, clock, crash};
 /// The rest of a batch goes to the core after this, so that costly reads cannot keep the thread from
 /// its sockets.
 const LONGEST_BATCH: Duration = Duration::from_millis(2);
+/// No more reads than this wait on one thread for their versions, since each is tried again and again.
+const MOST_AHEAD: usize = 256;
 
 pub struct LocalReads {
     threads: Box<[ClientThread]>,
@@ -53,6 +58,8 @@ struct Queue {
     is_running: bool,
     /// Each with its response, or with `None` if it is for the core.
     ended: Vec<(Read, Option<Response>)>,
+    /// Those whose versions are about to reach the node.
+    ahead: Vec<Read>,
     /// How many have begun.
     begun: u64,
     /// How many threads have been replaced. One that finds this changed must end.
@@ -66,6 +73,7 @@ struct Read {
     /// Shared, so that the core can be given it while a thread is stuck in it.
     request: Arc<Request>,
     asker: Asker,
+    ahead_since: Option<Instant>,
 }
 
 impl LocalReads {
@@ -88,7 +96,12 @@ impl LocalReads {
     /// Called by a task of that client thread.
     pub fn add(&self, number: usize, node: &Handle, request: Request, asker: Asker) {
         let mut queue = self.threads[number].queue.lock();
-        queue.waiting.push_back(Read { node: node.clone(), request: Arc::new(request), asker });
+        queue.waiting.push_back(Read {
+            node: node.clone(),
+            request: Arc::new(request),
+            asker,
+            ahead_since: None,
+        });
         queue.waker.take().into_iter().for_each(Waker::wake);
     }
 
@@ -100,9 +113,9 @@ impl LocalReads {
     fn serve(&self, number: usize) {
         become_thread(number);
         let ClientThread { runtime, queue } = &self.threads[number];
-        let (replaced, mut reader) = (queue.lock().replaced, None);
+        let (replaced, mut reader, mut retry) = (queue.lock().replaced, None, None);
         loop {
-            let node = runtime.block_on(poll_fn(|cx| poll_for_reads(cx, queue)));
+            let node = runtime.block_on(poll_fn(|cx| poll_for_reads(cx, queue, &mut retry)));
             let reader =
                 reader.get_or_insert_with(|| LocalReader::new(node.shared().views.clone()));
             let keeps_place = self.answer_batch(&node, reader, queue.lock(), replaced);
@@ -127,13 +140,16 @@ impl LocalReads {
         let (moment, mut now) = (reader.begin_batch(clock::now), clock::instant());
         let batch_ends = now + LONGEST_BATCH;
         while let Some(moment) = moment.filter(|_| now < batch_ends)
-            && let Some(request) = queue.waiting.front().map(|read| Arc::clone(&read.request))
+            && let Some(Read { request, ahead_since, .. }) = queue.waiting.front()
         {
+            let (request, ahead_for) = (Arc::clone(request), ahead_since.map(|since| now - since));
             (queue.is_running, queue.begun) = (true, queue.begun + 1);
             let (response, is_slow) = MutexGuard::unlocked(&mut queue, || {
                 let stopwatch = Stopwatch::start(now);
-                let may_run = self.slow.allows(node, &request, now);
-                let response = may_run.then(|| answer(node, reader, moment, &request)).flatten();
+                let response = match self.slow.allows(node, &request, now) {
+                    true => answer(node, reader, moment, &request, ahead_for),
+                    false => Err(LocalMiss::ForCore),
+                };
                 now = clock::instant();
                 (response, stopwatch.at_least(SLOW, now).is_some())
             });
@@ -144,9 +160,14 @@ impl LocalReads {
                 self.slow.on_returned(node, &request);
                 return false;
             }
-            let read = queue.waiting.pop_front().expect("only a replacement takes it");
+            let mut read = queue.waiting.pop_front().expect("only a replacement takes it");
             queue.is_running = false;
-            queue.ended.push((read, response));
+            if matches!(response, Err(LocalMiss::Ahead)) && queue.ahead.len() < MOST_AHEAD {
+                read.ahead_since.get_or_insert(now);
+                queue.ahead.push(read);
+            } else {
+                queue.ended.push((read, response.ok()));
+            }
         }
         queue.leave_to_core();
         true
@@ -186,15 +207,28 @@ impl Queue {
 }
 
 /// Passes on the last batch, and waits for the next. Inside the runtime, waking a task takes no system call.
-fn poll_for_reads(cx: &mut Context<'_>, queue: &Mutex<Queue>) -> Poll<Handle> {
+fn poll_for_reads(
+    cx: &mut Context<'_>,
+    queue: &Mutex<Queue>,
+    retry: &mut Option<Pin<Box<Sleep>>>,
+) -> Poll<Handle> {
     let ended = std::mem::take(&mut queue.lock().ended);
-    for (Read { node, request, asker }, response) in ended {
+    for (Read { node, request, asker, .. }, response) in ended {
         match response {
             Some(response) => asker.answer(response),
             None => node.hand_to_core(Arc::unwrap_or_clone(request), asker),
         }
     }
     let mut queue = queue.lock();
+    if !queue.ahead.is_empty() {
+        // The runtime rounds a timer up to its next millisecond.
+        let timer = retry.get_or_insert_with(|| Box::pin(tokio::time::sleep(RETRY_AFTER / 2)));
+        if timer.as_mut().poll(cx).is_ready() {
+            let Queue { waiting, ahead, .. } = &mut *queue;
+            waiting.extend(ahead.drain(..));
+            *retry = None;
+        }
+    }
     let node = queue.waiting.front().map(|read| read.node.clone());
     queue.waker = node.is_none().then(|| cx.waker().clone());
     node.map_or(Poll::Pending, Poll::Ready)
@@ -206,12 +240,14 @@ fn answer(
     reader: &mut LocalReader,
     moment: Moment,
     request: &Request,
-) -> Option<Response> {
-    let work = MethodCall(&request.object, request.operation.call()?, &request.caller);
+    ahead_for: Option<Duration>,
+) -> Result<Response, LocalMiss> {
+    let call = request.operation.call().ok_or(LocalMiss::ForCore)?;
+    let work = MethodCall(&request.object, call, &request.caller);
     if !node.shared().build.is_admitted() || node.shared().blocks.find(&work).is_some() {
-        return None;
+        return Err(LocalMiss::ForCore);
     }
-    reader.answer(moment, request, |invocation: Invocation<'_>, deployed| {
+    reader.answer(moment, request, ahead_for, |invocation: Invocation<'_>, deployed| {
         if deployed.is_some()
             && node.shared().releases.over_quota(request.object.tenant()).is_some()
         {

@@ -292,7 +292,9 @@ impl Sim {
     fn happen(&mut self, event: Event) {
         match event {
             Event::Arrive { to, life, arrival } => {
-                if life.is_none_or(|life| life == self.machines[to.0 as usize].life) {
+                if life.is_none_or(|life| life == self.machines[to.0 as usize].life)
+                    && let Some(arrival) = self.unless_read_locally(to, arrival)
+                {
                     self.deliver(to, arrival);
                 }
             }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use roost_core::ids::NodeId;
 use roost_core::io::Input;
 use roost_core::request::{Operation, Request, Response};
+use roost_core::snapshot::{LocalMiss, RETRY_AFTER};
 
 use crate::Sim;
 use crate::flaws::Build;
@@ -16,15 +17,22 @@ use crate::machine::Arrival;
 impl Sim {
     /// Returns the arrival, unless it is a read that a client thread has answered.
     pub(crate) fn unless_read_locally(&mut self, id: NodeId, arrival: Arrival) -> Option<Arrival> {
-        if let Arrival::Input(input) = &arrival
-            && let Input::Request(client, request) = &**input
-            && let Some(response) = self.read_locally(id, request)
-        {
-            self.tally.note("snapshot reads on client threads");
-            self.on_response(*client, response);
-            return None;
+        let Arrival::Input(input) = &arrival else { return Some(arrival) };
+        let Input::Request(client, request) = &**input else { return Some(arrival) };
+        let ahead_since = self.process(id).and_then(|it| it.reads_ahead.remove(client));
+        match self.read_locally(id, request, ahead_since) {
+            Some(Ok(response)) => {
+                self.tally.note("snapshot reads on client threads");
+                self.on_response(*client, response);
+            }
+            Some(Err(LocalMiss::Ahead)) => {
+                let since = ahead_since.unwrap_or(self.now);
+                self.process(id).expect("it has just read").reads_ahead.insert(*client, since);
+                self.deliver_after(RETRY_AFTER, id, arrival);
+            }
+            Some(Err(LocalMiss::ForCore)) | None => return Some(arrival),
         }
-        Some(arrival)
+        None
     }
 
     /// For the reads that came while the node was paused, as far as no peer's packet came before them.
@@ -41,7 +49,12 @@ impl Sim {
         self.process(id).expect("a read ends no process").inbox = rest;
     }
 
-    fn read_locally(&mut self, id: NodeId, request: &Request) -> Option<Response> {
+    fn read_locally(
+        &mut self,
+        id: NodeId,
+        request: &Request,
+        ahead_since: Option<Duration>,
+    ) -> Option<Result<Response, LocalMiss>> {
         let Operation::SnapshotRead { call, .. } = &request.operation else { return None };
         let is_kept_off = self.slow_methods.contains_key(&call.method)
             || self.blocked_methods.get(&id) == Some(&&*call.method);
@@ -53,10 +66,11 @@ impl Sim {
         let process = machine.process.as_mut().filter(|process| !process.paused)?;
         let moment = process.reader.begin_batch(|| machine.clock.read(self.now))?;
         let build = Build { classes: &*process.classes, flaw: process.flaw };
-        let response = process.reader.answer(moment, request, |call, deployed| {
+        let ahead_for = ahead_since.map(|since| self.now - since);
+        let response = process.reader.answer(moment, request, ahead_for, |call, deployed| {
             Some((deployed.unwrap_or(&build).invoke(call), Duration::ZERO))
         });
         process.reader.end_batch();
-        response
+        Some(response)
     }
 }

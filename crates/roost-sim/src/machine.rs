@@ -1,6 +1,6 @@
 //! One machine, and the driver of the node on it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use roost_core::cadence::Cadence;
 use roost_core::cluster::{ClusterMap, NodeState};
 use roost_core::codec::MAX_FRAME_BYTES;
 use roost_core::ids::{ClusterId, Incarnation, NodeId};
-use roost_core::io::{Agreement, Input, Lifespans, Output, PeerMessage};
+use roost_core::io::{Agreement, ClientId, Input, Lifespans, Output, PeerMessage};
 use roost_core::runner::Report;
 use roost_core::snapshot::LocalReader;
 use roost_core::storage::{Disk, DiskTask, MemoryDisk};
@@ -73,6 +73,8 @@ pub struct Process {
     /// The build that it started with.
     pub classes: Arc<dyn Classes>,
     pub reader: LocalReader,
+    /// Those that the reader is to try again, each with when it was first found to be ahead.
+    pub reads_ahead: BTreeMap<ClientId, Duration>,
     pub flaw: Option<Flaw>,
     pub paused: bool,
     /// No clock has shown it a pause, so it may be wrong about its leases and the time.
@@ -244,6 +246,7 @@ impl Sim {
             shard_threads: runners.into_iter().map(ShardThread::new).collect(),
             watches: Watches::default(),
             classes,
+            reads_ahead: BTreeMap::new(),
             flaw: None,
             paused: false,
             missed_a_pause: false,

@@ -83,7 +83,7 @@ counters! {
     pub snapshot_reads_local: u64,
     /// Those of them that the thread which received them answered, without the core.
     pub snapshot_reads_on_client_threads: u64,
-    /// Snapshot reads that another node of the region answered for this one.
+    /// Snapshot reads that a holder or a follower answered for this one.
     pub snapshot_reads_regional: u64,
     /// Snapshot reads that this node sent on to the owner.
     pub snapshot_reads_forwarded: u64,

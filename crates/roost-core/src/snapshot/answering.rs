@@ -1,4 +1,4 @@
-//! Where a snapshot read is answered: here, at the region's holder, or at the owner.
+//! Where a snapshot read is answered: here, at the region's holder, at a follower, or at the owner.
 
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use roost_types::{Code, Context, PreparedTurn, TurnResult};
 use super::Snapshots;
 use super::freshness::Moment;
 use super::members::Members;
+use super::published::AnsweredRead;
 use super::reads::{Read, Reader};
 use super::turns::{ServableState, SnapshotTicket, can_run};
 use crate::io::Watch;
@@ -51,12 +52,16 @@ impl Snapshots {
                     respond(cx, out, read.reader, answer, state.origin, Timing::default());
                     None
                 }
+                Some(state) if own_shard(shards, location).is_some() => {
+                    self.members.hold(cx.now.instant, state.origin.location.shard, read)
+                }
                 Some(ServableState { origin, .. }) => {
                     let live =
                         self.subscriptions.get(object).filter(|it| it.live_copy(cx).is_some());
                     match origin.owner.zip(live) {
                         Some((owner, live)) => {
-                            self.reads.hold(cx, read, owner, live.push_interval())
+                            let missed = self.reads.hold(cx, read, owner, live.push_interval());
+                            missed.inspect(|_| live.demand.on_missed_read())
                         }
                         None => Some(read),
                     }
@@ -70,7 +75,7 @@ impl Snapshots {
                 },
             };
             if let Some(read) = unanswered {
-                leave_to_owner(cx, out, shards, router, read, location);
+                self.send_to_shard(cx, out, (shards, router), read, location);
             }
         }
         None
@@ -126,9 +131,14 @@ impl Snapshots {
         cx.counters.snapshot_reads_local += answered.len() as u64;
         cx.counters.snapshot_reads_on_client_threads += answered.len() as u64;
         self.regions.follow(&cx.map);
-        for (object, location) in answered {
+        for AnsweredRead { object, location, was_ahead } in answered {
             match own_shard(shards, Some(location)) {
-                Some(shard) => self.count_member_read(cx, shards, shard, &object),
+                Some(shard) => {
+                    self.count_member_read(cx, shards, shard, &object);
+                    if was_ahead {
+                        self.members.on_read_ahead(shard);
+                    }
+                }
                 None => {
                     let is_holder = self.subscriptions.get(&object).is_some_and(|it| it.is_shared);
                     self.count_copy_read(cx, &object, Some(location), is_holder);
@@ -185,15 +195,13 @@ impl Snapshots {
     pub(super) fn on_regional_read(&mut self, cx: &Context, read: RegionalRead) {
         let RegionalRead { gateway, id, object, call, caller, min_version, follows_owner } = read;
         let (reader, question) = (Reader::Gateway(gateway, id), Watch { object, call, caller });
-        let (wait_until, arrived) = (None, cx.now.instant);
-        self.reads.ready.push(Read {
+        self.reads.ready.push(Read::new(
+            cx.now.instant,
             reader,
             question,
             min_version,
             follows_owner,
-            wait_until,
-            arrived,
-        });
+        ));
     }
 
     pub(super) fn on_holders_answer(
@@ -214,8 +222,43 @@ impl Snapshots {
             (RegionalAnswer::Answered(..), Reader::Gateway(..)) => {
                 unreachable!("only gateways ask")
             }
-            (RegionalAnswer::AskOwner(at), _) => leave_to_owner(cx, out, shards, router, read, at),
+            (RegionalAnswer::AskOwner(at), _) => {
+                self.send_to_shard(cx, out, (shards, router), read, at)
+            }
         }
+    }
+
+    /// For a read that no copy can answer. Another gateway's is handed back to it.
+    pub(super) fn send_to_shard(
+        &mut self,
+        cx: &mut Context,
+        out: &mut Outbox,
+        (shards, router): (&Shards, &mut Router),
+        mut read: Read,
+        location: Option<Location>,
+    ) {
+        let (client, object) = match read.reader {
+            Reader::Client(client) => (client, &read.question.object),
+            Reader::Gateway(gateway, id) => {
+                return tell_gateway(cx, out, gateway, id, RegionalAnswer::AskOwner(location));
+            }
+        };
+        if location.is_some() {
+            router.learn(cx, object, location);
+        }
+        if let Some((shard, follower)) = read.asked_follower {
+            self.relief.on_failure(shard, follower);
+        } else if let Some(Location { shard, .. }) =
+            location.or_else(|| router.locate(cx, shards, object))
+            && shards.applied(shard).is_none()
+            && let Some(follower) = self.relief.follower_to_ask(cx, (shards, router), shard)
+        {
+            read.asked_follower = Some((shard, follower));
+            return self.reads.ask_holder(cx, out, follower, read);
+        }
+        cx.counters.snapshot_reads_forwarded += 1;
+        let request = read.question.into_read(read.min_version);
+        router.on_request_since(cx, out, shards, (client, read.arrived), request);
     }
 
     pub(crate) fn finish_turn(
@@ -244,29 +287,6 @@ impl Snapshots {
 /// The object's shard, if this node can read that itself.
 fn own_shard(shards: &Shards, location: Option<Location>) -> Option<ShardId> {
     location.map(|at| at.shard).filter(|&shard| shards.applied(shard).is_some())
-}
-
-pub fn leave_to_owner(
-    cx: &mut Context,
-    out: &mut Outbox,
-    shards: &Shards,
-    router: &mut Router,
-    read: Read,
-    location: Option<Location>,
-) {
-    match read.reader {
-        Reader::Client(client) => {
-            cx.counters.snapshot_reads_forwarded += 1;
-            if location.is_some() {
-                router.learn(cx, &read.question.object, location);
-            }
-            let request = read.question.into_read(read.min_version);
-            router.on_request_since(cx, out, shards, (client, read.arrived), request);
-        }
-        Reader::Gateway(gateway, id) => {
-            tell_gateway(cx, out, gateway, id, RegionalAnswer::AskOwner(location))
-        }
-    }
 }
 
 fn respond(

@@ -46,6 +46,11 @@ impl ChangePrice {
     pub const BESIDE_A_HOLDER: Self = Self(1024.0);
 }
 
+/// What it takes to send and take in a delta, beyond its rows, counted as bytes of them.
+const DELTA_OVERHEAD_BYTES: usize = 128;
+/// The changes that one read pays for, in a whole copy [beside a holder](ChangePrice::BESIDE_A_HOLDER).
+const BYTES_PER_READ: usize = 1024;
+
 /// A node's copies should take no more changed rows than this each second, since its driver applies
 /// them, and their number grows with the whole cluster's writes.
 const MOST_CHANGED_ROWS: f64 = 100_000.0;
@@ -117,7 +122,7 @@ impl Candidates {
 /// The rates of one subscription's reads and changes, which give its budget and its cost.
 pub struct ReadDemand {
     pub reads: SmoothedRate,
-    pub changed_bytes: SmoothedRate,
+    changed_bytes: SmoothedRate,
     sampled_at: Instant,
 }
 
@@ -133,6 +138,15 @@ impl ReadDemand {
     /// Counts the reads that made the object a candidate.
     pub fn credit_first_reads(&mut self) {
         self.reads.per_second += f64::from(READS_TO_SUBSCRIBE) / WINDOW.as_secs_f64();
+    }
+
+    pub fn on_delta(&mut self, bytes: usize) {
+        self.changed_bytes.add(bytes.saturating_add(DELTA_OVERHEAD_BYTES));
+    }
+
+    /// A read that was ahead of the copy has gone elsewhere, so it pays for nothing.
+    pub fn on_missed_read(&mut self) {
+        self.changed_bytes.add(BYTES_PER_READ);
     }
 
     pub fn sample(&mut self, now: Instant) {
@@ -164,7 +178,7 @@ pub struct SmoothedRate {
 
 impl SmoothedRate {
     pub fn add(&mut self, count: usize) {
-        self.unsampled += count;
+        self.unsampled = self.unsampled.saturating_add(count);
     }
 
     fn sample(&mut self, elapsed: Duration) {

@@ -1,7 +1,7 @@
 //! Answers a snapshot read on the thread that received it, from what the core has published.
 //!
-//! It is only a short cut. A read that it cannot answer at once goes to the core, which waits, asks
-//! others or refuses as need be, and publishes what the next read will need.
+//! It is only a short cut. A read that it cannot answer at once, or from a busy shard's next entries, goes
+//! to the core. That waits, asks others or refuses as need be, and publishes what the next read will need.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,13 +9,13 @@ use std::time::Duration;
 use roost_sdk::runtime::{Caller, Classes, Completion, Failure, Invocation};
 use roost_types::Code;
 use roost_types::bugs::Bug;
-use roost_types::ids::ObjectKey;
-use roost_types::request::{Answer, Location, Operation, Request, Response, Timing};
+use roost_types::request::{Answer, Operation, Request, Response, Timing};
 use roost_types::time::Now;
 
 use super::answers::AnswerCache;
 use super::freshness::Moment;
-use super::published::PublishedViews;
+use super::members::LONGEST_WAIT_FOR_ENTRY;
+use super::published::{AnsweredRead, PublishedViews};
 use super::turns::can_run;
 
 /// Answers are shared by all callers, under this one's name.
@@ -25,8 +25,18 @@ const ANY_CALLER: Caller = Caller::Server(String::new());
 pub struct LocalReader {
     views: Arc<PublishedViews>,
     cache: AnswerCache,
-    answered: Vec<(ObjectKey, Location)>,
+    answered: Vec<AnsweredRead>,
 }
+
+/// Why a read has no answer yet.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum LocalMiss {
+    /// Its version is about to reach this node, so the thread should try again after [`RETRY_AFTER`].
+    Ahead,
+    ForCore,
+}
+
+pub const RETRY_AFTER: Duration = Duration::from_millis(1);
 
 /// What a handler gave, and how long it took.
 pub type Handled = (Result<Completion, Failure>, Duration);
@@ -44,22 +54,30 @@ impl LocalReader {
         Some(Moment { now: now?, paused_at: clock.paused_at })
     }
 
-    /// `None` leaves the request to the core, and so may `run`, which calls the handler. It gets
-    /// the deployed classes to call, unless the class is compiled in.
+    /// `ahead_for` is the time since the read was first found to be ahead. `run` calls the handler, or leaves
+    /// the read to the core. It gets the deployed classes to call, unless the class is compiled in.
     ///
     /// The caller must have been authorised, since it may be given an answer that was made for another.
     pub fn answer(
         &mut self,
         moment: Moment,
         Request { object, operation, caller, .. }: &Request,
+        ahead_for: Option<Duration>,
         run: impl FnOnce(Invocation<'_>, Option<&dyn Classes>) -> Option<Handled>,
-    ) -> Option<Response> {
-        let Operation::SnapshotRead { call, min_version } = operation else { return None };
+    ) -> Result<Response, LocalMiss> {
+        let Operation::SnapshotRead { call, min_version } = operation else {
+            return Err(LocalMiss::ForCore);
+        };
         let code = Code::of(&*self.views.classes, object);
         let state = self.views.find(moment, object);
-        let state = state.filter(|it| {
-            it.version >= *min_version && can_run(&code, &self.views.known_deploy, call, it.schema)
-        })?;
+        let state = state.filter(|it| can_run(&code, &self.views.known_deploy, call, it.schema));
+        let state = state.ok_or(LocalMiss::ForCore)?;
+        let location = state.origin.location;
+        if state.version < *min_version {
+            let may_wait =
+                ahead_for < Some(LONGEST_WAIT_FOR_ENTRY) && self.views.is_busy(location.shard);
+            return Err(if may_wait { LocalMiss::Ahead } else { LocalMiss::ForCore });
+        }
         let (question, version, mut timing) =
             ((object, call, &ANY_CALLER), state.version, Timing::default());
         let answer = match self.cache.get(question, version, code.deploy()) {
@@ -69,10 +87,11 @@ impl LocalReader {
                 let (schema, rows) = (state.schema, state.rows);
                 let invocation =
                     Invocation { class, id, call, caller, time, version: version.0, schema, rows };
-                let (result, took) = run(invocation, code.release.as_ref().map(|it| &*it.classes))?;
+                let deployed = code.release.as_ref().map(|it| &*it.classes);
+                let (result, took) = run(invocation, deployed).ok_or(LocalMiss::ForCore)?;
                 // Another build may have what this one lacks.
                 if matches!(result, Err(Failure::NoSuchMethod)) {
-                    return None;
+                    return Err(LocalMiss::ForCore);
                 }
                 timing.turn = took;
                 let answer = Answer { result: result.map(|it| it.result), version };
@@ -80,8 +99,12 @@ impl LocalReader {
                 answer
             }
         };
-        self.answered.push((object.clone(), state.origin.location));
-        Some(Response { answer: Ok(answer), owner: state.origin.owner, read_by: None, timing })
+        self.answered.push(AnsweredRead {
+            object: object.clone(),
+            location,
+            was_ahead: ahead_for.is_some(),
+        });
+        Ok(Response { answer: Ok(answer), owner: state.origin.owner, read_by: None, timing })
     }
 
     /// Tells the core what was read, which keeps those shards' proofs and those copies coming.

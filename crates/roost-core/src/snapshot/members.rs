@@ -2,6 +2,9 @@
 //!
 //! One proof covers a whole shard. A member gets the next only while it is being read, so an idle
 //! shard costs nothing.
+//!
+//! A session that has just written is ahead of a follower until the next entry brings the commit. In a
+//! *busy* shard such a read waits for that, since a hot object's owner could not answer them all.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -10,12 +13,15 @@ use roost_raft::Shards;
 use roost_storage::RowsProof;
 use roost_types::Context;
 use roost_types::collections::Map;
-use roost_types::ids::{NodeId, ObjectKey, ShardId};
-use roost_types::time::Instant;
+use roost_types::ids::{LogIndex, NodeId, ObjectKey, ShardId};
+use roost_types::time::{Instant, earliest};
 use roost_types::wire::Address;
 use roost_types::wire::snapshot::{SnapshotMessage, Stamp};
 
 use super::freshness::{Echo, next_renewal, own_proof, stamp_now};
+use super::published::PublishedViews;
+use super::reads::Read;
+use super::ready::ReadyReads;
 use crate::outbox::Outbox;
 
 /// Proofs are renewed for this long after a read.
@@ -23,6 +29,14 @@ const KEEP_WARM: Duration = Duration::from_secs(5);
 
 /// With each renewal, the leader is told of this many objects that were read here.
 const MAX_REPORTED: usize = 128;
+
+/// A shard is busy if, between two renewals, its rows advance this often: every 8 ms, so that a wait
+/// takes about as long as the owner would. It also is if twice as many reads are ahead, since a leader
+/// that has slowed down under them must not be sent them again.
+const BUSY_FROM: u32 = 50;
+
+/// How long a client thread keeps a read that is ahead of a busy shard, and then the core.
+pub const LONGEST_WAIT_FOR_ENTRY: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub struct Members {
@@ -35,6 +49,15 @@ struct ReadShard {
     renew_at: Instant,
     /// Since the last renewal. The leader sees no other sign that these are used here.
     read: BTreeSet<ObjectKey>,
+    /// As of the last flush.
+    applied: Option<LogIndex>,
+    /// Since the last renewal: the flushes at which `applied` had changed, and the reads that were ahead.
+    advances: u32,
+    reads_ahead: u32,
+    is_busy: bool,
+    /// Until `applied` changes. Each has its `wait_until`.
+    held: Vec<Read>,
+    held_until: Option<Instant>,
 }
 
 impl Members {
@@ -45,6 +68,26 @@ impl Members {
         if warm.read.len() < MAX_REPORTED && !shards.leads(shard) {
             warm.read.insert(object.clone());
         }
+    }
+
+    /// Counts a read that has waited on a client thread.
+    pub fn on_read_ahead(&mut self, shard: ShardId) {
+        self.warm.entry(shard).and_modify(|warm| warm.reads_ahead += 1);
+    }
+
+    /// Keeps a read that is ahead of the shard's rows until they advance. Hands it back if it should go
+    /// to the owner.
+    pub fn hold(&mut self, now: Instant, shard: ShardId, mut read: Read) -> Option<Read> {
+        let Some(warm) = self.warm.get_mut(&shard) else { return Some(read) };
+        warm.reads_ahead += u32::from(read.wait_until.is_none());
+        let wait = if warm.is_busy { LONGEST_WAIT_FOR_ENTRY } else { Duration::ZERO };
+        let until = *read.wait_until.get_or_insert(now + wait);
+        if until <= now {
+            return Some(read);
+        }
+        warm.held.push(read);
+        warm.held_until = earliest(warm.held_until, until);
+        None
     }
 
     /// A leader needs to ask nobody.
@@ -76,11 +119,30 @@ impl Members {
         }
     }
 
-    pub fn flush(&mut self, cx: &Context, out: &mut Outbox, shards: &Shards) {
+    pub fn flush(
+        &mut self,
+        cx: &Context,
+        out: &mut Outbox,
+        shards: &Shards,
+        views: &PublishedViews,
+        ready: &mut ReadyReads,
+    ) {
         let now = cx.now.instant;
         self.warm.retain(|&shard, warm| {
             let is_warm = now - warm.read_at < KEEP_WARM;
-            if is_warm && warm.renew_at <= now {
+            let applied = shards.applied(shard);
+            let has_advanced = std::mem::replace(&mut warm.applied, applied) != applied;
+            warm.advances += u32::from(has_advanced);
+            if warm.held_until.take_if(|until| has_advanced || *until <= now).is_some() {
+                ready.release(std::mem::take(&mut warm.held));
+            }
+            if !is_warm {
+                views.set_busy(shard, false);
+            } else if warm.renew_at <= now {
+                warm.is_busy =
+                    warm.advances.max(warm.reads_ahead / 2) >= BUSY_FROM && warm.advances > 0;
+                (warm.advances, warm.reads_ahead) = (0, 0);
+                views.set_busy(shard, warm.is_busy);
                 warm.renew_at = next_renewal(cx, shard, false);
                 let (stamp, read) = (stamp_now(cx), Vec::from_iter(std::mem::take(&mut warm.read)));
                 if shards.leads(shard) {
@@ -95,6 +157,6 @@ impl Members {
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        self.warm.values().map(|warm| warm.renew_at).min()
+        self.warm.values().filter_map(|warm| earliest(warm.held_until, warm.renew_at)).min()
     }
 }

@@ -31,6 +31,7 @@ mod published;
 mod publisher;
 mod reads;
 mod ready;
+mod relief;
 mod resting;
 mod sharing;
 mod source;
@@ -51,16 +52,17 @@ use roost_types::wire::Address;
 use roost_types::wire::snapshot::{Bundle, SnapshotMessage, StreamMessage};
 use roost_types::{Context, PreparedTurn};
 
-use self::answering::{decline, leave_to_owner};
+use self::answering::decline;
 use self::bundles::Bundles;
 pub(crate) use self::freshness::FRESH_FOR;
 pub use self::freshness::Moment;
 use self::freshness::proof_ends;
-pub use self::local::{Handled, LocalReader};
+pub use self::local::{Handled, LocalMiss, LocalReader, RETRY_AFTER};
 use self::members::Members;
 pub use self::published::PublishedViews;
 use self::publisher::Publisher;
 use self::reads::{Read, Reader, Reads};
+use self::relief::OwnerRelief;
 use self::sharing::LastSeen;
 use self::subscriptions::{NodeParts, Subscriptions};
 pub(crate) use self::turns::SnapshotTicket;
@@ -77,6 +79,7 @@ pub struct Snapshots {
     reads: Reads,
     turns: Turns,
     members: Members,
+    relief: OwnerRelief,
     regions: Regions,
     subscriptions: Subscriptions,
     publisher: Publisher,
@@ -106,6 +109,7 @@ impl Snapshots {
             reads: Reads::default(),
             turns: Turns::default(),
             members: Members::default(),
+            relief: OwnerRelief::default(),
             regions: Regions::default(),
             subscriptions: Subscriptions::default(),
             publisher: Publisher::default(),
@@ -146,15 +150,7 @@ impl Snapshots {
         let follows_owner =
             self.asked_owner_at.get(&object).is_some_and(|at| now - at < JUST_ASKED);
         let (reader, question) = (Reader::Client(client), Watch { object, call, caller });
-        let (wait_until, arrived) = (None, now);
-        self.reads.ready.push(Read {
-            reader,
-            question,
-            min_version,
-            follows_owner,
-            wait_until,
-            arrived,
-        });
+        self.reads.ready.push(Read::new(now, reader, question, min_version, follows_owner));
         None
     }
 
@@ -306,10 +302,10 @@ impl Snapshots {
         }
         self.reads.release_overdue(now);
         while let Some(read) = self.reads.take_unanswered(now) {
-            leave_to_owner(cx, out, shards, router, read, None);
+            self.send_to_shard(cx, out, (shards, router), read, None);
         }
         self.count_local_reads(cx, shards);
-        self.members.flush(cx, out, shards);
+        self.members.flush(cx, out, shards, &self.views, &mut self.reads.ready);
         for (shard, object) in self.own_reads.drain(..) {
             self.publisher.on_use(cx, shards, &self.regions, (shard, &object), cx.site());
         }

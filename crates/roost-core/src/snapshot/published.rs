@@ -13,7 +13,7 @@ use roost_objects::{Presence, TenantRows, VERSION_FLOOR, has_overdue_work, preda
 use roost_sdk::runtime::Classes;
 use roost_storage::{ProvedRows, Space, Storage};
 use roost_types::bugs::Bug;
-use roost_types::collections::Map;
+use roost_types::collections::{Map, Set};
 use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::request::Location;
 use roost_types::time::{ClockReading, Instant};
@@ -40,15 +40,32 @@ pub struct PublishedViews {
     copies: RwLock<Map<ObjectKey, (ServableState, Instant)>>,
     /// The reads that the core has yet to count as demand. They cannot pile up, since each needs a proof
     /// that the core renews.
-    pub(super) answered: Mutex<Vec<(ObjectKey, Location)>>,
+    pub(super) answered: Mutex<Vec<AnsweredRead>>,
+    /// Those of the node's shards in which a read that is ahead should wait for the next entry.
+    busy_shards: RwLock<Set<ShardId>>,
+}
+
+pub(super) struct AnsweredRead {
+    pub object: ObjectKey,
+    pub location: Location,
+    pub was_ahead: bool,
 }
 
 impl PublishedViews {
     pub(super) fn new(cx: &Context, storage: &Storage) -> Self {
-        let (hints, copies, answered) = Default::default();
+        let (hints, copies, answered, busy_shards) = Default::default();
         let (classes, clock) = (cx.classes.clone(), Mutex::new(cx.clock.reading()));
         let known_deploy = cx.known_deploy.clone();
-        Self { storage: storage.clone(), classes, known_deploy, clock, hints, copies, answered }
+        Self {
+            storage: storage.clone(),
+            classes,
+            known_deploy,
+            clock,
+            hints,
+            copies,
+            answered,
+            busy_shards,
+        }
     }
 
     pub fn storage(&self) -> &Storage {
@@ -97,6 +114,15 @@ impl PublishedViews {
             origin: Origin { owner: leader, location },
             rows: Arc::new(TenantRows(rows)),
         })
+    }
+
+    pub(super) fn is_busy(&self, shard: ShardId) -> bool {
+        self.busy_shards.read().contains(&shard)
+    }
+
+    pub(super) fn set_busy(&self, shard: ShardId, is_busy: bool) {
+        let mut busy_shards = self.busy_shards.write();
+        _ = if is_busy { busy_shards.insert(shard) } else { busy_shards.remove(&shard) };
     }
 
     fn hint(&self, object: &ObjectKey) -> Option<ShardId> {

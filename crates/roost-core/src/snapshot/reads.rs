@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use roost_types::Context;
 use roost_types::collections::Map;
-use roost_types::ids::{NodeId, ObjectKey, SiteId, Version};
+use roost_types::ids::{NodeId, ObjectKey, ShardId, SiteId, Version};
 use roost_types::time::{Instant, pop_due};
 use roost_types::wire::Address;
 use roost_types::wire::snapshot::{RegionalRead, SnapshotMessage};
@@ -43,11 +43,24 @@ pub struct Read {
     pub follows_owner: bool,
     /// Set once it has been ahead of a copy: until when it waits for that.
     pub wait_until: Option<Instant>,
+    /// Set once a follower of its shard has been asked.
+    pub asked_follower: Option<(ShardId, NodeId)>,
     /// At this node. All of its deadlines count from then.
     pub arrived: Instant,
 }
 
 impl Read {
+    pub fn new(
+        now: Instant,
+        reader: Reader,
+        question: Watch,
+        min_version: Version,
+        follows_owner: bool,
+    ) -> Self {
+        let (wait_until, asked_follower, arrived) = (None, None, now);
+        Self { reader, question, min_version, follows_owner, wait_until, asked_follower, arrived }
+    }
+
     pub fn is_late(&self, now: Instant) -> bool {
         let longest = match self.reader {
             Reader::Client(_) => LONGEST_WAIT_FOR_TURN,

@@ -343,7 +343,7 @@ impl Subscription {
         }
         let Some(copy) = &mut self.copy else { return false };
         for delta in update.deltas.iter().filter(|delta| copy.take_delta(delta)) {
-            self.demand.changed_bytes.add(delta.bytes);
+            self.demand.on_delta(delta.bytes);
             self.feed.record(cx.now.instant, delta);
             self.untold.extend(self.is_watched.then(|| delta.clone()));
         }

@@ -33,6 +33,7 @@ mod handovers;
 mod heavy_load;
 mod holds;
 mod hot_objects;
+mod hot_sessions;
 mod joins;
 mod kept_time;
 mod known_bugs;
