@@ -268,7 +268,7 @@ impl Node {
     }
 
     fn hand_over(&mut self, outputs: &mut Vec<Output>) {
-        self.snapshots.end_batch(&mut self.shards);
+        self.snapshots.end_batch(&self.cx, &mut self.shards);
         self.snapshots.publish_time(&self.cx);
         self.out.hand_over(outputs);
         outputs.extend(self.router.drain_outgoing().map(|(to, message)| Output::Send(to, message)));

@@ -48,6 +48,10 @@ pub enum Bug {
     UncheckedPauseOfReader,
     /// A holder takes a stream's proof for its copies, though it has missed a batch.
     UncheckedDigest,
+    /// A copy that a late batch has made takes the proof that its stream already had.
+    ProofFromBeforeJoining,
+    /// A copy that has dropped out of its stream's digest goes on taking the stream's proofs.
+    ProofAfterLeaving,
     /// A shard that a hint leads to in vain takes the id for unborn, without asking its registrar.
     TrustedHint,
     /// A request that was lost with its holder counts as not applied.

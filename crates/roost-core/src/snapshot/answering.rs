@@ -56,12 +56,13 @@ impl Snapshots {
                     self.members.hold(cx.now.instant, state.origin.location.shard, read)
                 }
                 Some(ServableState { origin, .. }) => {
-                    let live =
-                        self.subscriptions.get(object).filter(|it| it.live_copy(cx).is_some());
+                    let live = self.views.copy(Moment::of(cx), object).filter(|it| it.is_live);
                     match origin.owner.zip(live) {
                         Some((owner, live)) => {
-                            let missed = self.reads.hold(cx, read, owner, live.push_interval());
-                            missed.inspect(|_| live.demand.on_missed_read())
+                            let missed = self.reads.hold(cx, read, owner, live.push_interval);
+                            missed.inspect(|it| {
+                                self.subscriptions.on_missed_read(&it.question.object)
+                            })
                         }
                         None => Some(read),
                     }
@@ -90,15 +91,8 @@ impl Snapshots {
         router: &mut Router,
         read: &Read,
     ) -> (Option<ServableState>, Option<NodeId>) {
-        let (object, is_for_client) =
-            (&read.question.object, matches!(read.reader, Reader::Client(_)));
-        self.subscriptions.wake(cx.now.instant, object);
-        let mut subscription = self.subscriptions.get(object);
-        let is_holder = subscription.as_ref().is_some_and(|it| it.is_shared);
-        let copy = subscription.as_ref().and_then(|it| it.usable_copy(cx).map(ServableState::from));
-        if let Some(read_here) = subscription.as_mut().filter(|_| is_for_client && copy.is_some()) {
-            read_here.publish_from_now_on(cx, &self.views);
-        }
+        let object = &read.question.object;
+        let copy = self.views.copy(Moment::of(cx), object).map(|copy| copy.state);
         let location = match &copy {
             Some(state) => Some(state.origin.location),
             None => router.locate(cx, shards, object),
@@ -116,7 +110,7 @@ impl Snapshots {
         self.views.set_hint(object, None);
         let holder = match read.reader {
             Reader::Gateway(..) => Some(cx.me),
-            Reader::Client(_) if copy.is_some() => is_holder.then_some(cx.me),
+            Reader::Client(_) if copy.is_some() => None,
             Reader::Client(_) => self.nearer_holder(cx, router, object, location),
         };
         if read.wait_until.is_none() {
@@ -139,10 +133,7 @@ impl Snapshots {
                         self.members.on_read_ahead(shard);
                     }
                 }
-                None => {
-                    let is_holder = self.subscriptions.get(&object).is_some_and(|it| it.is_shared);
-                    self.count_copy_read(cx, &object, Some(location), is_holder);
-                }
+                None => self.count_copy_read(cx, &object, Some(location), false),
             }
         }
     }
@@ -169,7 +160,7 @@ impl Snapshots {
         is_holder: bool,
     ) {
         self.subscriptions.on_read(cx.now.instant, object, location);
-        if is_holder {
+        if is_holder || self.subscriptions.get(object).is_some_and(|it| it.is_shared) {
             self.subscriptions.on_regional_read(cx, &self.regions, object);
         }
     }

@@ -10,10 +10,9 @@ use bytes::Bytes;
 use roost_storage::SharedRows;
 use roost_storage::copier::Page;
 use roost_types::Context;
-use roost_types::time::Instant;
 use roost_types::wire::snapshot::{Delta, Head, Position, RangeHash, Update};
 
-use super::freshness::{is_fresh, proof_ends};
+use super::freshness::{CopyProof, is_fresh, proof_ends};
 use super::outline;
 
 /// Roughly what a row takes in memory, beyond its bytes.
@@ -28,13 +27,13 @@ pub struct LocalCopy {
     pub bytes: usize,
     /// Rows from this key on may be missing, or of an earlier version.
     unread: Option<Bytes>,
-    pub fresh_until: Instant,
+    pub proof: CopyProof,
 }
 
 impl LocalCopy {
     pub fn empty(head: Head) -> Self {
-        let (rows, bytes, fresh_until) = Default::default();
-        Self { head, rows, bytes, unread: Some(Bytes::new()), fresh_until }
+        let (rows, bytes, proof) = Default::default();
+        Self { head, rows, bytes, unread: Some(Bytes::new()), proof }
     }
 
     /// Starts to fill again at `head`. The rows stay, since pages may say that they are still right.
@@ -56,7 +55,7 @@ impl LocalCopy {
     }
 
     pub fn may_answer(&self, cx: &Context) -> bool {
-        self.is_whole() && is_fresh(cx, self.fresh_until)
+        self.is_whole() && is_fresh(cx, self.proof.until())
     }
 
     pub fn outline(&self, page_bytes: usize) -> VecDeque<RangeHash> {
@@ -89,7 +88,7 @@ impl LocalCopy {
         if self.head.version < head.version {
             return false;
         }
-        self.fresh_until = self.fresh_until.max(proof_ends(cx, proof));
+        self.proof.extend(proof_ends(cx, proof));
         let is_current = self.head.version == head.version;
         if is_current {
             self.head = head;

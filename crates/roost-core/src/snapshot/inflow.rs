@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use roost_types::Context;
 use roost_types::cluster::Regions;
+use roost_types::collections::Set;
 use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::time::{Instant, backoff, earliest, pop_due};
-use roost_types::wire::snapshot::Stamp;
+use roost_types::wire::snapshot::{Stamp, VersionDigest};
 
 use super::bundles::DISTRIBUTE_EVERY;
-use super::resting::Resting;
+use super::freshness::StreamProof;
 
 /// A proof is shortened by a tenth of its stamp's age, to allow for clock drift, so stamps are
 /// renewed this often.
@@ -29,13 +30,11 @@ const WIDEN_WITHIN: Duration = Duration::from_millis(300);
 const RENEWAL_GAP: Duration = Duration::from_millis(10);
 const INVENTORY_GAP: Duration = Duration::from_millis(200);
 
-/// Each renewal and proof passes all members that do not rest, at both ends. So a stream that has more
+/// Each renewal passes all members that do not rest, at both ends. So a stream that has more
 /// than this waits longer for each one beyond, or its upkeep would make it late, and that call for more.
 const SMALL_STREAM: usize = 512;
 const SLACK_PER_MEMBER: Duration = Duration::from_micros(200);
 const MOST_SLACK: Duration = Duration::from_millis(1500);
-/// Proofs of a large stream that come closer together than this have been waiting in a queue.
-const LARGE_PROOF_GAP: Duration = Duration::from_millis(300);
 
 /// How late a proof may be. It doubles with each inventory that goes unanswered.
 const PROOF_TIMEOUT: Duration = Duration::from_millis(300);
@@ -55,11 +54,16 @@ pub struct Inflows {
 
 #[derive(Default)]
 pub struct Inflow {
-    /// With `resting`, exactly the subscriptions that name this shard as their stream.
+    /// With those that rest, exactly the subscriptions that name this shard as their stream.
     pub members: BTreeSet<ObjectKey>,
-    pub resting: Resting<()>,
-    /// The end of the last good proof, which is that of every resting copy.
-    pub fresh_until: Instant,
+    /// Nothing visits these until they change. They are asked for by name, so a renewal that leaves them
+    /// out is an amendment.
+    pub resting: Set<ObjectKey>,
+    /// Nor these, which come unasked.
+    pub resting_shared: Set<ObjectKey>,
+    /// Of all its copies that are whole and are getting the changes.
+    pub digest: VersionDigest,
+    pub proof: StreamProof,
     /// Those that were asked for by name, and have left since the last renewal.
     pub left: Vec<ObjectKey>,
     renew_at: Instant,
@@ -75,8 +79,6 @@ pub struct Inflow {
     proof_by: Option<Instant>,
     /// When to ask who leads, if no proof has come.
     doubt_at: Option<Instant>,
-    /// Until then, a large stream needs no other proof.
-    next_proof_at: Instant,
     /// Inventories since the last good proof that were sent because none came.
     silences: u32,
 }
@@ -93,22 +95,21 @@ pub struct DueRenewal {
 impl Inflow {
     fn wake_at(&self) -> Instant {
         let overdue = self.proof_by.filter(|_| !self.is_empty());
-        let stale = (!self.resting.is_empty()).then_some(self.fresh_until);
+        let stale = (!self.resting.is_empty()).then(|| self.proof.until());
         overdue.into_iter().chain(stale).fold(self.renew_at, Instant::min)
     }
 
     fn is_empty(&self) -> bool {
-        self.members.is_empty() && self.resting.is_empty()
+        self.len() == 0
+    }
+
+    fn len(&self) -> usize {
+        self.members.len() + self.resting.len() + self.resting_shared.len()
     }
 
     /// Of what leads to an inventory, which wakes every member.
     fn slack(&self) -> Duration {
-        slack_for(self.members.len() + self.resting.len())
-    }
-
-    /// Whether to pass over a proof, which costs only the freshness that it would have added.
-    pub fn was_just_proved(&self, now: Instant) -> bool {
-        self.members.len() > SMALL_STREAM && self.is_known && now < self.next_proof_at
+        slack_for(self.len())
     }
 
     /// Renews as soon as it may.
@@ -142,7 +143,6 @@ impl Inflow {
     }
 
     pub fn on_proved(&mut self, now: Instant, next_in: Duration) {
-        self.next_proof_at = now + LARGE_PROOF_GAP;
         let due = now + next_in + DISTRIBUTE_EVERY + self.slack();
         (self.proof_by, self.doubt_at) = (Some(due + PROOF_TIMEOUT), Some(due + INQUIRE_AFTER));
         self.silences = 0;
@@ -168,6 +168,18 @@ impl Inflows {
         self.by_shard.get(&shard)
     }
 
+    /// Replaces one copy's part of the stream's digest. Returns the proof that goes by that digest.
+    pub fn recount(
+        &mut self,
+        shard: ShardId,
+        old: VersionDigest,
+        new: VersionDigest,
+    ) -> &StreamProof {
+        let inflow = self.by_shard.get_mut(&shard).expect("a stream with members does not end");
+        inflow.digest = inflow.digest.without(old).with(new);
+        &inflow.proof
+    }
+
     /// Changes the shard's stream. One that is new renews at once.
     pub fn update<T>(&mut self, shard: ShardId, change: impl FnOnce(&mut Inflow) -> T) -> T {
         let inflow = self.by_shard.entry(shard).or_default();
@@ -175,7 +187,7 @@ impl Inflows {
         inflow.doubt_at.inspect(|&at| _ = self.doubts.remove(&(at, shard)));
         let result = change(inflow);
         self.timers.insert((inflow.wake_at(), shard));
-        inflow.doubt_at.take_if(|_| inflow.members.is_empty() && inflow.resting.is_empty());
+        inflow.doubt_at = inflow.doubt_at.filter(|_| !inflow.is_empty());
         self.doubts.extend(inflow.doubt_at.map(|at| (at, shard)));
         result
     }
@@ -261,11 +273,11 @@ impl Inflows {
         assert_eq!(self.timers, timers.collect());
         let doubts = self.by_shard.iter().filter_map(|(&shard, it)| Some((it.doubt_at?, shard)));
         assert_eq!(self.doubts, doubts.collect());
-        self.by_shard.values().map(|inflow| inflow.members.len()).sum::<usize>() + self.resting()
+        self.by_shard.values().map(Inflow::len).sum()
     }
 
     pub fn resting(&self) -> usize {
-        self.by_shard.values().map(|inflow| inflow.resting.len()).sum()
+        self.by_shard.values().map(|inflow| inflow.len() - inflow.members.len()).sum()
     }
 
     pub fn wake_at(&self) -> Option<Instant> {

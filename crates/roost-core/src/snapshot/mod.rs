@@ -32,7 +32,6 @@ mod publisher;
 mod reads;
 mod ready;
 mod relief;
-mod resting;
 mod sharing;
 mod source;
 mod subscription;
@@ -104,14 +103,15 @@ pub struct SnapshotStats {
 
 impl Snapshots {
     pub fn new(cx: &Context, shards: &Shards) -> Self {
+        let views = Arc::new(PublishedViews::new(cx, shards.storage()));
         Self {
-            views: Arc::new(PublishedViews::new(cx, shards.storage())),
+            subscriptions: Subscriptions::new(views.clone()),
+            views,
             reads: Reads::default(),
             turns: Turns::default(),
             members: Members::default(),
             relief: OwnerRelief::default(),
             regions: Regions::default(),
-            subscriptions: Subscriptions::default(),
             publisher: Publisher::default(),
             bundles: Bundles::default(),
             asked_owner_at: LastSeen::default(),
@@ -319,8 +319,8 @@ impl Snapshots {
     }
 
     /// Called after all else in a batch, since anything before may commit.
-    pub fn end_batch(&mut self, shards: &mut Shards) {
-        self.publisher.note_changes(shards);
+    pub fn end_batch(&mut self, cx: &Context, shards: &mut Shards) {
+        self.publisher.note_changes(cx, shards);
     }
 
     pub fn wake_at(&self) -> Option<Instant> {

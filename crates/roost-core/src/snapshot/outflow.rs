@@ -2,8 +2,10 @@
 //!
 //! A batch on each beat has all that has changed, and one proof for all the holder's copies. The
 //! proof names them by a digest, so it is worth nothing to a holder that has missed a batch.
+//!
+//! An object of which the holder has nothing more to hear *rests*: it keeps its part of the digest, and
+//! nothing visits it until it is woken. So a beat costs in proportion to what has changed.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,17 +13,17 @@ use roost_objects::TenantRows;
 use roost_raft::Shards;
 use roost_storage::copier::Page;
 use roost_types::Context;
-use roost_types::ids::{NodeId, ObjectKey, SiteId, Version};
-use roost_types::time::{Instant, Timestamp};
+use roost_types::collections::{Map, Set};
+use roost_types::ids::{NodeId, ObjectKey, SiteId};
+use roost_types::time::Instant;
 use roost_types::wire::snapshot::{
     ClassHash, InventoryItem, News, ObjectNews, Position, Proof, Renewal, Seal, StreamBatch,
-    may_hold,
+    VersionDigest, may_hold,
 };
 
 use super::cursor::SubscriberCursor;
 use super::demand::{SHARED_BYTES, push_interval};
 use super::freshness::{Echo, next_beat, own_proof};
-use super::resting::Resting;
 use super::source::{PublishedObject, PublishedObjects};
 
 /// A proof must last until the next arrives. Of its 1,750 ms, up to 400 go on the round trip, 300
@@ -29,10 +31,8 @@ use super::source::{PublishedObject, PublishedObjects};
 const BEAT: Duration = Duration::from_millis(700);
 /// For a holder that asks for objects by name, since it may pass its proofs on.
 const QUICK_BEAT: Duration = Duration::from_millis(350);
-/// A beat passes every object at both ends, so a larger stream keeps to the slow one.
+/// A stream with more objects awake than this keeps to the slow one.
 const MOST_ON_QUICK_BEAT: usize = 4096;
-/// An object rests once it has had no news for this long.
-const RESTS_AFTER: Duration = Duration::from_millis(300);
 
 pub struct Outflow {
     holder: NodeId,
@@ -45,12 +45,13 @@ pub struct Outflow {
     has_room: bool,
     /// As of the last renewal. The map decides which objects are this holder's.
     map_version: u64,
-    /// Those that do not rest.
-    streamed_objects: BTreeMap<ObjectKey, StreamedObject>,
-    /// Each with its entry in `wake_ups`, if it has one.
-    resting: Resting<(StreamedObject, Option<Timestamp>)>,
-    /// When a timer of a resting object may be overdue.
-    wake_ups: BTreeSet<(Timestamp, ObjectKey)>,
+    streamed_objects: Map<ObjectKey, StreamedObject>,
+    /// Those that do not rest, and perhaps some that have left the stream.
+    awake: Set<ObjectKey>,
+    /// Includes all that have `asked_bytes`, each with whether it is wanted.
+    asked: Map<ObjectKey, bool>,
+    /// The sum of the objects' parts.
+    digest: VersionDigest,
     pub beat_at: Instant,
     /// The pages of shared objects that it may be sent until the next beat.
     credit_bytes: usize,
@@ -66,8 +67,10 @@ struct StreamedObject {
     /// The source's revision when the holder was last told of it. Zero forces it to be told.
     revision: u64,
     pushed_at: Instant,
+    /// As of the last proof.
+    digest_part: VersionDigest,
     /// The source's, once it has rested.
-    _pin: Option<Arc<()>>,
+    pin: Option<Arc<()>>,
 }
 
 impl StreamedObject {
@@ -84,12 +87,12 @@ impl StreamedObject {
         self.is_shared && self.asked_bytes.is_none() && self.cursor.position.is_none()
     }
 
-    /// The version at which it may rest.
-    fn restful_version(&self, now: Instant, source: &PublishedObject) -> Option<Version> {
-        let is_quiet = self.revision == source.revision && now - self.pushed_at >= RESTS_AFTER;
-        let version = source.settled_head()?.version;
-        let is_whole = self.cursor.is_whole_at(version);
-        (is_quiet && is_whole && self.is_wanted() && !self.is_shared).then_some(version)
+    /// Whether it can have no news before its source changes or its holder renews.
+    fn may_rest(&self, source: &PublishedObject, has_room: bool) -> bool {
+        let Some(head) = source.settled_head() else { return false };
+        let is_told = self.revision == source.revision && self.cursor.is_whole_at(head.version);
+        let is_unsent = self.is_refused() || (self.is_unopened() && !has_room);
+        (self.is_shared || self.is_wanted()) && (is_told || is_unsent)
     }
 
     fn update_budget(&mut self) {
@@ -127,9 +130,10 @@ impl Outflow {
             has_inventory: false,
             has_room: false,
             map_version: cx.map.version,
-            streamed_objects: BTreeMap::new(),
-            resting: Resting::default(),
-            wake_ups: BTreeSet::new(),
+            streamed_objects: Map::default(),
+            awake: Set::default(),
+            asked: Map::default(),
+            digest: VersionDigest::default(),
             beat_at: cx.now.instant,
             credit_bytes: 0,
         }
@@ -144,16 +148,20 @@ impl Outflow {
         is_amendment: bool,
     ) -> Renewed {
         let Renewal { distributor, stamp, classes, has_room, items, is_inventory, .. } = renewal;
+        if has_room && !self.has_room {
+            let unopened = self.streamed_objects.iter().filter(|(_, it)| it.is_unopened());
+            self.awake.extend(unopened.map(|(object, _)| object.clone()));
+        }
         (self.distributor, self.has_room) = (distributor, has_room);
         self.echo = Echo { stamp, heard_at: cx.now.instant };
         if !is_amendment {
-            self.wake_ups.clear();
-            let woken = self.resting.take_all().map(|(object, (streamed, _))| (object, streamed));
-            self.streamed_objects.extend(woken);
-            self.streamed_objects.values_mut().for_each(|streamed| streamed.asked_bytes = None);
+            for (object, _) in self.asked.drain() {
+                self.streamed_objects.entry(object.clone()).and_modify(|it| it.asked_bytes = None);
+                self.awake.insert(object);
+            }
         }
         if is_inventory {
-            self.has_inventory = true;
+            (self.has_inventory, self.digest) = (true, VersionDigest::default());
             self.streamed_objects.clear();
         }
         let has_new_map =
@@ -173,15 +181,26 @@ impl Outflow {
             }
             self.take_item(source, item);
         }
-        self.streamed_objects.retain(|_, streamed| {
+        self.awake.retain(|object| {
+            let Some(streamed) = self.streamed_objects.get_mut(object) else { return false };
             streamed.update_budget();
-            streamed.is_shared || streamed.asked_bytes.is_some() || streamed.revision == 0
+            let stays =
+                streamed.is_shared || streamed.asked_bytes.is_some() || streamed.revision == 0;
+            if !stays {
+                self.digest = self.digest.without(streamed.digest_part);
+                self.streamed_objects.remove(object);
+            }
+            stays
         });
         Renewed { needs_answer, needs_review, newly_shared }
     }
 
     fn take_item(&mut self, source: &mut PublishedObject, item: InventoryItem) {
         self.wake(&item.object);
+        match item.budget_bytes {
+            Some(bytes) => self.asked.insert(item.object.clone(), bytes > 0),
+            None => self.asked.remove(&item.object),
+        };
         let is_new = !self.streamed_objects.contains_key(&item.object);
         let streamed = self.streamed_objects.entry(item.object).or_default();
         streamed.asked_bytes = item.budget_bytes;
@@ -216,68 +235,63 @@ impl Outflow {
         sources: &PublishedObjects,
         is_its_own: impl Fn(&ObjectKey) -> bool,
     ) {
-        for (_, streamed) in self
-            .streamed_objects
-            .iter_mut()
-            .filter(|(it, streamed)| streamed.is_shared && !is_its_own(it))
-        {
-            (streamed.is_shared, streamed.revision) = (false, 0);
+        for (object, streamed) in self.streamed_objects.iter_mut().filter(|(_, it)| it.is_shared) {
+            self.awake.insert(object.clone());
+            if !is_its_own(object) {
+                (streamed.is_shared, streamed.revision) = (false, 0);
+            }
         }
         sources.shared(now).filter(|it| is_its_own(it)).for_each(|it| self.enrol(it));
     }
 
     pub fn is_empty(&self) -> bool {
-        self.streamed_objects.is_empty() && self.resting.is_empty()
+        self.streamed_objects.is_empty()
     }
 
     pub fn resting(&self) -> usize {
-        self.resting.len()
+        self.streamed_objects.len().saturating_sub(self.awake.len())
     }
 
-    /// Must be called when a row of a pinned object changes, before the next proof.
+    /// Must be called when anything changes of a resting object, before the next proof.
     pub fn wake(&mut self, object: &ObjectKey) {
-        let Some((streamed, wake_up)) = self.resting.remove(object) else { return };
-        wake_up.inspect(|&at| _ = self.wake_ups.remove(&(at, object.clone())));
-        self.streamed_objects.insert(object.clone(), streamed);
+        self.awake.insert(object.clone());
     }
 
-    fn rest(
-        &mut self,
-        object: &ObjectKey,
-        version: Version,
-        streamed: StreamedObject,
-        source: &PublishedObject,
-    ) {
-        let streamed = StreamedObject { _pin: Some(source.pin.clone()), ..streamed };
-        self.wake_ups.extend(source.stale_at.map(|at| (at, object.clone())));
-        self.resting.insert(self.echo.stamp, object.clone(), version, (streamed, source.stale_at));
-    }
-
-    fn find(&self, object: &ObjectKey) -> Option<&StreamedObject> {
-        self.streamed_objects.get(object).or_else(|| Some(&self.resting.get(object)?.0))
+    fn awake(&self) -> impl Iterator<Item = (&ObjectKey, &StreamedObject)> {
+        self.awake.iter().filter_map(|object| self.streamed_objects.get_key_value(object))
     }
 
     pub fn has(&self, object: &ObjectKey) -> bool {
-        self.find(object).is_some()
+        self.streamed_objects.contains_key(object)
+    }
+
+    pub fn validate(&self) {
+        let parts = self.streamed_objects.values().map(|streamed| streamed.digest_part);
+        assert_eq!(self.digest, parts.fold(VersionDigest::default(), VersionDigest::with));
+        for (object, streamed) in
+            self.streamed_objects.iter().filter(|(_, it)| it.asked_bytes.is_some())
+        {
+            assert_eq!(self.asked.get(object), Some(&streamed.is_wanted()));
+        }
     }
 
     /// Whether the holder must itself turn to the object's next owner: because it asks for the
     /// object by name, or has a copy that is worth mending. Any other is simply sent it again.
     pub fn must_follow(&self, cx: &Context, object: &ObjectKey) -> bool {
         let is_large = |it: &Position| it.held_bytes > cx.scheduler.limits.small_copy_bytes();
-        self.find(object).is_some_and(|streamed| {
+        self.streamed_objects.get(object).is_some_and(|streamed| {
             streamed.is_wanted() || streamed.cursor.position.as_ref().is_some_and(is_large)
         })
     }
 
     /// When a change may next be pushed, if the holder asks for the object by name.
     pub fn next_push(&self, object: &ObjectKey) -> Option<Instant> {
-        let streamed = self.find(object).filter(|streamed| streamed.is_wanted())?;
+        let streamed = self.streamed_objects.get(object).filter(|streamed| streamed.is_wanted())?;
         Some(streamed.pushed_at + push_interval(streamed.asked_bytes?))
     }
 
     pub fn wants_pages(&self) -> bool {
-        self.streamed_objects.values().any(|streamed| self.may_page(streamed))
+        self.awake().any(|(_, streamed)| self.may_page(streamed))
     }
 
     fn may_page(&self, streamed: &StreamedObject) -> bool {
@@ -309,9 +323,8 @@ impl Outflow {
     }
 
     fn period(&self) -> Duration {
-        let is_small = self.streamed_objects.len() <= MOST_ON_QUICK_BEAT;
-        let is_any_wanted = || self.streamed_objects.values().any(StreamedObject::is_wanted);
-        if is_small && (!self.resting.is_empty() || is_any_wanted()) { QUICK_BEAT } else { BEAT }
+        let is_small = self.awake.len() <= MOST_ON_QUICK_BEAT;
+        if is_small && self.asked.values().any(|&is_wanted| is_wanted) { QUICK_BEAT } else { BEAT }
     }
 
     /// All the news, with a proof.
@@ -324,30 +337,35 @@ impl Outflow {
     ) -> StreamBatch {
         let mut draft =
             self.draft(cx, shards, sources, cx.scheduler.limits.small_copy_bytes(), is_urgent);
-        while let Some((_, due)) = self.wake_ups.first().filter(|(at, _)| *at <= cx.now.wall) {
-            self.wake(&due.clone());
-        }
-        let (mut digest, mut streamed_objects) =
-            (self.resting.digest(), std::mem::take(&mut self.streamed_objects));
-        streamed_objects.retain(|object, streamed| {
-            let stays = self.add_news(cx, shards, sources, &mut draft, object, streamed);
-            let Some(source) = sources.get(object).filter(|_| stays) else { return stays };
+        let mut streamed_objects = std::mem::take(&mut self.streamed_objects);
+        for object in std::mem::take(&mut self.awake) {
+            let Some(streamed) = streamed_objects.get_mut(&object) else { continue };
+            self.digest = self.digest.without(std::mem::take(&mut streamed.digest_part));
+            if !self.add_news(cx, shards, sources, &mut draft, &object, streamed) {
+                streamed_objects.remove(&object);
+                self.asked.remove(&object);
+                continue;
+            }
+            let source = sources.get(&object).expect("it has just been read");
             if let Ok(head) = &source.head
                 && streamed.cursor.is_whole_at(head.version)
             {
-                digest.add(self.echo.stamp, object, head.version);
+                streamed.digest_part.add(self.echo.stamp, &object, head.version);
+                self.digest = self.digest.with(streamed.digest_part);
             }
-            let Some(version) = streamed.restful_version(cx.now.instant, source) else {
-                return true;
-            };
-            self.rest(object, version, std::mem::take(streamed), source);
-            false
-        });
+            if streamed.may_rest(source, self.has_room) {
+                streamed.pin = Some(sources.let_rest(&object, self.holder));
+            } else {
+                self.awake.insert(object);
+            }
+        }
         self.streamed_objects = streamed_objects;
         let seal = match self.has_inventory {
-            true => {
-                Seal::Proved { digest, proof: draft.proof, next_in: self.beat_at - cx.now.instant }
-            }
+            true => Seal::Proved {
+                digest: self.digest,
+                proof: draft.proof,
+                next_in: self.beat_at - cx.now.instant,
+            },
             false => Seal::SendInventory,
         };
         self.batch(sources, draft.entries, seal, draft.is_urgent)
@@ -372,7 +390,7 @@ impl Outflow {
         sources: &mut PublishedObjects,
     ) -> Option<(StreamBatch, usize)> {
         let mut filling: Vec<_> =
-            self.streamed_objects.iter().filter(|(_, streamed)| self.may_page(streamed)).collect();
+            self.awake().filter(|(_, streamed)| self.may_page(streamed)).collect();
         filling.sort_by_key(|(_, streamed)| {
             (!streamed.is_wanted(), streamed.cursor.position.is_none())
         });
@@ -393,10 +411,15 @@ impl Outflow {
             if page_bytes > 0 && draft.spare_bytes == 0 {
                 break;
             }
-            if let Some(mut streamed) = self.streamed_objects.remove(object)
-                && self.add_news(cx, shards, sources, &mut draft, object, &mut streamed)
+            if self.awake.contains(object)
+                && let Some(mut streamed) = self.streamed_objects.remove(object)
             {
-                self.streamed_objects.insert(object.clone(), streamed);
+                if self.add_news(cx, shards, sources, &mut draft, object, &mut streamed) {
+                    self.streamed_objects.insert(object.clone(), streamed);
+                } else {
+                    self.digest = self.digest.without(streamed.digest_part);
+                    self.asked.remove(object);
+                }
             }
         }
         let cost = page_bytes - draft.spare_bytes;

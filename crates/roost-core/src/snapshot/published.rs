@@ -1,12 +1,13 @@
 //! What the core shows to the threads that answer snapshot reads without it.
 //!
 //! Rows are always published together with the end of their proof: a shard's in storage, and a copy's
-//! here. So if the core stops, what it has published ends within the promised two seconds. Nothing else
-//! is locked under these locks.
+//! here. So if the core stops, what it has published ends within the promised two seconds. Nothing is
+//! locked under these locks, but a copy's slot under that of their table.
 
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use roost_objects::{Presence, TenantRows, VERSION_FLOOR, has_overdue_work, predates_restore};
@@ -16,12 +17,11 @@ use roost_types::bugs::Bug;
 use roost_types::collections::{Map, Set};
 use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::request::Location;
-use roost_types::time::{ClockReading, Instant};
+use roost_types::time::ClockReading;
 use roost_types::wire::snapshot::Origin;
 use roost_types::{Context, KnownDeploy};
 
-use super::copy::LocalCopy;
-use super::freshness::{FRESH_FOR, Moment};
+use super::freshness::{CopyProof, FRESH_FOR, Moment};
 use super::turns::ServableState;
 
 /// A hint that another has pushed out sends one read to the core, which gives it again.
@@ -36,8 +36,8 @@ pub struct PublishedViews {
     pub(super) clock: Mutex<ClockReading>,
     /// In which of the node's shards the core last found each object that was read.
     hints: OnceLock<Box<[AtomicU32]>>,
-    /// Those that have been read on this node, each with the end of its proof.
-    copies: RwLock<Map<ObjectKey, (ServableState, Instant)>>,
+    /// Those that are whole.
+    copies: RwLock<Map<ObjectKey, Arc<CopySlot>>>,
     /// The reads that the core has yet to count as demand. They cannot pile up, since each needs a proof
     /// that the core renews.
     pub(super) answered: Mutex<Vec<AnsweredRead>>,
@@ -75,11 +75,20 @@ impl PublishedViews {
     /// The object's state, from wherever the core last answered a read of it, if that is still fresh.
     pub(super) fn find(&self, moment: Moment, object: &ObjectKey) -> Option<ServableState> {
         let in_shard = self.hint(object).and_then(|shard| self.in_shard(moment, shard, object));
-        in_shard.or_else(|| {
-            let copies = self.copies.read();
-            let (state, until) = copies.get(object)?;
-            moment.is_before(*until).then(|| state.clone())
-        })
+        in_shard.or_else(|| Some(self.copy(moment, object)?.state))
+    }
+
+    /// The node's copy of the object, if that is fresh.
+    pub(super) fn copy(&self, moment: Moment, object: &ObjectKey) -> Option<ShownCopy> {
+        let copies = self.copies.read();
+        // The proof is read under the lock, or it might be one that came after the copy left its stream.
+        let slot = copies.get(object)?.lock();
+        let (copy, proof) = slot.as_ref()?;
+        moment.is_before(proof.until()).then(|| copy.clone())
+    }
+
+    pub(super) fn copy_count(&self) -> usize {
+        self.copies.read().len()
     }
 
     /// The object's committed state, if it is in `shard` and this member is provably fresh.
@@ -147,30 +156,50 @@ fn hint_place(object: &ObjectKey) -> (usize, u32) {
     ((hash >> 16) as usize % HINT_SLOTS, (hash >> 32) as u32 & !SHARD_MASK)
 }
 
+/// What a read needs to know of a copy.
+#[derive(Clone)]
+pub(super) struct ShownCopy {
+    pub state: ServableState,
+    /// It will hear of the next change.
+    pub is_live: bool,
+    /// How long a change waits to be pushed. `None` if it waits for the stream's beat.
+    pub push_interval: Option<Duration>,
+}
+
+type CopySlot = Mutex<Option<(ShownCopy, CopyProof)>>;
+
 /// Keeps one copy published until it is dropped.
 pub(super) struct PublishedCopy {
     views: Arc<PublishedViews>,
     object: ObjectKey,
+    slot: Arc<CopySlot>,
 }
 
 impl PublishedCopy {
     pub fn new(views: &Arc<PublishedViews>, object: &ObjectKey) -> Self {
-        Self { views: views.clone(), object: object.clone() }
+        let slot = Arc::<CopySlot>::default();
+        views.copies.write().insert(object.clone(), slot.clone());
+        Self { views: views.clone(), object: object.clone(), slot }
     }
 
-    /// The copy must be whole.
-    pub fn set(&self, copy: &LocalCopy) {
-        let mut entry = (ServableState::from(copy), copy.fresh_until);
-        let mut copies = self.views.copies.write();
+    pub fn set(&self, mut shown: (ShownCopy, CopyProof)) {
+        let mut slot = self.slot.lock();
         if Bug::ProofApartFromRows.is_planted()
-            && let Some((old, _)) = copies.get(&self.object)
+            && let Some((old, _)) = &*slot
         {
-            entry.0 = old.clone();
+            shown.0 = old.clone();
         }
-        let old = copies.insert(self.object.clone(), entry);
+        let old = slot.replace(shown);
         // Freeing rows would keep readers waiting.
-        drop(copies);
+        drop(slot);
         drop(old);
+    }
+
+    /// Lets go of the rows while `change` runs, so that they change in place. The copy's readers wait.
+    pub fn replace_with(&self, change: impl FnOnce() -> Option<(ShownCopy, CopyProof)>) {
+        let mut slot = self.slot.lock();
+        let kept = slot.take().filter(|_| Bug::ProofApartFromRows.is_planted());
+        *slot = kept.or(change());
     }
 }
 

@@ -28,7 +28,7 @@ use super::outflow::Outflow;
 use super::pace::UpkeepPace;
 use super::reads::PROMPT_DELAY;
 use super::sharing::LastSeen;
-use super::source::PublishedObjects;
+use super::source::{PublishedObject, PublishedObjects};
 use crate::outbox::Outbox;
 
 /// A stream outlasts one lost renewal.
@@ -159,7 +159,7 @@ impl Publisher {
         if !cx.map.has_node(holder) || !cx.map.has_node(distributor) {
             return;
         }
-        self.note_changes(shards);
+        self.note_changes(cx, shards);
         let PublishedShard { sources, outflows, .. } =
             self.shards.entry(shard).or_insert_with(|| PublishedShard {
                 sources: PublishedObjects::new(shard),
@@ -265,16 +265,19 @@ impl Publisher {
     }
 
     /// Must come between any commit and the next batch, whose proof covers that commit.
-    pub fn note_changes(&mut self, shards: &mut Shards) {
+    pub fn note_changes(&mut self, cx: &Context, shards: &mut Shards) {
+        for PublishedShard { sources, outflows, .. } in self.shards.values_mut() {
+            while let Some((object, source)) = sources.pop_overdue(cx.now.wall) {
+                wake(outflows, &object, source);
+            }
+        }
         for (shard, space) in shards.storage().tracker().take_touched() {
             if let Some(published) = self.shards.get_mut(&shard)
                 && let Ok(object) = ObjectKey::try_from(space.0)
                 && let Some(source) = published.sources.on_touched(&object)
             {
                 self.push_due |= !source.wanted_by.is_empty();
-                if source.is_pinned() && !Bug::UnwokenCopy.is_planted() {
-                    published.outflows.values_mut().for_each(|outflow| outflow.wake(&object));
-                }
+                wake(&mut published.outflows, &object, source);
                 published.changed.insert(object);
             }
         }
@@ -291,7 +294,7 @@ impl Publisher {
             return;
         }
         let now = cx.now.instant;
-        self.note_changes(shards);
+        self.note_changes(cx, shards);
         self.sweep(cx, shards, bundles);
         if self.next_push_at <= now {
             self.push(cx, out, shards, bundles);
@@ -328,7 +331,8 @@ impl Publisher {
                 outflows.retain(|_, outflow| now - outflow.echo.heard_at < STREAM);
             }
             if is_due || outflows.is_empty() {
-                sources.sweep((!outflows.is_empty()).then_some(now), shards);
+                let now = (!outflows.is_empty()).then_some(now);
+                sources.sweep(now, shards, |object, source| wake(outflows, object, source));
             }
             !outflows.is_empty()
         });
@@ -429,6 +433,7 @@ impl Publisher {
     pub fn validate(&self) {
         for PublishedShard { sources, outflows, .. } in self.shards.values() {
             sources.validate();
+            outflows.values().for_each(Outflow::validate);
             let is_timed = |it: &Outflow| self.beat_at.is_some_and(|at| at <= it.beat_at);
             assert!(outflows.values().all(is_timed), "a stream would miss its beat");
         }
@@ -477,6 +482,17 @@ impl PublishedShard {
             });
         }
         due
+    }
+}
+
+/// Has each stream in which the object rests visit it again.
+fn wake(
+    outflows: &mut BTreeMap<NodeId, Outflow>,
+    object: &ObjectKey,
+    source: &mut PublishedObject,
+) {
+    for holder in source.resting_in.drain(..).filter(|_| !Bug::UnwokenCopy.is_planted()) {
+        outflows.entry(holder).and_modify(|outflow| outflow.wake(object));
     }
 }
 

@@ -34,6 +34,8 @@ const OVERDUE_AFTER: Duration = Duration::from_millis(250);
 pub struct PublishedObjects {
     pub shard: ShardId,
     by_object: Map<ObjectKey, PublishedObject>,
+    /// When a timer of a resting object may be overdue.
+    wake_ups: BTreeSet<(Timestamp, ObjectKey)>,
     last_revision: u64,
     /// The time of the walks since it was last taken, by estimate.
     cost: Duration,
@@ -56,11 +58,15 @@ pub struct PublishedObject {
     /// A row of the object has changed since `head` was read.
     is_stale: bool,
     /// From then on a timer may be overdue, though no row has changed.
-    pub stale_at: Option<Timestamp>,
+    stale_at: Option<Timestamp>,
+    /// Its entry in [`PublishedObjects::wake_ups`].
+    wake_up: Option<Timestamp>,
+    /// Includes every holder in whose stream it rests.
+    pub resting_in: Vec<NodeId>,
     /// When a stream last looked at it.
     pub used_at: Instant,
     /// Its changes are tracked for as long as any stream has a clone of this.
-    pub pin: Arc<()>,
+    pin: Arc<()>,
 }
 
 impl PublishedObjects {
@@ -68,6 +74,7 @@ impl PublishedObjects {
         Self {
             shard,
             by_object: Map::default(),
+            wake_ups: BTreeSet::new(),
             last_revision: 0,
             cost: Duration::ZERO,
             swept_at: Instant::default(),
@@ -122,10 +129,33 @@ impl PublishedObjects {
         std::mem::take(&mut self.cost)
     }
 
-    pub fn on_touched(&mut self, object: &ObjectKey) -> Option<&PublishedObject> {
+    pub fn on_touched(&mut self, object: &ObjectKey) -> Option<&mut PublishedObject> {
         let source = self.by_object.get_mut(object)?;
         source.is_stale = true;
         Some(source)
+    }
+
+    /// The holder's stream no longer visits the object. It keeps the returned pin, and is woken for it.
+    pub fn let_rest(&mut self, object: &ObjectKey, holder: NodeId) -> Arc<()> {
+        let source = self.by_object.get_mut(object).expect("it has just been read");
+        if !source.resting_in.contains(&holder) {
+            source.resting_in.push(holder);
+        }
+        let earlier = std::mem::replace(&mut source.wake_up, source.stale_at);
+        if earlier != source.wake_up {
+            earlier.inspect(|&at| _ = self.wake_ups.remove(&(at, object.clone())));
+            self.wake_ups.extend(source.wake_up.map(|at| (at, object.clone())));
+        }
+        source.pin.clone()
+    }
+
+    /// An object that must rest no longer, since a timer of it may be overdue.
+    pub fn pop_overdue(&mut self, now: Timestamp) -> Option<(ObjectKey, &mut PublishedObject)> {
+        self.wake_ups.first().filter(|(at, _)| *at <= now)?;
+        let (_, object) = self.wake_ups.pop_first()?;
+        let source = self.by_object.get_mut(&object).expect("a sweep takes its entry too");
+        source.wake_up = None;
+        Some((object, source))
     }
 
     pub fn shared(&self, now: Instant) -> impl Iterator<Item = &ObjectKey> {
@@ -141,19 +171,31 @@ impl PublishedObjects {
     }
 
     /// Forgets the objects that are neither shared nor in a stream, or with no `now` all of them.
-    pub fn sweep(&mut self, now: Option<Instant>, shards: &mut Shards) {
+    /// Calls `on_unshared` for each that has ceased to be shared.
+    pub fn sweep(
+        &mut self,
+        now: Option<Instant>,
+        shards: &mut Shards,
+        mut on_unshared: impl FnMut(&ObjectKey, &mut PublishedObject),
+    ) {
         let gap = SWEEP_GAP_PER_OBJECT * self.by_object.len() as u32;
         if now.is_some_and(|now| now - self.swept_at < gap) {
             return;
         }
-        self.swept_at = now.unwrap_or_default();
+        let last_swept_at = std::mem::replace(&mut self.swept_at, now.unwrap_or_default());
         self.by_object.retain(|object, source| {
+            if last_swept_at < source.shared_until && source.shared_until <= self.swept_at {
+                on_unshared(object, source);
+            }
             let used = now.filter(|&now| {
                 now < source.shared_until.max(source.used_at + UNUSED_FOR) || source.is_pinned()
             });
             match used {
                 Some(now) => source.history.trim(now),
-                None => shards.storage().tracker().untrack(self.shard, &Space::from(object)),
+                None => {
+                    shards.storage().tracker().untrack(self.shard, &Space::from(object));
+                    source.wake_up.inspect(|&at| _ = self.wake_ups.remove(&(at, object.clone())));
+                }
             }
             used.is_some()
         });
@@ -172,12 +214,14 @@ impl PublishedObject {
             tracked_from: None,
             is_stale: true,
             stale_at: None,
+            wake_up: None,
+            resting_in: Vec::new(),
             used_at: now,
             pin: Arc::default(),
         }
     }
 
-    pub fn is_pinned(&self) -> bool {
+    fn is_pinned(&self) -> bool {
         Arc::strong_count(&self.pin) > 1
     }
 

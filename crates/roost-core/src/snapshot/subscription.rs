@@ -7,14 +7,16 @@ use roost_types::cluster::Slot;
 use roost_types::ids::{ObjectKey, ShardId, SiteId, Version};
 use roost_types::request::Location;
 use roost_types::time::Instant;
-use roost_types::wire::snapshot::{Delta, InventoryItem, News, Update, may_hold};
+use roost_types::wire::snapshot::{Delta, InventoryItem, News, Update, VersionDigest, may_hold};
 use roost_types::{Code, Context};
 
 use super::copy::LocalCopy;
 use super::demand::{ChangePrice, CopyCost, ReadDemand, SHARED_BYTES, push_interval};
 use super::feed::{Feed, Offer};
-use super::freshness::unless_paused;
-use super::published::{PublishedCopy, PublishedViews};
+use super::freshness::{CopyProof, stamp_now, unless_paused};
+use super::inflow::Inflows;
+use super::published::{PublishedCopy, PublishedViews, ShownCopy};
+use super::turns::ServableState;
 use crate::io::{Served, ServedCopy};
 use crate::outbox::Outbox;
 
@@ -34,16 +36,22 @@ const NEEDS_FADE: f64 = 0.9975;
 /// Freeing more than this is left to another thread.
 const LARGE_COPY_BYTES: usize = 64 << 10;
 
+/// An update of up to this size is applied in place, while the copy's readers wait. Otherwise they keep the
+/// old rows, and each node of the tree that changes is copied, which takes far longer than a few rows do.
+const MOST_BYTES_IN_PLACE: usize = 4 << 10;
+
 pub struct Subscription {
     pub object: ObjectKey,
     pub copy: Option<LocalCopy>,
-    /// Once a client of this node has read the copy, and for as long as that stays whole.
+    /// While the copy is whole.
     published: Option<PublishedCopy>,
+    /// What its stream's digest has of it.
+    pub digest_part: VersionDigest,
     pub demand: ReadDemand,
     pub is_watched: bool,
     /// Its watches need no word of it until its copy changes or goes stale.
     pub may_rest: bool,
-    /// It has no review, and its copy's proof is its stream's.
+    /// It has no review, and is left out of its stream's renewals.
     pub is_resting: bool,
     /// Until when the copy that its watches were last told of was proved while it rested.
     rested_until: Instant,
@@ -87,6 +95,7 @@ impl Subscription {
             object,
             copy: None,
             published: None,
+            digest_part: VersionDigest::default(),
             demand: ReadDemand::new(now),
             is_watched: false,
             may_rest: false,
@@ -121,22 +130,22 @@ impl Subscription {
         self.is_named || (self.is_shared && (self.copy.is_some() || self.is_refusing()))
     }
 
-    /// Begins to rest if only settled watches want it, and its copy is as fresh as its stream. Returns
-    /// the version at which it does.
-    pub fn rest(&mut self, cx: &Context, stream_fresh_until: Instant) -> Option<Version> {
+    /// Begins to rest if nobody but settled watches wants it, and its copy is as fresh as its stream.
+    /// Returns whether it does.
+    pub fn rest(&mut self, cx: &Context, stream_fresh_until: Instant) -> bool {
         let is_only_watched = !self.demand.is_read() && !self.is_shared && self.feed.is_empty();
-        let is_known = self.asked_bytes.is_some_and(|bytes| bytes > 0);
-        let copy = self.live_copy(cx).filter(|copy| copy.fresh_until >= stream_fresh_until);
-        let version = copy?.head.version;
-        self.is_resting = self.is_watched && self.may_rest && is_only_watched && is_known;
-        self.published.take_if(|_| self.is_resting);
-        self.is_resting.then_some(version)
+        let is_settled = match self.asked_bytes {
+            Some(bytes) => bytes > 0 && self.is_watched && self.may_rest && is_only_watched,
+            None => !self.is_named,
+        };
+        let is_proved = |copy: &LocalCopy| copy.proof.until() >= stream_fresh_until;
+        self.is_resting = is_settled && self.live_copy(cx).is_some_and(is_proved);
+        self.is_resting
     }
 
-    pub fn wake(&mut self, stream_fresh_until: Instant) {
-        let copy = self.copy.as_mut().expect("only a copy rests");
-        copy.fresh_until = copy.fresh_until.max(stream_fresh_until);
-        (self.is_resting, self.rested_until) = (false, copy.fresh_until);
+    pub fn wake(&mut self) {
+        let copy = self.copy.as_ref().expect("only a copy rests");
+        (self.is_resting, self.rested_until) = (false, copy.proof.until());
     }
 
     pub fn is_refusing(&self) -> bool {
@@ -156,26 +165,34 @@ impl Subscription {
         self.copy.as_ref().map_or(0, LocalCopy::memory_bytes)
     }
 
-    pub fn usable_copy(&self, cx: &Context) -> Option<&LocalCopy> {
+    fn usable_copy(&self, cx: &Context) -> Option<&LocalCopy> {
         self.copy.as_ref().filter(|copy| copy.may_answer(cx))
     }
 
-    pub fn publish_from_now_on(&mut self, cx: &Context, views: &Arc<PublishedViews>) {
-        if self.published.is_none() {
-            self.published = Some(PublishedCopy::new(views, &self.object));
-            self.publish(cx);
+    /// Must follow any change, before the stream's next proof. Brings the stream's digest up to date, and
+    /// shows readers the copy as it is now.
+    pub fn publish(&mut self, cx: &Context, inflows: &mut Inflows, views: &Arc<PublishedViews>) {
+        let (version, old) = (self.current_version(), std::mem::take(&mut self.digest_part));
+        let stream = self.stream.map(|shard| {
+            version.inspect(|&it| self.digest_part.add(stamp_now(cx), &self.object, it));
+            inflows.recount(shard, old, self.digest_part)
+        });
+        match (&mut self.copy, version.and(stream)) {
+            (Some(copy), Some(stream)) => copy.proof.join(stream),
+            (Some(copy), None) => copy.proof.leave(),
+            (None, _) => {}
         }
+        let Some(shown) = self.shown(cx) else { return self.published = None };
+        self.published.get_or_insert_with(|| PublishedCopy::new(views, &self.object)).set(shown);
     }
 
-    /// Shows client threads the copy as it is now. They read an earlier one under its own proof until then.
-    pub fn publish(&mut self, cx: &Context) {
-        let Some(published) = &self.published else { return };
+    fn shown(&self, cx: &Context) -> Option<(ShownCopy, CopyProof)> {
+        let copy = self.copy.as_ref().filter(|copy| copy.is_whole())?;
+        let mut state = ServableState::from(copy);
         // Threads that read it have no map, and this node's may lack the owner's site as yet.
-        match self.copy.as_ref().filter(|copy| copy.is_whole() && cx.map.has_site(copy.head.owner))
-        {
-            Some(copy) => published.set(copy),
-            None => self.published = None,
-        }
+        state.origin.owner.take_if(|site| !cx.map.has_site(*site));
+        let push_interval = self.is_named.then(|| push_interval(self.demanded_bytes()));
+        Some((ShownCopy { state, is_live: !self.is_lost, push_interval }, copy.proof.clone()))
     }
 
     /// A usable copy that will also hear of the next change.
@@ -195,8 +212,8 @@ impl Subscription {
             _ if !may_hold(&self.confined_to, cx.site()) => {
                 Offer::Only(News::Confined(self.confined_to.clone()))
             }
-            Some(LocalCopy { head, rows, fresh_until, .. }) => {
-                let fresh_until = unless_paused(cx, *fresh_until);
+            Some(LocalCopy { head, rows, proof, .. }) => {
+                let fresh_until = unless_paused(cx, proof.until());
                 Offer::Rows { head: head.clone(), rows: rows.clone(), fresh_until }
             }
             None => Offer::Only(News::Waiting),
@@ -223,7 +240,7 @@ impl Subscription {
         if cost.bytes_at(self.change_price()) >= limit || copy.memory_bytes() > room_bytes {
             self.needs = cost.times(2.0);
             self.drop_copy(out);
-        } else if (copy.is_whole() || self.is_lost) && now - copy.fresh_until > KEEP_STALE {
+        } else if (copy.is_whole() || self.is_lost) && now - copy.proof.until() > KEEP_STALE {
             self.drop_copy(out);
         }
     }
@@ -276,7 +293,18 @@ impl Subscription {
         let was_lost = std::mem::replace(&mut self.is_lost, true);
         match news {
             News::Rows(update) => {
-                self.is_lost = !self.take_update(cx, *update);
+                let clears = update.deltas.iter().any(|delta| delta.changes.clears_any());
+                let is_small =
+                    update.bytes() <= MOST_BYTES_IN_PLACE && update.page.is_none() && !clears;
+                if let Some(published) = self.published.take_if(|_| is_small) {
+                    published.replace_with(|| {
+                        self.is_lost = !self.take_update(cx, *update);
+                        self.shown(cx)
+                    });
+                    self.published = Some(published);
+                } else {
+                    self.is_lost = !self.take_update(cx, *update);
+                }
                 self.is_lost && !was_lost
             }
             News::Elsewhere(location) => {
@@ -314,12 +342,12 @@ impl Subscription {
             return;
         }
         let copy = self.live_copy(cx).filter(|_| !self.is_outdated(cx));
-        let copy = copy.map(|LocalCopy { head, rows, fresh_until, .. }| ServedCopy {
+        let copy = copy.map(|LocalCopy { head, rows, proof, .. }| ServedCopy {
             version: head.version,
             schema: head.schema,
             moves: head.location.move_number,
             rows: rows.clone(),
-            fresh_until: *fresh_until,
+            fresh_until: proof.until(),
         });
         let (object, shard, awaits_birth) =
             (self.object.clone(), self.shard(cx), self.awaits_birth);
@@ -352,11 +380,6 @@ impl Subscription {
             self.feed.forget_history();
         }
         copy.catch_up(cx, update)
-    }
-
-    /// How long a change waits to be pushed. `None` if it waits for the stream's beat.
-    pub fn push_interval(&self) -> Option<Duration> {
-        self.is_named.then(|| push_interval(self.demanded_bytes()))
     }
 
     /// What its readers, watchers and subscribers pay for.

@@ -5,6 +5,7 @@
 //! leader, so no two can feed each other. So does one with very many subscriptions.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use roost_raft::Shards;
@@ -19,7 +20,7 @@ use roost_types::request::Location;
 use roost_types::time::{Instant, pop_due};
 use roost_types::wire::Address;
 use roost_types::wire::snapshot::{
-    ClassHash, InventoryItem, News, ObjectNews, Proof, Renewal, Seal, SnapshotMessage, StreamBatch,
+    ClassHash, InventoryItem, News, ObjectNews, Renewal, Seal, SnapshotMessage, StreamBatch,
     StreamMessage, Subscribe, VersionDigest, may_hold,
 };
 
@@ -28,6 +29,7 @@ use super::demand::{Candidates, ChangeLoad};
 use super::freshness::{is_fresh, next_beat, next_renewal, proof_ends, stamp_now};
 use super::inflow::{DueRenewal, Inflow, Inflows};
 use super::pace::UpkeepPace;
+use super::published::PublishedViews;
 use super::sharing::Interest;
 use super::subscription::Subscription;
 use crate::outbox::Outbox;
@@ -44,8 +46,8 @@ const RENEWAL_COST: Duration = Duration::from_micros(4);
 /// Of passing one member of a stream.
 const MEMBER_COST: Duration = Duration::from_micros(4);
 
-#[derive(Default)]
 pub struct Subscriptions {
+    views: Arc<PublishedViews>,
     by_object: Map<ObjectKey, Subscription>,
     /// One for each subscription that `is_named` and does not rest. The others are reviewed with their stream.
     reviews: BTreeSet<(Instant, ObjectKey)>,
@@ -75,6 +77,25 @@ pub struct NodeParts<'a> {
 }
 
 impl Subscriptions {
+    pub fn new(views: Arc<PublishedViews>) -> Self {
+        Self {
+            views,
+            by_object: Map::default(),
+            reviews: BTreeSet::new(),
+            urgent: BTreeSet::new(),
+            review_pace: UpkeepPace::default(),
+            urgent_pace: UpkeepPace::default(),
+            stream_pace: UpkeepPace::default(),
+            candidates: Candidates::default(),
+            interest: Interest::default(),
+            inflows: Inflows::default(),
+            pages: RoundRobin::default(),
+            held_bytes: 0,
+            known_deploy: DeployNumber::default(),
+            change_load: ChangeLoad::default(),
+        }
+    }
+
     pub fn get(&mut self, object: &ObjectKey) -> Option<&mut Subscription> {
         self.by_object.get_mut(object)
     }
@@ -103,10 +124,11 @@ impl Subscriptions {
         };
         self.inflows.update(subscription.stream.expect("it rests in one"), |inflow| {
             inflow.resting.remove(object);
-            inflow.members.insert(object.clone());
-            subscription.wake(inflow.fresh_until);
+            inflow.resting_shared.remove(object);
+            inflow.members.insert(subscription.object.clone());
         });
-        self.reviews.insert((now, object.clone()));
+        subscription.wake();
+        self.reviews.extend(subscription.is_named.then(|| (now, object.clone())));
     }
 
     /// Takes their copies from the watches that a deploy has outdated, since one that rests would not ask.
@@ -125,17 +147,21 @@ impl Subscriptions {
 
     /// Returns whether it now rests.
     fn rest(&mut self, cx: &Context, object: &ObjectKey) -> bool {
-        let subscription = self.by_object.get_mut(object).expect("it has been reviewed");
-        // An earlier release's leader forgets whatever a renewal leaves out.
-        let may_rest = subscription.may_rest && cx.map.wire_6_in_force();
+        let Some(subscription) = self.by_object.get_mut(object) else { return false };
+        // An earlier release's leader forgets a name that a renewal leaves out.
+        let may_rest =
+            !subscription.is_named || (subscription.may_rest && cx.map.wire_6_in_force());
         let Some(shard) = subscription.stream.filter(|_| may_rest) else { return false };
         self.inflows.update(shard, |inflow| {
-            let is_proved = is_fresh(cx, inflow.fresh_until);
-            let version = is_proved.then(|| subscription.rest(cx, inflow.fresh_until)).flatten();
-            let Some(version) = version else { return false };
-            inflow.members.remove(object);
-            inflow.resting.insert(stamp_now(cx), object.clone(), version, ());
-            true
+            let until = inflow.proof.until();
+            let rests = is_fresh(cx, until) && subscription.rest(cx, until);
+            let resting = if subscription.is_named {
+                &mut inflow.resting
+            } else {
+                &mut inflow.resting_shared
+            };
+            resting.extend(rests.then(|| inflow.members.take(object)).flatten());
+            rests
         })
     }
 
@@ -145,12 +171,17 @@ impl Subscriptions {
 
     /// Counts a read as demand for a copy on this node.
     pub fn on_read(&mut self, now: Instant, object: &ObjectKey, location: Option<Location>) {
-        self.wake(now, object);
         if let Some(named) = self.get(object).filter(|subscription| subscription.is_named) {
             named.demand.reads.add(1);
+            self.wake(now, object);
         } else if self.candidates.count(now, object) {
             self.open(now, object, location).demand.credit_first_reads();
         }
+    }
+
+    /// Counts a read that was ahead of the copy, and went elsewhere.
+    pub fn on_missed_read(&mut self, object: &ObjectKey) {
+        self.get(object).into_iter().for_each(|it| it.demand.on_missed_read());
     }
 
     /// Counts a read that came to this node as its region's holder.
@@ -183,17 +214,21 @@ impl Subscriptions {
 
     pub fn on_batch(&mut self, cx: &Context, out: &mut Outbox, batch: StreamBatch) {
         let (StreamBatch { shard, entries, seal, .. }, now) = (batch, cx.now.instant);
-        let Some(inflow) = self.inflows.get(shard) else { return };
-        let is_redundant = entries.is_empty() && inflow.was_just_proved(now);
+        if self.inflows.get(shard).is_none() {
+            return;
+        }
         entries.into_iter().for_each(|entry| self.on_entry(cx, out, shard, entry));
         match seal {
             Seal::Nothing => {}
             Seal::SendInventory => self.inflows.update(shard, |it| it.send_inventory(now)),
-            Seal::Proved { .. } if is_redundant => {}
-            Seal::Proved { digest, proof, next_in } => match self.prove(cx, shard, digest, proof) {
-                true => self.inflows.update(shard, |it| it.on_proved(now, next_in)),
-                false => self.inflows.update(shard, |it| it.on_mismatch(now, proof.stamp)),
-            },
+            Seal::Proved { digest, proof, next_in } => self.inflows.update(shard, |inflow| {
+                if inflow.digest == digest || Bug::UncheckedDigest.is_planted() {
+                    inflow.proof.extend(proof_ends(cx, proof));
+                    inflow.on_proved(now, next_in);
+                } else {
+                    inflow.on_mismatch(now, proof.stamp);
+                }
+            }),
         }
     }
 
@@ -210,35 +245,10 @@ impl Subscriptions {
             }
             let new = || Subscription::new(now, object.clone(), None);
             self.by_object.entry(object.clone()).or_insert_with(new);
-            self.attach(now, &object, Some(shard));
+            self.attach(cx, &object, Some(shard));
         }
         self.get(&object).expect("it is in the stream").is_shared = is_shared;
         self.take_news(cx, out, &object, news);
-    }
-
-    /// Extends the freshness of the stream's current copies, if their digest matches the leader's.
-    fn prove(&mut self, cx: &Context, shard: ShardId, digest: VersionDigest, proof: Proof) -> bool {
-        let Some(inflow) = self.inflows.get(shard) else { return false };
-        let mut own = inflow.resting.digest();
-        for object in &inflow.members {
-            if let Some(version) = self.by_object[object].current_version() {
-                own.add(proof.stamp, object, version);
-            }
-        }
-        if own != digest && !Bug::UncheckedDigest.is_planted() {
-            return false;
-        }
-        let until = proof_ends(cx, proof);
-        for object in &inflow.members {
-            let subscription = self.by_object.get_mut(object).expect("members are subscribed");
-            let is_current = subscription.current_version().is_some();
-            if let Some(copy) = subscription.copy.as_mut().filter(|_| is_current) {
-                copy.fresh_until = copy.fresh_until.max(until);
-                subscription.publish(cx);
-            }
-        }
-        self.inflows.update(shard, |inflow| inflow.fresh_until = inflow.fresh_until.max(until));
-        true
     }
 
     fn take_news(&mut self, cx: &Context, out: &mut Outbox, object: &ObjectKey, news: News) {
@@ -246,7 +256,6 @@ impl Subscriptions {
         let price = self.change_load.price();
         let is_urgent = self.change(cx, out, object, |cx, out, subscription, room_bytes| {
             let is_urgent = subscription.on_news(cx, out, news);
-            subscription.publish(cx);
             if subscription.held_bytes() > room_bytes {
                 subscription.review(cx, out, room_bytes, price);
             }
@@ -272,6 +281,7 @@ impl Subscriptions {
         let room_bytes = cx.scheduler.limits.snapshot_bytes.saturating_sub(others_bytes);
         let served = subscription.served();
         let result = change(cx, out, subscription, room_bytes);
+        subscription.publish(cx, &mut self.inflows, &self.views);
         if subscription.served() != served {
             subscription.tell_watches(cx, out);
             if !subscription.feed.is_empty() {
@@ -286,21 +296,23 @@ impl Subscriptions {
         }
         self.held_bytes = others_bytes + subscription.held_bytes();
         if !is_needed {
-            self.attach(cx.now.instant, object, None);
+            self.attach(cx, object, None);
             self.by_object.remove(object);
         }
         result
     }
 
     /// Moves a subscription to a shard's stream, or out of any.
-    fn attach(&mut self, now: Instant, object: &ObjectKey, stream: Option<ShardId>) {
+    fn attach(&mut self, cx: &Context, object: &ObjectKey, stream: Option<ShardId>) {
         let subscription = self.by_object.get_mut(object).expect("only a subscription is attached");
-        let old = std::mem::replace(&mut subscription.stream, stream);
+        let (now, old) = (cx.now.instant, subscription.stream);
         if old == stream {
             return;
         }
         // Its leader would go on counting a copy that it was asked for by name.
         let was_lost = std::mem::replace(&mut subscription.is_lost, true);
+        subscription.publish(cx, &mut self.inflows, &self.views);
+        subscription.stream = stream;
         let was_counted = !was_lost && !subscription.is_shared;
         let was_named = subscription.asked_bytes.is_some();
         if let Some(old) = old {
@@ -401,7 +413,7 @@ impl Subscriptions {
         let (now, shard) = (cx.now.instant, subscription.shard(cx));
         let room_bytes = self.room_beside(cx, subscription);
         let holder = choose_holder(cx, parts, subscription);
-        self.attach(now, object, holder.is_none().then_some(shard));
+        self.attach(cx, object, holder.is_none().then_some(shard));
         let subscription = self.by_object.get_mut(object).expect("it was just attached");
         match holder {
             Some(_) if subscription.is_refusing() => {}
@@ -427,10 +439,11 @@ impl Subscriptions {
     ) {
         let &DueRenewal { shard, is_inventory, is_urgent, is_overdue } = due;
         let (woken, left) = self.inflows.update(shard, |inflow| {
-            let wakes_all = is_inventory || !is_fresh(cx, inflow.fresh_until);
-            (wakes_all.then(|| inflow.resting.take_all()), std::mem::take(&mut inflow.left))
+            let wakes_all = is_inventory || !is_fresh(cx, inflow.proof.until());
+            let resting = inflow.resting.iter().chain(&inflow.resting_shared).cloned();
+            (wakes_all.then(|| Vec::from_iter(resting)), std::mem::take(&mut inflow.left))
         });
-        woken.into_iter().flatten().for_each(|(object, ())| self.wake(cx.now.instant, &object));
+        woken.into_iter().flatten().for_each(|object| self.wake(cx.now.instant, &object));
         let inflow = self.inflows.get(shard).expect("it is due");
         let (members, is_amendment) = (inflow.members.clone(), !inflow.resting.is_empty());
         let mut items = Vec::from_iter(left.into_iter().filter(|_| is_amendment).map(unwanted));
@@ -447,8 +460,10 @@ impl Subscriptions {
                 items
                     .extend(item.filter(|it| is_listed || it.is_lost || it.budget_bytes.is_some()));
             });
-            if self.by_object.get(&object).is_some_and(|it| it.shard(cx) != shard) {
-                self.urgent.insert(object);
+            match self.by_object.get(&object) {
+                Some(moved) if moved.shard(cx) != shard => _ = self.urgent.insert(object),
+                Some(reviewed) if !reviewed.is_named && !is_urgent => _ = self.rest(cx, &object),
+                _ => {}
             }
         }
         let anchor = cx.map.shard(shard).anchor;
@@ -494,18 +509,28 @@ impl Subscriptions {
     pub fn validate(&self) {
         let held_bytes: usize = self.by_object.values().map(Subscription::held_bytes).sum();
         assert_eq!(self.held_bytes, held_bytes);
-        let named = self.by_object.values().filter(|it| it.is_named).count();
-        assert_eq!(self.reviews.len() + self.resting(), named, "each rests or has one review");
+        let named = self.by_object.values().filter(|it| it.is_named && !it.is_resting).count();
+        assert_eq!(self.reviews.len(), named, "each rests or has one review");
+        let mut digests = Map::<ShardId, VersionDigest>::default();
         for (object, subscription) in &self.by_object {
             let inflow = subscription.stream.map(|shard| self.inflows.get(shard));
             let lists = |it: &Inflow| match subscription.is_resting {
-                true => it.resting.get(object).is_some(),
+                true if subscription.is_named => it.resting.contains(object),
+                true => it.resting_shared.contains(object),
                 false => it.members.contains(object),
             };
             let is_listed = inflow.map(|it| it.is_some_and(lists));
             assert!(is_listed.unwrap_or(subscription.is_named), "nothing reviews {object:?}");
             subscription.copy.iter().for_each(|copy| copy.validate());
             subscription.feed.validate(subscription.copy.as_ref().map(|copy| copy.head.version));
+            let is_counted = subscription.stream.and(subscription.current_version()).is_some();
+            assert_eq!(is_counted, subscription.digest_part != VersionDigest::default());
+            if let Some(digest) = subscription.stream.map(|it| digests.entry(it).or_default()) {
+                *digest = digest.with(subscription.digest_part);
+            }
+        }
+        for (shard, digest) in digests {
+            assert_eq!(self.inflows.get(shard).map(|inflow| inflow.digest), Some(digest));
         }
         let streamed = self.by_object.values().filter(|it| it.stream.is_some()).count();
         assert_eq!(self.inflows.validate(), streamed, "each member has a subscription");
@@ -513,8 +538,7 @@ impl Subscriptions {
 
     /// How many whole copies there are, and the bytes of all copies.
     pub fn stats(&self) -> (usize, usize) {
-        let copies = self.by_object.values().filter_map(|subscription| subscription.copy.as_ref());
-        (copies.filter(|copy| copy.is_whole()).count(), self.held_bytes)
+        (self.views.copy_count(), self.held_bytes)
     }
 }
 

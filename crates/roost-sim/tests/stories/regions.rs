@@ -22,16 +22,16 @@ pub fn holder(sim: &Sim, reader: NodeId, object: &Object) -> NodeId {
     regions.holder(sim.map(), sim.site_of(reader), &object.key).expect("the region is in service")
 }
 
-fn metro(sim: &Sim, name: &str) -> Vec<NodeId> {
+pub fn metro(sim: &Sim, name: &str) -> Vec<NodeId> {
     sim.nodes().filter(|&node| sim.map().site_of(node).name.starts_with(name)).collect()
 }
 
-fn copies(sim: &Sim, nodes: &[NodeId]) -> usize {
+pub fn copies(sim: &Sim, nodes: &[NodeId]) -> usize {
     nodes.iter().map(|&node| stats(sim, node).whole_copies).sum()
 }
 
 /// Registers with plain ids that live in New York, hold 1 and were written from two of its sites.
-fn shared_registers(sim: &mut Sim, family: &str, count: usize) -> Vec<Object> {
+pub fn shared_registers(sim: &mut Sim, family: &str, count: usize) -> Vec<Object> {
     let new_york = metro(sim, "nyc");
     let make = |number: usize| {
         let register = Object::new(Class::Register, &format!("{family}{number}"));
@@ -53,11 +53,11 @@ fn show_interest(sim: &mut Sim, readers: &[NodeId]) {
 }
 
 /// Three regions, of which London reads registers, and forty that are shared.
-fn london_reads() -> (Sim, Vec<NodeId>, Vec<Object>) {
+pub fn london_reads() -> (Sim, Vec<NodeId>, Vec<Object>) {
     london_reads_in(Sim::cold(Seed(7), &metros(&[5, 5, 5]), 1))
 }
 
-fn london_reads_in(mut sim: Sim) -> (Sim, Vec<NodeId>, Vec<Object>) {
+pub fn london_reads_in(mut sim: Sim) -> (Sim, Vec<NodeId>, Vec<Object>) {
     sim.wait_until_healthy();
     let london = metro(&sim, "lon");
     show_interest(&mut sim, &london);
@@ -74,7 +74,7 @@ fn assert_answered_in_region(sim: &mut Sim, reader: NodeId, ask: Ask, value: u64
 }
 
 #[track_caller]
-fn assert_region_holds(sim: &mut Sim, readers: &[NodeId], registers: &[Object], value: u64) {
+pub fn assert_region_holds(sim: &mut Sim, readers: &[NodeId], registers: &[Object], value: u64) {
     for (register, &reader) in registers.iter().zip(readers.iter().cycle()) {
         assert_answered_in_region(sim, reader, Ask::new(register, Call::Get), value);
     }

@@ -1,10 +1,12 @@
-//! Nothing visits an idle watched object, at either end of its stream, until something happens to it.
+//! Nothing visits an idle watched or shared object, at either end of its stream, until something happens to it.
 
 use roost_core::bugs::Bug;
 use roost_core::ids::NodeId;
 use roost_core::io::ClientId;
-use roost_sim::{Ask, Call, Class, Object, Reply, Seed, Sim, metros, ms, secs};
+use roost_core::request::{Operation, Placement};
+use roost_sim::{Ask, Call, Class, Object, Reply, Seed, Sim, metros, ms, plain_request, secs};
 
+use crate::regions::{assert_region_holds, copies, holder, london_reads, metro, shared_registers};
 use crate::{holds, put};
 
 /// Watches registers from their owner's node, whose copies are always fed by streams.
@@ -89,4 +91,85 @@ fn a_leader_that_lets_a_changed_object_rest_is_caught() {
         sim.run_for(secs(3));
         put(sim, owner, register, 2);
     });
+}
+
+#[test]
+fn shared_objects_rest_and_stay_fresh_until_they_are_shared_no_longer() {
+    let (mut sim, london, registers) = london_reads();
+    let at_both_ends = |sim: &Sim| {
+        let counts = || sim.nodes().map(|node| resting(sim, node));
+        counts().map(|it| it.0).sum::<usize>().min(counts().map(|it| it.1).sum())
+    };
+    sim.run_for(secs(4));
+    assert_eq!(at_both_ends(&sim), 40);
+    let writer = sim.node("nyc1");
+    put(&mut sim, writer, &registers[0], 2);
+    assert!(!sim.run_until(secs(5), |sim| at_both_ends(sim) < 39));
+    assert_region_holds(&mut sim, &london, &registers[..1], 2);
+    for _ in 0..7 {
+        sim.run_for(secs(40));
+        assert_region_holds(&mut sim, &london, &registers[1..], 1);
+        assert_eq!(at_both_ends(&sim), 40);
+    }
+    sim.run_for(secs(20));
+    assert_eq!(copies(&sim, &london), 0);
+    sim.finish();
+}
+
+fn read_at_their_holders(sim: &mut Sim, registers: &[Object]) {
+    for register in registers {
+        let holder = holder(sim, sim.node("lon1"), register);
+        sim.begin(holder, Ask::new(register, Call::Get).snapshot());
+    }
+    sim.run_for(ms(50));
+}
+
+/// Its old stream goes on being proved, and its new one cannot begin.
+#[test]
+fn a_copy_of_an_object_that_has_moved_takes_no_more_proofs_from_its_old_stream() {
+    let (mut sim, london, registers) = london_reads();
+    let (singapore, moved) = (metro(&sim, "sin"), &registers[..10]);
+    sim.partition(&london, &singapore);
+    sim.bar_relays();
+    for register in moved {
+        let order = sim.begin_move(singapore[0], &register.key, sim.site("sin1"));
+        sim.wait_for(order);
+        put(&mut sim, singapore[0], register, 2);
+    }
+    read_at_their_holders(&mut sim, moved);
+    sim.finish();
+}
+
+/// A distributor with slow links brings the first batches of objects that have since left their streams.
+#[test]
+fn a_copy_from_a_late_batch_does_not_take_the_proof_that_its_stream_has() {
+    let (mut sim, london, _) = london_reads();
+    shared_registers(&mut sim, "others", 200);
+    // A birth takes long, so they are born beforehand.
+    for (number, home) in metro(&sim, "nyc").into_iter().cycle().take(60).enumerate() {
+        put(&mut sim, home, &Object::new(Class::Register, &format!("late{number}")), 0);
+    }
+    sim.bar_relays();
+    london[1..].iter().for_each(|&holder| sim.slow_link(london[0], holder, secs(12)));
+    let (late, writer) = (shared_registers(&mut sim, "late", 60), sim.node("nyc1"));
+    sim.run_for(secs(2));
+    for register in &late {
+        let confine = Some(sim.map().site_ids().take(5).collect());
+        let place = Operation::Place(Placement { confine, ..Placement::default() });
+        sim.begin_request(writer, plain_request(&register.key, place));
+        put(&mut sim, writer, register, 2);
+    }
+    sim.run_for(secs(3));
+    (0..40).for_each(|_| read_at_their_holders(&mut sim, &late));
+    sim.finish();
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn a_copy_that_takes_a_proof_whose_digest_lacked_it_is_caught() {
+    use crate::bugs::assert_caught;
+    let moved = a_copy_of_an_object_that_has_moved_takes_no_more_proofs_from_its_old_stream;
+    assert_caught(Bug::ProofAfterLeaving, "Fresh broken", moved);
+    let late = a_copy_from_a_late_batch_does_not_take_the_proof_that_its_stream_has;
+    assert_caught(Bug::ProofFromBeforeJoining, "Fresh broken", late);
 }

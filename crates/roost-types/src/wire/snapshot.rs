@@ -300,6 +300,14 @@ pub struct Update {
     pub proof: Proof,
 }
 
+impl Update {
+    /// Of the keys and values in it.
+    pub fn bytes(&self) -> usize {
+        let deltas = self.deltas.iter().map(|delta| delta.bytes);
+        deltas.chain(self.page.as_ref().map(|page| page.bytes)).fold(0, usize::saturating_add)
+    }
+}
+
 impl News {
     pub fn changed_rows(&self) -> usize {
         let Self::Rows(update) = self else { return 0 };
@@ -309,9 +317,8 @@ impl News {
     /// Deltas that lie between pages must not overtake them.
     fn is_bulk(&self) -> bool {
         let Self::Rows(update) = self else { return false };
-        let deltas = update.deltas.iter().map(|delta| delta.bytes);
-        let bytes: usize = deltas.chain(update.page.as_ref().map(|page| page.bytes)).sum();
-        bytes > SMALL_UPDATE_BYTES || update.unread.as_ref().is_some_and(|key| !key.is_empty())
+        update.bytes() > SMALL_UPDATE_BYTES
+            || update.unread.as_ref().is_some_and(|key| !key.is_empty())
     }
 }
 
