@@ -48,7 +48,7 @@ use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::request::{Delivery, Operation, Problem, Request};
 use roost_types::time::Instant;
 use roost_types::wire::Address;
-use roost_types::wire::snapshot::{Bundle, SnapshotMessage, StreamMessage};
+use roost_types::wire::snapshot::{Bundle, SnapshotMessage, StreamBatch, StreamMessage};
 use roost_types::{Context, PreparedTurn};
 
 use self::answering::decline;
@@ -264,12 +264,17 @@ impl Snapshots {
                     let parts = (&self.regions, &mut self.bundles);
                     self.publisher.on_renewal(cx, shards, parts, renewal, true);
                 }
-                StreamMessage::Batch(batch) => {
-                    batch.entries.iter().for_each(|entry| self.reads.release(&entry.object));
-                    self.subscriptions.on_batch(cx, out, batch);
+                StreamMessage::Batch(batch) => self.on_batch(cx, out, batch),
+                StreamMessage::Packed(batch) => {
+                    batch.unpack().into_iter().for_each(|batch| self.on_batch(cx, out, batch));
                 }
             }
         }
+    }
+
+    fn on_batch(&mut self, cx: &Context, out: &mut Outbox, batch: StreamBatch) {
+        batch.entries.iter().for_each(|entry| self.reads.release(&entry.object));
+        self.subscriptions.on_batch(cx, out, batch);
     }
 
     pub fn next_turn(

@@ -509,5 +509,9 @@ fn enrol(
 }
 
 fn send(cx: &Context, bundles: &mut Bundles, outflow: &Outflow, batch: StreamBatch) {
-    bundles.send(cx, outflow.distributor, StreamMessage::Batch(batch));
+    let message = match cx.map.wire_6_in_force() {
+        true => StreamMessage::Packed(batch.into()),
+        false => StreamMessage::Batch(batch),
+    };
+    bundles.send(cx, outflow.distributor, message);
 }

@@ -10,7 +10,7 @@ use serde::ser::SerializeMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::Patch;
-use super::edit::{Edit, Edits};
+use super::edit::{Edit, Edits, put_number, take_number};
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct PackedPatch {
@@ -32,9 +32,22 @@ impl PackedPatch {
         self.edits().cleared().next().is_some()
     }
 
+    /// Appends it as it lies in memory, which unlike a patch's encoding visits no row.
+    pub fn put_whole(&self, bytes: &mut Vec<u8>) {
+        put_number(bytes, self.edits().cleared().count() + self.rows);
+        bytes.extend_from_slice(&self.edits);
+    }
+
+    /// Takes what [`Self::put_whole`] wrote from the front of `bytes`, which may be anything.
+    pub fn take_whole(bytes: &mut &[u8]) -> Option<Self> {
+        let count = take_number(bytes)?;
+        let edits = Edits::take(bytes, count)?;
+        Some(Self { edits: edits.0.to_vec(), rows: count - edits.cleared().count() })
+    }
+
     fn push(&mut self, edit: Edit<&[u8]>) {
         self.rows += usize::from(matches!(edit, Edit::Set(..)));
-        crate::codec::encode_into(&edit.map(Slice), &mut self.edits);
+        edit.put(&mut self.edits);
     }
 }
 

@@ -11,6 +11,7 @@
 mod common;
 pub mod envelope;
 pub mod objects;
+pub mod packed_batch;
 pub mod packet;
 pub mod raft;
 pub mod residents;

@@ -17,6 +17,7 @@ use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId, Version};
 use crate::request::{Answer, Location};
 use crate::rows::{PackedPatch, Page};
 use crate::time::Instant;
+use crate::wire::packed_batch::PackedBatch;
 use crate::wire::{Address, Priority};
 
 /// Larger updates go behind requests.
@@ -69,9 +70,9 @@ impl SnapshotMessage {
     pub fn is_expendable(&self) -> bool {
         match self {
             Self::News { .. } | Self::Committed { .. } | Self::Answer { .. } => true,
-            Self::Bundle(bundle) => {
-                bundle.messages.iter().all(|message| matches!(message, StreamMessage::Batch(_)))
-            }
+            Self::Bundle(bundle) => bundle.messages.iter().all(|message| {
+                matches!(message, StreamMessage::Batch(_) | StreamMessage::Packed(_))
+            }),
             Self::Shared(_) | Self::Subscribe(_) | Self::Read(_) | Self::AskCommitted { .. } => {
                 false
             }
@@ -98,6 +99,8 @@ pub enum StreamMessage {
     /// A renewal that leaves out objects which the holder still asks for by name. It stops asking for
     /// one by an item with no budget. Since wire version 6.
     Amendment(Renewal),
+    /// In place of every batch, since wire version 6.
+    Packed(PackedBatch),
 }
 
 impl StreamMessage {
@@ -105,6 +108,7 @@ impl StreamMessage {
         match self {
             Self::Renewal(renewal) | Self::Amendment(renewal) => Address::Shard(renewal.shard),
             Self::Batch(batch) => Address::Node(batch.holder),
+            Self::Packed(batch) => Address::Node(batch.holder),
         }
     }
 
@@ -113,11 +117,16 @@ impl StreamMessage {
         match self {
             Self::Renewal(renewal) | Self::Amendment(renewal) => renewal.is_urgent,
             Self::Batch(batch) => batch.is_urgent,
+            Self::Packed(batch) => batch.is_urgent,
         }
     }
 
     fn is_bulk(&self) -> bool {
-        matches!(self, Self::Batch(batch) if batch.entries.iter().any(|it| it.news.is_bulk()))
+        match self {
+            Self::Renewal(_) | Self::Amendment(_) => false,
+            Self::Batch(batch) => batch.is_bulk(),
+            Self::Packed(batch) => batch.is_bulk,
+        }
     }
 }
 
@@ -160,6 +169,12 @@ pub struct StreamBatch {
     pub entries: Vec<ObjectNews>,
     pub seal: Seal,
     pub is_urgent: bool,
+}
+
+impl StreamBatch {
+    pub(super) fn is_bulk(&self) -> bool {
+        self.entries.iter().any(|it| it.news.is_bulk())
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
