@@ -19,7 +19,7 @@ use crate::knobs::Knobs;
 use crate::outbox::Outbox;
 use crate::route::Router;
 use crate::runner::{AllOwners, OwnerMail, Parcel, Ports, Report, Runner, RunnerId, SharedRunner};
-use crate::snapshot::Snapshots;
+use crate::snapshot::{KeeperJob, KeeperReport, Snapshots};
 use crate::turn::{FinishedTurn, Ticket, Turn};
 
 const OWN_RUNNER: RunnerId = RunnerId(0);
@@ -71,7 +71,7 @@ impl Node {
         let (mut shards, mut runners) = (Shards::open(&mut cx, disk)?, Ports::default());
         runners.add(&mut cx, &mut shards);
         Ok(Self {
-            snapshots: Snapshots::new(&cx, &shards),
+            snapshots: Snapshots::new(&mut cx, &shards),
             shards,
             own_runner: Some(Arc::clone(runners.runner(OWN_RUNNER))),
             runners,
@@ -98,6 +98,24 @@ impl Node {
         taken.filter_map(|id| Some((id, runners.take_parcel(cx, shards, id)?)))
     }
 
+    /// From now on the driver [takes](Self::take_keeper_job) the jobs that keep snapshot copies current.
+    pub fn lend_keeper(&mut self) {
+        self.snapshots.lends_keeper = true;
+    }
+
+    /// To be called after either kind of flush.
+    pub fn take_keeper_job(&mut self) -> Option<KeeperJob> {
+        self.snapshots.keeper_job.take()
+    }
+
+    /// As [`Self::handle`], for what such a job has returned.
+    pub fn on_keeper_report(&mut self, now: Now, report: KeeperReport) {
+        let Self { cx, out, shards, snapshots, router, .. } = self;
+        cx.advance(now);
+        snapshots.on_keeper_report(cx, out, (shards, router), report);
+        self.settle();
+    }
+
     /// Runs no more than this many effects at once, where each takes one of few sockets.
     pub fn limit_effects(&mut self, at_once: usize) {
         self.runners.shared.limit_effects(at_once);
@@ -119,9 +137,9 @@ impl Node {
                 }
             }
             Input::Poll(id, request) => router.on_request(cx, out, shards, id, request),
-            Input::Follow(object) => snapshots.follow(cx, out, shards, router, &object),
-            Input::Rest(object) => snapshots.let_rest(&object),
-            Input::Unfollow(object) => snapshots.unfollow(cx, &object),
+            Input::Follow(object) => snapshots.follow(cx, shards, router, object),
+            Input::Rest(object) => snapshots.let_rest(cx, object),
+            Input::Unfollow(object) => snapshots.unfollow(cx, object),
             Input::Peer(from, PeerMessage::Shard(message)) => {
                 if let Some(sent) = message.polled_at(cx.incarnation) {
                     router.on_round_trip(cx, from, sent);
@@ -268,7 +286,6 @@ impl Node {
     }
 
     fn hand_over(&mut self, outputs: &mut Vec<Output>) {
-        self.snapshots.end_batch(&self.cx, &mut self.shards);
         self.snapshots.publish_time(&self.cx);
         self.out.hand_over(outputs);
         outputs.extend(self.router.drain_outgoing().map(|(to, message)| Output::Send(to, message)));
@@ -283,7 +300,7 @@ impl Node {
         let mut outputs = OwnerOutputs::default();
         self.runners.shared.flush(&self.cx, &self.shards, &mut outputs);
         collect(outputs, &mut self.out);
-        self.snapshots.flush(&mut self.cx, &mut self.out, &mut self.shards, &mut self.router);
+        self.snapshots.flush(&mut self.cx, &mut self.out, &self.shards, &mut self.router);
         self.settle();
     }
 
@@ -324,7 +341,7 @@ impl Node {
             has_mail.then(Instant::default),
             self.own_runner.as_ref().and_then(|runner| runner.lock().wake_at()),
             self.runners.shared.wake_at(),
-            self.snapshots.wake_at(),
+            self.snapshots.wake_at(&self.cx, &self.shards),
             self.router.wake_at(),
         ];
         others.into_iter().flatten().fold(self.shards.wake_at(), Instant::min)
@@ -399,7 +416,7 @@ impl Node {
                 (Address::Shard(shard), Message::Delivery(delivery)) => {
                     if let Some(runner) = shards.runner_of(shard) {
                         let mail = (runner, runners.posted(runner));
-                        snapshots.on_delivery(cx, shards, shard, &delivery, mail);
+                        snapshots.on_delivery(cx, shard, &delivery, mail);
                     }
                     deliver(cx, out, runners, (shards, shard), delivery);
                 }

@@ -51,6 +51,11 @@ impl Outbox {
         self.for_driver.extend(outputs);
     }
 
+    pub fn append(&mut self, mut other: Self) {
+        self.messages.append(&mut other.messages);
+        self.for_driver.append(&mut other.for_driver);
+    }
+
     pub fn next_message(&mut self) -> Option<(Address, Message)> {
         self.messages.pop_front()
     }

@@ -6,6 +6,7 @@ use parking_lot::{Condvar, Mutex};
 use roost_core::ids::NodeId;
 use roost_core::io::Input;
 use roost_core::request::Request;
+use roost_core::snapshot::KeeperReport;
 use roost_core::turn::FinishedTurn;
 use tokio::sync::oneshot;
 
@@ -18,6 +19,7 @@ pub enum Event {
     Request(Request, Asker),
     /// From a thread other than the driver's.
     Turn(FinishedTurn),
+    Keeper(Box<KeeperReport>),
     Accepted(Box<Connection>),
     Dialled(NodeId, anyhow::Result<Box<Connection>>),
     /// The faults in force have changed.

@@ -95,6 +95,7 @@ impl Sim {
         process.paused = false;
         self.read_backlog_locally(id);
         self.race_shard_threads(id);
+        self.run_keeper_job(id);
         self.wake(id);
     }
 
@@ -250,6 +251,7 @@ impl Sim {
         }
         self.free_disk(id);
         self.free_shard_threads(id);
+        self.free_keeper(id);
         self.resume(id);
     }
 

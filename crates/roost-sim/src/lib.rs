@@ -38,6 +38,7 @@ mod flaws;
 mod flood;
 mod inspect;
 mod invariants;
+mod keeper_thread;
 mod late_starts;
 mod link;
 mod local_reads;
@@ -165,6 +166,7 @@ enum Event {
     Wake(NodeId),
     WakeShardThread(NodeId, usize),
     Written(NodeId),
+    RunKeeperJob(NodeId),
     /// The node fetches the newest map.
     MapNews(NodeId),
     Patrol,
@@ -300,6 +302,7 @@ impl Sim {
             }
             Event::Wake(id) => self.on_wake(id),
             Event::WakeShardThread(id, at) => self.on_shard_thread_due(id, at),
+            Event::RunKeeperJob(id) => self.run_keeper_job(id),
             Event::Written(id) => self.finish_writing(id),
             Event::MapNews(id) => self.fetch_map(id),
             Event::Patrol => {

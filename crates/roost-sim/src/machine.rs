@@ -11,7 +11,7 @@ use roost_core::codec::MAX_FRAME_BYTES;
 use roost_core::ids::{ClusterId, Incarnation, NodeId};
 use roost_core::io::{Agreement, ClientId, Input, Lifespans, Output, PeerMessage};
 use roost_core::runner::Report;
-use roost_core::snapshot::LocalReader;
+use roost_core::snapshot::{KeeperJob, KeeperReport, LocalReader};
 use roost_core::storage::{Disk, DiskTask, MemoryDisk};
 use roost_core::time::{Instant, Now};
 use roost_core::turn::{FinishedTurn, Turn};
@@ -68,6 +68,9 @@ pub struct Machine {
 pub struct Process {
     pub node: Node,
     pub shard_threads: Vec<ShardThread>,
+    /// It has yet to run.
+    pub keeper_job: Option<KeeperJob>,
+    pub keeper_is_held_up: bool,
     /// They have a thread of their own, so their work takes the node no time.
     pub watches: Watches,
     /// The build that it started with.
@@ -107,6 +110,7 @@ pub enum Arrival {
     },
     SlowTurn(Box<FinishedTurn>),
     Report(Box<Report>),
+    Keeper(Box<KeeperReport>),
     Watch(Box<WatchInput>),
 }
 
@@ -143,6 +147,10 @@ impl Process {
                 Arrival::Report(report) => {
                     work.hand_offs += 1;
                     self.node.on_report(now, *report);
+                }
+                Arrival::Keeper(report) => {
+                    work.hand_offs += 2;
+                    self.node.on_keeper_report(now, *report);
                 }
                 Arrival::SlowTurn(turn) => self.node.finish_turn(now, *turn),
                 Arrival::Watch(input) => self.watches.handle(now.instant, &*self.classes, *input),
@@ -239,11 +247,16 @@ impl Sim {
         });
         setting.into_iter().for_each(|setting| node.carry_on_time(setting));
         let runners = node.take_runners(self.shard_threads);
+        if !runners.is_empty() {
+            node.lend_keeper();
+        }
         self.time_errors.on_start(self.now, id, &node.context().clock);
         machine.process = Some(Process {
             reader: LocalReader::new(node.snapshots().views().clone()),
             node,
             shard_threads: runners.into_iter().map(ShardThread::new).collect(),
+            keeper_job: None,
+            keeper_is_held_up: false,
             watches: Watches::default(),
             classes,
             reads_ahead: BTreeMap::new(),
@@ -378,6 +391,7 @@ impl Sim {
                 process.cadence.on_batch(now.instant, &outputs);
             }
             work.hand_offs += self.post_parcels(id);
+            self.post_keeper_job(id);
         }
         let starvation = self.machines[id.0 as usize].starvation;
         let process = self.machines[id.0 as usize].process.as_mut().expect("it is running");

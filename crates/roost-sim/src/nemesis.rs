@@ -219,7 +219,12 @@ impl Nemesis {
             }
             Fault::PowerCut => self.cut_power(sim),
             Fault::Pause if sim.has_shard_threads(victim) && sim.dice.bool() => {
-                self.stop(sim, victim, Sim::hold_up_shard_threads)
+                let of_keeper = sim.dice.chance(0.25);
+                self.stop(
+                    sim,
+                    victim,
+                    if of_keeper { Sim::hold_up_keeper } else { Sim::hold_up_shard_threads },
+                )
             }
             Fault::Pause => self.stop(sim, victim, Sim::pause),
             Fault::HungDisk => self.stop(sim, victim, Sim::hang_disk),

@@ -242,7 +242,7 @@ impl Sim {
         took
     }
 
-    fn time_in_post(&mut self) -> Duration {
+    pub(crate) fn time_in_post(&mut self) -> Duration {
         match self.dice.chance(self.hazards.late_post) {
             true => self.delay(),
             false => us(self.dice.u64(..2) * self.dice.u64(..30)),

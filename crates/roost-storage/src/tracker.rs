@@ -10,7 +10,7 @@ use roost_types::rows::edit::{Edit, Edits};
 
 use super::{Patch, Space, SpaceView, Storage, WriteSet};
 
-/// One thread alone may use it.
+/// One thread at a time may use it.
 pub struct Tracker<'a>(pub(super) &'a Storage);
 
 /// The tracked spaces of all shards that have changed. Nothing is locked under this lock.
@@ -52,6 +52,11 @@ impl Tracker<'_> {
             let changes = tracked.map(|tracked| std::mem::take(&mut tracked.changes));
             (changes.unwrap_or_default(), committed.view.space(space))
         })
+    }
+
+    /// Any thread may ask this.
+    pub fn has_touched(&self) -> bool {
+        !self.0.0.news.touched.lock().is_empty()
     }
 
     /// The tracked spaces in which any row has changed since the last call.

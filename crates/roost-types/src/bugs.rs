@@ -103,6 +103,8 @@ pub enum Bug {
     UnwatchedRemoval,
     /// A leader goes on proving a resting copy though its object has changed.
     UnwokenCopy,
+    /// A node sends what a late keeper has read from a shard that it no longer leads.
+    BatchOfLostLead,
     /// A leader runs objects with an earlier deploy than its shard has used.
     UnheededDeploy,
     /// A shard hands an object over without saying which deploy it has used.

@@ -12,6 +12,7 @@ use roost_types::{Code, Context, PreparedTurn, TurnResult};
 
 use super::Snapshots;
 use super::freshness::Moment;
+use super::keeper::KeeperMail;
 use super::members::Members;
 use super::published::AnsweredRead;
 use super::reads::{Read, Reader};
@@ -60,8 +61,9 @@ impl Snapshots {
                     match origin.owner.zip(live) {
                         Some((owner, live)) => {
                             let missed = self.reads.hold(cx, read, owner, live.push_interval);
-                            missed.inspect(|it| {
-                                self.subscriptions.on_missed_read(&it.question.object)
+                            missed.inspect(|read| {
+                                let mail = KeeperMail::Missed(read.question.object.clone());
+                                self.keeper.post(cx.now.instant, mail);
                             })
                         }
                         None => Some(read),
@@ -114,7 +116,8 @@ impl Snapshots {
             Reader::Client(_) => self.nearer_holder(cx, router, object, location),
         };
         if read.wait_until.is_none() {
-            self.count_copy_read(cx, object, location, holder == Some(cx.me));
+            let (object, is_regional) = (object.clone(), holder == Some(cx.me));
+            self.keeper.post(cx.now.instant, KeeperMail::Read { object, location, is_regional });
         }
         (copy, holder.filter(|&holder| holder != cx.me))
     }
@@ -133,7 +136,11 @@ impl Snapshots {
                         self.members.on_read_ahead(shard);
                     }
                 }
-                None => self.count_copy_read(cx, &object, Some(location), false),
+                None => {
+                    let read =
+                        KeeperMail::Read { object, location: Some(location), is_regional: false };
+                    self.keeper.post(cx.now.instant, read);
+                }
             }
         }
     }
@@ -148,20 +155,7 @@ impl Snapshots {
     ) {
         self.members.on_read(cx.now.instant, shards, shard, object);
         if shards.leads(shard) {
-            self.own_reads.push((shard, object.clone()));
-        }
-    }
-
-    fn count_copy_read(
-        &mut self,
-        cx: &Context,
-        object: &ObjectKey,
-        location: Option<Location>,
-        is_holder: bool,
-    ) {
-        self.subscriptions.on_read(cx.now.instant, object, location);
-        if is_holder || self.subscriptions.get(object).is_some_and(|it| it.is_shared) {
-            self.subscriptions.on_regional_read(cx, &self.regions, object);
+            self.on_use(cx, shard, object, cx.site());
         }
     }
 

@@ -11,7 +11,8 @@
 //!
 //! A leader's `publisher` sends each holder one stream of changes for each shard. Its ends are an
 //! `outflow` and an `inflow`, and a region's streams share packets in `bundles`. A holder's `feed`
-//! passes single objects on to the nodes that watch them or read them often.
+//! passes single objects on to the nodes that watch them or read them often. All of that but the
+//! bundles is the `keeper`'s, which can have a thread of its own.
 
 mod answering;
 mod answers;
@@ -22,11 +23,15 @@ mod demand;
 mod feed;
 mod freshness;
 mod inflow;
+mod keeper;
+mod keeper_port;
+mod led_shards;
 mod local;
 mod members;
 mod outflow;
 mod outline;
 mod pace;
+mod prompts;
 mod published;
 mod publisher;
 mod reads;
@@ -44,11 +49,11 @@ use std::time::Duration;
 use roost_raft::{RunnerId, Shards};
 use roost_storage::RowsProof;
 use roost_types::cluster::Regions;
-use roost_types::ids::{ObjectKey, ShardId};
+use roost_types::ids::{ObjectKey, ShardId, SiteId};
 use roost_types::request::{Delivery, Operation, Problem, Request};
 use roost_types::time::Instant;
 use roost_types::wire::Address;
-use roost_types::wire::snapshot::{Bundle, SnapshotMessage, StreamBatch, StreamMessage};
+use roost_types::wire::snapshot::SnapshotMessage;
 use roost_types::{Context, PreparedTurn};
 
 use self::answering::decline;
@@ -56,14 +61,16 @@ use self::bundles::Bundles;
 pub(crate) use self::freshness::FRESH_FOR;
 pub use self::freshness::Moment;
 use self::freshness::proof_ends;
+use self::keeper::{Keeper, KeeperMail, KeeperOutputs};
+pub use self::keeper::{KeeperJob, KeeperReport, SnapshotStats};
+use self::keeper_port::KeeperPort;
 pub use self::local::{Handled, LocalMiss, LocalReader, RETRY_AFTER};
 use self::members::Members;
+use self::prompts::Prompts;
 pub use self::published::PublishedViews;
-use self::publisher::Publisher;
 use self::reads::{Read, Reader, Reads};
 use self::relief::OwnerRelief;
 use self::sharing::LastSeen;
-use self::subscriptions::{NodeParts, Subscriptions};
 pub(crate) use self::turns::SnapshotTicket;
 use self::turns::Turns;
 use crate::io::{ClientId, Watch};
@@ -80,42 +87,35 @@ pub struct Snapshots {
     members: Members,
     relief: OwnerRelief,
     regions: Regions,
-    subscriptions: Subscriptions,
-    publisher: Publisher,
+    keeper: KeeperPort,
+    /// The driver runs the keeper's jobs. Otherwise each runs within a flush.
+    pub(crate) lends_keeper: bool,
+    pub(crate) keeper_job: Option<KeeperJob>,
+    prompts: Prompts,
     bundles: Bundles,
     /// When this gateway last took a request that only the object's owner may answer.
     asked_owner_at: LastSeen<Instant, { 1 << 12 }>,
-    /// Snapshot reads of the shards that this node leads, which the publisher has yet to count.
-    own_reads: Vec<(ShardId, ObjectKey)>,
-}
-
-/// What a node holds for snapshot reads, beyond the shards that it is a member of.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct SnapshotStats {
-    pub whole_copies: usize,
-    /// The memory of all copies, with those that are still filling.
-    pub bytes: usize,
-    /// The nodes that it feeds as a leader.
-    pub subscribers: usize,
-    /// How many objects rest in the streams that feed it, and in those that it feeds.
-    pub resting: (usize, usize),
+    /// The site that last used each object of the shards that this node leads.
+    last_user: LastSeen<SiteId, { 1 << 16 }>,
 }
 
 impl Snapshots {
-    pub fn new(cx: &Context, shards: &Shards) -> Self {
+    pub fn new(cx: &mut Context, shards: &Shards) -> Self {
         let views = Arc::new(PublishedViews::new(cx, shards.storage()));
         Self {
-            subscriptions: Subscriptions::new(views.clone()),
+            keeper: KeeperPort::new(Keeper::new(cx, views.clone())),
+            lends_keeper: false,
+            keeper_job: None,
             views,
             reads: Reads::default(),
             turns: Turns::default(),
             members: Members::default(),
             relief: OwnerRelief::default(),
             regions: Regions::default(),
-            publisher: Publisher::default(),
+            prompts: Prompts::default(),
             bundles: Bundles::default(),
             asked_owner_at: LastSeen::default(),
-            own_reads: Vec::new(),
+            last_user: LastSeen::default(),
         }
     }
 
@@ -158,64 +158,74 @@ impl Snapshots {
     pub fn on_delivery(
         &mut self,
         cx: &Context,
-        shards: &mut Shards,
         shard: ShardId,
         delivery: &Delivery,
         mail: (RunnerId, usize),
     ) {
         let Some(gateway) = cx.map.find_node(delivery.reply_to.gateway) else { return };
-        let object = (shard, &delivery.request.object);
-        self.regions.follow(&cx.map);
-        self.publisher.on_use(cx, shards, &self.regions, object, gateway.site);
-        self.publisher.on_request(cx, &self.regions, object, gateway.site, mail);
+        self.on_use(cx, shard, &delivery.request.object, gateway.site);
+        if self.keeper.is_feeding() {
+            self.prompts.on_request(cx, (shard, &delivery.request.object), gateway.site, mail);
+        }
+    }
+
+    /// Notes that a site uses the object. If another did last, the object is shared.
+    fn on_use(&mut self, cx: &Context, shard: ShardId, object: &ObjectKey, site: SiteId) {
+        if self.last_user.replace(object, site).is_some_and(|last| last != site)
+            && self.keeper.is_feeding()
+        {
+            self.keeper.post(cx.now.instant, KeeperMail::UsedInTurn(shard, object.clone()));
+        }
     }
 
     /// A runner has reported. `has_read` says which mail, as numbered for `on_delivery`, it has seen.
     pub fn on_report(&mut self, has_read: impl Fn(RunnerId, usize) -> bool) {
-        self.publisher.on_report(has_read);
+        self.prompts.on_report(has_read);
     }
 
     pub fn follow(
         &mut self,
         cx: &Context,
-        out: &mut Outbox,
         shards: &Shards,
         router: &mut Router,
-        object: &ObjectKey,
+        object: ObjectKey,
     ) {
-        let location = router.locate(cx, shards, object);
-        let subscription = self.subscriptions.open(cx.now.instant, object, location);
-        (subscription.is_watched, subscription.may_rest) = (true, false);
-        subscription.tell_watches(cx, out);
+        let location = router.locate(cx, shards, &object);
+        self.keeper.post(cx.now.instant, KeeperMail::Follow(object, location));
     }
 
-    pub fn let_rest(&mut self, object: &ObjectKey) {
-        self.subscriptions.get(object).into_iter().for_each(|it| it.may_rest = true);
+    pub fn let_rest(&mut self, cx: &Context, object: ObjectKey) {
+        self.keeper.post(cx.now.instant, KeeperMail::Rest(object));
     }
 
-    pub fn unfollow(&mut self, cx: &Context, object: &ObjectKey) {
-        self.subscriptions.wake(cx.now.instant, object);
-        self.subscriptions.get(object).into_iter().for_each(|it| it.is_watched = false);
+    pub fn unfollow(&mut self, cx: &Context, object: ObjectKey) {
+        self.keeper.post(cx.now.instant, KeeperMail::Unfollow(object));
     }
 
     pub fn on_message(
         &mut self,
         cx: &mut Context,
         out: &mut Outbox,
-        shards: &mut Shards,
+        shards: &Shards,
         router: &mut Router,
         to: Address,
         message: SnapshotMessage,
     ) {
-        self.regions.follow(&cx.map);
+        let now = cx.now.instant;
         match (to, message) {
-            (_, SnapshotMessage::Bundle(bundle)) => self.on_bundle(cx, out, shards, to, bundle),
+            (_, SnapshotMessage::Bundle(bundle)) => {
+                for message in bundle.messages {
+                    match message.destination() == to {
+                        true => self.keeper.post(now, KeeperMail::Stream(message)),
+                        false => self.bundles.distribute(cx, message),
+                    }
+                }
+            }
             (_, SnapshotMessage::Subscribe(request)) => {
-                self.subscriptions.on_subscribe(cx, out, *request)
+                self.keeper.post(now, KeeperMail::Subscribe(request))
             }
             (_, SnapshotMessage::News { object, news }) => {
-                self.subscriptions.on_news(cx, out, &object, news);
-                self.reads.release(&object);
+                self.keeper.post(now, KeeperMail::News(object, news))
             }
             (_, SnapshotMessage::Read(read)) => self.on_regional_read(cx, *read),
             (_, SnapshotMessage::Answer { id, answer }) => {
@@ -224,12 +234,10 @@ impl Snapshots {
             (Address::Shard(shard), SnapshotMessage::AskCommitted { from, stamp, read }) => {
                 Members::on_question(cx, out, shards, shard, from, stamp);
                 let Some(site) = cx.map.find_node(from).map(|node| node.site) else { return };
-                for object in &read {
-                    self.publisher.on_use(cx, shards, &self.regions, (shard, object), site);
-                }
+                read.iter().for_each(|object| self.on_use(cx, shard, object, site));
             }
             (Address::Shard(shard), SnapshotMessage::Shared(object)) => {
-                self.publisher.on_shared(cx, shards, &self.regions, (shard, &object));
+                self.keeper.post(now, KeeperMail::Shared(shard, object))
             }
             (
                 Address::Node(_),
@@ -245,36 +253,35 @@ impl Snapshots {
         }
     }
 
-    fn on_bundle(
+    pub fn on_keeper_report(
         &mut self,
         cx: &Context,
         out: &mut Outbox,
-        shards: &mut Shards,
-        to: Address,
-        bundle: Bundle,
+        (shards, router): (&Shards, &mut Router),
+        report: KeeperReport,
     ) {
-        for message in bundle.messages {
-            match message {
-                _ if message.destination() != to => self.bundles.distribute(cx, message),
-                StreamMessage::Renewal(renewal) => {
-                    let parts = (&self.regions, &mut self.bundles);
-                    self.publisher.on_renewal(cx, shards, parts, renewal, false);
-                }
-                StreamMessage::Amendment(renewal) => {
-                    let parts = (&self.regions, &mut self.bundles);
-                    self.publisher.on_renewal(cx, shards, parts, renewal, true);
-                }
-                StreamMessage::Batch(batch) => self.on_batch(cx, out, batch),
-                StreamMessage::Packed(batch) => {
-                    batch.unpack().into_iter().for_each(|batch| self.on_batch(cx, out, batch));
-                }
-            }
-        }
+        let KeeperOutputs { out: theirs, streamed, updated, doubted } =
+            self.keeper.on_report(shards, report);
+        out.append(theirs);
+        streamed.into_iter().for_each(|(via, message)| self.bundles.send(cx, via, message));
+        updated.iter().for_each(|object| self.reads.release(object));
+        doubted.into_iter().for_each(|shard| router.inquire(cx, shards, shard));
     }
 
-    fn on_batch(&mut self, cx: &Context, out: &mut Outbox, batch: StreamBatch) {
-        batch.entries.iter().for_each(|entry| self.reads.release(&entry.object));
-        self.subscriptions.on_batch(cx, out, batch);
+    fn start_keeper_job(
+        &mut self,
+        cx: &Context,
+        out: &mut Outbox,
+        (shards, router): (&Shards, &mut Router),
+    ) {
+        let sites = self.regions.holding_sites(&cx.map, cx.site()).iter();
+        let holders = sites.flat_map(|&site| &cx.map.site(site).nodes).copied();
+        let unresponsive = holders.filter(|&node| node != cx.me && !router.is_responsive(cx, node));
+        let job = self.keeper.make_job(cx, shards, unresponsive.collect());
+        match self.lends_keeper {
+            true => self.keeper_job = Some(job),
+            false => self.on_keeper_report(cx, out, (shards, router), job.run()),
+        }
     }
 
     pub fn next_turn(
@@ -293,7 +300,7 @@ impl Snapshots {
         &mut self,
         cx: &mut Context,
         out: &mut Outbox,
-        shards: &mut Shards,
+        shards: &Shards,
         router: &mut Router,
     ) {
         let now = cx.now.instant;
@@ -311,31 +318,24 @@ impl Snapshots {
         }
         self.count_local_reads(cx, shards);
         self.members.flush(cx, out, shards, &self.views, &mut self.reads.ready);
-        for (shard, object) in self.own_reads.drain(..) {
-            self.publisher.on_use(cx, shards, &self.regions, (shard, &object), cx.site());
+        self.prompts.flush(now, shards, &mut self.keeper);
+        for shard in router.take_newly_led() {
+            self.keeper.post(now, KeeperMail::NewLeader(shard));
         }
-        self.publisher.take_renewals(cx, shards, (&self.regions, &mut self.bundles));
-        self.publisher.flush(cx, out, shards, &mut self.bundles);
-        self.subscriptions.withdraw_outdated(cx, out);
-        let mut parts =
-            NodeParts { shards, router, regions: &self.regions, bundles: &mut self.bundles };
-        self.subscriptions.flush(cx, out, &mut parts);
+        if self.keeper.wake_at(cx, shards).is_some_and(|at| at <= now) {
+            self.start_keeper_job(cx, out, (shards, router));
+        }
         self.bundles.flush(cx, out);
     }
 
-    /// Called after all else in a batch, since anything before may commit.
-    pub fn end_batch(&mut self, cx: &Context, shards: &mut Shards) {
-        self.publisher.note_changes(cx, shards);
-    }
-
-    pub fn wake_at(&self) -> Option<Instant> {
+    pub fn wake_at(&self, cx: &Context, shards: &Shards) -> Option<Instant> {
         let timers = [
             self.reads.wake_at(),
             self.turns.wake_at(),
             self.members.wake_at(),
-            self.publisher.wake_at(),
+            self.prompts.wake_at(),
             self.bundles.wake_at(),
-            self.subscriptions.wake_at(),
+            self.keeper.wake_at(cx, shards),
         ];
         timers.into_iter().flatten().min()
     }
@@ -345,14 +345,17 @@ impl Snapshots {
     /// If its parts disagree.
     pub fn validate(&self) {
         self.reads.validate();
-        self.subscriptions.validate();
-        self.publisher.validate();
+        self.keeper.validate();
         self.bundles.validate();
     }
 
+    /// Up to a second old while the keeper is out on a job.
     pub fn stats(&self) -> SnapshotStats {
-        let (whole_copies, bytes) = self.subscriptions.stats();
-        let resting = (self.subscriptions.resting(), self.publisher.resting());
-        SnapshotStats { whole_copies, bytes, subscribers: self.publisher.holders(), resting }
+        self.keeper.stats()
+    }
+
+    /// Since when the keeper has been out on a job. Watches hear of nothing later until it is back.
+    pub fn keeper_out_since(&self) -> Option<Instant> {
+        self.keeper.out_since()
     }
 }

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_objects::TenantRows;
-use roost_raft::Shards;
 use roost_storage::copier::Page;
 use roost_types::Context;
 use roost_types::collections::{Map, Set};
@@ -23,7 +22,8 @@ use roost_types::wire::snapshot::{
 
 use super::cursor::SubscriberCursor;
 use super::demand::{SHARED_BYTES, push_interval};
-use super::freshness::{Echo, next_beat, own_proof};
+use super::freshness::{Echo, next_beat};
+use super::led_shards::LedShards;
 use super::source::{PublishedObject, PublishedObjects};
 
 /// A proof must last until the next arrives. Of its 1,750 ms, up to 400 go on the round trip, 300
@@ -142,7 +142,7 @@ impl Outflow {
     pub fn renew(
         &mut self,
         cx: &Context,
-        shards: &mut Shards,
+        shards: &LedShards,
         sources: &mut PublishedObjects,
         renewal: Renewal,
         is_amendment: bool,
@@ -261,10 +261,6 @@ impl Outflow {
         self.awake.iter().filter_map(|object| self.streamed_objects.get_key_value(object))
     }
 
-    pub fn has(&self, object: &ObjectKey) -> bool {
-        self.streamed_objects.contains_key(object)
-    }
-
     pub fn validate(&self) {
         let parts = self.streamed_objects.values().map(|streamed| streamed.digest_part);
         assert_eq!(self.digest, parts.fold(VersionDigest::default(), VersionDigest::with));
@@ -331,12 +327,12 @@ impl Outflow {
     pub fn sealed_batch(
         &mut self,
         cx: &Context,
-        shards: &mut Shards,
+        shards: &LedShards,
         sources: &mut PublishedObjects,
         is_urgent: bool,
     ) -> StreamBatch {
         let mut draft =
-            self.draft(cx, shards, sources, cx.scheduler.limits.small_copy_bytes(), is_urgent);
+            self.draft(shards, sources, cx.scheduler.limits.small_copy_bytes(), is_urgent);
         let mut streamed_objects = std::mem::take(&mut self.streamed_objects);
         for object in std::mem::take(&mut self.awake) {
             let Some(streamed) = streamed_objects.get_mut(&object) else { continue };
@@ -375,7 +371,7 @@ impl Outflow {
     pub fn push(
         &mut self,
         cx: &Context,
-        shards: &mut Shards,
+        shards: &LedShards,
         sources: &mut PublishedObjects,
         objects: &[ObjectKey],
     ) -> Option<StreamBatch> {
@@ -386,7 +382,7 @@ impl Outflow {
     pub fn pages(
         &mut self,
         cx: &Context,
-        shards: &mut Shards,
+        shards: &LedShards,
         sources: &mut PublishedObjects,
     ) -> Option<(StreamBatch, usize)> {
         let mut filling: Vec<_> =
@@ -401,12 +397,12 @@ impl Outflow {
     fn partial_batch(
         &mut self,
         cx: &Context,
-        shards: &mut Shards,
+        shards: &LedShards,
         sources: &mut PublishedObjects,
         objects: &[ObjectKey],
         page_bytes: usize,
     ) -> Option<(StreamBatch, usize)> {
-        let mut draft = self.draft(cx, shards, sources, page_bytes, true);
+        let mut draft = self.draft(shards, sources, page_bytes, true);
         for object in objects {
             if page_bytes > 0 && draft.spare_bytes == 0 {
                 break;
@@ -439,13 +435,12 @@ impl Outflow {
 
     fn draft(
         &self,
-        cx: &Context,
-        shards: &Shards,
+        shards: &LedShards,
         sources: &PublishedObjects,
         page_bytes: usize,
         is_urgent: bool,
     ) -> OpenBatch {
-        let proof = self.echo.proof(own_proof(cx, shards, sources.shard));
+        let proof = self.echo.proof(shards.fresh_until(sources.shard));
         OpenBatch { entries: Vec::new(), proof, spare_bytes: page_bytes, is_urgent }
     }
 
@@ -453,7 +448,7 @@ impl Outflow {
     fn add_news(
         &mut self,
         cx: &Context,
-        shards: &mut Shards,
+        shards: &LedShards,
         sources: &mut PublishedObjects,
         draft: &mut OpenBatch,
         object: &ObjectKey,

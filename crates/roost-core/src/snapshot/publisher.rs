@@ -3,31 +3,26 @@
 //! Changes wait for the stream's beat, unless somebody is waiting for them:
 //!
 //! - An object that is asked for by name is pushed as often as its reads or watches pay for.
-//! - An answer to a far gateway puts that session ahead of its region's copy, so the version is
-//!   pushed there at once, and arrives about when the answer does.
+//! - A version that a far gateway has been shown gets a [prompt push](super::prompts).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use roost_raft::{RunnerId, Shards};
-use roost_storage::Space;
 use roost_storage::copier::RoundRobin;
 use roost_types::Context;
 use roost_types::bugs::Bug;
 use roost_types::cluster::Regions;
-use roost_types::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId};
+use roost_types::ids::{NodeId, ObjectKey, ShardId, Term};
 use roost_types::time::{Instant, earliest};
 use roost_types::wire::Address;
 use roost_types::wire::snapshot::{
     ClassHash, News, Renewal, Seal, SnapshotMessage, StreamBatch, StreamMessage,
 };
 
-use super::bundles::Bundles;
 use super::demand::PUSH_EVERY;
+use super::led_shards::LedShards;
 use super::outflow::Outflow;
 use super::pace::UpkeepPace;
-use super::reads::PROMPT_DELAY;
-use super::sharing::LastSeen;
 use super::source::{PublishedObject, PublishedObjects};
 use crate::outbox::Outbox;
 
@@ -39,16 +34,11 @@ const STREAM: Duration = Duration::from_secs(7);
 const PUSH_WAIT_PER_REGION: Duration = Duration::from_millis(6);
 const LONGEST_PUSH_WAIT: Duration = Duration::from_millis(180);
 
-/// Prompt pushes are gathered for this long after the last.
-const PROMPT_EVERY: Duration = Duration::from_millis(5);
-const MAX_PROMPTS: usize = 1024;
-
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Publisher {
     shards: BTreeMap<ShardId, PublishedShard>,
-    last_user: LastSeen<SiteId, { 1 << 16 }>,
     /// No later than any stream's beat.
     beat_at: Option<Instant>,
     beat_pace: UpkeepPace,
@@ -60,18 +50,13 @@ pub struct Publisher {
     next_push_at: Instant,
     /// From the last push until then.
     push_wait: Duration,
-    /// Each waits for its runner to read the mail with this number, before which its turn cannot run.
-    early_prompts: Vec<((RunnerId, usize), PromptPush)>,
-    prompts: Vec<PromptPush>,
-    next_prompt_at: Instant,
-    /// A prompt is waiting only for `next_prompt_at`.
-    prompt_due: bool,
     sweep_at: Instant,
     pages: RoundRobin<(ShardId, NodeId)>,
 }
 
 /// One shard that this node leads.
 struct PublishedShard {
+    term: Option<Term>,
     sources: PublishedObjects,
     outflows: BTreeMap<NodeId, Outflow>,
     /// Since the last push.
@@ -84,14 +69,6 @@ struct WaitingRenewal {
     is_amendment: bool,
 }
 
-struct PromptPush {
-    shard: ShardId,
-    holder: NodeId,
-    object: ObjectKey,
-    /// The last entry that the request can have seen. Known once its turn has run.
-    awaits: Option<LogIndex>,
-}
-
 impl Publisher {
     /// A renewal says all that the holder wants, so it replaces one that still waits. Only an inventory
     /// replaces an inventory. The stream recovers from either as from a lost one. An amendment adds
@@ -99,8 +76,8 @@ impl Publisher {
     pub fn on_renewal(
         &mut self,
         cx: &Context,
-        shards: &mut Shards,
-        parts: (&Regions, &mut Bundles),
+        shards: &LedShards,
+        parts: (&Regions, &mut Vec<(NodeId, StreamMessage)>),
         mut renewal: Renewal,
         is_amendment: bool,
     ) {
@@ -126,8 +103,8 @@ impl Publisher {
     pub fn take_renewals(
         &mut self,
         cx: &Context,
-        shards: &mut Shards,
-        (regions, bundles): (&Regions, &mut Bundles),
+        shards: &LedShards,
+        (regions, streamed): (&Regions, &mut Vec<(NodeId, StreamMessage)>),
     ) {
         while self.renewal_pace.allows(cx.now.instant)
             && let Some(WaitingRenewal { came_at, renewal, is_amendment }) =
@@ -136,7 +113,7 @@ impl Publisher {
             let shard = renewal.shard;
             if shards.leads(shard) {
                 self.take_cost(shard);
-                self.renew(cx, shards, (regions, bundles), renewal, is_amendment);
+                self.renew(cx, shards, (regions, streamed), renewal, is_amendment);
                 let cost = self.take_cost(shard);
                 self.renewal_pace.charge(cx.now.instant, came_at, cost);
             }
@@ -150,8 +127,8 @@ impl Publisher {
     fn renew(
         &mut self,
         cx: &Context,
-        shards: &mut Shards,
-        (regions, bundles): (&Regions, &mut Bundles),
+        shards: &LedShards,
+        (regions, streamed): (&Regions, &mut Vec<(NodeId, StreamMessage)>),
         renewal: Renewal,
         is_amendment: bool,
     ) {
@@ -159,9 +136,9 @@ impl Publisher {
         if !cx.map.has_node(holder) || !cx.map.has_node(distributor) {
             return;
         }
-        self.note_changes(cx, shards);
         let PublishedShard { sources, outflows, .. } =
             self.shards.entry(shard).or_insert_with(|| PublishedShard {
+                term: shards.term(shard),
                 sources: PublishedObjects::new(shard),
                 outflows: BTreeMap::new(),
                 changed: BTreeSet::new(),
@@ -184,7 +161,7 @@ impl Publisher {
         }
         if renewed.needs_answer {
             let batch = outflow.sealed_batch(cx, shards, sources, true);
-            send(cx, bundles, outflow, batch);
+            send(cx, streamed, outflow, batch);
         }
         if outflow.wants_pages() {
             self.pages.enlist(&(shard, holder));
@@ -193,18 +170,14 @@ impl Publisher {
         renewed.newly_shared.iter().for_each(|object| enrol(cx, regions, outflows, object));
     }
 
-    /// Notes that a site uses the object. If another did last, the object is shared.
+    /// The object has been used from two sites in turn, so it is shared.
     pub fn on_use(
         &mut self,
         cx: &Context,
-        shards: &mut Shards,
+        shards: &LedShards,
         regions: &Regions,
         (shard, object): (ShardId, &ObjectKey),
-        site: SiteId,
     ) {
-        if self.last_user.replace(object, site).is_none_or(|last| last == site) {
-            return;
-        }
         let Some(PublishedShard { sources, outflows, .. }) = self.shards.get_mut(&shard) else {
             return;
         };
@@ -228,7 +201,7 @@ impl Publisher {
     pub fn on_shared(
         &mut self,
         cx: &Context,
-        shards: &mut Shards,
+        shards: &LedShards,
         regions: &Regions,
         (shard, object): (ShardId, &ObjectKey),
     ) {
@@ -238,34 +211,35 @@ impl Publisher {
         }
     }
 
-    /// Plans a prompt push for the region of a gateway that is about to be answered.
-    pub fn on_request(
+    /// Pushes the object to one holder, if that has yet to hear of its version.
+    pub fn push_now(
         &mut self,
         cx: &Context,
-        regions: &Regions,
-        (shard, object): (ShardId, &ObjectKey),
-        site: SiteId,
-        mail: (RunnerId, usize),
+        shards: &LedShards,
+        streamed: &mut Vec<(NodeId, StreamMessage)>,
+        (shard, object): (ShardId, ObjectKey),
+        holder: NodeId,
     ) {
-        if cx.map.rtt(cx.site(), site) > PROMPT_DELAY
-            && self.early_prompts.len() + self.prompts.len() < MAX_PROMPTS
-            && let Some(published) = self.shards.get(&shard)
-            && let Some(holder) = regions.holder(&cx.map, site, object)
-            && published.outflows.get(&holder).is_some_and(|outflow| outflow.has(object))
+        if let Some(PublishedShard { sources, outflows, .. }) = self.shards.get_mut(&shard)
+            && let Some(outflow) = outflows.get_mut(&holder)
+            && let Some(batch) = outflow.push(cx, shards, sources, &[object])
         {
-            let prompt = PromptPush { shard, holder, object: object.clone(), awaits: None };
-            self.early_prompts.push((mail, prompt));
+            send(cx, streamed, outflow, batch);
         }
     }
 
-    pub fn on_report(&mut self, has_read: impl Fn(RunnerId, usize) -> bool) {
-        let read =
-            self.early_prompts.extract_if(.., |((runner, mail), _)| has_read(*runner, *mail));
-        self.prompts.extend(read.map(|(_, prompt)| prompt));
+    /// Must begin each job, whose proofs cover every commit before it.
+    pub fn catch_up(
+        &mut self,
+        cx: &Context,
+        shards: &LedShards,
+        streamed: &mut Vec<(NodeId, StreamMessage)>,
+    ) {
+        self.note_changes(cx, shards);
+        self.sweep(cx, shards, streamed);
     }
 
-    /// Must come between any commit and the next batch, whose proof covers that commit.
-    pub fn note_changes(&mut self, cx: &Context, shards: &mut Shards) {
+    fn note_changes(&mut self, cx: &Context, shards: &LedShards) {
         for PublishedShard { sources, outflows, .. } in self.shards.values_mut() {
             while let Some((object, source)) = sources.pop_overdue(cx.now.wall) {
                 wake(outflows, &object, source);
@@ -287,27 +261,24 @@ impl Publisher {
         &mut self,
         cx: &mut Context,
         out: &mut Outbox,
-        shards: &mut Shards,
-        bundles: &mut Bundles,
+        shards: &LedShards,
+        streamed: &mut Vec<(NodeId, StreamMessage)>,
     ) {
         if self.shards.is_empty() {
             return;
         }
         let now = cx.now.instant;
-        self.note_changes(cx, shards);
-        self.sweep(cx, shards, bundles);
         if self.next_push_at <= now {
-            self.push(cx, out, shards, bundles);
+            self.push(cx, out, shards, streamed);
         }
-        self.prompt(cx, shards, bundles);
         if self.beat_at.is_some_and(|at| at <= now) {
-            self.beat(cx, shards, bundles);
+            self.beat(cx, shards, streamed);
         }
         while let Some(key @ (shard, holder)) = self.pages.begin_turn(now, &mut cx.scheduler) {
             let cost = self.shards.get_mut(&shard).and_then(|published| {
                 let outflow = published.outflows.get_mut(&holder)?;
                 let (batch, cost) = outflow.pages(cx, shards, &mut published.sources)?;
-                send(cx, bundles, outflow, batch);
+                send(cx, streamed, outflow, batch);
                 Some(cost)
             });
             self.pages.end_turn(&mut cx.scheduler, key, cost);
@@ -315,17 +286,22 @@ impl Publisher {
     }
 
     /// Ends the streams that have lapsed, and those of shards that this node no longer leads.
-    fn sweep(&mut self, cx: &Context, shards: &mut Shards, bundles: &mut Bundles) {
+    fn sweep(
+        &mut self,
+        cx: &Context,
+        shards: &LedShards,
+        streamed: &mut Vec<(NodeId, StreamMessage)>,
+    ) {
         let now = cx.now.instant;
         let is_due = self.sweep_at <= now;
         if is_due {
             self.sweep_at = now + SWEEP_EVERY;
         }
-        self.shards.retain(|&shard, PublishedShard { sources, outflows, .. }| {
-            if !shards.leads(shard) {
+        self.shards.retain(|&shard, PublishedShard { term, sources, outflows, .. }| {
+            if shards.term(shard) != *term {
                 for outflow in std::mem::take(outflows).values().filter(|it| !it.is_empty()) {
                     let batch = outflow.batch(sources, Vec::new(), Seal::SendInventory, true);
-                    send(cx, bundles, outflow, batch);
+                    send(cx, streamed, outflow, batch);
                 }
             } else if is_due {
                 outflows.retain(|_, outflow| now - outflow.echo.heard_at < STREAM);
@@ -337,12 +313,16 @@ impl Publisher {
             !outflows.is_empty()
         });
         if self.shards.is_empty() {
-            let Self { last_user, renewals, .. } = std::mem::take(self);
-            *self = Self { last_user, renewals, ..Self::default() };
+            *self = Self { renewals: std::mem::take(&mut self.renewals), ..Self::default() };
         }
     }
 
-    fn beat(&mut self, cx: &Context, shards: &mut Shards, bundles: &mut Bundles) {
+    fn beat(
+        &mut self,
+        cx: &Context,
+        shards: &LedShards,
+        streamed: &mut Vec<(NodeId, StreamMessage)>,
+    ) {
         let now = cx.now.instant;
         self.beat_at = None;
         for (&shard, PublishedShard { sources, outflows, .. }) in &mut self.shards {
@@ -353,7 +333,7 @@ impl Publisher {
                     outflow.begin_beat(cx);
                     if !outflow.is_empty() {
                         let batch = outflow.sealed_batch(cx, shards, sources, false);
-                        send(cx, bundles, outflow, batch);
+                        send(cx, streamed, outflow, batch);
                     }
                     self.beat_pace.charge(now, due, sources.take_cost());
                     if outflow.wants_pages() {
@@ -366,7 +346,13 @@ impl Publisher {
     }
 
     /// A change on a quiet node goes out at once. Those that follow are merged, and share packets.
-    fn push(&mut self, cx: &Context, out: &mut Outbox, shards: &mut Shards, bundles: &mut Bundles) {
+    fn push(
+        &mut self,
+        cx: &Context,
+        out: &mut Outbox,
+        shards: &LedShards,
+        streamed: &mut Vec<(NodeId, StreamMessage)>,
+    ) {
         let (mut distributors, mut has_changes) = (BTreeSet::new(), false);
         self.push_due = false;
         for (&shard, published) in &mut self.shards {
@@ -379,7 +365,7 @@ impl Publisher {
                 };
                 if let Some(batch) = batch {
                     distributors.insert(outflow.distributor);
-                    send(cx, bundles, outflow, batch);
+                    send(cx, streamed, outflow, batch);
                     if outflow.wants_pages() {
                         self.pages.enlist(&(shard, holder));
                     }
@@ -394,27 +380,9 @@ impl Publisher {
         }
     }
 
-    fn prompt(&mut self, cx: &Context, shards: &mut Shards, bundles: &mut Bundles) {
-        let is_committed = |prompt: &mut PromptPush| {
-            let staged = shards.storage().staged_index(prompt.shard, &Space::from(&prompt.object));
-            prompt.awaits = prompt.awaits.or(staged);
-            staged.is_none() || prompt.awaits <= shards.applied(prompt.shard)
-        };
-        if cx.now.instant < self.next_prompt_at {
-            self.prompt_due = self.prompts.iter_mut().map(is_committed).fold(false, |a, b| a | b);
-            return;
-        }
-        self.prompt_due = false;
-        let ready: Vec<_> = self.prompts.extract_if(.., is_committed).collect();
-        for PromptPush { shard, holder, object, .. } in ready {
-            if let Some(PublishedShard { sources, outflows, .. }) = self.shards.get_mut(&shard)
-                && let Some(outflow) = outflows.get_mut(&holder)
-                && let Some(batch) = outflow.push(cx, shards, sources, &[object])
-            {
-                send(cx, bundles, outflow, batch);
-                self.next_prompt_at = cx.now.instant + PROMPT_EVERY;
-            }
-        }
+    /// From when changes may be pushed, while there are any streams.
+    pub fn push_at(&self) -> Option<Instant> {
+        (!self.shards.is_empty()).then_some(self.next_push_at)
     }
 
     /// The holders that this node feeds.
@@ -441,10 +409,9 @@ impl Publisher {
 
     pub fn wake_at(&self) -> Option<Instant> {
         let push = self.push_due.then_some(self.next_push_at);
-        let prompt = self.prompt_due.then_some(self.next_prompt_at);
         let beat = self.beat_at.map(|at| self.beat_pace.wake_at(at));
         let renewal = self.renewals.front().map(|it| self.renewal_pace.wake_at(it.came_at));
-        [beat, renewal, push, prompt, self.pages.wake_at()].into_iter().flatten().min()
+        [beat, renewal, push, self.pages.wake_at()].into_iter().flatten().min()
     }
 }
 
@@ -455,7 +422,7 @@ impl PublishedShard {
         &mut self,
         cx: &Context,
         out: &mut Outbox,
-        shards: &mut Shards,
+        shards: &LedShards,
     ) -> BTreeMap<NodeId, Vec<ObjectKey>> {
         let mut due = BTreeMap::<_, Vec<_>>::new();
         for object in std::mem::take(&mut self.changed) {
@@ -508,10 +475,15 @@ fn enrol(
     }
 }
 
-fn send(cx: &Context, bundles: &mut Bundles, outflow: &Outflow, batch: StreamBatch) {
+fn send(
+    cx: &Context,
+    streamed: &mut Vec<(NodeId, StreamMessage)>,
+    outflow: &Outflow,
+    batch: StreamBatch,
+) {
     let message = match cx.map.wire_6_in_force() {
         true => StreamMessage::Packed(batch.into()),
         false => StreamMessage::Batch(batch),
     };
-    bundles.send(cx, outflow.distributor, message);
+    streamed.push((outflow.distributor, message));
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_objects::{DATA_PREFIX, Header, Standing, first_due, has_overdue_work, predates_restore};
-use roost_raft::Shards;
 use roost_storage::{Patch, Space, SpaceView};
 use roost_types::Context;
 use roost_types::background::{OBJECT_COST, ROW_COST};
@@ -16,6 +15,7 @@ use roost_types::time::{Instant, Timestamp};
 use roost_types::wire::snapshot::{Delta, Head, News};
 
 use super::cursor::History;
+use super::led_shards::LedShards;
 
 /// An object stays shared for this long after it was last used from two sites in turn.
 const SHARED_FOR: Duration = Duration::from_secs(300);
@@ -90,7 +90,7 @@ impl PublishedObjects {
     pub fn current(
         &mut self,
         cx: &Context,
-        shards: &mut Shards,
+        shards: &LedShards,
         object: &ObjectKey,
     ) -> &mut PublishedObject {
         self.current_and_rows(cx, shards, object, false).0
@@ -101,7 +101,7 @@ impl PublishedObjects {
     pub fn current_and_rows(
         &mut self,
         cx: &Context,
-        shards: &mut Shards,
+        shards: &LedShards,
         object: &ObjectKey,
         wants_rows: bool,
     ) -> (&mut PublishedObject, Option<SpaceView>) {
@@ -175,7 +175,7 @@ impl PublishedObjects {
     pub fn sweep(
         &mut self,
         now: Option<Instant>,
-        shards: &mut Shards,
+        shards: &LedShards,
         mut on_unshared: impl FnMut(&ObjectKey, &mut PublishedObject),
     ) {
         let gap = SWEEP_GAP_PER_OBJECT * self.by_object.len() as u32;
@@ -240,7 +240,7 @@ impl PublishedObject {
     fn read(
         &mut self,
         cx: &Context,
-        shards: &Shards,
+        shards: &LedShards,
         (shard, object): (ShardId, &ObjectKey),
         changes: Patch,
         rows: &SpaceView,
@@ -278,7 +278,7 @@ impl PublishedObject {
 /// `rows` are the object's. They are not looked up again, since the shard may have applied more since.
 fn committed_header(
     cx: &Context,
-    shards: &Shards,
+    shards: &LedShards,
     (shard, object): (ShardId, &ObjectKey),
     rows: &SpaceView,
 ) -> Result<Header, News> {

@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_raft::Shards;
 use roost_sdk::runtime::DeployNumber;
 use roost_storage::copier::RoundRobin;
 use roost_types::Context;
@@ -24,16 +23,15 @@ use roost_types::wire::snapshot::{
     StreamMessage, Subscribe, VersionDigest, may_hold,
 };
 
-use super::bundles::Bundles;
 use super::demand::{Candidates, ChangeLoad};
 use super::freshness::{is_fresh, next_beat, next_renewal, proof_ends, stamp_now};
 use super::inflow::{DueRenewal, Inflow, Inflows};
+use super::led_shards::LedShards;
 use super::pace::UpkeepPace;
 use super::published::PublishedViews;
 use super::sharing::Interest;
 use super::subscription::Subscription;
 use crate::outbox::Outbox;
-use crate::route::Router;
 
 /// Each subscription to a holder costs both nodes a message at every renewal. A stream has one proof for
 /// all its objects.
@@ -68,12 +66,13 @@ pub struct Subscriptions {
     change_load: ChangeLoad,
 }
 
-/// The other parts of the node that a subscription needs, to choose its source and send to it.
+/// What a subscription needs of the rest of the node, to choose its source and send to it.
 pub struct NodeParts<'a> {
-    pub shards: &'a Shards,
-    pub router: &'a mut Router,
+    pub shards: &'a LedShards,
+    pub unresponsive: &'a [NodeId],
     pub regions: &'a Regions,
-    pub bundles: &'a mut Bundles,
+    pub streamed: &'a mut Vec<(NodeId, StreamMessage)>,
+    pub doubted: &'a mut Vec<ShardId>,
 }
 
 impl Subscriptions {
@@ -177,11 +176,6 @@ impl Subscriptions {
         } else if self.candidates.count(now, object) {
             self.open(now, object, location).demand.credit_first_reads();
         }
-    }
-
-    /// Counts a read that was ahead of the copy, and went elsewhere.
-    pub fn on_missed_read(&mut self, object: &ObjectKey) {
-        self.get(object).into_iter().for_each(|it| it.demand.on_missed_read());
     }
 
     /// Counts a read that came to this node as its region's holder.
@@ -362,17 +356,18 @@ impl Subscriptions {
         }
     }
 
+    pub fn on_new_leader(&mut self, cx: &Context, shard: ShardId) {
+        self.inflows.on_new_leader(cx, shard);
+    }
+
     /// Only a stream with objects that are asked for by name is worth a question. A region's holders
     /// have a stream from every shard, and would all ask at once.
     fn follow_leaders(&mut self, cx: &Context, parts: &mut NodeParts) {
         let now = cx.now.instant;
-        for shard in parts.router.take_newly_led() {
-            self.inflows.on_new_leader(cx, shard);
-        }
         while let Some((shard, inflow)) = self.inflows.pop_doubted(now) {
             let is_named = |object| self.by_object[object].is_named;
             if !inflow.resting.is_empty() || inflow.members.iter().any(is_named) {
-                parts.router.inquire(cx, parts.shards, shard);
+                parts.doubted.push(shard);
             }
         }
     }
@@ -468,7 +463,7 @@ impl Subscriptions {
         }
         let anchor = cx.map.shard(shard).anchor;
         let distributors: Vec<_> = parts.regions.distributors(&cx.map, cx.site(), anchor).collect();
-        let is_fit = |&node: &NodeId| node == cx.me || parts.router.is_responsive(cx, node);
+        let is_fit = |node: &NodeId| !parts.unresponsive.contains(node);
         let distributor = distributors.into_iter().find(is_fit).filter(|_| !is_overdue);
         let (holder, classes) = (cx.me, self.interest.classes(cx.now.instant));
         self.inflows.on_renewed(cx, due, parts.regions, !classes.is_empty());
@@ -486,7 +481,7 @@ impl Subscriptions {
             is_urgent,
         };
         let message = if is_amendment { StreamMessage::Amendment } else { StreamMessage::Renewal };
-        parts.bundles.send(cx, renewal.distributor, message(renewal));
+        parts.streamed.push((renewal.distributor, message(renewal)));
     }
 
     fn room_beside(&self, cx: &Context, subscription: &Subscription) -> usize {
@@ -563,7 +558,7 @@ fn choose_holder(
         let site = cx.map.node(node).site;
         site != cx.map.shard_site(shard)
             && may_hold(&subscription.confined_to, site)
-            && (node == cx.me || parts.router.is_responsive(cx, node))
+            && !parts.unresponsive.contains(&node)
     };
     let holder = parts.regions.holder_among(&cx.map, cx.site(), &subscription.object, will_do);
     holder.filter(|&node| node != cx.me)

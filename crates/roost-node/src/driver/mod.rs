@@ -5,6 +5,7 @@
 //! own unless the node has one core. So no number of clients can keep a heartbeat waiting.
 
 mod effects;
+mod keeper_thread;
 mod load;
 mod threads;
 
@@ -30,6 +31,7 @@ use crate::link::Links;
 use crate::shard::{ShardThreads, Steps};
 use crate::turns::Seat;
 use crate::{Handle, trace};
+use keeper_thread::KeeperThread;
 use load::LoadMeter;
 pub use threads::drive;
 
@@ -46,6 +48,7 @@ pub struct Driver {
     node: Handle,
     links: Links,
     shards: Arc<ShardThreads>,
+    keeper: Option<KeeperThread>,
     disks: Disks,
     clock_file: SettingFile,
     alarm: Alarm,
@@ -85,6 +88,7 @@ impl Driver {
         Ok(Self {
             cadence: Cadence::new(runners.len()),
             shards: ShardThreads::start(&node, runners)?,
+            keeper: KeeperThread::start(&node)?,
             links: Links::new(node.clone()),
             node,
             disks: disks.join_event_loop(),
@@ -224,6 +228,7 @@ impl Driver {
                 core.handle(now, input);
             }
             Event::Turn(turn) => core.finish_turn(now, turn),
+            Event::Keeper(report) => core.on_keeper_report(now, *report),
             Event::Accepted(connection) => self.links.on_connected(*connection),
             Event::Dialled(peer, outcome) => self.links.on_dialled(peer, outcome),
             Event::Faults => self.links.on_faults(),
@@ -253,8 +258,12 @@ impl Driver {
             self.cadence.on_batch(began, &self.outputs);
         }
         self.act_on_outputs(now.instant, core);
+        if let Some((thread, job)) = self.keeper.as_ref().zip(core.take_keeper_job()) {
+            thread.submit(job);
+        }
         if !stays_open {
-            self.node.shared().watches.on_round(now.instant);
+            let said_at = core.snapshots().keeper_out_since().unwrap_or(now.instant);
+            self.node.shared().watches.on_round(said_at);
         }
     }
 

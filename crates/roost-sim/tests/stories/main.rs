@@ -39,6 +39,7 @@ mod kept_time;
 mod known_bugs;
 mod large_values;
 mod late_copies;
+mod late_keepers;
 mod leases;
 mod lifetimes;
 mod live_imports;

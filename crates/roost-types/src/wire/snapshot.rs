@@ -112,6 +112,26 @@ impl StreamMessage {
         }
     }
 
+    /// The shard whose rows it tells of, if it is a batch.
+    pub fn source(&self) -> Option<ShardId> {
+        match self {
+            Self::Renewal(_) | Self::Amendment(_) => None,
+            Self::Batch(batch) => Some(batch.shard),
+            Self::Packed(batch) => Some(batch.shard),
+        }
+    }
+
+    /// Roughly the memory of what it carries.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Renewal(renewal) | Self::Amendment(renewal) => size_of_val(&*renewal.items),
+            Self::Batch(batch) => {
+                batch.entries.iter().map(|it| it.news.bytes()).fold(0, usize::saturating_add)
+            }
+            Self::Packed(batch) => batch.body.len(),
+        }
+    }
+
     /// Whether somebody is waiting for it, so that a distributor must not hold it back.
     pub fn is_urgent(&self) -> bool {
         match self {
@@ -324,6 +344,10 @@ impl Update {
 }
 
 impl News {
+    pub fn bytes(&self) -> usize {
+        if let Self::Rows(update) = self { update.bytes() } else { 0 }
+    }
+
     pub fn changed_rows(&self) -> usize {
         let Self::Rows(update) = self else { return 0 };
         update.deltas.iter().map(|delta| delta.changes.row_count()).sum()

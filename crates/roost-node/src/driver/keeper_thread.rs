@@ -1,0 +1,32 @@
+//! The thread that keeps snapshot copies current, so that no request waits for other sites' writes.
+
+use std::io;
+use std::sync::mpsc::{Sender, channel};
+
+use roost_core::snapshot::KeeperJob;
+
+use crate::Handle;
+use crate::inbox::Event;
+use crate::process::side_thread::{self, exit_on_panic};
+
+/// The thread ends when this is dropped.
+pub struct KeeperThread(Sender<KeeperJob>);
+
+impl KeeperThread {
+    /// A node that does all else on its driver does this there too.
+    pub fn start(node: &Handle) -> io::Result<Option<Self>> {
+        let threads = &node.folder().settings.threads;
+        if threads.client() + threads.shard() == 0 {
+            return Ok(None);
+        }
+        node.shared().core.lock().lend_keeper();
+        let ((sender, jobs), node) = (channel::<KeeperJob>(), node.clone());
+        let run = move |job: KeeperJob| node.shared().inbox.push(Event::Keeper(job.run().into()));
+        side_thread::spawn("copies", || exit_on_panic(|| jobs.into_iter().for_each(run)))?;
+        Ok(Some(Self(sender)))
+    }
+
+    pub fn submit(&self, job: KeeperJob) {
+        assert!(self.0.send(job).is_ok(), "the thread outlasts its sender");
+    }
+}
