@@ -16,7 +16,7 @@ use roost_types::time::{Instant, Now};
 use roost_types::wire::snapshot::{News, StreamBatch, StreamMessage, Subscribe};
 use roost_types::{Context, NodeView};
 
-use super::led_shards::LedShards;
+use super::leads::ShardLeads;
 use super::published::PublishedViews;
 use super::publisher::Publisher;
 use super::subscriptions::{NodeParts, Subscriptions};
@@ -58,7 +58,7 @@ pub struct KeeperJob {
     pub(super) keeper: Box<Keeper>,
     pub(super) now: Now,
     pub(super) view: NodeView,
-    pub(super) shards: LedShards,
+    pub(super) shards: ShardLeads,
     /// Of the nodes that may hold or distribute for this region.
     pub(super) unresponsive: Vec<NodeId>,
     pub(super) mail: Vec<KeeperMail>,
@@ -117,7 +117,7 @@ impl Keeper {
         Self { cx: node.fork(), regions, subscriptions: Subscriptions::new(views), publisher }
     }
 
-    fn handle(&mut self, shards: &LedShards, outputs: &mut KeeperOutputs, mail: KeeperMail) {
+    fn handle(&mut self, shards: &ShardLeads, outputs: &mut KeeperOutputs, mail: KeeperMail) {
         let Self { cx, regions, subscriptions, publisher } = self;
         let (now, KeeperOutputs { out, streamed, updated, .. }) = (cx.now.instant, &mut *outputs);
         match mail {
@@ -178,7 +178,7 @@ impl Keeper {
     }
 
     /// Does whatever is due.
-    fn flush(&mut self, shards: &LedShards, unresponsive: &[NodeId], outputs: &mut KeeperOutputs) {
+    fn flush(&mut self, shards: &ShardLeads, unresponsive: &[NodeId], outputs: &mut KeeperOutputs) {
         let Self { cx, regions, subscriptions, publisher } = self;
         let KeeperOutputs { out, streamed, doubted, .. } = outputs;
         publisher.take_renewals(cx, shards, (regions, streamed));

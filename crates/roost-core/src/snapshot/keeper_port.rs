@@ -11,7 +11,7 @@ use roost_types::ids::NodeId;
 use roost_types::time::{CopyMark, Instant, earliest};
 
 use super::keeper::{Keeper, KeeperJob, KeeperMail, KeeperOutputs, KeeperReport, SnapshotStats};
-use super::led_shards::{LedShards, ShardLead};
+use super::leads::{ShardLead, ShardLeads};
 
 /// Mail that only counts demand waits this long for a job that is due anyway.
 const DEMAND_WAITS: Duration = Duration::from_millis(25);
@@ -104,7 +104,7 @@ impl KeeperPort {
         unresponsive: Vec<NodeId>,
     ) -> KeeperJob {
         let keeper = self.keeper.take().expect("no job is due while one is out");
-        let (shards, view) = (LedShards::of(cx, shards), cx.view(&mut self.clock));
+        let (shards, view) = (ShardLeads::of(cx, shards), cx.view(&mut self.clock));
         self.leads.clone_from(&shards.leads);
         (self.made_at, self.known_deploy) = (cx.now.instant, cx.known_deploy.get());
         (self.due_at, self.mail_bytes) = (None, 0);

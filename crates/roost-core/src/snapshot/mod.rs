@@ -25,7 +25,7 @@ mod freshness;
 mod inflow;
 mod keeper;
 mod keeper_port;
-mod led_shards;
+mod leads;
 mod local;
 mod members;
 mod outflow;

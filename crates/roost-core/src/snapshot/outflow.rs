@@ -23,7 +23,7 @@ use roost_types::wire::snapshot::{
 use super::cursor::SubscriberCursor;
 use super::demand::{SHARED_BYTES, push_interval};
 use super::freshness::{Echo, next_beat};
-use super::led_shards::LedShards;
+use super::leads::ShardLeads;
 use super::source::{PublishedObject, PublishedObjects};
 
 /// A proof must last until the next arrives. Of its 1,750 ms, up to 400 go on the round trip, 300
@@ -142,7 +142,7 @@ impl Outflow {
     pub fn renew(
         &mut self,
         cx: &Context,
-        shards: &LedShards,
+        shards: &ShardLeads,
         sources: &mut PublishedObjects,
         renewal: Renewal,
         is_amendment: bool,
@@ -327,7 +327,7 @@ impl Outflow {
     pub fn sealed_batch(
         &mut self,
         cx: &Context,
-        shards: &LedShards,
+        shards: &ShardLeads,
         sources: &mut PublishedObjects,
         is_urgent: bool,
     ) -> StreamBatch {
@@ -371,7 +371,7 @@ impl Outflow {
     pub fn push(
         &mut self,
         cx: &Context,
-        shards: &LedShards,
+        shards: &ShardLeads,
         sources: &mut PublishedObjects,
         objects: &[ObjectKey],
     ) -> Option<StreamBatch> {
@@ -382,7 +382,7 @@ impl Outflow {
     pub fn pages(
         &mut self,
         cx: &Context,
-        shards: &LedShards,
+        shards: &ShardLeads,
         sources: &mut PublishedObjects,
     ) -> Option<(StreamBatch, usize)> {
         let mut filling: Vec<_> =
@@ -397,7 +397,7 @@ impl Outflow {
     fn partial_batch(
         &mut self,
         cx: &Context,
-        shards: &LedShards,
+        shards: &ShardLeads,
         sources: &mut PublishedObjects,
         objects: &[ObjectKey],
         page_bytes: usize,
@@ -435,7 +435,7 @@ impl Outflow {
 
     fn draft(
         &self,
-        shards: &LedShards,
+        shards: &ShardLeads,
         sources: &PublishedObjects,
         page_bytes: usize,
         is_urgent: bool,
@@ -448,7 +448,7 @@ impl Outflow {
     fn add_news(
         &mut self,
         cx: &Context,
-        shards: &LedShards,
+        shards: &ShardLeads,
         sources: &mut PublishedObjects,
         draft: &mut OpenBatch,
         object: &ObjectKey,

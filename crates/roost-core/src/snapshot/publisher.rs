@@ -20,7 +20,7 @@ use roost_types::wire::snapshot::{
 };
 
 use super::demand::PUSH_EVERY;
-use super::led_shards::LedShards;
+use super::leads::ShardLeads;
 use super::outflow::Outflow;
 use super::pace::UpkeepPace;
 use super::source::{PublishedObject, PublishedObjects};
@@ -76,7 +76,7 @@ impl Publisher {
     pub fn on_renewal(
         &mut self,
         cx: &Context,
-        shards: &LedShards,
+        shards: &ShardLeads,
         parts: (&Regions, &mut Vec<(NodeId, StreamMessage)>),
         mut renewal: Renewal,
         is_amendment: bool,
@@ -103,7 +103,7 @@ impl Publisher {
     pub fn take_renewals(
         &mut self,
         cx: &Context,
-        shards: &LedShards,
+        shards: &ShardLeads,
         (regions, streamed): (&Regions, &mut Vec<(NodeId, StreamMessage)>),
     ) {
         while self.renewal_pace.allows(cx.now.instant)
@@ -127,7 +127,7 @@ impl Publisher {
     fn renew(
         &mut self,
         cx: &Context,
-        shards: &LedShards,
+        shards: &ShardLeads,
         (regions, streamed): (&Regions, &mut Vec<(NodeId, StreamMessage)>),
         renewal: Renewal,
         is_amendment: bool,
@@ -174,7 +174,7 @@ impl Publisher {
     pub fn on_use(
         &mut self,
         cx: &Context,
-        shards: &LedShards,
+        shards: &ShardLeads,
         regions: &Regions,
         (shard, object): (ShardId, &ObjectKey),
     ) {
@@ -201,7 +201,7 @@ impl Publisher {
     pub fn on_shared(
         &mut self,
         cx: &Context,
-        shards: &LedShards,
+        shards: &ShardLeads,
         regions: &Regions,
         (shard, object): (ShardId, &ObjectKey),
     ) {
@@ -215,7 +215,7 @@ impl Publisher {
     pub fn push_now(
         &mut self,
         cx: &Context,
-        shards: &LedShards,
+        shards: &ShardLeads,
         streamed: &mut Vec<(NodeId, StreamMessage)>,
         (shard, object): (ShardId, ObjectKey),
         holder: NodeId,
@@ -232,14 +232,14 @@ impl Publisher {
     pub fn catch_up(
         &mut self,
         cx: &Context,
-        shards: &LedShards,
+        shards: &ShardLeads,
         streamed: &mut Vec<(NodeId, StreamMessage)>,
     ) {
         self.note_changes(cx, shards);
         self.sweep(cx, shards, streamed);
     }
 
-    fn note_changes(&mut self, cx: &Context, shards: &LedShards) {
+    fn note_changes(&mut self, cx: &Context, shards: &ShardLeads) {
         for PublishedShard { sources, outflows, .. } in self.shards.values_mut() {
             while let Some((object, source)) = sources.pop_overdue(cx.now.wall) {
                 wake(outflows, &object, source);
@@ -261,7 +261,7 @@ impl Publisher {
         &mut self,
         cx: &mut Context,
         out: &mut Outbox,
-        shards: &LedShards,
+        shards: &ShardLeads,
         streamed: &mut Vec<(NodeId, StreamMessage)>,
     ) {
         if self.shards.is_empty() {
@@ -289,7 +289,7 @@ impl Publisher {
     fn sweep(
         &mut self,
         cx: &Context,
-        shards: &LedShards,
+        shards: &ShardLeads,
         streamed: &mut Vec<(NodeId, StreamMessage)>,
     ) {
         let now = cx.now.instant;
@@ -320,7 +320,7 @@ impl Publisher {
     fn beat(
         &mut self,
         cx: &Context,
-        shards: &LedShards,
+        shards: &ShardLeads,
         streamed: &mut Vec<(NodeId, StreamMessage)>,
     ) {
         let now = cx.now.instant;
@@ -350,7 +350,7 @@ impl Publisher {
         &mut self,
         cx: &Context,
         out: &mut Outbox,
-        shards: &LedShards,
+        shards: &ShardLeads,
         streamed: &mut Vec<(NodeId, StreamMessage)>,
     ) {
         let (mut distributors, mut has_changes) = (BTreeSet::new(), false);
@@ -422,7 +422,7 @@ impl PublishedShard {
         &mut self,
         cx: &Context,
         out: &mut Outbox,
-        shards: &LedShards,
+        shards: &ShardLeads,
     ) -> BTreeMap<NodeId, Vec<ObjectKey>> {
         let mut due = BTreeMap::<_, Vec<_>>::new();
         for object in std::mem::take(&mut self.changed) {

@@ -15,7 +15,7 @@ use roost_types::time::{Instant, Timestamp};
 use roost_types::wire::snapshot::{Delta, Head, News};
 
 use super::cursor::History;
-use super::led_shards::LedShards;
+use super::leads::ShardLeads;
 
 /// An object stays shared for this long after it was last used from two sites in turn.
 const SHARED_FOR: Duration = Duration::from_secs(300);
@@ -90,7 +90,7 @@ impl PublishedObjects {
     pub fn current(
         &mut self,
         cx: &Context,
-        shards: &LedShards,
+        shards: &ShardLeads,
         object: &ObjectKey,
     ) -> &mut PublishedObject {
         self.current_and_rows(cx, shards, object, false).0
@@ -101,7 +101,7 @@ impl PublishedObjects {
     pub fn current_and_rows(
         &mut self,
         cx: &Context,
-        shards: &LedShards,
+        shards: &ShardLeads,
         object: &ObjectKey,
         wants_rows: bool,
     ) -> (&mut PublishedObject, Option<SpaceView>) {
@@ -175,7 +175,7 @@ impl PublishedObjects {
     pub fn sweep(
         &mut self,
         now: Option<Instant>,
-        shards: &LedShards,
+        shards: &ShardLeads,
         mut on_unshared: impl FnMut(&ObjectKey, &mut PublishedObject),
     ) {
         let gap = SWEEP_GAP_PER_OBJECT * self.by_object.len() as u32;
@@ -240,7 +240,7 @@ impl PublishedObject {
     fn read(
         &mut self,
         cx: &Context,
-        shards: &LedShards,
+        shards: &ShardLeads,
         (shard, object): (ShardId, &ObjectKey),
         changes: Patch,
         rows: &SpaceView,
@@ -278,7 +278,7 @@ impl PublishedObject {
 /// `rows` are the object's. They are not looked up again, since the shard may have applied more since.
 fn committed_header(
     cx: &Context,
-    shards: &LedShards,
+    shards: &ShardLeads,
     (shard, object): (ShardId, &ObjectKey),
     rows: &SpaceView,
 ) -> Result<Header, News> {

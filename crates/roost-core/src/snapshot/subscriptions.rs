@@ -26,7 +26,7 @@ use roost_types::wire::snapshot::{
 use super::demand::{Candidates, ChangeLoad};
 use super::freshness::{is_fresh, next_beat, next_renewal, proof_ends, stamp_now};
 use super::inflow::{DueRenewal, Inflow, Inflows};
-use super::led_shards::LedShards;
+use super::leads::ShardLeads;
 use super::pace::UpkeepPace;
 use super::published::PublishedViews;
 use super::sharing::Interest;
@@ -68,7 +68,7 @@ pub struct Subscriptions {
 
 /// What a subscription needs of the rest of the node, to choose its source and send to it.
 pub struct NodeParts<'a> {
-    pub shards: &'a LedShards,
+    pub shards: &'a ShardLeads,
     pub unresponsive: &'a [NodeId],
     pub regions: &'a Regions,
     pub streamed: &'a mut Vec<(NodeId, StreamMessage)>,

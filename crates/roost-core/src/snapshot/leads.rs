@@ -12,7 +12,7 @@ use roost_types::time::Instant;
 
 use super::freshness::own_proof;
 
-pub struct LedShards {
+pub struct ShardLeads {
     storage: Storage,
     pub leads: Vec<ShardLead>,
 }
@@ -35,7 +35,7 @@ fn led_in(shards: &Shards, shard: ShardId) -> Option<Term> {
     shards.leads(shard).then(|| shards.applied_term(shard))?
 }
 
-impl LedShards {
+impl ShardLeads {
     pub fn of(cx: &Context, shards: &Shards) -> Self {
         let lead = |shard| {
             let term = led_in(shards, shard)?;
