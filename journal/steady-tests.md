@@ -17,6 +17,8 @@ A stall of a second costs leases, so most causes were an election at a moment wh
 | Test | Cause | Change |
 |---|---|---|
 | A removal while a metro is down | [A bug](bugs/leaving-member-stops-wide-shard.md) | Fixed |
+| The same, further on | It took a shard in an election for a whole one, and killed a third member | It waits until they serve too |
+| A refused drain names the dead nodes | During an election the refusal named none | It names them |
 | Two clean restarts beside a dead site | A stop had 1.5 s, and waiting for the dead site takes 1 s | It also gets the time that requests leave, up to 3.5 s from the signal |
 | Reports of a watch's version | A socket's first beat may come at once, and the test counted from 3 s. This needed no stall | It counts that beat |
 | A write that hangs takes one thread | Each new term begins the turn again | One more thread for each election |

@@ -75,8 +75,15 @@ fn objection(remote: &Remote, survey: &Survey, node: NodeId) -> Option<String> {
     let (shard, view) = shards.find(|(_, view)| !view.serves_without(&stopped))?;
     let name = remote.name(node);
     if !view.serving {
+        let is_silent = |it: &&NodeId| survey.answers().all(|(other, _)| other != **it);
+        let mut silent: Vec<_> = view.members.iter().filter(is_silent).collect();
+        silent.sort();
+        let absence = match silent.is_empty() {
+            true => String::new(),
+            false => format!(", with no answer from {}", remote.names(silent)),
+        };
         return Some(format!(
-            "shard {shard} does not serve, and needs {name} to recover; `roost status` says more"
+            "shard {shard} does not serve{absence}, and needs {name} to recover; `roost status` says more"
         ));
     }
     let is_out = |it: &&NodeId| **it != node && (stopped.contains(it) || !view.copies.contains(it));

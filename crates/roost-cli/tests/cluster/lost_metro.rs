@@ -151,7 +151,13 @@ async fn a_removal_does_not_wait_for_the_shards_of_a_metro_that_is_down() {
 
     cluster.kill(&lost).await;
     cluster.roost(&["remove", kept[0]]).await.ok();
-    let are_whole = async || (cluster.status().await["shards_short"] == 0).then_some(());
+    // A shard in an election does not count as short, so all but London's and Madrid's must serve.
+    let are_whole = async || {
+        let status = cluster.status().await;
+        let [all, serving, short] =
+            ["shards", "shards_serving", "shards_short"].map(|it| status[it].as_u64().unwrap());
+        (all - serving == 24 && short == 0).then_some(())
+    };
     until("the wide shards can stand another loss", are_whole).await;
     // A node that is down cannot say that it has no part in the stopped shards.
     cluster.kill(&kept[1..2]).await;
