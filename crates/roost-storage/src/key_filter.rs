@@ -3,6 +3,7 @@
 //! A fresh idempotency key, or a new buyer's row, is looked for and not found. In a tree that has
 //! outgrown the processor's caches, that search waits for memory at each level.
 
+use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -13,7 +14,7 @@ const BITS_SET_PER_KEY: u64 = 5;
 /// A Bloom filter of keys' hashes, with all of a key's bits in one word. Clones share it: a key that one of
 /// them adds only costs the others a search in vain. Whatever passes it to another thread orders the bits too.
 #[derive(Clone)]
-pub struct KeyFilter(Arc<[AtomicU64]>);
+pub struct KeyFilter<Words = Arc<[AtomicU64]>>(Words);
 
 impl KeyFilter {
     pub fn of(bytes: usize, hashes: impl Iterator<Item = u64>) -> Self {
@@ -21,6 +22,13 @@ impl KeyFilter {
         let filter = Self((0..words).map(|_| AtomicU64::new(0)).collect());
         hashes.for_each(|hash| _ = filter.add(hash));
         filter
+    }
+}
+
+impl<Words: Deref<Target = [AtomicU64]>> KeyFilter<Words> {
+    /// There must be a word at least.
+    pub fn empty_in(zeros: Words) -> Self {
+        Self(zeros)
     }
 
     /// Returns whether the key is surely new. Only one thread at a time may add.

@@ -3,6 +3,7 @@
 //! A crash at any point leaves the rows of one whole checkpoint. Clearing a range costs the same
 //! whatever it holds. Space comes back in small steps, each of which needs room for a table or so.
 
+mod huge_words;
 mod ingest;
 mod manifest;
 mod merge;

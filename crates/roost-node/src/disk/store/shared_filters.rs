@@ -4,7 +4,11 @@
 //! has room for twice the keys that there are. Merges rewrite the tables that take new keys long before that is
 //! full, so two eras cover them, and no filter is ever rebuilt. Older tables are asked one by one.
 
+use std::sync::Arc;
+
 use roost_core::storage::KeyFilter;
+
+use super::huge_words::HugeWords;
 
 const BITS_PER_KEY: usize = 10;
 const MIN_KEYS: usize = if cfg!(test) { 64 } else { 16 << 10 };
@@ -28,7 +32,7 @@ impl FilterEra {
 pub(super) struct SharedFilters {
     era: FilterEra,
     /// Of that era, and of the one before.
-    filters: [Option<KeyFilter>; 2],
+    filters: [Option<Arc<KeyFilter<HugeWords>>>; 2],
     /// How many more keys the first takes.
     room: usize,
 }
@@ -38,7 +42,8 @@ impl SharedFilters {
     pub fn add_table(&mut self, hashes: &[u64], others: impl FnOnce() -> usize) -> FilterEra {
         if hashes.len() >= self.room {
             self.room = (2 * (others() + hashes.len())).clamp(MIN_KEYS, MAX_KEYS);
-            let empty = KeyFilter::of(self.room * BITS_PER_KEY / 8, std::iter::empty());
+            let words = HugeWords::zeroed(self.room * BITS_PER_KEY / u64::BITS as usize);
+            let empty = Arc::new(KeyFilter::empty_in(words));
             self.filters = [Some(empty), self.filters[0].take()];
             self.era.0 += 1;
         }
