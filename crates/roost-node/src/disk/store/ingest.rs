@@ -17,7 +17,7 @@ use roost_sdk::runtime::KeyRange;
 
 use super::policy::TABLE_BYTES;
 use super::run::{Extent, Run};
-use super::runs;
+use super::runs::{self, TablesAround};
 use super::table::{
     Entry, Probe, Table, TableName, TableWriter, Tables, WrittenTable, bytes_of, key_of,
     stands_alone,
@@ -55,7 +55,8 @@ pub(super) fn ingest(
         }
         changes.next().inspect(|(key, _)| drop(removed.next_if_eq(key)))
     });
-    let entries = changes.filter_map(|change| entry_of(runs, change, random).transpose());
+    let mut older = TablesAround::new(runs);
+    let entries = changes.filter_map(|change| entry_of(&mut older, change, random).transpose());
     let run = write_run(tables, entries, helpers)?;
     runs.insert(0, run);
     cut_tombstones(runs, 1, random)
@@ -84,12 +85,17 @@ fn clear(runs: &mut [Run], cleared: impl Iterator<Item = Span>) -> Result<Vec<By
     Ok(keys)
 }
 
-fn entry_of(older: &[Run], (key, value): Change, random: &mut Rng) -> Result<Option<Entry>> {
+fn entry_of(
+    older: &mut TablesAround<'_>,
+    (key, value): Change,
+    random: &mut Rng,
+) -> Result<Option<Entry>> {
+    let (tables, probe) = (older.of(&key), Probe::new(&key));
     let Some(value) = value else {
         // Most removed rows came and went between two checkpoints, and need no tombstone.
-        return Ok(count_removed(older, Probe::new(&key))?.then(|| Entry::new_tombstone(key, 0)));
+        return Ok(count_removed(tables, probe)?.then(|| Entry::new_tombstone(key, 0)));
     };
-    count_overwritten(older, Probe::new(&key), random)?;
+    count_overwritten(tables, probe, random)?;
     Ok(Some(Entry::from_components(key, value, 0, ValueType::Value)))
 }
 
@@ -146,15 +152,19 @@ fn fill(
 }
 
 /// Reads one in several of a table's rows if they are all small, and counts it that many times.
-fn count_overwritten(older: &[Run], probe: Probe<'_>, random: &mut Rng) -> Result<()> {
+fn count_overwritten<'a>(
+    tables: impl Iterator<Item = &'a Table> + Clone,
+    probe: Probe<'_>,
+    random: &mut Rng,
+) -> Result<()> {
     let one_in = |table: &Table| (BYTES_PER_SAMPLE / table.info().largest_entry.max(1)).max(1);
     let draw = random.f64();
     let is_sampled = |table: &Table| draw * (one_in(table) as f64) < 1.0;
     // The draw comes first, since asking every filter would be most of a checkpoint's work.
-    if !runs::around(older, probe.key).any(|table| is_sampled(table) && table.may_contain(probe)) {
+    if !tables.clone().any(|table| is_sampled(table) && table.may_contain(probe)) {
         return Ok(());
     }
-    for table in runs::suspects(older, probe).take_while(|table| is_sampled(table)) {
+    for table in tables.filter(|it| it.may_contain(probe)).take_while(|table| is_sampled(table)) {
         if let Some(entry) = table.get(probe)? {
             table.add_dead(bytes_of(&entry) * one_in(table));
             break;
@@ -164,8 +174,8 @@ fn count_overwritten(older: &[Run], probe: Probe<'_>, random: &mut Rng) -> Resul
 }
 
 /// Returns whether there was a row to remove.
-fn count_removed(older: &[Run], probe: Probe<'_>) -> Result<bool> {
-    let found = runs::newest(runs::suspects(older, probe), probe)?;
+fn count_removed<'a>(tables: impl Iterator<Item = &'a Table>, probe: Probe<'_>) -> Result<bool> {
+    let found = runs::newest(tables.filter(|it| it.may_contain(probe)), probe)?;
     let row = found.filter(|(entry, _)| !entry.is_tombstone());
     Ok(row.inspect(|(entry, table)| table.add_dead(bytes_of(entry))).is_some())
 }

@@ -1,5 +1,6 @@
 //! Reads across sorted runs, which come newest first. A key's newest entry hides its others.
 
+use std::ops::Bound::{Included, Unbounded};
 use std::sync::Arc;
 
 use lsm_tree::Result;
@@ -33,9 +34,32 @@ pub(super) fn suspects_before<'a>(
     tables.into_iter().filter(move |table| table.may_contain(probe))
 }
 
-/// The tables whose keys lie on both sides of this one, newest first.
-pub(super) fn around<'a>(runs: &'a [Run], key: &'a [u8]) -> impl Iterator<Item = &'a Table> {
-    runs.iter().filter_map(move |run| Some(&*run.around(key)?.table))
+/// Finds the tables around keys that rise. Most have the same as the key before, which takes one comparison.
+pub(super) struct TablesAround<'a> {
+    runs: &'a [Run],
+    tables: Vec<&'a Table>,
+    /// Those hold for keys below this, or with `None` for all.
+    until: Option<&'a [u8]>,
+}
+
+impl<'a> TablesAround<'a> {
+    pub fn new(runs: &'a [Run]) -> Self {
+        Self { runs, tables: Vec::new(), until: Some(&[]) }
+    }
+
+    /// The tables whose keys lie on both sides of this one, newest first.
+    pub fn of(&mut self, key: &[u8]) -> impl Iterator<Item = &'a Table> + Clone + use<'a, '_> {
+        if self.until.is_some_and(|until| until <= key) {
+            let next = |run: &'a Run| run.overlapping((Included(key), Unbounded)).first();
+            let extents = self.runs.iter().filter_map(next);
+            let around = extents.clone().filter(|it| *it.first <= *key);
+            self.tables.clear();
+            self.tables.extend(around.map(|it| &*it.table));
+            self.until =
+                extents.map(|it| if *it.first <= *key { &*it.last } else { &*it.first }).min();
+        }
+        self.tables.iter().copied()
+    }
 }
 
 /// The first entry for the key that any of the tables has.
