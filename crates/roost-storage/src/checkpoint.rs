@@ -51,6 +51,11 @@ impl Checkpoint {
         self.log.after
     }
 
+    /// Whether a shard starts afresh in it, as one does when its copy begins.
+    pub fn replaces_a_shard(&self) -> bool {
+        self.shards.values().any(|generation| generation.hides_older)
+    }
+
     /// The ranges of the store whose rows go before any change is made, in order and apart.
     pub fn cleared(&self) -> impl Iterator<Item = Span> {
         let mut prefixes = Vec::new();

@@ -46,8 +46,7 @@ pub(super) struct StoreJob {
     /// When the store's tables are next swept, and the log's segments trimmed.
     sweep_at: Option<Instant>,
     trim_at: Option<Instant>,
-    /// When the last checkpoint ended, or else when the node started.
-    checkpointed_at: Instant,
+    checkpointed_at: Option<Instant>,
 }
 
 impl StoreJob {
@@ -67,17 +66,18 @@ impl StoreJob {
             waiting: None,
             sweep_at,
             trim_at: None,
-            checkpointed_at: Instant::now(),
+            checkpointed_at: None,
         }
     }
 
     fn checkpoint(&mut self, checkpoint: &Checkpoint) {
-        let is_hurried = self.checkpointed_at.elapsed() < HURRIED_WITHIN;
+        let is_hurried = checkpoint.replaces_a_shard()
+            || self.checkpointed_at.is_some_and(|at| at.elapsed() < HURRIED_WITHIN);
         self.store.helpers = if is_hurried { HELPERS } else { 0 };
         self.attempt("write a checkpoint", |this| {
             this.store.write(checkpoint.cleared(), checkpoint.changes())
         });
-        self.checkpointed_at = Instant::now();
+        self.checkpointed_at = Some(Instant::now());
         (self.on_event)(DiskEvent::Checkpointed(self.store.view()));
         self.trimmer.on_checkpointed(checkpoint.covers());
         self.sweep_at.get_or_insert(Instant::now() + SWEEP_AFTER);
