@@ -35,4 +35,3 @@ pub use roost_types::{
 
 pub use knobs::Knobs;
 pub use node::{Node, Start};
-pub use roost_types::without;

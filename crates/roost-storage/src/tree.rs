@@ -96,10 +96,7 @@ impl Tree {
 
     /// Lets the rows that are staged from this entry on go unsorted, if that is likely to pay.
     pub fn defer_sorting(&mut self, index: LogIndex) {
-        if !roost_types::without('u')
-            && self.unsorted.is_none()
-            && self.len() >= UNSORTED_FROM_ROWS
-            && index >= self.sorts_until
+        if self.unsorted.is_none() && self.len() >= UNSORTED_FROM_ROWS && index >= self.sorts_until
         {
             self.unsorted = Some(Box::default());
         }
@@ -158,7 +155,7 @@ impl Tree {
         tasks: &ReadTasks,
     ) -> usize {
         let (share, mut bytes) = (&mut |value: &[u8]| arena.copy(value), 0);
-        let is_rush = !roost_types::without('f') && self.is_large() && edits.0.len() >= RUSH_BYTES;
+        let is_rush = self.is_large() && edits.0.len() >= RUSH_BYTES;
         while !edits.0.is_empty() {
             let mut batch = EditBatch::new();
             let next = std::iter::from_fn(|| edits.next_encoded()).take(PREFETCHED_KEYS);

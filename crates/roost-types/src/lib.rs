@@ -31,11 +31,3 @@ pub use counters::Counters;
 pub use overwork::HoldUp;
 pub use spreading::Spreading;
 pub use turn::{PreparedTurn, TurnResult};
-
-/// Whether the variable `WITHOUT` names this change of a trial.
-pub fn without(letter: char) -> bool {
-    static NAMED: std::sync::LazyLock<u128> = std::sync::LazyLock::new(|| {
-        std::env::var("WITHOUT").unwrap_or_default().bytes().map(|it| 1 << it).sum()
-    });
-    *NAMED >> letter as u32 & 1 == 1
-}

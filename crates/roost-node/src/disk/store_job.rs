@@ -73,7 +73,7 @@ impl StoreJob {
     fn checkpoint(&mut self, checkpoint: &Checkpoint) {
         let is_hurried = checkpoint.replaces_a_shard()
             || self.checkpointed_at.is_some_and(|at| at.elapsed() < HURRIED_WITHIN);
-        self.store.helpers = if is_hurried && !roost_core::without('h') { HELPERS } else { 0 };
+        self.store.helpers = if is_hurried { HELPERS } else { 0 };
         self.attempt("write a checkpoint", |this| {
             this.store.write(checkpoint.cleared(), checkpoint.changes())
         });

@@ -136,9 +136,10 @@ impl ShardThreads {
     /// Gives the runner its parcels and a slice of turns, and posts its report. `None` if a turn took
     /// so long that this thread has been replaced.
     fn step(&self, id: RunnerId, seat: Seat) -> Option<MutexGuard<'_, State>> {
-        let (was_behind, parcels) = {
+        let parcels = {
             let mailbox = &mut self.state.lock().mailboxes[id.0];
-            (std::mem::replace(&mut mailbox.is_behind, true), std::mem::take(&mut mailbox.parcels))
+            mailbox.is_behind = true;
+            std::mem::take(&mut mailbox.parcels)
         };
         // Read after the parcels are taken, so that nothing in them is timed from before it came.
         let began = clock::now();
@@ -147,8 +148,7 @@ impl ShardThreads {
         if let Some(first) = runner.next_turn(began) {
             drop(runner);
             // In a flood, turns get as long as it took to queue and shed the calls.
-            let least = if was_behind && roost_core::without('L') { 2 * SLICE } else { SLICE };
-            let slice = least.max(clock::instant() - began.instant);
+            let slice = SLICE.max(clock::instant() - began.instant);
             let next = |now, finished: Option<_>, goes_on: bool| {
                 let mut runner = self.runners[id.0].lock();
                 finished.into_iter().for_each(|turn| runner.finish_turn(now, turn));

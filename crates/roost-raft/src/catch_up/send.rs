@@ -42,8 +42,7 @@ impl CopySender {
         storage: &Storage,
         has: Option<&CopyCursor>,
     ) -> Self {
-        let copier = Copier::new(cx.now.instant, ACK_WAIT)
-            .at_speed(SPEED + usize::from(roost_types::without('2')));
+        let copier = Copier::new(cx.now.instant, ACK_WAIT).at_speed(SPEED);
         let mut copy =
             Self { copier, source: None, applied: LogIndex::default(), round_trip: None };
         copy.begin(cx, state, storage, has);

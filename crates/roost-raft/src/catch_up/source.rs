@@ -135,7 +135,6 @@ impl UnreadRows {
             let ShardPage { rows, next, cost } = self.pages.read(piece.from.clone(), page_bytes);
             let change_bytes = piece.entries.iter().map(LogEntry::bytes).sum::<u64>() as usize;
             let page_cost = rows.len().max(MESSAGE_COST_BYTES).clamp(cost / MOST_DISCOUNT, cost);
-            let page_cost = if roost_types::without('p') { cost } else { page_cost };
             let weight = Weight { change_bytes, page_cost };
             pieces.push_back((Piece { rows, to: next.clone(), ..piece }, weight));
             spent += cost;

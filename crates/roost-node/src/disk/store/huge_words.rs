@@ -24,7 +24,7 @@ impl HugeWords {
         let (start, bytes) = (self.0.as_mut_ptr(), self.0.capacity() * size_of::<AtomicU64>());
         let first = start.addr().next_multiple_of(HUGE_PAGE_BYTES);
         let pages = (start.addr() + bytes).saturating_sub(first) / HUGE_PAGE_BYTES;
-        if pages > 0 && !roost_core::without('g') {
+        if pages > 0 {
             // SAFETY: the range lies within the vector, and advice on the size of pages changes no byte.
             unsafe {
                 libc::madvise(start.with_addr(first).cast(), pages * HUGE_PAGE_BYTES, advice)

@@ -40,9 +40,6 @@ pub(super) struct SharedFilters {
 impl SharedFilters {
     /// Takes the hashes of a new table's keys. `others` counts those of the other tables that have an era.
     pub fn add_table(&mut self, hashes: &[u64], others: impl FnOnce() -> usize) -> FilterEra {
-        if roost_core::without('s') {
-            return FilterEra(0);
-        }
         if hashes.len() >= self.room {
             self.room = (2 * (others() + hashes.len())).clamp(MIN_KEYS, MAX_KEYS);
             let words = HugeWords::zeroed(self.room * BITS_PER_KEY / u64::BITS as usize);
