@@ -1,6 +1,6 @@
 //! A sale's chat, in which everyone sees the same posts in the same order.
 
-use roost_sdk::{Caller, List, Refusal, State, Turn, class, data};
+use roost_sdk::{Caller, Cell, Class, Events, List, ListPage, Refusal, State, Turn, class, data};
 
 use crate::page::DEFAULT_PAGE;
 
@@ -10,6 +10,7 @@ const MAX_USER_POST_BYTES: usize = 4_000;
 #[derive(State)]
 pub struct Chat {
     posts: List<Post>,
+    present: Cell<u64>,
 }
 
 #[data]
@@ -39,6 +40,42 @@ impl Chat {
             return Err(ChatRefusal::TooLong);
         }
         Ok(self.posts.push(&Post { user, text }))
+    }
+
+    /// For a client's `follow`.
+    #[roost(users)]
+    pub fn posts(&self, from: Option<i64>) -> ListPage<Post> {
+        self.posts.page(from)
+    }
+
+    /// Listen to it for the names of users as they type.
+    #[roost(users)]
+    pub fn typing(&self) -> Events<String> {
+        Events::default()
+    }
+
+    #[roost(user = user, transient)]
+    pub fn types(&self, turn: &mut Turn<Self>, user: String) {
+        turn.broadcast(Self::CALL.typing(), &user);
+    }
+
+    /// Attend it to be counted as present.
+    #[roost(user = user, on_leave = left)]
+    pub fn join(&mut self, user: String) {
+        drop(user);
+        self.present.update(|count| *count += 1);
+    }
+
+    #[roost(internal)]
+    fn left(&mut self, user: String) {
+        drop(user);
+        self.present.update(|count| *count -= 1);
+    }
+
+    /// How many users are attending.
+    #[roost(users)]
+    pub fn present(&self) -> u64 {
+        self.present.get()
     }
 
     /// The last `limit` posts, oldest first.

@@ -4,7 +4,7 @@ import { Gateways, MAX_TIMEOUT_MS, type Token } from "./gateways.js";
 import { type Fetch, Http } from "./http.js";
 import { optional, optionsOf } from "./inputs.js";
 import { type IdPage, type ListOptions, listing } from "./list.js";
-import { type Connection, type Method, type Methods, ObjectHandle } from "./object.js";
+import { type Connection, type Method, type Methods, mintId, ObjectHandle } from "./object.js";
 import { Session } from "./session.js";
 import { WatchSockets } from "./watch-sockets.js";
 
@@ -64,9 +64,7 @@ export class Roost<Api extends { [Name in keyof Api]: Methods<Api[Name]> } = Unt
   }
 
   /** A fresh id whose object is born in the gateway's site, at local speed. */
-  async mintId(): Promise<string> {
-    const { gateways } = this.#connection;
-    const overHttp = () => ({ method: "POST", path: "/v1/ids" }) as const;
-    return (await gateways.send<{ id: string }>({ overHttp })).body.id;
+  mintId(): Promise<string> {
+    return mintId(this.#connection.gateways);
   }
 }

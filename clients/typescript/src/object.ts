@@ -2,8 +2,10 @@
 
 import { type Answer, afterDoubt, foreign, RoostError } from "./answer.js";
 import { Call, deletion, type Target, targetOf, type Write } from "./call.js";
+import { entriesFrom, type ListEntry, type ListPage } from "./follow.js";
 import type { Gateways } from "./gateways.js";
 import { optional, optionalText, optionsOf } from "./inputs.js";
+import { type Attendance, attendance, type Events, listener } from "./live.js";
 import type { Request } from "./request.js";
 import type { Session } from "./session.js";
 import { type Subject, Watch, type WatchOptions } from "./watch.js";
@@ -35,6 +37,9 @@ type Rest<M extends Method, Options> =
     ? [args?: Given<M["args"]>, options?: Options]
     : [args: Given<M["args"]>, options?: Options];
 
+type Item<M extends Method> = M["result"] extends ListPage<infer Value> ? Value : unknown;
+type EventOf<M extends Method> = M["result"] extends Events<infer Event> ? Event : unknown;
+
 /** A result, or one of the method's own refusals. */
 export type Attempt<M extends Method> =
   ({ ok: true } & Answer<M["result"]>) | { ok: false; code: M["refusal"]; detail: string };
@@ -57,6 +62,12 @@ export interface Connection {
   gateways: Gateways;
   session: Session;
   sockets: WatchSockets;
+}
+
+/** It changes nothing and needs a good token, so it also serves to check one. */
+export async function mintId(gateways: Gateways, signal?: AbortSignal): Promise<string> {
+  const overHttp = () => ({ method: "POST", path: "/v1/ids" }) as const;
+  return (await gateways.send<{ id: string }>({ overHttp }, signal)).body.id;
 }
 
 export class ObjectHandle<Class extends Methods<Class>> {
@@ -110,21 +121,89 @@ export class ObjectHandle<Class extends Methods<Class>> {
     method: Name,
     ...[args, options]: Rest<Class[Name], WatchOptions>
   ): AsyncGenerator<Answer<Class[Name]["result"]>, void> {
+    return this.#watch(new Call(this.#target, method, args), options);
+  }
+
+  /**
+   * Yields a list's entries, each once and in order, through a method that returns its pages. They
+   * begin at the argument `from`, or 0. A negative one counts back from the end. It ends as a watch
+   * does, or throws `list_replaced` if a delete or a restore has taken away what it had come to.
+   */
+  follow<Name extends ReadOnlyName<Class>>(
+    method: Name,
+    ...[args, options]: Rest<Class[Name], WatchOptions>
+  ): AsyncGenerator<ListEntry<Item<Class[Name]>>, void> {
+    type Page = Answer<ListPage<Item<Class[Name]>>>;
+    const { from: given, ...others } = (args ?? {}) as { from?: unknown };
+    const from = typeof given === "bigint" ? Number(given) : (given ?? 0);
+    if (!Number.isSafeInteger(from)) throw new TypeError("from must be a whole number");
+    const { signal } = optionsOf(options);
+    const page = (from?: number) => new Call(this.#target, method, { ...others, from });
+    return entriesFrom(from as number, {
+      ends: this.#watch(page(), options) as AsyncIterable<Page>,
+      read: (from, snapshot) => this.#read(page(from), snapshot, signal) as Promise<Page>,
+      signal,
+    });
+  }
+
+  /**
+   * Resolves once the topic's events are being sent here. They come in order and never twice, but any
+   * may be lost, and a loop that falls over a second behind misses some. It needs a WebSocket.
+   */
+  async listen<Name extends ReadOnlyName<Class>>(
+    topic: Name,
+    options?: WatchOptions,
+  ): Promise<AsyncIterableIterator<EventOf<Class[Name]>>> {
+    return listener(...this.#watchLive<Events<EventOf<Class[Name]>>>(topic, {}, options));
+  }
+
+  /**
+   * Joins through a method that has `onLeave`, and resolves once the visitor is present. They stay so,
+   * through lost connections and gateways, until `leave` or `signal`. It needs a WebSocket.
+   */
+  async attend<Name extends keyof Class & string>(
+    method: Name,
+    ...[args, options]: Rest<Class[Name], WatchOptions>
+  ): Promise<Attendance> {
+    return attendance(...this.#watchLive(method, args, options));
+  }
+
+  async delete(options?: WriteOptions): Promise<void> {
+    await this.#write((write) => deletion(this.#target, write), options);
+  }
+
+  #watch(call: Call, options: WatchOptions | undefined, own?: Partial<Subject>) {
     const { onStatus, signal } = optionsOf(options);
     const { session, sockets } = this.#connection;
-    const call = new Call(this.#target, method, args);
     const subject: Subject = {
       frame: (after) => call.watch(after),
+      needsSocket: false,
       read: (snapshot, signal) => this.#read(call, snapshot, signal),
       floor: () => session.floor(this.#target.path),
       saw: (shown) => this.#saw(shown),
+      ...own,
     };
     const checked = { onStatus: optional("onStatus", "function", onStatus), signal };
     return new Watch(subject, sockets, checked).answers();
   }
 
-  async delete(options?: WriteOptions): Promise<void> {
-    await this.#write((write) => deletion(this.#target, write), options);
+  /** A watch that stands outside the session, and what stops it. */
+  #watchLive<Result>(method: string, args: unknown, given: WatchOptions | undefined) {
+    const options = optionsOf(given);
+    const stopped = new AbortController();
+    const { signal } = stopped;
+    const stop = () => stopped.abort();
+    options.signal?.addEventListener("abort", stop, { signal });
+    if (options.signal?.aborted) stop();
+    const read = (_: boolean, signal: AbortSignal) =>
+      mintId(this.#connection.gateways, signal).then(() => undefined);
+    const call = new Call(this.#target, method, args);
+    const answers = this.#watch(
+      call,
+      { ...options, signal },
+      { needsSocket: true, read, floor: () => 0, saw: () => {} },
+    );
+    return [answers as AsyncGenerator<Answer<Result>, void>, stop] as const;
   }
 
   #write(request: (write: Write) => Request, given: WriteOptions | undefined): Promise<Answer> {

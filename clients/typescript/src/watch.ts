@@ -23,7 +23,9 @@ const POLL_AFTER_MS = { least: 1_500, most: 2_000 };
 export interface Subject {
   /** The members of a frame that asks for the versions above `after`. */
   frame(after: number): string;
-  read(snapshot: boolean, signal: AbortSignal): Promise<Answer>;
+  /** Only a socket can bring its answers, so a read just checks the gateway and the token. */
+  needsSocket: boolean;
+  read(snapshot: boolean, signal: AbortSignal): Promise<Answer | undefined>;
   /** The highest version that the session has seen, unless it has forgotten. */
   floor(): number | undefined;
   saw(shown: Answer | RoostError): void;
@@ -103,24 +105,29 @@ export class Watch {
    */
   async #feed(isMoreWanted: Promise<void>): Promise<void> {
     const { signal } = this.#ended;
+    const { needsSocket } = this.#subject;
     this.#status.raiseSoon("unfed");
     for (let failures = 0; ; failures++) {
       if (failures > 0) await sleep(backoffMs(failures), signal);
       if (this.#polling === undefined) {
-        if (!(await this.#refresh(signal))) continue;
-        await isMoreWanted;
+        if ((failures > 0 || !needsSocket) && !(await this.#refresh(signal))) continue;
+        if (!needsSocket) await isMoreWanted;
         this.#startPolling();
       }
 
       let hadContact = false;
+      let hadAnswer = false;
       const onAnswer = (answer: Answer) => {
         failures = 0;
+        if (needsSocket && !hadAnswer) this.#status.prove(new Moment());
+        hadAnswer = true;
         this.#offer(answer, true);
       };
       const onContact = (contact: Contact, at: Moment) => {
         hadContact = true;
         this.#stopPolling();
         if (contact === "late") this.#status.raise("unfed");
+        else if (needsSocket && !hadAnswer) return;
         // An open socket does not show that it has brought what was missed.
         else if (contact === "prompt" || !this.#status.has("unfed")) this.#status.prove(at);
       };
@@ -140,7 +147,7 @@ export class Watch {
     const sentAt = new Moment();
     if (!(await this.#read(true, signal)) || signal.aborted) return false;
     if (sentAt.ageMs >= GRACE_MS) this.#status.raise("unfed");
-    else this.#status.prove(sentAt);
+    else if (!this.#subject.needsSocket) this.#status.prove(sentAt);
     return true;
   }
 
@@ -176,7 +183,8 @@ export class Watch {
   /** Says whether it was answered, and throws an error that no retry would mend. */
   async #read(snapshot: boolean, signal = this.#ended.signal): Promise<boolean> {
     try {
-      this.#offer(await this.#subject.read(snapshot, signal), snapshot);
+      const answer = await this.#subject.read(snapshot, signal);
+      if (answer !== undefined) this.#offer(answer, snapshot);
       return true;
     } catch (error) {
       if (error instanceof RoostError && error.retryable) return false;

@@ -30,12 +30,13 @@ mod transport;
 pub use ::http::Method;
 pub use call::Reply;
 pub use client::{
-    Builder, Client, IdPage, ListOptions, Object, Placement, StatusReceiver, StatusRef, Watch,
-    WatchStatus,
+    Attendance, Builder, Client, Entries, IdPage, ListOptions, Listener, Object, Placement,
+    StatusReceiver, StatusRef, Watch, WatchStatus,
 };
 pub use cluster::{Cluster, Node, Process, Target};
 pub use error::{Error, Outcome, Problem};
 pub use moment::stop_wall_clock_at;
+pub use roost_sdk::ListEntry;
 pub use transport::Protocol;
 
 /// Compiles the manual's example as a test.

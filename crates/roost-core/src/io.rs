@@ -14,6 +14,7 @@ use roost_types::cluster::ClusterMap;
 use roost_types::ids::{MoveNumber, NodeId, ObjectKey, ShardId, Version};
 use roost_types::request::{Operation, Request, Response};
 use roost_types::time::Instant;
+pub use roost_types::wire::broadcast::{Broadcast, LISTENING_LASTS};
 use roost_types::wire::snapshot::Delta;
 pub use roost_types::wire::{Address, PeerMessage, Priority};
 
@@ -79,6 +80,8 @@ pub enum Output {
     Respond(ClientId, Response),
     /// For the [watches](crate::watch), as is the response to a poll.
     Served(Box<Served>),
+    /// For those who listen at this node.
+    Broadcast(Box<Broadcast>),
     /// May be lost, delayed, repeated or reordered, but reaches one start of the peer at most.
     Send(NodeId, PeerMessage),
     Disk(DiskTask),

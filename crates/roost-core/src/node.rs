@@ -449,6 +449,9 @@ impl Node {
                 (_, Message::Load(report)) => runners.shared.on_load_report(cx, report),
                 (_, Message::Behind(shard, wait)) => router.on_behind(cx, shard, wait),
                 (_, Message::Balance(report)) => router.on_balance(cx, report),
+                (_, Message::Broadcast(events)) => {
+                    out.pass_on([Output::Broadcast(events)].into_iter())
+                }
                 (_, Message::Link(report)) => {
                     cx.distances.on_report(&cx.map, cx.now.instant, report)
                 }

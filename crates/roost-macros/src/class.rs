@@ -32,6 +32,7 @@ pub fn expand(options: Options, mut block: ItemImpl) -> Result<TokenStream> {
     let self_type = &block.self_ty;
     let class: Ident = syn::parse2(quote!(#self_type))?;
     let (methods, migration) = take_methods(&mut block)?;
+    methods.iter().try_for_each(|method| method.check_on_leave(&methods))?;
 
     let name = options.name.map_or_else(|| class.to_string().to_snake_case(), |name| name.value());
     let schema: u32 = options.schema.as_ref().map_or(Ok(1), LitInt::base10_parse)?;

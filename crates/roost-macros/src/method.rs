@@ -14,6 +14,8 @@ pub struct MethodOptions {
     pub migrate: bool,
     audience: Audience,
     key_lifetime: Option<Expr>,
+    transient: bool,
+    on_leave: Option<Ident>,
 }
 
 #[derive(Default, PartialEq)]
@@ -39,6 +41,11 @@ impl MethodOptions {
     fn read(&mut self, option: ParseNestedMeta) -> Result<()> {
         match option.path.require_ident()?.to_string().as_str() {
             "migrate" => self.migrate = true,
+            "transient" | "on_leave" if self.transient || self.on_leave.is_some() => {
+                return Err(option.error("choose one of `transient` and `on_leave`"));
+            }
+            "transient" => self.transient = true,
+            "on_leave" => self.on_leave = Some(option.value()?.parse()?),
             "key_lifetime" => self.key_lifetime = Some(option.value()?.parse()?),
             "internal" | "users" | "owner" | "user" if self.audience != Audience::Servers => {
                 return Err(option.error("choose one of `users`, `user`, `owner` and `internal`"));
@@ -48,7 +55,8 @@ impl MethodOptions {
             "owner" => self.audience = Audience::Owner,
             "user" => self.audience = Audience::UserNamedBy(option.value()?.parse()?),
             _ => {
-                let known = "`users`, `user`, `owner`, `internal`, `key_lifetime` or `migrate`";
+                let known = "`users`, `user`, `owner`, `internal`, `key_lifetime`, `transient`, \
+                             `on_leave` or `migrate`";
                 return Err(option.error(format!("expected {known}")));
             }
         }
@@ -78,7 +86,16 @@ impl Method {
         else {
             return Err(Error::new_spanned(signature, "a method takes `&self` or `&mut self`"));
         };
-        let read_only = receiver.mutability.is_none();
+        let is_shared = receiver.mutability.is_none();
+        if options.transient && !is_shared {
+            return Err(Error::new_spanned(
+                receiver,
+                "a transient method stores nothing: take `&self`",
+            ));
+        } else if options.on_leave.is_some() && is_shared {
+            return Err(Error::new_spanned(receiver, "a method with `on_leave` takes `&mut self`"));
+        }
+        let read_only = is_shared && !options.transient;
 
         let arguments = signature.inputs.iter().skip(1).map(named_argument);
         let mut arguments = arguments.collect::<Result<Vec<_>>>()?;
@@ -122,6 +139,48 @@ impl Method {
         type_inside(kind, "Outcome")
     }
 
+    /// `methods` are all those of its class.
+    pub fn check_on_leave(&self, methods: &[Self]) -> Result<()> {
+        let Some(name) = &self.options.on_leave else { return Ok(()) };
+        let arguments = |method: &Self| {
+            Vec::from_iter(
+                method.arguments.iter().map(|(name, kind)| quote!(#name: #kind).to_string()),
+            )
+        };
+        let fits = methods.iter().any(|it| {
+            (&it.ident, &it.options.audience, arguments(it))
+                == (name, &Audience::Internal, arguments(self))
+        });
+        let problem = "this must name a `#[roost(internal)]` method with the same arguments";
+        fits.then_some(()).ok_or_else(|| Error::new_spanned(name, problem))
+    }
+
+    fn kind(&self) -> TokenStream {
+        let (kind, output) = (quote!(::roost_sdk::runtime::MethodKind), &self.output);
+        if let Some(on_leave) = self.options.on_leave.as_ref().map(|it| it.unraw().to_string()) {
+            return quote!(#kind::Join { on_leave: #on_leave });
+        } else if self.options.transient {
+            return quote!(#kind::Transient);
+        } else if type_inside(output, "Events").is_none() && self.fallible {
+            return quote!(#kind::Plain);
+        }
+        let may_be_topic = self.read_only && self.arguments.is_empty() && !self.fallible;
+        quote_spanned! {output.span()=> {
+            const KIND: #kind = {
+                #[allow(unused_imports)]
+                use ::roost_sdk::glue::NoEvents as _;
+                let kind = ::roost_sdk::glue::Returned::<#output>::KIND;
+                let may_be_topic = #may_be_topic;
+                assert!(
+                    may_be_topic || matches!(kind, #kind::Plain),
+                    "a topic takes only `&self`, and returns no `Result`"
+                );
+                kind
+            };
+            KIND
+        }}
+    }
+
     /// The output as a `NamedAnswer`, if it may be the SDK's `Answer`.
     fn as_answer(&self) -> Option<TokenStream> {
         let output = &self.output;
@@ -155,7 +214,7 @@ impl Method {
             }
         };
         let (signature, alias_check) = (self.signature(), self.alias_check());
-        let carried = self.carried_arguments();
+        let (carried, kind) = (self.carried_arguments(), self.kind());
         let readers = names.iter().map(|name| {
             let is_outcome = name == "outcome" && self.awaited().is_some();
             is_outcome.then(|| quote!(#[serde(deserialize_with = "glue::read_outcome")]))
@@ -180,6 +239,7 @@ impl Method {
                 name: #name,
                 doc: #doc,
                 read_only: #read_only,
+                kind: #kind,
                 key_lifetime: #key_lifetime,
                 audience: glue::Audience::#audience,
                 signature: #signature,

@@ -13,6 +13,7 @@ use roost_core::request::{Operation, Outcome, Problem, Request, Response};
 use roost_core::snapshot::PublishedViews;
 use roost_core::time::Timestamp;
 use roost_sdk::App;
+use roost_sdk::runtime::{Classes, DeployNumber};
 use tokio::sync::oneshot;
 
 use crate::blocks::Blocks;
@@ -28,7 +29,7 @@ use crate::local_reads::LocalReads;
 use crate::releases::Releases;
 use crate::tenant::Tenant;
 use crate::turns::Turns;
-use crate::watch::Watches;
+use crate::watch::{Gateway, Watches};
 
 /// Usable from any thread. A node lasts as long as its process, so a clone counts no reference,
 /// for which all threads would write to one cache line.
@@ -166,5 +167,19 @@ impl Handle {
         let (asker, count) = oneshot::channel();
         self.0.inbox.push(Event::CountLinks(asker));
         count.await.unwrap_or(0)
+    }
+}
+
+impl Gateway for Handle {
+    fn request(&self, request: Request) -> impl Future<Output = Response> + Send {
+        Self::request(self, request)
+    }
+
+    fn latest_deploy(&self) -> DeployNumber {
+        self.0.releases.latest_deploy()
+    }
+
+    fn is_stopping(&self) -> bool {
+        *self.0.clients.stopping.borrow()
     }
 }

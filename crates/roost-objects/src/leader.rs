@@ -18,7 +18,7 @@ use super::backup::Cuts;
 use super::channel::Channels;
 use super::dedup::Attempts;
 use super::directory::{Standing, StraySlots, send_slot};
-use super::gates::{InputGate, Lag, OutputGate, PromisedTries, disown};
+use super::gates::{Broadcasts, InputGate, Lag, OutputGate, PromisedTries, disown};
 use super::growth::RemovalAllowance;
 use super::messages::EffectTicket;
 use super::migration::{MigrationState, Migrations};
@@ -45,6 +45,7 @@ pub(super) struct LeaderState {
     pub lag: Lag,
     pub output: OutputGate,
     pub promised: PromisedTries,
+    pub broadcasts: Broadcasts,
     pub attempts: Attempts,
     pub removals: RemovalAllowance,
     pub alarms: Alarms,
@@ -95,6 +96,7 @@ impl LeaderState {
             lag: Lag::default(),
             output: OutputGate::default(),
             promised: PromisedTries::default(),
+            broadcasts: Broadcasts::default(),
             attempts: Attempts::load(log),
             removals: RemovalAllowance::default(),
             alarms: Alarms::load(log),
@@ -155,7 +157,11 @@ impl LeaderState {
         // While the log is full, the commit that makes room is itself an input.
         let writes = background.chain(self.migrations.wake_at()).filter(|_| !self.log_full);
         let resends = self.channels.wake_at().into_iter().chain(self.tasks.addressing.wake_at());
-        writes.chain(resends).chain(self.cuts.barrier.wake_at()).min()
+        writes
+            .chain(resends)
+            .chain(self.cuts.barrier.wake_at())
+            .chain(self.broadcasts.wake_at())
+            .min()
     }
 
     pub fn send_slot(&mut self, txn: &mut Txn<'_>, stray: (Slot, ShardId)) {
@@ -174,6 +180,7 @@ impl LeaderState {
     ) {
         self.output.close(out, now, (shard, self.cuts.epoch()), committed, leader);
         self.promised.close(out, shard);
+        self.broadcasts.close(out, now, (shard, self.term));
         let waiting = self.objects.into_waiting().chain(self.input.into_early());
         let barred = self.cuts.barrier.into_writes();
         for delivery in waiting.chain(self.migrations.into_orders()).chain(barred) {
@@ -279,6 +286,7 @@ impl<'t> Owner<'t> {
         if let Life::Left(_) = object.life {
             self.tasks().index_failed(&object.key, FailedCounts::default());
             self.state.promised.on_departure(self.txn.outputs, self.txn.shard, &object.key);
+            self.state.broadcasts.on_departure(&mut self.txn, &object.key);
             self.readmit(object.waiting.into_iter());
         } else {
             self.state.objects.put_back(object, self.txn.cx.now.wall);
@@ -375,6 +383,7 @@ impl<'t> Owner<'t> {
         let Self { txn, state, .. } = self;
         state.lag.on_batch(now, !state.objects.queues.is_empty(RunQueue::Foreground));
         state.channels.flush(txn, epoch);
+        state.broadcasts.flush(txn);
         state.objects.evict_idle_objects(txn);
         let seen = LogState { has_room: !state.log_full, ..LogState::of(txn.log()) };
         state.output.take_read_shortcuts(|gateway| txn.try_read_shortcut(gateway));

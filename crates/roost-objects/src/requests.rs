@@ -76,7 +76,7 @@ impl Owner<'_> {
     }
 
     /// Serves a request that calls no method.
-    fn serve_order(&mut self, object: &mut Object, serving: Serving) {
+    fn serve_order(&mut self, object: &mut Object, mut serving: Serving) {
         let request = &serving.delivery.request;
         match &request.operation {
             Operation::Inspect => self.conclude(object, &serving, Ok(self.inspect(object)), None),
@@ -104,7 +104,7 @@ impl Owner<'_> {
                 let changes = Changes { delete: true, ..Changes::default() };
                 let completion = Completion { result: NULL, changes, ending: Ending::Result };
                 let time = object.time(self.txn.cx.now.wall);
-                self.finish_request(object, &serving, time, Ok(completion));
+                self.finish_request(object, &mut serving, time, Ok(completion));
             }
             Operation::Place(order) => match self.migrations().place(object, order.clone()) {
                 Some(Ok(())) => self.conclude(object, &serving, Ok(NULL), Some(Applied::default())),
@@ -165,11 +165,28 @@ impl Owner<'_> {
     pub fn finish_request(
         &mut self,
         object: &mut Object,
-        serving: &Serving,
+        serving: &mut Serving,
         time: Timestamp,
         result: Result<Completion, Failure>,
     ) {
-        let is_postponed = result.as_ref().is_ok_and(|it| matches!(it.ending, Ending::Postponed));
+        let ending = result.as_ref().map_or(&Ending::Result, |it| &it.ending);
+        let (is_postponed, delivery) = (matches!(ending, Ending::Postponed), &mut serving.delivery);
+        match ending {
+            // A node of wire version 5 would take a placeholder for the answer, and knows no events.
+            Ending::Later | Ending::Listening if !self.txn.cx.map.wire_6_in_force() => {
+                return self.decline(delivery.reply_to, Verdict::Declined(Problem::OldBuild));
+            }
+            Ending::Listening if let Some(call) = delivery.request.operation.call() => {
+                let (now, topic) =
+                    (self.txn.cx.now.instant, (object.key.clone(), call.method.clone()));
+                self.state.broadcasts.listen(now, topic, delivery.reply_to.gateway);
+            }
+            // No other try could store anything either, so its key needs no record.
+            Ending::Transient if !delivery.has_open_try => {
+                (serving.key, delivery.request.key, delivery.attempt) = (None, None, None);
+            }
+            _ => {}
+        }
         let (result, changes) = match result {
             Ok(Completion { result, changes, .. }) => (Ok(result), changes),
             Err(failure) => (Err(failure), Changes::default()),
@@ -183,10 +200,6 @@ impl Owner<'_> {
                     self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild))
                 }
             };
-        }
-        // A node of wire version 5 would take the placeholder for the answer.
-        if changes.answered_by.is_some() && !self.txn.cx.map.wire_6_in_force() {
-            return self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild));
         }
         let answer_bytes = result.as_ref().map_or(0, Bytes::len);
         if !self.disks_admit(object, &serving.delivery.request, &changes, answer_bytes) {

@@ -255,8 +255,8 @@ impl Owner<'_> {
                 TurnCause::Request(serving),
                 Ok(Err(Failure::NoSuchMethod | Failure::Forbidden(_))),
             ) => self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild)),
-            (TurnCause::Request(serving), Ok(result)) => {
-                self.finish_request(object, &serving, ticket.time, result)
+            (TurnCause::Request(mut serving), Ok(result)) => {
+                self.finish_request(object, &mut serving, ticket.time, result)
             }
             (TurnCause::Request(serving), Err(Problem::Overloaded)) => {
                 self.shed(serving.delivery.reply_to, Excess::OfAll)
@@ -327,7 +327,8 @@ impl Owner<'_> {
         origin: ChainStart<'_>,
     ) -> Option<Applied> {
         let (fills, was_empty) = (changes.fills(), object.header.schema.is_none());
-        let Changes { delete, rows, timers, messages, effects, answered_by } = changes;
+        let Changes { delete, rows, timers, messages, effects, events, answered_by } = changes;
+        events.into_iter().for_each(|event| self.state.broadcasts.add(&object.key, event));
         let edits = !was_empty && (delete || !rows.is_empty() || !timers.is_empty());
         let sends = !messages.is_empty() || !effects.is_empty();
         rise_to_floor(&self.txn, object);

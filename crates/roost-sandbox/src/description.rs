@@ -9,6 +9,7 @@ use std::sync::{Mutex, OnceLock};
 
 use http::uri::Authority;
 use roost_sdk::glue::FieldType;
+use roost_sdk::guest::Declared;
 use roost_sdk::shape::Carried;
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, Deserializer, Error};
@@ -90,6 +91,12 @@ pub struct Method {
     /// It is a callback that answers the caller of the turn that named it.
     #[serde(default)]
     pub answers: bool,
+    #[serde(default)]
+    pub transient: bool,
+    /// The type of its events, if it is a topic.
+    pub event: Option<Type>,
+    /// A place among the methods. It is negative for a method that is in no class.
+    pub on_leave: Option<isize>,
     #[serde(skip)]
     pub carried: OnceLock<Vec<Carried>>,
 }
@@ -161,12 +168,25 @@ impl Description {
     fn list_names(&mut self) {
         let Self { fields, methods, effects, routes, names, .. } = self;
         let mut types = Vec::from_iter(fields.iter_mut().map(|it| &mut it.value));
-        for Method { args, returns, outcome, .. } in methods {
-            types.extend([args, returns].into_iter().chain(outcome));
+        for Method { args, returns, outcome, event, .. } in methods {
+            types.extend([args, returns].into_iter().chain(outcome).chain(event));
         }
         types.extend(effects.iter_mut().flat_map(|it| [&mut it.args, &mut it.returns]));
         types.extend(routes.iter_mut().filter_map(|it| it.body.as_mut()));
         types.into_iter().for_each(|it| it.list_names(names));
+    }
+
+    pub fn on_leave(&'static self, join: &Method) -> Result<Option<&'static str>> {
+        let Some(place) = join.on_leave else { return Ok(None) };
+        let fits = |it: &&Method| {
+            (it.class == join.class && matches!(it.allow, Allow::Internal))
+                && (it.outcome.is_none() && it.args.read_schema() == join.args.read_schema())
+        };
+        let found =
+            usize::try_from(place).ok().and_then(|place| self.methods.get(place).filter(fits));
+        ensure!(!join.read_only && !join.transient, "only `write` takes `onLeave`");
+        let problem = "`onLeave` must be an internal method of this class, with the same arguments";
+        Ok(Some(&found.context(problem)?.name))
     }
 
     fn validate(&'static self) -> Result<()> {
@@ -177,7 +197,8 @@ impl Description {
             field.validate().with_context(|| format!("`{}.{}`", field.class, field.name))?;
         }
         for method in &self.methods {
-            method.validate().with_context(|| format!("`{}.{}`", method.class, method.name))?;
+            let checked = method.validate().and(self.on_leave(method));
+            checked.with_context(|| format!("`{}.{}`", method.class, method.name))?;
         }
         for host in &self.hosts {
             let is_bare = host.parse::<Authority>().is_ok_and(|it| it.host() == host);
@@ -221,7 +242,8 @@ impl Method {
         }
         let is_free = self.outcome.is_none() || argument(OUTCOME).is_none();
         ensure!(is_free, "a callback cannot declare an argument `{OUTCOME}`");
-        [&self.args, &self.returns].into_iter().chain(&self.outcome).try_for_each(Type::validate)
+        let types = [&self.args, &self.returns].into_iter().chain(&self.outcome).chain(&self.event);
+        types.into_iter().try_for_each(Type::validate)
     }
 }
 

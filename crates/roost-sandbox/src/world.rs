@@ -15,7 +15,7 @@ use bytes::Bytes;
 use roost_sdk::edge::Problem;
 use roost_sdk::guest::{panic_message, to_json};
 use roost_sdk::runtime::Call;
-use roost_sdk::testing::{FailedWork, StartedCall, StartedEffect, World};
+use roost_sdk::testing::{Attendance, FailedWork, Listener, StartedCall, StartedEffect, World};
 use roost_sdk::{App, Failure, Secrets};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -43,11 +43,14 @@ enum Command {
         folder: PathBuf,
     },
     Close,
-    Call {
-        class: String,
-        id: String,
-        method: String,
-        args: String,
+    Call(Target),
+    Listen(Target),
+    TakeEvents {
+        listener: usize,
+    },
+    Attend(Target),
+    Leave {
+        attendance: usize,
     },
     /// Asks again about a call that was waiting.
     Answer {
@@ -97,15 +100,31 @@ enum Command {
     },
 }
 
+#[derive(Deserialize)]
+struct Target {
+    class: String,
+    id: String,
+    method: String,
+    args: String,
+}
+
+impl Target {
+    fn call(&self) -> Call {
+        Call { method: self.method.clone(), args: self.args.clone().into() }
+    }
+}
+
 #[derive(Default)]
 struct Session {
     sandbox: Option<Sandbox>,
     worlds: HashMap<u32, World>,
     secrets: HashMap<u32, BTreeMap<String, String>>,
-    /// The test names these by their places. An effect has the number of its world.
+    /// The test names these by their places. An effect or an attendance has the number of its world.
     effects: Vec<Option<(u32, StartedEffect<Bytes>)>>,
     failed: Vec<FailedWork>,
     calls: Vec<StartedCall<Value>>,
+    listeners: Vec<Listener<Value>>,
+    attendances: Vec<Option<(u32, Attendance)>>,
 }
 
 /// Answers commands until the input ends.
@@ -143,12 +162,28 @@ impl Session {
                 (app, Err(_)) => drop(self.worlds.insert(number, World::new(app))),
             },
             Command::Close => {
-                // A world reports its failed work when it is dropped, and an effect keeps it alive.
+                // A world reports its failed work when it is dropped, and these keep it alive.
                 self.effects.iter_mut().for_each(|it| drop(it.take_if(|(of, _)| *of == number)));
+                self.attendances
+                    .iter_mut()
+                    .for_each(|it| drop(it.take_if(|(of, _)| *of == number)));
                 self.worlds.remove(&number);
             }
-            Command::Call { class, id, method, args } => {
-                let call = world?.start_in(&class, &id, &Call { method, args: args.into() });
+            Command::Listen(to) => {
+                answer = json!(self.listeners.len());
+                self.listeners.push(world?.listen_in(&to.class, &to.id, &to.call())?);
+            }
+            Command::TakeEvents { listener } => answer = self.listeners[listener].take().into(),
+            Command::Attend(to) => {
+                answer = json!(self.attendances.len());
+                self.attendances
+                    .push(Some((number, world?.attend_in(&to.class, &to.id, &to.call())?)));
+            }
+            Command::Leave { attendance } => {
+                self.attendances[attendance].take().into_iter().for_each(|(_, it)| it.leave());
+            }
+            Command::Call(to) => {
+                let call = world?.start_in(&to.class, &to.id, &to.call());
                 answer = progress(&call, self.calls.len())?;
                 self.calls.extend(answer.get("waiting").map(|_| call));
             }

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use crate::call::to_json_within;
-use crate::runtime::{Access, Ending, Invocation};
+use crate::runtime::{Access, Ending, Invocation, MethodKind};
 use crate::shape::Carried;
 use crate::state::{Draft, FieldType};
 use crate::{Caller, Failure, limits, lossless, outcome};
@@ -69,6 +69,7 @@ pub struct MethodDefinition {
     pub read_only: bool,
     pub key_lifetime: Duration,
     pub audience: Audience,
+    pub kind: MethodKind,
     /// `None` for an internal method.
     pub signature: Option<Signature>,
     pub arguments: Box<dyn Fn() -> &'static [Carried] + Send + Sync>,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 pub use crate::call::to_json;
 pub use crate::class::EncodedResult;
 pub use crate::effect::{DEFAULT_MAX_ATTEMPTS, encode_output, panic_message};
-use crate::runtime::{Call, Effect, Invocation, Message, Rows, Timer};
+use crate::runtime::{Call, Effect, Event, Invocation, Message, Rows, Timer};
 pub use crate::shape::{Declared, writes_back};
 use crate::state::Draft;
 pub use crate::state::{CELL_LAYOUT, GuestField, LIST_LAYOUT, Scan, table_layout};
@@ -50,6 +50,10 @@ impl GuestTurn {
 
     pub fn set_timer(&self, name: &str, timer: Timer) {
         self.draft.set_timer(name, Some(timer));
+    }
+
+    pub fn broadcast(&self, event: Event) {
+        self.draft.push_event(event);
     }
 
     /// `answers` says whether its callback answers the turn's caller.

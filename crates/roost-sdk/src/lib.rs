@@ -16,6 +16,7 @@ pub mod decimal;
 pub mod difference;
 pub mod edge;
 mod effect;
+mod events;
 pub mod failed;
 #[doc(hidden)]
 pub mod fingerprint;
@@ -29,6 +30,8 @@ mod marked;
 mod opaque;
 mod ordered;
 mod outcome;
+#[doc(hidden)]
+pub mod presence;
 pub mod runtime;
 mod secrets;
 pub mod shape;
@@ -43,12 +46,13 @@ pub use app::App;
 pub use call::{Call, Outcome, Then};
 pub use class::{Class, Refusal, State, owner_of};
 pub use effect::{Effect, EffectError};
+pub use events::Events;
 pub use json::Json;
 pub use opaque::Opaque;
 pub use roost_macros::{Refusal, State, class, data};
 pub use runtime::{Caller, Failure, Timestamp};
 pub use secrets::{NoSecret, Secrets, secret};
-pub use state::{Cell, Key, KeyRef, List, Table};
+pub use state::{Cell, Key, KeyRef, List, ListEntry, ListPage, Table};
 pub use turn::Turn;
 pub use {http, schemars, serde, serde_json};
 
@@ -61,6 +65,7 @@ pub mod glue {
         Audience, ClassDefinition, DEFAULT_KEY_LIFETIME, MethodDefinition, NoResult, Parameter,
         Returned, Signature, any, codes, encode_result, parse, refused,
     };
+    pub use crate::events::NoEvents;
     pub use crate::outcome::read_outcome;
     pub use crate::shape::describe::{list_words_together, with_alias, with_keys};
     pub use crate::state::{Draft, Field, FieldType};
@@ -74,6 +79,7 @@ compile_error!("a panic must undo its turn and spare its node: remove `panic = \
 #[doc = include_str!("../../../docs/reference/classes.md")]
 #[doc = include_str!("../../../docs/reference/effects.md")]
 #[doc = include_str!("../../../docs/guide/transfers.md")]
+#[doc = include_str!("../../../docs/guide/chat.md")]
 struct Manual;
 
 #[cfg(doctest)]

@@ -14,6 +14,12 @@ pub const RESULT_BYTES: usize = 8 << 20;
 /// One table key or timer name.
 pub const KEY_BYTES: usize = 4 << 10;
 
+/// One broadcast event, and all those of a turn.
+pub const EVENT_BYTES: usize = 4 << 10;
+pub const BROADCAST_BYTES: usize = 64 << 10;
+/// The arguments of a method that has `on_leave`.
+pub const VISITOR_BYTES: usize = 1 << 10;
+
 /// The text of a refusal, a panic or an effect's error. A longer one is cut, and fails nothing.
 pub const ERROR_BYTES: usize = 64 << 10;
 /// A longer lifetime of idempotency keys counts as this: a thousand years.

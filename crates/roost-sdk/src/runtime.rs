@@ -107,6 +107,22 @@ pub struct MethodInfo {
     pub access: Access,
     /// How long an idempotency key is remembered.
     pub key_lifetime: Duration,
+    pub kind: MethodKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MethodKind {
+    Plain,
+    /// It may broadcast, and stores nothing.
+    Transient,
+    /// To watch it is to listen to the events that are broadcast under its name.
+    Topic,
+    /// To watch it is to be present. It runs as a visitor joins, and `on_leave` once they have left.
+    Join {
+        on_leave: &'static str,
+    },
+    /// Roost's own, which keeps count of the visitors.
+    Presence,
 }
 
 /// The least trusted caller that a method admits.
@@ -229,6 +245,10 @@ pub struct Completion {
 pub enum Ending {
     /// The completion's `result`.
     Result,
+    /// The same, from a transient method, so it need not be recorded under a key.
+    Transient,
+    /// The same, and the caller's gateway is to get the method's events for a while.
+    Listening,
     /// Nothing yet: the call is to run again.
     Postponed,
     /// What the callback of [`Changes::answered_by`] says.
@@ -266,6 +286,8 @@ pub struct Changes {
     pub timers: BTreeMap<String, Option<Timer>>,
     pub messages: Vec<Message>,
     pub effects: Vec<Effect>,
+    /// They are not stored, and by themselves raise no version.
+    pub events: Vec<Event>,
     /// The work whose callback answers the turn's caller.
     pub answered_by: Option<StartedWork>,
 }
@@ -283,6 +305,13 @@ impl Changes {
     pub fn fills(&self) -> bool {
         self.rows.values().any(Option::is_some) || self.timers.values().any(Option::is_some)
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Event {
+    /// The name of a method.
+    pub topic: String,
+    pub json: Bytes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -3,12 +3,15 @@
 
 use std::marker::PhantomData;
 
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
 use crate::answer::Started;
 use crate::call::to_argument;
 use crate::limits::{self, InvalidId};
-use crate::runtime::{self, Address, Callback, Invocation, Message, Timer};
+use crate::runtime::{self, Address, Callback, Event, Invocation, Message, Timer};
 use crate::state::Draft;
-use crate::{Call, Caller, Class, Effect, Failure, Then, Timestamp};
+use crate::{Call, Caller, Class, Effect, Events, Failure, Then, Timestamp};
 
 /// One call of a writing method of `C`.
 pub struct Turn<'a, C> {
@@ -125,6 +128,17 @@ impl<'a, C> Turn<'a, C> {
             self.draft.answer_by_last_effect();
         }
         A::started()
+    }
+
+    /// Sends `event` to those who are listening to `topic`, once all that this turn has seen is durable.
+    /// It is not stored, and may be lost.
+    pub fn broadcast<T: Serialize + DeserializeOwned>(
+        &mut self,
+        topic: Call<C, Events<T>>,
+        event: &T,
+    ) {
+        let topic = topic.untyped.method;
+        self.draft.push_event(Event { json: to_argument(&topic, event), topic });
     }
 
     /// Has the call run again shortly, for one that waits for something other than a callback of its

@@ -139,6 +139,8 @@ pub struct Sim {
     time_errors: time_errors::TimeErrors,
     clients: clients::Clients,
     watches: BTreeMap<ClientId, watches::Watching>,
+    /// Each with the node that it reached.
+    pub broadcasts: Vec<(NodeId, roost_core::io::Broadcast)>,
     audit: audit::Audit,
     payments: payments::Payments,
     invariants: invariants::Invariants,
@@ -246,6 +248,7 @@ impl Sim {
             reboots: None,
             clients: Default::default(),
             watches: Default::default(),
+            broadcasts: Vec::new(),
             audit: Default::default(),
             payments: Default::default(),
             invariants: Default::default(),

@@ -482,6 +482,7 @@ impl Sim {
                 }
                 Output::Served(served) => for_watches.push(WatchInput::Served(served)),
                 Output::Respond(client, response) => self.on_response(client, response),
+                Output::Broadcast(batch) => self.broadcasts.push((id, *batch)),
                 Output::Send(to, message) => messages.push((to, message)),
                 Output::Disk(task) => self.start_writing(id, task),
                 Output::RunEffect(run) => self.run_effect(id, run),

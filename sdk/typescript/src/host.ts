@@ -31,6 +31,7 @@ interface Host {
   remove(field: number, key?: unknown): void;
   push(field: number, item: unknown): number;
   length(field: number): number;
+  page<P>(field: number, from: number | null): P;
   scan(field: number, start: unknown, skipsStart: boolean, end: unknown, hasEnd: boolean): number;
   next<K, V>(scan: number, isReversed: boolean): [K, V] | undefined;
 
@@ -39,6 +40,7 @@ interface Host {
   cancelTimer(name: string): void;
   send(method: number, id: string, args: unknown, callback?: number, context?: unknown): void;
   run(effect: number, args: unknown, callback?: number, context?: unknown): void;
+  broadcast(topic: number, event: unknown): void;
   postpone(): void;
   deleteObject(): void;
 

@@ -13,9 +13,12 @@ export {
   type Outcome,
   Refusal,
   read,
+  type Topic,
+  topic,
+  transient,
   write,
 } from "./methods.js";
 export { type Edge, Problem, type Route, route } from "./route.js";
 export { type Cell, cell, type List, list, type Range, type Table, table } from "./state.js";
 export type { Turn } from "./turn.js";
-export { type Input, type Json, type Output, type Type, t } from "./types.js";
+export { type Input, type Json, type ListPage, type Output, type Type, t } from "./types.js";

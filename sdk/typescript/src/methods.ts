@@ -1,6 +1,6 @@
 // The parts of a class that are not stored fields: its methods, its migration and its expiry.
 
-import { UNLISTED } from "./host.js";
+import { type TurnFacts, UNLISTED } from "./host.js";
 import type { Turn } from "./turn.js";
 import {
   type Input,
@@ -46,6 +46,11 @@ export interface MethodOptions<M extends Members, Code extends string> {
   refusals?: readonly Code[];
   /** How long an idempotency key is remembered: 15 minutes by default. */
   keyLifetimeMs?: number;
+  /**
+   * For `write`. Clients then attend the method, and do not call it. It runs as a visitor joins, and
+   * this internal method runs with the same arguments once they have left. Declare that one first.
+   */
+  onLeave?: Method<NoInfer<ObjectInput<M>>, unknown>;
   doc?: string;
 }
 
@@ -62,6 +67,14 @@ export abstract class Callable {
   constructor(declared: { args?: Members; [option: string]: unknown }, handler: Handler) {
     this.declared = { returns: t.json(), ...declared, args: t.object(declared.args ?? {}) };
     this.handler = handler;
+    if ("onLeave" in declared && !declared.onLeave) {
+      throw new TypeError("declare a method before the one that names it as `onLeave`");
+    }
+  }
+
+  /** @internal How the description of another method names this one. */
+  toJSON(): number {
+    return this.place;
   }
 }
 
@@ -108,6 +121,26 @@ export const read: DeclareMethod<[], true> = (options: object, handler: Handler)
 /** A method that may write. */
 export const write: DeclareMethod<[turn: Turn], false> = (options: object, handler: Handler) =>
   new Method<unknown, never, never, false>({ ...options }, handler);
+
+/** A method that may only read and broadcast. A call of it touches no disk, and a retry may run it again. */
+export const transient: DeclareMethod<[turn: Pick<Turn, keyof TurnFacts | "broadcast">], false> = (
+  options: object,
+  handler: Handler,
+) => new Method<unknown, never, never, false>({ ...options, transient: true }, handler);
+
+export class Topic<Out, In = Out> extends Method<NoMembers, { events: Out[] }, never, true> {
+  declare readonly takes: (event: In) => void;
+}
+
+/** A name under which turns broadcast events. `allow` says who may listen. */
+export function topic<T extends Type>(
+  event: T,
+  options: { allow?: "servers" | "users" | "owner"; doc?: string } = {},
+): Topic<Output<T>, Input<T>> {
+  const returns = t.object({ stream: t.int(), next: t.int(), events: t.array(event) });
+  const none = () => ({ stream: 0, next: 0, events: [] });
+  return new Topic({ ...options, event, returns, readOnly: true }, none);
+}
 
 /**
  * A method that hears how a message or an effect ended. `outcome` is the whole type of a success: one

@@ -1,7 +1,7 @@
 // An object's stored fields. Each read gives a fresh copy, so a change counts only once it is `set`.
 
 import { host, UNLISTED } from "./host.js";
-import type { Input, Output, Type } from "./types.js";
+import type { Input, ListPage, Output, Type } from "./types.js";
 
 export abstract class Field {
   /** @internal */
@@ -101,6 +101,14 @@ export class List<Out, In = Out> extends Field {
   /** Appends the item and returns its position, counting from 0. */
   push(item: In): number {
     return host.push(this.place, item);
+  }
+
+  /**
+   * Clients can follow the list through a read-only method that takes `from` and returns this. A
+   * negative `from` counts back from the end. With none, it gives the last few entries.
+   */
+  page(from: number | undefined): ListPage<Out> {
+    return host.page(this.place, from ?? null);
   }
 
   /** The items at position `from` and after, read as they are asked for. */

@@ -3,7 +3,7 @@
 
 import type { Effect } from "./effect.js";
 import { host, type TurnFacts } from "./host.js";
-import { type Callable, type Callback, later, type Method } from "./methods.js";
+import { type Callable, type Callback, later, type Method, type Topic } from "./methods.js";
 import { type ArgumentList, type Class, type Signatures, stub } from "./stub.js";
 
 /** The methods whose result is a `Reply`. Each sends a message. */
@@ -48,6 +48,9 @@ export interface Turn extends TurnFacts {
     then: Callback<Context, NoInfer<Result>, Started>,
     ...context: ArgumentList<NoInfer<Context>>
   ): Started;
+
+  /** Tells those who are listening, once all that this turn has seen is durable. It may be lost. */
+  broadcast<Event>(topic: Topic<unknown, Event>, event: NoInfer<Event>): void;
 
   /** Keeps the turn's changes, drops its result, and has the client's call run again shortly. */
   postpone(): void;
@@ -94,6 +97,7 @@ export const turn: Turn = {
     host.run(effect.place, args, then?.place, context);
     return started(then);
   },
+  broadcast: (topic, event) => host.broadcast(topic.place, event),
   postpone: () => host.postpone(),
   delete: () => host.deleteObject(),
 };

@@ -52,6 +52,13 @@ export interface IntOptions extends Bounds {
   width?: "u8" | "u16" | "u32" | "u64" | "i8" | "i16" | "i32" | "i64";
 }
 
+/** Entries of a list that follow each other. The marks let a follower see that the list was replaced. */
+export interface ListPage<Item> {
+  length: number;
+  previous: number;
+  entries: { position: number; mark: number; value: Item }[];
+}
+
 const listed = (members: Members) =>
   Object.entries(members).map(([name, value]) => ({ name, value }));
 
@@ -111,6 +118,12 @@ export const t = {
     kind: "object",
     members: listed(members),
   }),
+
+  /** What a list's `page` gives. */
+  page: <T extends Type>(value: T): Type<ListPage<Output<T>>> => {
+    const entries = t.array(t.object({ position: t.int(), mark: t.int(), value }));
+    return { kind: "object", members: listed({ length: t.int(), previous: t.int(), entries }) };
+  },
 
   /** One of several objects. Its member `tag` names which. */
   union: <const Tag extends string, V extends Variants>(

@@ -7,7 +7,7 @@ import { dirname, join, resolve } from "node:path";
 import { test } from "node:test";
 import { folder } from "./support.js";
 
-for (const page of ["transfers"]) {
+for (const page of ["transfers", "chat"]) {
   test(`the guide's page on ${page} works as written`, () => {
     const cwd = join(folder, page);
     const text = readFileSync(`../../docs/guide/${page}.md`, "utf8");

@@ -1,6 +1,6 @@
 // Mistakes that the compiler must catch. `tsc` fails if any of these lines compiles.
 
-import { callback, cell, read, route, t, table, write } from "roost-sdk";
+import { callback, cell, read, route, t, table, topic, write } from "roost-sdk";
 import { charge, Wallet } from "./apps/shop.js";
 
 export class Mistakes {
@@ -22,6 +22,12 @@ export class Mistakes {
   onPaid = callback({ outcome: t.json(), returns: t.int(), refusals: ["declined"] }, () => 1);
   // @ts-expect-error: the callback answers with another type.
   pays = write({ returns: t.string() }, (_, turn) => turn.run(charge, { buyer: "" }, this.onPaid));
+
+  typing = topic(t.string());
+  // @ts-expect-error: the topic has another type.
+  tells = write({}, (_, turn) => turn.broadcast(this.typing, 7));
+  // @ts-expect-error: that method has other arguments.
+  joins = write({ args: { user: t.string() }, onLeave: this.free }, () => {});
 
   others = write({}, (_, turn) => {
     // @ts-expect-error: a member is missing.

@@ -157,6 +157,13 @@ export interface Api {
   };
   /** A room's posts, in order. */
   chat: {
+    /** Attend it to be counted as present. */
+    join: {
+      args: { user: string };
+      result: null;
+      refusal: never;
+      readOnly: false;
+    };
     length: {
       args: { [key: string]: never };
       result: number;
@@ -170,6 +177,20 @@ export interface Api {
       refusal: "too_long";
       readOnly: false;
     };
+    /** For a client's `follow`. */
+    posts: {
+      args: { from?: number | null };
+      result: { entries: Array<{ mark: number; position: number; value: Post }>; length: number; previous: number };
+      refusal: never;
+      readOnly: true;
+    };
+    /** How many users are attending. */
+    present: {
+      args: { [key: string]: never };
+      result: number;
+      refusal: never;
+      readOnly: true;
+    };
     /** The posts at `from` and after: 10,000 of them unless `limit` says otherwise. */
     read: {
       args: { from?: number | null; limit?: number | null };
@@ -181,6 +202,19 @@ export interface Api {
     recent: {
       args: { limit: number };
       result: Array<Post>;
+      refusal: never;
+      readOnly: true;
+    };
+    types: {
+      args: { user: string };
+      result: null;
+      refusal: never;
+      readOnly: false;
+    };
+    /** Listen to it for the names of users as they type. */
+    typing: {
+      args: { [key: string]: never };
+      result: { events: Array<string>; next: number; stream: number };
       refusal: never;
       readOnly: true;
     };

@@ -1,9 +1,11 @@
 //! The client: one session with a cluster, through whichever of its gateways answers.
 
 mod builder;
+mod entries;
 mod follower;
 mod keys;
 mod list;
+mod live;
 mod mailbox;
 mod object;
 mod retry;
@@ -22,8 +24,10 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 pub use self::builder::Builder;
+pub use self::entries::Entries;
 use self::keys::Keys;
 pub use self::list::{IdPage, ListOptions};
+pub use self::live::{Attendance, Listener};
 pub use self::object::{Object, Placement};
 use self::retry::{Repeat, Retries};
 use self::session::Session;

@@ -10,7 +10,7 @@ use super::session::Floor;
 use crate::call::{Call, Mode, ObjectKey, RawReply, encode, path_of, version_of};
 use crate::gateways::Gateway;
 use crate::transport::ATTEMPT_TIMEOUT;
-use crate::{Client, Error, Reply, Watch};
+use crate::{Attendance, Client, Entries, Error, Listener, Reply, Watch};
 
 /// One object, as seen by one client. Arguments are anything that serializes as a JSON object, or
 /// `()` for none.
@@ -99,6 +99,27 @@ impl<'a> Object<'a> {
         args: &impl Serialize,
     ) -> Result<Watch<R>, Error> {
         Ok(Watch::new(self.client.clone(), [self.class, self.id, method], encode(args)?))
+    }
+
+    /// Follows a list from a position, through a method that returns its pages. A negative `from`
+    /// counts back from the end. `args` are the method's other arguments.
+    pub fn follow<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        args: &impl Serialize,
+        from: i64,
+    ) -> Result<Entries<T>, Error> {
+        Ok(Entries::new(self.watch(method, args)?, from))
+    }
+
+    /// Listens to a topic. It returns once events that are broadcast from then on will be sent here.
+    pub async fn listen<T: DeserializeOwned>(&self, topic: &str) -> Result<Listener<T>, Error> {
+        Listener::start(self.watch(topic, &())?.without_versions()).await
+    }
+
+    /// Joins through a method that has `on_leave`. It returns once the visitor is present.
+    pub async fn attend(&self, method: &str, args: &impl Serialize) -> Result<Attendance, Error> {
+        Attendance::start(self.watch(method, args)?.without_versions()).await
     }
 
     /// Deletes the object, and returns the version at which it is gone.

@@ -5,6 +5,7 @@
 
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
@@ -13,12 +14,14 @@ use tokio::task::JoinHandle;
 use super::follower::Follower;
 use super::status::StatusReceiver;
 use crate::call::ObjectKey;
-use crate::{Client, Error, Reply};
+use crate::{Client, Error, Object, Reply};
 
 /// The results of a read-only method: the present one, then one after each change. Changes that
 /// come faster than they are read are merged.
 pub struct Watch<R> {
     object: ObjectKey,
+    /// Its answers are of the object's versions, so they count in the session.
+    has_versions: bool,
     follower: Arc<Follower>,
     /// Ends with an error that no retry would mend.
     task: Option<JoinHandle<Error>>,
@@ -31,7 +34,25 @@ impl<R: DeserializeOwned> Watch<R> {
         let lacks_floor = !client.session().begin_watch(object);
         let (names, mailbox) = (names.map(str::to_owned), Arc::default());
         let follower = Follower { client, names, args, mailbox, lacks_floor: lacks_floor.into() };
-        Self { object, follower: Arc::new(follower), task: None, result: PhantomData }
+        Self {
+            object,
+            has_versions: true,
+            follower: Arc::new(follower),
+            task: None,
+            result: PhantomData,
+        }
+    }
+
+    pub(super) fn without_versions(mut self) -> Self {
+        self.has_versions = false;
+        self.follower.lacks_floor.store(false, Relaxed);
+        self
+    }
+
+    /// Its object, method and arguments.
+    pub(super) fn subject(&self) -> (Object<'_>, &str, Option<&RawValue>) {
+        let Follower { client, names: [class, id, method], args, .. } = &*self.follower;
+        (client.object(class, id), method, args.as_deref())
     }
 
     /// Waits for the next result. A broken or stalled watch is resumed, on another gateway if need be.
@@ -40,7 +61,8 @@ impl<R: DeserializeOwned> Watch<R> {
     pub async fn next(&mut self) -> Result<Reply<R>, Error> {
         let Follower { client, mailbox, .. } = &*self.follower;
         loop {
-            if let Some(answer) = mailbox.take(|version| client.show(self.object, version)) {
+            let may_show = |version| !self.has_versions || client.show(self.object, version);
+            if let Some(answer) = mailbox.take(may_show) {
                 return answer?.parse();
             }
             let is_new = self.task.is_none();

@@ -44,7 +44,10 @@ pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
         access::require_server(&grant.identity)?;
         return send(exchange, &grant, object, Operation::Delete)?.await;
     };
-    let read_only = call::is_read_only(&exchange.node, &object, &method)?;
+    let is_watch = matches!(exchange.head.method, Method::GET | Method::QUERY)
+        && events::are_wanted(&exchange.head.headers);
+    let read_only = call::is_read_only(&exchange.node, &object, &method)?
+        || is_watch && watching::is_join(&exchange.node, &object, &method);
     let args = match exchange.head.method {
         ref verb if verb == Method::POST || verb == Method::QUERY && read_only => {
             let (class, id, caller) = (object.class(), object.id(), &grant.identity.caller);
@@ -69,7 +72,7 @@ pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
 
     let headers = &exchange.head.headers;
     let min_version = min_version(headers)?;
-    if matches!(exchange.head.method, Method::GET | Method::QUERY) && events::are_wanted(headers) {
+    if is_watch {
         let after = watching::floor(number(headers, &LAST_EVENT_ID)?.map(Version), min_version);
         return Box::pin(events::watch(exchange, grant, object, call, after)).await;
     }

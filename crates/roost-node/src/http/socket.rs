@@ -412,7 +412,7 @@ impl Session {
 
     fn watch(&mut self, mut command: Command<'_>) -> Result<(), Problem> {
         let (object, call, read_only) = self.admit(&mut command)?;
-        if !read_only {
+        if !read_only && !watching::is_join(&self.node, &object, &call.method) {
             return Err(Problem::not_read_only());
         }
         let (id, after) = (command.id, watching::floor(command.after, command.min_version));

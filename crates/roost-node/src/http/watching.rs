@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use roost_core::ids::{ObjectKey, Version};
 use roost_core::io::Watch;
-use roost_sdk::Failure;
-use roost_sdk::runtime::{Call, Caller, Classes};
+use roost_sdk::runtime::{Call, Caller, Classes, MethodKind};
+use roost_sdk::{Failure, glue};
+use serde::Deserialize;
 
 use super::access::WatchPermit;
 use super::call::{old_build, require_unblocked};
@@ -17,6 +18,10 @@ use crate::client::{Place, Problem};
 use crate::watch::{News, Watcher};
 
 const STARTS_WITHIN: Duration = Duration::from_secs(4);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NoArguments {}
 
 pub struct Watching {
     watcher: Watcher,
@@ -42,8 +47,20 @@ impl Watching {
         let permit = WatchPermit::take(node, &grant.identity)?;
         // The caller has been authorised, and a read-only method never sees who it was.
         let caller = Caller::Server(String::new());
-        let mut watcher =
-            Watcher::new(&node.shared().watches, place.number(), Watch { object, call, caller });
+        let (kind, connection) = (kind_of(node, &object, &call.method), place.number());
+        let (watches, mut watch) = (&node.shared().watches, Watch { object, call, caller });
+        let mut watcher = match kind {
+            MethodKind::Topic => {
+                // So all its listeners have one feed.
+                glue::parse::<NoArguments>(&std::mem::replace(&mut watch.call.args, "{}".into()))?;
+                Watcher::listening(watches, node, connection, watch)
+            }
+            MethodKind::Join { .. } => {
+                watch.caller = grant.identity.caller.clone();
+                Watcher::attending(watches, node, connection, watch)
+            }
+            _ => Watcher::new(watches, connection, watch),
+        };
         let first = tokio::time::timeout(STARTS_WITHIN, watcher.next()).await;
         match &first {
             Ok(News::Update(update)) if let Some(problem) = update.fault() => {
@@ -105,6 +122,18 @@ impl Watching {
     pub fn report(&mut self) -> Option<News> {
         self.watcher.report()
     }
+}
+
+fn kind_of(node: &Handle, object: &ObjectKey, method: &str) -> MethodKind {
+    let app = node.app_of(object);
+    app.class(object.class())
+        .and_then(|it| it.method(method))
+        .map_or(MethodKind::Plain, |it| it.kind)
+}
+
+/// Whether the method can be watched although it writes.
+pub fn is_join(node: &Handle, object: &ObjectKey, method: &str) -> bool {
+    matches!(kind_of(node, object, method), MethodKind::Join { .. })
 }
 
 /// The version that a watch must pass, for a client that has seen `after` and wants `min_version`.

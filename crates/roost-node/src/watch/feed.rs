@@ -8,16 +8,19 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::task::Waker;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_core::ids::Version;
 use roost_core::io::{ClientId, Watch};
 use roost_core::request::Answer;
 use roost_core::watch::WatchInput;
+use roost_sdk::Outcome;
+use tokio::sync::Notify;
 
 use super::differences::{Differences, step_between};
 use super::fan_out::{Parked, Seat};
 use super::memory::Latest;
-use super::{Update, Watches};
+use super::{Source, Update, Watches};
 
 /// An update that found no room is asked for again after one to two times this.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(3);
@@ -25,7 +28,10 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(3);
 pub struct Feed {
     pub watches: Arc<Watches>,
     pub id: ClientId,
+    pub source: Source,
     pub watch: Arc<Watch>,
+    /// Tells its task, if it has one, that the last watcher has gone.
+    pub ended: Notify,
     pub progress: Arc<Progress>,
     pub status: Mutex<Status>,
 }
@@ -62,10 +68,23 @@ impl Feed {
     pub fn new(
         watches: Arc<Watches>,
         id: ClientId,
-        watch: Arc<Watch>,
+        (source, watch): (Source, Arc<Watch>),
         progress: Arc<Progress>,
     ) -> Self {
-        Self { watches, id, watch, progress, status: Mutex::default() }
+        Self {
+            watches,
+            id,
+            source,
+            watch,
+            ended: Notify::new(),
+            progress,
+            status: Mutex::default(),
+        }
+    }
+
+    /// For a task's answers. They are of no state of the object, so their version is always 0.
+    pub fn show(self: &Arc<Self>, result: Outcome<Bytes>) {
+        self.publish(Answer { result, version: Version(0) });
     }
 
     pub fn publish(self: &Arc<Self>, answer: Answer) {
@@ -90,7 +109,7 @@ impl Feed {
             }
             status.latest = memory.replace(status.latest.take(), update);
             let lacked_room = std::mem::replace(&mut status.lacks_room, status.latest.is_none());
-            if status.lacks_room && !lacked_room {
+            if status.lacks_room && !lacked_room && self.source == Source::Core {
                 self.watches.threads.spawn_on(0, Arc::clone(self).ask_until_room());
             }
         });

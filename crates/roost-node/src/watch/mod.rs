@@ -7,12 +7,17 @@
 //! The core's watches are stepped by a [thread of their own](crate::watch_thread), whose work for an
 //! update does not grow with its watchers: `fan_out` wakes them, and `beats` spaces a crowd's updates.
 //! What updates may take of the node's memory is in `memory`.
+//!
+//! The feeds of topics and of visitors are filled by a task each: see `listening` and `attending`.
 
+mod attending;
 mod beats;
 mod differences;
 mod fan_out;
 mod feed;
+mod gateway;
 mod guard;
+mod listening;
 mod mailbox;
 mod memory;
 mod update;
@@ -32,6 +37,7 @@ use self::beats::Beats;
 pub use self::beats::REPORT_EVERY;
 use self::fan_out::FanOut;
 use self::feed::{Feed, Progress};
+pub use self::gateway::Gateway;
 use self::guard::Recency;
 use self::mailbox::Mailbox;
 use self::memory::UpdateMemory;
@@ -42,7 +48,17 @@ use crate::config::MAX_CLIENT_THREADS;
 use crate::inbox::{Event, Inbox};
 use crate::process::side_thread;
 
+/// What fills a feed.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Source {
+    Core,
+    Topic,
+    Visit,
+}
+
 pub struct Watches {
+    pub topics: listening::Topics,
+    leases: Arc<attending::Leases>,
     pub mailbox: Mailbox,
     /// Locked by the thread that steps them, and by the one that replaces it if a handler hangs.
     pub core: Mutex<roost_core::watch::Watches>,
@@ -63,7 +79,7 @@ pub struct Watches {
 /// Is locked before any feed's status, if both are.
 #[derive(Default)]
 struct State {
-    ids: HashMap<Arc<Watch>, ClientId>,
+    ids: HashMap<(Source, Arc<Watch>), ClientId>,
     /// Each with the number of its watchers, which is never zero.
     feeds: HashMap<ClientId, (Arc<Feed>, usize)>,
     /// Each with the number of its feeds, which is never zero.
@@ -78,7 +94,22 @@ impl Watches {
     pub fn new(inbox: Arc<Inbox>, threads: Arc<ClientThreads>) -> Self {
         let (mailbox, core, gaps, runs, state, fan_out, beats, memory, recency) =
             Default::default();
-        Self { mailbox, core, gaps, runs, inbox, threads, state, fan_out, beats, memory, recency }
+        let (topics, leases) = Default::default();
+        Self {
+            topics,
+            leases,
+            mailbox,
+            core,
+            gaps,
+            runs,
+            inbox,
+            threads,
+            state,
+            fan_out,
+            beats,
+            memory,
+            recency,
+        }
     }
 
     pub fn act_on(&self, output: WatchOutput) {
@@ -101,8 +132,13 @@ impl Watches {
         (state.feeds.len(), state.watchers)
     }
 
-    /// Also gives a number that no other watcher has.
-    fn join(self: &Arc<Self>, watch: Watch) -> (Arc<Feed>, u64) {
+    /// Also gives a number that no other watcher has. `fill` is called if the feed is new.
+    fn join(
+        self: &Arc<Self>,
+        source: Source,
+        watch: Watch,
+        fill: impl FnOnce(Arc<Feed>),
+    ) -> (Arc<Feed>, u64) {
         let state = &mut *self.state.lock();
         if !state.is_guarded {
             self.recency.start();
@@ -110,14 +146,14 @@ impl Watches {
             state.is_guarded = side_thread::spawn("guard", move || guard::run(&watches)).is_ok();
         }
         state.started += 1;
-        let id = state.ids.get(&watch).copied().unwrap_or_else(|| {
-            let (id, shared) = (ClientId(state.started), Arc::new(watch.clone()));
+        let id = *state.ids.entry((source, Arc::new(watch))).or_insert_with_key(|(_, watch)| {
+            let id = ClientId(state.started);
             let (progress, feeds) = state.objects.entry(watch.object.clone()).or_default();
             *feeds += 1;
-            state.ids.insert(Arc::clone(&shared), id);
-            let feed = Feed::new(Arc::clone(self), id, shared, Arc::clone(progress));
-            state.feeds.insert(id, (Arc::new(feed), 0));
-            self.mailbox.push(WatchInput::Watch(id, watch));
+            let subject = (source, Arc::clone(watch));
+            let feed = Arc::new(Feed::new(Arc::clone(self), id, subject, Arc::clone(progress)));
+            state.feeds.insert(id, (Arc::clone(&feed), 0));
+            fill(feed);
             id
         });
         let (feed, watchers) = state.feeds.get_mut(&id).expect("each id has a feed");
@@ -134,7 +170,7 @@ impl Watches {
         if *watchers > 0 {
             return;
         }
-        state.ids.remove(&feed.watch);
+        state.ids.remove(&(feed.source, Arc::clone(&feed.watch)));
         state.feeds.remove(&feed.id);
         let (_, feeds) = state.objects.get_mut(&feed.watch.object).expect("it has a feed");
         *feeds -= 1;
@@ -142,6 +178,9 @@ impl Watches {
             state.objects.remove(&feed.watch.object);
         }
         self.memory.release(feed.status.lock().latest.take());
-        self.mailbox.push(WatchInput::Unwatch(feed.id));
+        match feed.source {
+            Source::Core => self.mailbox.push(WatchInput::Unwatch(feed.id)),
+            Source::Topic | Source::Visit => feed.ended.notify_one(),
+        }
     }
 }

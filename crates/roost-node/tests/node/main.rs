@@ -16,6 +16,7 @@ mod http;
 mod http2;
 mod late_copies;
 mod links;
+mod live;
 mod local_reads;
 mod memory_shares;
 mod overdue_turns;
@@ -53,7 +54,7 @@ fn node_process() {
     tracing_subscriber::fmt().with_writer(std::io::stderr).init();
     roost_node::run(
         roost_node::config::NodeFolder::open(folder).unwrap(),
-        unbegun_runs::add_to(overdue_turns::add_to(expiry::add_to(app::app()))),
+        unbegun_runs::add_to(overdue_turns::add_to(expiry::add_to(live::add_to(app::app())))),
     )
     .unwrap();
 }

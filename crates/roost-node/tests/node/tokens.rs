@@ -53,7 +53,7 @@ impl Signer {
 }
 
 /// A production cluster with its own key, and a tenant `rival` that has another.
-async fn production() -> (Cluster, Signer, Signer) {
+pub async fn production() -> (Cluster, Signer, Signer) {
     let (ours, rivals) = (Signer::new("ours"), Signer::new("rivals"));
     let mut plan = Cluster::plan(Mode::Production, 0.0);
     plan.config.token_keys = vec![ours.public_key(None), rivals.public_key(Some("rival"))];

@@ -1,6 +1,7 @@
 //! The two gates of a shard. Requests wait at the input gate for their object's turn, and all that
 //! a turn sends waits at the output gate until the turn's writes are durable.
 
+mod broadcasts;
 mod fair_queue;
 mod input;
 mod lag;
@@ -8,6 +9,7 @@ mod large_bodies;
 mod output;
 mod promised;
 
+pub use self::broadcasts::Broadcasts;
 pub use self::fair_queue::{Excess, FairQueue, WaitingRequest};
 pub use self::input::InputGate;
 pub use self::lag::Lag;

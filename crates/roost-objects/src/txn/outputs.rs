@@ -5,6 +5,7 @@ use roost_raft::RollCall;
 use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::request::{Delivery, Location, Reply, ReplyTo, Verdict};
 use roost_types::trace::TraceId;
+use roost_types::wire::broadcast::Broadcast;
 use roost_types::wire::objects::{EntryStamp, OwnerMessage};
 use roost_types::wire::raft::Condition;
 use roost_types::wire::residents::DirectoryMessage;
@@ -96,6 +97,10 @@ impl OwnerOutputs {
 
     pub(crate) fn tell_behind(&mut self, gateway: NodeId, shard: ShardId) {
         self.messages.push((Address::Node(gateway), Message::Behind(shard, None)));
+    }
+
+    pub(crate) fn broadcast(&mut self, node: NodeId, events: Broadcast) {
+        self.messages.push((Address::Node(node), Message::Broadcast(events.into())));
     }
 
     pub(crate) fn tell_load(&mut self, node: NodeId, report: LoadReport) {

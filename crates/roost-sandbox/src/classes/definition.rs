@@ -8,6 +8,7 @@ use roost_sdk::glue::{
     self, Audience, ClassDefinition, FieldType, MethodDefinition, Parameter, Signature,
 };
 use roost_sdk::guest::{self, Declared};
+use roost_sdk::runtime::MethodKind;
 use roost_sdk::shape::Carried;
 use serde_json::{Map, Value};
 
@@ -65,6 +66,12 @@ fn method_definition(program: &Arc<Program>, class: Class, place: usize) -> Meth
             .key_lifetime_ms
             .map_or(glue::DEFAULT_KEY_LIFETIME, Duration::from_millis),
         audience: audience(method),
+        kind: match program.description.on_leave(method).expect("it was validated") {
+            Some(on_leave) => MethodKind::Join { on_leave },
+            None if method.event.is_some() => MethodKind::Topic,
+            None if method.transient => MethodKind::Transient,
+            None => MethodKind::Plain,
+        },
         signature: (!matches!(method.allow, Allow::Internal)).then(|| signature(method)),
         arguments: Box::new(|| method.carried.get_or_init(|| carried(method))),
         run: Box::new(move |invocation, draft| {

@@ -22,6 +22,7 @@ pub const FUNCTIONS: &[HostFunction] = &[
     ("remove", remove),
     ("push", push),
     ("length", length),
+    ("page", page),
     ("scan", scan),
     ("next", next),
 ];
@@ -63,6 +64,24 @@ fn push(js: &mut Js, [field, item, ..]: Arguments) -> Result<Value> {
 
 fn length(js: &mut Js, [field, ..]: Arguments) -> Result<Value> {
     js.number(Field::open(js, place(field))?.rows.length() as f64)
+}
+
+fn page(js: &mut Js, [field, from, ..]: Arguments) -> Result<Value> {
+    let Field { scope, described, rows, .. } = Field::open(js, place(field))?;
+    let from = scope.program.take(js, Type::ANY, from, "page")?;
+    let from = from.read_as().context("`page` takes a whole number")?;
+    let page = rows.page(from, |json| described.value.parse(json)).map_err(Error::msg)?;
+    let object =
+        |members: [(&str, Data); 3]| Data::Map(members.map(|(name, it)| (name.into(), it)).into());
+    let entries = page.entries.into_iter().map(|entry| {
+        let (position, mark) = (Data::Int(entry.position as i64), Data::Int(entry.mark.into()));
+        object([("position", position), ("mark", mark), ("value", entry.value)])
+    });
+    let (length, previous) = (Data::Int(page.length as i64), Data::Int(page.previous.into()));
+    let entries = Data::Array(entries.collect());
+    scope
+        .program
+        .give(js, &object([("length", length), ("previous", previous), ("entries", entries)]))
 }
 
 /// Opens a range, and returns the number by which [`next`] knows it.

@@ -2,7 +2,7 @@
 
 use roost_sdk::Timestamp;
 use roost_sdk::guest::{DEFAULT_MAX_ATTEMPTS, GuestTurn};
-use roost_sdk::runtime::{Address, Call, Callback, Effect, Message, Timer};
+use roost_sdk::runtime::{Address, Call, Callback, Effect, Event, Message, Timer};
 use serde_json::json;
 use wasmtime::error::Context;
 use wasmtime::{Result, bail, ensure};
@@ -19,6 +19,7 @@ pub const FUNCTIONS: &[HostFunction] = &[
     ("cancelTimer", cancel_timer),
     ("send", send),
     ("run", run),
+    ("broadcast", broadcast),
     ("postpone", postpone),
     ("deleteObject", delete_object),
 ];
@@ -85,6 +86,17 @@ fn run(js: &mut Js, [effect, args, then, context, ..]: Arguments) -> Result<Valu
             then,
         };
         turn.run(effect, answers);
+        Ok(Value::UNDEFINED)
+    })
+}
+
+fn broadcast(js: &mut Js, [topic, event, ..]: Arguments) -> Result<Value> {
+    with_turn(js, |js, scope, turn| {
+        let Method { name, event: expected, .. } = scope.own_method(topic)?;
+        let expected =
+            expected.as_ref().with_context(|| format!("`{name}` must be declared with `topic`"))?;
+        let json = scope.program.take(js, expected, event, name)?.to_json();
+        turn.broadcast(Event { topic: name.clone(), json });
         Ok(Value::UNDEFINED)
     })
 }

@@ -17,11 +17,12 @@ use crate::class::{ClassDefinition, EncodedResult, MethodDefinition};
 use crate::edge::{self, Edge, Objects, Route, Router};
 use crate::effect::{Attempt, EffectHandlers, panic_message};
 use crate::runtime::{
-    self, Changes, ClassInfo, Classes, Completion, Ending, Invocation, MethodInfo,
+    self, Access, Changes, ClassInfo, Classes, Completion, Ending, Invocation, MethodInfo,
+    MethodKind,
 };
 use crate::shape::{Carried, ClassShape, Declared, Description, Gaps, Manifest};
 use crate::state::{Draft, Guard, Unreadable};
-use crate::{Caller, Class, Effect, EffectError, Failure, limits};
+use crate::{Caller, Class, Effect, EffectError, Failure, limits, presence};
 
 /// A tenant's classes, effect handlers and edge handlers.
 #[derive(Default)]
@@ -48,13 +49,21 @@ impl App {
     }
 
     #[doc(hidden)]
-    pub fn with_definition(mut self, name: &'static str, definition: ClassDefinition) -> Self {
+    pub fn with_definition(mut self, name: &'static str, mut definition: ClassDefinition) -> Self {
         limits::assert_valid_class_name(name);
         assert!(self.class(name).is_none(), "two classes are named `{name}`");
+        if definition.methods.iter().any(|it| matches!(it.kind, MethodKind::Join { .. })) {
+            definition.methods.push(presence::definition());
+        }
         let methods = definition.methods.iter().map(|method| MethodInfo {
             name: method.name,
             read_only: method.read_only,
-            access: method.audience.access(),
+            access: match method.kind {
+                // Gateways call it in their clients' names, and no client may.
+                MethodKind::Presence => Access::Internal,
+                _ => method.audience.access(),
+            },
+            kind: method.kind,
             key_lifetime: method.key_lifetime.min(limits::KEY_LIFETIME),
         });
         let ClassDefinition { schema, expire_after, .. } = definition;
@@ -309,18 +318,62 @@ fn waiting_for(path: &str, caller: &Caller) -> Failure {
     if is_work(caller) { Gaps::failure_at(path) } else { Failure::NoSuchMethod }
 }
 
+#[inline]
+fn check_call(
+    class: &'static str,
+    method: &MethodDefinition,
+    &Invocation { id, call, caller, .. }: &Invocation<'_>,
+    gaps: &Gaps,
+) -> Result<(), Failure> {
+    method.audience.admit(caller, id, &call.args)?;
+    let lacking = Carried::find_in_call(&method.arguments, class, call, gaps, is_work(caller));
+    lacking.map_or(Ok(()), |path| Err(waiting_for(&path, caller)))
+}
+
+fn run_special(
+    (name, class): (&'static str, &ClassDefinition),
+    method: &MethodDefinition,
+    invocation: &Invocation<'_>,
+    draft: &Rc<Draft>,
+    gaps: &Gaps,
+) -> Result<EncodedResult, Failure> {
+    let run_to = |ending| {
+        let result = (method.run)(invocation, draft)?;
+        Ok(if result.ending == Ending::Result {
+            EncodedResult { ending, ..result }
+        } else {
+            result
+        })
+    };
+    match method.kind {
+        MethodKind::Plain => run_to(Ending::Result),
+        MethodKind::Topic => run_to(Ending::Listening),
+        MethodKind::Transient => {
+            draft.is_transient.set(true);
+            run_to(Ending::Transient)
+        }
+        MethodKind::Join { .. } => Err(Failure::BadArguments(format!(
+            "`{}` runs as a visitor joins: attend it, or watch it over HTTP",
+            method.name
+        ))),
+        MethodKind::Presence => presence::take_step(invocation, draft, &|call| {
+            let hook = class.methods.iter().find(|it| it.name == call.method);
+            let hook = hook.ok_or(Failure::NoSuchMethod)?;
+            let invocation = Invocation { call, rows: Arc::clone(&invocation.rows), ..*invocation };
+            check_call(name, hook, &invocation, gaps)?;
+            (hook.run)(&invocation, draft).map(|_| hook.kind)
+        }),
+    }
+}
+
 fn run_turn(
     (name, class): (&'static str, &ClassDefinition),
     method: &MethodDefinition,
     invocation: &Invocation<'_>,
     gaps: &Arc<Gaps>,
 ) -> Result<Completion, Failure> {
-    let Invocation { caller, call, .. } = *invocation;
-    method.audience.admit(caller, invocation.id, &call.args)?;
-    if let Some(path) = Carried::find_in_call(&method.arguments, name, call, gaps, is_work(caller))
-    {
-        return Err(waiting_for(&path, caller));
-    }
+    let caller = invocation.caller;
+    check_call(name, method, invocation, gaps)?;
     let guard = Guard::new(Arc::clone(gaps), name);
     let draft = Rc::new(Draft::new(Arc::clone(&invocation.rows), guard));
     match invocation.schema {
@@ -334,7 +387,10 @@ fn run_turn(
         }
         _ => {}
     }
-    let EncodedResult { json: result, ending } = (method.run)(invocation, &draft)?;
+    let EncodedResult { json: result, ending } = match method.kind {
+        MethodKind::Plain => (method.run)(invocation, &draft)?,
+        _ => run_special((name, class), method, invocation, &draft, gaps)?,
+    };
     let changes = draft.take_changes();
     // A message's result may go to a callback, which may store it. That of a writing method is kept
     // under its key, and would outlast the deploy.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::Guard;
 use crate::limits;
 use crate::runtime::{
-    Call, Callback, Changes, Direction, Effect, KeyRange, Message, Rows, StartedWork, Timer,
+    Call, Callback, Changes, Direction, Effect, Event, KeyRange, Message, Rows, StartedWork, Timer,
 };
 
 /// Counted for each row, timer, message and effect, so that tiny ones are limited too.
@@ -21,14 +21,26 @@ pub struct Draft {
     changes: RefCell<Changes>,
     read_bytes: Cell<usize>,
     written_bytes: Cell<usize>,
+    broadcast_bytes: Cell<usize>,
     pub(crate) is_postponed: Cell<bool>,
+    pub(crate) is_transient: Cell<bool>,
     pub(crate) guard: Guard,
 }
 
 impl Draft {
     pub(crate) fn new(stored: Arc<dyn Rows>, guard: Guard) -> Self {
-        let (changes, read_bytes, written_bytes, is_postponed) = Default::default();
-        Self { stored, changes, read_bytes, written_bytes, is_postponed, guard }
+        let (changes, read_bytes, written_bytes, broadcast_bytes, is_postponed) =
+            Default::default();
+        Self {
+            stored,
+            changes,
+            read_bytes,
+            written_bytes,
+            broadcast_bytes,
+            is_postponed,
+            is_transient: Cell::new(false),
+            guard,
+        }
     }
 
     pub(crate) fn take_changes(&self) -> Changes {
@@ -104,6 +116,21 @@ impl Draft {
         self.count_tasks();
     }
 
+    pub(crate) fn push_event(&self, event: Event) {
+        limits::enforce(event.json.len(), limits::EVENT_BYTES, "an event may take");
+        self.broadcast_bytes.update(|bytes| bytes + event.json.len() + ITEM_OVERHEAD_BYTES);
+        limits::enforce(
+            self.broadcast_bytes.get(),
+            limits::BROADCAST_BYTES,
+            "a turn may broadcast",
+        );
+        self.changes.borrow_mut().events.push(event);
+    }
+
+    fn assert_may_store(&self) {
+        assert!(!self.is_transient.get(), "a transient method may only read and broadcast");
+    }
+
     /// Has the callback of the last message answer the turn's caller.
     pub(crate) fn answer_by_last_message(&self) {
         let count = self.changes.borrow().messages.len() as u32;
@@ -121,6 +148,7 @@ impl Draft {
     }
 
     pub(crate) fn delete_object(&self) {
+        self.assert_may_store();
         let mut changes = self.changes.borrow_mut();
         changes.delete = true;
         changes.rows.clear();
@@ -138,6 +166,7 @@ impl Draft {
     }
 
     fn count_write(&self, bytes: usize) {
+        self.assert_may_store();
         self.written_bytes.update(|written| written + bytes + ITEM_OVERHEAD_BYTES);
         limits::enforce(self.written_bytes.get(), limits::WRITE_BYTES, "a turn may write");
     }

@@ -167,7 +167,11 @@ impl Field {
         }
     }
 
-    fn decode<V: Serialize + DeserializeOwned>(&self, key_bytes: usize, json: &[u8]) -> V {
+    pub(super) fn decode<V: Serialize + DeserializeOwned>(
+        &self,
+        key_bytes: usize,
+        json: &[u8],
+    ) -> V {
         let parse = |json: &[u8]| value::decode(json, self.views.shape());
         self.decode_by(key_bytes, json, !value::is_plain::<V>(), parse)
             .unwrap_or_else(|why| panic!("{why}"))

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 
-use super::{Draft, Field, FieldType, KeyRef, Scan};
+use super::{Draft, Field, FieldType, KeyRef, ListPage, Scan};
 
 pub struct GuestField {
     field: Field,
@@ -47,6 +47,15 @@ impl GuestField {
     /// Appends to a list, and returns the item's position.
     pub fn push(&mut self, json: Bytes) -> u64 {
         self.field.push_json(json)
+    }
+
+    /// Of a list.
+    pub fn page<V, E: Display>(
+        &self,
+        from: Option<i64>,
+        parse: impl Fn(&[u8]) -> Result<V, E>,
+    ) -> Result<ListPage<V>, String> {
+        self.field.page(from, |key_bytes, json| self.decode(key_bytes, json, &parse))
     }
 
     /// A bound may be the first parts of a tuple, and then stands for every key that starts so.

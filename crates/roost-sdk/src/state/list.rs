@@ -1,11 +1,12 @@
 //! A stored sequence that only grows.
 
+use std::convert::Infallible;
 use std::marker::PhantomData;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::Field;
+use super::{Field, ListPage};
 use crate::shape::describe::Stored;
 
 pub const LIST_LAYOUT: &str = "List";
@@ -43,6 +44,15 @@ impl<T: Serialize + DeserializeOwned> List<T> {
     /// Appends `item` and returns its position, counting from 0.
     pub fn push(&mut self, item: &T) -> u64 {
         self.0.push_json(self.0.encode(item))
+    }
+
+    /// Clients can follow the list through a read-only method that takes `from` and returns this.
+    ///
+    /// A negative `from` counts back from the end. With none, it gives the last few entries.
+    pub fn page(&self, from: Option<i64>) -> ListPage<T> {
+        let decode = |key_bytes, json: &[u8]| Ok::<_, Infallible>(self.0.decode(key_bytes, json));
+        let Ok(page) = self.0.page(from, decode);
+        page
     }
 
     /// The items at `position` and after, read as they are asked for.

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -41,6 +42,9 @@ pub struct Host {
     effects: Vec<WaitingEffect>,
     pub kept: KeptWork,
     minted_ids: u64,
+    /// Each with its topic.
+    pub listeners: Vec<(Address, String, Sender<Bytes>)>,
+    pub visits: u64,
 }
 
 #[derive(Default)]
@@ -103,6 +107,8 @@ impl Host {
             effects,
             kept,
             minted_ids: 0,
+            listeners: Vec::new(),
+            visits: 0,
         }
     }
 
@@ -412,7 +418,13 @@ impl Host {
                 rows: object.map(|object| Arc::clone(&object.rows)).unwrap_or_default(),
             },
         );
-        let completion = completion?.checked(occasion == Occasion::Asked)?;
+        let mut completion = completion?.checked(occasion == Occasion::Asked)?;
+        for event in std::mem::take(&mut completion.changes.events) {
+            self.listeners.retain(|(object, topic, listener)| {
+                (object, topic) != (address, &event.topic)
+                    || listener.send(event.json.clone()).is_ok()
+            });
+        }
         let turned = match (completion.changes.answered_by, completion.ending) {
             (Some(StartedWork::Message(nth)), _) => {
                 Turned::AfterMail(self.mail.len() + nth as usize)

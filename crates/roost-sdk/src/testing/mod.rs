@@ -4,6 +4,7 @@
 mod asker;
 mod host;
 mod kept;
+mod live;
 
 use std::marker::PhantomData;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -16,6 +17,7 @@ use serde::de::DeserializeOwned;
 pub use self::asker::StartedCall;
 use self::host::Host;
 use self::kept::WaitingEffect;
+pub use self::live::{Attendance, Listener};
 use crate::edge::{ObjectCall, Objects, Problem, Response};
 use crate::effect::encode_output;
 use crate::failed::{Cause, Kind};

@@ -8,6 +8,7 @@
 //! The [encoding](crate::codec) is positional, so a change to any type here, or to the
 //! [requests](crate::request) and [rows](crate::rows) that it carries, changes the wire's format.
 
+pub mod broadcast;
 mod common;
 pub mod envelope;
 pub mod objects;
@@ -87,6 +88,8 @@ pub enum Message {
     Stamped(objects::EntryStamp, OwnerMessage),
     /// Takes the place of `Snapshot` once its sender knows of a deploy, which needs wire version 6.
     SnapshotUnder(DeployNumber, SnapshotMessage),
+    /// From wire version 6 on.
+    Broadcast(Box<broadcast::Broadcast>),
 }
 
 impl Message {
@@ -102,6 +105,7 @@ impl Message {
             | Self::Link(_)
             | Self::Behind(..)
             | Self::Balance(_)
+            | Self::Broadcast(_)
             | Self::Residents(_) => Priority::Request,
             Self::Shard(message) | Self::Stamped(_, message) => message.priority(),
             Self::Snapshot(message) | Self::SnapshotUnder(_, message) => message.priority(),

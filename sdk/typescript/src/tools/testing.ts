@@ -7,7 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import type { App } from "../app.js";
 import type { Effect } from "../effect.js";
-import type { Class, Remote } from "../stub.js";
+import type { ArgumentList, Class, Remote, Signatures } from "../stub.js";
 import { bundle } from "./bundle.js";
 import { send } from "./world-process.js";
 
@@ -43,6 +43,10 @@ export type TestObject<C extends Class> = {
 };
 
 type ClassName<A extends App> = keyof A["classes"] & string;
+
+type MethodName<C extends Class> = keyof Signatures<C> & string;
+type EventOf<Signature> = Signature extends { result: { events: (infer E)[] } } ? AsJson<E> : never;
+type ArgumentsOf<Signature> = Signature extends { args: infer Args } ? ArgumentList<Args> : never;
 
 type Progress = { result: unknown } | { waiting: number };
 
@@ -91,6 +95,28 @@ export class World<A extends App> {
     const get = (_: object, method: string | symbol) =>
       typeof method === "string" && method !== "then" ? call.bind(null, method) : undefined;
     return new Proxy({}, { get }) as never;
+  }
+
+  /** Listens to a topic. `take` gives the events that have come since its last call. */
+  async listen<Name extends ClassName<A>, Topic extends MethodName<A["classes"][Name]>>(
+    name: Name,
+    id: string,
+    topic: Topic,
+  ): Promise<{ take(): Promise<EventOf<Signatures<A["classes"][Name]>[Topic]>[]> }> {
+    const listener = await this.#send("listen", { class: name, id, method: topic, args: "{}" });
+    return { take: () => this.#send("takeEvents", { listener }) };
+  }
+
+  /** Connects a visitor through a method that has `onLeave`. */
+  async attend<Name extends ClassName<A>, Join extends MethodName<A["classes"][Name]>>(
+    name: Name,
+    id: string,
+    method: Join,
+    ...[args]: ArgumentsOf<Signatures<A["classes"][Name]>[Join]>
+  ): Promise<{ leave(): Promise<void> }> {
+    const join = { class: name, id, method, args: JSON.stringify(args ?? {}) };
+    const attendance = await this.#send("attend", join);
+    return { leave: () => this.#send("leave", { attendance }) };
   }
 
   /** Sends a request to the app's routes. Idempotency keys are not modelled, and `fetch` fails. */

@@ -6,13 +6,17 @@ use std::task::{Context, Poll, Waker};
 
 use roost_core::ids::Version;
 use roost_core::io::Watch;
+use roost_core::watch::WatchInput;
 use tokio::time::Instant;
 
+use super::attending::attend;
 use super::beats::{Beat, REPORT_EVERY};
 use super::differences::Difference;
 use super::fan_out::Seat;
 use super::feed::{Feed, Status};
-use super::{Update, Watches};
+use super::gateway::Gateway;
+use super::listening::listen;
+use super::{Source, Update, Watches};
 
 pub enum News {
     Update(Arc<Update>),
@@ -57,7 +61,33 @@ struct Shown {
 impl Watcher {
     /// `connection` is the number of its client's.
     pub fn new(watches: &Arc<Watches>, connection: u64, watch: Watch) -> Self {
-        let (feed, number) = watches.join(watch);
+        let fill = |feed: Arc<Feed>| {
+            watches.mailbox.push(WatchInput::Watch(feed.id, Watch::clone(&feed.watch)));
+        };
+        Self::at(watches.join(Source::Core, watch, fill), connection)
+    }
+
+    pub fn listening(
+        watches: &Arc<Watches>,
+        node: &impl Gateway,
+        connection: u64,
+        topic: Watch,
+    ) -> Self {
+        let fill = |feed| drop(tokio::spawn(listen(node.clone(), feed)));
+        Self::at(watches.join(Source::Topic, topic, fill), connection)
+    }
+
+    pub fn attending(
+        watches: &Arc<Watches>,
+        node: &impl Gateway,
+        connection: u64,
+        join: Watch,
+    ) -> Self {
+        let fill = |feed| drop(tokio::spawn(attend(node.clone(), feed)));
+        Self::at(watches.join(Source::Visit, join, fill), connection)
+    }
+
+    fn at((feed, number): (Arc<Feed>, u64), connection: u64) -> Self {
         feed.status.lock().watchers += 1;
         let view = View { is_eager: true, ..View::default() };
         Self {

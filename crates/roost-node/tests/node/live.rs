@@ -1,0 +1,218 @@
+//! The Rust client follows lists, listens and attends.
+
+use futures_util::future::join_all;
+use roost_client::{Client, Listener, Placement, Protocol};
+use roost_sdk::{App, Class, Events, List, ListPage, Refusal, State, Turn, class};
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::cluster::{Cluster, eventually};
+use crate::tokens::{bearing, production};
+
+#[derive(State)]
+struct Room {
+    log: List<String>,
+}
+
+#[derive(Debug, thiserror::Error, Refusal)]
+enum No {
+    #[error("not you")]
+    Banned,
+}
+
+#[class]
+impl Room {
+    pub fn add(&mut self, count: u64, bytes: usize) {
+        (0..count).for_each(|_| _ = self.log.push(&format!("{:bytes$}", self.log.len())));
+    }
+
+    pub fn log(&self, from: Option<i64>) -> ListPage<String> {
+        self.log.page(from)
+    }
+
+    #[roost(owner)]
+    pub fn numbers(&self) -> Events<u64> {
+        Events::default()
+    }
+
+    #[roost(transient)]
+    pub fn say(&self, turn: &mut Turn<Self>, number: u64) {
+        turn.broadcast(Self::CALL.numbers(), &number);
+    }
+
+    #[roost(user = user, on_leave = left)]
+    pub fn join(&mut self, user: String) -> Result<(), No> {
+        self.log.push(&format!("+{user}"));
+        if user == "eve" { Err(No::Banned) } else { Ok(()) }
+    }
+
+    #[roost(internal)]
+    fn left(&mut self, user: String) {
+        self.log.push(&format!("-{user}"));
+    }
+}
+
+pub fn add_to(app: App) -> App {
+    app.with_class::<Room>()
+}
+
+const PROTOCOLS: [Protocol; 3] = [Protocol::Http1, Protocol::Http2, Protocol::WebSocket];
+
+fn through(cluster: &Cluster, nodes: &[usize], protocol: Protocol) -> Client {
+    let urls = nodes.iter().map(|&node| cluster.config.addresses[node].url.clone());
+    Client::builder(urls).protocol(protocol).build().unwrap()
+}
+
+async fn add(client: &Client, count: u64, bytes: usize) {
+    let args = json!({"count": count, "bytes": bytes});
+    client.object("room", "r@a").call::<()>("add", &args).await.unwrap();
+}
+
+async fn move_to(client: &Client, site: &str) {
+    let placement = Placement { site: Some(site.into()), pin: Some(true), confine: None };
+    client.object("room", "r@a").place(&placement).await.unwrap();
+}
+
+#[tokio::test]
+async fn followers_get_each_entry_once_through_a_move_and_the_loss_of_their_gateway_and_the_owner()
+{
+    let cluster = Cluster::start().await;
+    let writer = through(&cluster, &[4], Protocol::Auto);
+    add(&writer, 600, 1).await;
+    let follow = async |(protocol, from)| {
+        let client = through(&cluster, &[1, 3], protocol);
+        let mut entries = client.object("room", "r@a").follow::<String>("log", &(), from).unwrap();
+        for position in from as u64..1000 {
+            let entry = entries.next().await.unwrap();
+            assert_eq!((entry.position, entry.value.trim()), (position, &*position.to_string()));
+        }
+    };
+    let write = async {
+        for round in 0..100 {
+            match round {
+                20 => move_to(&writer, "c").await,
+                40 => cluster.signal(1, Signal::KILL),
+                60 => cluster.signal(2, Signal::KILL),
+                80 => add(&writer, 300, 5000).await,
+                _ => {}
+            }
+            add(&writer, 1, if round % 10 == 0 { 40_000 } else { 1 }).await;
+        }
+    };
+    tokio::join!(join_all(PROTOCOLS.into_iter().zip([0, 590, 600]).map(follow)), write);
+}
+
+#[tokio::test]
+async fn a_follower_is_told_if_its_list_is_replaced_by_a_shorter_or_a_longer_one() {
+    let cluster = Cluster::start().await;
+    let client = through(&cluster, &[1], Protocol::Auto);
+    let room = client.object("room", "r@a");
+    for count in [0, 5, 500] {
+        room.delete().await.unwrap();
+        add(&client, 3, 1).await;
+        let mut entries = room.follow::<String>("log", &json!({}), -1).unwrap();
+        assert_eq!(entries.next().await.unwrap().value, "2");
+        room.delete().await.unwrap();
+        add(&client, count, 2).await;
+        assert_eq!(entries.next().await.unwrap_err().problem().unwrap().code, "list_replaced");
+    }
+}
+
+/// Any event may be lost, so it says rising numbers until each listener has heard some.
+async fn say_until_heard(client: &Client, listeners: &mut [(Listener<u64>, u64)], said: &mut u64) {
+    let first = *said + 10;
+    let hear = listeners.iter_mut().map(async |(listener, last)| {
+        while *last < first {
+            let number = listener.next().await.unwrap();
+            assert!(number > std::mem::replace(last, number), "{number} came twice or late");
+        }
+    });
+    let say = async {
+        loop {
+            *said += 1;
+            client.object("room", "r@a").call::<()>("say", &json!({"number": said})).await.unwrap();
+        }
+    };
+    tokio::select! { _ = join_all(hear) => {}, () = say => {} }
+}
+
+#[tokio::test]
+async fn listeners_hear_an_unborn_object_and_go_on_after_a_move_and_the_loss_of_two_nodes() {
+    let cluster = Cluster::start().await;
+    let (speaker, mut said) = (through(&cluster, &[4], Protocol::Auto), 0);
+    let listen = async |protocol| {
+        let client = through(&cluster, &[1, 3], protocol);
+        (client.object("room", "r@a").listen("numbers").await.unwrap(), 0)
+    };
+    let mut listeners = join_all(PROTOCOLS.map(listen)).await;
+    say_until_heard(&speaker, &mut listeners, &mut said).await;
+    move_to(&speaker, "c").await;
+    say_until_heard(&speaker, &mut listeners, &mut said).await;
+    [1, 2].into_iter().for_each(|node| cluster.signal(node, Signal::KILL));
+    say_until_heard(&speaker, &mut listeners, &mut said).await;
+}
+
+/// Panics unless each user's joins and leaves take turns. A lease may lapse on a busy machine, so
+/// there may be any number.
+async fn until_present(client: &Client, expected: &[&str]) {
+    eventually(&format!("just {expected:?} are present"), async || {
+        let room = client.object("room", "r@a");
+        let page = room.read::<ListPage<String>>("log", &json!({"from": 0})).await.unwrap().result;
+        let mut present = std::collections::BTreeSet::new();
+        for (sign, user) in page.entries.iter().map(|entry| entry.value.split_at(1)) {
+            assert!(
+                if sign == "+" { present.insert(user) } else { present.remove(user) },
+                "{page:?}"
+            );
+        }
+        present.iter().eq(expected)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn visitors_leave_with_their_connection_or_their_gateway_and_outlast_a_delete() {
+    let cluster = Cluster::start().await;
+    let observer = through(&cluster, &[4], Protocol::Auto);
+    let attend = async |user, nodes: &[usize], protocol| {
+        let client = through(&cluster, nodes, protocol);
+        client.object("room", "r@a").attend("join", &json!({"user": user})).await
+    };
+    let ann = attend("ann", &[2], Protocol::Http1).await.unwrap();
+    let _bob = attend("bob", &[1], Protocol::Http2).await.unwrap();
+    let cy = attend("cy", &[1, 3], Protocol::WebSocket).await.unwrap();
+    for protocol in PROTOCOLS {
+        assert_eq!(attend("eve", &[2], protocol).await.err().unwrap().refusal(), Some("banned"));
+    }
+    until_present(&observer, &["ann", "bob", "cy"]).await;
+    drop(ann);
+    until_present(&observer, &["bob", "cy"]).await;
+    cluster.signal(1, Signal::KILL);
+    until_present(&observer, &["cy"]).await;
+    observer.object("room", "r@a").delete().await.unwrap();
+    until_present(&observer, &["cy"]).await;
+    drop(cy);
+    until_present(&observer, &[]).await;
+}
+
+#[tokio::test]
+async fn a_user_needs_each_methods_right_and_cannot_make_a_gateways_calls() {
+    let (cluster, signer, _) = production().await;
+    let ann = bearing(&cluster.client(0), &signer.sign("user", "ann", "default", 600));
+    let watcher = ann.with("accept", "text/event-stream");
+    for (path, status) in [
+        ("ann~1/numbers", 200),
+        ("ann~1/numbers?extra=1", 422),
+        ("bob~1/numbers", 403),
+        ("r/join?user=ann", 200),
+        ("r/join?user=bob", 403),
+        ("r/log", 403),
+        ("r/~presence", 404),
+    ] {
+        let reply = watcher.open("GET", &format!("/v1/objects/room/{path}"), "".into()).await;
+        assert_eq!(reply.status(), status, "{path}");
+    }
+    assert_eq!(ann.get("/v1/objects/room/r/join?user=ann").await.status, 405);
+    assert_eq!(ann.send("POST", "/v1/objects/room/r/join", r#"{"user":"ann"}"#).await.status, 422);
+    assert_eq!(ann.send("POST", "/v1/objects/room/r/~presence", "{}").await.status, 404);
+}

@@ -1,0 +1,132 @@
+//! Sends objects' events to the nodes that listen, once all that their turns saw is durable.
+//!
+//! Nothing here is stored or sent twice. A topic's events go in batches, whose pace bounds what a
+//! crowd costs the owner. Those that find no room meanwhile are dropped.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_sdk::limits::BROADCAST_BYTES;
+use roost_sdk::runtime::{DeployNumber, Event};
+use roost_types::ids::{LogIndex, NodeId, ObjectKey, ShardId, Term};
+use roost_types::time::{Instant, earliest};
+use roost_types::wire::broadcast::{Broadcast, LISTENING_LASTS};
+
+use crate::txn::{OwnerOutputs, Txn};
+
+/// The pause after a batch is the sum of the last two over its copies, and at least the first. So a
+/// topic takes 5,000 packets and 10 MB a second at most.
+const LEAST_PAUSE: Duration = Duration::from_millis(10);
+const PAUSE_PER_NODE: Duration = Duration::from_micros(200);
+const PAUSE_PER_BYTE: Duration = Duration::from_nanos(100);
+
+/// Counted for each event, as a turn's limit does.
+const OVERHEAD_BYTES: usize = 16;
+
+type TopicName = (ObjectKey, String);
+
+#[derive(Default)]
+pub struct Broadcasts {
+    topics: BTreeMap<TopicName, Topic>,
+    /// Those of them that have events.
+    busy: BTreeSet<TopicName>,
+    batches: u64,
+    wake_at: Option<Instant>,
+    swept: Instant,
+}
+
+#[derive(Default)]
+struct Topic {
+    /// Until when each listens.
+    nodes: BTreeMap<NodeId, Instant>,
+    /// Each with the entry that it waits for, once a flush has found that.
+    events: VecDeque<(Option<LogIndex>, Bytes)>,
+    bytes: usize,
+    next_batch_at: Instant,
+}
+
+impl Broadcasts {
+    pub fn listen(&mut self, now: Instant, name: TopicName, node: NodeId) {
+        self.topics.entry(name).or_default().nodes.insert(node, now + LISTENING_LASTS);
+    }
+
+    pub fn add(&mut self, object: &ObjectKey, Event { topic, json }: Event) {
+        let (name, bytes) = ((object.clone(), topic), json.len() + OVERHEAD_BYTES);
+        let topic = self.topics.get_mut(&name).filter(|it| it.bytes + bytes <= BROADCAST_BYTES);
+        let Some(topic) = topic else { return };
+        topic.bytes += bytes;
+        topic.events.push_back((None, json));
+        self.busy.insert(name);
+    }
+
+    pub fn flush(&mut self, txn: &mut Txn<'_>) {
+        let (now, committed) = (txn.cx.now.instant, txn.log().committed());
+        let Self { topics, busy, batches, wake_at, swept } = self;
+        *wake_at = None;
+        if topics.is_empty() {
+            return busy.clear();
+        }
+        if now >= *swept + LISTENING_LASTS {
+            *swept = now;
+            topics.retain(|_, topic| topic.nodes.values().any(|&until| now < until));
+        }
+        busy.retain(|name| {
+            let Some(topic) = topics.get_mut(name) else { return false };
+            let mut new = topic.events.iter_mut().rev().take_while(|it| it.0.is_none()).peekable();
+            let seen =
+                new.peek().map(|_| txn.last_write_about(&name.0).max(txn.deploys().used_from()));
+            new.for_each(|(awaits, _)| *awaits = seen);
+            let durable = topic.events.partition_point(|(awaits, _)| *awaits <= Some(committed));
+            if durable > 0 && now < topic.next_batch_at {
+                *wake_at = earliest(*wake_at, topic.next_batch_at);
+            } else if durable > 0 {
+                *batches += 1;
+                let batch = Broadcast {
+                    deploy: txn.cx.classes.latest_deploy(),
+                    number: *batches,
+                    events: topic.events.drain(..durable).map(|(_, json)| json).collect(),
+                    ..farewell(name, (txn.shard, txn.log().term()))
+                };
+                topic.send(txn.outputs, now, &batch);
+            }
+            !topic.events.is_empty()
+        });
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.wake_at
+    }
+
+    /// Has its listeners turn to its next owner.
+    pub fn on_departure(&mut self, txn: &mut Txn<'_>, object: &ObjectKey) {
+        let (now, leader) = (txn.cx.now.instant, (txn.shard, txn.log().term()));
+        let names = self.topics.range((object.clone(), String::new())..).map(|(name, _)| name);
+        for name in Vec::from_iter(names.take_while(|name| name.0 == *object).cloned()) {
+            let mut topic = self.topics.remove(&name).expect("it has just been found");
+            topic.send(txn.outputs, now, &farewell(&name, leader));
+        }
+    }
+
+    pub fn close(self, out: &mut OwnerOutputs, now: Instant, leader: (ShardId, Term)) {
+        for (name, mut topic) in self.topics {
+            topic.send(out, now, &farewell(&name, leader));
+        }
+    }
+}
+
+impl Topic {
+    fn send(&mut self, out: &mut OwnerOutputs, now: Instant, batch: &Broadcast) {
+        self.nodes.retain(|_, until| now < *until);
+        self.nodes.keys().for_each(|&node| out.broadcast(node, batch.clone()));
+        let bytes: usize = batch.events.iter().map(|json| json.len() + OVERHEAD_BYTES).sum();
+        self.bytes -= bytes;
+        let pause = (PAUSE_PER_NODE + PAUSE_PER_BYTE * bytes as u32) * self.nodes.len() as u32;
+        self.next_batch_at = now + pause.max(LEAST_PAUSE);
+    }
+}
+
+fn farewell((object, topic): &TopicName, leader: (ShardId, Term)) -> Broadcast {
+    let (object, topic) = (object.clone(), topic.clone());
+    Broadcast { object, topic, deploy: DeployNumber::NONE, leader, number: 0, events: Vec::new() }
+}

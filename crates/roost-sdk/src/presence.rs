@@ -1,0 +1,258 @@
+//! Keeps count of who is present at an object, and runs its methods as they join and leave.
+//!
+//! A *visitor* is one call of a method that has `on_leave`. Each gateway through which they are
+//! connected has a *visit*, and holds all its visits to the object by one *lease*. The method runs
+//! with a visitor's first visit, and `on_leave` after the last has ended or its lease has lapsed. So
+//! the two strictly take turns.
+//!
+//! All of this is ordinary rows and timers of the object, which one hidden method changes.
+
+use std::rc::Rc;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::call::to_json;
+use crate::class::{
+    Audience, DEFAULT_KEY_LIFETIME, EncodedResult, MethodDefinition, encode_result, parse,
+};
+use crate::ordered::Ordered;
+use crate::runtime::{Call, Invocation, MethodKind, Timer};
+use crate::state::{Draft, Field, FieldType};
+use crate::{Cell, Failure, Table, limits};
+
+/// No method of a tenant's can have this name.
+const METHOD: &str = "~presence";
+
+/// A crowd leaves in parts, between which calls pass.
+const LAPSED_AT_ONCE: usize = 64;
+const BETWEEN_LAPSES: Duration = Duration::from_millis(10);
+
+/// A call of the hidden method. Its result is the version since which the lease has stood. If that is
+/// later than a visit's own entry gave, the object has forgotten the visit.
+#[derive(Serialize, Deserialize)]
+pub enum Step {
+    /// Begins the lease too, if it does not stand. A repeat changes nothing.
+    Enter {
+        lease: Lease,
+        visit: u64,
+        method: String,
+        args: String,
+    },
+    Exit {
+        lease: u64,
+        visit: u64,
+    },
+    Renew(Lease),
+    Lapse {
+        lease: u64,
+        since: u64,
+    },
+    Leave {
+        visitor: String,
+    },
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Lease {
+    /// Its gateway draws it at random, as it does the number of each visit.
+    pub name: u64,
+    pub lasts: Duration,
+}
+
+impl Step {
+    pub fn enter(lease: Lease, visit: u64, Call { method, args }: &Call) -> Self {
+        let args = String::from_utf8_lossy(args).into_owned();
+        Self::Enter { lease, visit, method: method.clone(), args }
+    }
+
+    pub fn call(&self) -> Call {
+        Call { method: METHOD.into(), args: to_json(self) }
+    }
+}
+
+pub(crate) fn definition() -> MethodDefinition {
+    MethodDefinition {
+        name: METHOD,
+        doc: "",
+        read_only: false,
+        key_lifetime: DEFAULT_KEY_LIFETIME,
+        audience: Audience::Users,
+        kind: MethodKind::Presence,
+        signature: None,
+        arguments: Box::new(|| &[]),
+        run: Box::new(|_, _| unreachable!("it needs its class, so the app runs it")),
+    }
+}
+
+#[derive(Serialize, Deserialize, JsonSchema)]
+struct Visitor {
+    /// With none, `on_leave` has yet to run.
+    visits: u64,
+    on_leave: String,
+    args: String,
+}
+
+/// Runs one of the class's own methods within this turn.
+type RunHook<'a> = &'a dyn Fn(&Call) -> Result<MethodKind, Failure>;
+
+struct Presence<'a> {
+    invocation: &'a Invocation<'a>,
+    draft: &'a Draft,
+    /// The version since which each has stood, which no other shares.
+    leases: Table<u64, u64>,
+    /// Visitors' names, by that version and the visit.
+    visits: Table<(u64, u64), String>,
+    visitors: Table<String, Visitor>,
+    restored_from: Cell<Option<u64>>,
+}
+
+pub(crate) fn take_step(
+    invocation: &Invocation<'_>,
+    draft: &Rc<Draft>,
+    run: RunHook<'_>,
+) -> Result<EncodedResult, Failure> {
+    let mut presence = Presence::open(invocation, draft);
+    presence.end_restored_leases();
+    let mut since = None;
+    match parse(&invocation.call.args)? {
+        Step::Enter { lease, visit, method, args } => {
+            since = Some(presence.enter(lease, visit, (method, args), run)?);
+        }
+        Step::Exit { lease, visit } => {
+            presence
+                .leases
+                .get(&lease)
+                .into_iter()
+                .for_each(|since| presence.end_visit((since, visit)));
+        }
+        Step::Renew(lease) => {
+            since =
+                presence.leases.get(&lease.name).inspect(|&since| presence.extend(lease, since));
+        }
+        Step::Lapse { lease, since } => presence.lapse(lease, since),
+        Step::Leave { visitor } => presence.leave(&visitor, run)?,
+    }
+    encode_result(invocation.caller, &since.unwrap_or(invocation.version))
+}
+
+impl<'a> Presence<'a> {
+    fn open(invocation: &'a Invocation<'a>, draft: &'a Rc<Draft>) -> Self {
+        static FIELDS: LazyLock<[FieldType; 4]> = LazyLock::new(|| {
+            [
+                FieldType::of::<Table<u64, u64>>("~leases"),
+                FieldType::of::<Table<(u64, u64), String>>("~visits"),
+                FieldType::of::<Table<String, Visitor>>("~visitors"),
+                FieldType::of::<Cell<Option<u64>>>("~restored_from"),
+            ]
+        });
+        let field = |nth: usize| Field::new(draft, &FIELDS[nth]);
+        Self {
+            invocation,
+            draft,
+            leases: field(0).into(),
+            visits: field(1).into(),
+            visitors: field(2).into(),
+            restored_from: field(3).into(),
+        }
+    }
+
+    /// A restore brings back the visits of another time. Gateways enter the present ones anew, and
+    /// the old ones last until they have had time to.
+    fn end_restored_leases(&mut self) {
+        const TIME_TO_ENTER: Duration = Duration::from_secs(15);
+        let restored_from = self.invocation.rows.restored_from();
+        if self.restored_from.get() != restored_from {
+            self.restored_from.set(&restored_from);
+            for (name, since) in Vec::from_iter(self.leases.iter()) {
+                self.leases.remove(&name);
+                self.extend(Lease { name, lasts: TIME_TO_ENTER }, since);
+            }
+        }
+    }
+
+    fn enter(
+        &mut self,
+        lease: Lease,
+        visit: u64,
+        (method, args): (String, String),
+        run: RunHook<'_>,
+    ) -> Result<u64, Failure> {
+        let standing = self.leases.get(&lease.name);
+        if let Some(since) = standing.filter(|&since| self.visits.contains(&(since, visit))) {
+            return Ok(since);
+        }
+        limits::enforce(args.len(), limits::VISITOR_BYTES, "a visitor's arguments may take");
+        let sorted = to_json(&Ordered(&parse::<Value>(args.as_bytes())?));
+        let name = format!("{method}{}", String::from_utf8_lossy(&sorted));
+        let visitor = match self.visitors.get(&name) {
+            Some(visitor) => visitor,
+            None => match run(&Call { method, args: args.clone().into() })? {
+                MethodKind::Join { on_leave } => {
+                    Visitor { visits: 0, on_leave: on_leave.into(), args }
+                }
+                _ => return Err(Failure::NoSuchMethod),
+            },
+        };
+        // It is read again, since the method may have deleted the object.
+        let since = self.leases.get(&lease.name).unwrap_or(self.invocation.version);
+        if !self.draft.is_postponed.get() {
+            if since == self.invocation.version {
+                self.leases.insert(&lease.name, &since);
+                self.extend(lease, since);
+            }
+            self.draft.set_timer(&leave_timer(&name), None);
+            self.visitors.insert(&name, &Visitor { visits: visitor.visits + 1, ..visitor });
+            self.visits.insert(&(since, visit), &name);
+        }
+        Ok(since)
+    }
+
+    fn extend(&self, Lease { name, lasts }: Lease, since: u64) {
+        self.set_timer(&format!("~lapse {since}"), lasts, &Step::Lapse { lease: name, since });
+    }
+
+    fn lapse(&mut self, lease: u64, since: u64) {
+        if self.leases.get(&lease) == Some(since) {
+            self.leases.remove(&lease);
+        }
+        let visits = self.visits.range((since, 0)..=(since, u64::MAX)).take(LAPSED_AT_ONCE);
+        let visits = Vec::from_iter(visits.map(|(key, _)| key));
+        if visits.len() == LAPSED_AT_ONCE {
+            self.extend(Lease { name: lease, lasts: BETWEEN_LAPSES }, since);
+        }
+        visits.into_iter().for_each(|key| self.end_visit(key));
+    }
+
+    /// `on_leave` gets a turn of its own, so one that fails is kept like any timer, and holds up no other.
+    fn end_visit(&mut self, key: (u64, u64)) {
+        let Some(name) = self.visits.get(&key) else { return };
+        self.visits.remove(&key);
+        let Some(visitor) = self.visitors.get(&name) else { return };
+        let visits = visitor.visits.saturating_sub(1);
+        self.visitors.insert(&name, &Visitor { visits, ..visitor });
+        if visits == 0 {
+            self.set_timer(&leave_timer(&name), Duration::ZERO, &Step::Leave { visitor: name });
+        }
+    }
+
+    fn leave(&mut self, name: &str, run: RunHook<'_>) -> Result<(), Failure> {
+        if let Some(Visitor { visits: 0, on_leave, args }) = self.visitors.get(name) {
+            self.visitors.remove(name);
+            run(&Call { method: on_leave, args: args.into() })?;
+        }
+        Ok(())
+    }
+
+    fn set_timer(&self, name: &str, after: Duration, step: &Step) {
+        let timer = Timer { at: self.invocation.time + after, call: step.call() };
+        self.draft.set_timer(name, Some(timer));
+    }
+}
+
+fn leave_timer(visitor: &str) -> String {
+    format!("~leave {visitor}")
+}

@@ -1,0 +1,161 @@
+//! Pages of lists, events and presence. A gateway's calls are made here by hand.
+
+use std::time::Duration;
+
+use roost_sdk::presence::{Lease, Step};
+use roost_sdk::testing::World;
+use roost_sdk::{App, Cell, Class, Events, Failure, List, ListPage, Refusal, State, Turn, class};
+
+#[derive(State)]
+struct Room {
+    log: List<String>,
+    is_locked: Cell<bool>,
+}
+
+#[derive(Debug, thiserror::Error, Refusal)]
+enum No {
+    #[error("the room is locked")]
+    Locked,
+}
+
+#[class]
+impl Room {
+    pub fn note(&mut self, turn: &mut Turn<Self>, text: String) -> Result<(), No> {
+        self.log.push(&text);
+        turn.broadcast(Self::CALL.notes(), &text);
+        if self.is_locked.get() { Err(No::Locked) } else { Ok(()) }
+    }
+
+    pub fn lock(&mut self, is_locked: bool) {
+        self.is_locked.set(&is_locked);
+    }
+
+    pub fn page(&self, from: Option<i64>) -> ListPage<String> {
+        self.log.page(from)
+    }
+
+    pub fn notes(&self) -> Events<String> {
+        Events::default()
+    }
+
+    #[roost(transient)]
+    pub fn sneak(&self, turn: &mut Turn<Self>) {
+        turn.send("other", Self::CALL.lock(true));
+    }
+
+    #[roost(user = user, on_leave = left)]
+    pub fn join(&mut self, turn: &mut Turn<Self>, user: String) -> Result<(), No> {
+        self.note(turn, format!("+{user}"))
+    }
+
+    #[roost(internal)]
+    fn left(&mut self, turn: &mut Turn<Self>, user: String) -> Result<(), No> {
+        self.note(turn, format!("-{user}"))
+    }
+}
+
+fn world() -> World {
+    World::new(App::new().with_class::<Room>())
+}
+
+const LASTS: Duration = Duration::from_secs(15);
+
+fn lease(name: u64) -> Lease {
+    Lease { name, lasts: LASTS }
+}
+
+/// Gives the version since which the lease stands.
+fn step(world: &World, step: &Step) -> u64 {
+    let call = step.call();
+    let since = world.call_json("room", "r", &call.method, str::from_utf8(&call.args).unwrap());
+    since.unwrap().parse().unwrap()
+}
+
+fn enter(world: &World, gateway: u64, visit: u64, user: &str) -> u64 {
+    step(world, &Step::enter(lease(gateway), visit, &Room::CALL.join(user).into()))
+}
+
+#[test]
+fn a_page_is_bounded_in_entries_and_bytes_and_its_marks_join_it_to_the_last() {
+    let world = world();
+    for (id, bytes, lengths) in [("small", 1, [256, 64]), ("large", 4000, [66, 5])] {
+        (0..300).for_each(|nth| world.call(id, Room::CALL.note(&format!("{nth:bytes$}"))).unwrap());
+        let page = |from| world.call(id, Room::CALL.page(from)).unwrap();
+        assert_eq!([Some(0), None].map(|from| page(from).entries.len()), lengths);
+        assert_eq!(page(None).entries.last().unwrap().position, 299);
+        assert_eq!(page(Some(-2)), page(Some(298)));
+        assert_eq!(page(Some(i64::MIN)), page(Some(0)));
+        assert_eq!(page(Some(4)).previous, page(Some(3)).entries[0].mark);
+        assert_eq!(page(Some(i64::MAX)).previous, page(Some(299)).entries[0].mark);
+    }
+}
+
+#[test]
+fn only_turns_that_commit_broadcast_and_only_to_those_with_the_right() {
+    let world = world();
+    let notes = world.listen("r", Room::CALL.notes()).unwrap();
+    world.call("r", Room::CALL.note("heard")).unwrap();
+    world.call("other", Room::CALL.note("elsewhere")).unwrap();
+    let too_long = world.call("r", Room::CALL.note(&"x".repeat(5000)));
+    assert!(matches!(too_long, Err(Failure::TooLarge(_))));
+    world.call("r", Room::CALL.lock(true)).unwrap();
+    world.call("r", Room::CALL.note("undone")).unwrap_err();
+    assert_eq!(notes.take(), ["heard"]);
+    assert!(matches!(
+        world.user("ann").listen("r", Room::CALL.notes()),
+        Err(Failure::Forbidden(_))
+    ));
+    assert!(matches!(world.call("r", Room::CALL.sneak()), Err(Failure::Panicked(_))));
+}
+
+#[test]
+fn nobody_joins_as_another_or_by_a_plain_call_or_if_refused() {
+    let ann = world().user("ann");
+    assert!(matches!(ann.attend("r", Room::CALL.join("bob")), Err(Failure::Forbidden(_))));
+    assert!(matches!(ann.call("r", Room::CALL.join("ann")), Err(Failure::BadArguments(_))));
+    let world = world();
+    world.call("r", Room::CALL.lock(true)).unwrap();
+    let refusal = world.attend("r", Room::CALL.join("ann")).err().unwrap();
+    assert_eq!(refusal.refusal(), Some("locked"));
+}
+
+#[test]
+fn a_crowd_leaves_with_its_gateways_lease_but_for_those_who_are_connected_elsewhere() {
+    let world = world();
+    (0..200).for_each(|visit| _ = enter(&world, 1, visit, &visit.to_string()));
+    let notes = world.listen("r", Room::CALL.notes()).unwrap();
+    let since = enter(&world, 2, 0, "7");
+    for _ in 0..4 {
+        world.advance(LASTS / 2);
+        assert_eq!(step(&world, &Step::Renew(lease(2))), since);
+    }
+    let left = notes.take();
+    assert!(left.len() == 199 && !left.contains(&"-7".into()), "{left:?}");
+    world.advance(LASTS);
+    assert_eq!(notes.take(), ["-7"]);
+}
+
+#[test]
+fn a_gateway_learns_of_a_delete_even_if_a_newcomer_has_begun_its_lease_again() {
+    let world = world();
+    let since = enter(&world, 1, 1, "ann");
+    assert_eq!(enter(&world, 1, 1, "ann"), since);
+    world.delete::<Room>("r");
+    assert!(step(&world, &Step::Renew(lease(1))) > since);
+    enter(&world, 1, 2, "bob");
+    assert!(step(&world, &Step::Renew(lease(1))) > since);
+}
+
+#[test]
+fn joining_and_leaving_take_turns_even_if_leaving_fails() {
+    let world = world();
+    let notes = world.listen("r", Room::CALL.notes()).unwrap();
+    let [ann, bob] = ["ann", "bob"].map(|user| world.attend("r", Room::CALL.join(user)).unwrap());
+    world.call("r", Room::CALL.lock(true)).unwrap();
+    [ann, bob].into_iter().for_each(|it| it.leave());
+    assert_eq!(world.failed().len(), 2);
+    world.attend("r", Room::CALL.join("ann")).unwrap();
+    world.call("r", Room::CALL.lock(false)).unwrap();
+    world.advance(LASTS);
+    assert_eq!(notes.take(), ["+ann", "+bob", "-bob"]);
+}

@@ -1,0 +1,91 @@
+//! Events reach the nodes that listen, need no disk, and show nothing that is not durable.
+
+use roost_core::ids::{NodeId, ObjectKey};
+use roost_core::request::{IdempotencyKey, Operation, Problem, Request};
+use roost_sdk::runtime::Call;
+use roost_sim::{Seed, Sim, metros, ms, object_key, plain_request, secs};
+use serde_json::json;
+
+use crate::raw::{answer, read, rows_anywhere, write, write_request};
+
+fn chat() -> ObjectKey {
+    object_key("chat", "c@nyc1")
+}
+
+fn types(user: &str) -> Request {
+    let key = Some(IdempotencyKey { text: user.into(), sequence: 0 });
+    Request { key, ..write_request(&chat(), "types", json!({"user": user})) }
+}
+
+fn listen(sim: &mut Sim, node: NodeId) {
+    read(sim, node, &chat(), "typing", json!({}));
+}
+
+/// With the owner, and a far node that listens.
+fn cluster() -> (Sim, NodeId, NodeId) {
+    let mut sim = Sim::new(Seed(7));
+    let (owner, listener) = (sim.node("nyc1"), sim.node("lon1"));
+    write(&mut sim, owner, &chat(), "post", json!({"user": "ann", "text": "hi"}));
+    listen(&mut sim, listener);
+    (sim, owner, listener)
+}
+
+/// Each batch's node, and how many events it has.
+fn batches(sim: &mut Sim) -> Vec<(NodeId, usize)> {
+    sim.run_for(ms(200));
+    sim.broadcasts.drain(..).map(|(node, batch)| (node, batch.events.len())).collect()
+}
+
+#[test]
+fn an_event_stores_nothing_and_goes_only_to_nodes_that_still_listen() {
+    let (mut sim, owner, listener) = cluster();
+    let rows = rows_anywhere(&sim, &chat());
+    answer(&mut sim, owner, types("ann")).result.unwrap();
+    assert_eq!(batches(&mut sim), [(listener, 1)]);
+    assert_eq!(rows_anywhere(&sim, &chat()), rows);
+    sim.run_for(secs(5));
+    answer(&mut sim, owner, types("bob"));
+    assert_eq!(batches(&mut sim), []);
+}
+
+#[test]
+fn an_event_waits_for_the_writes_that_its_turn_could_see() {
+    let (mut sim, owner, listener) = cluster();
+    sim.nodes().for_each(|id| sim.hang_disk(id));
+    sim.begin_request(owner, write_request(&chat(), "post", json!({"user": "ann", "text": "!"})));
+    sim.begin_request(owner, types("ann"));
+    assert_eq!(batches(&mut sim), []);
+    sim.heal();
+    assert_eq!(batches(&mut sim), [(listener, 1)]);
+}
+
+#[test]
+fn a_flood_of_events_goes_in_few_batches() {
+    let (mut sim, owner, _) = cluster();
+    for user in 0..1000 {
+        sim.begin_request(owner, types(&user.to_string()));
+        sim.run_for(ms(1) / 10);
+    }
+    let batches = batches(&mut sim);
+    assert!(batches.len() <= 12, "{batches:?}");
+    assert_eq!(batches.iter().map(|(_, events)| events).sum::<usize>(), 1000);
+}
+
+#[test]
+fn listeners_are_told_to_ask_again_after_a_move_and_a_handover() {
+    let (mut sim, owner, listener) = cluster();
+    sim.begin_move(owner, &chat(), sim.site("nyc3"));
+    assert_eq!(batches(&mut sim), [(listener, 0)]);
+    listen(&mut sim, listener);
+    sim.drain(sim.node("nyc3"));
+    sim.run_for(secs(1));
+    assert_eq!(batches(&mut sim), [(listener, 0)]);
+}
+
+#[test]
+fn nobody_listens_until_the_upgrade_is_finished() {
+    let mut sim = Sim::before_finish_upgrade(Seed(7), &metros(&[5]));
+    let topic = Operation::Read(Call { method: "typing".into(), args: "{}".into() });
+    let refused = sim.request(sim.node("nyc2"), plain_request(&chat(), topic)).unwrap().answer;
+    assert_eq!(refused.unwrap_err().0, Problem::OldBuild);
+}

@@ -1,0 +1,25 @@
+//! Events on their way from an object's owner to a node with listeners.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_sdk::runtime::DeployNumber;
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{ObjectKey, ShardId, Term};
+
+/// A node gets a topic's events for this long after it has read the topic's method at the owner.
+pub const LISTENING_LASTS: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Broadcast {
+    pub object: ObjectKey,
+    pub topic: String,
+    /// The latest that the owner knows of. It may have taken a listener's right away.
+    pub deploy: DeployNumber,
+    pub leader: (ShardId, Term),
+    /// Rises under each leader, which shows a repeat or a latecomer.
+    pub number: u64,
+    /// JSON. With none, the object has left this leader, and the node should read the method again.
+    pub events: Vec<Bytes>,
+}
