@@ -21,6 +21,16 @@ An export from the continuous backup had eight objects twice. In a second run th
 | **After a recovery, ask all, wait 1 s at most, and keep the channel to each shut until it answers** | Built, for `--force` and for recoveries that need no command. |
 
 The audit costs a recovery one round trip to the furthest shard, or 1 s if any shard is down, and one small message each way for each pair of shards. A failover makes none.
+These are one simulated run each, before `finish-upgrade`, when there is no audit, and after it:
+
+| Power cut | All shards serve after | Sent in the first 6 s |
+|---|---|---|
+| 5 sites of 30 | 0.95 s, 0.95 s | 1.1 MB, 1.6 MB |
+| All 30 | 1.0 s, 1.0 s | 1.6 MB, 6.2 MB |
+| 5 sites of 240 | 0.95 s, 1.15 s | 10 MB, 15 MB |
+| All 240 | 2.25 s, 2.45 s | 25 MB, 332 MB |
+
+The last is 1.4 MB for each node, which grows with the number of shards. Those runs charged nothing for processor time, and it was not timed on real processes.
 
 ## Wrong guesses
 
