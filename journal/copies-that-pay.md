@@ -37,7 +37,7 @@ and on these machines the tail belongs to their hosts. I had expected a millisec
 | The same, under load | A gateway beside the busiest sales sent 13,000 snapshot reads a second to their owners, and one owner ran 41,000 turns. The generator's sessions are far busier than a buyer's, so they are nearly always ahead of a copy. Our new price may have dropped those copies too: we could not tell the two apart |
 | 36 machines as one region, at 18,000 requests/s a site | The six fullest drivers spent about 38% on copies: 22 applying, 6 on beats and renewals, and 10 on the wire. Their rounds took 4 to 5 ms |
 
-In the last, a copy's upkeep for each read that it answered was, by my estimate, about what forwarding that read costs. So another price would gain little. These are not built, largest gain first:
+In the last, a copy's upkeep for each read that it answered was, by my estimate, about what forwarding that read costs. So another price would gain little. These were left, largest gain first, and [the first three have since been built](copies-off-the-driver.md):
 
 1. **Keep copies on a thread of their own.** Subscriptions need only messages, the map and the time, and client threads already read what they publish. The driver would pass bundles on undecoded.
 2. **Let shared objects rest,** as watched ones do, so that a beat visits only what has changed.

@@ -1,13 +1,14 @@
 //! Roost's I/O: the shell that drives a [`roost_core::Node`] with a real disk, links and clients.
 //!
 //! A node's threads are fixed when it starts, and each kind has its modules. The driver does the work
-//! of the client and shard threads where there are too few cores for those.
+//! of the client, shard and copies threads where there are too few cores for those.
 //!
 //! | Threads | Modules | Work |
 //! |---|---|---|
 //! | Client | `http`, `client`, `local_reads` | Connections, tokens, admission and most snapshot reads |
 //! | The driver | `driver`, `link`, `connection` | Routing, followed shards, and every packet and sync |
 //! | Shard | `shard` | Led shards and their turns |
+//! | Copies | `driver::keeper_thread` | Snapshot copies, and their feeds to other nodes |
 //! | Watch | `watch_thread`, `watch` | Watched methods. Client threads pass their results on |
 //! | Log and store | `disk` | Checkpoints, and the syncs that the driver cannot start itself |
 //! | Effects and routes | `tenant` | The app's async code |
