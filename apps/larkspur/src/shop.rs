@@ -3,12 +3,11 @@
 use std::future::ready;
 
 use roost_sdk::edge::{self, Edge, Problem, Response, Route};
-use roost_sdk::serde_json::json;
 use roost_sdk::{App, Class, data};
 
 use crate::checkout::SEAT_PRICE_CENTS;
 use crate::queue::Queue;
-use crate::seatmap::SeatMap;
+use crate::seatmap::{Counts, SeatMap};
 
 /// The script is built from `web/src` and committed, so that building Roost needs no Node.
 const PAGE: [(&str, &str, &str); 3] = [
@@ -22,9 +21,18 @@ pub fn with_routes(mut app: App, takes_cards: bool) -> App {
         let file = move |_| ready(Ok(edge::respond(content_type, text)));
         app = app.with_route(Route::get(path).public(), file);
     }
-    let terms = json!({"takes_cards": takes_cards, "seat_price_cents": SEAT_PRICE_CENTS});
-    app.with_route(Route::get("/shop/terms").public(), move |_| ready(Ok(edge::json(&terms))))
-        .with_route(Route::post("/shop/sales/{sale}"), open_sale)
+    let terms = Terms { takes_cards, seat_price_cents: SEAT_PRICE_CENTS };
+    let opening = Route::post("/shop/sales/{sale}").body::<Opening>().returns::<Counts>();
+    app.with_route(Route::get("/shop/terms").public().returns::<Terms>(), move |_| {
+        ready(Ok(edge::json(&terms)))
+    })
+    .with_route(opening.doc("Puts a hall on sale. It may be repeated."), open_sale)
+}
+
+#[data]
+struct Terms {
+    takes_cards: bool,
+    seat_price_cents: u64,
 }
 
 #[data]

@@ -8,6 +8,7 @@ import { optional, optionalText, optionsOf } from "./inputs.js";
 import { type Attendance, attendance, type Events, listener } from "./live.js";
 import type { Request } from "./request.js";
 import type { Session } from "./session.js";
+import { traced } from "./trace.js";
 import { type Subject, Watch, type WatchOptions } from "./watch.js";
 import type { WatchSockets } from "./watch-sockets.js";
 
@@ -44,18 +45,22 @@ type EventOf<M extends Method> = M["result"] extends Events<infer Event> ? Event
 export type Attempt<M extends Method> =
   ({ ok: true } & Answer<M["result"]>) | { ok: false; code: M["refusal"]; detail: string };
 
-export interface WriteOptions {
+interface CallOptions {
+  /** Names the call in the nodes' logs, with all that it causes: a `traceparent`, or any 64 characters. */
+  trace?: string;
+  signal?: AbortSignal;
+}
+
+export interface WriteOptions extends CallOptions {
   /** Your own idempotency key, for a write that must apply once even if this program restarts. */
   key?: string;
   /** Where the object is born, if this write creates it. The default is the gateway's site. */
   birthSite?: string;
-  signal?: AbortSignal;
 }
 
-export interface ReadOptions {
+export interface ReadOptions extends CallOptions {
   /** Lets a nearby copy answer: up to two seconds stale, but never behind what this client saw. */
   snapshot?: boolean;
-  signal?: AbortSignal;
 }
 
 export interface Connection {
@@ -108,9 +113,9 @@ export class ObjectHandle<Class extends Methods<Class>> {
     method: Name,
     ...[args, options]: Rest<Class[Name], ReadOptions>
   ): Promise<Answer<Class[Name]["result"]>> {
-    const { snapshot, signal } = optionsOf(options);
+    const { snapshot, signal, trace } = optionsOf(options);
     const call = new Call(this.#target, method, args);
-    return this.#read(call, optional("snapshot", "boolean", snapshot) ?? false, signal);
+    return this.#read(call, optional("snapshot", "boolean", snapshot) ?? false, signal, trace);
   }
 
   /**
@@ -211,7 +216,7 @@ export class ObjectHandle<Class extends Methods<Class>> {
     const key = optionalText("key", options.key);
     const birthSite = optionalText("birthSite", options.birthSite);
     const send = (key: string, sequence?: number) =>
-      this.#send(request({ key, sequence, birthSite }), options.signal);
+      this.#send(traced(request({ key, sequence, birthSite }), options.trace), options.signal);
     if (key === undefined) return this.#connection.session.withKey(send);
     return send(key).catch((error) => {
       // Another call under the caller's own key may have applied.
@@ -219,17 +224,22 @@ export class ObjectHandle<Class extends Methods<Class>> {
     });
   }
 
-  async #read(call: Call, snapshot: boolean, signal: AbortSignal | undefined): Promise<Answer> {
+  async #read(
+    call: Call,
+    snapshot: boolean,
+    signal: AbortSignal | undefined,
+    trace?: string,
+  ): Promise<Answer> {
     const floor = snapshot ? this.#connection.session.floor(this.#target.path) : undefined;
     const isBehind = ({ version }: Answer | RoostError) => (version ?? Infinity) < (floor ?? 0);
     try {
-      const answer = await this.#send(call.read(floor), signal);
+      const answer = await this.#send(traced(call.read(floor), trace), signal);
       if (!isBehind(answer)) return answer;
     } catch (error) {
       if (!(error instanceof RoostError && error.refused && isBehind(error))) throw error;
     }
     // A proxy has dropped the header that names the least version.
-    return this.#send(call.read(undefined), signal);
+    return this.#send(traced(call.read(undefined), trace), signal);
   }
 
   async #send(request: Request, signal: AbortSignal | undefined): Promise<Answer> {

@@ -160,3 +160,13 @@ test("an open socket does not keep its process alive", async (t) => {
   const args = ["--input-type=module", "--eval", program];
   await promisify(execFile)(process.execPath, args, { timeout: 30_000 });
 });
+
+test("a trace id goes with a call over HTTP and on a socket, whatever it holds", async (t) => {
+  const gateway = await socketGateway(t);
+  const log = new Roost({ gateways: [gateway.url] }).object("log", "l");
+  await log.read("length", {}, { trace: "r-1\né" });
+  assert.equal(gateway.requests.at(-1)?.["x-request-id"], "r-1??");
+  await callUntilOnSocket(log);
+  await log.call("append", {}, { trace: 'r-"2"' });
+  assert.equal(gateway.frames.at(-1)?.trace, 'r-"2"');
+});

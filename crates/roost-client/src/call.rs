@@ -85,6 +85,7 @@ pub(crate) struct Call<'a> {
     /// `None` when the method takes no arguments.
     pub args: Option<&'a RawValue>,
     pub mode: Mode<'a>,
+    pub trace: Option<&'a str>,
 }
 
 impl<'a> Call<'a> {

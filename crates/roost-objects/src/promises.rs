@@ -68,10 +68,9 @@ impl Owner<'_> {
     }
 
     fn answer_try(&mut self, object: &Object, waiting: PromisedTry, answer: Answer) {
-        let (PromisedTry { to, mut timing, since }, now) = (waiting, self.txn.cx.now.instant);
-        timing.turn += now - since;
+        let (PromisedTry { to, timing, since }, now) = (waiting, self.txn.cx.now.instant);
         let location = object.location(self.txn.shard);
-        let verdict = Verdict::Answered { answer, recorded: true, location };
+        let verdict = Verdict::AnsweredAfter { answer, location, wait: now - since };
         let reply =
             HeldReply { to, verdict, logged: true, timing, since: Some(now), read_shortcut: None };
         // The promise has just been removed, so this is the open entry.

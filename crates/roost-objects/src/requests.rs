@@ -236,15 +236,18 @@ impl Owner<'_> {
     /// Records no answer, so the gateway's next try runs the call anew. A try that has changed
     /// something stays open there, so that the client is never told that nothing was applied.
     fn postpone(&mut self, object: &mut Object, delivery: &Delivery, applied: Option<Applied>) {
-        let Some(applied) = applied else {
-            return self.decline(delivery.reply_to, Verdict::Declined(Problem::Unavailable));
-        };
+        let mut verdict =
+            Verdict::Postponed { shard: self.txn.shard, has_changed: applied.is_some() };
+        if !self.txn.cx.map.wire_6_in_force() {
+            (verdict, _) = verdict.split_wait();
+        }
+        let Some(applied) = applied else { return self.decline(delivery.reply_to, verdict) };
         let hints = self.birth_hints(object, delivery);
         self.save_with(object, |rows| applied.write(rows));
         if applied.filled {
             self.migrations().go_to_birth_site(object, hints);
         }
-        self.decline(delivery.reply_to, Verdict::Unknown { shard: self.txn.shard });
+        self.decline(delivery.reply_to, verdict);
     }
 
     /// For a request whose changes have yet to be saved.

@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::{NonZeroU32, NonZeroU64};
 use std::sync::{Mutex, OnceLock};
+use std::time::Duration;
 
 use http::uri::Authority;
 use roost_sdk::glue::FieldType;
-use roost_sdk::guest::Declared;
+use roost_sdk::guest::{DEFAULT_EFFECT_TIMEOUT, Declared, VALID_TIMEOUT, is_valid_timeout};
 use roost_sdk::shape::Carried;
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, Deserializer, Error};
@@ -120,6 +121,13 @@ pub struct Effect {
     pub args: Type,
     pub returns: Type,
     pub max_attempts: Option<NonZeroU32>,
+    timeout_ms: Option<u64>,
+}
+
+impl Effect {
+    pub fn timeout(&self) -> Duration {
+        self.timeout_ms.map_or(DEFAULT_EFFECT_TIMEOUT, Duration::from_millis)
+    }
 }
 
 #[derive(Deserialize)]
@@ -130,6 +138,9 @@ pub struct Route {
     #[serde(default)]
     pub allow: RouteAllow,
     pub body: Option<Type>,
+    pub returns: Option<Type>,
+    #[serde(default)]
+    pub doc: String,
 }
 
 #[derive(Default, Deserialize)]
@@ -172,7 +183,7 @@ impl Description {
             types.extend([args, returns].into_iter().chain(outcome).chain(event));
         }
         types.extend(effects.iter_mut().flat_map(|it| [&mut it.args, &mut it.returns]));
-        types.extend(routes.iter_mut().filter_map(|it| it.body.as_mut()));
+        types.extend(routes.iter_mut().flat_map(|it| it.body.iter_mut().chain(&mut it.returns)));
         types.into_iter().for_each(|it| it.list_names(names));
     }
 
@@ -205,13 +216,17 @@ impl Description {
             ensure!(is_bare, "`hosts` has {host:?}, but takes names such as \"api.stripe.com\"");
         }
         let mut effects = BTreeSet::new();
-        for Effect { name, args, returns, .. } in &self.effects {
+        for effect @ Effect { name, args, returns, .. } in &self.effects {
+            ensure!(is_valid_timeout(effect.timeout()), "`{name}` needs {VALID_TIMEOUT}");
             ensure!(effects.insert(name), "two effects are named `{name}`");
             let checked = validate_name(name).and(args.validate()).and(returns.validate());
             checked.with_context(|| format!("`{name}`"))?;
         }
-        for Route { path, body, .. } in &self.routes {
-            body.iter().try_for_each(Type::validate).with_context(|| format!("`{path}`"))?;
+        for Route { path, body, returns, .. } in &self.routes {
+            body.iter()
+                .chain(returns)
+                .try_for_each(Type::validate)
+                .with_context(|| format!("`{path}`"))?;
         }
         Ok(())
     }

@@ -61,6 +61,8 @@ enum Command {
         url: String,
         headers: Headers,
         body: Vec<u8>,
+        site: String,
+        address: std::net::IpAddr,
     },
     SetSecret {
         name: String,
@@ -188,12 +190,13 @@ impl Session {
                 self.calls.extend(answer.get("waiting").map(|_| call));
             }
             Command::Answer { call } => answer = progress(&self.calls[call], call)?,
-            Command::Request { method, url, headers, body } => {
+            Command::Request { method, url, headers, body, site, address } => {
                 let mut request = http::Request::builder().method(&*method).uri(url).body(body)?;
                 *request.headers_mut() = headers.parse()?;
                 let secrets = Secrets::from(self.secrets.get(&number).cloned().unwrap_or_default());
-                let (head, body) =
-                    secrets.during(|| world.map(|it| it.request(request)))?.into_parts();
+                let (head, body) = secrets
+                    .during(|| world.map(|it| it.arriving(&site, address).request(request)))?
+                    .into_parts();
                 let headers = Headers::json_of(&head.headers);
                 answer = json!({"status": head.status.as_u16(), "headers": headers, "body": body});
             }

@@ -125,9 +125,9 @@ pub fn owner_of(id: &str) -> Option<&str> {
     id.rsplit_once('~').map(|(user, _)| user)
 }
 
-type SchemaFn = Box<dyn Fn(&mut SchemaGenerator) -> Value + Send + Sync>;
+pub(crate) type SchemaFn = Box<dyn Fn(&mut SchemaGenerator) -> Value + Send + Sync>;
 
-fn schema_of<T: JsonSchema>() -> SchemaFn {
+pub(crate) fn schema_of<T: JsonSchema>() -> SchemaFn {
     let generate: fn(&mut SchemaGenerator) -> Schema = SchemaGenerator::subschema_for::<T>;
     Box::new(move |generator| generate(generator).to_value())
 }

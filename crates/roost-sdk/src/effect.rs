@@ -4,6 +4,7 @@ use std::any::Any;
 use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -21,10 +22,19 @@ pub trait Effect: Described + Send + 'static {
     /// After its handler has returned this many errors, the effect's callback hears that it failed.
     /// With no callback it is kept for an operator. A panic or a crash uses up no attempt.
     const MAX_ATTEMPTS: u32 = DEFAULT_MAX_ATTEMPTS;
+    /// An attempt that has no result after this long is dropped, and counts as an error. 15 minutes at most.
+    const TIMEOUT: Duration = DEFAULT_EFFECT_TIMEOUT;
     type Output: Serialize;
 }
 
 pub const DEFAULT_MAX_ATTEMPTS: u32 = 10;
+pub const DEFAULT_EFFECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub const VALID_TIMEOUT: &str = "a timeout of 1 ms to 15 minutes";
+
+pub fn is_valid_timeout(timeout: Duration) -> bool {
+    (Duration::from_millis(1)..=crate::limits::EFFECT_TIMEOUT).contains(&timeout)
+}
 
 /// Why an attempt failed. It is tried again later, under the same key.
 pub type EffectError = Box<dyn std::error::Error + Send + Sync>;
@@ -33,7 +43,7 @@ pub type Attempt = BoxFuture<'static, Result<Bytes, Failure>>;
 type Handler = dyn Fn(String, Bytes, bool) -> Attempt + Send + Sync;
 
 #[derive(Default)]
-pub(crate) struct EffectHandlers(BTreeMap<&'static str, Arc<Handler>>);
+pub(crate) struct EffectHandlers(BTreeMap<&'static str, (Arc<Handler>, Duration)>);
 
 impl EffectHandlers {
     pub fn insert<E: Effect, F>(&mut self, handler: impl Fn(String, E) -> F + Send + Sync + 'static)
@@ -50,17 +60,22 @@ impl EffectHandlers {
             }
             .boxed()
         };
-        self.insert_untyped(E::NAME, Arc::new(untyped));
+        self.insert_untyped(E::NAME, E::TIMEOUT, Arc::new(untyped));
     }
 
-    pub fn insert_untyped(&mut self, name: &'static str, handler: Arc<Handler>) {
-        let earlier = self.0.insert(name, handler);
+    pub fn insert_untyped(&mut self, name: &'static str, timeout: Duration, handler: Arc<Handler>) {
+        assert!(is_valid_timeout(timeout), "the effect `{name}` needs {VALID_TIMEOUT}");
+        let earlier = self.0.insert(name, (handler, timeout));
         assert!(earlier.is_none(), "two effects are named `{name}`");
+    }
+
+    pub fn timeout(&self, name: &str) -> Duration {
+        self.0.get(name).map_or(DEFAULT_EFFECT_TIMEOUT, |&(_, timeout)| timeout)
     }
 
     pub fn attempt(&self, name: &str, key: String, args: Bytes, is_awaited: bool) -> Attempt {
         let missing = || Failure::BadArguments(format!("the effect `{name}` has no handler"));
-        let handler = self.0.get(name).cloned().ok_or_else(missing);
+        let handler = self.0.get(name).map(|(handler, _)| Arc::clone(handler)).ok_or_else(missing);
         let caught =
             AssertUnwindSafe(async move { handler?(key, args, is_awaited).await }).catch_unwind();
         let panicked = |panic: Box<_>| Err(Failure::Panicked(panic_message(&*panic)));

@@ -25,6 +25,9 @@ pub const ERROR_BYTES: usize = 64 << 10;
 /// A longer lifetime of idempotency keys counts as this: a thousand years.
 pub const KEY_LIFETIME: Duration = Duration::from_hours(1000 * 365 * 24);
 
+/// The longest [`Effect::TIMEOUT`](crate::Effect::TIMEOUT).
+pub const EFFECT_TIMEOUT: Duration = Duration::from_mins(15);
+
 /// An object's id.
 pub const ID_BYTES: usize = 256;
 pub const IDEMPOTENCY_KEY_BYTES: usize = 256;

@@ -53,6 +53,11 @@ pub trait Classes: Send + Sync {
     /// Runs one turn. A panic in the handler is caught and returned as [`Failure::Panicked`].
     fn invoke(&self, invocation: Invocation<'_>) -> Result<Completion, Failure>;
 
+    /// How long one attempt at the effect may take.
+    fn effect_timeout(&self, _name: &str) -> Duration {
+        crate::effect::DEFAULT_EFFECT_TIMEOUT
+    }
+
     /// The latest deploy that the host has loaded. It never falls while the host runs.
     fn latest_deploy(&self) -> DeployNumber {
         DeployNumber::NONE

@@ -33,6 +33,10 @@ impl Loaded {
 }
 
 impl Classes for WithDeploys {
+    fn effect_timeout(&self, name: &str) -> std::time::Duration {
+        self.compiled.effect_timeout(name)
+    }
+
     fn class(&self, name: &str) -> Option<&ClassInfo> {
         self.compiled.class(name)
     }

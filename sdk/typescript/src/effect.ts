@@ -28,6 +28,8 @@ export interface EffectOptions<M extends Members> {
   args?: M;
   /** After the handler has thrown this many times, the callback hears that it failed. Ten by default. */
   maxAttempts?: number;
+  /** An attempt that takes longer is dropped, as if it had thrown. 10 s by default, and 15 minutes at most. */
+  timeoutMs?: number;
 }
 
 export interface Attempt {

@@ -41,6 +41,10 @@ export interface Edge<Path = string, Body = unknown> {
   readonly body: Body;
   /** Null when a public route is called without a token. */
   readonly caller: Caller | null;
+  /** The name of the site that serves the request. */
+  readonly site: string;
+  /** That of the connection, or the one in `X-Forwarded-For` if the node's `trusted_proxies` sent it. */
+  readonly clientAddress: string;
   /** Calls an object with the rights of the request's caller. A failure throws a `Problem`. */
   object<C extends Class>(target: C, id: string, options?: CallOptions): Remote<C>;
   /** A fresh id whose object is born in this site. */
@@ -54,6 +58,9 @@ export interface RouteOptions<Path, Body> {
   /** Only servers, by default. */
   allow?: "servers" | "users" | "anyone";
   body?: Body;
+  /** The type of its JSON response, for `openapi.json`. Nothing checks it. */
+  returns?: Type;
+  doc?: string;
 }
 
 export interface Route {

@@ -1,7 +1,7 @@
 // Who is visiting which sale, and through which site.
 
 import { type Answer, Roost, RoostError } from "roost-client";
-import type { Api } from "./api.js";
+import type { Api, Terms } from "./api.js";
 import { identify, introduce, newName, shortName } from "./buyer.js";
 import { SEAT_COUNT } from "./hall.js";
 import { Memory } from "./memory.js";
@@ -13,7 +13,7 @@ export interface Visit {
   sale: string;
   buyer: string;
   memory: Memory;
-  terms: { takes_cards: boolean; seat_price_cents: number };
+  terms: Terms;
 }
 
 const RETRY_PAUSE_MS = 1_000;
@@ -46,7 +46,7 @@ export async function beginVisit(): Promise<Visit> {
   const [terms] = await untilOpen((tries) => {
     const shop = `${gateways[tries % gateways.length]}/shop`;
     return Promise.all([
-      fetchJson<Visit["terms"]>(`${shop}/terms`),
+      fetchJson<Terms>(`${shop}/terms`),
       fetchJson(`${shop}/sales/${encodeURIComponent(sale)}`, { method: "POST", body }),
     ]);
   });

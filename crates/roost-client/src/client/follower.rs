@@ -206,6 +206,6 @@ impl Follower {
 
     fn call(&self, mode: Mode<'static>) -> Call<'_> {
         let [class, id, method] = &self.names;
-        Call { class, id, method, args: self.args.as_deref(), mode }
+        Call { class, id, method, args: self.args.as_deref(), mode, trace: None }
     }
 }

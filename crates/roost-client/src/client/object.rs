@@ -10,6 +10,7 @@ use super::session::Floor;
 use crate::call::{Call, Mode, ObjectKey, RawReply, encode, path_of, version_of};
 use crate::gateways::Gateway;
 use crate::transport::ATTEMPT_TIMEOUT;
+use crate::transport::http::REQUEST_ID;
 use crate::{Attendance, Client, Entries, Error, Listener, Reply, Watch};
 
 /// One object, as seen by one client. Arguments are anything that serializes as a JSON object, or
@@ -21,6 +22,7 @@ pub struct Object<'a> {
     id: &'a str,
     key: ObjectKey,
     birth_site: Option<&'a str>,
+    trace: Option<&'a str>,
 }
 
 /// Where an object should be. What is left as `None` stays as it is.
@@ -37,12 +39,19 @@ pub struct Placement {
 
 impl<'a> Object<'a> {
     pub(crate) fn new(client: &'a Client, class: &'a str, id: &'a str) -> Self {
-        Self { client, class, id, key: ObjectKey::new(class, id), birth_site: None }
+        Self { client, class, id, key: ObjectKey::new(class, id), birth_site: None, trace: None }
     }
 
     /// Asks that the object be born in `site`, should a call through this handle create it.
     pub fn born_in(self, site: &'a str) -> Self {
         Self { birth_site: Some(site), ..self }
+    }
+
+    /// Names the calls through this handle in the nodes' logs, such as by a `traceparent`. Only the
+    /// first 64 bytes are sent, up to any that is not printable ASCII. A watch has no trace.
+    pub fn traced(self, id: &'a str) -> Self {
+        let length = id.bytes().take(64).take_while(|byte| matches!(byte, b' '..=b'~')).count();
+        Self { trace: Some(id[..length].trim()).filter(|id| !id.is_empty()), ..self }
     }
 
     /// Calls any method, and applies it at most once however often it is retried.
@@ -152,7 +161,7 @@ impl<'a> Object<'a> {
             let Gateway { endpoint, .. }: &Gateway = gateway;
             let (key, sequence) = (&loan.key(), Some(loan.sequence));
             let head = http.write_head(method.clone(), endpoint, path.clone(), key, sequence, None);
-            http.exchange(endpoint, head.finish(body)?).await
+            http.exchange(endpoint, head.with_changing(&REQUEST_ID, self.trace).finish(body)?).await
         };
         let lane = self.client.0.lanes.of(self.class, self.id);
         let answer = self.client.retrying(lane, Repeat::Harmless, ATTEMPT_TIMEOUT, attempt).await;
@@ -166,7 +175,14 @@ impl<'a> Object<'a> {
         mode: Mode<'_>,
     ) -> Result<Reply<R>, Error> {
         let args = encode(args)?;
-        let call = Call { class: self.class, id: self.id, method, args: args.as_deref(), mode };
+        let call = Call {
+            class: self.class,
+            id: self.id,
+            method,
+            args: args.as_deref(),
+            mode,
+            trace: self.trace,
+        };
         {
             let (reply, version) = parse(self.client.call(&call).await);
             // A proxy may have dropped the header that names the least version.

@@ -47,6 +47,7 @@ static KEY: HeaderName = HeaderName::from_static("idempotency-key");
 static SEQUENCE: HeaderName = HeaderName::from_static("idempotency-sequence");
 static STAMP: HeaderName = HeaderName::from_static("roost-stamp");
 static BIRTH_SITE: HeaderName = HeaderName::from_static("roost-birth-site");
+pub(crate) static REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
 static READ: HeaderName = HeaderName::from_static("roost-read");
 static MIN_VERSION: HeaderName = HeaderName::from_static("roost-min-version");
 
@@ -202,7 +203,7 @@ impl Http {
                 HeaderValue::from_static("text/event-stream; heartbeats=on; differences=on"),
             ),
         };
-        head.finish(body)
+        head.with_changing(&REQUEST_ID, call.trace).finish(body)
     }
 
     /// Sends a request and reads its whole response.

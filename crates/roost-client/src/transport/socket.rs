@@ -374,12 +374,14 @@ struct RequestFrame<'a> {
     read: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     min_version: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    trace: Option<&'a str>,
 }
 
 impl<'a> RequestFrame<'a> {
     fn new(id: u64, call: &Call<'a>, time: &ClusterTime) -> Self {
-        let Call { class, id: object, method, args, mode } = *call;
-        let frame = Self { id, op: "call", class, object, method, args, ..Self::default() };
+        let Call { class, id: object, method, args, mode, trace } = *call;
+        let frame = Self { id, op: "call", class, object, method, args, trace, ..Self::default() };
         match mode {
             Mode::Write { key, sequence, .. } => {
                 Self { key: Some(key), sequence, stamp: Some(time.stamp()), ..frame }

@@ -131,7 +131,8 @@ impl Gateway {
         reply: Reply,
     ) {
         let (verdict, read_by) = reply.verdict.split_process();
-        let reply = Reply { verdict, ..reply };
+        let (verdict, wait) = verdict.split_wait();
+        let mut reply = Reply { verdict, ..reply };
         let id = reply.try_id >> TRY_BITS << TRY_BITS;
         let Some(mut pending) = self.requests.take(id) else {
             if let Verdict::Answered { location, .. } = reply.verdict {
@@ -140,6 +141,10 @@ impl Gateway {
             return;
         };
         let is_answer = matches!(reply.verdict, Verdict::Answered { .. });
+        if let Some(wait) = wait {
+            reply.timing.wait = wait;
+            pending.postponed.get_or_insert((cx.now.instant, Duration::ZERO));
+        }
         self.windows.on_verdict(cx.now.instant, &pending, is_answer.then_some(reply.timing.queue));
         if pending.timeouts > 0 && reply.try_id != id {
             self.retries.entry(pending.shard).and_modify(RetryBudget::on_retry_answered);
@@ -292,7 +297,9 @@ impl Gateway {
     ) {
         let (now, object) = (cx.now.instant, &pending.request.object);
         match *verdict {
-            Verdict::Answered { location, .. } | Verdict::ReadBy { location, .. } => {
+            Verdict::Answered { location, .. }
+            | Verdict::ReadBy { location, .. }
+            | Verdict::AnsweredAfter { location, .. } => {
                 self.locations.learn(cx, object, location);
                 self.throttles.on_accepted(&pending.request);
             }
@@ -315,7 +322,7 @@ impl Gateway {
             }
             Verdict::Declined(Problem::Overloaded) => self.throttles.on_overloaded(now, object),
             Verdict::OverShare => self.throttles.on_over_share(now, &pending.request),
-            Verdict::Declined(_) | Verdict::Unknown { .. } => {}
+            Verdict::Declined(_) | Verdict::Unknown { .. } | Verdict::Postponed { .. } => {}
         }
     }
 
@@ -358,6 +365,9 @@ impl Gateway {
             return self.fail(out, pending, Problem::Unavailable);
         };
         self.windows.enter(cx.now.instant, &mut pending);
+        if let Some((since, waited)) = &mut pending.postponed {
+            *waited = cx.now.instant - *since;
+        }
         cx.counters.retries += u64::from(delivery.reply_to != first);
         delivery.via = location.and_then(|at| at.via);
         delivery.is_delayed = location.is_none() && dispatcher.is_delayed(cx, shard);
@@ -488,7 +498,15 @@ impl Gateway {
         self.respond(out, pending, response);
     }
 
-    fn respond(&mut self, out: &mut Outbox, mut pending: Box<PendingRequest>, response: Response) {
+    fn respond(
+        &mut self,
+        out: &mut Outbox,
+        mut pending: Box<PendingRequest>,
+        mut response: Response,
+    ) {
+        if let Some((_, waited)) = pending.postponed {
+            response.timing.wait += waited;
+        }
         self.windows.leave(&mut pending);
         self.bytes -= pending.bytes();
         if is_large(&pending.request) {

@@ -48,6 +48,8 @@ pub(super) struct PendingRequest {
     pub timeouts: u32,
     /// The shard that a hint led to in vain, if the last one did.
     pub misled_by: Option<ShardId>,
+    /// When its method first postponed it, and how much later its last try was sent.
+    pub postponed: Option<(Instant, Duration)>,
     /// The last verdict was that the owner's build cannot run it.
     met_old_build: bool,
     attempt: Option<AttemptId>,
@@ -95,6 +97,7 @@ impl PendingRequest {
             setbacks: 0,
             timeouts: 0,
             misled_by: None,
+            postponed: None,
             met_old_build: false,
             attempt: None,
             tries: 0,

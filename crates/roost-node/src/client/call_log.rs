@@ -1,8 +1,9 @@
 //! Logs the calls that were slow or failed, at a bounded rate.
 //!
-//! A call that has a trace id is logged with it, its object and its method. Nothing is kept of any
-//! other, so its line says only what became of it.
+//! A call that has a trace id is logged with it, its object and its method. Any other is logged
+//! with its class and its method.
 
+use std::io::Write;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -51,18 +52,25 @@ impl Ended {
     }
 }
 
-/// What is kept of a call that has a trace id.
-pub struct Traced {
-    trace: TraceId,
-    object: ObjectKey,
-    method: Option<String>,
+/// What is kept of a call for its line.
+pub enum CallName {
+    Traced(Box<(TraceId, ObjectKey, Option<String>)>),
+    /// The start of `class.method`, padded with zeros. Every call in flight has one, so it is not allocated.
+    Plain([u8; 47]),
 }
 
-impl Traced {
-    pub fn of(request: &Request) -> Option<Box<Self>> {
-        let trace = **request.trace.as_ref()?;
-        let method = request.operation.call().map(|call| call.method.clone());
-        Some(Box::new(Self { trace, object: request.object.clone(), method }))
+impl CallName {
+    pub fn of(request: &Request) -> Self {
+        let method = request.operation.call().map(|call| &call.method);
+        if let Some(trace) = &request.trace {
+            return Self::Traced(Box::new((**trace, request.object.clone(), method.cloned())));
+        }
+        let mut name = [0; _];
+        let mut room = &mut name[..];
+        for part in [request.object.class(), ".", method.map_or("", |it| it)] {
+            _ = room.write(part.as_bytes());
+        }
+        Self::Plain(name)
     }
 }
 
@@ -78,45 +86,50 @@ struct Lines {
 }
 
 impl CallLog {
-    pub fn on_ended(&self, traced: Option<&Traced>, Ended { result, took, timing, .. }: &Ended) {
+    pub fn on_ended(&self, name: &CallName, Ended { result, took, timing, .. }: &Ended) {
         let problem = result.as_ref().err().filter(|it| is_failure(it));
         if problem.is_some() || *took >= SLOW {
-            self.write(traced, problem, *took, *timing);
+            self.write(name, problem, *took, *timing);
         }
     }
 
     pub fn on_refused(&self, request: &Request, problem: &Problem) {
-        self.write(
-            Traced::of(request).as_deref(),
-            Some(problem),
-            Duration::ZERO,
-            Timing::default(),
-        );
+        self.write(&CallName::of(request), Some(problem), Duration::ZERO, Timing::default());
     }
 
     fn write(
         &self,
-        traced: Option<&Traced>,
+        name: &CallName,
         problem: Option<&Problem>,
         took: Duration,
-        Timing { queue, turn, commit }: Timing,
+        Timing { queue, turn, commit, wait }: Timing,
     ) {
+        let (traced, plain) = match name {
+            CallName::Traced(traced) => (Some(&**traced), &[][..]),
+            CallName::Plain(name) => (None, &name[..]),
+        };
         let lines = match (problem, traced) {
             (Some(Problem { status: 429, .. }), _) => &self.0[0],
             (_, Some(_)) => &self.0[1],
             (_, None) => &self.0[2],
         };
         let Some(omitted) = lines.lock().take(clock::instant()) else { return };
-        let _span = traced.map(|it| it.trace.span().entered());
+        let _span = traced.map(|(trace, ..)| trace.span().entered());
+        let plain = String::from_utf8_lossy(plain);
+        let plain = plain.trim_end_matches('\0');
+        let (class, method) = plain.rsplit_once('.').unwrap_or((plain, ""));
+        let [class, method] = [class, method].map(|it| Some(it).filter(|it| !it.is_empty()));
         tracing::warn!(
-            object = traced.map(|it| tracing::field::debug(&it.object)),
-            method = traced.and_then(|it| it.method.as_deref()),
+            object = traced.map(|(_, object, _)| tracing::field::debug(object)),
+            class,
+            method = traced.and_then(|(.., method)| method.as_deref()).or(method),
             code = problem.map(|it| &*it.code),
             outcome = problem.map(|it| it.outcome),
             ?took,
             ?queue,
             ?turn,
             ?commit,
+            wait = (!wait.is_zero()).then(|| tracing::field::debug(wait)),
             omitted,
             "a call {}",
             if problem.is_some() { "failed" } else { "was slow" }

@@ -253,14 +253,18 @@ impl Place {
     }
 
     pub fn set_address(&self, address: IpAddr) {
-        let _ = self.0.address.set(match address.to_canonical() {
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-            address => address,
-        });
+        let _ = self.0.address.set(address.to_canonical());
+    }
+
+    pub fn address(&self) -> IpAddr {
+        self.0.address.get().copied().unwrap_or(Ipv4Addr::UNSPECIFIED.into())
     }
 
     pub fn origin(&self) -> Origin {
-        let address = self.0.address.get().copied().unwrap_or(Ipv4Addr::UNSPECIFIED.into());
+        let address = match self.address() {
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+            address => address,
+        };
         Origin { address, connection: self.0.id }
     }
 

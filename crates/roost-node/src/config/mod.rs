@@ -14,6 +14,7 @@ mod folder;
 mod imports;
 mod layout;
 mod old_shapes;
+mod proxies;
 mod settings;
 mod threads;
 mod tickets;

@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::proxies::TrustedProxies;
+
 use super::{Threads, files};
 
 pub const SETTINGS_FILE: &str = "node.toml";
@@ -27,6 +29,8 @@ pub struct Settings {
     // no speed. List those of your own pages. See the row on CORS in journal/libraries.md.
     #[serde(default)]
     pub cors_origins: Vec<String>,
+    #[serde(default, skip_serializing_if = "TrustedProxies::is_empty")]
+    pub trusted_proxies: TrustedProxies,
     /// Shown to clients in place of the node's own certificate.
     pub https: Option<Https>,
     #[serde(default)]
@@ -61,6 +65,7 @@ impl Settings {
             peer_listen,
             data_dir: default_data_dir(),
             cors_origins: Vec::new(),
+            trusted_proxies: TrustedProxies::default(),
             https: None,
             limits: Limits::default(),
             threads: Threads::default(),

@@ -4,12 +4,14 @@
 //! effect again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use roost_core::ids::ObjectKey;
 use roost_core::io::{EffectRun, Input};
 use roost_core::owner::EFFECT_TIMEOUT;
 use roost_sdk::Failure;
+use roost_sdk::runtime::Classes;
 use tokio::time::timeout;
 use tracing::{Instrument, Span};
 use xxhash_rust::xxh3::xxh3_64;
@@ -90,12 +92,15 @@ async fn attempt(node: Handle, effect: EffectRun) -> Result<Bytes, Failure> {
         .instrument(trace.map_or_else(Span::none, |trace| trace.span()));
     let source = || format!("{}/{} effect({name})", ticket.object.class(), ticket.object.id());
     let attempt = Running::oversee(app.release().map(|it| (it.clone(), source())), attempt);
-    in_time(attempt).await.map_err(|it| secrets.hide_in_failure(it))
+    in_time(app.effect_timeout(&name), attempt).await.map_err(|it| secrets.hide_in_failure(it))
 }
 
-async fn in_time<T>(attempt: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
-    let late = |_| Err(Failure::effect_failed(format!("no result in {EFFECT_TIMEOUT:?}")));
-    timeout(EFFECT_TIMEOUT, attempt).await.unwrap_or_else(late)
+async fn in_time<T>(
+    limit: Duration,
+    attempt: impl Future<Output = Result<T, Failure>>,
+) -> Result<T, Failure> {
+    let late = |_| Err(Failure::effect_failed(format!("no result in {limit:?}")));
+    timeout(limit, attempt).await.unwrap_or_else(late)
 }
 
 #[cfg(test)]
@@ -109,7 +114,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn an_effect_that_begins_late_has_all_of_its_time() {
         let most = EFFECT_TIMEOUT * 9 / 10;
-        let attempt = in_time(async {
+        let attempt = in_time(EFFECT_TIMEOUT, async {
             sleep(most).await;
             Ok(())
         });
@@ -119,6 +124,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn an_effect_that_hangs_uses_up_an_attempt() {
-        assert_eq!(in_time::<()>(pending()).await.unwrap_err().refusal(), Some("effect_failed"));
+        assert_eq!(
+            in_time::<()>(EFFECT_TIMEOUT, pending()).await.unwrap_err().refusal(),
+            Some("effect_failed")
+        );
     }
 }

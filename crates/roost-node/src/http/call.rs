@@ -12,8 +12,8 @@ use roost_sdk::runtime::{Access, Call, Caller, Classes, Failure};
 use super::intake::PORTION_BYTES;
 use crate::blocks::{MethodCall, Work};
 use crate::client::admission::RetryAfter;
+use crate::client::call_log::CallName;
 pub use crate::client::call_log::Ended;
-use crate::client::call_log::Traced;
 use crate::client::threads::this_thread;
 use crate::client::{Clients, Place, Problem};
 use crate::counters::Kind;
@@ -175,7 +175,7 @@ pub fn mint_id(node: &Handle) -> String {
 
 /// Sends the request, unless the node is too busy. `from` is its client's connection.
 ///
-/// The future keeps nothing of an untraced request, since a node holds one for each call in flight.
+/// The future keeps little of an untraced request, since a node holds one for each call in flight.
 pub fn send(
     node: &Handle,
     from: Option<&Place>,
@@ -207,7 +207,7 @@ pub fn send(
     let admitted = admission.here().admit(started, is_late, beside_it);
     let share = admitted.and_then(|()| calls.take().ok_or(RetryAfter(1)));
     let held = (share.map_err(|wait| busy(node, &request, wait))?, from.map(Place::busy));
-    let (node, traced) = (node.clone(), Traced::of(&request));
+    let (node, name) = (node.clone(), CallName::of(&request));
     Ok(node.request(request).map(move |response| {
         drop(held);
         let took = clock::instant() - started;
@@ -218,7 +218,7 @@ pub fn send(
         }
         let ended = Ended { result: result_of(&node, response), owner, timing, took };
         // An operator's order, such as a move, is slow by nature and reports for itself.
-        kind.inspect(|_| node.shared().clients.log.on_ended(traced.as_deref(), &ended));
+        kind.inspect(|_| node.shared().clients.log.on_ended(&name, &ended));
         ended
     }))
 }

@@ -82,7 +82,11 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let trace = call_log::trace_in(&exchange.head.headers);
     let has_session = exchange.head.headers.contains_key(&objects::MIN_VERSION);
     let is_head = exchange.head.method == Method::HEAD;
-    let request = exchange.take_request(body);
+    let mut request = exchange.take_request(body);
+    let proxies = &node.folder().settings.trusted_proxies;
+    let client_address = proxies.client_behind(exchange.place.address(), request.headers());
+    let site = node.map().site_of(node.me()).name.clone();
+    request.extensions_mut().insert(edge::Arrival { site, client_address });
     let work = Arc::new(RouteWork::new(route, tenant, asker.clone(), &request));
     call::require_unblocked(&node, &*work)?;
     let secrets = match is_admitted {

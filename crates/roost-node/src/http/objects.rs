@@ -220,15 +220,16 @@ fn reply(node: &Handle, ended: Ended) -> Response {
 
 /// `route` is all that the owner does not account for: links, hops and retries.
 fn server_timing(Ended { timing, took, .. }: &Ended) -> HeaderValue {
-    let route = took.saturating_sub(timing.queue + timing.turn + timing.commit);
-    let parts: [(&str, Duration); 4] = [
+    let route = took.saturating_sub(timing.queue + timing.turn + timing.commit + timing.wait);
+    let parts: [(&str, Duration); 5] = [
         ("route;dur=", route),
         (", queue;dur=", timing.queue),
         (", turn;dur=", timing.turn),
         (", commit;dur=", timing.commit),
+        (", wait;dur=", timing.wait),
     ];
     let mut value = SmallVec::<[u8; 96]>::new();
-    for (name, span) in parts {
+    for (name, span) in parts.into_iter().take(if timing.wait.is_zero() { 4 } else { 5 }) {
         let mut digits = itoa::Buffer::new();
         value.extend_from_slice(name.as_bytes());
         value.extend_from_slice(digits.format(span.as_millis() as u64).as_bytes());

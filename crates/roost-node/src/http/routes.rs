@@ -214,7 +214,12 @@ async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {
             let (tenant, config) = (&grant.identity.tenant, node.folder().config());
             let deployed = node.shared().releases.live(tenant);
             let is_open = |class: &str| config.is_compiled_in(tenant, class);
-            Ok(json(&node.app().openapi_with(&is_open, deployed.as_ref().map(|it| &*it.app))))
+            let has_routes = config.may_use_compiled_in(tenant);
+            Ok(json(&node.app().openapi_with(
+                &is_open,
+                has_routes,
+                deployed.as_ref().map(|it| &*it.app),
+            )))
         }
         "/v1/cluster" => {
             exchange.admit()?;

@@ -182,6 +182,10 @@ impl Releases {
 }
 
 impl Classes for Releases {
+    fn effect_timeout(&self, name: &str) -> std::time::Duration {
+        self.compiled.effect_timeout(name)
+    }
+
     fn class(&self, name: &str) -> Option<&ClassInfo> {
         self.compiled.class(name)
     }

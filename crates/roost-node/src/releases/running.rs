@@ -100,6 +100,10 @@ impl Running {
 }
 
 impl Classes for Running {
+    fn effect_timeout(&self, name: &str) -> Duration {
+        self.app.effect_timeout(name)
+    }
+
     fn class(&self, name: &str) -> Option<&ClassInfo> {
         self.app.class(name)
     }

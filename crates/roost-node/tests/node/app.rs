@@ -33,6 +33,12 @@ pub fn app() -> App {
         Route::post("/echo"),
         |edge: Edge| async move { Ok(edge::json(&edge.body::<Value>()?)) },
     )
+    .with_route(
+        Route::get("/whence/{*rest}").public().returns::<String>().doc("Says who asks."),
+        |edge: Edge| async move {
+            Ok(edge::json(&format!("{} at {}", edge.client_address(), edge.site())))
+        },
+    )
     .with_route(Route::get("/logo"), |_| async {
         let mut logo = edge::respond("image/svg+xml", "<svg/>");
         logo.headers_mut().insert("cache-control", "max-age=60".parse().unwrap());

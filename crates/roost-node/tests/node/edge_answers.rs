@@ -68,3 +68,23 @@ async fn a_refusal_that_a_handler_passes_on_has_its_status_and_version() {
     assert!(direct.json["version"].is_u64());
     assert_eq!(client.send("POST", "/add-and-show/full@a", "").await.json, direct.json);
 }
+
+#[tokio::test]
+async fn a_route_is_described_and_sees_its_site_and_its_client_behind_a_trusted_proxy_only() {
+    let mut cluster = Cluster::plan(roost_node::config::Mode::Dev, 0.0);
+    cluster.settings[1].trusted_proxies = vec!["127.0.0.0/8".to_owned()].try_into().unwrap();
+    let cluster = cluster.launch().await;
+    for (node, seen) in [(0, "127.0.0.1 at a"), (1, "192.0.2.7 at b")] {
+        let client = cluster.client(node).with("x-forwarded-for", "198.51.100.1, 192.0.2.7");
+        assert_eq!(client.get("/whence/x").await.json, seen);
+        assert_eq!(client.over_http2().get("/whence/x").await.json, seen);
+    }
+    let described = cluster.client(0).get("/v1/openapi.json").await.json;
+    let route = &described["paths"]["/whence/{rest}"]["get"];
+    assert_eq!(route["description"], "Says who asks.");
+    assert_eq!(route["parameters"][0]["name"], "rest");
+    assert_eq!(
+        route["responses"]["200"]["content"]["application/json"]["schema"]["type"],
+        "string"
+    );
+}

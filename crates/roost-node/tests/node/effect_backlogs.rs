@@ -13,6 +13,7 @@ use crate::cluster::{Cluster, SITES, eventually};
 pub fn add_to(app: App) -> App {
     static BEGUN: AtomicU64 = AtomicU64::new(0);
 
+    let app = crate::effect_timeouts::add_to(app);
     app.with_class::<Till>().with_effect(|_key, Wait { millis }| async move {
         let number = BEGUN.fetch_add(1, Relaxed) + 1;
         tokio::time::sleep(Duration::from_millis(millis)).await;

@@ -9,6 +9,7 @@ mod differences;
 mod dropped_headers;
 mod edge_answers;
 mod effect_backlogs;
+mod effect_timeouts;
 mod expiry;
 mod handshakes;
 mod heartbeats;

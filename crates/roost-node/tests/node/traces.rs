@@ -1,5 +1,6 @@
 //! A request's trace id is in the log wherever the request, or what it caused, is slow or fails.
 
+use roost_client::{Client, Protocol};
 use serde_json::json;
 
 use crate::cluster::{Cluster, SITES, eventually};
@@ -24,6 +25,8 @@ async fn slow_and_failed_calls_are_logged_with_their_ids_at_the_gateway_and_the_
     client.with("traceparent", TRACEPARENT).call("c@a/stall", r#"{"millis":600}"#).await.result();
     until_logged(&cluster, &[TRACEPARENT, "a call was slow", "counter/c@a", "stall"]).await;
     until_logged(&cluster, &[TRACEPARENT, "a handler is slow"]).await;
+    client.call("c@a/stall", r#"{"millis":600}"#).await.result();
+    until_logged(&cluster, &["a call was slow", r#"class="counter" method="stall""#]).await;
 
     assert_eq!(client.with("x-request-id", "r-17").call("c@a/panic", "").await.status, 500);
     until_logged(&cluster, &["r-17", "a call failed"]).await;
@@ -46,4 +49,15 @@ async fn an_id_follows_an_edge_handlers_call_through_messages_to_an_effect_and_i
     until_logged(&cluster, &[TRACEPARENT, "work failed and is kept", "on_failed"]).await;
     assert!(lines_with(&cluster, &[TRACEPARENT, "the effect runs"]) >= 2);
     assert_eq!(lines_with(&cluster, &[TRACEPARENT, "an effect failed for good"]), 1);
+}
+
+#[tokio::test]
+async fn the_rust_client_sends_a_trace_id_by_every_protocol() {
+    let cluster = Cluster::start().await;
+    for protocol in [Protocol::Http1, Protocol::Http2, Protocol::WebSocket] {
+        let builder = Client::builder([&cluster.config.addresses[0].url]);
+        let (client, id) = (builder.protocol(protocol).build().unwrap(), format!("r-{protocol:?}"));
+        client.object("counter", "c@a").traced(&id).call::<()>("panic", &()).await.unwrap_err();
+        until_logged(&cluster, &[&id, "a call failed"]).await;
+    }
 }

@@ -142,7 +142,10 @@ impl OutputGate {
         mut try_shortcut: impl FnMut(NodeId) -> Option<(RollCall, Condition)>,
     ) {
         let takes_shortcut = |(_, reply): &mut (LogIndex, Box<HeldReply>)| {
-            if matches!(reply.verdict, Verdict::Answered { .. } | Verdict::ReadBy { .. }) {
+            if matches!(
+                reply.verdict,
+                Verdict::Answered { .. } | Verdict::ReadBy { .. } | Verdict::AnsweredAfter { .. }
+            ) {
                 reply.read_shortcut = try_shortcut(reply.to.gateway);
             }
             self.called_at_gateways.extend(reply.read_shortcut.map(|(call, _)| (call, reply.to)));

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::rows::TaskId;
 
-/// A run with no result after this long has failed. The driver should give up on it by then.
+/// A run is awaited this long, or for its effect's own timeout if that is longer.
 pub const EFFECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub const EFFECTS_AT_ONCE: usize = 1024;
@@ -26,15 +26,15 @@ pub const EFFECTS_AT_ONCE: usize = 1024;
 const PLACES_PER_SPARE: usize = 8;
 
 /// With this many waiting, the node refuses requests that could lead to more. The last of them
-/// begins within eight times [`EFFECT_TIMEOUT`], however slow the others are.
+/// begins within eight times the longest timeout, however slow the others are.
 pub const EFFECT_BACKLOG: usize = 8 * EFFECTS_AT_ONCE;
 
 /// Timers and messages are not refused, so they can add more. Past this many, an effect waits in
 /// its object alone, and joins the queue when its task finds room.
 const MAX_QUEUED: usize = 100_000;
 
-/// A place is freed after this long even if no result comes. The rest is for the run's commit.
-const PLACE_KEPT: Duration = EFFECT_TIMEOUT.saturating_add(Duration::from_secs(2));
+/// A place is freed after its run's timeout even if no result comes. This much more is for the run's commit.
+const PLACE_KEPT_LONGER: Duration = Duration::from_secs(2);
 
 /// The task of a waiting effect comes due this much later for each that waits, so a backlog of any
 /// size costs its node about 1,000 writes a second at most.
@@ -156,13 +156,13 @@ impl EffectPlaces {
         self.waiting >= EFFECT_BACKLOG / EFFECTS_AT_ONCE * self.at_once() * 3 / 2
     }
 
-    pub fn take(&mut self, now: Instant, effect: EffectId, name: &str, run: u32) {
-        let (lapses, name) = (now + PLACE_KEPT, xxh3_64(name.as_bytes()));
+    pub fn take(&mut self, times_out: Instant, effect: EffectId, name: &str, run: u32) {
+        let (lapses, name) = (times_out + PLACE_KEPT_LONGER, xxh3_64(name.as_bytes()));
         *self.by_name.entry(name).or_default() += 1;
         if let Some(earlier) = self.taken.insert(effect, Place { run, name, lapses }) {
             earlier.vacate(&mut self.by_name);
         }
-        self.first_lapse.get_or_insert(lapses);
+        self.first_lapse = Some(self.first_lapse.map_or(lapses, |first| first.min(lapses)));
     }
 
     /// How much longer that run may keep its place, if it has one.

@@ -21,7 +21,7 @@ pub fn add_effects(mut app: App, runner: &Runner) -> App {
                 })
                 .boxed()
         };
-        app = app.with_declared_effect(&effect.name, &effect.args, handler);
+        app = app.with_declared_effect(&effect.name, &effect.args, effect.timeout(), handler);
     }
     app
 }

@@ -8,6 +8,7 @@ use http::header::HOST;
 use http::uri::Authority;
 use roost_sdk::edge::{Edge, Problem, Response, Route};
 use roost_sdk::runtime::Address;
+use roost_sdk::shape::Declared;
 use roost_sdk::{App, Failure, Json, guest};
 use serde::Deserialize;
 use serde_json::{Map, json};
@@ -23,7 +24,10 @@ use crate::vm::{Arguments, Js, Value};
 
 pub fn add_routes(mut app: App, runner: &Runner) -> Result<App> {
     for (place, described) in runner.program.description.routes.iter().enumerate() {
-        let route = Route::new(described.method.parse()?, &described.path);
+        let route = Route::new(described.method.parse()?, &described.path).doc(&described.doc);
+        let body = described.body.as_ref().map(|it| it.read_schema());
+        let route =
+            route.with_declared(body, described.returns.as_ref().map(|it| it.written_schema()));
         let route = match described.allow {
             RouteAllow::Servers => route,
             RouteAllow::Users => route.users(),
@@ -70,6 +74,8 @@ fn request_head(edge: &Edge) -> serde_json::Value {
         "headers": Headers::json_of(request.headers()),
         "params": Map::from_iter(edge.parameters().iter().map(|(name, it)| (name.clone(), json!(it)))),
         "caller": edge.caller().map(caller_json),
+        "site": edge.site(),
+        "clientAddress": edge.client_address(),
     })
 }
 

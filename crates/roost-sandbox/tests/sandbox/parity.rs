@@ -89,4 +89,10 @@ fn a_declaration_describes_its_method_to_hosts_and_clients() {
     let from_query = app.arguments_from_query("hall", "hold", "buyer=12&seat=12").unwrap();
     assert_eq!(from_query, r#"{"buyer":"12","seat":12}"#);
     assert_eq!(app.class("hall").unwrap().method("buy").unwrap().key_lifetime.as_secs(), 3600);
+    assert_eq!(app.effect_timeout("charge").as_secs(), 60);
+    let route = &app.openapi()["paths"]["/halls/{hall}/holds"]["post"];
+    assert_eq!(
+        route["requestBody"]["content"]["application/json"]["schema"]["required"][0],
+        "seat"
+    );
 }

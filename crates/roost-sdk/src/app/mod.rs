@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
@@ -95,9 +96,10 @@ impl App {
         mut self,
         name: &'static str,
         args: &'static dyn Declared,
+        timeout: Duration,
         handler: impl Fn(String, Bytes, bool) -> Attempt + Send + Sync + 'static,
     ) -> Self {
-        self.effects.insert_untyped(name, Arc::new(handler));
+        self.effects.insert_untyped(name, timeout, Arc::new(handler));
         self.effect_types.insert(name, Carried::declared("", false, args));
         self
     }
@@ -299,6 +301,10 @@ impl App {
 }
 
 impl Classes for App {
+    fn effect_timeout(&self, name: &str) -> Duration {
+        self.effects.timeout(name)
+    }
+
     fn class(&self, name: &str) -> Option<&ClassInfo> {
         self.classes().find(|info| info.name == name)
     }

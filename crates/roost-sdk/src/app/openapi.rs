@@ -1,23 +1,31 @@
-//! Describes every method that callers can reach as OpenAPI 3.1, from the classes' own types.
+//! Describes every method and route that callers can reach as OpenAPI 3.1, from their own types.
 
 use schemars::SchemaGenerator;
 use schemars::generate::SchemaSettings;
 use serde_json::{Map, Value, json};
 
 use crate::App;
-use crate::class::{MethodDefinition, Parameter, Signature};
-use crate::edge::Problem;
+use crate::class::{MethodDefinition, Parameter, SchemaFn, Signature};
+use crate::edge::{Audience, Problem, Route};
 use crate::limits::{ID_BYTES, IDEMPOTENCY_KEY_BYTES};
 use crate::runtime::Access;
 
+/// OpenAPI 3.1 can describe no other.
+const VERBS: [&str; 8] = ["get", "put", "post", "delete", "options", "head", "patch", "trace"];
+
 impl App {
     pub fn openapi(&self) -> Value {
-        self.openapi_with(&|_| true, None)
+        self.openapi_with(&|_| true, true, None)
     }
 
-    /// With only the classes that are open, and with those of a deployed app too.
+    /// With only the classes and routes that are open, and with those of a deployed app too.
     #[doc(hidden)]
-    pub fn openapi_with(&self, is_open: &dyn Fn(&str) -> bool, other: Option<&Self>) -> Value {
+    pub fn openapi_with(
+        &self,
+        is_open: &dyn Fn(&str) -> bool,
+        are_routes_open: bool,
+        other: Option<&Self>,
+    ) -> Value {
         let own = || self.classes.iter().filter(|(info, _)| is_open(info.name));
         let classes = || own().chain(other.into_iter().flat_map(|it| &it.classes));
         let mut schemas = SchemaSettings::draft2020_12()
@@ -30,6 +38,18 @@ impl App {
                 let Some(signature) = &method.signature else { continue };
                 let path = format!("/v1/objects/{}/{{id}}/{}", info.name, method.name);
                 paths.insert(path, path_item(info.name, method, signature, &mut schemas));
+            }
+        }
+        for route in are_routes_open
+            .then_some(self)
+            .into_iter()
+            .chain(other)
+            .flat_map(|it| &it.router.routes)
+        {
+            let verb = route.method.as_str().to_lowercase();
+            if VERBS.contains(&&*verb) {
+                let item = paths.entry(route.path.replace("{*", "{")).or_insert(json!({}));
+                item[verb] = route_operation(route, &mut schemas);
             }
         }
         let reachable = |method: &MethodDefinition| method.signature.is_some();
@@ -85,6 +105,39 @@ fn path_item(
     item
 }
 
+fn route_operation(route: &Route, schemas: &mut SchemaGenerator) -> Value {
+    // A doubled brace stands for itself.
+    let path = route.path.replace("{{", "");
+    let names = path.split('{').skip(1).filter_map(|rest| rest.split_once('}'));
+    let parameters = names.map(|(name, _)| {
+        let name = name.trim_start_matches('*');
+        json!({"name": name, "in": "path", "required": true, "schema": {"type": "string"}})
+    });
+    let mut operation = json!({
+        "description": route.doc,
+        "parameters": Vec::from_iter(parameters),
+        "responses": {"200": {"description": "The handler's response"}, "default": problem(schemas)},
+        "x-roost-users": route.audience != Audience::Servers,
+    });
+    let mut content = |schema: &SchemaFn| json!({"application/json": {"schema": schema(schemas)}});
+    if let Some(body) = &route.body {
+        operation["requestBody"] = json!({"required": true, "content": content(body)});
+    }
+    if let Some(result) = &route.result {
+        operation["responses"]["200"]["content"] = content(result);
+    }
+    if route.audience == Audience::Anyone {
+        operation["security"] = json!([{}, {"token": []}]);
+    }
+    operation
+}
+
+fn problem(schemas: &mut SchemaGenerator) -> Value {
+    let content =
+        json!({"application/problem+json": {"schema": schemas.subschema_for::<Problem>()}});
+    json!({"description": "A refusal (409) or another error", "content": content})
+}
+
 fn arguments(parameters: &[Parameter], schemas: &mut SchemaGenerator) -> Value {
     let schema =
         |parameter: &Parameter| (parameter.name.into(), json!((parameter.schema)(schemas)));
@@ -124,10 +177,8 @@ fn responses(signature: &Signature, schemas: &mut SchemaGenerator) -> Value {
         "properties": {"result": (signature.result)(schemas), "version": {"type": "integer"}},
         "required": ["result", "version"],
     });
-    let problem =
-        json!({"application/problem+json": {"schema": schemas.subschema_for::<Problem>()}});
     json!({
         "200": {"description": "The result", "content": {"application/json": {"schema": success}}},
-        "default": {"description": "A refusal (409) or another error", "content": problem},
+        "default": problem(schemas),
     })
 }

@@ -7,6 +7,7 @@ mod router;
 mod visitor_keys;
 mod writes;
 
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -18,7 +19,7 @@ use serde::de::DeserializeOwned;
 
 pub use problem::Problem;
 pub use router::Route;
-pub(crate) use router::Router;
+pub(crate) use router::{Audience, Router};
 use visitor_keys::AllowedKeys;
 
 use crate::call::to_json;
@@ -56,10 +57,25 @@ pub struct ObjectCall {
     pub snapshot: bool,
 }
 
+/// Where a request came in. A host puts it among the request's extensions.
+#[doc(hidden)]
+#[derive(Clone)]
+pub struct Arrival {
+    pub site: String,
+    pub client_address: IpAddr,
+}
+
+impl Default for Arrival {
+    fn default() -> Self {
+        Self { site: "test".into(), client_address: Ipv4Addr::LOCALHOST.into() }
+    }
+}
+
 /// One request to an edge handler.
 pub struct Edge {
     request: http::Request<Bytes>,
     path_parameters: Vec<(String, String)>,
+    arrival: Arrival,
     caller: Option<Caller>,
     objects: Arc<dyn Objects>,
     met: MetMember,
@@ -85,6 +101,16 @@ impl Edge {
     /// `None` when a public route is called without a token.
     pub fn caller(&self) -> Option<&Caller> {
         self.caller.as_ref()
+    }
+
+    /// The name of the site that serves the request.
+    pub fn site(&self) -> &str {
+        &self.arrival.site
+    }
+
+    /// That of the connection, or the one in `X-Forwarded-For` if the node's `trusted_proxies` sent it.
+    pub fn client_address(&self) -> IpAddr {
+        self.arrival.client_address
     }
 
     /// The decoded part of the path that matched `{name}`.

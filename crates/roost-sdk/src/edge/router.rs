@@ -11,22 +11,28 @@ use futures_util::future::BoxFuture;
 use http::header::ALLOW;
 use http::{Method, StatusCode};
 use percent_encoding::percent_decode_str;
+use schemars::JsonSchema;
+use serde_json::Value;
 
 use super::writes::CountedWrites;
 use super::{Edge, Objects, Problem, Response};
+use crate::class::{SchemaFn, schema_of};
 use crate::{Caller, Failure};
 
 const RESERVED_PREFIXES: [&str; 4] = ["v1", "healthz", "metrics", "console"];
 
 /// A method and a path such as `/sales/{sale}`. Only servers may call it until it is opened.
 pub struct Route {
-    method: Method,
-    path: &'static str,
-    audience: Audience,
+    pub(crate) method: Method,
+    pub(crate) path: &'static str,
+    pub(crate) audience: Audience,
+    pub(crate) doc: &'static str,
+    pub(crate) body: Option<SchemaFn>,
+    pub(crate) result: Option<SchemaFn>,
 }
 
-#[derive(Clone, Copy)]
-enum Audience {
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Audience {
     Servers,
     Users,
     Anyone,
@@ -46,7 +52,7 @@ impl Audience {
 
 impl Route {
     pub fn new(method: Method, path: &'static str) -> Self {
-        Self { method, path, audience: Audience::Servers }
+        Self { method, path, audience: Audience::Servers, doc: "", body: None, result: None }
     }
 
     pub fn get(path: &'static str) -> Self {
@@ -66,6 +72,27 @@ impl Route {
     pub fn public(self) -> Self {
         Self { audience: Audience::Anyone, ..self }
     }
+
+    /// Describes the route in `openapi.json`.
+    pub fn doc(self, doc: &'static str) -> Self {
+        Self { doc, ..self }
+    }
+
+    /// Gives the type of its JSON body in `openapi.json`. The handler still reads that with [`Edge::body`].
+    pub fn body<T: JsonSchema>(self) -> Self {
+        Self { body: Some(schema_of::<T>()), ..self }
+    }
+
+    /// Gives the type of its JSON response in `openapi.json`. Nothing checks it.
+    pub fn returns<T: JsonSchema>(self) -> Self {
+        Self { result: Some(schema_of::<T>()), ..self }
+    }
+
+    #[doc(hidden)]
+    pub fn with_declared(self, body: Option<Value>, result: Option<Value>) -> Self {
+        let fixed = |schema: Value| -> SchemaFn { Box::new(move |_| schema.clone()) };
+        Self { body: body.map(fixed), result: result.map(fixed), ..self }
+    }
 }
 
 type Handler = dyn Fn(Edge) -> BoxFuture<'static, Result<Response, Problem>> + Send + Sync;
@@ -75,6 +102,7 @@ pub(crate) struct Router {
     paths: std::collections::HashMap<Method, Paths>,
     /// Each route's method and path.
     pub names: BTreeSet<String>,
+    pub routes: Vec<Route>,
 }
 
 /// The last is the route's name.
@@ -87,7 +115,8 @@ impl Router {
     where
         F: Future<Output = Result<Response, Problem>> + Send + 'static,
     {
-        let Route { method, path, audience } = route;
+        let (method, path, audience) = (route.method.clone(), route.path, route.audience);
+        self.routes.push(route);
         let prefix = path.strip_prefix('/').and_then(|rest| rest.split('/').next());
         assert!(
             prefix.is_some_and(|prefix| !RESERVED_PREFIXES.contains(&prefix)),
@@ -103,7 +132,7 @@ impl Router {
 
     pub fn serve(
         &self,
-        request: http::Request<Bytes>,
+        mut request: http::Request<Bytes>,
         caller: Option<Caller>,
         objects: Arc<dyn Objects>,
     ) -> BoxFuture<'static, Response> {
@@ -113,7 +142,8 @@ impl Router {
         let writes = Arc::new(CountedWrites::new(objects, &request));
         let objects = writes.clone();
         let (path_parameters, met) = Default::default();
-        let found = self.find(Edge { request, path_parameters, caller, objects, met });
+        let arrival = request.extensions_mut().remove().unwrap_or_default();
+        let found = self.find(Edge { request, path_parameters, arrival, caller, objects, met });
         let handled = AssertUnwindSafe(async move {
             let (handler, edge) = found?;
             handler(edge).await

@@ -18,7 +18,7 @@ pub use self::asker::StartedCall;
 use self::host::Host;
 use self::kept::WaitingEffect;
 pub use self::live::{Attendance, Listener};
-use crate::edge::{ObjectCall, Objects, Problem, Response};
+use crate::edge::{Arrival, ObjectCall, Objects, Problem, Response};
 use crate::effect::encode_output;
 use crate::failed::{Cause, Kind};
 use crate::runtime::{self, Address};
@@ -32,16 +32,28 @@ use crate::{App, Call, Caller, Class, Effect, Failure, Outcome, Timestamp};
 pub struct World {
     host: Arc<Mutex<Host>>,
     caller: Caller,
+    arrival: Arrival,
 }
 
 impl World {
     pub fn new(app: App) -> Self {
-        Self { host: Arc::new(Mutex::new(Host::new(app))), caller: Caller::Server("test".into()) }
+        let (host, caller) = (Arc::new(Mutex::new(Host::new(app))), Caller::Server("test".into()));
+        Self { host, caller, arrival: Arrival::default() }
     }
 
     /// The same world, as the user `name` sees it.
     pub fn user(&self, name: &str) -> Self {
-        Self { host: Arc::clone(&self.host), caller: Caller::User(name.into()) }
+        Self {
+            host: Arc::clone(&self.host),
+            caller: Caller::User(name.into()),
+            arrival: self.arrival.clone(),
+        }
+    }
+
+    /// The same world, whose routes see this site and client address. They are `test` and 127.0.0.1 otherwise.
+    pub fn arriving(&self, site: &str, client_address: std::net::IpAddr) -> Self {
+        let arrival = Arrival { site: site.into(), client_address };
+        Self { host: Arc::clone(&self.host), caller: self.caller.clone(), arrival }
     }
 
     pub fn call<C: Class, R: DeserializeOwned>(&self, id: &str, call: Call<C, R>) -> Outcome<R> {
@@ -68,7 +80,8 @@ impl World {
     }
 
     /// Sends `request` to the app's edge handlers. Idempotency keys are not modelled.
-    pub fn request(&self, request: http::Request<impl Into<Bytes>>) -> Response {
+    pub fn request(&self, mut request: http::Request<impl Into<Bytes>>) -> Response {
+        request.extensions_mut().insert(self.arrival.clone());
         let app = self.host().app();
         let response =
             app.serve(request.map(Into::into), Some(self.caller.clone()), self.host.clone());

@@ -71,6 +71,14 @@ fn within_one_site_the_median_is_under_ten_milliseconds() {
 }
 
 #[test]
+fn the_time_until_a_callback_is_reported_as_a_wait() {
+    let mut sim = Sim::new(Seed(7));
+    let request = payment_request("a@nyc1", payment(1, &["b@lon1"]));
+    let timing = sim.request(sim.node("nyc1"), request).unwrap().timing;
+    assert!(timing.wait > ms(50) && timing.turn < ms(50), "{timing:?}");
+}
+
+#[test]
 fn a_caller_follows_its_object_at_once_if_that_moves_or_changes_its_owner() {
     let disturbances: [fn(&mut Sim); 2] = [
         |sim| _ = sim.begin_move(sim.node("nyc1"), &account_key(ANN), sim.site("nyc3")),

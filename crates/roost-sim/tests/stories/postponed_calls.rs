@@ -1,9 +1,11 @@
 //! A postponed call keeps its changes, so they count like those of any write.
 
+use std::time::Duration;
+
 use roost_core::ids::ObjectKey;
 use roost_core::request::{Outcome, Request};
-use roost_sdk::{App, Cell, State, Turn, class};
-use roost_sim::{Seed, Sim, object_key, secs};
+use roost_sdk::{App, Cell, Class, Effect, State, Turn, class, data};
+use roost_sim::{Hazards, Seed, Sim, ms, object_key, secs};
 use serde_json::json;
 
 use crate::raw::{answer, inspect, read, write_request};
@@ -12,6 +14,18 @@ use crate::restart_in_turn;
 #[derive(State)]
 struct Order {
     has_asked: Cell<bool>,
+    is_charged: Cell<bool>,
+}
+
+#[data]
+struct SlowCharge {
+    token: u64,
+}
+
+impl Effect for SlowCharge {
+    const NAME: &'static str = "slow_charge";
+    const TIMEOUT: Duration = Duration::from_mins(1);
+    type Output = ();
 }
 
 #[class]
@@ -30,6 +44,21 @@ impl Order {
         turn.postpone();
     }
 
+    pub fn wait_for_the_bank(&mut self, turn: &mut Turn<Self>) {
+        if !self.has_asked.get() {
+            self.has_asked.set(&true);
+            turn.run_then(SlowCharge { token: 1 }, Self::CALL.on_charged());
+        }
+        if !self.is_charged.get() {
+            turn.postpone();
+        }
+    }
+
+    #[roost(internal)]
+    fn on_charged(&mut self, outcome: roost_sdk::Outcome<()>) {
+        self.is_charged.set(&outcome.is_ok());
+    }
+
     pub fn has_asked(&self) -> bool {
         self.has_asked.get()
     }
@@ -37,7 +66,7 @@ impl Order {
 
 fn cluster() -> Sim {
     let mut sim = Sim::new(Seed(7));
-    sim.install(App::new().with_class::<Order>());
+    sim.install(App::new().with_class::<Order>().with_effect(|_, _: SlowCharge| async { Ok(()) }));
     restart_in_turn(&mut sim);
     sim.run_for(secs(30));
     sim
@@ -67,4 +96,25 @@ fn an_object_whose_first_write_is_postponed_goes_to_its_birth_site() {
     }
     sim.run_for(secs(3));
     orders.iter().for_each(|order| assert_eq!(inspect(&mut sim, order).site, "lon3"));
+}
+
+#[test]
+fn the_time_for_which_a_call_is_postponed_is_reported_as_a_wait() {
+    let (mut sim, order) = (cluster(), object_key("order", "a@nyc1"));
+    sim.set_hazards(Hazards { effect_time: Some(secs(2)), ..Hazards::default() });
+    let call = write_request(&order, "wait_for_the_bank", json!({}));
+    let response = sim.request(sim.node("nyc2"), call).unwrap();
+    assert!(response.answer.is_ok());
+    assert!((ms(1900)..ms(2300)).contains(&response.timing.wait), "{:?}", response.timing);
+}
+
+#[test]
+fn an_effect_is_not_begun_again_within_its_own_timeout() {
+    let (mut sim, order) = (cluster(), object_key("order", "a@nyc1"));
+    sim.set_hazards(Hazards { effect_time: Some(secs(600)), ..Hazards::default() });
+    sim.request(sim.node("nyc2"), write_request(&order, "wait_for_the_bank", json!({})));
+    for (span, runs) in [(50, 1), (20, 2)] {
+        sim.run_for(secs(span));
+        assert_eq!(inspect(&mut sim, &order).effects[0].runs, runs);
+    }
 }

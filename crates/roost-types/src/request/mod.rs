@@ -256,6 +256,9 @@ pub struct Timing {
     pub queue: Duration,
     pub turn: Duration,
     pub commit: Duration,
+    /// For another object or an effect. The gateway learns it from the verdicts.
+    #[serde(skip)]
+    pub wait: Duration,
 }
 
 /// One try of a request, on its way from a gateway to the owner.
@@ -350,9 +353,27 @@ pub enum Verdict {
     Unknown { shard: ShardId },
     /// Takes the place of `Answered` for a snapshot read, from wire version 6 on.
     ReadBy { answer: Answer, location: Option<Location>, process: ProcessId },
+    /// A recorded `Answered` that has waited for a callback. From wire version 6 on, as is the next.
+    AnsweredAfter { answer: Answer, location: Option<Location>, wait: Duration },
+    /// The turn postponed the call: `Unknown` if it changed something, and otherwise `Declined`.
+    Postponed { shard: ShardId, has_changed: bool },
 }
 
 impl Verdict {
+    /// The verdict as it would be if it told of no wait, and how long this try waited if the call has to.
+    pub fn split_wait(self) -> (Self, Option<Duration>) {
+        match self {
+            Self::AnsweredAfter { answer, location, wait } => {
+                (Self::Answered { answer, recorded: true, location }, Some(wait))
+            }
+            Self::Postponed { shard, has_changed: true } => {
+                (Self::Unknown { shard }, Some(Duration::ZERO))
+            }
+            Self::Postponed { .. } => (Self::Declined(Problem::Unavailable), Some(Duration::ZERO)),
+            other => (other, None),
+        }
+    }
+
     /// The verdict as it would be if it named no process, and the process.
     pub fn split_process(self) -> (Self, Option<ProcessId>) {
         let Self::ReadBy { answer, location, process } = self else { return (self, None) };

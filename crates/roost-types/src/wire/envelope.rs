@@ -129,9 +129,9 @@ impl Envelope {
 /// The shard in which a reply says that its object is.
 pub fn answering_shard(message: &Message) -> Option<ShardId> {
     match message.reply()?.verdict {
-        Verdict::Answered { location, .. } | Verdict::ReadBy { location, .. } => {
-            location.map(|location| location.shard)
-        }
+        Verdict::Answered { location, .. }
+        | Verdict::ReadBy { location, .. }
+        | Verdict::AnsweredAfter { location, .. } => location.map(|location| location.shard),
         _ => None,
     }
 }

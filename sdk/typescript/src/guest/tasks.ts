@@ -35,6 +35,8 @@ export interface RequestHead {
   headers: [string, string][];
   params: Record<string, string>;
   caller: Caller | null;
+  site: string;
+  clientAddress: string;
 }
 
 async function callObject(...call: Parameters<typeof host.call>): Promise<unknown> {
@@ -45,11 +47,13 @@ async function callObject(...call: Parameters<typeof host.call>): Promise<unknow
 
 export function routeRunner({ handler }: Route) {
   return (head: RequestHead, bytes: Uint8Array<ArrayBuffer>, body: unknown) => {
-    const { method, url, headers, params, caller } = head;
+    const { method, url, headers, params, caller, site, clientAddress } = head;
     const edge: Edge = {
       params,
       body,
       caller,
+      site,
+      clientAddress,
       object: (target, id, options = {}) =>
         stub(target, (called, args) => callObject(called, id, args, options)),
       mintId: () => host.mintId(),

@@ -42,6 +42,12 @@ export type TestObject<C extends Class> = {
     : never;
 };
 
+/** What a route sees of where its request came in: `test` and 127.0.0.1 by default. */
+export interface Arrival {
+  site?: string;
+  clientAddress?: string;
+}
+
 type ClassName<A extends App> = keyof A["classes"] & string;
 
 type MethodName<C extends Class> = keyof Signatures<C> & string;
@@ -120,11 +126,13 @@ export class World<A extends App> {
   }
 
   /** Sends a request to the app's routes. Idempotency keys are not modelled, and `fetch` fails. */
-  async request(path: string, init?: RequestInit): Promise<Response> {
+  async request(path: string, init?: RequestInit & Arrival): Promise<Response> {
     const request = new Request(new URL(path, "http://localhost"), init);
     const { body, ...head } = await this.#send<ResponseInit & { body: number[] }>("request", {
       method: request.method,
       url: request.url,
+      site: init?.site ?? "test",
+      address: init?.clientAddress ?? "127.0.0.1",
       headers: [...request.headers],
       body: [...new Uint8Array(await request.arrayBuffer())],
     });

@@ -17,7 +17,7 @@ import {
 } from "roost-sdk";
 
 export const charge = effect(
-  { name: "charge", args: { buyer: t.string() }, returns: t.boolean() },
+  { name: "charge", args: { buyer: t.string() }, returns: t.boolean(), timeoutMs: 60_000 },
   async () => true,
 );
 
