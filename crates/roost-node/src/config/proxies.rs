@@ -72,7 +72,9 @@ mod tests {
         ];
         for (peer, lines, client) in cases {
             let mut headers = HeaderMap::new();
-            lines.iter().for_each(|it| _ = headers.append("x-forwarded-for", it.parse().unwrap()));
+            lines.iter().for_each(|it| {
+                _ = headers.append("x-forwarded-for", it.as_bytes().try_into().unwrap())
+            });
             assert_eq!(proxies.client_behind(peer.parse().unwrap(), &headers).to_string(), client);
         }
         assert!(TrustedProxies::try_from(vec!["proxy.example".into()]).is_err());
