@@ -314,9 +314,40 @@ export interface Api {
   };
 }
 
+export interface ApiRoutes {
+  "GET /": {
+    params: { [name in never]: string };
+    body: unknown;
+    result: unknown;
+  };
+  "GET /shop.css": {
+    params: { [name in never]: string };
+    body: unknown;
+    result: unknown;
+  };
+  "GET /shop.js": {
+    params: { [name in never]: string };
+    body: unknown;
+    result: unknown;
+  };
+  /** Puts a hall on sale. It may be repeated. */
+  "POST /shop/sales/{sale}": {
+    params: { [name in "sale"]: string };
+    body: Opening;
+    result: Counts;
+  };
+  "GET /shop/terms": {
+    params: { [name in never]: string };
+    body: unknown;
+    result: Terms;
+  };
+}
+
 export type AuditStage = { stage: "running" } | { stage: "done" } | { sales: Array<string>; stage: "unsure" } | { error: string; stage: "failed" };
 
 export type Counts = { free: number; held: number; sold: number };
+
+export type Opening = { admitted_per_second: number; seats: number };
 
 export type Place = { admitted: boolean; admitting?: boolean; position: number };
 
@@ -337,6 +368,8 @@ export type SoldSeat = { buyer: string; seat: number };
 
 /** How far an order has got. `sold`, `failed` and `refunded` are final. */
 export type Stage = { stage: "reserving" } | { stage: "paying" } | { stage: "sold" } | { reason: Reason; stage: "failed" } | { reason: Reason; stage: "refunding" } | { reason: Reason; stage: "refunded" };
+
+export type Terms = { seat_price_cents: number; takes_cards: boolean };
 
 /** Seats that were paid for. The seat map has the lasting record. */
 export type Tickets = { sale: string; seats: Array<number> };
