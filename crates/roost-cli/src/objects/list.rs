@@ -1,5 +1,6 @@
 //! `roost list`: the objects of a class, printed as they are found.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 
 use anyhow::Result;
@@ -22,7 +23,7 @@ pub struct Args {
     target: Target,
     /// Only this class
     class: Option<String>,
-    /// Only the ids that start with this. With a class, they come in order, and no others are read
+    /// Only the ids that start with this. With a class, they come in order
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
     prefix: Option<String>,
     /// Whose objects to list
@@ -40,14 +41,19 @@ pub async fn run(args: Args) -> Result<()> {
     let (remote, outage) = Outage::connect(args.target).await?;
     let filter = Filter { tenant: Some(args.tenant.clone()), class: args.class.clone() };
     let can_page = outage.is_empty() && remote.config.map.wire_6_in_force();
-    let batches = match (args.class, args.prefix) {
-        (Some(class), Some(prefix)) if can_page => {
+    let batches = match args.prefix {
+        Some(prefix) if can_page => {
             check_filter(&remote, &filter).await?;
-            let limit = args.limit.unwrap_or(MAX_IDS).clamp(1, MAX_IDS);
-            let query = IdQuery { tenant: args.tenant, class, prefix, after: None, limit };
-            in_order(&remote, query).map_ok(|names| (None, names)).left_stream()
+            let (tenant, limit) = (args.tenant, args.limit.unwrap_or(MAX_IDS).clamp(1, MAX_IDS));
+            let classes = args.class.map_or_else(|| classes_of(&remote, &tenant), |it| [it].into());
+            let listings = classes.into_iter().map(|class| {
+                let (tenant, prefix) = (tenant.clone(), prefix.clone());
+                Box::pin(in_order(&remote, IdQuery { tenant, class, prefix, after: None, limit }))
+            });
+            let batches = stream::iter(Vec::from_iter(listings)).flatten_unordered(BATCHES_AT_ONCE);
+            batches.map_ok(|names| (None, names)).left_stream()
         }
-        (_, prefix) => {
+        prefix => {
             let catalog = Catalog::gather_without(&remote, &outage, &filter).await?;
             let wanted = move |Batch { node, mut names }| {
                 names.retain(|name| name.id.starts_with(prefix.as_deref().unwrap_or("")));
@@ -86,6 +92,12 @@ pub async fn run(args: Args) -> Result<()> {
     }
     print(&if args.json { "\n]\n" } else { "" })?;
     outage.require_none()
+}
+
+/// All that the tenant can have objects of.
+fn classes_of(remote: &Remote, tenant: &str) -> BTreeSet<String> {
+    let deployed = remote.config.apps.get(tenant).into_iter().flat_map(|app| app.names.own());
+    remote.config.shapes.all_class_names().chain(deployed).cloned().collect()
 }
 
 /// In batches that are small enough for a gateway that is far from their objects.

@@ -236,3 +236,22 @@ async fn answer(node: &Handle, question: Question) -> Answer {
     };
     join_all(shards.into_iter().map(read)).await.into_iter().flatten().collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The golden messages see only the frames that carry these.
+    #[test]
+    fn questions_and_answers_keep_their_encoding() {
+        let (prefix, key) = (Bytes::from("p"), ObjectKey::new("t", "c", "i").unwrap());
+        let keys =
+            Question::Keys { prefix: prefix.clone(), shards: vec![(ShardId(7), None)], limit: 9 };
+        let page = KeyPage { present: vec![key], ..KeyPage::default() };
+        let all = (Question::Departures { prefix }, keys, Answer::from([(ShardId(7), page)]));
+        assert_eq!(
+            codec::encode(&all),
+            &b"\0\x01p\x01\x01p\x01\x07\0\x09\x01\x07\x01\x06ot/c/i\0\0"[..]
+        );
+    }
+}

@@ -30,6 +30,10 @@ impl ClassNames {
         !self.is_closed && !self.own.contains(class) && !self.claims.contains_key(class)
     }
 
+    pub fn own(&self) -> &BTreeSet<String> {
+        &self.own
+    }
+
     pub fn is_own(&self, class: &str) -> bool {
         self.own.contains(class)
     }

@@ -70,6 +70,11 @@ impl ShapeRecord {
         self.classes.keys().filter(|it| !self.retired.contains(*it)).map(String::as_str)
     }
 
+    /// With the retired ones, whose objects stay.
+    pub fn all_class_names(&self) -> impl Iterator<Item = &String> {
+        self.classes.keys()
+    }
+
     /// Retired or not.
     pub fn has_class_besides(&self, name: &str) -> bool {
         self.classes.keys().any(|other| other != name)

@@ -70,7 +70,11 @@ impl World {
         host.visits += 1;
         let visit = host.visits;
         host.call(&object, &Step::enter(LEASE, visit, join).call(), &self.caller)?;
-        let world = Self { host: self.host.clone(), caller: self.caller.clone() };
+        let world = Self {
+            host: self.host.clone(),
+            caller: self.caller.clone(),
+            arrival: self.arrival.clone(),
+        };
         Ok(Attendance { world, object, visit })
     }
 
