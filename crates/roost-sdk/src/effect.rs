@@ -12,7 +12,7 @@ use futures_util::future::BoxFuture;
 use serde::Serialize;
 
 use crate::call::to_json;
-use crate::limits::RESULT_BYTES;
+use crate::limits::{DEFAULT_EFFECT_TIMEOUT, EFFECT_TIMEOUT, RESULT_BYTES};
 use crate::shape::describe::Described;
 use crate::{Failure, lossless, outcome};
 
@@ -28,12 +28,11 @@ pub trait Effect: Described + Send + 'static {
 }
 
 pub const DEFAULT_MAX_ATTEMPTS: u32 = 10;
-pub const DEFAULT_EFFECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub const VALID_TIMEOUT: &str = "a timeout of 1 ms to 15 minutes";
 
 pub fn is_valid_timeout(timeout: Duration) -> bool {
-    (Duration::from_millis(1)..=crate::limits::EFFECT_TIMEOUT).contains(&timeout)
+    (Duration::from_millis(1)..=EFFECT_TIMEOUT).contains(&timeout)
 }
 
 /// Why an attempt failed. It is tried again later, under the same key.

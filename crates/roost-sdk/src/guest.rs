@@ -9,9 +9,9 @@ use std::sync::Arc;
 pub use crate::call::to_json;
 pub use crate::class::EncodedResult;
 pub use crate::effect::{
-    DEFAULT_EFFECT_TIMEOUT, DEFAULT_MAX_ATTEMPTS, VALID_TIMEOUT, encode_output, is_valid_timeout,
-    panic_message,
+    DEFAULT_MAX_ATTEMPTS, VALID_TIMEOUT, encode_output, is_valid_timeout, panic_message,
 };
+pub use crate::limits::DEFAULT_EFFECT_TIMEOUT;
 use crate::runtime::{Call, Effect, Event, Invocation, Message, Rows, Timer};
 pub use crate::shape::{Declared, writes_back};
 use crate::state::Draft;

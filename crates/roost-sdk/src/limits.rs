@@ -27,6 +27,7 @@ pub const KEY_LIFETIME: Duration = Duration::from_hours(1000 * 365 * 24);
 
 /// The longest [`Effect::TIMEOUT`](crate::Effect::TIMEOUT).
 pub const EFFECT_TIMEOUT: Duration = Duration::from_mins(15);
+pub const DEFAULT_EFFECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// An object's id.
 pub const ID_BYTES: usize = 256;

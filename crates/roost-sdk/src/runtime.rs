@@ -55,7 +55,7 @@ pub trait Classes: Send + Sync {
 
     /// How long one attempt at the effect may take.
     fn effect_timeout(&self, _name: &str) -> Duration {
-        crate::effect::DEFAULT_EFFECT_TIMEOUT
+        crate::limits::DEFAULT_EFFECT_TIMEOUT
     }
 
     /// The latest deploy that the host has loaded. It never falls while the host runs.
