@@ -8,7 +8,7 @@ pub const IDENTITY: &str = "roost-backup.json";
 pub const SHARDS: &str = "shards";
 pub const CHARTERS: &str = "charters";
 pub const ERASED: &str = "erased";
-pub const OTHER_STORES: &str = "other-stores";
+pub const STORES: &str = "stores";
 pub const LAST_CUT: &str = "last-cut";
 
 const MICROS_PER_HOUR: u64 = 3_600_000_000;

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{Archive, BadFile};
-use crate::names::{ERASED, OTHER_STORES};
+use crate::names::{ERASED, STORES};
 use crate::store::Address;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -22,8 +22,9 @@ pub struct StoreLink {
 }
 
 impl Archive {
+    /// The first is of this store itself, which may have moved since.
     pub async fn links(&self) -> Result<Vec<StoreLink>> {
-        match self.read(OTHER_STORES.into()).await {
+        match self.read(STORES.into()).await {
             Err(error) if error.downcast_ref().is_some_and(|it: &BadFile| it.is_missing) => {
                 Ok(vec![])
             }
@@ -61,8 +62,8 @@ impl Archive {
         }
         let mut erasures = BTreeSet::new();
         for (own, archive) in stores {
-            let others = Vec::from_iter(links.iter().filter(|it| it.address != own.address));
-            archive.write(OTHER_STORES.into(), &others).await?;
+            links.sort_by_key(|link| link.address != own.address);
+            archive.write(STORES.into(), &links).await?;
             erasures.extend(archive.store.all_under(ERASED).await?);
         }
         for (_, archive) in stores {

@@ -1,10 +1,12 @@
 //! How a command names a backup, its key, and a time in it.
 
+use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, ensure};
+use futures_util::future::OptionFuture;
 use roost_backup::{
     Access, Address, Archive, Charter, Key, Moment, Reader, Repeated, Store, StoreLink, Window,
 };
@@ -72,19 +74,34 @@ impl Keys {
             Archive::open(Store::open(store, &self.access(store, site))?, key.clone()).await
         };
         let mut all = open(store, None).await.with_context(|| format!("cannot read {store}"))?;
-        let (mut links, mut troubles) = match all.links().await {
-            Ok(links) => (links, Vec::new()),
-            Err(why) => (Vec::new(), vec![why.context("name the other stores with --also")]),
-        };
-        for Also { sites, store } in &self.also {
-            let site = sites.first().cloned();
-            links.retain(|link| link.site != site || !link.is_current);
-            links.push(StoreLink { address: store.clone(), site, is_current: true });
-        }
-        for StoreLink { address, site, is_current } in links {
-            let include = async { all.include(open(&address, site.as_deref()).await?).await };
+        let moved = Vec::from_iter(self.also.iter().map(|Also { sites, store }| StoreLink {
+            address: store.clone(),
+            site: sites.first().cloned(),
+            is_current: true,
+        }));
+        let has_moved =
+            |link: &StoreLink| link.is_current && moved.iter().any(|it| it.site == link.site);
+        let (mut unread, mut seen) = (VecDeque::from(moved.clone()), vec![store.clone()]);
+        let (mut last, mut troubles) = (Some(all.clone()), Vec::new());
+        loop {
+            // A store that has been dropped knows of no later one, so the links of each count.
+            match OptionFuture::from(last.as_ref().map(Archive::links)).await {
+                Some(Ok(links)) => {
+                    seen.extend(links.first().map(|own| own.address.clone()));
+                    unread.extend(links.into_iter().filter(|link| !has_moved(link)));
+                }
+                Some(Err(why)) => troubles.push(why.context("name the other stores with --also")),
+                None => {}
+            }
+            unread.retain(|link| !seen.contains(&link.address));
+            let Some(StoreLink { address, site, is_current }) = unread.pop_front() else { break };
+            let include = async {
+                let other = open(&address, site.as_deref()).await?;
+                all.include(other.clone()).await.map(|()| other)
+            };
             let outcome = include.await.with_context(|| format!("cannot read {address}"));
-            troubles.extend(outcome.err().filter(|_| is_current));
+            last = outcome.map_err(|why| troubles.extend(is_current.then_some(why))).ok();
+            seen.push(address);
         }
         Ok((all, troubles))
     }

@@ -96,3 +96,17 @@ async fn shards_change_stores_without_a_gap_and_their_old_files_expire() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_store_that_was_replaced_still_leads_to_the_latest_state() {
+    let (cluster, disk) = (Cluster::dev().await, tempfile::tempdir().unwrap());
+    let [us, old, new] = ["us", "old", "new"].map(|it| disk.path().join(it).display().to_string());
+    for uk in [&old, &new] {
+        cluster.roost(&["backup", "start", &us, "--also", &format!("{LONDON}={uk}")]).await.ok();
+        until_backed_up(&cluster, &moment().await).await;
+    }
+    put(&cluster.client("lon1-0"), "newest@lon1", 1).await;
+    until_backed_up(&cluster, &moment().await).await;
+    let export = cluster.roost(&["export", "-", "--from", &old, "--at", "latest"]).await.ok();
+    assert!(export.contains("newest@lon1"));
+}
