@@ -27,10 +27,10 @@ An `Operation` would have reused the gateway's retries, but would read disk on t
 |---|---|---|
 | Ten ids by prefix, over HTTP | 0.19 s | 0.24 s |
 | The same by `roost list CLASS --prefix` | 0.33 s | 0.28 s |
-| The same with no class, which still reads the directory | 0.34 s | 6.3 s |
+| The same with no class, by reading the directory | 0.34 s | 6.3 s |
 | A page of 1,000, and of 10,000 | | 0.28 s, 0.43 to 0.48 s |
 | Every id, by the TypeScript client | | 47 s |
 | `export`, and `export --plain` (2,000,010 lines) | 0.54 s, 0.53 s | 34 s, 28 s |
 | The console's view of a list of a million rows | | 0.06 s |
 
-The floor for a page is two round trips, 0.14 s. `roost get` refuses that list, as over 16 MiB. Nothing was timed on more than ten nodes.
+The third row was the worst, so a prefix with no class now lists each class by pages too. The floor for a page is two round trips, 0.14 s. `roost get` refuses that list, as over 16 MiB. Nothing was timed on more than ten nodes.
