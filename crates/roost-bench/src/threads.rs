@@ -13,12 +13,16 @@ pub struct ThreadKind {
     pub cores: f64,
     /// The share of the time for which the busiest of them ran.
     pub busiest: f64,
+    /// How many of them stand ready and wait for a core, in the average node.
+    pub waiting: f64,
+    /// How often they are given a core each second, in the average node.
+    pub switches_per_second: f64,
 }
 
-/// Each thread's kind and the nanoseconds that it has run, by its id.
+/// By each thread's id: its kind, its nanoseconds of running and of waiting, and its switches.
 pub struct ThreadTimes {
     nodes: usize,
-    threads: BTreeMap<i32, (String, u64)>,
+    threads: BTreeMap<i32, (String, [u64; 3])>,
 }
 
 impl ThreadTimes {
@@ -27,18 +31,23 @@ impl ThreadTimes {
         let processes: Vec<_> = pids.filter_map(|pid| Process::new(pid).ok()).collect();
         let tasks = processes.iter().filter_map(|it| it.tasks().ok()).flatten().flatten();
         let threads = tasks.filter_map(|task| {
-            let name = task.stat().ok()?.comm;
-            Some((task.tid, (kind_of(&name).to_owned(), task.schedstat().ok()?.sum_exec_runtime)))
+            let (name, times) = (task.stat().ok()?.comm, task.schedstat().ok()?);
+            let counts = [times.sum_exec_runtime, times.run_delay, times.pcount];
+            Some((task.tid, (kind_of(&name).to_owned(), counts)))
         });
         Self { nodes: processes.len(), threads: threads.collect() }
     }
 
     pub fn since(self, before: &Self, seconds: f64) -> BTreeMap<String, ThreadKind> {
         let mut kinds = BTreeMap::<_, ThreadKind>::new();
-        for (id, (kind, nanos)) in self.threads {
-            let ran = nanos.saturating_sub(before.threads.get(&id).map_or(0, |it| it.1));
-            let (share, kind) = (ran as f64 / 1e9 / seconds, kinds.entry(kind).or_default());
+        for (id, (kind, counts)) in self.threads {
+            let earlier = before.threads.get(&id).map_or([0; 3], |it| it.1);
+            let [ran, waited, switches] =
+                [0, 1, 2].map(|nth| counts[nth].saturating_sub(earlier[nth]) as f64 / seconds);
+            let (share, kind) = (ran / 1e9, kinds.entry(kind).or_default());
             kind.cores += share / self.nodes as f64;
+            kind.waiting += waited / 1e9 / self.nodes as f64;
+            kind.switches_per_second += switches / self.nodes as f64;
             kind.busiest = kind.busiest.max(share);
         }
         kinds

@@ -5,7 +5,6 @@
 //! clients the wait is theirs, and comes before any request that could be refused as late.
 
 use std::io;
-use std::os::fd::AsFd;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -22,6 +21,7 @@ use super::intake::Intake;
 use super::server::Client;
 use crate::client::Clients;
 use crate::client::connections::TAKES_SOMETHING_WITHIN;
+use crate::client::threads::Socket;
 use crate::process::listen;
 use crate::{Handle, clock};
 
@@ -98,13 +98,13 @@ impl Door {
                 let thread = &self.handshakes[turn];
                 thread.runtime.spawn(secure(client, socket, tls.into(), thread.clone()));
             }
-            None => seat(client, |client| Ok(intake(client, TcpStream::from_std(socket)?))),
+            None => seat(client, |client| Ok(intake(client, Socket::new(socket)?))),
         }
         Ok(())
     }
 }
 
-fn intake(client: &Client, socket: TcpStream) -> Intake<TcpStream> {
+fn intake(client: &Client, socket: Socket) -> Intake<Socket> {
     Intake::new(socket, client.place.clone(), client.node.shared().clients.read_ahead.clone())
 }
 
@@ -114,18 +114,13 @@ async fn secure(
     tls: TlsAcceptor,
     thread: HandshakeThread,
 ) -> io::Result<()> {
-    let socket = intake(&client, TcpStream::from_std(socket)?);
-    let mut stream = tokio::select! {
+    let socket = intake(&client, Socket::new(socket)?);
+    let stream = tokio::select! {
         biased;
         () = client.place.lost() => return Ok(()),
         stream = thread.shake_hands(tls, socket, &client.place) => stream?,
     };
-    seat(client, |_| {
-        // A socket is watched by the runtime that made it, and cannot be taken out of its TLS stream.
-        let socket = stream.get_mut().0.get_mut();
-        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-        Ok(stream)
-    });
+    seat(client, |_| Ok(stream));
     Ok(())
 }
 
@@ -137,7 +132,7 @@ where
     let node = client.node.clone();
     let (thread, share) = node.shared().client_threads.choose();
     client.place.keep(share);
-    node.shared().client_threads.spawn_on(thread, async move {
+    let connection = async move {
         let Ok(io) = open(&client) else { return };
         let place = client.place.clone();
         let conversation = async {
@@ -146,7 +141,8 @@ where
             client.speak(io).await;
         };
         tokio::select! { biased; () = conversation => {}, () = place.lost() => {} }
-    });
+    };
+    node.shared().client_threads.serve(thread, Box::pin(connection));
 }
 
 /// After a long pause, any connection may hold a write whose client has had its answer elsewhere, and

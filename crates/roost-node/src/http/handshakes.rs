@@ -8,14 +8,13 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use tokio::io::Interest;
-use tokio::net::TcpStream;
 use tokio::runtime;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use super::intake::Intake;
 use crate::client::Place;
-use crate::client::threads::Turnstile;
+use crate::client::threads::{Socket, Turnstile};
 use crate::process::side_thread;
 
 /// Where a core is wanted by both, a thread with this niceness gets a quarter of it.
@@ -40,14 +39,14 @@ impl HandshakeThread {
     pub async fn shake_hands(
         &self,
         tls: TlsAcceptor,
-        mut socket: Intake<TcpStream>,
+        mut socket: Intake<Socket>,
         place: &Place,
-    ) -> io::Result<TlsStream<Intake<TcpStream>>> {
-        socket.get_mut().readable().await?;
+    ) -> io::Result<TlsStream<Intake<Socket>>> {
+        socket.get_mut().stream()?.readable().await?;
         place.wait_in_line(self.turnstile.pass()).await;
         // The kernel would let a thread that shares this core wait for several signatures.
         std::thread::yield_now();
-        if socket.get_mut().ready(Interest::READABLE).await?.is_read_closed() {
+        if socket.get_mut().stream()?.ready(Interest::READABLE).await?.is_read_closed() {
             return Err(ErrorKind::UnexpectedEof.into());
         }
         tls.accept(socket).await
