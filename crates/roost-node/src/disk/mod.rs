@@ -11,6 +11,7 @@ mod folder;
 mod label;
 mod log;
 mod log_job;
+mod pace;
 mod read_job;
 mod ring;
 mod sectors;
