@@ -34,12 +34,12 @@ pub(super) fn after_idling(idled: Duration) {
 /// Call it every few microseconds of work, with nothing locked.
 pub(super) fn rest_if_due() {
     PACE.with_borrow_mut(|Pace { spare, burst_began }| {
-        if spare.is_zero() {
+        if spare.is_zero() || crate::trial::knob!("PACE").is_none() {
             return;
         }
         let now = Instant::now();
         if now - *burst_began >= BURST {
-            thread::sleep(REST);
+            thread::sleep(REST * crate::trial::knob!("PACE").unwrap() as u32);
             *burst_began = Instant::now();
             *spare = spare.saturating_sub(*burst_began - now);
         }
