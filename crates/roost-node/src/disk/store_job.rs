@@ -107,6 +107,9 @@ impl Job for StoreJob {
     fn take(&mut self, task: StoreTask) {
         match task {
             StoreTask::Checkpoint(checkpoint) => {
+                if crate::trial::knob!("NICE").is_some() {
+                    let _ = rustix::process::nice(19);
+                }
                 if crate::trial::knob!("IDLE").is_some() {
                     crate::trial::idle_class();
                 }
