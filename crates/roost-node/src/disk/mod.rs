@@ -11,7 +11,6 @@ mod folder;
 mod label;
 mod log;
 mod log_job;
-mod pace;
 mod read_job;
 mod ring;
 mod sectors;

@@ -5,8 +5,6 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use super::pace;
-
 pub(super) const SPELL_ENDS_AFTER: Duration = Duration::from_secs(2);
 
 pub(super) trait Job: Send + 'static {
@@ -34,8 +32,7 @@ pub(super) struct Worker<T>(Option<(Sender<T>, JoinHandle<()>)>);
 impl<T: Send + 'static> Worker<T> {
     pub fn spawn(name: &str, job: impl Job<Task = T>) -> io::Result<Self> {
         let (tasks, queue) = mpsc::channel();
-        let mut spells =
-            Spells { step_at: job.first_step_at(), idle_since: Instant::now(), job, queue };
+        let mut spells = Spells { step_at: job.first_step_at(), job, queue };
         // The allocator keeps megabytes of what a thread has freed until that thread ends. So each
         // burst of work gets a thread of its own, which ends when there has been none for a while.
         let run = move || {
@@ -67,7 +64,6 @@ struct Spells<J: Job> {
     job: J,
     queue: Receiver<J::Task>,
     step_at: Option<Instant>,
-    idle_since: Instant,
 }
 
 impl<J: Job> Spells<J> {
@@ -86,10 +82,8 @@ impl<J: Job> Spells<J> {
     fn work(&mut self, first: Option<J::Task>) {
         let mut next = Ok(first);
         while let Ok(task) = next {
-            pace::after_idling(self.idle_since.elapsed());
             task.into_iter().chain(self.queue.try_iter()).for_each(|task| self.job.take(task));
             self.step_at = self.job.step();
-            self.idle_since = Instant::now();
             next = self.wait(SPELL_ENDS_AFTER);
         }
     }

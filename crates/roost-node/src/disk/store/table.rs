@@ -21,7 +21,6 @@ use super::shared_filters::{FilterEra, SharedFilters};
 use super::space_filter::{SpaceFilter, SpaceFilterBuilder, SpaceHash};
 use super::trailer;
 use crate::disk::folder::{SHRINK_BYTES, sync_folder};
-use crate::disk::pace;
 use crate::process::descriptors::Descriptors;
 
 /// For reads that follow each other through a block. The kernel's page cache does the rest.
@@ -324,7 +323,6 @@ impl TableWriter {
 
     /// Keys must rise.
     pub fn add(&mut self, mut entry: Entry) -> Result<()> {
-        pace::rest_if_due();
         if self.info.bytes - self.synced_bytes >= SYNC_BYTES {
             self.synced_bytes = self.info.bytes;
             self.file.sync_data()?;
