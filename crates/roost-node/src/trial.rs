@@ -17,5 +17,7 @@ pub fn nap(until: roost_core::time::Instant) {
 
 #[expect(unsafe_code, reason = "a trial")]
 pub fn idle_class() {
-    unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &libc::sched_param { sched_priority: 0 }) };
+    unsafe {
+        libc::sched_setscheduler(0, libc::SCHED_IDLE, &libc::sched_param { sched_priority: 0 })
+    };
 }

@@ -165,6 +165,7 @@ impl NodeLog {
     pub fn on_checkpointed(&mut self, now: Instant) {
         let (covered, _) = self.checkpointing.take().expect("a checkpoint was in flight");
         self.wal.on_checkpointed(covered);
-        self.written_kept_until = Some(now + WRITTEN_KEPT_FOR * u32::from(std::env::var("KEEP").is_ok()));
+        self.written_kept_until =
+            Some(now + WRITTEN_KEPT_FOR * u32::from(std::env::var("KEEP").is_ok()));
     }
 }

@@ -12,6 +12,7 @@ use roost_core::storage::{Checkpoint, DiskEvent};
 
 use super::folder::Folder;
 use super::segments::Trimmer;
+use super::spare_time::SpareTime;
 use super::store::{Effort, Store, Tidied};
 use super::worker::Job;
 
@@ -40,6 +41,7 @@ pub(super) struct StoreJob {
     folder: Arc<Folder>,
     store: Store,
     trimmer: Trimmer,
+    spare_time: SpareTime,
     on_event: Arc<dyn Fn(DiskEvent) + Send + Sync>,
     /// With the number of steps that have gone ahead of it.
     waiting: Option<(Checkpoint, usize)>,
@@ -62,6 +64,7 @@ impl StoreJob {
             folder,
             store,
             trimmer,
+            spare_time: SpareTime::default(),
             on_event,
             waiting: None,
             sweep_at,
@@ -75,7 +78,8 @@ impl StoreJob {
             || self.checkpointed_at.is_some_and(|at| at.elapsed() < HURRIED_WITHIN);
         self.store.helpers = if is_hurried { HELPERS } else { 0 };
         self.attempt("write a checkpoint", |this| {
-            this.store.write(checkpoint.cleared(), checkpoint.changes())
+            let mut write = || this.store.write(checkpoint.cleared(), checkpoint.changes());
+            if is_hurried { write() } else { this.spare_time.run(write) }
         });
         self.checkpointed_at = Some(Instant::now());
         (self.on_event)(DiskEvent::Checkpointed(self.store.view()));
@@ -88,7 +92,10 @@ impl StoreJob {
 
     /// Returns false if there was nothing to do.
     fn tidy(&mut self, effort: Effort) -> bool {
-        let tidied = self.attempt("tidy the store", |this| this.store.tidy(effort));
+        let tidied = self.attempt("tidy the store", |this| match effort {
+            Effort::Urgent => this.store.tidy(effort),
+            _ => this.spare_time.run(|| this.store.tidy(effort)),
+        });
         if tidied == Some(Tidied::Rewrote) {
             (self.on_event)(DiskEvent::Merged(self.store.view()));
         }
@@ -116,7 +123,7 @@ impl Job for StoreJob {
                 let earlier = self.waiting.replace((checkpoint, 0));
                 assert!(earlier.is_none(), "only one checkpoint may be in flight");
             }
-            StoreTask::Discard(garbage) => drop(garbage),
+            StoreTask::Discard(garbage) => self.spare_time.run(|| drop(garbage)),
         }
     }
 

@@ -149,7 +149,9 @@ fn new_runtime(idle: &IdleClock) -> io::Result<Runtime> {
             let now = clock::instant();
             idle.set(now, is_idle);
             match crate::trial::knob!("BEAT") {
-                Some(beat) if is_idle => crate::trial::nap(WOKE.get() + Duration::from_micros(beat)),
+                Some(beat) if is_idle => {
+                    crate::trial::nap(WOKE.get() + Duration::from_micros(beat))
+                }
                 _ => WOKE.set(now),
             }
         }
