@@ -48,7 +48,6 @@ mod shard;
 mod slow_reads;
 mod tenant;
 mod trace;
-mod trial;
 mod turns;
 mod watch;
 mod watch_thread;

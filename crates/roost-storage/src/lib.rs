@@ -153,14 +153,10 @@ impl Storage {
 
     /// Starts a group commit, if one is due.
     pub fn flush(&self, now: Instant) {
-        let outdated = self.0.log.change(|log| {
+        self.0.log.change(|log| {
             self.count_memory(log);
             log.flush(now);
-            log.written_kept_until.take_if(|until| *until <= now)
         });
-        if outdated.is_some() {
-            self.forget_written();
-        }
     }
 
     /// What the disk is to do, in order. Every task must be given to it.
@@ -184,12 +180,12 @@ impl Storage {
         match event {
             DiskEvent::Synced => self.0.log.change(|log| log.wal.on_synced(now)),
             DiskEvent::Checkpointed(store) => {
-                self.0.log.change(|log| log.on_checkpointed(now));
-                self.replace_store(&store);
+                self.0.log.change(|log| log.on_checkpointed());
+                self.replace_store(&store, |view| view.previous.take());
             }
             DiskEvent::Read => {}
             DiskEvent::Room(room) => self.0.log.change(|log| log.on_room(room)),
-            DiskEvent::Merged(store) => self.replace_store(&store),
+            DiskEvent::Merged(store) => self.replace_store(&store, |_| None),
         }
     }
 
@@ -246,9 +242,6 @@ impl Storage {
         random: &mut Rng,
         preamble: impl Fn() -> Bytes + Send + Sync + 'static,
     ) {
-        if self.0.log.change(|log| log.written_kept_until.take()).is_some() {
-            self.forget_written();
-        }
         let table = self.0.table.load();
         let changes = table.shards.iter().map(|(&shard, rows)| (shard, rows.begin_checkpoint()));
         let shards = BTreeMap::from_iter(changes);
@@ -369,19 +362,18 @@ impl Storage {
         log.schedule.memory_bytes += self.0.news.memory_bytes.swap(0, Relaxed);
     }
 
-    /// Frees the changes that the last checkpoint wrote. No other may be in flight.
-    fn forget_written(&self) {
-        let take = |rows: &Arc<ShardRows>| rows.committed().view.previous.take();
-        let written: Vec<_> = self.0.table.load().shards.values().map(take).collect();
-        self.0.log.change(|log| log.tasks.push(DiskTask::Discard(Box::new(written))));
-    }
-
-    fn replace_store(&self, store: &StoreView) {
+    /// `written` takes from a shard's view the changes that the new store holds.
+    fn replace_store(
+        &self,
+        store: &StoreView,
+        written: fn(&mut ShardView) -> Option<Arc<Generation>>,
+    ) {
         // A shard that is added after this gets the new store, and any other is in the old table.
         let old =
             self.0.table.rcu(|old| ShardTable { store: store.clone(), ..ShardTable::clone(old) });
         let replace = |rows: &Arc<ShardRows>| {
-            std::mem::replace(&mut rows.committed().view.store, store.clone())
+            let view = &mut rows.committed().view;
+            (written(view), std::mem::replace(&mut view.store, store.clone()))
         };
         let replaced: Vec<_> = old.shards.values().map(replace).collect();
         self.0.log.change(|log| log.tasks.push(DiskTask::Discard(Box::new((replaced, old)))));

@@ -4,7 +4,6 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
-use std::time::Duration;
 
 use fastrand::Rng;
 use parking_lot::Mutex;
@@ -14,10 +13,6 @@ use serde::Serialize;
 use super::schedule::Schedule;
 use super::wal::{LogStart, Records, Wal};
 use super::{Damage, Disk, DiskTask, OpenReads, RecordSeq, Room};
-
-/// For how long the changes that a checkpoint has written stay in memory, unless the next begins first. If
-/// they went at once, every busy object would read the store in the same moment. By then those have changed again.
-const WRITTEN_KEPT_FOR: Duration = Duration::from_secs(3);
 
 /// The log for many threads. What they ask for in each turn is kept outside the lock too.
 pub(super) struct SharedLog {
@@ -68,8 +63,6 @@ pub(super) struct NodeLog {
     checkpoint_bytes: usize,
     /// The last record that the checkpoint in flight sums up, and when it began.
     checkpointing: Option<(RecordSeq, Instant)>,
-    /// Until when the changes that the last checkpoint wrote stay in memory, if they still are.
-    pub written_kept_until: Option<Instant>,
     reads: Arc<OpenReads>,
     /// Since when a read of the store has been seen to be open.
     pub reading_since: Option<Instant>,
@@ -97,7 +90,6 @@ impl NodeLog {
             schedule,
             checkpoint_bytes: disk.checkpoint_bytes,
             checkpointing: None,
-            written_kept_until: None,
             reads: disk.reads.clone(),
             reading_since: None,
             room: Room::Ample,
@@ -162,10 +154,8 @@ impl NodeLog {
         start
     }
 
-    pub fn on_checkpointed(&mut self, now: Instant) {
+    pub fn on_checkpointed(&mut self) {
         let (covered, _) = self.checkpointing.take().expect("a checkpoint was in flight");
         self.wal.on_checkpointed(covered);
-        self.written_kept_until =
-            Some(now + WRITTEN_KEPT_FOR * u32::from(std::env::var("KEEP").is_ok()));
     }
 }

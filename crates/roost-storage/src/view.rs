@@ -101,7 +101,7 @@ impl Rows for SpaceView {
 pub struct ShardView {
     pub(super) shard: ShardId,
     pub(super) current: Arc<Generation>,
-    /// Being checkpointed, or checkpointed a moment ago. The store may have these changes too.
+    /// Being checkpointed.
     pub(super) previous: Option<Arc<Generation>>,
     pub(super) store: StoreView,
 }

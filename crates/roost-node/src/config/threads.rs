@@ -32,22 +32,18 @@ impl Threads {
     /// Those that serve clients' connections. With none, the driver's thread does. They do about half
     /// of a busy node's work.
     pub fn client(&self) -> usize {
-        self.client
-            .or(crate::trial::knob!("C").map(|it| it as usize))
-            .unwrap_or((self.cores() / 2).min(MAX_CLIENT_THREADS))
+        self.client.unwrap_or((self.cores() / 2).min(MAX_CLIENT_THREADS))
     }
 
     /// Those that lead shards. With none, the driver's thread does. A node leads four as a rule, which
     /// these counts divide evenly.
     pub fn shard(&self) -> usize {
-        self.shard.or(crate::trial::knob!("S").map(|it| it as usize)).unwrap_or(
-            match self.cores() {
-                ..=2 => 0,
-                3 | 4 => 1,
-                5..=7 => 2,
-                _ => 4,
-            },
-        )
+        self.shard.unwrap_or(match self.cores() {
+            ..=2 => 0,
+            3 | 4 => 1,
+            5..=7 => 2,
+            _ => 4,
+        })
     }
 
     /// Those that make TLS handshakes with clients. They leave half of the cores, and half of a

@@ -128,8 +128,7 @@ fn load<T>(
         let on_failure = folder.clone();
         let mut store =
             Store::read(&folder.store(), move |cause| on_failure.fail("read the store", cause))?;
-        let checkpoint_bytes = DiskSpace::of(&folder.store())?.checkpoint_bytes() as usize
-            * crate::trial::knob!("RARE").unwrap_or(1) as usize;
+        let checkpoint_bytes = DiskSpace::of(&folder.store())?.checkpoint_bytes() as usize;
         let (view, reads) = (store.view(), store.reads());
         let replayed = replay(Disk { store: view, reads, segments: contents, checkpoint_bytes })
             .map_err(|damage| io::Error::new(io::ErrorKind::InvalidData, damage))?;

@@ -118,13 +118,6 @@ impl Segments {
 
     /// Counts the segments that an earlier release has made.
     pub fn count_found(&mut self) -> io::Result<()> {
-        if let Some(mib) = crate::trial::knob!("GROWN") {
-            self.count(2)?;
-            for segment in &self.files {
-                segment.grow_to(mib << 20)?;
-                segment.sync()?;
-            }
-        }
         self.count(self.full_segments())
     }
 

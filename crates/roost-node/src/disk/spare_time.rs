@@ -42,7 +42,7 @@ impl SpareTime {
     /// The work runs on the calling thread. It must start no other, since that would stay in the idle class.
     pub fn run<T>(&mut self, work: impl FnOnce() -> T) -> T {
         let is_full = self.starved_at.is_some_and(|at| at.elapsed() < FULL_FOR);
-        let Some(worker) = Thread::current().filter(|_| !is_full && crate::trial::knob!("SPARE").is_some() && *CAN_COME_BACK) else {
+        let Some(worker) = Thread::current().filter(|_| !is_full && *CAN_COME_BACK) else {
             return work();
         };
         thread::scope(|scope| {

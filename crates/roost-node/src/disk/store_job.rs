@@ -114,12 +114,6 @@ impl Job for StoreJob {
     fn take(&mut self, task: StoreTask) {
         match task {
             StoreTask::Checkpoint(checkpoint) => {
-                if crate::trial::knob!("NICE").is_some() {
-                    let _ = rustix::process::nice(19);
-                }
-                if crate::trial::knob!("IDLE").is_some() {
-                    crate::trial::idle_class();
-                }
                 let earlier = self.waiting.replace((checkpoint, 0));
                 assert!(earlier.is_none(), "only one checkpoint may be in flight");
             }

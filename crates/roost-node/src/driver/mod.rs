@@ -141,14 +141,6 @@ impl Driver {
     /// Sends what is queued, and arranges to be woken. In a rest no client or shard thread wakes it.
     fn wait(&mut self, cx: &mut Context<'_>) {
         let links_due = self.links.transmit();
-        if let Some(nap) = crate::trial::knob!("DEAF").filter(|_| self.is_resting()) {
-            let (nap, until) = (Duration::from_micros(nap), self.cadence.rests_until());
-            let look_at = clock::instant() + nap;
-            crate::trial::nap(if look_at + nap / 2 < until { look_at } else { until });
-            // Has the runtime look at the sockets and come back.
-            let _ = std::pin::pin!(tokio::task::yield_now()).poll(cx);
-            return;
-        }
         let round_due = match self.is_resting() {
             true => self.cadence.rests_until(),
             false if self.node.shared().inbox.poll_events(cx).is_ready() => Instant::default(),

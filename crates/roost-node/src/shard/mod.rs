@@ -78,8 +78,7 @@ impl ShardThreads {
     /// Called by the driver in each round. Each runner with work is woken or returned.
     pub fn post(&self, now: Instant, parcels: impl Iterator<Item = (RunnerId, Parcel)>) -> Steps {
         let parcels = SmallVec::<[_; 4]>::from_iter(parcels);
-        let are_few = parcels.iter().map(|(_, parcel)| parcel.calls()).sum::<usize>()
-            <= crate::trial::knob!("FEW").map_or(FEW_CALLS, |it| it as usize);
+        let are_few = parcels.iter().map(|(_, parcel)| parcel.calls()).sum::<usize>() <= FEW_CALLS;
         let (mut state, mut here, mut woken) = (self.state.lock(), Steps::new(), Steps::new());
         parcels.into_iter().for_each(|(id, parcel)| state.mailboxes[id.0].parcels.push(parcel));
         for (id, mailbox) in state.mailboxes.iter_mut().enumerate() {

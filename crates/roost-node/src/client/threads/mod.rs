@@ -64,7 +64,6 @@ struct Thread {
 impl ClientThreads {
     /// Called inside the driver's runtime. Each of the returned runtimes is to be given a thread.
     pub fn new(count: usize) -> io::Result<(Self, Vec<Runtime>)> {
-        let _ = rustix::thread::set_current_timer_slack(std::num::NonZero::new(1));
         let clocks = Vec::from_iter((0..count).map(|_| IdleClock::default()));
         let own: Vec<_> = clocks.iter().map(new_runtime).collect::<io::Result<_>>()?;
         let runtimes = match count {
@@ -126,7 +125,7 @@ impl ClientThreads {
                 }
                 let now = clock::instant();
                 worked += now - began;
-                if now - weighed_at < WEIGHED_OVER || crate::trial::knob!("STAY").is_some() {
+                if now - weighed_at < WEIGHED_OVER {
                     return Poll::Pending;
                 }
                 let span = now - std::mem::replace(&mut weighed_at, now);
@@ -144,17 +143,7 @@ impl ClientThreads {
 fn new_runtime(idle: &IdleClock) -> io::Result<Runtime> {
     let set_idle = |is_idle| {
         let idle = idle.clone();
-        move || {
-            thread_local!(static WOKE: Cell<roost_core::time::Instant> = Default::default());
-            let now = clock::instant();
-            idle.set(now, is_idle);
-            match crate::trial::knob!("BEAT") {
-                Some(beat) if is_idle => {
-                    crate::trial::nap(WOKE.get() + Duration::from_micros(beat))
-                }
-                _ => WOKE.set(now),
-            }
-        }
+        move || idle.set(clock::instant(), is_idle)
     };
     let mut builder = runtime::Builder::new_current_thread();
     builder.on_thread_park(set_idle(true)).on_thread_unpark(set_idle(false));
