@@ -16,6 +16,10 @@ pub const WEIGHED_OVER: Duration = Duration::from_millis(100);
 const BUSY: f32 = 0.5;
 /// A lighter connection stays where it is. Such ones come in crowds, which are even by their number.
 const WORTH_MOVING: f32 = 0.005;
+/// A connection's own load leaves out its snapshot reads and its wake-ups.
+const UNDERCOUNT: f32 = 1.5;
+/// Threads that are evenly loaded differ by so much from one weighing to the next.
+const NOISE: f32 = 0.1;
 
 /// Counts the time for which one thread has had nothing to do.
 #[derive(Clone, Default)]
@@ -64,11 +68,13 @@ impl Loads {
             }
         }
         let idlest = (0..loads.len()).min_by(|&a, &b| loads[a].total_cmp(&loads[b]))?;
-        (loads[here] >= BUSY && loads[idlest] + own <= loads[here] - own / 2.0).then(|| {
-            loads[here] -= own;
-            loads[idlest] += own;
-            idlest
-        })
+        (loads[here] >= BUSY && loads[here] - loads[idlest] >= own * UNDERCOUNT + NOISE).then(
+            || {
+                loads[here] -= own;
+                loads[idlest] += own;
+                idlest
+            },
+        )
     }
 }
 
