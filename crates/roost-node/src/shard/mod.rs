@@ -30,6 +30,10 @@ const FEW_CALLS: usize = 6;
 /// How long turns run before their writes are sealed and newer mail is read.
 const SLICE: Duration = Duration::from_micros(250);
 
+/// After so many steps that each left work undone, slices are twice as long. Calls then wait for longer than
+/// that anyway, and a step's own costs are a tenth of a short slice. See journal/fresh-rows.md.
+const FULL_STEPS_FOR_LONG_SLICES: u32 = 4;
+
 pub struct ShardThreads {
     node: Handle,
     runners: Vec<SharedRunner>,
@@ -52,6 +56,8 @@ struct Mailbox {
     due: Option<Instant>,
     /// Its last step left work undone, or never ended.
     is_behind: bool,
+    /// How many steps in a row have done so.
+    full_steps: u32,
     /// Since the driver last asked.
     effort: Effort,
 }
@@ -136,11 +142,7 @@ impl ShardThreads {
     /// Gives the runner its parcels and a slice of turns, and posts its report. `None` if a turn took
     /// so long that this thread has been replaced.
     fn step(&self, id: RunnerId, seat: Seat) -> Option<MutexGuard<'_, State>> {
-        let parcels = {
-            let mailbox = &mut self.state.lock().mailboxes[id.0];
-            mailbox.is_behind = true;
-            std::mem::take(&mut mailbox.parcels)
-        };
+        let (parcels, slice) = self.state.lock().mailboxes[id.0].begin_step();
         // Read after the parcels are taken, so that nothing in them is timed from before it came.
         let began = clock::now();
         let mut runner = self.runners[id.0].lock();
@@ -148,7 +150,7 @@ impl ShardThreads {
         if let Some(first) = runner.next_turn(began) {
             drop(runner);
             // In a flood, turns get as long as it took to queue and shed the calls.
-            let slice = SLICE.max(clock::instant() - began.instant);
+            let slice = slice.max(clock::instant() - began.instant);
             let next = |now, finished: Option<_>, goes_on: bool| {
                 let mut runner = self.runners[id.0].lock();
                 finished.into_iter().for_each(|turn| runner.finish_turn(now, turn));
@@ -170,6 +172,14 @@ impl ShardThreads {
 }
 
 impl Mailbox {
+    /// Returns the parcels, and how long turns may run.
+    fn begin_step(&mut self) -> (Vec<Parcel>, Duration) {
+        let was_behind = std::mem::replace(&mut self.is_behind, true);
+        self.full_steps = if was_behind { self.full_steps.saturating_add(1) } else { 0 };
+        let slice = if self.full_steps < FULL_STEPS_FOR_LONG_SLICES { SLICE } else { 2 * SLICE };
+        (std::mem::take(&mut self.parcels), slice)
+    }
+
     /// When its runner next needs a step, unless its thread is awake to see to that.
     fn wake_at(&self) -> Option<Instant> {
         let has_work = self.is_behind || !self.parcels.is_empty();
