@@ -151,8 +151,10 @@ pub fn main(app: App) -> ExitCode {
 
 fn run(command: Command, app: App) -> Result<ExitCode> {
     raise_file_limit();
-    if matches!(command, Command::Node(_)) {
+    if matches!(command, Command::Node(_) | Command::Bench(_)) {
         roost_node::make_room_for_files();
+    }
+    if matches!(command, Command::Node(_)) {
         roost_node::handle_early_signals()?;
     }
     overflow::require_checks(&app)?;
