@@ -38,7 +38,7 @@ With one store, such a cluster could have no backup at all.
 | **The operator lists each further store's sites** | Built. It is the list that `--confine` has already |
 
 The reader takes all stores as one set of files. So it need not know which shard went where, and a shard that changes stores leaves no gap. A store that is missing looks like
-shards with no base, which it already refused. Each store has its own charters, so one's outage holds up no other's shards. Two buckets have not been tried, only two folders.
+shards with no base, which it already refused. Each store has its own charters, so one's outage holds up no other's shards. The tests use folders. Two prefixes of one SeaweedFS bucket worked in one run, and two real regions have not been tried.
 
 ## Cost
 

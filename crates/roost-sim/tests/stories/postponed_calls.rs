@@ -118,3 +118,14 @@ fn an_effect_is_not_begun_again_within_its_own_timeout() {
         assert_eq!(inspect(&mut sim, &order).effects[0].runs, runs);
     }
 }
+
+#[test]
+fn a_result_that_comes_late_but_within_its_effects_timeout_reaches_the_callback() {
+    let (mut sim, order) = (cluster(), object_key("order", "a@nyc1"));
+    sim.set_hazards(Hazards { effect_time: Some(secs(40)), ..Hazards::default() });
+    for is_charged in [false, true] {
+        let call = write_request(&order, "wait_for_the_bank", json!({}));
+        assert_eq!(sim.request(sim.node("nyc2"), call).unwrap().answer.is_ok(), is_charged);
+        sim.run_for(secs(40));
+    }
+}
