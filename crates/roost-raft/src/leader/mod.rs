@@ -299,8 +299,15 @@ impl Leadership {
             self.review_members(cx, host, member);
             self.followers.review_eligibility(cx, member.state.log());
             if self.may_reconfigure(&member.state) || self.must_make_way(cx, member) {
-                self.handover =
-                    Handover::begin(cx, host, member, &self.followers, &mut self.siting, backoff);
+                self.handover = Handover::begin(
+                    cx,
+                    host,
+                    member,
+                    &self.followers,
+                    &mut self.siting,
+                    backoff,
+                    self.kept_for_backup,
+                );
             }
         }
         self.replicate(cx, host, member, due);

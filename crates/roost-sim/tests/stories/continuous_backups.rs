@@ -82,6 +82,21 @@ fn a_new_leader_ships_what_the_last_one_had_not() {
 }
 
 #[test]
+fn a_node_that_returns_with_an_empty_disk_leads_again_without_a_gap() {
+    let (mut sim, mut backup, _) = backed_up_cluster();
+    ship_for(&mut sim, &mut backup, secs(2));
+    let register = object_key("register", "r");
+    let owner = sim.owner(&register).unwrap();
+    sim.destroy(owner);
+    put(&mut sim, 2);
+    sim.heal();
+    sim.run_for(secs(10));
+    ship_for(&mut sim, &mut backup, secs(10));
+    assert_eq!((backup.gaps, backup.windows().len()), (0, 1));
+    assert_eq!(sim.owner(&register), Some(owner));
+}
+
+#[test]
 fn what_is_not_yet_shipped_outlasts_checkpoints_and_a_power_cut() {
     let (mut sim, mut backup, _) = backed_up_cluster();
     ship_for(&mut sim, &mut backup, secs(1));
