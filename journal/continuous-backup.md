@@ -70,6 +70,7 @@ and real processes found them: the first two in our own tests, and most of the r
 | After a recovery that lost writes, every later restore failed | Leaders shipped over entries that they no longer had | A new leader looks for the store's last entry in its log, and otherwise starts a new run |
 | The same, if only one metro had lost writes | The channels then really disagree, and the second check refused for good | It warns, unless a whole shard is absent |
 | Adding a node left a gap of 4.5 s | Its shards were in use before they had a base | The node waits for them, and so does a new wide shard |
+| A node that returned with an empty disk left a gap of 1 to 5 s | Its copy had no earlier log, and it got its shards back at once | The lead returns only once those entries are shipped, or after 15 s. An election does not wait, since writes matter more. Sending the kept log with each copy would close that too |
 | A start with new keys reset `--keep` | A default | The last value stays |
 | `history` miscounted rows, and showed an import as empty | One version can span many entries | It counts no rows, and skips an object that is partly in |
 
