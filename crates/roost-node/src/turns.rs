@@ -24,7 +24,6 @@ use crate::blocks::MethodCall;
 use crate::clock::stopwatch::Stopwatch;
 use crate::in_cluster::InCluster;
 use crate::inbox::Event;
-use crate::process::precedence::Precedence;
 use crate::process::side_thread;
 use crate::process::side_thread::exit_on_panic;
 use crate::releases::Tenant;
@@ -82,8 +81,6 @@ struct Watched {
     name: &'static str,
     work: Arc<dyn Fn(Seat) + Send + Sync>,
     running: Option<(Method, Running)>,
-    /// That of the thread in the seat, which a stuck handler must not keep.
-    precedence: Option<Precedence>,
 }
 
 /// What the metrics say of a method that has been slow.
@@ -111,14 +108,7 @@ impl Turns {
     ) -> io::Result<()> {
         let watched = &mut self.state.lock().watched;
         let seat = Seat(watched.len());
-        watched
-            .push_mut(Watched { name, work: Arc::new(work), running: None, precedence: None })
-            .start(seat)
-    }
-
-    /// Lets the calling thread go ahead of the others, until it is replaced.
-    pub fn take_precedence(&self, seat: Seat) {
-        self.state.lock().watched[seat.0].precedence = Precedence::take();
+        watched.push_mut(Watched { name, work: Arc::new(work), running: None }).start(seat)
     }
 
     /// Runs turns for about `slice`. `next` ends each, and gives another if it is told to go on.
@@ -309,7 +299,6 @@ impl State {
         for (seat, watched) in self.watched.iter_mut().enumerate() {
             if let Some((method, running)) = watched.running.take_if(|(_, it)| it.id <= begun) {
                 self.aside.entry(method).or_default().adopt(running);
-                watched.precedence = None;
                 watched.start(Seat(seat))?;
             }
         }

@@ -50,10 +50,6 @@ pub fn drive(runtime: Runtime, driver: Driver) -> io::Result<()> {
 
 impl Engine {
     fn run(&self, seat: Seat) {
-        // A driver that runs every handler itself would starve the threads that it waits for.
-        if self.node.folder().settings.threads.shard() > 0 {
-            self.node.shared().turns.take_precedence(seat);
-        }
         let mut backlog = None;
         loop {
             let batches = poll_fn(|cx| match self.driver.lock().as_mut() {

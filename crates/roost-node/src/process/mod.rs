@@ -3,7 +3,6 @@
 pub mod descriptors;
 pub mod listen;
 pub mod log_queue;
-pub mod precedence;
 pub mod random;
 pub mod side_thread;
 pub mod startup;
