@@ -228,3 +228,25 @@ its host withheld over three cores, and made 35 batches a second. Why both came 
 1. That machine handed over no shard, since every neighbour's driver ran for over 70% of the time. Does [judging them by their rounds](starved-leaders.md) end those seconds? One machine has no host that starves one node of five.
 2. With snapshot copies off the driver, what is full next in a region of 36 machines?
 3. If that region holds, do 240 machines serve the full load?
+
+## The sixth time
+
+Near writes' p50 / p99 in ms. No run gave a wrong answer. The first question has [its own entry](starved-leaders.md).
+
+| 36 machines as one region, 18,056 requests/s a site, seeds 81 to 83 in turn | | For each core |
+|---|---|---|
+| Eight cores, before | 17.9 / 70 · 26.8 / 263 · 20.0 / 79 | 7,980 to 8,270 |
+| The same code, built with a profile from another topology | 16.7 / 62 · 21.0 / 122 · 17.7 / 82 | 8,940 to 8,960 |
+| [Copies off the driver](copies-off-the-driver.md), with no profile | 16.9 / 59 · 21.3 / 107 · 18.6 / 81 | 7,770 to 7,910 |
+| Six cores, another set, at `12f16fb3` | 20.0 / 283 · 19.6 / 121 · 18.9 / 97 | 8,820 to 8,970 |
+| With the driver at a niceness of -10 | 19.1 / 173 · 21.3 / 148 · 19.8 / 151 | 8,870 to 8,910 |
+| That, with two client threads and one shard thread | 21.0 / 173 · 23.1 / 195 · 21.8 / 161 | 9,370 to 9,470 |
+
+The region held, so 240 six-core machines ran the fifth time's smooth seed at `12f16fb3`. **They missed again:** 4.0% could not be sent, where it was 6.8, and near writes' p50 went from 42 ms to 24.
+So 36 machines are too kind a model. Their ten busiest objects get a third of the requests that the full size gives them.
+
+The full nodes were now the *members* of the hottest shards. Followers had just been given the reads that are ahead of a copy, and ran them on their drivers, whose own turns get as long as the rest of the round.
+Rounds took 10 to 40 ms, windows closed, and gateways spent their cores on 25,000 refusals a second.
+
+Those drivers also stood in the kernel's run queue for 35 to 40% of the time, and I expected a higher priority to give them half as much again. It took the mean wait from 18% to 16, made the generator twice as late, and gained nothing.
+What they wait behind is not known. The commit "Try a higher priority for the driver" has the code, but the trial set the priority from outside, and that code was never run.
