@@ -20,6 +20,9 @@ use super::pending::PendingRequest;
 const LIFTED_AFTER: Duration = Duration::from_millis(400);
 /// Or by the time alone. A shard that is silent may be further behind than ever.
 const LIFTED_IN_SILENCE_AFTER: Duration = Duration::from_secs(2);
+/// Unless no more calls than this have been held since it spoke. They are no flood, and most likely wait
+/// behind a slow or a lost one in a small window.
+const FEW_HELD: u32 = 32;
 /// Calls that pass the held ones may take one of so many places.
 const PLACES_PER_PASSING_CALL: u32 = 4;
 const UNSEEN_WAIT_LASTS: Duration = Duration::from_millis(200);
@@ -44,6 +47,7 @@ pub(super) struct Windows {
 struct Limit {
     window: Window<Instant>,
     told: Instant,
+    held_since_told: u32,
     /// What calls wait beyond the queue that their replies show, and when that was told.
     unseen: Option<(Duration, Instant)>,
     /// It goes once the held calls have left.
@@ -66,6 +70,7 @@ impl Windows {
         let limit = self.limits.entry(shard).or_insert_with(|| Limit {
             window: Window::new(now, count(&self.in_flight, shard)),
             told: now,
+            held_since_told: 0,
             unseen: None,
             is_lifted: false,
             held: FairLines::default(),
@@ -73,7 +78,7 @@ impl Windows {
             shedder: Shedder::default(),
             shed_at: now,
         });
-        (limit.told, limit.is_lifted) = (now, false);
+        (limit.told, limit.held_since_told, limit.is_lifted) = (now, 0, false);
         limit.unseen = wait.map(|wait| (wait, now)).or(limit.unseen);
     }
 
@@ -130,6 +135,7 @@ impl Windows {
             limit.holds_since = now;
             limit.shedder.on_empty();
         }
+        limit.held_since_told += 1;
         let (object, flow) = (pending.request.object.stable_hash(), pending.request.flow());
         let held = Held { since: now, id, pending };
         limit.held.join(object).join(flow).push_back(held);
@@ -179,7 +185,9 @@ impl Windows {
     pub fn shed(&mut self, now: Instant, is_short_of_memory: bool) -> Vec<Held> {
         let mut late = Vec::new();
         self.limits.retain(|shard, limit| {
-            limit.is_lifted |= now - limit.told >= LIFTED_IN_SILENCE_AFTER;
+            let are_few = (1..=FEW_HELD).contains(&limit.held_since_told);
+            let silence = if are_few { LIFTED_AFTER } else { LIFTED_IN_SILENCE_AFTER };
+            limit.is_lifted |= now - limit.told >= silence;
             if !limit.held.is_empty() && now >= limit.shed_at {
                 limit.shed_at = now + SHED_EVERY;
                 if limit.shedder.sheds(now, now - limit.holds_since) || is_short_of_memory {

@@ -9,6 +9,7 @@ use roost_core::cluster::{Slot, Topology};
 use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::io::ClientId;
 use roost_core::request::{Operation, Problem};
+use roost_sdk::runtime::Call;
 use roost_sim::{
     CpuCosts, Seed, Sim, first_sites, metros, ms, object_key, plain_request, secs, us,
 };
@@ -343,9 +344,9 @@ fn slow_handlers_close_no_window_on_other_objects() {
     assert!(slow.refused > 0 && bed.sim.total(|counters| counters.held) == 0, "{slow:?}");
 }
 
-// The quiet gateway has one call in flight when it is told that the shard is behind, so its window has one place.
-#[test]
-fn an_order_that_waits_for_a_move_takes_no_place_in_its_gateways_window() {
+/// The returned gateway had one call in flight when it was told that the shard is behind, so its window has
+/// one place. The flood has just ended, and both objects are in that shard.
+fn a_window_of_one() -> (Sim, NodeId, Vec<ObjectKey>) {
     let mut bed = Bed::new(&metros(&[5, 5]));
     let (mut flood, others) = (bed.narrow_stream(1, 3 * CAPACITY), bed.narrow_stream(2, 0).objects);
     flood.gateways.truncate(4);
@@ -354,8 +355,23 @@ fn an_order_that_waits_for_a_move_takes_no_place_in_its_gateways_window() {
     bed.run(secs(1), [&flood]);
     let [_, told] = bed.run(ms(1), [&flood, &one_call]);
     assert!(bed.tally(told).slowest > ms(25));
+    (bed.sim, quiet, others)
+}
 
-    let (sim, london) = (&mut bed.sim, ["lon1", "lon2", "lon3", "lon4", "lon5"]);
+#[test]
+fn a_slow_call_that_fills_a_small_window_gets_no_other_refused() {
+    let (ref mut sim, quiet, others) = a_window_of_one();
+    sim.slow_down("get", secs(1));
+    let get = Operation::Read(Call { method: "get".to_owned(), args: "{}".into() });
+    sim.begin_request(quiet, plain_request(&others[0], get));
+    write(sim, quiet, &others[1], "put", json!({"value": 1}));
+    assert_eq!(sim.core(quiet).unwrap().context().counters.held, 1);
+}
+
+#[test]
+fn an_order_that_waits_for_a_move_takes_no_place_in_its_gateways_window() {
+    let (ref mut sim, quiet, others) = a_window_of_one();
+    let london = ["lon1", "lon2", "lon3", "lon4", "lon5"];
     london.into_iter().for_each(|site| sim.pause(sim.node(site)));
     let order = sim.begin_move(quiet, &others[0], sim.site("lon1"));
     write(sim, quiet, &others[1], "put", json!({"value": 1}));
