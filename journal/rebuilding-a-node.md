@@ -69,3 +69,23 @@ A member also logs its trims, with its next entries, once they come to 256 KiB. 
 0.2.0 could not read that record, so it waits for `finish-upgrade`.
 
 After 1,500 overwrites of one value of 200 KB, with 105 to 288 MiB of log, followers now start in 38 to 40 MiB and serve in 43 to 49. They had started in 312 to 454.
+
+## Quicker again
+
+Two limits lay close together, so lifting either alone gained nothing. The receiver's store thread took 0.6 µs a row. And a page was charged 32 bytes for each row and 256 for each object, which for small objects is over twice what it sends.
+
+The same bed, with release builds in eight units, 2 million appends and a store of about 315 MiB. The other four nodes took 2,080 writes a second.
+
+| | Healthy after, s | Peak memory, MiB | Others' p99 in the median second, ms | In the worst |
+|---|---|---|---|---|
+| 0.2.0 | 5.7 · 4.9 · 5.9 | 518 to 533 | 65 to 99 | 132 · 133 · 167 |
+| As above | 4.8 · 4.4 · 4.0 | 288 to 314 | 8.0 to 9.5 | 13.2 · 10.0 · 8.5 |
+| Pages are paced by their bytes | 4.2 · 4.6 · 3.7 | 258 to 294 | 7.6 to 7.9 | 12.5 · 8.7 · 8.6 |
+| That, and two more threads write the tables of a checkpoint that follows closely on the last | 2.6 · 3.6 · 2.2 | 366 to 384 | 7.5 to 7.7 | 8.1 · 8.0 · 9.0 |
+| That, at half as much pace again. Not kept | 3.1 · 2.7 · 2.6 | 340 to 349 | 7.4 to 8.2 | 9.7 · 8.1 · 8.6 |
+| **As kept**, in a later sitting: the first checkpoint has those threads too, and no key is searched for among the tables | 1.9 · 1.9 · 2.3 | 352 to 385 | 7.7 to 8.2 | 8.9 · 8.7 · 8.2 |
+
+The first five rows ran in turn. The last is three rebuilds of one cluster, and its two changes were not timed apart. 0.2.0 took 6.0, 4.6 and 15.5 s beside it, but the host was busy then.
+Against the first row **it is 2.7 times as quick, where the aim was three.** The receiver's driver is now busy for 1.5 of the 1.9 s, decoding pieces and packing their rows.
+
+One thread still gathers the rows, since a thread for each shard would leave twenty small tables. Ordinary checkpoints get no more threads, which would take cores from requests.

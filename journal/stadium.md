@@ -57,6 +57,27 @@ Now an unanswered inventory gets its round trip first. The stories hold that des
 A node that only watches cannot know sooner, since an idle stream's proofs are 350 ms apart and may wait 200 ms at a distributor. A new leader could tell every node instead. That was not built:
 each handover would pay for it, and after a power cut every shard would write to every node.
 
+## With threads
+
+A release build in eight units, with 30 sites on 22 cores and runs of 10 s. Every buyer got a seat, the queue changed its owner, and no answer was wrong. The host was quiet for the small runs, and somewhat busy for the large.
+
+| Beyond the path, p50 and p99 in ms | HTTP/2 | HTTP/1.1 | WebSocket |
+|---|---|---|---|
+| **300 buyers**: a join | 3, 59 | 3, 27 | 3, 50 |
+| A hold | 1, 7 | 2, 371 | 1, 365 |
+| A change of the hall is seen | 37, 105 | 40, 230 | 46, 105 |
+| An admission is seen | 17, 814 | 23, 440 | 27, 464 |
+| **4,000 buyers**: a join | 4, 110 | 12, 75 | 4, 78 |
+| A hold | 2, 7 | 3, 15 | 2, 7 |
+| A change of the hall is seen | 17, 98 | 28, 101 | 19, 192 |
+| An admission is seen | 15, 740 | 10, 379 | 26, 507 |
+
+With a far busier host, the large runs' joins took 16 to 19 ms at p50, and their holds 26 to 43 at p99.
+The TypeScript program's joins took 104 and 336 ms with 100 buyers, and 1,587 and 2,001 with 500, path included. Its one thread is still the limit.
+
+**The neighbours' 50 ms was the generator's.** Their worst second had about that p99 with any number of buyers. The history showed calls to all sites ending late together, at 0.12, 0.22, 0.51 and 0.84 s.
+Those gaps double as the process's table of files does, which stops every thread that opens a socket. The generator now sizes that table at its start.
+
 ## Open
 
 - **The neighbours feel the rush.** Their near writes' p99 in the worst second before the loss was 9 to 50 ms with 300 buyers, and 105 to 274 with 4,000. Each node had one thread, and the generator was

@@ -56,3 +56,25 @@ E may gain a fifth, which one run cannot tell from noise, and was left out. A no
 
 As kept, clients that hold back got 16,000 to 17,300 answers in each second at 50,000 offered. The drill, run once at three times that, was **normal 1 s after the surge**, with no election by load alone.
 Its limit is now 1 s, not 5. It answered 6,900 to 15,900 a second, 63% of the capacity at the median, with a site lost midway. The rest of the core goes to refusals, so 90% is missed for plain clients that fill the gateways.
+
+## Why 90% is out of reach
+
+If a refusal costs `r` of an answer, a core that is offered three times its capacity answers `(1 - 3r) / (1 - r)` of it. So 90% needs `r` under 0.05, which is about 2 µs. Cheaper answers make it worse.
+
+One later run, on a busy machine, measured a capacity of 21,451. It answered 4,900 to 13,500 a second of the surge, **36% at the median**, and was normal 1 s after. **Load alone caused one election, so it failed.** That was not traced.
+A profile of such a flood:
+
+| | Share of the nodes' drivers |
+|---|---|
+| nghttp2, reading and writing frames, and the kernel's sends | About 30% |
+| Our heads, streams and responses | About 28% |
+| Reading the path, arguments and headers, which comes before the refusal | About 7% |
+| The core | About 25% |
+
+A request takes about 11 µs in HTTP, so `r` is about 0.25. nghttp2 and the kernel alone would make it 0.11, which allows 75%. None of these was built:
+
+| Option | Against it |
+|---|---|
+| Refuse before reading the path and the arguments | It saves a tenth of a refusal, for about ten points. It is the next thing to try |
+| Leave the excess unread | Answers would come seconds late, and the backlog would outlast the surge |
+| Reset streams, or close connections | Neither carries `Retry-After`, and clients may send again at once |

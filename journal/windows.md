@@ -91,7 +91,10 @@ My first two stories passed without the fix. One ring's effects end together, so
 ## An order takes no place
 
 Seed 23874111819391 at `e66c9609` refused a write through an almost idle gateway. Its window had opened with one place, an order to move took that, and a window grows only by a verdict.
-An order waits for a move and not for its shard's thread, so it now takes no place. The first guess was the owner's input gate, which also gives up after exactly 1 s. A call with a slow handler can still hold such a place, for 2 s at most.
+An order waits for a move and not for its shard's thread, so it now takes no place. The first guess was the owner's input gate, which also gives up after exactly 1 s.
+
+That was too narrow. Within the hour another seed refused a write that had waited 570 ms in a window with no verdict, on links that lost 15%. A slow handler does the same.
+So a window that has held at most 32 calls since its shard last spoke is now lifted after 400 ms of silence, before any is refused. A story shows that, and the seed itself could not be run again.
 
 ## Whole shards go to idle neighbours (`fba8bc66`)
 
