@@ -194,7 +194,7 @@ impl Owner<'_> {
         if serving.reads_version.is_some() {
             // Changes mean that the method writes in this build. Later turns have not seen them, so
             // they are dropped.
-            return match changes == Changes::default() && !is_postponed {
+            return match changes.is_empty() && !is_postponed {
                 true => self.conclude(object, serving, result, None),
                 false => {
                     self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild))

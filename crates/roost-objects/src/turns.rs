@@ -328,7 +328,7 @@ impl Owner<'_> {
     ) -> Option<Applied> {
         let (fills, was_empty) = (changes.fills(), object.header.schema.is_none());
         let Changes { delete, rows, timers, messages, effects, events, answered_by } = changes;
-        events.into_iter().for_each(|event| self.state.broadcasts.add(&object.key, event));
+        events.iter().for_each(|event| self.state.broadcasts.add(&object.key, event));
         let edits = !was_empty && (delete || !rows.is_empty() || !timers.is_empty());
         let sends = !messages.is_empty() || !effects.is_empty();
         rise_to_floor(&self.txn, object);

@@ -272,6 +272,7 @@ pub(crate) fn encode_reply(result: &impl Serialize) -> Result<EncodedResult, Str
     Ok(EncodedResult { json, ending: Ending::Result })
 }
 
+#[inline]
 fn result_json(result: &impl Serialize) -> Bytes {
     let json = to_json_within(result, limits::RESULT_BYTES);
     limits::enforce(json.len(), limits::RESULT_BYTES, "a turn may return");

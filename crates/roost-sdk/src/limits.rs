@@ -87,10 +87,16 @@ impl Failure {
 }
 
 /// Ends the turn if `used` bytes are over `limit`.
+#[inline]
 pub(crate) fn enforce(used: usize, limit: usize, what: &str) {
     if used > limit {
-        end_turn(Failure::TooLarge(format!("{what} at most {limit} bytes")));
+        end_as_too_large(limit, what);
     }
+}
+
+#[cold]
+fn end_as_too_large(limit: usize, what: &str) -> ! {
+    end_turn(Failure::TooLarge(format!("{what} at most {limit} bytes")))
 }
 
 pub(crate) fn enforce_tasks(count: usize) {

@@ -291,13 +291,21 @@ pub struct Changes {
     pub timers: BTreeMap<String, Option<Timer>>,
     pub messages: Vec<Message>,
     pub effects: Vec<Effect>,
-    /// They are not stored, and by themselves raise no version.
-    pub events: Vec<Event>,
+    /// They are not stored, and by themselves raise no version. A `Vec` would be larger, and every
+    /// turn moves this several times.
+    pub events: Box<[Event]>,
     /// The work whose callback answers the turn's caller.
     pub answered_by: Option<StartedWork>,
 }
 
 impl Changes {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        let Self { delete, rows, timers, messages, effects, events, answered_by: _ } = self;
+        let stores = *delete || !rows.is_empty() || !timers.is_empty();
+        !stores && messages.is_empty() && effects.is_empty() && events.is_empty()
+    }
+
     /// When the timer `name` is to make `call` again, if that is all that changes.
     pub fn only_repeats(&self, name: &str, call: &Call) -> Option<Timestamp> {
         let Self { delete, rows, timers, messages, effects, .. } = self;

@@ -199,6 +199,7 @@ pub struct FiledKey<'a> {
 }
 
 impl FiledKey<'_> {
+    #[inline]
     pub fn write(self, rows: &mut RowWriter<'_, '_>, answer: &Answer) {
         let Self { key, id, fingerprint } = self;
         if let Some(earlier) = key.earlier.filter(|earlier| earlier.id != id) {

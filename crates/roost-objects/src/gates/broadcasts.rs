@@ -51,22 +51,26 @@ impl Broadcasts {
         self.topics.entry(name).or_default().nodes.insert(node, now + LISTENING_LASTS);
     }
 
-    pub fn add(&mut self, object: &ObjectKey, Event { topic, json }: Event) {
-        let (name, bytes) = ((object.clone(), topic), json.len() + OVERHEAD_BYTES);
+    pub fn add(&mut self, object: &ObjectKey, Event { topic, json }: &Event) {
+        let (name, bytes) = ((object.clone(), topic.clone()), json.len() + OVERHEAD_BYTES);
         let topic = self.topics.get_mut(&name).filter(|it| it.bytes + bytes <= BROADCAST_BYTES);
         let Some(topic) = topic else { return };
         topic.bytes += bytes;
-        topic.events.push_back((None, json));
+        topic.events.push_back((None, json.clone()));
         self.busy.insert(name);
     }
 
+    #[inline]
     pub fn flush(&mut self, txn: &mut Txn<'_>) {
+        if !self.topics.is_empty() || !self.busy.is_empty() {
+            self.send_due(txn);
+        }
+    }
+
+    fn send_due(&mut self, txn: &mut Txn<'_>) {
         let (now, committed) = (txn.cx.now.instant, txn.log().committed());
         let Self { topics, busy, batches, wake_at, swept } = self;
         *wake_at = None;
-        if topics.is_empty() {
-            return busy.clear();
-        }
         if now >= *swept + LISTENING_LASTS {
             *swept = now;
             topics.retain(|_, topic| topic.nodes.values().any(|&until| now < until));

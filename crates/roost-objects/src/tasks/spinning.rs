@@ -46,7 +46,7 @@ impl Tasks<'_, '_> {
         changes: &mut Changes,
     ) -> ChainStep {
         let is_idle = task.is_only_repeated_by(changes);
-        if !is_idle && *changes != Changes::default() {
+        if !is_idle && !changes.is_empty() {
             // The turn may have given them work.
             object.chains.iter_mut().for_each(|chain| chain.is_idle = false);
         }

@@ -324,7 +324,7 @@ fn waiting_for(path: &str, caller: &Caller) -> Failure {
     if is_work(caller) { Gaps::failure_at(path) } else { Failure::NoSuchMethod }
 }
 
-#[inline]
+#[inline(always)]
 fn check_call(
     class: &'static str,
     method: &MethodDefinition,
@@ -401,7 +401,7 @@ fn run_turn(
     // A message's result may go to a callback, which may store it. That of a writing method is kept
     // under its key, and would outlast the deploy.
     let is_reply = matches!(caller, Caller::Object(_));
-    let passes_it_on = || is_reply || !method.read_only || changes != Changes::default();
+    let passes_it_on = || is_reply || !method.read_only || !changes.is_empty();
     if let Some(path) = draft.guard.met().filter(|_| passes_it_on()) {
         return Err(waiting_for(path, caller));
     }

@@ -19,6 +19,7 @@ const ENVELOPE_BYTES: usize = 64;
 pub struct Draft {
     stored: Arc<dyn Rows>,
     changes: RefCell<Changes>,
+    events: RefCell<Option<Vec<Event>>>,
     read_bytes: Cell<usize>,
     written_bytes: Cell<usize>,
     broadcast_bytes: Cell<usize>,
@@ -34,6 +35,7 @@ impl Draft {
         Self {
             stored,
             changes,
+            events: RefCell::default(),
             read_bytes,
             written_bytes,
             broadcast_bytes,
@@ -43,14 +45,19 @@ impl Draft {
         }
     }
 
+    #[inline]
     pub(crate) fn take_changes(&self) -> Changes {
+        if let Some(events) = self.events.take() {
+            self.changes.borrow_mut().events = events.into();
+        }
         self.changes.take()
     }
 
     /// What this turn has made of the row, if it has written or removed it.
+    #[inline]
     pub(super) fn written(&self, key: &[u8]) -> Option<Option<Bytes>> {
         let changes = self.changes.borrow();
-        changes.rows.get(key).cloned().or(changes.delete.then_some(None))
+        changes.rows.get(key).cloned().or_else(|| changes.delete.then_some(None))
     }
 
     /// The row as it was when the turn began.
@@ -124,7 +131,7 @@ impl Draft {
             limits::BROADCAST_BYTES,
             "a turn may broadcast",
         );
-        self.changes.borrow_mut().events.push(event);
+        self.events.borrow_mut().get_or_insert_default().push(event);
     }
 
     fn assert_may_store(&self) {
