@@ -22,7 +22,7 @@ use crate::class::{
 use crate::ordered::Ordered;
 use crate::runtime::{Call, Invocation, MethodKind, Timer};
 use crate::state::{Draft, Field, FieldType};
-use crate::{Cell, Failure, Table, limits};
+use crate::{Caller, Cell, Failure, Table, limits};
 
 /// No method of a tenant's can have this name.
 const METHOD: &str = "~presence";
@@ -187,7 +187,9 @@ impl<'a> Presence<'a> {
         }
         limits::enforce(args.len(), limits::VISITOR_BYTES, "a visitor's arguments may take");
         let sorted = to_json(&Ordered(&parse::<Value>(args.as_bytes())?));
-        let name = format!("{method}{}", String::from_utf8_lossy(&sorted));
+        // The method may judge its caller, so no user rides on another's visit.
+        let user = if let Caller::User(user) = self.invocation.caller { user } else { "" };
+        let name = format!("{method}{}{user}", String::from_utf8_lossy(&sorted));
         let visitor = match self.visitors.get(&name) {
             Some(visitor) => visitor,
             None => match run(&Call { method, args: args.clone().into() })? {

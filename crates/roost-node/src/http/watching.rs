@@ -70,7 +70,9 @@ impl Watching {
             Ok(_) => {}
             Err(_) => watcher.assume_stalled(),
         }
-        watcher.start_after(seen);
+        // Events and visits have no versions.
+        let has_versions = !matches!(kind, MethodKind::Topic | MethodKind::Join { .. });
+        watcher.start_after(seen.filter(|_| has_versions));
         Ok(Self { watcher, authorized_at: 0, permit })
     }
 

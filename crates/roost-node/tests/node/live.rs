@@ -1,12 +1,16 @@
 //! The Rust client follows lists, listens and attends.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use roost_client::{Client, Listener, Placement, Protocol};
 use roost_sdk::{App, Class, Events, List, ListPage, Refusal, State, Turn, class};
 use rustix::process::Signal;
 use serde_json::json;
+use tokio::time::timeout;
 
 use crate::cluster::{Cluster, eventually};
+use crate::streams;
 use crate::tokens::{bearing, production};
 
 #[derive(State)]
@@ -193,6 +197,17 @@ async fn visitors_leave_with_their_connection_or_their_gateway_and_outlast_a_del
     until_present(&observer, &["cy"]).await;
     drop(cy);
     until_present(&observer, &[]).await;
+}
+
+#[tokio::test]
+async fn a_version_that_a_client_has_seen_holds_up_no_topic_and_no_visit() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client(1).with("last-event-id", 1000);
+    for path in ["r@a/numbers", "r@a/join?user=ann"] {
+        let mut events =
+            streams::Events::at(&client, &format!("/v1/objects/room/{path}"), "").await;
+        assert!(timeout(Duration::from_secs(60), events.next()).await.unwrap().is_some());
+    }
 }
 
 #[tokio::test]

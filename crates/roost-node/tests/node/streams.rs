@@ -25,11 +25,12 @@ impl Events {
     }
 
     pub async fn accepting(client: &Client, call: &str, parameters: &str) -> Self {
-        let (client, path) = (
-            client.with("accept", format!("text/event-stream{parameters}")),
-            format!("/v1/objects/counter/{call}"),
-        );
-        let response = client.open("GET", &path, Bytes::new()).await;
+        Self::at(client, &format!("/v1/objects/counter/{call}"), parameters).await
+    }
+
+    pub async fn at(client: &Client, path: &str, parameters: &str) -> Self {
+        let client = client.with("accept", format!("text/event-stream{parameters}"));
+        let response = client.open("GET", path, Bytes::new()).await;
         assert_eq!(response.headers()["content-type"], "text/event-stream");
         let (head, body) = response.into_parts();
         Self { headers: head.headers, body, unread: String::new() }

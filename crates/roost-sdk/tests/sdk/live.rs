@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use roost_sdk::presence::{Lease, Step};
 use roost_sdk::testing::World;
-use roost_sdk::{App, Cell, Class, Events, Failure, List, ListPage, Refusal, State, Turn, class};
+use roost_sdk::{
+    App, Caller, Cell, Class, Events, Failure, List, ListPage, Refusal, State, Turn, class,
+};
 
 #[derive(State)]
 struct Room {
@@ -46,6 +48,11 @@ impl Room {
     #[roost(user = user, on_leave = left)]
     pub fn join(&mut self, turn: &mut Turn<Self>, user: String) -> Result<(), No> {
         self.note(turn, format!("+{user}"))
+    }
+
+    #[roost(users, on_leave = left)]
+    pub fn knock(&mut self, turn: &mut Turn<Self>, user: String) -> Result<(), No> {
+        if *turn.caller() == Caller::User(user) { Ok(()) } else { Err(No::Locked) }
     }
 
     #[roost(internal)]
@@ -116,6 +123,14 @@ fn nobody_joins_as_another_or_by_a_plain_call_or_if_refused() {
     let world = world();
     world.call("r", Room::CALL.lock(true)).unwrap();
     let refusal = world.attend("r", Room::CALL.join("ann")).err().unwrap();
+    assert_eq!(refusal.refusal(), Some("locked"));
+}
+
+#[test]
+fn the_method_judges_each_user_though_their_arguments_are_the_same() {
+    let world = world();
+    world.user("ann").attend("r", Room::CALL.knock("ann")).unwrap();
+    let refusal = world.user("bob").attend("r", Room::CALL.knock("ann")).err().unwrap();
     assert_eq!(refusal.refusal(), Some("locked"));
 }
 
