@@ -39,9 +39,9 @@ impl Room {
         Events::default()
     }
 
-    #[roost(transient)]
-    pub fn say(&self, turn: &mut Turn<Self>, number: u64) {
-        turn.broadcast(Self::CALL.numbers(), &number);
+    /// It writes, since a transient method would broadcast again if its gateway repeated it.
+    pub fn say(&mut self, turn: &mut Turn<Self>) {
+        turn.broadcast(Self::CALL.numbers(), &(self.log.push(&String::new()) + 1));
     }
 
     #[roost(user = user, on_leave = left)]
@@ -134,7 +134,7 @@ async fn say_until_heard(client: &Client, listeners: &mut [(Listener<u64>, u64)]
     let say = async {
         loop {
             *said += 1;
-            client.object("room", "r@a").call::<()>("say", &json!({"number": said})).await.unwrap();
+            client.object("room", "r@a").call::<()>("say", &()).await.unwrap();
         }
     };
     tokio::select! { _ = join_all(hear) => {}, () = say => {} }

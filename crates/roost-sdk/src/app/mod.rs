@@ -18,8 +18,7 @@ use crate::class::{ClassDefinition, EncodedResult, MethodDefinition};
 use crate::edge::{self, Edge, Objects, Route, Router};
 use crate::effect::{Attempt, EffectHandlers, panic_message};
 use crate::runtime::{
-    self, Access, Changes, ClassInfo, Classes, Completion, Ending, Invocation, MethodInfo,
-    MethodKind,
+    self, Access, ClassInfo, Classes, Completion, Ending, Invocation, MethodInfo, MethodKind,
 };
 use crate::shape::{Carried, ClassShape, Declared, Description, Gaps, Manifest};
 use crate::state::{Draft, Guard, Unreadable};
