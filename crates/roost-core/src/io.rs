@@ -12,10 +12,10 @@ use roost_sdk::runtime::{Call, Caller, Failure, Rows};
 use roost_storage::{DiskEvent, DiskTask};
 use roost_types::cluster::ClusterMap;
 use roost_types::ids::{MoveNumber, NodeId, ObjectKey, ShardId, Version};
-use roost_types::request::{Operation, Request, Response};
+use roost_types::request::{Answer, Operation, Request, Response, Timing};
 use roost_types::time::Instant;
 pub use roost_types::wire::broadcast::{Broadcast, LISTENING_LASTS};
-use roost_types::wire::snapshot::Delta;
+use roost_types::wire::snapshot::{Delta, Origin};
 pub use roost_types::wire::{Address, PeerMessage, Priority};
 
 /// The driver's name for a client's request or watch. Its two highest bits are never both set.
@@ -47,6 +47,8 @@ pub enum Input {
     Rest(ObjectKey),
     Unfollow(ObjectKey),
     Peer(NodeId, PeerMessage),
+    /// What came of an [`Output::PeerRead`].
+    PeerRead(Box<PeerRead>),
     /// The connection to this node broke or was refused. A hint only: silence has no such sign.
     LinkDown(NodeId),
     Disk(DiskEvent),
@@ -84,6 +86,8 @@ pub enum Output {
     Broadcast(Box<Broadcast>),
     /// May be lost, delayed, repeated or reordered, but reaches one start of the peer at most.
     Send(NodeId, PeerMessage),
+    /// Only after [`Node::lend_reads`](crate::Node::lend_reads).
+    PeerRead(Box<PeerRead>),
     Disk(DiskTask),
     RunEffect(EffectRun),
 }
@@ -125,4 +129,31 @@ pub(crate) struct ServedCopy {
     pub moves: MoveNumber,
     pub rows: Arc<dyn Rows>,
     pub fresh_until: Instant,
+}
+
+/// Another node's read of a busy shard, which the driver is to have a [`LocalReader`](crate::snapshot::LocalReader) try.
+pub struct PeerRead {
+    pub asker: PeerAsker,
+    pub request: Request,
+    /// With `None` the core answers it.
+    pub answer: Option<LocalAnswer>,
+}
+
+#[derive(Clone, Copy)]
+pub struct PeerAsker {
+    pub(crate) gateway: NodeId,
+    pub(crate) id: u64,
+    pub(crate) follows_owner: bool,
+}
+
+pub struct LocalAnswer {
+    pub(crate) answer: Answer,
+    pub(crate) origin: Origin,
+    pub(crate) timing: Timing,
+}
+
+impl From<LocalAnswer> for Response {
+    fn from(LocalAnswer { answer, origin, timing }: LocalAnswer) -> Self {
+        Self { answer: Ok(answer), owner: origin.owner, read_by: None, timing }
+    }
 }

@@ -103,6 +103,11 @@ impl Node {
         self.snapshots.lends_keeper = true;
     }
 
+    /// For a driver with client threads: from now on it gets [`Output::PeerRead`]s.
+    pub fn lend_reads(&mut self) {
+        self.snapshots.lends_reads = true;
+    }
+
     /// To be called after either kind of flush.
     pub fn take_keeper_job(&mut self) -> Option<KeeperJob> {
         self.snapshots.keeper_job.take()
@@ -151,6 +156,7 @@ impl Node {
                     shards.on_message(cx, from, message);
                 }
             }
+            Input::PeerRead(read) => snapshots.on_peer_read(cx, out, *read),
             Input::LinkDown(peer) => router.on_link_down(cx, peer),
             Input::Disk(event) => {
                 shards.on_disk(cx, event);

@@ -54,7 +54,7 @@ pub(crate) struct Shared {
     /// The numbers that runs of `roost drain` drew for themselves.
     pub drains: Mutex<BTreeSet<u64>>,
     pub client_threads: Arc<ClientThreads>,
-    local_reads: Arc<LocalReads>,
+    pub local_reads: Arc<LocalReads>,
     pub tenant: Tenant,
     pub metrics: Metrics,
     pub started: Timestamp,

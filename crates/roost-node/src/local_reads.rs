@@ -1,4 +1,5 @@
-//! Snapshot reads that a client thread answers itself, with no hand-off to the core.
+//! Snapshot reads that a client thread answers itself, with no hand-off to the core. The threads also
+//! answer other nodes' reads of busy shards.
 //!
 //! A read calls the tenant's code and the store, and either may never return. So the thread steps out of
 //! its runtime to answer a batch, and if one read holds it up, a watchdog starts another thread on the
@@ -8,16 +9,17 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::Pin;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 use std::{io, thread};
 
 use parking_lot::{Mutex, MutexGuard};
-use roost_core::request::{Request, Response};
-use roost_core::snapshot::{LocalMiss, LocalReader, Moment, RETRY_AFTER};
+use roost_core::io::{Input, LocalAnswer, PeerAsker, PeerRead};
+use roost_core::request::Request;
+use roost_core::snapshot::{LONGEST_AHEAD, LocalMiss, LocalReader, LocalTry, Moment, RETRY_AFTER};
 use roost_core::time::Instant;
 use roost_sdk::runtime::Invocation;
 use tokio::runtime::Runtime;
@@ -36,11 +38,16 @@ use crate::{Handle, clock, crash};
 /// its sockets.
 const LONGEST_BATCH: Duration = Duration::from_millis(2);
 /// No more reads than this wait on one thread for their versions, since each is tried again and again.
-const MOST_AHEAD: usize = 256;
+const MOST_AHEAD: usize = 512;
+/// They are tried this often even if no shard advances, so that their waits end.
+const RETRY_AT_LEAST_EVERY: Duration = Duration::from_millis(10);
+/// Other nodes' reads go to the threads in turn, up to this many at once.
+const PEER_READS_AT_ONCE: usize = 32;
 
 pub struct LocalReads {
     threads: Box<[ClientThread]>,
     slow: SlowReads,
+    peer_batches: AtomicUsize,
     watchdog: OnceLock<thread::Thread>,
     /// The watchdog ticks only while reads come, so an idle node pays nothing for it.
     watchdog_asleep: AtomicBool,
@@ -57,9 +64,11 @@ struct Queue {
     /// The first of those is being answered.
     is_running: bool,
     /// Each with its response, or with `None` if it is for the core.
-    ended: Vec<(Read, Option<Response>)>,
+    ended: Vec<(Read, Option<LocalAnswer>)>,
     /// Those whose versions are about to reach the node.
-    ahead: Vec<Read>,
+    ahead: VecDeque<Read>,
+    /// When those were last tried, and the count of the shards' advances then.
+    retried: (Instant, u32),
     /// How many have begun.
     begun: u64,
     /// How many threads have been replaced. One that finds this changed must end.
@@ -72,8 +81,13 @@ struct Read {
     node: Handle,
     /// Shared, so that the core can be given it while a thread is stuck in it.
     request: Arc<Request>,
-    asker: Asker,
+    asker: ReadAsker,
     ahead_since: Option<Instant>,
+}
+
+enum ReadAsker {
+    Client(Asker),
+    Peer(PeerAsker),
 }
 
 impl LocalReads {
@@ -81,8 +95,8 @@ impl LocalReads {
     pub fn start(runtimes: Vec<Runtime>) -> io::Result<Arc<Self>> {
         let thread = |runtime| ClientThread { runtime, queue: Mutex::default() };
         let threads = runtimes.into_iter().map(thread).collect();
-        let (slow, watchdog, watchdog_asleep) = Default::default();
-        let reads = Arc::new(Self { threads, slow, watchdog, watchdog_asleep });
+        let (slow, peer_batches, watchdog, watchdog_asleep) = Default::default();
+        let reads = Arc::new(Self { threads, slow, peer_batches, watchdog, watchdog_asleep });
         if !reads.threads.is_empty() {
             let watched = Arc::clone(&reads);
             let builder = thread::Builder::new().name("read-watchdog".into());
@@ -95,14 +109,19 @@ impl LocalReads {
 
     /// Called by a task of that client thread.
     pub fn add(&self, number: usize, node: &Handle, request: Request, asker: Asker) {
-        let mut queue = self.threads[number].queue.lock();
-        queue.waiting.push_back(Read {
-            node: node.clone(),
-            request: Arc::new(request),
-            asker,
-            ahead_since: None,
-        });
-        queue.waker.take().into_iter().for_each(Waker::wake);
+        self.threads[number].queue.lock().add(node, request, ReadAsker::Client(asker));
+    }
+
+    /// Called by the driver.
+    pub fn add_from_peers(&self, node: &Handle, reads: &mut Vec<PeerRead>) {
+        let mut reads = reads.drain(..);
+        while reads.len() > 0 {
+            let number = self.peer_batches.fetch_add(1, SeqCst) % self.threads.len();
+            let mut queue = self.threads[number].queue.lock();
+            for PeerRead { asker, request, .. } in reads.by_ref().take(PEER_READS_AT_ONCE) {
+                queue.add(node, request, ReadAsker::Peer(asker));
+            }
+        }
     }
 
     fn spawn(self: &Arc<Self>, number: usize) -> io::Result<()> {
@@ -140,14 +159,16 @@ impl LocalReads {
         let (moment, mut now) = (reader.begin_batch(clock::now), clock::instant());
         let batch_ends = now + LONGEST_BATCH;
         while let Some(moment) = moment.filter(|_| now < batch_ends)
-            && let Some(Read { request, ahead_since, .. }) = queue.waiting.front()
+            && let Some(Read { request, asker, ahead_since, .. }) = queue.waiting.front()
         {
-            let (request, ahead_for) = (Arc::clone(request), ahead_since.map(|since| now - since));
+            let (request, is_for_peer) = (Arc::clone(request), matches!(asker, ReadAsker::Peer(_)));
+            let this_try =
+                LocalTry { is_for_peer, ahead_for: ahead_since.map(|since| now - since) };
             (queue.is_running, queue.begun) = (true, queue.begun + 1);
             let (response, is_slow) = MutexGuard::unlocked(&mut queue, || {
                 let stopwatch = Stopwatch::start(now);
                 let response = match self.slow.allows(node, &request, now) {
-                    true => answer(node, reader, moment, &request, ahead_for),
+                    true => answer(node, reader, moment, &request, this_try),
                     false => Err(LocalMiss::ForCore),
                 };
                 now = clock::instant();
@@ -164,10 +185,13 @@ impl LocalReads {
             queue.is_running = false;
             if matches!(response, Err(LocalMiss::Ahead)) && queue.ahead.len() < MOST_AHEAD {
                 read.ahead_since.get_or_insert(now);
-                queue.ahead.push(read);
+                queue.ahead.push_back(read);
             } else {
                 queue.ended.push((read, response.ok()));
             }
+        }
+        if moment.is_some() {
+            queue.put_off_retries(now);
         }
         queue.leave_to_core();
         true
@@ -201,6 +225,24 @@ impl LocalReads {
 }
 
 impl Queue {
+    fn add(&mut self, node: &Handle, request: Request, asker: ReadAsker) {
+        let (node, request) = (node.clone(), Arc::new(request));
+        self.waiting.push_back(Read { node, request, asker, ahead_since: None });
+        self.waker.take().into_iter().for_each(Waker::wake);
+    }
+
+    /// After a long round of the driver, more reads come due together than fit in a batch. They wait for
+    /// the next, since that driver has no time for them.
+    fn put_off_retries(&mut self, now: Instant) {
+        let may_wait =
+            |read: &mut Read| read.ahead_since.is_some_and(|it| now - it < LONGEST_AHEAD);
+        while self.ahead.len() < MOST_AHEAD
+            && let Some(read) = self.waiting.pop_back_if(may_wait)
+        {
+            self.ahead.push_front(read);
+        }
+    }
+
     fn leave_to_core(&mut self) {
         self.ended.extend(self.waiting.drain(..).map(|read| (read, None)));
     }
@@ -214,19 +256,30 @@ fn poll_for_reads(
 ) -> Poll<Handle> {
     let ended = std::mem::take(&mut queue.lock().ended);
     for (Read { node, request, asker, .. }, response) in ended {
-        match response {
-            Some(response) => asker.answer(response),
-            None => node.hand_to_core(Arc::unwrap_or_clone(request), asker),
+        match (asker, response) {
+            (ReadAsker::Client(asker), Some(answer)) => asker.answer(answer.into()),
+            (ReadAsker::Client(asker), None) => {
+                node.hand_to_core(Arc::unwrap_or_clone(request), asker)
+            }
+            (ReadAsker::Peer(asker), answer) => {
+                let read = PeerRead { asker, request: Arc::unwrap_or_clone(request), answer };
+                node.input(Input::PeerRead(read.into()));
+            }
         }
     }
     let mut queue = queue.lock();
-    if !queue.ahead.is_empty() {
+    while let Some(first) = queue.ahead.front() {
         // The runtime rounds a timer up to its next millisecond.
         let timer = retry.get_or_insert_with(|| Box::pin(tokio::time::sleep(RETRY_AFTER / 2)));
-        if timer.as_mut().poll(cx).is_ready() {
-            let Queue { waiting, ahead, .. } = &mut *queue;
-            waiting.extend(ahead.drain(..));
-            *retry = None;
+        if timer.as_mut().poll(cx).is_pending() {
+            break;
+        }
+        *retry = None;
+        let (now, advances) = (clock::instant(), first.node.shared().views.advances());
+        let Queue { waiting, ahead, retried, .. } = &mut *queue;
+        if advances != retried.1 || now - retried.0 >= RETRY_AT_LEAST_EVERY {
+            *retried = (now, advances);
+            waiting.append(ahead);
         }
     }
     let node = queue.waiting.front().map(|read| read.node.clone());
@@ -240,14 +293,14 @@ fn answer(
     reader: &mut LocalReader,
     moment: Moment,
     request: &Request,
-    ahead_for: Option<Duration>,
-) -> Result<Response, LocalMiss> {
+    this_try: LocalTry,
+) -> Result<LocalAnswer, LocalMiss> {
     let call = request.operation.call().ok_or(LocalMiss::ForCore)?;
     let work = MethodCall(&request.object, call, &request.caller);
     if !node.shared().build.is_admitted() || node.shared().blocks.find(&work).is_some() {
         return Err(LocalMiss::ForCore);
     }
-    reader.answer(moment, request, ahead_for, |invocation: Invocation<'_>, deployed| {
+    reader.answer(moment, request, this_try, |invocation: Invocation<'_>, deployed| {
         if deployed.is_some()
             && node.shared().releases.over_quota(request.object.tenant()).is_some()
         {

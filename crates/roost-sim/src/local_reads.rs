@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use roost_core::ids::NodeId;
-use roost_core::io::Input;
-use roost_core::request::{Operation, Request, Response};
-use roost_core::snapshot::{LocalMiss, RETRY_AFTER};
+use roost_core::io::{Input, LocalAnswer, PeerRead};
+use roost_core::request::{Operation, Request};
+use roost_core::snapshot::{LocalMiss, LocalTry, RETRY_AFTER};
 
 use crate::Sim;
 use crate::flaws::Build;
@@ -17,13 +17,17 @@ use crate::machine::Arrival;
 impl Sim {
     /// Returns the arrival, unless it is a read that a client thread has answered.
     pub(crate) fn unless_read_locally(&mut self, id: NodeId, arrival: Arrival) -> Option<Arrival> {
+        if let Arrival::PeerRead(read, ahead_since) = arrival {
+            return self.read_for_peer(id, read, ahead_since);
+        }
         let Arrival::Input(input) = &arrival else { return Some(arrival) };
         let Input::Request(client, request) = &**input else { return Some(arrival) };
         let ahead_since = self.process(id).and_then(|it| it.reads_ahead.remove(client));
-        match self.read_locally(id, request, ahead_since) {
+        let ahead_for = ahead_since.map(|since| self.now - since);
+        match self.read_locally(id, request, LocalTry { is_for_peer: false, ahead_for }) {
             Some(Ok(response)) => {
                 self.tally.note("snapshot reads on client threads");
-                self.on_response(*client, response);
+                self.on_response(*client, response.into());
             }
             Some(Err(LocalMiss::Ahead)) => {
                 let since = ahead_since.unwrap_or(self.now);
@@ -33,6 +37,26 @@ impl Sim {
             Some(Err(LocalMiss::ForCore)) | None => return Some(arrival),
         }
         None
+    }
+
+    fn read_for_peer(
+        &mut self,
+        id: NodeId,
+        mut read: Box<PeerRead>,
+        ahead_since: Option<Duration>,
+    ) -> Option<Arrival> {
+        let ahead_for = ahead_since.map(|since| self.now - since);
+        let tried = self.read_locally(id, &read.request, LocalTry { is_for_peer: true, ahead_for });
+        if let Some(Err(LocalMiss::Ahead)) = tried {
+            self.deliver_after(
+                RETRY_AFTER,
+                id,
+                Arrival::PeerRead(read, ahead_since.or(Some(self.now))),
+            );
+            return None;
+        }
+        read.answer = tried.and_then(Result::ok);
+        Some(Input::PeerRead(read).into())
     }
 
     /// For the reads that came while the node was paused, as far as no peer's packet came before them.
@@ -53,8 +77,8 @@ impl Sim {
         &mut self,
         id: NodeId,
         request: &Request,
-        ahead_since: Option<Duration>,
-    ) -> Option<Result<Response, LocalMiss>> {
+        this_try: LocalTry,
+    ) -> Option<Result<LocalAnswer, LocalMiss>> {
         let Operation::SnapshotRead { call, .. } = &request.operation else { return None };
         let is_kept_off = self.slow_methods.contains_key(&call.method)
             || self.blocked_methods.get(&id) == Some(&&*call.method);
@@ -66,8 +90,7 @@ impl Sim {
         let process = machine.process.as_mut().filter(|process| !process.paused)?;
         let moment = process.reader.begin_batch(|| machine.clock.read(self.now))?;
         let build = Build { classes: &*process.classes, flaw: process.flaw };
-        let ahead_for = ahead_since.map(|since| self.now - since);
-        let response = process.reader.answer(moment, request, ahead_for, |call, deployed| {
+        let response = process.reader.answer(moment, request, this_try, |call, deployed| {
             Some((deployed.unwrap_or(&build).invoke(call), Duration::ZERO))
         });
         process.reader.end_batch();

@@ -9,7 +9,7 @@ use roost_core::cadence::Cadence;
 use roost_core::cluster::{ClusterMap, NodeState};
 use roost_core::codec::MAX_FRAME_BYTES;
 use roost_core::ids::{ClusterId, Incarnation, NodeId};
-use roost_core::io::{Agreement, ClientId, Input, Lifespans, Output, PeerMessage};
+use roost_core::io::{Agreement, ClientId, Input, Lifespans, Output, PeerMessage, PeerRead};
 use roost_core::runner::Report;
 use roost_core::snapshot::{KeeperJob, KeeperReport, LocalReader};
 use roost_core::storage::{Disk, DiskTask, MemoryDisk};
@@ -111,6 +111,8 @@ pub enum Arrival {
     SlowTurn(Box<FinishedTurn>),
     Report(Box<Report>),
     Keeper(Box<KeeperReport>),
+    /// For a client thread, with when it was first found to be ahead.
+    PeerRead(Box<PeerRead>, Option<Duration>),
     Watch(Box<WatchInput>),
 }
 
@@ -152,6 +154,7 @@ impl Process {
                     work.hand_offs += 2;
                     self.node.on_keeper_report(now, *report);
                 }
+                Arrival::PeerRead(..) => unreachable!("a client thread takes it first"),
                 Arrival::SlowTurn(turn) => self.node.finish_turn(now, *turn),
                 Arrival::Watch(input) => self.watches.handle(now.instant, &*self.classes, *input),
                 Arrival::Packet { from, bytes, .. } => {
@@ -247,6 +250,7 @@ impl Sim {
         });
         setting.into_iter().for_each(|setting| node.carry_on_time(setting));
         let runners = node.take_runners(self.shard_threads);
+        node.lend_reads();
         if !runners.is_empty() {
             node.lend_keeper();
         }
@@ -484,6 +488,9 @@ impl Sim {
                 Output::Respond(client, response) => self.on_response(client, response),
                 Output::Broadcast(batch) => self.broadcasts.push((id, *batch)),
                 Output::Send(to, message) => messages.push((to, message)),
+                Output::PeerRead(read) => {
+                    self.deliver_after(us(20), id, Arrival::PeerRead(read, None))
+                }
                 Output::Disk(task) => self.start_writing(id, task),
                 Output::RunEffect(run) => self.run_effect(id, run),
             }

@@ -5,7 +5,9 @@ use std::time::Duration;
 use roost_raft::Shards;
 use roost_types::cluster::Slot;
 use roost_types::ids::{NodeId, ObjectKey, ShardId};
-use roost_types::request::{Answer, Location, Outcome, Problem, Response, Timing};
+use roost_types::request::{
+    Answer, Location, Operation, Outcome, Problem, Request, Response, Timing,
+};
 use roost_types::wire::Address;
 use roost_types::wire::snapshot::{Origin, RegionalAnswer, RegionalRead, SnapshotMessage};
 use roost_types::{Code, Context, PreparedTurn, TurnResult};
@@ -17,7 +19,7 @@ use super::members::Members;
 use super::published::AnsweredRead;
 use super::reads::{Read, Reader};
 use super::turns::{ServableState, SnapshotTicket, can_run};
-use crate::io::Watch;
+use crate::io::{LocalAnswer, Output, PeerAsker, PeerRead, Watch};
 use crate::outbox::Outbox;
 use crate::route::Router;
 
@@ -125,10 +127,10 @@ impl Snapshots {
     /// Counts the reads that client threads have answered since the last call.
     pub fn count_local_reads(&mut self, cx: &mut Context, shards: &Shards) {
         let answered = std::mem::take(&mut *self.views.answered.lock());
-        cx.counters.snapshot_reads_local += answered.len() as u64;
-        cx.counters.snapshot_reads_on_client_threads += answered.len() as u64;
         self.regions.follow(&cx.map);
-        for AnsweredRead { object, location, was_ahead } in answered {
+        for AnsweredRead { object, location, is_for_peer, was_ahead } in answered {
+            cx.counters.snapshot_reads_local += u64::from(!is_for_peer);
+            cx.counters.snapshot_reads_on_client_threads += u64::from(!is_for_peer);
             match own_shard(shards, Some(location)) {
                 Some(shard) => {
                     self.count_member_read(cx, shards, shard, &object);
@@ -177,16 +179,28 @@ impl Snapshots {
         (is_nearer && (holder == cx.me || router.is_responsive(cx, holder))).then_some(holder)
     }
 
-    pub(super) fn on_regional_read(&mut self, cx: &Context, read: RegionalRead) {
+    pub(super) fn on_regional_read(&mut self, cx: &Context, out: &mut Outbox, read: RegionalRead) {
         let RegionalRead { gateway, id, object, call, caller, min_version, follows_owner } = read;
-        let (reader, question) = (Reader::Gateway(gateway, id), Watch { object, call, caller });
-        self.reads.ready.push(Read::new(
-            cx.now.instant,
-            reader,
-            question,
-            min_version,
-            follows_owner,
-        ));
+        let is_lent = self.lends_reads && self.views.is_in_busy_shard(&object);
+        let request = Watch { object, call, caller }.into_read(min_version);
+        let read =
+            PeerRead { asker: PeerAsker { gateway, id, follows_owner }, request, answer: None };
+        match is_lent {
+            true => out.pass_on(std::iter::once(Output::PeerRead(read.into()))),
+            false => self.on_peer_read(cx, out, read),
+        }
+    }
+
+    pub fn on_peer_read(&mut self, cx: &Context, out: &mut Outbox, read: PeerRead) {
+        let PeerAsker { gateway, id, follows_owner } = read.asker;
+        let Request { object, operation, caller, .. } = read.request;
+        if let Some(LocalAnswer { answer, origin, .. }) = read.answer {
+            tell_gateway(cx, out, gateway, id, RegionalAnswer::Answered(answer, origin));
+        } else if let Operation::SnapshotRead { call, min_version } = operation {
+            let (reader, question) = (Reader::Gateway(gateway, id), Watch { object, call, caller });
+            let read = Read::new(cx.now.instant, reader, question, min_version, follows_owner);
+            self.reads.ready.push(read);
+        }
     }
 
     pub(super) fn on_holders_answer(

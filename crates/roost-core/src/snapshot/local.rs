@@ -9,14 +9,14 @@ use std::time::Duration;
 use roost_sdk::runtime::{Caller, Classes, Completion, Failure, Invocation};
 use roost_types::Code;
 use roost_types::bugs::Bug;
-use roost_types::request::{Answer, Operation, Request, Response, Timing};
+use roost_types::request::{Answer, Operation, Request, Timing};
 use roost_types::time::Now;
 
 use super::answers::AnswerCache;
 use super::freshness::Moment;
-use super::members::LONGEST_WAIT_FOR_ENTRY;
 use super::published::{AnsweredRead, PublishedViews};
 use super::turns::can_run;
+use crate::io::LocalAnswer;
 
 /// Answers are shared by all callers, under this one's name.
 const ANY_CALLER: Caller = Caller::Server(String::new());
@@ -28,6 +28,15 @@ pub struct LocalReader {
     answered: Vec<AnsweredRead>,
 }
 
+/// One try of a read.
+#[derive(Clone, Copy)]
+pub struct LocalTry {
+    /// Its caller may not have been authorised, so it shares no answer with another.
+    pub is_for_peer: bool,
+    /// The time since it was first found to be ahead.
+    pub ahead_for: Option<Duration>,
+}
+
 /// Why a read has no answer yet.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum LocalMiss {
@@ -37,6 +46,8 @@ pub enum LocalMiss {
 }
 
 pub const RETRY_AFTER: Duration = Duration::from_millis(1);
+/// A full driver's rounds can take half of this, and it is then least able to take the read.
+pub const LONGEST_AHEAD: Duration = Duration::from_millis(50);
 
 /// What a handler gave, and how long it took.
 pub type Handled = (Result<Completion, Failure>, Duration);
@@ -54,17 +65,17 @@ impl LocalReader {
         Some(Moment { now: now?, paused_at: clock.paused_at })
     }
 
-    /// `ahead_for` is the time since the read was first found to be ahead. `run` calls the handler, or leaves
-    /// the read to the core. It gets the deployed classes to call, unless the class is compiled in.
+    /// `run` calls the handler, or leaves the read to the core. It gets the deployed classes to call, unless
+    /// the class is compiled in.
     ///
-    /// The caller must have been authorised, since it may be given an answer that was made for another.
+    /// A client must have been authorised, since it may be given an answer that was made for another.
     pub fn answer(
         &mut self,
         moment: Moment,
         Request { object, operation, caller, .. }: &Request,
-        ahead_for: Option<Duration>,
+        LocalTry { is_for_peer, ahead_for }: LocalTry,
         run: impl FnOnce(Invocation<'_>, Option<&dyn Classes>) -> Option<Handled>,
-    ) -> Result<Response, LocalMiss> {
+    ) -> Result<LocalAnswer, LocalMiss> {
         let Operation::SnapshotRead { call, min_version } = operation else {
             return Err(LocalMiss::ForCore);
         };
@@ -74,12 +85,14 @@ impl LocalReader {
         let state = state.ok_or(LocalMiss::ForCore)?;
         let location = state.origin.location;
         if state.version < *min_version {
-            let may_wait =
-                ahead_for < Some(LONGEST_WAIT_FOR_ENTRY) && self.views.is_busy(location.shard);
+            let may_wait = ahead_for < Some(LONGEST_AHEAD) && self.views.is_busy(location.shard);
             return Err(if may_wait { LocalMiss::Ahead } else { LocalMiss::ForCore });
         }
-        let (question, version, mut timing) =
-            ((object, call, &ANY_CALLER), state.version, Timing::default());
+        let (question, version, mut timing) = (
+            (object, call, if is_for_peer { caller } else { &ANY_CALLER }),
+            state.version,
+            Timing::default(),
+        );
         let answer = match self.cache.get(question, version, code.deploy()) {
             Some(answer) => answer,
             None => {
@@ -102,9 +115,10 @@ impl LocalReader {
         self.answered.push(AnsweredRead {
             object: object.clone(),
             location,
+            is_for_peer,
             was_ahead: ahead_for.is_some(),
         });
-        Ok(Response { answer: Ok(answer), owner: state.origin.owner, read_by: None, timing })
+        Ok(LocalAnswer { answer, origin: state.origin, timing })
     }
 
     /// Tells the core what was read, which keeps those shards' proofs and those copies coming.

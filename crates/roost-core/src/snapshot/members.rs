@@ -35,8 +35,8 @@ const MAX_REPORTED: usize = 128;
 /// that has slowed down under them must not be sent them again.
 const BUSY_FROM: u32 = 50;
 
-/// How long a client thread keeps a read that is ahead of a busy shard, and then the core.
-pub const LONGEST_WAIT_FOR_ENTRY: Duration = Duration::from_millis(25);
+/// How long the core keeps a read that is ahead of a busy shard.
+const LONGEST_WAIT_FOR_ENTRY: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub struct Members {
@@ -133,6 +133,9 @@ impl Members {
             let applied = shards.applied(shard);
             let has_advanced = std::mem::replace(&mut warm.applied, applied) != applied;
             warm.advances += u32::from(has_advanced);
+            if has_advanced && warm.is_busy {
+                views.on_advance();
+            }
             if warm.held_until.take_if(|until| has_advanced || *until <= now).is_some() {
                 ready.release(std::mem::take(&mut warm.held));
             }

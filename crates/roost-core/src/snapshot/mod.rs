@@ -64,7 +64,7 @@ use self::freshness::proof_ends;
 use self::keeper::{Keeper, KeeperMail, KeeperOutputs};
 pub use self::keeper::{KeeperJob, KeeperReport, SnapshotStats};
 use self::keeper_port::KeeperPort;
-pub use self::local::{Handled, LocalMiss, LocalReader, RETRY_AFTER};
+pub use self::local::{Handled, LONGEST_AHEAD, LocalMiss, LocalReader, LocalTry, RETRY_AFTER};
 use self::members::Members;
 use self::prompts::Prompts;
 pub use self::published::PublishedViews;
@@ -83,6 +83,8 @@ const JUST_ASKED: Duration = Duration::from_millis(600);
 pub struct Snapshots {
     views: Arc<PublishedViews>,
     reads: Reads,
+    /// Other nodes' reads of busy shards go to the driver's client threads first.
+    pub(crate) lends_reads: bool,
     turns: Turns,
     members: Members,
     relief: OwnerRelief,
@@ -105,6 +107,7 @@ impl Snapshots {
         Self {
             keeper: KeeperPort::new(Keeper::new(cx, views.clone())),
             lends_keeper: false,
+            lends_reads: false,
             keeper_job: None,
             views,
             reads: Reads::default(),
@@ -227,7 +230,7 @@ impl Snapshots {
             (_, SnapshotMessage::News { object, news }) => {
                 self.keeper.post(now, KeeperMail::News(object, news))
             }
-            (_, SnapshotMessage::Read(read)) => self.on_regional_read(cx, *read),
+            (_, SnapshotMessage::Read(read)) => self.on_regional_read(cx, out, *read),
             (_, SnapshotMessage::Answer { id, answer }) => {
                 self.on_holders_answer(cx, out, (shards, router), id, answer);
             }

@@ -43,17 +43,19 @@ pub struct PublishedViews {
     pub(super) answered: Mutex<Vec<AnsweredRead>>,
     /// Those of the node's shards in which a read that is ahead should wait for the next entry.
     busy_shards: RwLock<Set<ShardId>>,
+    advances: AtomicU32,
 }
 
 pub(super) struct AnsweredRead {
     pub object: ObjectKey,
     pub location: Location,
+    pub is_for_peer: bool,
     pub was_ahead: bool,
 }
 
 impl PublishedViews {
     pub(super) fn new(cx: &Context, storage: &Storage) -> Self {
-        let (hints, copies, answered, busy_shards) = Default::default();
+        let (hints, copies, answered, busy_shards, advances) = Default::default();
         let (classes, clock) = (cx.classes.clone(), Mutex::new(cx.clock.reading()));
         let known_deploy = cx.known_deploy.clone();
         Self {
@@ -65,6 +67,7 @@ impl PublishedViews {
             copies,
             answered,
             busy_shards,
+            advances,
         }
     }
 
@@ -127,6 +130,19 @@ impl PublishedViews {
 
     pub(super) fn is_busy(&self, shard: ShardId) -> bool {
         self.busy_shards.read().contains(&shard)
+    }
+
+    pub(super) fn is_in_busy_shard(&self, object: &ObjectKey) -> bool {
+        self.hint(object).is_some_and(|shard| self.is_busy(shard))
+    }
+
+    /// It changes whenever a busy shard's rows have advanced. Until then, reads that are ahead stay so.
+    pub fn advances(&self) -> u32 {
+        self.advances.load(Relaxed)
+    }
+
+    pub(super) fn on_advance(&self) {
+        self.advances.fetch_add(1, Relaxed);
     }
 
     pub(super) fn set_busy(&self, shard: ShardId, is_busy: bool) {

@@ -16,7 +16,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use roost_core::Node;
 use roost_core::cadence::{Cadence, commit_rtt};
-use roost_core::io::{ClientId, Input, Output};
+use roost_core::io::{ClientId, Input, Output, PeerRead};
 use roost_core::runner::Report;
 use roost_core::time::{Instant, Now};
 use roost_core::turn::Turn;
@@ -56,6 +56,7 @@ pub struct Driver {
     hold_ups: HoldUps,
     clients: HashMap<ClientId, Asker>,
     answers: Answers,
+    peer_reads: Vec<PeerRead>,
     next_client: u64,
     cadence: Cadence,
     /// This round has brought a request.
@@ -85,6 +86,9 @@ impl Driver {
     pub fn new(node: Handle, disks: Disks, clock_file: SettingFile) -> anyhow::Result<Self> {
         let runners =
             node.shared().core.lock().take_runners(node.folder().settings.threads.shard());
+        if node.shared().client_threads.count() > 0 {
+            node.shared().core.lock().lend_reads();
+        }
         Ok(Self {
             cadence: Cadence::new(runners.len()),
             shards: ShardThreads::start(&node, runners)?,
@@ -98,6 +102,7 @@ impl Driver {
             hold_ups: HoldUps::default(),
             clients: HashMap::default(),
             answers: Answers::default(),
+            peer_reads: Vec::new(),
             next_client: 0,
             has_request: false,
             mid_round: None,
@@ -280,6 +285,7 @@ impl Driver {
             trace::on_output(&output);
             match output {
                 Output::Send(peer, message) => self.links.send(now, peer, &message),
+                Output::PeerRead(read) => self.peer_reads.push(*read),
                 Output::Disk(task) => self.disks.submit(task),
                 Output::Respond(poll, response) if poll.is_poll() => {
                     watches.push(WatchInput::Polled(poll, response.into()));
@@ -294,6 +300,7 @@ impl Driver {
                 Output::RunEffect(effect) => effects::run_effect(&self.node, effect),
             }
         }
+        self.node.shared().local_reads.add_from_peers(&self.node, &mut self.peer_reads);
         self.answers.deliver(&self.node.shared().client_threads);
         self.node.shared().metrics.fsyncs.set(self.disks.fsyncs());
     }

@@ -52,6 +52,21 @@ fn followers_answer_and_no_gateway_keeps_a_copy_that_is_always_behind() {
 }
 
 #[test]
+fn followers_answer_other_gateways_with_no_turn_on_their_drivers() {
+    let (mut sim, nodes, chat) = metro_in_a_rush();
+    let followers = sim.others(&[sim.owner(&chat.key).unwrap()]);
+    let counts = |sim: &Sim| {
+        let turns = followers.iter().map(|&it| sim.core(it).unwrap().context().counters.turns);
+        (turns.sum::<u64>(), sim.total(|it| it.snapshot_reads_regional))
+    };
+    let before = counts(&sim);
+    rush(&mut sim, &nodes, &chat, ms(500));
+    let (turns, answers) = (counts(&sim).0 - before.0, counts(&sim).1 - before.1);
+    assert!(answers > 1000 && turns < 20, "{turns} turns for {answers} answers");
+    sim.finish();
+}
+
+#[test]
 fn other_followers_take_the_reads_of_one_that_is_lost() {
     let (mut sim, nodes, chat) = metro_in_a_rush();
     let owner = sim.owner(&chat.key).unwrap();
