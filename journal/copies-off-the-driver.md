@@ -54,6 +54,16 @@ The copies that answered the difference took more time than those reads do, by t
 
 Seven seconds after a load, with 20,000 objects of sales on ten nodes, snapshot code took 0.5% of a core where it had taken 1.1%, in one profile each. The nodes as a whole were no idler, since timers and checkpoints were most of their work.
 
+## At 240 sites
+
+One run on six-core machines, with other work of the same day, was **still overloaded**: 4.0% of requests were not sent, where 6.8% had been, and the median near write took 24 ms where it took 42.
+
+- The full drivers were now those of the hottest shards' **members**, with 18% of their time in snapshot reads. I had moved those reads from the owner's shard threads to its followers' drivers, which is a worse place.
+  So client threads now try other gateways' reads first. A waiting read stays there for 50 ms, since one slow round could use up 25, and is tried again only when a shard has advanced.
+  On one machine, with 9,000 buyers a second in a metro of seven, the drivers' samples in finding reads' states fell from 141 to 78, in one profile each. That bed is too small to fill a driver.
+- The new thread took 27% of a core on the average node, against the 20% that I had worked out, and 60 to 95% on a few. Once writes had ended it fell to under 1%, and drivers to 4%, where they had stayed at 16%.
+- On a few nodes it ran at up to 87% for 20 s after the load. I take that for large objects that fill again once they stop changing, but there is no profile.
+
 ## The thread has no clock
 
 A thread with its own timers would need its own lease, its own check for pauses and its own view of who leads. Instead the driver lends out the whole keeper with its mail, the time, and the end of each led shard's proof, and gets it back with the results.
