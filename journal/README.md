@@ -15,6 +15,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [placement](placement.md) | Place by the whole cost, follow a rush at once, and sit out swings: the policies against hindsight |
 | [regional-copies](regional-copies.md) | Each region is sent the shared objects of the classes that it reads, with one proof for a shard |
 | [copies-that-pay](copies-that-pay.md) | What keeping copies costs a driver in a large cluster, two cuts, and the redesign that is still needed |
+| [copies-off-the-driver](copies-off-the-driver.md) | Snapshot copies get a thread, rest when nothing changes, and leave hot reads to followers |
 | [snapshot-feed](snapshot-feed.md) | Snapshot copies are pushed to, and a version is their only position |
 | **Replication and storage** | |
 | [consensus](consensus.md) | A Raft of our own, and what it costs beside the `raft` crate |
@@ -76,6 +77,10 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [keys-and-tokens](keys-and-tokens.md) | Stricter idempotency keys and tokens that leave the old ones working |
 | **For tenants** | |
 | [sdk](sdk.md) | The shape of a class |
+| [answering-callbacks](answering-callbacks.md) | A call's record is written in two steps, so that a callback can answer it |
+| [lists-events-presence](lists-events-presence.md) | Following a list, broadcasts and presence are each a watch of one method |
+| [listing-ids](listing-ids.md) | Listing ids by their prefix |
+| [shop-page](shop-page.md) | The shop's page, for a newcomer |
 | [sandbox](sandbox.md) | QuickJS in wasmtime, with only the written memory restored after each turn |
 | [deploys](deploys.md) | One row in each shard and one record in each channel keep an object from going back to earlier code |
 | [tenants-apps](tenants-apps.md) | Keeping tenants from compiled-in code and from each other's failures |
@@ -124,6 +129,8 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [leads](leads.md) | What came of each thing that the first testers suspected |
 | [what-no-design-prevents](what-no-design-prevents.md) | Seven arguments that a known issue has no fix, and the three that fell |
 | [ci-time](ci-time.md) | Stages run side by side, in two phases |
+| [steady-tests](steady-tests.md) | Pauses find the tests that load does not |
+| [switches](switches.md) | Why each switch that is off is off |
 | **Speed** | |
 | [load-generator](load-generator.md) | A load generator whose figures can be trusted |
 | [generator-rounds](generator-rounds.md) | A generator for six times a site's peak, and buyers with a connection each |
@@ -142,6 +149,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [http2](http2.md) | nghttp2 in place of hyper and `h2`, and what a client thread still costs |
 | [cores-apart](cores-apart.md) | Why the generator was late, and why only its threads are pinned |
 | [call-path](call-path.md) | Rows in pages, prefetching and remembered reads, and how builds with no inlining misled us |
+| [fresh-rows](fresh-rows.md) | A rush's rows are put in order later and elsewhere, and the store's tables share filters |
 | [cold-turns](cold-turns.md) | Why three times the peak took seconds, and the helper thread that runs cold objects' turns |
 | [pacing](pacing.md) | Busy links send together, the simulator pays for its work, and why that saved packets but little CPU |
 | [threads](threads.md) | Clients move to worker threads when rounds grow long; the arrangements that lost, and what was deleted |

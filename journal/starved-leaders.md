@@ -12,7 +12,8 @@ The starved node also looked *less* busy than its neighbours, at 42 to 56%, sinc
 | Raise the 70% | A shard thread's share is real, and a driver's says nothing at any level |
 | Treat it as a [limp](limping.md) | That counts only stalls of 15 ms, and gives up every shard. These are thousands of short ones |
 | Count a gateway's own requests as work | Neighbours have about as many, so it would only make handovers rarer. Not built |
-| **Discount a driver's share while its rounds are under 1 ms, and weigh work by the time that is withheld** | Chosen |
+| Weigh a node's work by the time that is withheld from it, so that even its only busy shard goes | Built, and in the runs below. An idle neighbour is never seen to starve, so where all are starved alike a hot shard went round them. A model tester saw ten changes of owner in 40 s. Removed |
+| **Discount a driver's share while its rounds are under 1 ms, and count withheld time as part of a round** | Chosen |
 
 A node also acts at a mean wait of 1.5 ms, where it took 3 ms in ten samples in a row.
 
@@ -27,4 +28,4 @@ Thirty 8-core machines, the rough on-sale at peak for 30 s, each seed with both 
 | 73 | 10.7 / 60 | 12.1 / 45 | 0, then 0 |
 
 All three look better, but the third gained as much with no handover. So **these runs show that the rule now acts, and no gain.** None of the six met a machine as starved as before.
-The evidence for the cure is two stories in `windows.rs`.
+The evidence for the cure is three stories in `windows.rs`.

@@ -4,8 +4,7 @@
 //! shard from going to and fro:
 //!
 //! - It goes only if its new leader will then have clearly less work than the old one has now. So the
-//!   shard that fills a node by itself stays, and its neighbours go. Work counts for more on a
-//!   machine that is starved of processor time.
+//!   shard that fills a node by itself stays, and its neighbours go.
 //! - One goes at a time, and the next waits until that has been measured.
 //! - The node remembers how much work filled it, and tells its neighbours how much room it has.
 
@@ -150,17 +149,16 @@ impl Balance {
 
     /// Of the shards that some neighbour could take, the one that evens the two out best.
     fn takers(&self) -> Vec<(ShardId, NodeId)> {
-        let (total, slowdown) = (self.total(), self.slowdown());
+        let total = self.total();
         let reports =
             || self.neighbours.values().map(|it| it.0).filter(|it| it.strain == Strain::Calm);
         let fits = |report: BalanceReport, work: f32| {
             work > LEAST_SHARE * total
-                && report.work as f32 + work <= CLEARLY_LESS * total * slowdown
+                && report.work as f32 + work <= CLEARLY_LESS * total
                 && has_room(report, work)
         };
         let peaks = self.work.iter().flat_map(|(&shard, &work)| {
-            let peak =
-                move |it: BalanceReport| (it.work as f32 + work).max((total - work) * slowdown);
+            let peak = move |it: BalanceReport| (it.work as f32 + work).max(total - work);
             reports().filter(move |&it| fits(it, work)).map(move |it| (peak(it), shard, work))
         });
         let Some((_, shard, work)) = peaks.min_by(|a, b| a.0.total_cmp(&b.0)) else {
@@ -187,8 +185,7 @@ impl Balance {
             let is_measured = cx.now.instant - at >= REPORT_LASTS && strain < Strain::Slow;
             if is_measured { ((REFILLED_TO * filling - total) / away as f32) as u32 } else { 0 }
         });
-        let work = (total * self.slowdown()) as u32;
-        let report = BalanceReport { node: cx.me, work, strain, room };
+        let report = BalanceReport { node: cx.me, work: total as u32, strain, room };
         let nearby = map.neighbourhood(here).flat_map(|site| &map.site(site).nodes);
         for &node in nearby.filter(|&&it| it != cx.me && map.node(it).state != NodeState::Gone) {
             let is_asking = |(it, _): &(BalanceReport, _)| it.strain >= Strain::Slow;

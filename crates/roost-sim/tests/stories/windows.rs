@@ -441,14 +441,24 @@ fn neighbours_take_shards_though_many_short_rounds_keep_them_running() {
 }
 
 #[test]
-fn a_starved_node_gives_up_even_its_only_busy_shard() {
+fn a_starved_node_gives_shards_away() {
     let mut bed = Bed::new(&metros(&[5]));
-    let load = bed.stream("nyc1", 1, CAPACITY / 3);
+    let load = bed.stream("nyc1", 40, CAPACITY / 3);
     bed.sim.starve(bed.owner, 2);
     bed.run(secs(5), [&load]);
     let elections = bed.elections();
     let [later] = bed.run(secs(10), [&load]).map(|it| bed.tally(it));
     assert!(later.refused == 0 && later.slowest < ms(20), "{later:?}");
+    assert_eq!(bed.elections(), elections);
+}
+
+#[test]
+fn a_hot_shard_stays_where_all_nodes_are_starved_alike() {
+    let mut bed = Bed::new(&metros(&[5]));
+    let load = bed.stream("nyc1", 1, CAPACITY / 3);
+    bed.sim.nodes().for_each(|node| bed.sim.starve(node, 2));
+    let elections = bed.elections();
+    bed.run(secs(8), [&load]);
     assert_eq!(bed.elections(), elections);
 }
 

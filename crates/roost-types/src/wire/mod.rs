@@ -146,7 +146,7 @@ pub struct LoadReport {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct BalanceReport {
     pub node: NodeId,
-    /// That of the shards which it leads, as so many reads a second on a machine that is not starved.
+    /// That of the shards which it leads, as so many reads a second.
     pub work: u32,
     pub strain: Strain,
     /// It should be handed no shard with this much work or more.
