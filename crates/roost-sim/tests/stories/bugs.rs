@@ -5,7 +5,7 @@
 use roost_core::bugs::Bug;
 use roost_core::ids::NodeId;
 use roost_sim::{
-    Ask, Call, Class, Cue, Object, Sim, Tally, ms, run_restore, run_seed, run_seeds, secs,
+    Ask, Call, Class, Cue, Object, Seed, Sim, Tally, ms, run_restore, run_seed, run_seeds, secs,
 };
 
 use crate::{cluster_with_register, get, put};
@@ -365,33 +365,32 @@ fn a_proof_that_overlooks_a_commit() {
     });
 }
 
+/// Some seed must fail with the bug, and pass without it. Which check it fails is not fixed, since any
+/// change of the core gives each seed another story.
+#[track_caller]
+fn assert_found_unaided(bug: Bug, seeds: u64, story: fn(Seed) -> Tally) {
+    let planted = |seed| {
+        bug.plant();
+        story(seed)
+    };
+    let Some((Seed(seed), _)) = run_seeds(0..seeds, 1, 1, planted).failures.pop() else {
+        panic!("{bug:?} was missed");
+    };
+    assert_eq!(run_seeds(seed..seed + 1, 1, 1, story).failures, [], "even without {bug:?}");
+}
+
 #[test]
 fn random_stories_find_bugs_unaided() {
     for bug in
         [Bug::UncheckedLease, Bug::ShortenedPromise, Bug::ForgottenAttempts, Bug::ForgottenKeys]
     {
-        let story = |seed| {
-            bug.plant();
-            run_seed(seed)
-        };
-        let found = run_seeds(0..300, 1, 1, story).failures;
-        assert!(!found.is_empty(), "{bug:?} was missed");
+        assert_found_unaided(bug, 300, run_seed);
     }
 }
 
 #[test]
 fn restores_find_bugs_unaided() {
-    for (bug, complaints) in [
-        (Bug::UnheededEpoch, &["in the cut", "stuck", "its seat", "its cart", "refunded"][..]),
-        (Bug::ForgottenMailInTransit, &["stuck", "its cart"]),
-        (Bug::ForgottenLineage, &["charged twice"]),
-    ] {
-        let story = |seed| {
-            bug.plant();
-            run_restore(seed)
-        };
-        let found = run_seeds(0..30, 1, 1, story).failures;
-        let is_its = |why: &String| complaints.iter().any(|complaint| why.contains(complaint));
-        assert!(found.iter().any(|(_, why)| is_its(why)), "{bug:?} was missed: {found:?}");
+    for bug in [Bug::UnheededEpoch, Bug::ForgottenMailInTransit, Bug::ForgottenLineage] {
+        assert_found_unaided(bug, 30, run_restore);
     }
 }
