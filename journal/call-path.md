@@ -1,7 +1,7 @@
 # A call's path on its shard thread
 
 **Problem.** [One hot object](hot-object.md) should take 150,000 keyed joins a second under 10 ms, which is 6.7 µs each. It was said to take 21, and an ordinary request of the on-sale
-[29 µs of shard thread](request-costs.md). **The target is still missed.** A join is a third cheaper, and the queue holds 10 ms at about 60,000 a second.
+[29 µs of shard thread](request-costs.md). **The target is still missed.** A join is a third cheaper, and the queue holds 10 ms at about 60,000 a second. [Later work](fresh-rows.md) built three of the options below.
 
 ## The measurements were misleading
 

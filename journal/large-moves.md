@@ -44,6 +44,18 @@ Together, on a 32-core machine with no link-time optimisation, alternately, with
 **A move of small rows takes three and a half times as long.** By arithmetic, rows of a kilobyte go a sixth slower. The charge is to the node's budget for copies, so a repair from the same node waits for it too.
 Writers of small rows outrun such a copy sooner: by arithmetic, from about 27,000 joins a second.
 
+## Beside a control
+
+A queue of 13 million once had a join take 37 ms during its move of 229 s, with no run beside it to show the machine's own worst. These are three fresh clusters of a release build, with about a million buyers and 5,000 joins a second.
+Each move took 19 s, and no join was refused. Nothing was changed for it.
+
+| | For 15 s before the move | During it |
+|---|---|---|
+| p99 of the middle half second, ms | 5.4 · 5.9 · 5.8 | 7.9 · 7.8 · 8.4 |
+| The slowest, ms | 13.0 · 14.6 · 61.1 | 14.3 · 16.9 · 81.6 |
+
+So two moves added at most 13 ms to a median of under 5. In the third the host was busiest, and it shows neither a hit nor a miss.
+
 ## Open
 
 - The 1.4 s itself was not seen again, so it may have a cause beyond these two. The view also keeps every table that the store had when the move began, and all are deleted at its end.

@@ -76,9 +76,21 @@ With a far busier host, the large runs' joins took 16 to 19 ms at p50, and their
 The TypeScript program's joins took 104 and 336 ms with 100 buyers, and 1,587 and 2,001 with 500, path included. Its one thread is still the limit.
 
 **The neighbours' 50 ms was the generator's.** Their worst second had about that p99 with any number of buyers. The history showed calls to all sites ending late together, at 0.12, 0.22, 0.51 and 0.84 s.
-Those gaps double as the process's table of files does, which stops every thread that opens a socket. The generator now sizes that table at its start.
+Those gaps double as the process's table of files does, which stops every thread that opens a socket. The generator now sizes that table at its start. The same runs after that, on a slightly busy host:
+
+| | HTTP/2 | HTTP/1.1 | WebSocket |
+|---|---|---|---|
+| **300 buyers**: a join | 3, 34 | 3, 54 | 3, 59 |
+| A hold | 2, 3 | 2, 4 | 2, 3 |
+| A change of the hall is seen | 45, 121 | 36, 109 | 43, 111 |
+| An admission is seen | 20, 563 | 31, 545 | 22, 737 |
+| The neighbours' p99 in their worst second before the loss | 5.4 | 6.4 | 5.1 |
+| **4,000 buyers**: a join | 4, 31 | 4, 79 | 4, 51 |
+| A hold | 3, 154 | 3, 11 | 3, 9 |
+| A change of the hall is seen | 34, 285 | 19, 89 | 22, 93 |
+| An admission is seen | 39, 758 | 15, 831 | 9, 538 |
+| The neighbours' | 11.7 | 12.7 | 14.8 |
 
 ## Open
 
-- **The neighbours feel the rush.** Their near writes' p99 in the worst second before the loss was 9 to 50 ms with 300 buyers, and 105 to 274 with 4,000. Each node had one thread, and the generator was
-  itself 37 to 115 ms late in the larger runs, so this bed cannot say how much of that is the nodes'.
+- **The neighbours still feel a rush of 4,000,** by 2 to 5 ms over their target. Each of those nodes had one thread, and less than a core.
