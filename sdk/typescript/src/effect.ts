@@ -17,7 +17,9 @@ export class Effect<Args, Result> extends Callable {
   readonly name: string;
 
   constructor(options: EffectOptions<Members>, handler: (...parameters: never[]) => unknown) {
-    super({ ...options }, handler);
+    // JSON would turn a NaN or an infinity into null, which means the default. The host refuses zero.
+    const timeoutMs = Number.isFinite(options.timeoutMs ?? 0) ? options.timeoutMs : 0;
+    super({ ...options, timeoutMs }, handler);
     this.name = options.name;
   }
 }

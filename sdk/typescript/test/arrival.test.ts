@@ -17,9 +17,11 @@ test("a route sees its site and its client's address", async () => {
 });
 
 test("an effect's timeout must be within the limit", async () => {
-  const app = entry(`
-    const effects = [r.effect({ name: "slow", timeoutMs: 3_600_000 }, async () => {})];
-    export default r.app({ classes: {}, effects });
-  `);
-  await assert.rejects(World.create(app), /`slow` needs a timeout of 1 ms to 15 minutes/);
+  for (const timeoutMs of [3_600_000, Number.NaN]) {
+    const app = entry(`
+      const effects = [r.effect({ name: "slow", timeoutMs: ${timeoutMs} }, async () => {})];
+      export default r.app({ classes: {}, effects });
+    `);
+    await assert.rejects(World.create(app), /`slow` needs a timeout of 1 ms to 15 minutes/);
+  }
 });

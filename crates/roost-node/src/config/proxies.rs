@@ -30,10 +30,13 @@ impl TrustedProxies {
     }
 }
 
-/// Some proxies add the port.
+/// Some proxies add the port, or brackets.
 fn address_in(entry: &[u8]) -> Option<IpAddr> {
     let text = str::from_utf8(entry).ok()?.trim();
-    text.parse().or_else(|_| text.parse().map(|it: SocketAddr| it.ip())).ok()
+    text.trim_matches(['[', ']'])
+        .parse()
+        .or_else(|_| text.parse().map(|it: SocketAddr| it.ip()))
+        .ok()
 }
 
 impl TryFrom<Vec<String>> for TrustedProxies {
@@ -62,8 +65,9 @@ mod tests {
     #[test]
     fn only_what_trusted_proxies_have_appended_counts() {
         let proxies = TrustedProxies::try_from(vec!["10.0.0.0/8".into(), "::1".into()]).unwrap();
-        let cases: [(&str, &[&str], &str); 6] = [
+        let cases: [(&str, &[&str], &str); 7] = [
             ("192.0.2.1", &["198.51.100.7"], "192.0.2.1"),
+            ("::1", &["[2001:db8::1]"], "2001:db8::1"),
             ("10.0.0.1", &[], "10.0.0.1"),
             ("10.0.0.1", &["198.51.100.7, 192.0.2.1:4711, 10.0.0.2"], "192.0.2.1"),
             ("::1", &["198.51.100.7", "[2001:db8::5]:80"], "2001:db8::5"),
