@@ -38,3 +38,17 @@ None of these was timed by itself.
 - A call's headers are freed before it waits, while they are still in the cache.
 - A body that came with its head gets no timer, and a call's query is not built again after Roost's own parameters are taken out.
 - `Date` stays out of HPACK's table. Each second added an entry, and every reply's headers were compared with all of them.
+
+## Heavy connections move after all
+
+Dealing in turn cannot know what a connection will ask for. So each thread now counts its idle time, and each connection the time of its own polls. Every 0.1 s a connection on a thread that is over half busy
+moves to the idlest, if the two differ by clearly more than its own load. No thread starts or stops, and at peak nothing moves. The socket follows by itself, as it now does from a handshake thread.
+
+| | They stay | They move |
+|---|---|---|
+| Two `h2load` connections that began on one thread, in thousands of snapshot reads a second, on a busy machine | 224 · 147 · 180 | 304 · 321 · 365 |
+| The on-sale at 50,000 a site: both threads together, and the busiest of any node, in % | 164/98 · 167/98 · 167/95 | 168/94 · 168/96 · 174/96 |
+| Its near writes' p99, in ms | 18 · 30 · 11 | 32 · 21 · 16 |
+
+I built it for the second load, whose tail I took for uneven connections. It was [the checkpoints](tail-at-six-times-peak.md), and moves gain nothing there. They are kept for the first row.
+After those runs the least difference for a move rose by a tenth of a thread, which was not timed.

@@ -79,3 +79,7 @@ Neither it nor the WebSocket was changed.
 | Ends the connection for one name or value of over 64 KiB, and has no option for that | Drop all of a proxy's users, where 0.2.0 answered 431 | A head that spans frames is held, and such a string is replaced by one of 64 KiB |
 
 For the last we could have patched the library, and would then have had to carry a copy of it. The filter reads only frames' headers, unless a head is over 64 KiB.
+
+## Fuzzing
+
+The target `http2` ran for seven minutes on two cores, with nghttp2 itself under AddressSanitizer: 2.6 million inputs, and no failure. Its coverage was still growing slowly. It drives the sessions, and not the node's code above them.
