@@ -37,8 +37,8 @@ A node checkpoints every four or five seconds at this rate, for about a second. 
 
 **The idle class** is kept. A thread in it can starve, and a process needs a right to bring one back. So a second thread watches its progress, and a node without that right runs as before.
 
-**The table of files.** Client threads were missing from some reports: the watchdog had replaced them, so something had held them for over 20 ms. A reader opens each new table of the store itself, and the kernel doubles a process's
-table of files at 64, 128, 256 and so on. A probe in C showed each doubling to take 28 to 31 ms once there are threads. The node now sizes that table before it starts any. Before, at least 4 of 18 runs lost a thread, and afterwards none of 24 seemed to. The p99 did not clearly change.
+**The table of files.** Some reports lacked much of the client threads' time. I infer that the watchdog had replaced one, and so that something had held it for over 20 ms. A reader opens each new table of the store itself, and the kernel doubles a process's
+table of files at 64, 128, 256 and so on. A probe in C showed each doubling to take 28 to 31 ms once there are threads. The node now sizes that table before it starts any. Before, 4 of 20 runs seemed to lose a thread, and afterwards none of 24. The p99 did not clearly change.
 
 **Sleeps** left the shard threads waiting for a core as long as before. **Keeping written changes** was meant to spare all busy objects a read of the store in the same moment. It gave 3% more for each core in short runs, nothing in long ones, and takes up to a checkpoint's worth of memory.
 
