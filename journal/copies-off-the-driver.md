@@ -64,6 +64,9 @@ One run on six-core machines, with other work of the same day, was **still overl
 - The new thread took 27% of a core on the average node, against the 20% that I had worked out, and 60 to 95% on a few. Once writes had ended it fell to under 1%, and drivers to 4%, where they had stayed at 16%.
 - On a few nodes it ran at up to 87% for 20 s after the load. I take that for large objects that fill again once they stop changing, but there is no profile.
 
+A second run, with that change and others, answered every request. Smooth, near writes took 13 / 191 ms. But snapshot reads from overseas took 16 ms at the median and 156 at p90, so over a tenth seem to go to their owners.
+I suspect the limit of 100,000 changed rows a second for each node, which was set to protect the driver. Raising it is untried.
+
 ## The thread has no clock
 
 A thread with its own timers would need its own lease, its own check for pauses and its own view of who leads. Instead the driver lends out the whole keeper with its mail, the time, and the end of each led shard's proof, and gets it back with the results.

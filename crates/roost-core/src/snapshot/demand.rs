@@ -51,7 +51,7 @@ const DELTA_OVERHEAD_BYTES: usize = 128;
 /// The changes that one read pays for, in a whole copy [beside a holder](ChangePrice::BESIDE_A_HOLDER).
 const BYTES_PER_READ: usize = 1024;
 
-/// A node's copies should take no more changed rows than this each second, since its driver applies
+/// A node's copies should take no more changed rows than this each second, since one thread applies
 /// them, and their number grows with the whole cluster's writes.
 const MOST_CHANGED_ROWS: f64 = 100_000.0;
 
