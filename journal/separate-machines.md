@@ -250,3 +250,13 @@ Rounds took 10 to 40 ms, windows closed, and gateways spent their cores on 25,00
 
 Those drivers also stood in the kernel's run queue for 35 to 40% of the time, and I expected a higher priority to give them half as much again. It took the mean wait from 18% to 16, made the generator twice as late, and gained nothing.
 What they wait behind is not known. The commit "Try a higher priority for the driver" has the code, but the trial set the priority from outside, and that code was never run.
+
+### The full load is served
+
+Followers' reads then moved to client threads. At `846d9fd3`, with a profile-guided build and **eight** cores a machine, 240 machines answered every request of both on-sales, on the fifth time's seeds.
+Three things changed at once, so we do not know what each gave, or whether six cores would now do. [Benchmarks](../docs/benchmarks.md#many-machines) has the figures.
+
+- In the smooth run, the hottest owner ran 55,000 turns and 30,000 writes a second. The slowest node made 130 batches a second while its host withheld over three cores. Gateways near those two refused 1,000 to 3,000 tries a second, which the client repeated.
+- **The rough run's latencies are mostly the generator's.** It had one thread on each machine, took 149 µs a request, and was 6.2 s late at p99. That also spared the nodes the top of each rush. I should have given it three threads.
+  From the moment of sending, near writes took 17 ms at p50 and 615 at p99.
+- The rough run was cut to 10 s to fit what we could spend, so no hold lapsed in it. No site was lost in either.
