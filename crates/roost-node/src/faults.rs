@@ -141,6 +141,10 @@ pub struct FaultsInForce {
     /// A node that has been told since it started or resumed missed nothing, whatever the clocks say.
     #[serde(skip)]
     pub told: bool,
+    /// Until it meets its first peer: when its saved faults were set, and the changes since. A change
+    /// leaves out most parts, so it does not make up for what the node missed while it was down.
+    #[serde(skip)]
+    alone: Option<(Timestamp, Vec<Faults>)>,
 }
 
 impl FaultsInForce {
@@ -151,7 +155,7 @@ impl FaultsInForce {
         }
         let saved = Self::load(&folder.faults_path())?;
         saved.faults.shift_clock(folder);
-        Ok(saved)
+        Ok(Self { alone: Some((saved.set_at, Vec::new())), ..saved })
     }
 
     pub fn load(file: &FilePath) -> anyhow::Result<Self> {
@@ -164,20 +168,45 @@ impl FaultsInForce {
             return Ok(Self::default());
         };
         let modified = fs::metadata(file)?.modified()?.duration_since(UNIX_EPOCH)?;
-        Ok(Self { faults, set_at: Timestamp(0) + modified, told: false })
+        Ok(Self { faults, set_at: Timestamp(0) + modified, ..Self::default() })
     }
 
     pub fn change(&mut self, change: Faults) {
+        self.alone.iter_mut().for_each(|(_, changes)| changes.push(change.clone()));
         self.faults.apply(change);
         (self.set_at, self.told) = (clock::unshifted_wall(), true);
     }
 
     /// Returns whether the peer's faults replaced ours.
     pub fn hear(&mut self, peers: &Self) -> bool {
-        let missed = !self.told && peers.set_at > self.set_at;
+        let unsure = self.alone.take().or_else(|| (!self.told).then(|| (self.set_at, Vec::new())));
+        let Some((sure_until, changes)) = unsure else { return false };
+        let missed = peers.set_at > sure_until;
         if missed {
             (self.faults, self.set_at) = (peers.faults.clone(), peers.set_at);
+            changes.into_iter().for_each(|change| self.change(change));
         }
         missed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_that_comes_before_any_peer_does_not_hide_a_missed_one() {
+        let cut = Partition { from: vec!["a".into()], to: vec!["b".into()], one_way: false };
+        let mut restarted = FaultsInForce {
+            faults: Faults { partition: Some(cut), ..Faults::default() },
+            alone: Some((Timestamp(1), Vec::new())),
+            ..FaultsInForce::default()
+        };
+        let shift = Faults { clocks: [("a-0".into(), 5)].into(), ..Faults::default() };
+        restarted.change(shift.clone());
+        assert!(
+            restarted.hear(&FaultsInForce { set_at: Timestamp(2), ..FaultsInForce::default() })
+        );
+        assert_eq!(restarted.faults, shift);
     }
 }
