@@ -45,6 +45,7 @@ table of files at 64, 128, 256 and so on. A probe in C showed each doubling to t
 ## What is left
 
 - Single seconds still have a p99 of 30 to 60 ms, mostly at the owner. They come only in runs with checkpoints, and I did not find their cause.
+- A second reader (a model) found that the idle thread could hold a lock on [fresh rows](fresh-rows.md) for which a turn waits. It now takes those locks before it yields. That may be their cause, but it was not timed.
 - A log grows by writing zeros ahead of itself until its segments are reused, which is for the first two checkpoints of any rush. Keeping full-length segments on an idle node would avoid that, for some 300 MiB of disk. Not built.
 
 ## Requests for each core at peak

@@ -10,6 +10,7 @@ use roost_types::rows::Span;
 use serde::{Deserialize, Serialize};
 
 use super::generation::Generation;
+use super::layer::Layer;
 use super::store::{self, CHECKPOINT_KEY, StoreView};
 use super::wal::LogStart;
 use super::{Damage, RecordSeq};
@@ -68,6 +69,16 @@ impl Checkpoint {
         prefixes.sort_unstable();
         prefixes.dedup_by(|prefix, outer| prefix.starts_with(outer));
         prefixes.into_iter().map(|prefix| Span::of_prefix(&prefix))
+    }
+
+    /// Does the part of [`changes`](Self::changes) that takes locks for which turns may wait. A thread
+    /// that is about to lower its priority must call this first.
+    pub fn order_fresh_rows(&self) {
+        for (_, layer) in self.shards.values().flat_map(|generation| generation.layers()) {
+            if let Layer::Tree(tree) = layer {
+                tree.order_fresh_rows();
+            }
+        }
     }
 
     /// In rising order of keys and with no key twice. A removed row may never have been stored.

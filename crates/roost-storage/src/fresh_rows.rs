@@ -109,13 +109,15 @@ impl FreshRows {
     pub fn remove_range(&mut self, bounds: KeyRange<'_>) -> Cuttings {
         let mut rows = self.in_order().clone();
         let cuttings = rows.remove_range(bounds);
-        let (ordered, waiting) = (RwLock::new((rows, Arena::default())), Mutex::default());
+        // A new arena for each removal would pin a chunk that nothing counts.
+        let arena = std::mem::take(&mut self.shared.ordered.write().1);
+        let (ordered, waiting) = (RwLock::new((rows, arena)), Mutex::default());
         self.shared = Arc::new(SharedFreshRows { ordered, waiting });
         self.scanned.take();
         cuttings
     }
 
-    fn in_order(&self) -> &CowMap {
+    pub fn in_order(&self) -> &CowMap {
         self.scanned.get_or_init(|| {
             self.shared.order_through(self.batches);
             self.shared.ordered.read().0.clone()

@@ -250,6 +250,10 @@ impl Tree {
         is_cleared.then_some(None)
     }
 
+    pub fn order_fresh_rows(&self) {
+        self.fresh.iter().for_each(|fresh| _ = fresh.in_order());
+    }
+
     /// Leaves out fresh rows, and may count a staged key more than once.
     pub fn len(&self) -> usize {
         self.rows.len() + self.unsorted.as_ref().map_or(0, |unsorted| unsorted.len())

@@ -77,6 +77,7 @@ impl StoreJob {
         let is_hurried = checkpoint.replaces_a_shard()
             || self.checkpointed_at.is_some_and(|at| at.elapsed() < HURRIED_WITHIN);
         self.store.helpers = if is_hurried { HELPERS } else { 0 };
+        checkpoint.order_fresh_rows();
         self.attempt("write a checkpoint", |this| {
             let mut write = || this.store.write(checkpoint.cleared(), checkpoint.changes());
             if is_hurried { write() } else { this.spare_time.run(write) }
