@@ -150,6 +150,8 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [cores-apart](cores-apart.md) | Why the generator was late, and why only its threads are pinned |
 | [call-path](call-path.md) | Rows in pages, prefetching and remembered reads, and how builds with no inlining misled us |
 | [fresh-rows](fresh-rows.md) | A rush's rows are put in order later and elsewhere, and the store's tables share filters |
+| [tail-at-six-times-peak](tail-at-six-times-peak.md) | Checkpoints in spare time, a pause in the kernel's table of files, and why fewer wake-ups gain little |
+| [profile-guided-builds](profile-guided-builds.md) | What a profile gains, the load by cores, and figures beside etcd, workerd and Restate |
 | [cold-turns](cold-turns.md) | Why three times the peak took seconds, and the helper thread that runs cold objects' turns |
 | [pacing](pacing.md) | Busy links send together, the simulator pays for its work, and why that saved packets but little CPU |
 | [threads](threads.md) | Clients move to worker threads when rounds grow long; the arrangements that lost, and what was deleted |
