@@ -220,7 +220,7 @@ I should have profiled one busy region first: 36 machines showed the same thing 
 
 A last question for thirty: what does the finished build give with its own choice of threads, over the whole minute of the rough on-sale?
 
-The finished build's runs on thirty are in [Benchmarks](../docs/benchmarks.md#separate-machines). Two of the three rough minutes had a second with a p99 of 3 to 4 s, both about 30 s in. Each time it was the same machine, which led a busy sale while
+At `39c1fa68` the smooth runs gave 10.3 / 38 · 11.1 / 51 · 10.8 / 54, the rough ones 13.9 / 218 · 13.0 / 63 · 14.3 / 113, and the bare program a p99 of 15 to 19. Two of the three rough minutes had a second with a p99 of 3 to 4 s, both about 30 s in. Each time it was the same machine, which led a busy sale while
 its host withheld over three cores, and made 35 batches a second. Why both came at that moment is not traced.
 
 ## Questions for the sixth time
