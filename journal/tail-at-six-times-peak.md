@@ -65,3 +65,18 @@ The target was 0.2.0's 8,800. One run of each, at 8,333 a site:
 With the kernel's writer, a request costs 1.2 switches. I expected those to be the cost, but removing two thirds of the client threads' gained only 12%. A driver that also serves the clients is hardly busier than one that does not,
 since it fills what it is spared with rounds. So only one thread comes near the target, and `roost node --cores 1` gives that to whoever wants it. No row was adopted: each pays in latency or in room for a rush, to save cores that are idle anyway.
 [A guided build](profile-guided-builds.md) gains more than any mix of the first six.
+
+## Where this began
+
+`39c1fa68` beside 0.2.0 on a quiet host, after a warm-up of 2 s. [Today's figures](../docs/benchmarks.md#one-metro) have a longer warm-up and a contended host, so the two tables do not compare.
+
+| Requests/s a site | | p50 | p99 | For each core |
+|---|---|---|---|---|
+| 8,333, the peak | `39c1fa68` | 4.8 · 4.9 · 4.9 | **6.6 · 6.6 · 7.0** | 5,330 · 5,230 · 5,340 |
+| | 0.2.0 | 6.5 · 6.1 · 6.1 | 9.6 · 8.8 · 9.1 | 8,280 · 8,890 · 8,740 |
+| 16,667 | `39c1fa68` | 5.5 · 5.4 · 5.4 | **8.7 · 8.0 · 8.0** | 7,540 · 7,600 · 7,800 |
+| | 0.2.0 | 5.4 · 5.2 · 5.3 | 8.2 · 7.8 · 7.9 | 5,980 · 5,970 · 6,030 |
+| 25,000 | `39c1fa68` | 5.7 · 5.8 · 5.8 | **8.7 · 9.6 · 10.4** | 9,440 · 9,400 · 9,410 |
+| | 0.2.0 | 6.9 · 7.7 · 7.2 | 11.2 · 12.5 · 12.0 | 8,410 · 8,500 · 8,520 |
+| 50,000 | `39c1fa68` | 6.7 · 6.9 · 6.7 | **37 · 24 · 38** | 13,100 · 13,300 · 13,500 |
+| | 0.2.0 | 200 · 159 · 55 | Over 1% were shed twice · 6,700 | 17,000 · 17,600 · 17,300 |
