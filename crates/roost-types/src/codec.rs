@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The newest that this build speaks, and the one that it founds clusters with.
-pub const WIRE_VERSION: u16 = 6;
+pub const WIRE_VERSION: u16 = 7;
 /// At most the previous release's newest, so that the two can share a cluster.
 pub const OLDEST_WIRE_VERSION: u16 = 5;
 /// Each format only adds to the one before, so one reader serves all.

@@ -110,10 +110,16 @@ pub struct ShardInfo {
 }
 
 impl ClusterMap {
-    /// Whether every node has this release, for good. Until then, nodes send and store only what
+    /// Whether every node has 0.3.0 or later, for good. Until then, nodes send and store only what
     /// 0.2.0 reads: wire version 5, disk format 4, configuration format 3 and backup format 3.
     pub fn wire_6_in_force(&self) -> bool {
         self.wire_version >= 6
+    }
+
+    /// Whether every node has this release, for good. Until then, nodes send and store only what
+    /// 0.3.0 reads.
+    pub fn wire_7_in_force(&self) -> bool {
+        self.wire_version >= 7
     }
 
     pub fn site(&self, site: SiteId) -> &SiteInfo {

@@ -82,7 +82,7 @@ fn everywhere(disk: u8, config: u8) -> Vec<(String, Value)> {
 pub async fn finish_upgrade(cluster: &Cluster) {
     assert_eq!(formats(cluster), everywhere(4, 3));
     let finished = cluster.roost(&["finish-upgrade"]).await.ok();
-    assert!(finished.contains("Wire version 6 is in force"));
+    assert!(finished.contains("Wire version 7 is in force"));
     let is_marked = async || (formats(cluster) == everywhere(5, 4)).then_some(());
     until("every node has the new formats", is_marked).await;
 }
