@@ -53,6 +53,9 @@ One metro at 8,333 requests/s for each site, with five cores a node, for 28 s. O
 That is 0.9 to 2.0% more CPU. Three pairs cannot tell a change of 0.2 ms in the p99 from none. The stamps, the shipping and the larger checkpoints were not timed apart. No base fell within these runs, and
 the store was a folder, so TLS is not counted.
 
+Three more pairs, at `58fa74c1`, gave 3.1% less CPU, 5.2% more and 2.2% more. The p99 was 0.35 ms lower, 1.0 higher and 1.1 lower. The host took over 20 s from each run of the last pair.
+So the six pairs average 1.4%, but one pair cannot show 3%. A count of instructions would.
+
 With a store of 10.2 GB in memory, filled at 40 MB/s, the backup was at most 4.0 s behind. The slowest of ten reads of a small object took 0.72 s, against 0.18 s at 1.1 GB. It follows the size of two shards,
 and not that of the store. Neither a real bucket's latency nor a store of small rows was timed at that size.
 
@@ -70,7 +73,7 @@ and real processes found them: the first two in our own tests, and most of the r
 | After a recovery that lost writes, every later restore failed | Leaders shipped over entries that they no longer had | A new leader looks for the store's last entry in its log, and otherwise starts a new run |
 | The same, if only one metro had lost writes | The channels then really disagree, and the second check refused for good | It warns, unless a whole shard is absent |
 | Adding a node left a gap of 4.5 s | Its shards were in use before they had a base | The node waits for them, and so does a new wide shard |
-| A node that returned with an empty disk left a gap of 1 to 5 s | Its copy had no earlier log, and it got its shards back at once | The lead returns only once those entries are shipped, or after 15 s. An election does not wait, since writes matter more. Sending the kept log with each copy would close that too |
+| A node that returned with an empty disk left a gap of 1 to 5 s | Its copy had no earlier log, and it got its shards back at once | At first the lead returned only once those entries were shipped, but an election cannot wait. [Each copy brings the kept log](bugs/backup-gaps-at-copies-and-joins.md) |
 | A start with new keys reset `--keep` | A default | The last value stays |
 | `history` miscounted rows, and showed an import as empty | One version can span many entries | It counts no rows, and skips an object that is partly in |
 

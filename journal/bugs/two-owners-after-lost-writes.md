@@ -1,6 +1,6 @@
 # After a recovery that lost writes, an id had two owners
 
-**Fixed,** but for a case that no design can prevent. `docs/internals/replication.md` has the rule.
+**Fixed,** but for a case that no design can prevent, and [one that is open](#two-more-that-random-stories-found). `docs/internals/replication.md` has the rule.
 
 **Who found it.** A model tester, on real processes with two metros.
 
@@ -43,8 +43,36 @@ The last is 1.4 MB for each node, which grows with the number of shards. Those r
   `roost recover` cannot lead here, since it refuses while three other nodes are silent. If it sends such an object to a shard that has the twin, that shard keeps its own, stores the other and raises the alert.
 - **Lost writes that no other shard has heard of** leave no trace but on an absent node, which says so when it returns.
 
-One more could be closed, by a term in every message between shards: a lost record that is still in the network when its receiver answers the audit. Its acknowledgement stops the sender, unless the sender has reused the number within that round trip.
-The packet would have to outlast the swap of three disks and the recovery.
+## A message that outlasts the recovery
+
+The audit counts only what has arrived. A lost departure that came just after it gave an id two owners, once its sender had used the number again. Writing that story showed two more of the kind.
+A lost acknowledgement made the other shard drop an object's only copy. And a record that had come before its predecessor waited in the receiver's memory, which takes no slow packet at all. That one was found by reading, and has no story.
+
+| Option | Verdict |
+|---|---|
+| The sender's term in every message | My first plan, and wrong. Five old disks use terms again, so a lost term can equal or exceed the new one. |
+| The sender draws a name for its new life | A late question from the lost life would put the old name back, and shut the new one out for good. |
+| The receiver counts the audits that it has answered | Right, unless the receiver goes back too. |
+| **The receiver draws a password with each answer, and tells it to whoever bears a wrong one** | Built. A late question only draws another. A leader uses only a password that it has committed, which one that was left out cannot do. |
+
+It costs about 12 bytes and two row reads for each message between shards, and two rows for each pair of shards after a power cut. Questions bear a random id in place of the term, for the same reason.
+
+## Two more that random stories found
+
+To test the passwords I ran `run_rewind` on 400 seeds, and on 950 with three packets in ten held back. The late packets found nothing, with the passwords or without, so that variant was not kept. But seven seeds failed for other reasons.
+
+**An object arrived without its rows (fixed).** Chunks go beside the channel, so no audit counts them. A target whose old disks had the invitation and not the chunks passed its audit, and then served an empty object at its true version.
+A source now says how many chunks it relies on, before it departs or resumes. A target that has fewer stops and acknowledges nothing, so the current disks can still make it whole.
+To abort every move at an audit would miss one that has just departed, and would end long moves at every power cut.
+
+**An object moved within the metro and then left it (open).** Its second shard is found out. Its first is not, since only the second and the registrar knew of that move. It takes a registrar in the same metro, so not a plain id in a cluster with wide shards. By reasoning:
+
+| Option | Why it was not built |
+|---|---|
+| A shard that has gone back stops all whose audits it answered | After a power cut everywhere, one metro's old disks would stop the cluster for good. |
+| It stops those with the same five members | They surely have three bad disks too, but in a metro of six sites it misses some. If three shared members were enough, a shard that is whole could be stopped for good. |
+| Each departure within a metro also sends a record to a far shard | It narrows the gap to the time that this takes, while that shard is in reach. It adds far traffic to births, and stops shards whose objects never left. |
+| An object carries the numbers of its past moves, and each holder answers audits with them | It is exact, and is the one to build. But it adds a row to every birth and move, and rows for each pair of shards that any resident has passed between. |
 
 **Tests.** `lost_writes.rs` among the stories, and the last two of `recover_without.rs` on real processes. `run_rewind` gives a metro five old disks under random traffic, and passed 200 seeds.
 In the tester's script `roost recover` now refuses, and once the two absent nodes start, all 40 shards serve and the export is whole.

@@ -14,9 +14,11 @@ export class LastResult {
   /** It is encoded only once a difference comes. */
   #text: string | Uint8Array = "";
 
-  onWhole(frame: string): void {
+  /** Returns the result as JSON. */
+  onWhole(frame: string): string {
     const start = frame.indexOf(BEFORE_RESULT) + BEFORE_RESULT.length;
     this.#text = frame.slice(start, frame.lastIndexOf(AFTER_RESULT));
+    return this.#text;
   }
 
   /** Returns the new result as JSON, and throws if the steps do not fit. */

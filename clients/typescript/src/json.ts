@@ -10,6 +10,8 @@ import { randomText } from "./random.js";
 
 /** A double holds every number that has neither this many digits nor this long an exponent. */
 const LONG_DIGITS = /[\d.]{16}|\d[eE][+-]?\d{3}/;
+/** The same, where a number can begin. Ids in hex have such digits too, but within strings. */
+const LONG_NUMBER = /(?:^|[:,[])\s*-?(?:[\d.]{16}|[\d.]+[eE][+-]?\d{3})/;
 /** Enough of JSON's tokens to tell a number from digits in a string. */
 const TOKENS = /\\.|"|-?\d[\d.eE+-]*/g;
 const INTEGER = /^-?\d+$/;
@@ -23,7 +25,7 @@ function numberMark(): string {
 }
 
 export function readJson(text: string): unknown {
-  if (!LONG_DIGITS.test(text)) return JSON.parse(text);
+  if (!LONG_NUMBER.test(text)) return JSON.parse(text);
   const mark = numberMark();
   let isInString = false;
   const marked = text.replace(TOKENS, (token) => {

@@ -14,7 +14,7 @@ import { Moment } from "./moment.js";
 export type Contact = "open" | "prompt" | "late";
 
 export interface Listener {
-  onAnswer(answer: Answer): void;
+  onAnswer(answer: Answer, resultJson: string): void;
   onError(error: RoostError): void;
   /** `at` is when the ping was sent, if the contact is `prompt`, and otherwise now. */
   onContact(contact: Contact, at: Moment): void;
@@ -126,11 +126,10 @@ export class Socket {
       if ("error" in frame) {
         listener.onError(new RoostError(frame.error));
       } else if ("edits" in frame) {
-        const result = readJson(last.onDifference(frame.edits));
-        listener.onAnswer({ result, version: frame.version });
+        const json = last.onDifference(frame.edits);
+        listener.onAnswer({ result: readJson(json), version: frame.version }, json);
       } else {
-        last.onWhole(text);
-        listener.onAnswer({ result: frame.result, version: frame.version });
+        listener.onAnswer({ result: frame.result, version: frame.version }, last.onWhole(text));
       }
     } catch {
       this.break();

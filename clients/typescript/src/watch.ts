@@ -5,6 +5,7 @@
 
 import { type Answer, foreign, RoostError, UNAUTHORIZED } from "./answer.js";
 import { backoffMs, sleep } from "./backoff.js";
+import { readJson } from "./json.js";
 import { Moment } from "./moment.js";
 import type { Contact } from "./socket.js";
 import { unorderedText } from "./unordered.js";
@@ -45,8 +46,8 @@ export class Watch {
   readonly #ended = new AbortController();
   /** The highest that has come. */
   #version = -1;
-  /** The result at that version, as text, since the user may change the value. */
-  #text: string | undefined;
+  /** Gives the result at that version as unordered text, even if the user has changed the value. */
+  #text = () => "";
   #newest: Answer | undefined;
   /** Nothing replaces it. */
   #failure: { error: unknown } | undefined;
@@ -117,11 +118,11 @@ export class Watch {
 
       let hadContact = false;
       let hadAnswer = false;
-      const onAnswer = (answer: Answer) => {
+      const onAnswer = (answer: Answer, json: string) => {
         failures = 0;
         if (needsSocket && !hadAnswer) this.#status.prove(new Moment());
         hadAnswer = true;
-        this.#offer(answer, true);
+        this.#offer(answer, true, () => unorderedText(readJson(json)));
       };
       const onContact = (contact: Contact, at: Moment) => {
         hadContact = true;
@@ -184,7 +185,8 @@ export class Watch {
   async #read(snapshot: boolean, signal = this.#ended.signal): Promise<boolean> {
     try {
       const answer = await this.#subject.read(snapshot, signal);
-      if (answer !== undefined) this.#offer(answer, snapshot);
+      const text = unorderedText(answer?.result);
+      if (answer !== undefined) this.#offer(answer, snapshot, () => text);
       return true;
     } catch (error) {
       if (error instanceof RoostError && error.retryable) return false;
@@ -193,10 +195,9 @@ export class Watch {
   }
 
   /** Only the feed may answer a version anew. A read beside it may come from an older build. */
-  #offer(answer: Answer, isFed: boolean): void {
+  #offer(answer: Answer, isFed: boolean, text: () => string): void {
     if (answer.version < this.#version) return;
-    const text = unorderedText(answer.result);
-    if (answer.version === this.#version && (!isFed || text === this.#text)) return;
+    if (answer.version === this.#version && (!isFed || text() === this.#text())) return;
     [this.#version, this.#text] = [answer.version, text];
     this.#newest = answer;
     this.#wake();

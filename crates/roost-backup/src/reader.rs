@@ -242,9 +242,8 @@ impl Reader {
         };
         let mut charter = self.charter(number).await?;
         for &shard in charter.shards.iter().filter(|shard| !planned.contains_key(shard)) {
-            match unplanned.remove(&shard).unwrap_or(Unrestorable::NoBase(shard)) {
-                Unrestorable::NoBase(_) if self.joined_after(shard, at).await? => {}
-                why => bail!(why),
+            if !self.joined_after(shard, at).await? {
+                bail!(unplanned.remove(&shard).unwrap_or(Unrestorable::NoBase(shard)));
             }
         }
         charter.shards = planned.into_keys().collect();
@@ -334,10 +333,6 @@ impl Reader {
         };
         stream::iter(logs).map(read).buffered(FILES_AT_ONCE)
     }
-}
-
-pub(crate) fn lacks_base(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Unrestorable::NoBase(_)))
 }
 
 async fn apply(mut rows: RebuiltShard, all: Vec<WriteSet>, spaces: Spaces) -> Result<RebuiltShard> {

@@ -59,9 +59,11 @@ impl Shipper {
         self.state.shipped
     }
 
-    /// For the leader, before each shipment. It makes an entry, and tells later leaders where to go on.
-    pub fn order(&self) -> Order {
-        Order::Shipping(ShippingOrder::Note(self.state, self.stores.clone()))
+    /// For the leader, before each shipment. It makes an entry. If a base precedes the log, it also tells
+    /// later leaders where to go on, and lets a new shard come into use.
+    pub fn order(&self, has_base: bool) -> Order {
+        let note = Shipping { shipped: self.state.shipped.filter(|_| has_base), ..self.state };
+        Order::Shipping(ShippingOrder::Note(note, self.stores.clone()))
     }
 
     /// The leader waits for this, so it shares the entries and looks at none.

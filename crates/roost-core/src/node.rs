@@ -11,6 +11,7 @@ use roost_types::cluster::{ClusterMap, MapChange};
 use roost_types::ids::{ClusterId, Incarnation, NodeId, ShardId};
 use roost_types::request::{Delivery, Problem, Verdict};
 use roost_types::time::{ClockSetting, Instant, Now};
+use roost_types::wire::objects::Addressee;
 use roost_types::wire::{Address, Message, PeerMessage};
 use roost_types::{Context, Counters};
 
@@ -56,6 +57,8 @@ pub struct Node {
     runners: Ports,
     /// The only runner, unless the driver has taken it.
     own_runner: Option<SharedRunner>,
+    /// It needs no step before this, unless it has mail. In the past from any step until a flush.
+    own_runner_due: Option<Instant>,
     snapshots: Snapshots,
     router: Router,
     /// Flips with each turn, so that neither owners nor read replicas starve the other.
@@ -74,6 +77,7 @@ impl Node {
             snapshots: Snapshots::new(&mut cx, &shards),
             shards,
             own_runner: Some(Arc::clone(runners.runner(OWN_RUNNER))),
+            own_runner_due: Some(Instant::default()),
             runners,
             router: Router::new(&mut cx),
             snapshots_go_first: false,
@@ -101,6 +105,8 @@ impl Node {
     /// From now on the driver [takes](Self::take_keeper_job) the jobs that keep snapshot copies current.
     pub fn lend_keeper(&mut self) {
         self.snapshots.lends_keeper = true;
+        // No write waits for that thread, and these take about a third of it.
+        self.cx.scheduler.limits.snapshot_rows_per_second = 400_000;
     }
 
     /// For a driver with client threads: from now on it gets [`Output::PeerRead`]s.
@@ -124,6 +130,12 @@ impl Node {
     /// Runs no more than this many effects at once, where each takes one of few sockets.
     pub fn limit_effects(&mut self, at_once: usize) {
         self.runners.shared.limit_effects(at_once);
+    }
+
+    /// Lets snapshot copies take a sixteenth of the memory that the process may use, if that is more than usual.
+    pub fn fit_memory(&mut self, bytes: usize) {
+        let limits = &mut self.cx.scheduler.limits;
+        limits.snapshot_bytes = limits.snapshot_bytes.max(bytes / 16);
     }
 
     /// Gives the node, before any input, what the last process under this boot knew of the time.
@@ -166,9 +178,12 @@ impl Node {
                 if runners.shared.on_effect_done(&ticket) {
                     shards.wake_all_runners();
                 }
-                // With no leader here it is dropped, and the next leader runs the effect again.
                 if let Some(runner) = shards.runner_of(ticket.shard) {
                     runners.post(runner, OwnerMail::EffectDone(ticket, result));
+                } else {
+                    let mut outputs = OwnerOutputs::default();
+                    outputs.pass_on_result(cx, &ticket, result);
+                    collect(outputs, out);
                 }
             }
             Input::Backup(shard, order) => {
@@ -230,12 +245,16 @@ impl Node {
     }
 
     fn next_owner_turn(&self, now: Now) -> Option<Turn> {
-        self.own_runner.as_ref()?.lock().next_turn(now)
+        self.own_runner.as_ref().filter(|_| self.is_own_runner_due())?.lock().next_turn(now)
+    }
+
+    fn is_own_runner_due(&self) -> bool {
+        self.own_runner_due.is_some_and(|due| due <= self.cx.now.instant)
     }
 
     fn next_snapshot_turn(&mut self) -> Option<Turn> {
         let Self { cx, out, shards, snapshots, router, .. } = self;
-        Some(Turn(snapshots.next_turn(cx, out, shards, router)?.map_ticket(Ticket::Snapshot)))
+        Some(Turn::new(snapshots.next_turn(cx, out, shards, router)?, Ticket::Snapshot))
     }
 
     /// A turn of a runner that the driver has taken is posted to that runner.
@@ -250,6 +269,7 @@ impl Node {
             (Ticket::Watch(_), _) => unreachable!("the node runs no watch"),
             (ticket @ Ticket::Owner(..), Some(runner)) => {
                 runner.lock().finish_turn(now, FinishedTurn { ticket, ..turn });
+                self.own_runner_due = Some(Instant::default());
             }
             (ticket @ Ticket::Owner(runner, _), None) => {
                 runners.post(runner, OwnerMail::Turn(Box::new(FinishedTurn { ticket, ..turn })));
@@ -261,10 +281,15 @@ impl Node {
     pub fn flush(&mut self, now: Now, outputs: &mut Vec<Output>) {
         self.catch_up(now);
         self.shards.plan_flush(&self.cx);
-        self.step_own_runner(now, Runner::seal);
+        if self.step_own_runner(now, Runner::seal) {
+            self.own_runner_due = self.own_runner.as_ref().and_then(|it| it.lock().wake_at());
+        }
         self.settle();
         self.shards.flush(&mut self.cx);
-        let Self { out, shards, router, .. } = self;
+        let Self { cx, out, shards, router, .. } = self;
+        for (shard, successor) in shards.outputs().successors.drain(..) {
+            router.announce_successor(cx, shard, successor);
+        }
         for (gateway, news) in shards.outputs().commit_news.drain(..) {
             out.post(Address::Node(gateway), Message::CommitNews(news));
         }
@@ -318,16 +343,21 @@ impl Node {
         }
     }
 
-    fn step_own_runner(&mut self, now: Now, step: impl FnOnce(&mut Runner)) {
-        let Some(runner) = &self.own_runner else { return };
-        let mut runner = runner.lock();
-        if let Some(parcel) = self.runners.take_parcel(&self.cx, &mut self.shards, OWN_RUNNER) {
-            runner.handle(now, parcel);
+    /// As on a thread of its own, it is stepped only if it has mail or is due. Returns whether it was.
+    fn step_own_runner(&mut self, now: Now, step: impl FnOnce(&mut Runner)) -> bool {
+        let Some(runner) = &self.own_runner else { return false };
+        let parcel = self.runners.take_parcel(&self.cx, &mut self.shards, OWN_RUNNER);
+        if parcel.is_none() && !self.is_own_runner_due() {
+            return false;
         }
+        let mut runner = runner.lock();
+        parcel.into_iter().for_each(|parcel| runner.handle(now, parcel));
         step(&mut runner);
         let report = runner.report();
         drop(runner);
+        self.own_runner_due = Some(Instant::default());
         self.take_in(report);
+        true
     }
 
     fn take_in(&mut self, report: Report) {
@@ -345,7 +375,7 @@ impl Node {
             self.runners.ids().any(|id| self.runners.has_mail(&self.cx, &self.shards, id));
         let others = [
             has_mail.then(Instant::default),
-            self.own_runner.as_ref().and_then(|runner| runner.lock().wake_at()),
+            self.own_runner.as_ref().and(self.own_runner_due),
             self.runners.shared.wake_at(),
             self.snapshots.wake_at(&self.cx, &self.shards),
             self.router.wake_at(),
@@ -430,17 +460,18 @@ impl Node {
                     // Whatever matters among these is sent again until it is answered.
                     if let Some(runner) = shards.runner_of(shard).filter(|&it| runners.has_room(it))
                     {
-                        runners.post(runner, OwnerMail::Message(shard, message));
+                        runners.post(runner, OwnerMail::Message(shard.into(), message));
                     }
                 }
-                (Address::Shard(shard), Message::Stamped(stamp, message)) => {
+                (Address::Shard(shard), Message::Stamped(stamp, password, message)) => {
                     if let Some(runner) = shards.runner_of(shard).filter(|&it| runners.has_room(it))
                     {
                         runners.post(runner, OwnerMail::Stamp(stamp));
-                        runners.post(runner, OwnerMail::Message(shard, message));
+                        let to = Addressee { shard, password };
+                        runners.post(runner, OwnerMail::Message(to, message));
                     }
                 }
-                (_, Message::Reply(reply)) => router.on_reply(cx, out, shards, reply),
+                (_, Message::Reply(reply)) => router.on_reply(cx, out, shards, *reply),
                 (_, Message::Provisional(condition, reply)) => {
                     router.on_provisional(cx, out, shards, (condition, None), reply);
                 }
@@ -462,11 +493,11 @@ impl Node {
                     cx.distances.on_report(&cx.map, cx.now.instant, report)
                 }
                 (to, Message::Snapshot(message)) => {
-                    snapshots.on_message(cx, out, shards, router, to, message)
+                    snapshots.on_message(cx, out, shards, router, to, *message)
                 }
                 (to, Message::SnapshotUnder(deploy, message)) => {
                     cx.known_deploy.raise(deploy);
-                    snapshots.on_message(cx, out, shards, router, to, message)
+                    snapshots.on_message(cx, out, shards, router, to, *message)
                 }
                 (Address::Node(_), Message::Delivery(delivery)) => {
                     router.on_cold_request(cx, out, shards, delivery);
@@ -482,7 +513,7 @@ fn deliver(
     out: &mut Outbox,
     runners: &mut Ports,
     (shards, shard): (&Shards, ShardId),
-    delivery: Delivery,
+    delivery: Box<Delivery>,
 ) {
     let verdict = match shards.runner_of(shard) {
         Some(runner) if runners.has_room(runner) => {

@@ -74,7 +74,7 @@ pub fn led_shards(node: &Handle) -> Vec<ShardId> {
 pub async fn wait_for_first_bases(node: &Handle, is_new: impl Fn(&ClusterMap, ShardId) -> bool) {
     const PATIENCE: Duration = Duration::from_secs(10);
 
-    // Others may lead them. A leader notes its progress in the log a round after it began its base.
+    // Others may lead them. A leader notes its progress in the log once it has written its base.
     let lacks_base = |core: &mut roost_core::Node| {
         let (cx, shards) = (core.context(), core.shards());
         cx.map

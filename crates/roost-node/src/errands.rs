@@ -15,8 +15,20 @@ use crate::inbox::{Event, Inbox};
 /// Any more are dropped.
 const WAITING_QUESTIONS: usize = 1024;
 
+#[derive(Default)]
 pub struct Errands {
     asked: Mutex<BTreeMap<(NodeId, u64), oneshot::Sender<Bytes>>>,
+    /// By topic.
+    queues: [Queue; 2],
+}
+
+#[derive(Clone, Copy)]
+pub enum Topic {
+    Ids,
+    Files,
+}
+
+struct Queue {
     heard: mpsc::Sender<Question>,
     unanswered: tokio::sync::Mutex<mpsc::Receiver<Question>>,
 }
@@ -33,16 +45,16 @@ impl Question {
     }
 }
 
-impl Default for Errands {
+impl Default for Queue {
     fn default() -> Self {
         let (heard, unanswered) = mpsc::channel(WAITING_QUESTIONS);
-        Self { asked: Mutex::default(), heard, unanswered: unanswered.into() }
+        Self { heard, unanswered: unanswered.into() }
     }
 }
 
 impl Errands {
     /// Never returns if no answer comes.
-    pub async fn ask(&self, inbox: &Inbox, peer: NodeId, body: Bytes) -> Bytes {
+    pub async fn ask(&self, inbox: &Inbox, peer: NodeId, topic: Topic, body: Bytes) -> Bytes {
         struct Asked<'a>(&'a Errands, (NodeId, u64));
 
         impl Drop for Asked<'_> {
@@ -55,22 +67,34 @@ impl Errands {
         let (number, (sender, answer)) = (fastrand::u64(..), oneshot::channel());
         self.asked.lock().insert((peer, number), sender);
         let _asked = Asked(self, (peer, number));
-        inbox.push(Event::Errand(peer, Errand::Question(number, body)));
+        let question = match topic {
+            Topic::Ids => Errand::Question(number, body),
+            Topic::Files => Errand::FileQuestion(number, body),
+        };
+        inbox.push(Event::Errand(peer, question));
         answer.await.expect("its sender is dropped only with this future")
     }
 
     pub fn hear(&self, from: NodeId, errand: Errand) {
+        let queue = |topic: Topic, number, body| {
+            _ = self.queues[topic as usize].heard.try_send(Question { from, number, body });
+        };
         match errand {
-            Errand::Question(number, body) => {
-                _ = self.heard.try_send(Question { from, number, body })
-            }
+            Errand::Question(number, body) => queue(Topic::Ids, number, body),
+            Errand::FileQuestion(number, body) => queue(Topic::Files, number, body),
             Errand::Answer(number, body) => {
                 _ = self.asked.lock().remove(&(from, number)).map(|asker| asker.send(body));
             }
         }
     }
 
-    pub async fn next_question(&self) -> Question {
-        self.unanswered.lock().await.recv().await.expect("its sender is beside it")
+    pub async fn next_question(&self, topic: Topic) -> Question {
+        self.queues[topic as usize]
+            .unanswered
+            .lock()
+            .await
+            .recv()
+            .await
+            .expect("its sender is beside it")
     }
 }

@@ -1,5 +1,6 @@
 //! What tasks and threads leave for the driver's next batch.
 
+use std::collections::VecDeque;
 use std::task::{Context, Poll, Waker};
 
 use parking_lot::{Condvar, Mutex};
@@ -8,9 +9,11 @@ use roost_core::io::Input;
 use roost_core::request::Request;
 use roost_core::snapshot::KeeperReport;
 use roost_core::turn::FinishedTurn;
+use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use crate::client::threads::{Asker, PerThread};
+use crate::config::MAX_CLIENT_THREADS;
 use crate::connection::Connection;
 use crate::connection::frame::Errand;
 
@@ -32,10 +35,13 @@ pub enum Event {
     Stop,
 }
 
-/// A client thread waits while this many of its requests do, so rounds stay short under any load.
+/// A client thread waits while this many of its requests do.
 const ROOM: usize = 1024;
+/// A round takes no more new requests, so that it stays short under any load. The excess then waits for
+/// client threads, which refuse it at no cost to the shards that this node leads or follows.
+const REQUESTS_PER_ROUND: usize = 256;
 
-/// Each sender is bounded, and every round empties it.
+/// Each sender is bounded.
 #[derive(Default)]
 pub struct Inbox {
     state: Mutex<State>,
@@ -45,7 +51,7 @@ pub struct Inbox {
 /// One client thread's requests. Only the driver shares its lock, once a round.
 #[derive(Default)]
 struct Tray {
-    requests: Mutex<Vec<Event>>,
+    requests: Mutex<VecDeque<Event>>,
     emptied: Condvar,
 }
 
@@ -78,7 +84,7 @@ impl Inbox {
         let tray = self.trays.here();
         let mut requests = tray.requests.lock();
         tray.emptied.wait_while(&mut requests, |requests| requests.len() >= ROOM);
-        requests.push(event);
+        requests.push_back(event);
         if requests.len() == 1 {
             drop(requests);
             self.push(Event::Wake);
@@ -102,12 +108,28 @@ impl Inbox {
         state.driver = None;
         drop(state);
         // A request in a tray has been announced by an event, or is about to be.
-        if !empty.is_empty() {
-            for tray in self.trays.iter() {
-                empty.append(&mut tray.requests.lock());
-                tray.emptied.notify_one();
-            }
+        if !empty.is_empty() && self.take_requests(empty) {
+            self.push(Event::Wake);
         }
+    }
+
+    /// Shares a round's requests evenly among the trays that have any. Returns whether some are left.
+    fn take_requests(&self, events: &mut Vec<Event>) -> bool {
+        let lengths = self.trays.iter().map(|tray| (tray.requests.lock().len(), tray));
+        let mut filled: SmallVec<[_; MAX_CLIENT_THREADS]> = lengths.filter(|it| it.0 > 0).collect();
+        // What the shorter ones leave of their shares goes to the longer.
+        filled.sort_unstable_by_key(|&(length, _)| length);
+        let (mut room, mut has_more) = (REQUESTS_PER_ROUND, false);
+        for (served, (_, tray)) in filled.iter().enumerate() {
+            let mut requests = tray.requests.lock();
+            let count = requests.len().min(room / (filled.len() - served));
+            events.extend(requests.drain(..count));
+            room -= count;
+            has_more |= !requests.is_empty();
+            drop(requests);
+            tray.emptied.notify_one();
+        }
+        has_more
     }
 }
 
@@ -118,7 +140,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_client_thread_that_floods_the_inbox_never_gets_more_than_one_round_ahead() {
+    fn a_client_thread_that_floods_the_inbox_gets_only_a_tray_ahead_and_lengthens_no_round() {
         let (inbox, mut taken) = (Inbox::default(), 0);
         thread::scope(|scope| {
             scope.spawn(|| {
@@ -127,13 +149,15 @@ mod tests {
                 }
             });
             while taken < 10 * ROOM {
-                while inbox.trays.here().requests.lock().len() < ROOM {
+                let waiting = || inbox.trays.here().requests.lock().len();
+                while waiting() < ROOM.min(10 * ROOM - taken) {
                     thread::yield_now();
                 }
+                assert!(waiting() <= ROOM);
                 let mut round = Vec::new();
                 inbox.take(&mut round);
                 round.retain(|event| matches!(event, Event::Faults));
-                assert_eq!(round.len(), ROOM);
+                assert_eq!(round.len(), REQUESTS_PER_ROUND);
                 taken += round.len();
             }
         });

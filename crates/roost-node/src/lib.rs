@@ -44,6 +44,7 @@ mod metrics;
 mod process;
 pub mod releases;
 mod run;
+mod seats;
 mod shard;
 mod slow_reads;
 mod tenant;

@@ -164,6 +164,7 @@ fn open_core(
     let claim = Claim::of(&config, folder.me);
     let (disks, mut core) = disk::open(&folder.settings.data_dir, &claim, on_event, start)?;
     core.limit_effects(Descriptors::of_process().effects);
+    core.fit_memory(crate::process::memory::usable_bytes());
     Ok((core, disks))
 }
 

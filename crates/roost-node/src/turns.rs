@@ -15,7 +15,7 @@ use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex};
 use roost_core::request::Problem;
 use roost_core::time::{Instant, Now};
-use roost_core::turn::{FinishedTurn, Handler, Turn};
+use roost_core::turn::{FinishedTurn, Handler, LaterResult, Turn};
 use roost_core::watch::WatchInput;
 use roost_sdk::runtime::{Classes, Completion, Failure};
 
@@ -27,6 +27,8 @@ use crate::inbox::Event;
 use crate::process::side_thread;
 use crate::process::side_thread::exit_on_panic;
 use crate::releases::Tenant;
+pub use crate::seats::{Method, Seat};
+use crate::seats::{Seats, turn_id};
 use crate::{Handle, clock, crash};
 
 pub const WATCHDOG_TICK: Duration = Duration::from_millis(20);
@@ -39,8 +41,8 @@ const LONGEST_TICK: Duration = Duration::from_millis(100);
 const MAX_HELD: usize = 4096;
 const LOG_EVERY: Duration = Duration::from_secs(10);
 
-/// A class and one of its methods.
-pub type Method = (&'static str, &'static str);
+/// Those of a turn's first call, and of any later ones.
+type GroupResults = (Result<Completion, Failure>, Vec<LaterResult>);
 
 #[expect(clippy::large_enum_variant, reason = "nearly every one is the large variant")]
 pub enum Ran {
@@ -54,6 +56,8 @@ pub enum Ran {
 #[derive(Default)]
 pub struct Turns {
     state: Mutex<State>,
+    /// Locked after `state`, if both are.
+    seats: Seats,
     watchdog: Condvar,
 }
 
@@ -63,7 +67,7 @@ struct State {
     watched: Vec<Watched>,
     /// Each method that has ever held up a thread.
     aside: HashMap<Method, Aside>,
-    /// How many turns have begun, on any thread.
+    /// How many turns have begun on methods' own threads.
     begun: u64,
     /// The tenant's turns, until the node's build is admitted. A few for each object at most.
     held: Vec<(Method, Turn)>,
@@ -73,14 +77,9 @@ struct State {
     stopped: bool,
 }
 
-/// The place of a thread that the watchdog replaces if a turn holds it up.
-#[derive(Clone, Copy)]
-pub struct Seat(usize);
-
 struct Watched {
     name: &'static str,
     work: Arc<dyn Fn(Seat) + Send + Sync>,
-    running: Option<(Method, Running)>,
 }
 
 /// What the metrics say of a method that has been slow.
@@ -108,7 +107,7 @@ impl Turns {
     ) -> io::Result<()> {
         let watched = &mut self.state.lock().watched;
         let seat = Seat(watched.len());
-        watched.push_mut(Watched { name, work: Arc::new(work), running: None }).start(seat)
+        watched.push_mut(Watched { name, work: Arc::new(work) }).start(seat)
     }
 
     /// Runs turns for about `slice`. `next` ends each, and gives another if it is told to go on.
@@ -148,47 +147,55 @@ impl Turns {
         {
             return put_off(node, tenant, turn).map_or(Ran::Aside, Ran::Here);
         }
-        let mut state = self.state.lock();
-        let build = &node.shared().build;
-        if !build.is_admitted() && build.description.manifest.classes.contains_key(method.0) {
-            if state.held.len() >= MAX_HELD && turn.may_be_skipped() {
-                return Ran::Here(turn.skip(Problem::Unavailable));
-            }
-            state.held.push((method, turn));
-            return Ran::Aside;
-        }
-        self.wake_watchdog(&mut state);
-        let State { aside, watched, .. } = &mut *state;
-        match aside.get_mut(&method) {
-            Some(aside) if aside.still_hangs(&turn) => return Ran::Here(turn.split().0.abandon()),
-            Some(aside) if aside.is_in_force() => {
-                aside.push(turn, now);
-                add_thread(node, method, aside, watched);
+        let mut own = self.seats.lock(seat);
+        if !own.has_pass_for(method) {
+            drop(own);
+            let mut state = self.state.lock();
+            let build = &node.shared().build;
+            let is_admitted = build.is_admitted();
+            if !is_admitted && build.description.manifest.classes.contains_key(method.0) {
+                if state.held.len() >= MAX_HELD && turn.may_be_skipped() {
+                    return Ran::Here(turn.skip(Problem::Unavailable));
+                }
+                state.held.push((method, turn));
                 return Ran::Aside;
             }
-            Some(aside) => aside.on_turn_elsewhere(),
-            None => {}
+            self.wake_watchdog(&mut state);
+            match state.aside.get_mut(&method) {
+                Some(aside) if aside.still_hangs(&turn) => {
+                    return Ran::Here(turn.split().0.abandon());
+                }
+                Some(aside) if aside.is_in_force() => {
+                    aside.push(turn, now);
+                    add_thread(node, method, aside);
+                    return Ran::Aside;
+                }
+                Some(aside) => aside.on_turn_elsewhere(),
+                None => {}
+            }
+            let uncovered = state.aside.iter().filter(|(_, it)| !it.is_at_rest());
+            own = self.seats.lock(seat);
+            own.pass = Some(uncovered.map(|(&method, _)| method).collect()).filter(|_| is_admitted);
         }
-        state.begun += 1;
-        let id = state.begun;
+        own.begun += 1;
+        let id = turn_id(Some(seat), own.begun);
         let (running, handler) = Running::begin(id, turn);
-        state.watched[seat.0].running = Some((method, running));
-        drop(state);
+        own.running = Some((method, running));
+        drop(own);
 
         let stopwatch = Stopwatch::start(now);
-        let result = run_handler(node, handler);
+        let (result, later) = run_group(node, handler, now);
 
         let slow_for = stopwatch.at_least(SLOW, clock::instant());
-        let mut state = self.state.lock();
-        let running = state.watched[seat.0].running.take_if(|(_, it)| it.id == id);
+        let running = self.seats.lock(seat).running.take_if(|(_, it)| it.id == id);
         if let Some((_, running)) = running {
             if let Some(took) = slow_for {
-                state.slow.entry(method).or_default().note(method, &running, took);
+                self.state.lock().slow.entry(method).or_default().note(method, &running, took);
             }
-            return Ran::Here(running.turn.expect("only those aside are abandoned").finish(result));
+            let turn = running.turn.expect("only those aside are abandoned");
+            return Ran::Here(turn.finish_with_later(result, later));
         }
-        drop(state);
-        if self.end_aside(node, method, id, result, slow_for) {
+        if self.end_aside(node, method, id, (result, later), slow_for) {
             self.work_aside(node, method);
         }
         Ran::Replaced
@@ -204,11 +211,11 @@ impl Turns {
     pub fn release(&self, node: &Handle) {
         let mut state = self.state.lock();
         self.wake_watchdog(&mut state);
-        let State { aside, watched, held, .. } = &mut *state;
+        let State { aside, held, .. } = &mut *state;
         for (method, turn) in std::mem::take(held) {
             let aside = aside.entry(method).or_default();
             aside.push(turn, clock::instant());
-            add_thread(node, method, aside, watched);
+            add_thread(node, method, aside);
         }
     }
 
@@ -218,7 +225,7 @@ impl Turns {
             let stopwatch = Stopwatch::start(clock::instant());
             let result = run_handler(node, handler);
             let slow_for = stopwatch.at_least(SLOW, clock::instant());
-            if !self.end_aside(node, method, id, result, slow_for) {
+            if !self.end_aside(node, method, id, (result, Vec::new()), slow_for) {
                 return;
             }
         }
@@ -227,7 +234,7 @@ impl Turns {
     fn next_aside(&self, method: Method) -> Option<(u64, Arc<Handler>)> {
         let mut state = self.state.lock();
         state.begun += 1;
-        let id = state.begun;
+        let id = turn_id(None, state.begun);
         let aside = state.aside.get_mut(&method).expect("it has a thread");
         Some((id, aside.begin_turn(id)?))
     }
@@ -238,7 +245,7 @@ impl Turns {
         node: &Handle,
         method: Method,
         id: u64,
-        result: Result<Completion, Failure>,
+        (result, later): GroupResults,
         slow_for: Option<Duration>,
     ) -> bool {
         let mut state = self.state.lock();
@@ -249,7 +256,7 @@ impl Turns {
         }
         drop(state);
         if let Some(turn) = ended.turn {
-            hand_back(node, turn.finish(result));
+            hand_back(node, turn.finish_with_later(result, later));
         }
         !ended.is_overdue
     }
@@ -258,14 +265,14 @@ impl Turns {
     pub fn watch(&self, node: &Handle) -> io::Result<()> {
         let mut state = self.state.lock();
         while !state.stopped {
-            let (begun, slept) = (state.begun, clock::instant());
+            let (begun, slept) = (self.seats.begun(), clock::instant());
             self.watchdog.wait_for(&mut state, WATCHDOG_TICK);
             state.end_late_turns(node, (clock::instant() - slept).min(LONGEST_TICK));
             if state.stopped {
                 break;
             }
-            state.replace_stuck_threads(begun)?;
-            if state.begun == begun && state.aside.values().all(Aside::is_idle) {
+            state.review_seats(&self.seats, &begun)?;
+            if self.seats.begun() == begun && state.aside.values().all(Aside::is_idle) {
                 state.watchdog_asleep = true;
                 self.watchdog.wait(&mut state);
             }
@@ -294,10 +301,14 @@ impl Turns {
 }
 
 impl State {
-    /// A thread that is still in a turn that had `begun` a tick ago joins that method's threads.
-    fn replace_stuck_threads(&mut self, begun: u64) -> io::Result<()> {
-        for (seat, watched) in self.watched.iter_mut().enumerate() {
-            if let Some((method, running)) = watched.running.take_if(|(_, it)| it.id <= begun) {
+    /// Takes all passes away. A thread that is still in a turn that had `begun` a tick ago joins that
+    /// method's threads.
+    fn review_seats(&mut self, seats: &Seats, begun: &[u64]) -> io::Result<()> {
+        for (seat, (watched, mut own)) in self.watched.iter().zip(seats.each()).enumerate() {
+            own.pass = None;
+            if own.begun == begun[seat]
+                && let Some((method, running)) = own.running.take()
+            {
                 self.aside.entry(method).or_default().adopt(running);
                 watched.start(Seat(seat))?;
             }
@@ -322,7 +333,7 @@ impl State {
                 let slow = self.slow.entry((class, method)).or_default();
                 slow.note((class, method), turn, SURELY_SLOW);
             }
-            add_thread(node, (class, method), aside, &self.watched);
+            add_thread(node, (class, method), aside);
         }
     }
 }
@@ -363,7 +374,7 @@ fn put_off(node: &Handle, tenant: Arc<Tenant>, turn: Turn) -> Option<FinishedTur
     let (node, own) = (node.clone(), Arc::clone(&tenant));
     let work = move || {
         while let Some((turn, handler)) = own.cpu.next_put_off().map(Turn::split) {
-            hand_back(&node, turn.finish(run_handler(&node, handler.into())));
+            hand_back(&node, turn.finish(run_handler(&node, handler)));
         }
     };
     tenant.cpu.put_off(turn, || side_thread::spawn("quota", || exit_on_panic(work)).is_ok());
@@ -371,9 +382,10 @@ fn put_off(node: &Handle, tenant: Arc<Tenant>, turn: Turn) -> Option<FinishedTur
 }
 
 /// If no thread can be had, the turns wait for one that exists, and the watchdog tries again.
-fn add_thread(node: &Handle, method: Method, aside: &mut Aside, watched: &[Watched]) {
-    let runs_it = |seat: &&Watched| seat.running.as_ref().is_some_and(|(it, _)| *it == method);
-    aside.add_thread(watched.iter().filter(runs_it).count(), || {
+fn add_thread(node: &Handle, method: Method, aside: &mut Aside) {
+    let seats = node.shared().turns.seats.each();
+    let running_it = seats.filter(|it| it.running.as_ref().is_some_and(|it| it.0 == method));
+    aside.add_thread(running_it.count(), || {
         let node = node.clone();
         side_thread::spawn("slow", move || node.shared().turns.work_aside(&node, method)).is_ok()
     });
@@ -381,6 +393,25 @@ fn add_thread(node: &Handle, method: Method, aside: &mut Aside, watched: &[Watch
 
 /// Takes the handler, so that its view of the object is dropped before its changes are made.
 fn run_handler(node: &Handle, handler: Arc<Handler>) -> Result<Completion, Failure> {
+    run_first(node, &handler)
+}
+
+/// As [`run_handler`], with the later calls up to any that is blocked.
+fn run_group(node: &Handle, handler: Arc<Handler>, began: Instant) -> GroupResults {
+    let result = run_first(node, &handler);
+    let later = handler.run_later(
+        &InCluster(node),
+        (began, &result),
+        clock::instant,
+        |call, caller, run| {
+            let work = MethodCall(handler.object(), call, caller);
+            reason_to_block(node, &work).is_none().then(|| crash::during(&work, run)).is_some()
+        },
+    );
+    (result, later)
+}
+
+fn run_first(node: &Handle, handler: &Handler) -> Result<Completion, Failure> {
     let work = MethodCall(handler.object(), handler.call(), handler.caller());
     crash::during(&work, || handler.run(&InCluster(node)))
 }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use roost_types::ids::NodeId;
+use roost_types::ids::{NodeId, ObjectKey};
 use roost_types::request::{Delivery, Location, Problem, ReplyTo, Verdict};
 use roost_types::time::Instant;
 
@@ -16,15 +16,25 @@ use super::object::Object;
 /// After this many shards the gateway is told, so that it can learn and decide.
 const MAX_FORWARDS: u8 = 4;
 
+/// With when the node had it, so that its wait in the post counts as time in the queue.
+pub type ArrivedCall = (Box<Delivery>, Instant);
+
 impl Owner<'_> {
     /// Admits a request that is new to this shard, unless it is a write that must wait for a cut.
-    pub fn on_delivery(&mut self, delivery: Delivery, arrived: Instant) {
+    /// `next_for` gives up the request behind it, if that is for the same object.
+    pub fn on_delivery(
+        &mut self,
+        (delivery, arrived): ArrivedCall,
+        mut next_for: impl FnMut(&ObjectKey) -> Option<ArrivedCall>,
+    ) {
         if self.txn.log().withheld().is_some() {
             return self.decline(delivery.reply_to, Verdict::Declined(Problem::Unavailable));
         }
         let barrier = &mut self.state.cuts.barrier;
-        if !barrier.is_up() || !delivery.request.operation.writes() {
-            self.admit_since(delivery, arrived);
+        if !barrier.is_up() {
+            self.admit_since((delivery, arrived), &mut next_for);
+        } else if !delivery.request.operation.writes() {
+            self.admit_since((delivery, arrived), &mut |_| None);
         } else if barrier.is_full() {
             self.shed(delivery.reply_to, Excess::OfAll);
         } else {
@@ -41,11 +51,15 @@ impl Owner<'_> {
         }
     }
 
-    pub fn admit(&mut self, delivery: Delivery) {
-        self.admit_since(delivery, self.txn.cx.now.instant);
+    pub fn admit(&mut self, delivery: Box<Delivery>) {
+        self.admit_since((delivery, self.txn.cx.now.instant), &mut |_| None);
     }
 
-    fn admit_since(&mut self, delivery: Delivery, arrived: Instant) {
+    fn admit_since(
+        &mut self,
+        (delivery, arrived): ArrivedCall,
+        next_for: &mut dyn FnMut(&ObjectKey) -> Option<ArrivedCall>,
+    ) {
         let now = self.txn.cx.now.instant;
         if self.migrations().holds_requests(&delivery.request.object) {
             if let Err((reply_to, excess)) = self.state.input.hold_early(delivery, now) {
@@ -54,12 +68,14 @@ impl Owner<'_> {
             return;
         }
         let admitted = match self.find(&delivery.request.object) {
-            Lookup::Here(object) => self.with(object, |owner, object| {
-                // Behind a handler that hangs, nothing else would empty the queue.
-                owner.shed_late_requests(object, Some(&delivery));
-                let is_throttled = owner.state.migrations.throttles(&delivery.request);
-                owner.state.input.enqueue(&mut object.waiting, delivery, is_throttled, arrived)
-            }),
+            Lookup::Here(object) => {
+                return self.with(object, |owner, object| {
+                    owner.enqueue(object, (delivery, arrived));
+                    while let Some(call) = next_for(&object.key) {
+                        owner.enqueue(object, call);
+                    }
+                });
+            }
             _ if delivery.via.is_some_and(|via| !has_received(&self.txn, via)) => {
                 self.state.input.hold_early(delivery, now)
             }
@@ -67,6 +83,16 @@ impl Owner<'_> {
             Lookup::Unknown => return self.decline(delivery.reply_to, Verdict::Elsewhere(None)),
         };
         if let Err((reply_to, excess)) = admitted {
+            self.shed(reply_to, excess);
+        }
+    }
+
+    fn enqueue(&mut self, object: &mut Object, (delivery, arrived): ArrivedCall) {
+        // Behind a handler that hangs, nothing else would empty the queue.
+        self.shed_late_requests(object, Some(&delivery));
+        let is_throttled = self.state.migrations.throttles(&delivery.request);
+        let queued = self.state.input.enqueue(&mut object.waiting, delivery, is_throttled, arrived);
+        if let Err((reply_to, excess)) = queued {
             self.shed(reply_to, excess);
         }
     }
@@ -91,7 +117,7 @@ impl Owner<'_> {
         }
     }
 
-    fn forward(&mut self, mut delivery: Delivery, location: Location) {
+    fn forward(&mut self, mut delivery: Box<Delivery>, location: Location) {
         // Waiting for the commit keeps the request behind its object, and keeps a move that may
         // yet be lost out of gateways' caches.
         let index = self.txn.last_write_about(&delivery.request.object);
@@ -99,7 +125,7 @@ impl Owner<'_> {
         let held = if delivery.forwards < MAX_FORWARDS {
             delivery.forwards += 1;
             delivery.via = location.via;
-            HeldOutput::Forward(location.shard, Box::new(delivery))
+            HeldOutput::Forward(location.shard, delivery)
         } else {
             HeldOutput::hint(delivery.reply_to, Verdict::Elsewhere(Some(location)))
         };

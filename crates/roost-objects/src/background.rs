@@ -105,7 +105,7 @@ impl Owner<'_> {
             let orders =
                 self.with_object(&key, |owner, it| owner.migrations().cut_over(it, transfer));
             for order in orders.expect("an object leaves only by its transfer") {
-                self.admit(order);
+                self.admit(order.into());
             }
         }
         self.migrations().keep_bookmarked_log();

@@ -6,9 +6,10 @@ use roost_types::bugs::Bug;
 use roost_types::cluster::Slot;
 use roost_types::ids::{ChannelSeq, ShardId};
 use roost_types::request::Via;
+use roost_types::wire::objects::Password;
 
 use super::backup::Barred;
-use super::channel::has_received;
+use super::channel::{addressee, has_received, passwords};
 use super::directory::{list_resident, on_located, on_retire, on_slot, on_unused_slots};
 use super::gates::HeldOutput;
 use super::leader::{LeaderState, Lookup, Owner};
@@ -22,22 +23,30 @@ use super::rows::{CHANNELS, REFUSED_ARRIVALS, row};
 use crate::placement::Demand;
 
 impl Owner<'_> {
-    pub fn on_message(&mut self, OwnerMessage { from, epoch, body }: OwnerMessage) {
+    pub fn on_message(
+        &mut self,
+        password: Password,
+        OwnerMessage { from, epoch, body }: OwnerMessage,
+    ) {
         if epoch > self.state.cuts.epoch() && !Bug::UnheededEpoch.is_planted() {
             self.state.cuts.enter_epoch(&mut self.txn, epoch);
         }
         let (txn, LeaderState { channels, output, cuts, .. }) = (&mut self.txn, &mut *self.state);
         match body {
-            OwnerPayload::Audit(term) => {
-                let (index, counts) = channels.counts_for_audit(txn, from);
-                output.hold(index, HeldOutput::Message(from, OwnerPayload::Audited(term, counts)));
-                channels.audit.on_question(txn, (from, term), cuts.epoch());
+            OwnerPayload::Audit(id) => {
+                let (index, answer) = channels.answer_audit(txn, (from, id), cuts.epoch());
+                output.hold(index, HeldOutput::Message(addressee(txn, from), answer));
             }
-            OwnerPayload::Audited(term, counts) if term == txn.log().term() => {
-                channels.audit.on_answer(txn, from, counts)
+            OwnerPayload::Audited(id, counts, given) => {
+                channels.audit.on_answer(txn, (from, password), (id, counts, given))
             }
-            OwnerPayload::Audited(..) => {}
             _ if channels.audit.bars(from) => {}
+            OwnerPayload::Expected(given) => passwords::learn(txn, from, given),
+            _ if password != passwords::expected_from(txn, from) => {
+                let news = OwnerPayload::Expected(passwords::expected_from(txn, from));
+                let news = HeldOutput::Message(addressee(txn, from), news);
+                output.hold(txn.last_write(&CHANNELS), news);
+            }
             OwnerPayload::Records { first, records } => self.on_records(from, first, records),
             OwnerPayload::Received(seq) => channels.on_received(txn, from, seq),
             OwnerPayload::Chunk { object, transfer, number, pass, chunk } => {
@@ -48,6 +57,11 @@ impl Owner<'_> {
             }
             OwnerPayload::WhoHas { objects, mark } => self.tasks().on_who_has(from, &objects, mark),
             OwnerPayload::Has { objects, mark } => self.tasks().on_has(from, objects, mark),
+            OwnerPayload::EffectOutput(ticket, output) => {
+                if let Ok(ticket) = roost_types::codec::decode(&ticket) {
+                    self.on_effect_done(ticket, Ok(output));
+                }
+            }
             OwnerPayload::Swamped { object, pause } => {
                 self.state.tasks.swamped.note(self.txn.cx.now.instant, object, pause)
             }
@@ -66,8 +80,12 @@ impl Owner<'_> {
         while let Some((via, record)) = self.state.channels.next_record(&mut self.txn, &mut inbound)
         {
             self.on_record(via, record);
+            if self.state.channels.audit.bars(peer) {
+                return; // This shard has gone back, and the peer must keep its records.
+            }
         }
-        let acknowledgement = HeldOutput::Message(peer, OwnerPayload::Received(inbound.last));
+        let to = addressee(&self.txn, peer);
+        let acknowledgement = HeldOutput::Message(to, OwnerPayload::Received(inbound.last));
         self.state.output.hold(self.txn.last_write(&CHANNELS), acknowledgement);
         if inbound.last > before {
             let ready = self.state.input.take_early(|via| has_received(&self.txn, via));
@@ -87,6 +105,11 @@ impl Owner<'_> {
             }
             ChannelRecord::Resume { object, transfer } => {
                 self.migrations().on_resume(via, &object, transfer)
+            }
+            ChannelRecord::Copied(object, chunks) => {
+                if self.migrations().has_forgotten(&object, chunks) {
+                    self.state.channels.audit.on_forgotten_record(&mut self.txn, via.from);
+                }
             }
             ChannelRecord::Arrive(handoff) => self.on_handoff(via, *handoff),
             ChannelRecord::Located { object, location } => {

@@ -55,7 +55,7 @@ pub(super) struct LeaderState {
     pub tasks: TaskState,
     pub migrations: MigrationState,
     pub cuts: Cuts,
-    /// Effects' results, kept in case the handover fails. A later leader runs the effects again.
+    /// Effects' results, kept until it is clear who leads after the handover.
     pub results_in_handover: Vec<(EffectTicket, Result<Bytes, Failure>)>,
     /// As last seen, to notice that it has been set back.
     last_wall: Timestamp,
@@ -70,17 +70,14 @@ pub(super) struct LeaderState {
 #[derive(Clone, Copy, PartialEq)]
 struct LogState {
     committed: LogIndex,
-    synced: LogIndex,
     unanswered: RollCall,
     has_room: bool,
 }
 
 impl LogState {
     fn of(log: &Leader<'_>) -> Self {
-        let (committed, synced) = (log.committed(), log.synced());
         Self {
-            committed,
-            synced,
+            committed: log.committed(),
             unanswered: log.first_unanswered_roll_call(),
             has_room: log.has_room(),
         }
@@ -393,9 +390,8 @@ impl<'t> Owner<'t> {
         let (sender, me) = ((txn.shard, epoch), txn.cx.me);
         let (out, log) = txn.outputs_and_log();
         let condition = |index, gateway| log.condition(me, index, gateway);
-        let sent =
-            state.output.send_provisional(out, now, seen.synced.max(seen.committed), condition)
-                + state.output.release(out, now, sender, seen.committed);
+        let sent = state.output.send_provisional(out, now, log.sealed(), condition)
+            + state.output.release(out, now, sender, seen.committed);
         txn.cx.counters.provisional_replies += sent;
         state.flushed = Some((now, seen));
     }

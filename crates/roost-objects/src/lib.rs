@@ -20,7 +20,7 @@
 //! - [`backup`]: exports and imports.
 //!
 //! The files beside this one route between those. A request passes `admission`, `requests` and
-//! `turns`, and another shard's message passes `inbox`.
+//! `turns`, perhaps in one of the `groups`, and another shard's message passes `inbox`.
 
 mod admission;
 mod background;
@@ -31,6 +31,9 @@ mod dedup;
 mod directory;
 mod forgotten;
 mod gates;
+mod group_rows;
+mod group_run;
+mod groups;
 mod growth;
 mod inbox;
 mod inspect;
@@ -59,16 +62,18 @@ use bytes::Bytes;
 use roost_raft::{LedShards, ShardEvent};
 use roost_sdk::runtime::Failure;
 use roost_storage::Storage;
-use roost_types::ids::ShardId;
-use roost_types::request::Delivery;
+use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::time::Instant;
+use roost_types::wire::objects::Addressee;
 use roost_types::{Context, PreparedTurn, TurnResult};
 
+pub use self::admission::ArrivedCall;
 use self::dedup::record_log_age;
 pub use self::directory::{Standing, directory_entry, locate, predates_restore, residents_page};
 pub use self::forgotten::{ChannelReport, ForgottenRecord};
 use self::gates::disown;
 pub use self::gates::{LargeBodies, is_large};
+pub use self::group_run::{GroupRun, LaterCall, LaterCalls, LaterResult};
 pub use self::inspect::{HotObject, Inspection};
 use self::leader::{LeaderState, Owner};
 pub use self::messages::{
@@ -141,6 +146,9 @@ impl Owners {
                     places.note_first_wait(shard, None);
                     drop(places);
                     self.shared.budget.lock().recount_transfers(shard, 0);
+                    for (ticket, result) in std::mem::take(&mut state.results_in_handover) {
+                        self.outputs.pass_on_result(cx, &ticket, result);
+                    }
                     let leader = shards.leader_hint(shard);
                     state.end(&mut self.outputs, cx.now.instant, shard, committed, leader);
                 }
@@ -154,11 +162,12 @@ impl Owners {
         cx: &mut Context,
         shards: &mut LedShards,
         shard: ShardId,
-        (delivery, arrived): (Delivery, Instant),
+        call: ArrivedCall,
+        next_for: impl FnMut(&ObjectKey) -> Option<ArrivedCall>,
     ) {
         match self.owner(cx, shards, shard) {
-            Some(mut owner) => owner.on_delivery(delivery, arrived),
-            None => self.outputs.forward(shard, delivery),
+            Some(mut owner) => owner.on_delivery(call, next_for),
+            None => self.outputs.forward(shard, call.0),
         }
     }
 
@@ -166,16 +175,15 @@ impl Owners {
         &mut self,
         cx: &mut Context,
         shards: &mut LedShards,
-        shard: ShardId,
+        to: Addressee,
         message: OwnerMessage,
     ) {
-        match self.owner(cx, shards, shard) {
-            Some(mut owner) => owner.on_message(message),
-            None => self.outputs.tell_leader(shard, message),
+        match self.owner(cx, shards, to.shard) {
+            Some(mut owner) => owner.on_message(to.password, message),
+            None => self.outputs.tell_leader(to, message),
         }
     }
 
-    /// A result that finds no leader here is dropped, and the next leader runs the effect again.
     pub fn on_effect_done(
         &mut self,
         cx: &mut Context,
@@ -183,8 +191,9 @@ impl Owners {
         ticket: EffectTicket,
         result: Result<Bytes, Failure>,
     ) {
-        if let Some(mut owner) = self.owner(cx, shards, ticket.shard) {
-            owner.on_effect_done(ticket, result);
+        match self.owner(cx, shards, ticket.shard) {
+            Some(mut owner) => owner.on_effect_done(ticket, result),
+            None => self.outputs.pass_on_result(cx, &ticket, result),
         }
     }
 
@@ -221,7 +230,23 @@ impl Owners {
         if self.offers.is_multiple_of(BACKGROUND_FIRST_EVERY) {
             queues.reverse();
         }
-        queues.into_iter().find_map(|queue| self.next_turn_from(queue, cx, shards))
+        let mut turn = queues.into_iter().find_map(|queue| self.next_turn_from(queue, cx, shards));
+        // Objects share the thread a call at a time, so a group may only use time that no other wants.
+        if let Some(PreparedTurn { ticket, .. }) = &mut turn
+            && ticket.may_lead_group
+            && !self.has_turns(cx)
+            && let Some(mut owner) = self.owner(cx, shards, ticket.shard)
+        {
+            owner.form_group(ticket);
+        }
+        turn
+    }
+
+    fn has_turns(&self, cx: &Context) -> bool {
+        RunQueue::ALL.into_iter().any(|queue| {
+            self.states().any(|(_, state)| state.has_turns(queue, cx.now))
+                && queue.job().is_none_or(|job| cx.scheduler.allows(job, cx.now.instant))
+        })
     }
 
     fn next_turn_from(
@@ -259,7 +284,7 @@ impl Owners {
         match self.owner(cx, shards, shard) {
             Some(mut owner) => owner.finish_turn(ticket, result),
             None => {
-                if let Some(delivery) = ticket.into_delivery() {
+                for delivery in ticket.into_deliveries() {
                     disown(&mut self.outputs, shard, shards.leader_hint(shard), delivery.reply_to);
                 }
             }
@@ -316,6 +341,23 @@ impl Owners {
                 let txn = &mut Txn::new(cx, &mut self.outputs, shard, txn, log);
                 state.attempts.seal(txn);
                 backup::stamp_open_entry(txn);
+            }
+        }
+    }
+
+    /// Follows the seal, so that the replies leave together with their entries.
+    pub fn send_provisional_replies(&mut self, cx: &mut Context, shards: &mut LedShards) {
+        for (&shard, (_, state)) in &mut self.leaders {
+            if state.output.has_shortcuts()
+                && let Some(log) = shards.leader(shard).filter(|log| log.term() == state.term)
+            {
+                let condition = |index, gateway| log.condition(cx.me, index, gateway);
+                cx.counters.provisional_replies += state.output.send_provisional(
+                    &mut self.outputs,
+                    cx.now.instant,
+                    log.sealed(),
+                    condition,
+                );
             }
         }
     }

@@ -72,10 +72,10 @@ impl Owner<'_> {
         let location = object.location(self.txn.shard);
         let verdict = Verdict::AnsweredAfter { answer, location, wait: now - since };
         let reply =
-            HeldReply { to, verdict, logged: true, timing, since: Some(now), read_shortcut: None };
+            HeldReply { logged: true, since: Some(now), ..HeldReply::new(to, verdict, timing) };
         // The promise has just been removed, so this is the open entry.
         let index = self.txn.last_write(&object.space);
-        self.state.output.hold(index, HeldOutput::Reply(Box::new(reply)));
+        self.state.output.hold(index, HeldOutput::Reply(reply));
     }
 
     /// What to say to a repeat whose record holds a placeholder, if no callback will replace that.

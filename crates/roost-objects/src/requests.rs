@@ -1,19 +1,22 @@
 //! Serves a request that has passed the input gate: answers a repeat from its record, and otherwise
 //! runs it, records its answer and hands the reply to the output gate.
 
+use std::cell::OnceCell;
+use std::time::Duration;
+
 use bytes::Bytes;
 use roost_sdk::runtime::{Caller, Changes, Completion, DeployNumber, Ending, Failure};
 use roost_storage::{Patch, SpaceView};
 use roost_types::PreparedTurn;
 use roost_types::bugs::Bug;
-use roost_types::ids::Version;
+use roost_types::ids::{LogIndex, SiteId, Version};
 use roost_types::request::{
-    Answer, AttemptId, Delivery, Operation, Problem, ProcessId, Timing, Verdict,
+    Answer, AttemptId, Delivery, Operation, Problem, ProcessId, Request, Timing, Verdict,
 };
 use roost_types::time::{Instant, Timestamp};
 
 use super::backup::is_bare_claim;
-use super::dedup::{KeyRow, file_key, recall_key};
+use super::dedup::{FiledKey, KeyRow, file_key, recall_key};
 use super::directory::{predates_restore, relist_resident};
 use super::gates::{Excess, HeldOutput, HeldReply, PromisedTry};
 use super::leader::Owner;
@@ -27,9 +30,9 @@ pub const NULL: Bytes = Bytes::from_static(b"null");
 
 /// A request that has passed the input gate.
 pub struct Serving {
-    pub delivery: Delivery,
-    key: Option<KeyRow>,
-    arrived: Instant,
+    pub delivery: Box<Delivery>,
+    pub key: Option<KeyRow>,
+    pub arrived: Instant,
     pub began: Instant,
     /// The version that it sees, if it is a read that other turns may pass. It takes effect as it
     /// begins, so its answer is of that version.
@@ -38,19 +41,40 @@ pub struct Serving {
     deploy: DeployNumber,
 }
 
+impl Serving {
+    /// Two requests that could find or write the same record have one of these in common.
+    pub fn record_digests(&self) -> impl Iterator<Item = u64> {
+        let attempt = self.delivery.attempt.filter(|_| self.key.is_none());
+        self.key.iter().flat_map(KeyRow::digests).chain(attempt.map(|it| it.nonce))
+    }
+
+    /// Whether its answer must hold for other tries.
+    pub fn needs_record(&self, has_changed: bool) -> bool {
+        let Delivery { request, has_open_try, .. } = &*self.delivery;
+        request.operation.writes() && (has_changed || request.key.is_some() || *has_open_try)
+    }
+
+    pub fn chain_start(&self) -> ChainStart<'_> {
+        ChainStart::New(self.delivery.request.trace.as_deref())
+    }
+}
+
 impl Owner<'_> {
-    /// Takes the object's next request. Returns a turn if that needs a handler.
-    pub fn start_request(&mut self, object: &mut Object) -> Option<PreparedTurn<OwnerTicket>> {
+    #[inline]
+    pub fn dequeue(&mut self, object: &mut Object) -> Option<Serving> {
         let (arrived, delivery) = self.state.input.dequeue(&mut object.waiting)?;
         let (key, began) = (KeyRow::of(&delivery.request), self.txn.cx.now.instant);
         self.tell_if_behind(delivery.reply_to.gateway, Some(began - arrived));
         let deploy = object.release.as_ref().map_or(DeployNumber::NONE, |it| it.deploy);
-        let mut serving =
-            Box::new(Serving { delivery, key, arrived, began, reads_version: None, deploy });
+        Some(Serving { delivery, key, arrived, began, reads_version: None, deploy })
+    }
+
+    /// Takes the object's next request. Returns a turn if that needs a handler.
+    pub fn start_request(&mut self, object: &mut Object) -> Option<PreparedTurn<OwnerTicket>> {
+        let mut serving = Box::new(self.dequeue(object)?);
         self.lift_if_empty(object);
         let rows = self.txn.space(&object.space);
-        if let Some(verdict) = self.verdict_on_repeat(object, &rows, &mut serving) {
-            self.reply(object, &serving, verdict, false);
+        if self.answer_if_repeat(object, &rows, &mut serving) {
             return None;
         }
         let request = &serving.delivery.request;
@@ -109,7 +133,7 @@ impl Owner<'_> {
             Operation::Place(order) => match self.migrations().place(object, order.clone()) {
                 Some(Ok(())) => self.conclude(object, &serving, Ok(NULL), Some(Applied::default())),
                 Some(Err(failure)) => self.conclude(object, &serving, Err(failure), None),
-                None => self.migrations().park(serving.delivery),
+                None => self.migrations().park(*serving.delivery),
             },
             Operation::Read(_) | Operation::SnapshotRead { .. } | Operation::Write(_) => {
                 unreachable!("a call takes a turn")
@@ -123,6 +147,18 @@ impl Owner<'_> {
             object.header.version = self.txn.version_floor();
             self.save(object, Patch::default());
         }
+    }
+
+    /// Returns whether the request has been dealt with.
+    pub fn answer_if_repeat(
+        &mut self,
+        object: &Object,
+        rows: &SpaceView,
+        serving: &mut Serving,
+    ) -> bool {
+        let Some(verdict) = self.verdict_on_repeat(object, rows, serving) else { return false };
+        self.reply_after(self.index_seen_by(object), object, serving, verdict, false);
+        true
     }
 
     /// What to say, without running it, to a write that may have been here before.
@@ -201,24 +237,13 @@ impl Owner<'_> {
                 }
             };
         }
-        let answer_bytes = result.as_ref().map_or(0, Bytes::len);
-        if !self.disks_admit(object, &serving.delivery.request, &changes, answer_bytes) {
-            return self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::DiskFull));
+        let reply_to = serving.delivery.reply_to;
+        match self.find_room(object, &serving.delivery.request, &result, &changes) {
+            Ok(()) => {}
+            Err(Problem::Overloaded) => return self.shed(reply_to, Excess::OfAll),
+            Err(problem) => return self.decline(reply_to, Verdict::Declined(problem)),
         }
-        if !self.tasks().has_room_for_request(object, &changes) {
-            return self.shed(serving.delivery.reply_to, Excess::OfAll);
-        }
-        match self.tasks().room_for_messages(object, &changes) {
-            MailRoom::Enough => {}
-            // The gateway tries again at once.
-            MailRoom::Unknown => {
-                let verdict = Verdict::Declined(Problem::Unavailable);
-                return self.decline(serving.delivery.reply_to, verdict);
-            }
-            MailRoom::None => return self.shed(serving.delivery.reply_to, Excess::OfAll),
-        }
-        let start = ChainStart::New(serving.delivery.request.trace.as_deref());
-        let applied = self.apply(object, changes, time, start);
+        let applied = self.apply(object, changes, time, serving.chain_start());
         match applied.as_ref().and_then(|it| it.promise) {
             None if is_postponed => self.postpone(object, &serving.delivery, applied),
             None => self.conclude(object, serving, result, applied),
@@ -230,6 +255,28 @@ impl Owner<'_> {
                 self.make_promise(object, id, &promise);
                 self.conclude(object, serving, Ok(id.placeholder()), applied);
             }
+        }
+    }
+
+    /// Fails if the disks or the backlogs of work cannot take what the request's turn has made.
+    pub fn find_room(
+        &mut self,
+        object: &Object,
+        request: &Request,
+        result: &Result<Bytes, Failure>,
+        changes: &Changes,
+    ) -> Result<(), Problem> {
+        if !self.disks_admit(object, request, changes, result.as_ref().map_or(0, Bytes::len)) {
+            return Err(Problem::DiskFull);
+        }
+        if !self.tasks().has_room_for_request(object, changes) {
+            return Err(Problem::Overloaded);
+        }
+        match self.tasks().room_for_messages(object, changes) {
+            MailRoom::Enough => Ok(()),
+            // The gateway tries again at once.
+            MailRoom::Unknown => Err(Problem::Unavailable),
+            MailRoom::None => Err(Problem::Overloaded),
         }
     }
 
@@ -281,42 +328,29 @@ impl Owner<'_> {
         let request = &delivery.request;
         let answer =
             Answer { result, version: serving.reads_version.unwrap_or(object.header.version) };
-        let may_repeat = request.key.is_some() || delivery.has_open_try;
-        let recorded = request.operation.writes() && (applied.is_some() || may_repeat);
+        let recorded = serving.needs_record(applied.is_some());
         let logged = recorded || applied.is_some();
         let hints = self.birth_hints(object, delivery);
         // What a write has just emptied is left to retire.
         let reserves = (applied.is_none() || hints.is_first) && is_use(&request.operation, &answer);
-        let (applied @ Applied { filled, .. }, mut filed) = (applied.unwrap_or_default(), None);
-        if recorded {
-            object.header.time = object.time(self.txn.cx.now.wall);
-            if let Some(key) = &serving.key {
-                filed = Some(file_key(&self.txn, object, request, key));
-            } else if let Some(attempt) = delivery.attempt {
-                self.state.attempts.record(&mut self.txn, object, attempt, &answer);
-            }
-        }
+        let applied @ Applied { filled, .. } = applied.unwrap_or_default();
+        let filed = recorded.then(|| self.record(object, serving, &answer, &OnceCell::new()));
         if logged {
             self.save_with(object, |rows| {
                 applied.write(rows);
-                filed.into_iter().for_each(|key| key.write(rows, &answer));
+                filed.flatten().into_iter().for_each(|key| key.write(rows, &answer));
             });
         }
-        let origin = self.txn.origin(delivery);
         if filled {
             self.migrations().go_to_birth_site(object, hints);
         } else if reserves && object.header.schema.is_none() {
             self.migrations().reserve(object, hints, logged);
         }
-        if let (false, Some(origin), Operation::Read(_) | Operation::Write(_)) =
-            (filled, origin, &request.operation)
-        {
-            self.migrations().follow_demand(object, origin, delivery);
+        if !filled && matches!(request.operation, Operation::Read(_) | Operation::Write(_)) {
+            self.count_demand(object, delivery);
             self.migrations().return_to_lane(object);
         }
-        if delivery.forwards > 0 && object.life == Life::Here {
-            relist_resident(&mut self.txn, &self.node.bulletins, object, hints.origin);
-        }
+        self.relist_if_forwarded(object, delivery, hints.origin);
         let (cx, location) = (&self.txn.cx, object.location(self.txn.shard));
         let verdict = match request.operation {
             Operation::SnapshotRead { .. } if !logged && cx.map.wire_6_in_force() => {
@@ -325,16 +359,56 @@ impl Owner<'_> {
             }
             _ => Verdict::Answered { answer, recorded, location },
         };
-        self.reply(object, serving, verdict, logged);
+        self.reply_after(self.index_seen_by(object), object, serving, verdict, logged);
     }
 
-    fn reply(&mut self, object: &Object, serving: &Serving, verdict: Verdict, logged: bool) {
-        let now = self.txn.cx.now.instant;
+    /// The caller must write the key that this returns, and save the header in the same entry.
+    pub fn record<'s>(
+        &mut self,
+        object: &mut Object,
+        Serving { delivery, key, .. }: &'s Serving,
+        answer: &Answer,
+        key_lifetime: &OnceCell<Duration>,
+    ) -> Option<FiledKey<'s>> {
+        object.header.time = object.time(self.txn.cx.now.wall);
+        if let (None, Some(attempt)) = (key, delivery.attempt) {
+            self.state.attempts.record(&mut self.txn, object, attempt, answer);
+        }
+        Some(file_key(&self.txn, object, &delivery.request, key.as_ref()?, key_lifetime))
+    }
+
+    /// The object may leave.
+    pub fn count_demand(&mut self, object: &mut Object, delivery: &Delivery) {
+        if let Some(origin) = self.txn.origin(delivery) {
+            self.migrations().follow_demand(object, origin, delivery);
+        }
+    }
+
+    pub fn relist_if_forwarded(&mut self, object: &Object, call: &Delivery, from: Option<SiteId>) {
+        if call.forwards > 0 && object.life == Life::Here {
+            relist_resident(&mut self.txn, &self.node.bulletins, object, from);
+        }
+    }
+
+    /// Once this is committed, so is all that a turn of the object can have seen.
+    pub fn index_seen_by(&self, object: &Object) -> LogIndex {
         let index = match object.life {
             Life::Unborn => self.txn.last_write_about(&object.key),
             Life::Here | Life::Left(_) => self.txn.last_write(&object.space),
         };
-        let index = index.max(self.txn.deploys().used_from());
+        index.max(self.txn.deploys().used_from())
+    }
+
+    #[inline]
+    pub fn reply_after(
+        &mut self,
+        index: LogIndex,
+        object: &Object,
+        serving: &Serving,
+        verdict: Verdict,
+        logged: bool,
+    ) {
+        let now = self.txn.cx.now.instant;
         let timing = Timing {
             queue: serving.began - serving.arrived,
             turn: now - serving.began,
@@ -350,9 +424,8 @@ impl Owner<'_> {
                 PromisedTry { to, timing, since: now },
             );
         }
-        let reply =
-            HeldReply { to, verdict, logged, timing, since: Some(now), read_shortcut: None };
-        self.state.output.hold(index, HeldOutput::Reply(Box::new(reply)));
+        let reply = HeldReply { logged, since: Some(now), ..HeldReply::new(to, verdict, timing) };
+        self.state.output.hold(index, HeldOutput::Reply(reply));
     }
 }
 

@@ -15,6 +15,8 @@ use roost_types::trace::TraceId;
 use roost_types::{PreparedTurn, TurnResult};
 
 use super::gates::Excess;
+use super::group_run::{LaterCalls, LaterResult};
+use super::groups::CallGroup;
 use super::leader::Owner;
 use super::object::{
     Applied, InstanceId, Life, Object, RunQueue, raise_version, receipts, rise_to_floor,
@@ -39,6 +41,8 @@ pub struct OwnerTicket {
     cause: TurnCause,
     /// If it is background work: of which job, and when it began.
     charged_to: Option<(Job, Instant)>,
+    pub(crate) may_lead_group: bool,
+    pub(crate) group: Option<Box<CallGroup>>,
 }
 
 pub enum TurnCause {
@@ -47,6 +51,13 @@ pub enum TurnCause {
 }
 
 impl TurnCause {
+    fn into_delivery(self) -> Option<Box<Delivery>> {
+        match self {
+            Self::Request(serving) => Some(serving.delivery),
+            Self::Task(..) => None,
+        }
+    }
+
     fn passable_read(&self) -> Option<&Serving> {
         match self {
             Self::Request(serving) if serving.reads_version.is_some() => Some(serving),
@@ -74,11 +85,29 @@ impl OwnerTicket {
         matches!(self.cause, TurnCause::Task(_))
     }
 
-    pub(crate) fn into_delivery(self) -> Option<Delivery> {
-        match self.cause {
-            TurnCause::Request(serving) => Some(serving.delivery),
-            TurnCause::Task(..) => None,
+    pub fn later_calls(&self) -> Option<&LaterCalls> {
+        self.group.as_ref().map(|group| &group.calls)
+    }
+
+    /// The later calls that have no result are run in other turns.
+    pub fn set_later_results(&mut self, results: Vec<LaterResult>) {
+        if let Some(group) = &mut self.group {
+            group.results = results;
         }
+    }
+
+    pub(crate) fn request(&self) -> Option<(&Serving, InstanceId)> {
+        let TurnCause::Request(serving) = &self.cause else { return None };
+        Some((serving, self.instance))
+    }
+
+    /// In their order.
+    pub(crate) fn into_deliveries(self) -> impl Iterator<Item = Box<Delivery>> {
+        let later = self.group.iter().flat_map(|group| group.deliveries()).cloned();
+        self.cause
+            .into_delivery()
+            .into_iter()
+            .chain(Vec::from_iter(later).into_iter().map(Box::new))
     }
 }
 
@@ -132,10 +161,10 @@ impl Owner<'_> {
         }
         // Due timers come before any call, but a runaway timer must not lock operators out. A delete
         // waits as a call does, since it would drop the timers that it passed.
-        let is_order = object.next_operation().is_some_and(|operation| match operation {
-            Operation::Delete => self.tasks().is_only_spinning(object, wall),
-            operation => operation.call().is_none(),
-        });
+        let is_order = match object.next_operation() {
+            Some(Operation::Delete) => self.tasks().is_only_spinning(object, wall),
+            operation => operation.is_some_and(|it| it.call().is_none()),
+        };
         if !is_order && object.expired_before_first_task(wall) {
             self.do_chores(object);
             return None;
@@ -179,8 +208,10 @@ impl Owner<'_> {
             instance: object.instance,
             time,
             began: self.txn.cx.now.instant,
+            may_lead_group: matches!(&cause, TurnCause::Request(it) if self.may_lead_group(object, it)),
             cause,
             charged_to: None,
+            group: None,
         };
         PreparedTurn {
             object: object.key.clone(),
@@ -204,7 +235,7 @@ impl Owner<'_> {
         }
     }
 
-    pub fn finish_turn(&mut self, ticket: OwnerTicket, result: TurnResult) {
+    pub fn finish_turn(&mut self, mut ticket: OwnerTicket, result: TurnResult) {
         if let Some((job, began)) = ticket.charged_to {
             let now = self.txn.cx.now.instant;
             let took = Some(now - began).filter(|&took| took < SLOWEST_ON_THIS_THREAD);
@@ -212,12 +243,20 @@ impl Owner<'_> {
         }
         let is_same_term = ticket.term == self.state.term;
         let object = is_same_term.then(|| self.take_instance(ticket.instance));
-        let unfinished = match object.flatten() {
-            Some(object) => self.with(object, |owner, it| owner.commit_turn(it, ticket, result)),
-            // The object left while the turn ran.
-            None => ticket.into_delivery(),
-        };
         // A turn that is dropped has touched nothing, so it can run again.
+        let Some(object) = object.flatten() else {
+            // The object left while the turn ran.
+            return ticket.into_deliveries().for_each(|it| self.admit(it));
+        };
+        let unfinished = self.with(object, |owner, object| {
+            let (mut group, time) = (ticket.group.take(), ticket.time);
+            let now = owner.txn.cx.now.instant;
+            let took = group.as_ref().map_or(now, |it| it.end_of(0, now)) - ticket.began;
+            group.iter_mut().for_each(|group| group.check_start(object));
+            let unfinished = owner.commit_turn(object, ticket, result, took);
+            group.into_iter().for_each(|group| owner.finish_group(object, *group, time));
+            unfinished
+        });
         if let Some(delivery) = unfinished {
             self.admit(delivery);
         }
@@ -229,13 +268,13 @@ impl Owner<'_> {
         object: &mut Object,
         ticket: OwnerTicket,
         result: TurnResult,
-    ) -> Option<Delivery> {
+        took: Duration,
+    ) -> Option<Box<Delivery>> {
         object.running &= ticket.cause.passable_read().is_some();
-        let took = self.txn.cx.now.instant - ticket.began;
         match &ticket.cause {
             TurnCause::Request(serving) => {
-                object.waiting.on_turn_ended(&serving.delivery, took);
-                object.call_share.on_call_ended(took);
+                object.on_call_ended(&serving.delivery, took);
+                object.group_size.on_first_call(took);
             }
             TurnCause::Task(due) if due.task.is_message_or_callback() => {
                 object.call_share.on_message_ended(took, object.waiting.len() > 0);
@@ -243,7 +282,7 @@ impl Owner<'_> {
             TurnCause::Task(_) => {}
         }
         if self.txn.is_entry_full() {
-            return ticket.into_delivery();
+            return ticket.cause.into_delivery();
         }
         if let Ok(Err(Failure::Panicked(_))) = result {
             self.txn.cx.counters.handler_panics += 1;

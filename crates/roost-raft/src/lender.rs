@@ -28,7 +28,13 @@ impl Shards {
     pub fn add_runner(&mut self) -> (RunnerId, Arc<Mutex<LedShards>>) {
         let shards = Arc::new(Mutex::new(LedShards::new(self.hub.view, self.hub.storage.clone())));
         let (mail, due) = Default::default();
-        self.runners.push(Borrower { shards: Arc::clone(&shards), mail, due, is_wanted: false });
+        self.runners.push(Borrower {
+            shards: Arc::clone(&shards),
+            mail,
+            due,
+            peers_revision: 0,
+            is_wanted: false,
+        });
         (RunnerId(self.runners.len() - 1), shards)
     }
 
@@ -66,10 +72,11 @@ impl Shards {
 
     /// It must reach the runner no later than any call that the node has had for it so far.
     pub fn take_parcel(&mut self, runner: RunnerId) -> RaftParcel {
-        let Borrower { mail, due, is_wanted, .. } = &mut self.runners[runner.0];
+        let Borrower { mail, due, peers_revision, is_wanted, .. } = &mut self.runners[runner.0];
         *is_wanted = false;
         let (mail, due) = (std::mem::take(mail), std::mem::take(due));
-        RaftParcel { view: self.hub.view, peers: self.hub.peers.clone(), due, mail }
+        let peers = self.hub.peers.changes_since(peers_revision);
+        RaftParcel { view: self.hub.view, peers, due, mail }
     }
 
     /// A runner's reports must come in their order.
@@ -168,6 +175,7 @@ impl Shards {
         self.runners[loan.runner.0].mail.extend(end.map(RaftMail::Event));
         if let Some(replica) = self.replicas.get_mut(&shard) {
             self.hub.step(|host| replica.on_synced(cx, host));
+            self.hub.batch.outputs.successors.extend(replica.leader(cx.me).map(|it| (shard, it)));
         }
     }
 

@@ -22,6 +22,7 @@ use wasmtime::error::Context;
 use self::program::Program;
 use self::source_map::{BUNDLE, SourceMap};
 pub use self::tasks::{Fetch, NoFetch};
+pub use self::vm::Pace;
 #[doc(hidden)]
 pub use self::vm::{thread_cpu_time, unrestored_bytes};
 
@@ -54,7 +55,7 @@ impl Sandbox {
     /// wasmtime takes over the signals of a crash, and passes on those that are not its own. So a node
     /// must have called `roost_node::catch_crash_signals` first, or a stack overflow here would end it.
     pub fn compile(folder: &Path) -> Result<Self, LoadError> {
-        Self::compile_from(&|name| folder.join(name), None)
+        Self::compile_from(&|name| folder.join(name), None, |work| work())
     }
 
     /// As [`Self::compile`], with each file wherever `locate` says.
@@ -64,8 +65,9 @@ impl Sandbox {
     pub fn compile_from(
         locate: &Locate<'_>,
         machine_code: Option<&Path>,
+        pace: Pace,
     ) -> Result<Self, LoadError> {
-        Ok(Self(vm::Engine::compile(&|name| read(locate, name), machine_code)?))
+        Ok(Self(vm::Engine::compile(&|name| read(locate, name), machine_code, pace)?))
     }
 
     /// Runs the top-level code of the bundle in `folder`, and returns the app that it describes.

@@ -153,7 +153,11 @@ pub(crate) fn with_scratch<R>(work: impl FnOnce(&mut Vec<u8>) -> R) -> R {
     SCRATCH.with(|scratch| match scratch.try_borrow_mut() {
         Ok(mut scratch) => {
             scratch.clear();
-            work(&mut scratch)
+            let result = work(&mut scratch);
+            if scratch.capacity() > MAX_SCRATCH_BYTES {
+                *scratch = Vec::new();
+            }
+            result
         }
         // A type of the tenant's may build a call while it is being written.
         Err(_) => work(&mut Vec::new()),

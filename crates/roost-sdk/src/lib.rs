@@ -7,6 +7,7 @@
 mod answer;
 mod app;
 mod call;
+mod changed_rows;
 mod class;
 #[doc(hidden)]
 pub mod console;

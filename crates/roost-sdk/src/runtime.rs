@@ -13,6 +13,11 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::call::Members;
+pub use crate::changed_rows::{ChangedRows, ChangedValue};
+
+/// Timers that have set each other for now so many times have run away. That is ten seconds or more in
+/// which their object has answered no call.
+pub const LONGEST_CHAIN: u32 = 1_000_000;
 
 /// Milliseconds since the Unix epoch.
 #[derive(
@@ -285,8 +290,7 @@ impl Completion {
 pub struct Changes {
     /// Drops all rows and timers before the other changes take effect.
     pub delete: bool,
-    /// `None` removes the row.
-    pub rows: BTreeMap<Bytes, Option<Bytes>>,
+    pub rows: ChangedRows,
     /// By name. `None` cancels the timer.
     pub timers: BTreeMap<String, Option<Timer>>,
     pub messages: Vec<Message>,
@@ -315,8 +319,10 @@ impl Changes {
     }
 
     /// Whether they set a row or a timer, which makes an empty object exist.
+    #[inline]
     pub fn fills(&self) -> bool {
-        self.rows.values().any(Option::is_some) || self.timers.values().any(Option::is_some)
+        self.rows.iter().any(|(_, value)| value.is_some())
+            || self.timers.values().any(Option::is_some)
     }
 }
 

@@ -6,7 +6,7 @@
 //! ```sh
 //! CARGO_PROFILE_RELEASE_LTO=off cargo build --release -p roost-sim --example call_costs
 //! valgrind --tool=callgrind --toggle-collect='*Runner::'{handle,next_turn,finish_turn,flush} \
-//!     --toggle-collect='*turn::Handler::run' --zero-before=call_costs::measured \
+//!     --toggle-collect='*Turn::run_with_later' --zero-before=call_costs::measured \
 //!     target/release/examples/call_costs join
 //! ```
 

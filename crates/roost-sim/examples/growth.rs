@@ -1,14 +1,16 @@
-//! What one node spends on a new site, in each topology.
+//! What one node spends on a new site, and the links that an idle one keeps, in each topology.
 //!
 //! `cargo run --profile sim -p roost-sim --example growth TOPOLOGY...`
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use roost_core::cluster::{ClusterMap, MapChange, Topology, TopologySite};
 use roost_core::ids::{NodeId, SiteId};
+use roost_sim::{Seed, Sim, secs};
 
 fn main() {
-    println!("sites  add site ms  add node ms  enlist ms  all paths ms  encode ms");
+    println!("sites  add site ms  add node ms  enlist ms  all paths ms  encode ms  links  most");
     for path in std::env::args().skip(1) {
         let text = std::fs::read_to_string(path).expect("the file can be read");
         let topology = Topology::parse(&text).expect("it is a topology");
@@ -26,8 +28,27 @@ fn main() {
             print!("{:>13.1}", least_ms(|| map.clone().apply(&change)));
             map.apply(&change).expect("it fits");
         }
-        println!("{:>11.1}", least_ms(|| serde_json::to_vec(&map)));
+        print!("{:>11.1}", least_ms(|| serde_json::to_vec(&map)));
+        let links = idle_links(&topology);
+        println!(
+            "{:>7}{:>6}",
+            links.iter().sum::<usize>() / sites,
+            links.iter().max().unwrap_or(&0)
+        );
     }
+}
+
+/// For each node: how many it uses until every list has been fetched.
+fn idle_links(topology: &Topology) -> Vec<usize> {
+    let (mut sim, sites) = (Sim::cold(Seed(7), topology, 1), topology.sites.len());
+    let mut peers = vec![BTreeSet::new(); sites];
+    for _ in 0..sites / 20 + 5 {
+        for packet in sim.tap(|sim| sim.run_for(secs(1))) {
+            peers[packet.from.0 as usize].insert(packet.to);
+            peers[packet.to.0 as usize].insert(packet.from);
+        }
+    }
+    peers.iter().map(BTreeSet::len).collect()
 }
 
 fn least_ms<T>(work: impl Fn() -> T) -> f64 {

@@ -452,29 +452,38 @@ impl Sim {
         while turns < limit
             && let Some(turn) = self.process(id).and_then(|it| it.node.next_turn(now))
         {
-            turns += 1;
-            if let Some(turn) = self.run_turn(id, turn) {
+            let (turn, calls) = self.run_turn(id, now, turn, limit - turns);
+            turns += calls;
+            if let Some(turn) = turn {
                 self.process(id).expect("it is running").node.finish_turn(now, turn);
             }
         }
         turns > 0
     }
 
-    /// A turn that is slow is given to the node later, and not returned.
-    pub(crate) fn run_turn(&mut self, id: NodeId, turn: Turn) -> Option<FinishedTurn> {
+    /// Runs up to `most` of its calls, and says how many. A turn that is slow is given to the node
+    /// later, and not returned.
+    pub(crate) fn run_turn(
+        &mut self,
+        id: NodeId,
+        now: Now,
+        turn: Turn,
+        most: usize,
+    ) -> (Option<FinishedTurn>, usize) {
         let process = self.machines[id.0 as usize].process.as_ref().expect("it is running");
         let mut takes = self.slow_methods.get(&turn.call().method).copied();
-        let turn = match self.blocked_methods.get(&id) == Some(&&*turn.call().method) {
-            true => turn.split().0.block("it is blocked".into()),
-            false => turn.run(&Build { classes: &*process.classes, flaw: process.flaw }),
+        let build = Build { classes: &*process.classes, flaw: process.flaw };
+        let (turn, later) = match self.blocked_methods.get(&id) == Some(&&*turn.call().method) {
+            true => (turn.split().0.block("it is blocked".into()), 0),
+            false => turn.run_with_later(&build, now.instant, takes.map_or(most - 1, |_| 0)),
         };
         if self.dice.chance(self.hazards.slow_turn) {
             self.tally.note("fault: slow turn");
             takes = Some(self.dice.span(us(100)..ms(2500)));
         }
-        let Some(span) = takes else { return Some(turn) };
+        let Some(span) = takes else { return (Some(turn), 1 + later) };
         self.deliver_after(span, id, Arrival::SlowTurn(Box::new(turn)));
-        None
+        (None, 1 + later)
     }
 
     fn act_on(&mut self, id: NodeId, outputs: Vec<Output>) {

@@ -191,7 +191,8 @@ impl Sim {
             Call::NextTurn { left } => match runner.lock().next_turn(now) {
                 Some(turn) => {
                     thread.idle_rounds = 0;
-                    let (turn, left) = (self.run_turn(id, turn).map(Box::new), left - 1);
+                    let (turn, calls) = self.run_turn(id, now, turn, left);
+                    let (turn, left) = (turn.map(Box::new), left - calls);
                     turn.map_or(Call::NextTurn { left }, |turn| Call::FinishTurn { turn, left })
                 }
                 None => Call::Flush,

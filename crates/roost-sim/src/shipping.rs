@@ -101,8 +101,25 @@ impl ContinuousBackup {
                 at_once(archive.prune(shard, kept)).expect("it deletes");
             }
         }
-        sim.deliver(id, Input::Backup(shard, shipper.order()).into());
+        sim.deliver(id, Input::Backup(shard, shipper.order(true)).into());
         Some(())
+    }
+
+    /// Leaves the shard a new base, and no log between that and its last.
+    pub fn begin_again(&mut self, sim: &mut Sim, leader: NodeId, shard: ShardId) {
+        let (store, folder) = (self.store.clone(), format!("shards/{shard}/log"));
+        let logs = || at_once(store.all_under(&folder)).expect("a listing");
+        let mut ship_for_a_while = || {
+            for _ in 0..20 {
+                self.ship(sim, leader, shard);
+                sim.run_for(Duration::from_millis(20));
+            }
+        };
+        let earlier = logs();
+        ship_for_a_while();
+        let later = logs().into_iter().filter(|file| !earlier.contains(file));
+        at_once(store.delete(later.collect())).expect("it deletes");
+        ship_for_a_while();
     }
 
     /// Ships until some time from now on can be restored, and returns that.

@@ -9,6 +9,7 @@ use roost_types::ids::ShardId;
 use roost_types::rows::Span;
 use serde::{Deserialize, Serialize};
 
+use super::arena::Arena;
 use super::generation::Generation;
 use super::layer::Layer;
 use super::store::{self, CHECKPOINT_KEY, StoreView};
@@ -33,6 +34,7 @@ impl Summary {
 pub struct Checkpoint {
     pub(super) shards: BTreeMap<ShardId, Arc<Generation>>,
     pub(super) log: LogStart,
+    pub(super) is_urgent: bool,
     /// It may be megabytes, so it is encoded on the disk's thread.
     pub(super) preamble: Box<dyn Fn() -> Bytes + Send + Sync>,
 }
@@ -44,7 +46,8 @@ impl Checkpoint {
     /// The first checkpoint of a founding disk. `log_tag` is a random number.
     pub fn founding(preamble: Bytes, log_tag: u64) -> Self {
         let log = LogStart { tag: log_tag, after: RecordSeq::default() };
-        Self { shards: BTreeMap::new(), log, preamble: Box::new(move || preamble.clone()) }
+        let preamble = Box::new(move || preamble.clone());
+        Self { shards: BTreeMap::new(), log, is_urgent: false, preamble }
     }
 
     /// The last record of the log that it sums up.
@@ -52,9 +55,9 @@ impl Checkpoint {
         self.log.after
     }
 
-    /// Whether a shard starts afresh in it, as one does when its copy begins.
-    pub fn replaces_a_shard(&self) -> bool {
-        self.shards.values().any(|generation| generation.hides_older)
+    /// Whether it is worth taking cores and the disk from requests, since others wait for it or soon will.
+    pub fn is_urgent(&self) -> bool {
+        self.is_urgent
     }
 
     /// The ranges of the store whose rows go before any change is made, in order and apart.
@@ -84,9 +87,12 @@ impl Checkpoint {
     /// In rising order of keys and with no key twice. A removed row may never have been stored.
     pub fn changes(&self) -> impl Iterator<Item = Change> {
         let rows = self.shards.iter().flat_map(|(&shard, generation)| {
-            generation.sorted_layers().flat_map(move |(space, layer)| {
-                layer.rows().map(move |(key, value)| (stored_key(shard, space, key), value))
-            })
+            let layers = generation.sorted_layers();
+            layers.flat_map(move |(space, layer)| layer.rows().map(move |row| (shard, space, row)))
+        });
+        let mut arena = Arena::default();
+        let rows = rows.map(move |(shard, space, (key, value))| {
+            (arena.copy(&store::row_key(shard, space, key)), value.map(|value| arena.copy(value)))
         });
         let summary = Summary { log: self.log, preamble: (self.preamble)() };
         rows.chain([(Bytes::from_static(CHECKPOINT_KEY), Some(codec::encode(&summary)))])

@@ -17,6 +17,9 @@ use super::reading::ReadTasks;
 /// A place in the table, which is a little over half full on average.
 const SPACE_OVERHEAD_BYTES: usize = 2 * size_of::<(Compact, Layer)>();
 
+/// A checkpoint asks memory for layers this far ahead.
+const PREFETCHED_LAYERS: usize = 4;
+
 #[derive(Default)]
 pub(super) struct Generation {
     /// The shard was cleared, so nothing older shows through.
@@ -64,7 +67,10 @@ impl Generation {
     pub fn sorted_layers(&self) -> impl Iterator<Item = (&[u8], &Layer)> {
         let mut layers: Vec<_> = self.layers().collect();
         layers.sort_unstable_by_key(|&(name, _)| name);
-        layers.into_iter()
+        (0..layers.len()).map(move |nth| {
+            layers.get(nth + PREFETCHED_LAYERS).into_iter().for_each(|(_, later)| later.prefetch());
+            layers[nth]
+        })
     }
 
     pub fn next_space(&self, from: Bound<&Space>) -> Option<Space> {

@@ -18,6 +18,9 @@ use super::tree::Tree;
 /// The cache lines that a small object's changes take.
 const USUAL_PACKED_LINES: usize = 4;
 
+/// A key and its value. `None` hides the row beneath.
+type LayerRow<'a> = (&'a [u8], Option<&'a [u8]>);
+
 /// Cheap to clone, and later edits do not show in the clone.
 #[derive(Clone)]
 pub(super) enum Layer {
@@ -98,10 +101,10 @@ impl Layer {
         }
     }
 
-    /// In order. `None` hides the row beneath.
-    pub fn rows(&self) -> Box<dyn Iterator<Item = (&[u8], Option<Bytes>)> + '_> {
+    /// In order.
+    pub fn rows(&self) -> Box<dyn Iterator<Item = LayerRow<'_>> + '_> {
         match self {
-            Self::Packed(packed) => Box::new(packed.rows()),
+            Self::Packed(packed) => Box::new(packed.edits().rows()),
             Self::Tree(tree) => Box::new(tree.rows()),
         }
     }

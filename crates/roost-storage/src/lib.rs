@@ -245,11 +245,11 @@ impl Storage {
         let table = self.0.table.load();
         let changes = table.shards.iter().map(|(&shard, rows)| (shard, rows.begin_checkpoint()));
         let shards = BTreeMap::from_iter(changes);
-        let log = self.0.log.change(|log| {
+        let (is_urgent, log) = self.0.log.change(|log| {
             self.count_memory(log);
-            log.begin_checkpoint(now, random)
+            (log.schedule.is_urgent(), log.begin_checkpoint(now, random))
         });
-        let checkpoint = Checkpoint { shards, log, preamble: Box::new(preamble) };
+        let checkpoint = Checkpoint { shards, log, is_urgent, preamble: Box::new(preamble) };
         self.0.log.change(|log| log.tasks.push(DiskTask::Checkpoint(checkpoint)));
     }
 
@@ -375,8 +375,11 @@ impl Storage {
             let view = &mut rows.committed().view;
             (written(view), std::mem::replace(&mut view.store, store.clone()))
         };
-        let replaced: Vec<_> = old.shards.values().map(replace).collect();
-        self.0.log.change(|log| log.tasks.push(DiskTask::Discard(Box::new((replaced, old)))));
+        // Each shard's are freed apart, so that the thread which does that can give way between them.
+        let replaced = old.shards.values().map(|rows| DiskTask::Discard(Box::new(replace(rows))));
+        let mut tasks = Vec::from_iter(replaced);
+        tasks.push(DiskTask::Discard(Box::new(old)));
+        self.0.log.change(|log| log.tasks.append(&mut tasks));
     }
 
     fn read<T>(&self, shard: ShardId, read: impl FnOnce(&ShardView) -> T) -> T {

@@ -122,6 +122,7 @@ impl NodeLog {
     pub fn on_copied(&mut self, bytes: usize) {
         // They count twice, so that a node which is being filled checkpoints sooner.
         self.schedule.log_bytes += bytes;
+        self.schedule.copied_bytes += bytes;
         if matches!(self.room, Room::Last | Room::Exhausted) {
             self.copied_into_last_bytes += bytes;
         }

@@ -27,7 +27,7 @@ pub struct MemoryDisk {
 
 impl MemoryDisk {
     /// Small, so that short tests cross many checkpoints.
-    const CHECKPOINT_BYTES: usize = 64 << 10;
+    pub(crate) const CHECKPOINT_BYTES: usize = 64 << 10;
 
     pub fn founded(preamble: Bytes) -> Self {
         let mut disk = Self::default();

@@ -55,10 +55,6 @@ impl Packed {
         }
     }
 
-    pub fn rows(&self) -> impl Iterator<Item = (&[u8], Option<Bytes>)> {
-        self.edits().rows().map(|(key, value)| (key, self.share(value)))
-    }
-
     pub fn scan<'a>(
         &'a self,
         span: Span,

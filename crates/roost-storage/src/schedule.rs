@@ -15,6 +15,9 @@ const REPLAYED_SHARE: u32 = 8;
 /// Leaders pause once this many checkpoints' worth of changes wait behind the one in flight.
 const MAX_BACKLOG: usize = 4;
 
+/// A checkpoint is urgent if a copy of a shard has brought one part in so many of its limit.
+const COPIED_SHARE: usize = 8;
+
 /// Measures what has built up since the last checkpoint began.
 pub(super) struct Schedule {
     /// Both limits are drawn anew each time, so that nodes which share a disk or a shard, and so
@@ -23,6 +26,7 @@ pub(super) struct Schedule {
     limit_age: Duration,
     pub log_bytes: usize,
     pub memory_bytes: usize,
+    pub copied_bytes: usize,
     due_at: Option<Instant>,
 }
 
@@ -34,6 +38,7 @@ impl Schedule {
             limit_age: CHECKPOINT_AGE.mul_f64(scale),
             log_bytes: 0,
             memory_bytes: 0,
+            copied_bytes: 0,
             due_at: None,
         }
     }
@@ -58,6 +63,12 @@ impl Schedule {
 
     pub fn is_full(&self) -> bool {
         self.bytes() > self.limit_bytes
+    }
+
+    /// Whether checkpoints set the node's pace: a copy waits for each, and writers soon would.
+    pub fn is_urgent(&self) -> bool {
+        self.copied_bytes > self.limit_bytes / COPIED_SHARE
+            || self.bytes() > MAX_BACKLOG / 2 * self.limit_bytes
     }
 
     pub fn is_far_overdue(&self) -> bool {

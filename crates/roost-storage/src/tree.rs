@@ -264,9 +264,9 @@ impl Tree {
         self.cleared.iter().map(RowRef::key)
     }
 
-    pub fn rows(&self) -> impl Iterator<Item = (&[u8], Option<Bytes>)> {
+    pub fn rows(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
         let rows = self.rows_of(&Span::default(), Direction::Ascending);
-        rows.map(|row| (row.key(), row.owned_value()))
+        rows.map(|row| (row.key(), row.value()))
     }
 
     fn rows_of<'a>(
@@ -364,6 +364,8 @@ mod tests {
         }
         assert!(together.rows().count() > 2 * FILTERED_FROM_ROWS);
         assert!(together.rows().eq(apart.rows()) && together.cleared().eq(apart.cleared()));
-        assert!(apart.rows().all(|(key, value)| together.get(&SoughtKey::new(key)) == Some(value)));
+        for (key, value) in apart.rows() {
+            assert_eq!(together.get(&SoughtKey::new(key)), Some(value.map(Bytes::copy_from_slice)));
+        }
     }
 }

@@ -11,8 +11,9 @@ use hashbrown::hash_table::Entry;
 
 use super::cow_map::{CowMap, NewRow, SoughtKey};
 
-/// These bound the work of a scan, and of a write under a view that is still held.
-const MAX_ROWS: usize = 4096;
+/// These bound the work of a scan, and of a write under a view that is still held. A rush stages so
+/// many rows in 50 ms, so one slow commit does not make its calls dearer just when they queue.
+const MAX_ROWS: usize = 16 << 10;
 const MAX_ROW_BYTES: usize = 192;
 
 #[derive(Clone, Default)]

@@ -16,6 +16,7 @@ use super::generation::Generation;
 use super::layer::Layer;
 use super::repeats::Repeat;
 use super::store::{self, Paging, StoreView, first_stride};
+use super::tree::Tree;
 
 /// One space as it was at some moment. Cheap to take, and later writes do not show in it.
 /// While it is held, a write copies only the few nodes of a tree that lead to its row.
@@ -33,6 +34,10 @@ impl SpaceView {
     pub(super) fn under(mut self, uncommitted: Option<Layer>) -> Self {
         self.layers[0] = uncommitted;
         self
+    }
+
+    fn large_trees(&self) -> impl Iterator<Item = &Tree> {
+        self.layers[1..].iter().flatten().filter_map(Layer::tree).filter(|it| it.is_large())
     }
 
     fn cursor(&self, depth: usize, span: Span, direction: Direction, paging: Paging) -> Cursor<'_> {
@@ -65,11 +70,9 @@ impl Rows for SpaceView {
             Some(Repeat::First) | None => None,
         };
         // The filters of a large space come from memory while its staged rows are searched.
-        let large =
-            || committed.iter().flatten().filter_map(Layer::tree).filter(|it| it.is_large());
-        large().for_each(|tree| tree.prefetch_filter(sought));
+        self.large_trees().for_each(|tree| tree.prefetch_filter(sought));
         let stored_key = LazyCell::new(|| store::row_key(self.shard, &self.space.0, key));
-        if let (Some(store), Some(_), None) = (&self.store, large().next(), repeats) {
+        if let (Some(store), Some(_), None) = (&self.store, self.large_trees().next(), repeats) {
             store.prefetch(&stored_key);
         }
         if let Some(value) = staged.as_ref().and_then(|layer| layer.get(sought)) {
@@ -79,6 +82,14 @@ impl Rows for SpaceView {
         let value = recent.unwrap_or_else(|| self.store.as_ref()?.get(&stored_key));
         repeats.into_iter().for_each(|repeats| repeats.note(sought, value.as_ref()));
         value
+    }
+
+    fn prefetch(&self, key: &[u8]) {
+        let (sought, mut large) = (SoughtKey::new(key), self.large_trees().peekable());
+        if let (Some(store), Some(_)) = (&self.store, large.peek()) {
+            store.prefetch(&store::row_key(self.shard, &self.space.0, key));
+        }
+        large.for_each(|tree| tree.prefetch_filter(&sought));
     }
 
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {

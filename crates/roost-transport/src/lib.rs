@@ -184,6 +184,16 @@ impl Links {
         alive.map(|(&peer, _)| peer).collect()
     }
 
+    /// The peers in nearby sites to which something has gone within `span`.
+    pub fn recent_neighbours(&self, cx: &Context, span: Duration) -> Vec<NodeId> {
+        let recent = self.links.iter().filter(|(_, LinkEntry { link, .. })| {
+            link.was_used_within(cx.now.instant, span)
+                && !link.is_gone()
+                && link.selector.table.is_short(cx)
+        });
+        recent.map(|(&peer, _)| peer).collect()
+    }
+
     pub fn set_leaving(&mut self, is_leaving: bool) {
         self.intent.set_leaving(is_leaving);
         self.links.values_mut().for_each(|entry| entry.link.intent = self.intent);
@@ -207,7 +217,8 @@ impl Links {
         if datagram.to == cx.me && from != cx.me {
             return self.receive(cx, datagram, to).map(|message| (from, message));
         }
-        if datagram.to != cx.me && from != cx.me && relay.is_some() {
+        // One that names no relay has come this way because its own link is not open yet.
+        if datagram.to != cx.me && from != cx.me {
             self.relay(cx, datagram);
         }
         None
@@ -472,6 +483,7 @@ impl Links {
             timer: None,
         });
         entry.link.rtt.own_backlog = self.backlog.delay;
+        entry.link.heed_reports(cx, &mut self.outgoing, &self.shared);
         if !std::mem::replace(&mut entry.is_touched, true) {
             self.touched.push(peer);
         }

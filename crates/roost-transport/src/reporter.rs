@@ -47,9 +47,12 @@ impl Reporter {
             }
             *due = now + REPORT_EVERY;
             let report = LinkReport { from: cx.me, to, rtt: *rtt };
-            let sites = cx.map.neighbourhood(cx.site());
-            let others =
-                sites.filter_map(|it| cx.map.counterpart(cx.me, it)).filter(|&it| it != to);
+            // Every node at either end has a link between the two sites. Elsewhere one lane is enough.
+            let ends = [cx.site(), cx.map.node(to).site];
+            let at_ends = ends.iter().flat_map(|&it| cx.map.site(it).nodes.iter().copied());
+            let sites = cx.map.neighbourhood(cx.site()).filter(|it| !ends.contains(it));
+            let elsewhere = sites.filter_map(|it| cx.map.counterpart(cx.me, it));
+            let others = at_ends.chain(elsewhere).filter(|&it| it != to);
             self.unsent.extend(others.chain([to]).map(|node| (node, report)));
             rtt.is_some()
         });

@@ -1,4 +1,4 @@
-//! Chooses a link's next hop. It starts on the planned path, and only a race changes it.
+//! Chooses a link's next hop. It starts on the planned path, and a race changes it.
 //!
 //! In a race one packet leaves by the path and by a rival at the same moment, and the peer says
 //! which copy came first. That needs no clock, and each direction is judged by itself.
@@ -6,6 +6,9 @@
 //! - A **hedge** races every packet until the peer has answered. An overdue acknowledgement starts
 //!   it.
 //! - A **probe** races one packet now and then, while some other path should be quicker.
+//!
+//! It also leaves a path at once when a neighbour reports a slow link on it. Otherwise a link that
+//! carries only replies would never find out.
 
 use std::time::Duration;
 
@@ -17,7 +20,7 @@ use roost_types::wire::packet::{Path, Winner};
 
 use super::budget::HedgeBudget;
 use super::search::{self, SearchQueue};
-use super::table::PathTable;
+use super::table::{LONGEST_SHORT, PathTable};
 use super::trial::Trial;
 
 /// Rivals that are tried in turn. The best few go through the peer's nearest neighbours, whose
@@ -60,6 +63,10 @@ pub(super) struct PathSelector {
     judged_from: u64,
     /// Nothing is overdue by a path before it was taken, nor while the budget is spent.
     pub waits_from: Instant,
+    /// Reports of slow links from before this are older than what it knows of its path.
+    taken_at: Instant,
+    /// [`Distances::changes`](roost_types::cluster::Distances::changes), as last heeded.
+    heeded: u64,
     probes: Probes,
     pub trial: Trial,
 }
@@ -85,7 +92,18 @@ impl PathSelector {
         let (table, probes) = (PathTable::new(cx, peer), Probes::default());
         let path = Self::best(cx, table, shared);
         let (waits_from, trial) = (cx.now.instant, Trial::Idle);
-        Self { table, path, hedge: None, judged_from: 0, waits_from, probes, trial }
+        let (taken_at, heeded) = Default::default();
+        Self {
+            table,
+            path,
+            hedge: None,
+            judged_from: 0,
+            waits_from,
+            taken_at,
+            heeded,
+            probes,
+            trial,
+        }
     }
 
     /// The planned path, or if its relay is unfit the shortest other.
@@ -93,6 +111,28 @@ impl PathSelector {
         let planned = Some(table.planned(cx)).filter(|&path| shared.allows(path));
         let other = || table.all(cx).into_iter().find(|&path| shared.allows(path));
         planned.or_else(other).unwrap_or(Path::Direct)
+    }
+
+    /// The shortest path with no slow link, if its own has been reported slow since the last call.
+    pub fn way_round_reported_links(
+        &mut self,
+        cx: &Context,
+        shared: &SelectorContext,
+    ) -> Option<Path> {
+        let (table, changes) = (self.table, cx.distances.changes());
+        if std::mem::replace(&mut self.heeded, changes) == changes
+            || !table.is_short(cx)
+            || table.slow_since(cx, self.path)? <= self.taken_at
+            || cx.must_spare_network()
+        {
+            return None;
+        }
+        let is_sound = |&path: &Path| shared.allows(path) && table.slow_since(cx, path).is_none();
+        table
+            .all(cx)
+            .into_iter()
+            .find(is_sound)
+            .filter(|&path| table.rtt(cx, path) <= LONGEST_SHORT)
     }
 
     /// The path that everything takes as well, during a hedge.
@@ -149,6 +189,7 @@ impl PathSelector {
     pub fn take(&mut self, now: Instant, path: Path, seq: u64) {
         tracing::debug!(peer = %self.table.peer, ?path, "a link changes its path");
         (self.path, self.hedge, self.judged_from, self.waits_from) = (path, None, seq, now);
+        self.taken_at = now;
         self.probes = Probes { last_at: now, ..Probes::default() };
     }
 
@@ -203,9 +244,9 @@ impl PathSelector {
             return home;
         }
         let to_beat = (table.rtt(cx, self.path) + delay).saturating_sub(table.tolerance(cx));
-        let mut paths = table.all(cx);
+        let mut paths = table.shorter_than(cx, to_beat);
         paths.retain(|&path| ![self.path, planned].contains(&path) && shared.allows(path));
-        let quicker = paths.partition_point(|&path| table.rtt(cx, path) < to_beat).min(MAX_RIVALS);
+        let quicker = paths.len().min(MAX_RIVALS);
         let rival = (turn / 2).checked_rem(quicker).map(|rank| paths[rank]);
         rival.filter(|_| shared.budget.allows_probe(now)).or(home)
     }
@@ -222,7 +263,7 @@ impl PathSelector {
         self.probes.searched += 1;
         let mut paths = self.table.all(cx);
         paths.retain(|&path| path != self.path);
-        search::rival(cx, paths, turn, |path| shared.allows(path))
+        search::rival(cx, self.table.site, paths, turn, |path| shared.allows(path))
     }
 
     /// Returns how many came before it.

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use roost_types::Context;
 use roost_types::ids::{NodeId, SiteId};
+use roost_types::time::Instant;
 use roost_types::wire::packet::Path;
 
 /// Longer links are many and little used, so their acknowledgements are not hurried.
-const LONGEST_SHORT: Duration = Duration::from_millis(20);
+pub(super) const LONGEST_SHORT: Duration = Duration::from_millis(20);
 const MIN_TOLERANCE: Duration = Duration::from_micros(250);
 /// The part of a round trip by which the map may be out.
 const MAP_ERROR: u32 = 8;
@@ -38,17 +39,33 @@ impl PathTable {
 
     /// The direct path, and one through this node's counterpart in each third site. Shortest first.
     pub fn all(self, cx: &Context) -> Vec<Path> {
-        let is_third = |site: &&SiteId| **site != self.site;
-        let sites = cx.map.site(cx.site()).nearest.iter().filter(is_third);
+        self.shorter_than(cx, Duration::MAX)
+    }
+
+    /// The first of [those](Self::all), without the cost of sorting the rest.
+    pub fn shorter_than(self, cx: &Context, limit: Duration) -> Vec<Path> {
+        let is_short = |site| self.rtt_through(cx, site) < limit;
+        let will_do = |site: &&SiteId| **site != self.site && is_short(**site);
+        let sites = cx.map.site(cx.site()).nearest.iter().filter(will_do);
+        let direct = is_short(self.site).then_some(Path::Direct);
         let relays = sites.filter_map(|&site| cx.map.counterpart(cx.me, site));
-        let mut paths: Vec<_> = [Path::Direct].into_iter().chain(relays.map(Path::Relay)).collect();
+        let mut paths: Vec<_> = direct.into_iter().chain(relays.map(Path::Relay)).collect();
         paths.sort_by_cached_key(|&path| self.rtt(cx, path));
         paths
     }
 
     pub fn rtt(self, cx: &Context, path: Path) -> Duration {
-        let hop = path.relay().map_or(self.site, |relay| cx.map.node(relay).site);
+        self.rtt_through(cx, path.relay().map_or(self.site, |relay| cx.map.node(relay).site))
+    }
+
+    fn rtt_through(self, cx: &Context, hop: SiteId) -> Duration {
         cx.map.direct_rtt(cx.site(), hop) + cx.map.direct_rtt(hop, self.site)
+    }
+
+    /// When this node heard that a link on the path is slow, if any is.
+    pub fn slow_since(self, cx: &Context, path: Path) -> Option<Instant> {
+        let hop = path.relay().map_or(self.site, |relay| cx.map.node(relay).site);
+        cx.distances.slow_since(cx.site(), hop).max(cx.distances.slow_since(hop, self.site))
     }
 
     /// By the planned path.

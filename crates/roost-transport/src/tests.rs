@@ -429,3 +429,13 @@ fn a_link_that_is_cut_just_after_both_ends_were_congested_is_gone_round() {
     world.stream_on(&[(A, B), (B, A)], 2000);
     assert!(matches!(world.state(), LinkState::Detoured(_)), "{:?}", world.state());
 }
+
+#[test]
+fn a_third_node_passes_on_a_datagram_that_was_meant_to_go_direct() {
+    let mut world = World::new();
+    world.send(A, OVERSEAS);
+    world.run_for(STEP);
+    let (next, _) = world.in_flight.values_mut().find(|(to, _)| *to == OVERSEAS).unwrap();
+    *next = NodeId(8);
+    assert!(world.times()[0] < 50 * MS);
+}

@@ -40,6 +40,10 @@ pub enum Bug {
     ForgottenKeys,
     /// A hot object goes on reading a row as it was before a write.
     StaleRepeatedRead,
+    /// Two tries of one write may join the same turn.
+    RepeatWithinGroup,
+    /// A call's result is kept though it has seen the changes of one that was then refused.
+    UncheckedLaterCall,
     /// A copy answers snapshot reads however old its proof is.
     UncheckedFreshness,
     /// Client threads are given a copy's new proof apart from its rows, and keep the old ones.
@@ -66,6 +70,8 @@ pub enum Bug {
     ForgottenLineage,
     /// A follower reports an entry to a gateway before it is synced.
     ReportBeforeSync,
+    /// A leader does.
+    LeaderReportsBeforeSync,
     UnconfirmedReport,
     /// A gateway answers once two members have synced the entry.
     TwoReports,

@@ -14,6 +14,8 @@ const HALF_LIFE: Duration = Duration::from_secs(5);
 const OVERWORKED_ABOVE: Duration = Duration::from_millis(400);
 /// Peers hold lapses against a node for up to this long.
 const OVERWORKED_FOR: Duration = Duration::from_secs(10);
+/// A stretch that took over so many times its work had a pause in it, which more work will not repeat.
+const MOST_SHARERS: u32 = 6;
 
 /// One long stretch in which the core's thread took no input.
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +42,7 @@ pub struct Overwork {
     worked: Duration,
     stalled: Duration,
     longest: Duration,
+    longest_round: Duration,
     noted_at: Instant,
     until: Instant,
 }
@@ -50,6 +53,8 @@ impl Overwork {
         self.worked = self.worked.mul_f64(kept) + hold_up.worked;
         self.stalled = self.stalled.mul_f64(kept) + hold_up.stalled;
         self.longest = self.longest.mul_f64(kept).max(hold_up.worked);
+        let round = (hold_up.worked + hold_up.stalled).min(hold_up.worked * MOST_SHARERS);
+        self.longest_round = self.longest_round.mul_f64(kept).max(round);
         self.noted_at = now;
         // Each pause leaves a backlog, and the work on that must not excuse the pauses.
         if self.worked >= OVERWORKED_ABOVE.max(self.stalled / 2) {
@@ -64,6 +69,11 @@ impl Overwork {
     /// The longest that its own work has lately held the node up. As much may well follow.
     pub fn longest(&self, now: Instant) -> Duration {
         self.longest.mul_f64(self.kept(now))
+    }
+
+    /// As [`longest`](Self::longest), with the time for which that work waited for a shared core.
+    pub fn longest_round(&self, now: Instant) -> Duration {
+        self.longest_round.mul_f64(self.kept(now))
     }
 
     fn kept(&self, now: Instant) -> f64 {
@@ -88,6 +98,17 @@ mod tests {
     #[test]
     fn long_rounds_are_overwork_until_they_end_though_the_core_is_shared() {
         assert_eq!([after(60, 0, 400), after(20, 30, 50)], [[true, false]; 2]);
+    }
+
+    #[test]
+    fn a_round_counts_with_its_waits_for_a_shared_core_but_not_with_a_pause() {
+        let (ms, now) = (Duration::from_millis, Instant(0));
+        let longest_round = |(worked, stalled)| {
+            let mut overwork = Overwork::default();
+            overwork.note(now, HoldUp::of(ms(worked), ms(stalled)).unwrap());
+            overwork.longest_round(now).as_millis()
+        };
+        assert_eq!([(50, 200), (1, 700)].map(longest_round), [250, 6]);
     }
 
     #[test]

@@ -9,6 +9,7 @@ use std::net::{TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
 use roost_check::Micros;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,8 @@ use crate::world::{Geography, Site};
 
 const MAX_MESSAGE_BYTES: u32 = 1 << 20;
 const CLOCK_PROBES: usize = 20;
+/// Followers whose records are taken at once, since one connection does not fill the leader's link.
+const HEARD_AT_ONCE: usize = 8;
 const JOIN_PATIENCE: Duration = Duration::from_secs(120);
 const DIAL_PATIENCE: Duration = Duration::from_secs(5);
 const HELLO_PATIENCE: Duration = Duration::from_secs(10);
@@ -127,17 +130,29 @@ impl Fleet {
         mut parts: Vec<Part>,
     ) -> Result<Option<(Account, Vec<Part>)>> {
         match self {
-            Self::Leader(followers) => {
-                for mut peer in followers {
-                    peer.send(&())?;
-                    peer.tell_time(clock)?;
-                    let other: Account = peer.receive()?;
+            Self::Leader(mut followers) => {
+                // Before any records fill the links, which would make the clocks seem far apart.
+                followers
+                    .iter_mut()
+                    .try_for_each(|it| it.send(&()).and_then(|()| it.tell_time(clock)))?;
+                let shared = &Vec::from_iter(parts.iter_mut().map(Mutex::new));
+                let hear = |peer: &mut Peer| peer.receive_records(shared);
+                let turns = followers.len().div_ceil(HEARD_AT_ONCE).max(1);
+                let others: Vec<Account> = std::thread::scope(|scope| {
+                    let groups = followers.chunks_mut(turns);
+                    let threads =
+                        groups.map(|it| scope.spawn(|| Vec::from_iter(it.iter_mut().map(hear))));
+                    let threads = Vec::from_iter(threads).into_iter();
+                    threads
+                        .flat_map(|it| it.join().expect("hearing does not panic"))
+                        .collect::<Result<_>>()
+                })?;
+                for other in others {
                     account.troubles.merge(other.troubles);
                     account.cpu.generator_seconds += other.cpu.generator_seconds;
                     account.cpu.kernel_seconds += other.cpu.kernel_seconds;
                     account.threads += other.threads;
                     account.clock_error = account.clock_error.max(other.clock_error);
-                    parts.iter_mut().try_for_each(|part| part.receive(&mut peer.0))?;
                 }
                 Ok(Some((account, parts)))
             }
@@ -146,6 +161,7 @@ impl Fleet {
                 let (fresh, round_trip) = leader.ask_time()?;
                 // Half a round trip for each of the two readings, and the drift between them.
                 account.clock_error = round_trip + fresh.now().abs_diff(clock.now());
+                leader.receive::<()>()?;
                 leader.send(&account)?;
                 parts.into_iter().try_for_each(|part| part.send(&mut leader.0))?;
                 Ok(None)
@@ -184,6 +200,13 @@ impl Peer {
         let mut body = vec![0; length as usize];
         self.0.read_exact(&mut body).context("lost another generator")?;
         Ok(postcard::from_bytes(&body)?)
+    }
+
+    fn receive_records(&mut self, parts: &[Mutex<&mut Part>]) -> Result<Account> {
+        self.send(&())?;
+        let account = self.receive()?;
+        parts.iter().try_for_each(|part| part.lock().receive(&mut self.0))?;
+        Ok(account)
     }
 
     fn tell_time(&mut self, clock: &Clock) -> Result<()> {

@@ -9,6 +9,10 @@ use crate::plan::Stream;
 /// The most single rows that a generator reads back. Versions vouch for the rest.
 const ROWS_READ_BACK: usize = 20_000;
 
+/// Bounds on what is drawn before the load starts: a second of the run, and about 250 MB.
+const DRAWN_AHEAD_UNTIL: f64 = 60.0;
+const MOST_DRAWN_AHEAD: usize = 2_000_000;
+
 /// Poisson arrivals of several streams, merged.
 pub struct Schedule<'a> {
     streams: &'a mut [Box<dyn Stream>],
@@ -45,6 +49,31 @@ impl Iterator for Schedule<'_> {
 
 fn arrival_after(at: f64, stream: &dyn Stream, rng: &mut Rng) -> f64 {
     at - (1.0 - rng.f64()).ln() / stream.rate(at)
+}
+
+/// The first jobs of the sites in `share`, unless that has them all. Drawing the jobs of 239 other sites
+/// takes up to a core, which during the load would make a generator late and slow the node beside it.
+pub fn draw_ahead(
+    jobs: &mut impl Iterator<Item = (f64, Job)>,
+    share: &[Option<usize>],
+) -> Vec<(f64, Job)> {
+    let most = if share.contains(&None) { MOST_DRAWN_AHEAD } else { 0 };
+    let mut drawn = Vec::new();
+    for (at, job) in jobs.filter(|(_, job)| share[job.site].is_some()).take(most) {
+        drawn.push((at, job));
+        if at >= DRAWN_AHEAD_UNTIL {
+            break;
+        }
+    }
+    drawn
+}
+
+/// How many of the jobs are in it.
+pub fn busiest_second(jobs: &[(f64, Job)]) -> usize {
+    jobs.chunk_by(|a, b| a.0.floor() as i64 == b.0.floor() as i64)
+        .map(<[_]>::len)
+        .max()
+        .unwrap_or(0)
 }
 
 /// The reads that would show a lost write: one of each written object, and a fair sample of rows.

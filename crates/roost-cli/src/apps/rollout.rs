@@ -4,7 +4,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use roost_client::Method;
+use roost_client::{Error, Method, Outcome};
 use roost_core::ids::NodeId;
 use roost_node::admin::apps;
 use roost_node::admin::releases::LoadState;
@@ -66,7 +66,10 @@ impl Rollout<'_> {
 
         let change = self.change(&remote.config, &description).context(UNCHANGED)?;
         let unknown = "it may or may not have been deployed: `roost releases` tells";
-        changes::record(remote, tenant, change).await.context(unknown)?;
+        changes::record(remote, tenant, change).await.map_err(|error| {
+            let outcome = if is_refused(&error) { UNCHANGED } else { unknown };
+            error.context(outcome)
+        })?;
         Ok(RolledOut { absent: changes::nodes_behind(remote, tenant, ready).await, description })
     }
 
@@ -84,6 +87,14 @@ impl Rollout<'_> {
         with_it.apply(ConfigChange::App { tenant: tenant.into(), change: described.clone() })?;
         Ok(if with_it.apps[tenant].shapes == shapes { change(None) } else { described })
     }
+}
+
+/// A node can also fail after it has recorded a change, and its error then speaks only of that last step.
+fn is_refused(error: &anyhow::Error) -> bool {
+    error.downcast_ref().and_then(Error::problem).is_some_and(|it| {
+        ["allowance_spent", "bad_amendment"].contains(&&*it.code)
+            && it.outcome == Outcome::NotApplied
+    })
 }
 
 /// Returns what the release stores, and the nodes that have it ready.

@@ -75,7 +75,7 @@ pub fn write_node(
 }
 
 /// Gives each node in `dir` the configuration. A large one is half a megabyte, so they start with
-/// links to one file; a node replaces its own and never writes into it.
+/// links to one file; a node replaces its own before it writes into it.
 pub fn share_config(dir: &Path, config: &ClusterConfig) -> Result<()> {
     let shared = dir.join(CONFIG_FILE);
     config.save(&shared)?;

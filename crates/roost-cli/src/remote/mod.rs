@@ -5,9 +5,11 @@ mod gateways;
 mod known_blocks;
 mod targeted;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use futures_util::future::select_ok;
 use futures_util::{StreamExt, stream};
 use roost_client::{Builder, Client, Error, Method, Target};
@@ -133,8 +135,10 @@ impl Remote {
             }
         }
         self.config.apply(proposal.change)?;
-        self.spread_news().await?;
-        Ok(())
+        // All changes together can be as large as the map, so only a node that is behind gets them.
+        let mut behind = self.tell(self.config.nodes(), self.config.latest_news()).await?;
+        behind.retain(|_, error| !matches!(error, Error::Unreachable { .. }));
+        self.tell_news(behind.into_keys()).await.map(drop)
     }
 
     /// Tells every node all that this configuration has, sooner than its peers would and without a
@@ -145,16 +149,19 @@ impl Remote {
 
     /// As [`Self::spread_news`], to some nodes.
     pub async fn tell_news(&self, nodes: impl IntoIterator<Item = NodeId>) -> Result<Vec<NodeId>> {
-        let Some(news) = self.config.news_since(ConfigVersion::default()) else {
-            return Ok(Vec::new());
-        };
+        let all = self.config.news_since(ConfigVersion::default());
+        Ok(self.tell(nodes, all).await?.into_keys().collect())
+    }
+
+    async fn tell(
+        &self,
+        nodes: impl IntoIterator<Item = NodeId>,
+        news: Option<Bytes>,
+    ) -> Result<BTreeMap<NodeId, Error>> {
+        let Some(news) = news else { return Ok(BTreeMap::new()) };
         let news: &RawValue = serde_json::from_slice(&news)?;
         let answers = self.call_each::<()>(nodes, Method::PUT, "/v1/admin/news", &news).await;
-        Ok(answers
-            .into_iter()
-            .filter(|(_, answer)| answer.is_err())
-            .map(|(node, _)| node)
-            .collect())
+        Ok(answers.into_iter().filter_map(|(node, answer)| Some((node, answer.err()?))).collect())
     }
 
     /// As [`Self::spread_news`], but fails unless every node has heard.

@@ -121,3 +121,36 @@ async fn a_plain_export_has_a_readable_line_for_each_value() {
     assert!(rows_of("c").contains(&json!(["hat", 2])) && rows_of("gone").is_empty());
     assert_eq!(rows_of("l"), Vec::from_iter((0..10).map(|at| json!([at.to_string(), long]))));
 }
+
+#[tokio::test]
+async fn a_listing_goes_round_a_cut_link() {
+    let cluster = Cluster::dev().await;
+    let client = cluster.client("nyc1-0");
+    cluster.roost(&["fault", "partition", "nyc1", "lon1,lon2,lon3,lon4,lon5"]).await.ok();
+    put(&cluster.client("lon1-0"), "far@lon1", 1).await;
+    assert_eq!(all_ids(&client, "", 10).await, ["far@lon1"]);
+}
+
+#[tokio::test]
+async fn get_shows_one_version_of_a_large_object_that_is_being_written() {
+    let cluster = Cluster::production().await;
+    let client = cluster.client("nyc1-0");
+    let fill = async |item: &str| {
+        call(&client, "log", "l", "append", json!({"value": item})).await;
+    };
+    let long = "x".repeat(500_000);
+    for _ in 0..40 {
+        fill(&long).await;
+    }
+    let last = client.object("log", "l").call::<Value>("append", &json!({"value": 0})).await;
+    let version_when_empty = last.unwrap().version - 41;
+    let got = tokio::select! {
+        () = stream::repeat("short").for_each(fill) => unreachable!("it has no end"),
+        got = cluster.roost(&["get", "log", "l"]) => got,
+    };
+    let fields: Value = serde_json::from_str(&got.printed()).unwrap();
+    let entries = fields.as_object().unwrap().values().next().unwrap().as_array().unwrap();
+    assert!(entries[..40].iter().all(|it| *it == long));
+    let version = version_when_empty + entries.len() as u64;
+    assert!(got.remarks().contains(&format!("at version {version}.")));
+}

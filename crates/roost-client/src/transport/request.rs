@@ -1,7 +1,7 @@
 //! A request, for either version of HTTP.
 
 use bytes::Bytes;
-use http::header::CONTENT_TYPE;
+use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use http::uri::PathAndQuery;
 use http::{HeaderName, HeaderValue, Method, Uri};
 use http_body_util::Full;
@@ -10,9 +10,10 @@ use serde_json::value::RawValue;
 
 use crate::Error;
 
+static BODY_BYTES: HeaderName = CONTENT_LENGTH;
 static JSON_BODY: HeaderName = CONTENT_TYPE;
 /// Those of a write with a token.
-const USUAL_HEADERS: usize = 5;
+const USUAL_HEADERS: usize = 6;
 
 /// A request that has yet to be checked.
 pub(crate) struct Draft {
@@ -60,6 +61,8 @@ impl Draft {
         let target = target.map_err(|error| Error::Invalid(format!("bad request: {error}")))?;
         headers.extend(json.map(|_| (&JSON_BODY, HeaderValue::from_static("application/json"))));
         let body = json.map(|it| Bytes::copy_from_slice(it.get().as_bytes())).unwrap_or_default();
+        // By this a busy node knows a small call, which it can refuse at little cost.
+        headers.extend(json.map(|_| (&BODY_BYTES, body.len().into())));
         Ok(Request { method, target, headers, body })
     }
 }

@@ -48,7 +48,7 @@ struct TermProgress {
 
 struct ProvisionalReply {
     condition: Condition,
-    reply: Reply,
+    reply: Box<Reply>,
     since: Instant,
 }
 
@@ -59,11 +59,13 @@ impl CommitGate {
         now: Instant,
         condition: Condition,
         call: Option<Instant>,
-        reply: Reply,
-    ) -> impl Iterator<Item = Reply> {
+        reply: Box<Reply>,
+    ) -> impl Iterator<Item = Box<Reply>> {
         let entry = condition.entry;
         let progress = self.progress(now, entry.shard, entry.term);
-        progress.on_synced(condition.leader, entry.index);
+        if call.is_none() {
+            progress.on_synced(condition.leader, entry.index);
+        }
         let held = ProvisionalReply { condition, reply, since: now };
         match call {
             Some(call) => progress
@@ -75,7 +77,7 @@ impl CommitGate {
     }
 
     /// Returns the replies that may now go to their clients.
-    pub fn on_news(&mut self, now: Instant, news: CommitNews) -> impl Iterator<Item = Reply> {
+    pub fn on_news(&mut self, now: Instant, news: CommitNews) -> impl Iterator<Item = Box<Reply>> {
         let (shard, term) = match news {
             CommitNews::Synced { entry, .. } | CommitNews::Committed { entry, .. } => {
                 (entry.shard, entry.term)
@@ -132,6 +134,10 @@ impl TermProgress {
 
     fn hold(&mut self, reply: ProvisionalReply) {
         let index = reply.condition.entry.index;
+        // Most come in order, and a search through a busy gate is slow.
+        if self.held.back().is_none_or(|last| last.condition.entry.index <= index) {
+            return self.held.push_back(reply);
+        }
         self.held.insert(self.held.partition_point(|it| it.condition.entry.index <= index), reply);
     }
 
@@ -151,7 +157,7 @@ impl TermProgress {
         entry.index <= self.committed || self.synced.iter().filter(counts).count() >= quorum
     }
 
-    fn release(&mut self, now: Instant) -> Option<Reply> {
+    fn release(&mut self, now: Instant) -> Option<Box<Reply>> {
         while self
             .reads
             .front()
@@ -169,7 +175,7 @@ impl TermProgress {
 }
 
 impl ProvisionalReply {
-    fn into_reply(mut self, now: Instant) -> Reply {
+    fn into_reply(mut self, now: Instant) -> Box<Reply> {
         self.reply.timing.commit += now - self.since;
         self.reply
     }
@@ -204,7 +210,7 @@ mod tests {
         let condition = Condition { entry, leader: NodeId(0), voters: [0, 1, 2, 3, 4].map(NodeId) };
         let (try_id, verdict) = (entry.index.0, Verdict::Elsewhere(None));
         let reply = Reply { try_id, verdict, timing: Timing::default() };
-        gate.on_provisional(NOW, condition, call.map(Instant), reply)
+        gate.on_provisional(NOW, condition, call.map(Instant), reply.into())
             .map(|reply| reply.try_id)
             .collect()
     }

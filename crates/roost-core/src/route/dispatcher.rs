@@ -10,7 +10,7 @@ use roost_raft::Shards;
 use roost_transport::{Break, Links};
 use roost_types::Context;
 use roost_types::bugs::Bug;
-use roost_types::cluster::{NodeState, Slot};
+use roost_types::cluster::{NodeState, Regions, Slot};
 use roost_types::ids::{NodeId, ShardId, SiteId};
 use roost_types::request::{Delivery, Verdict};
 use roost_types::time::Instant;
@@ -21,7 +21,7 @@ use roost_types::wire::{Address, Message};
 
 use super::balance::Balance;
 use super::drain::DrainState;
-use super::lanes::{goes_by, ways};
+use super::lanes::{goes_by, ways, ways_of_list};
 use super::leaders::Leaders;
 use crate::outbox::Outbox;
 
@@ -32,9 +32,10 @@ const MAX_HELD: usize = 1024;
 const HOLD_MESSAGE: Duration = Duration::from_secs(1);
 /// Long enough for a handover to finish.
 const HOLD_REQUEST: Duration = Duration::from_millis(100);
+/// A neighbour that has been sent nothing for this long is not told of a handover.
+const LIKELY_GATEWAY_FOR: Duration = Duration::from_secs(3);
 
 /// What the dispatcher has for the rest of its node.
-#[expect(clippy::large_enum_variant, reason = "nearly all are messages, which a box would slow")]
 pub(super) enum Inbound {
     Message(Address, Message),
     /// A search has ended, or an inquiry has found a new leader.
@@ -50,6 +51,7 @@ pub(super) struct Dispatcher {
     pub links: Links,
     pub balance: Balance,
     leaders: Leaders,
+    regions: Regions,
     unrouted: VecDeque<Envelope>,
     arrivals: VecDeque<Inbound>,
     held: Vec<HeldEnvelope>,
@@ -68,6 +70,7 @@ impl Dispatcher {
             links: Links::new(cx),
             balance: Balance::default(),
             leaders: Leaders::default(),
+            regions: Regions::default(),
             unrouted: VecDeque::new(),
             arrivals: VecDeque::new(),
             held: Vec::new(),
@@ -234,6 +237,17 @@ impl Dispatcher {
         }
     }
 
+    /// Tells the neighbours. Otherwise each one's next request would go by way of this node, and be late for that.
+    pub fn announce_successor(&mut self, cx: &Context, shard: ShardId, leader: NodeId) {
+        if cx.must_spare_network() {
+            return;
+        }
+        let gateways = self.links.recent_neighbours(cx, LIKELY_GATEWAY_FOR);
+        for peer in gateways.into_iter().chain([cx.me]) {
+            self.send_lookup(cx, peer, LeaderLookup::Leads { shard, leader });
+        }
+    }
+
     pub fn undrain(&mut self) {
         self.drain_state = DrainState::Serving;
         self.links.set_leaving(false);
@@ -384,7 +398,9 @@ impl Dispatcher {
         if envelope.origin != cx.me {
             self.drain_state.on_needed(cx.now.instant);
         }
-        let forwarder = ways(cx, &envelope).find(|&node| self.is_responsive(cx, node));
+        let distributors = ways_of_list(cx, &mut self.regions, &envelope);
+        let mut ways = distributors.into_iter().chain(ways(cx, &envelope));
+        let forwarder = ways.find(|&node| self.is_responsive(cx, node));
         let next = forwarder.unwrap_or(envelope.target);
         let max_delay = envelope.max_delay();
         self.links.send(cx, next, envelope, max_delay);

@@ -373,7 +373,7 @@ impl Gateway {
         delivery.is_delayed = location.is_none() && dispatcher.is_delayed(cx, shard);
         out.post(
             pending.holder.map_or(Address::Shard(shard), Address::Node),
-            Message::Delivery(delivery),
+            Message::Delivery(delivery.into()),
         );
         let round_trip = cx.map.rtt(cx.site(), cx.map.shard_site(shard));
         let timeout = backoff(TRY_TIMEOUT, pending.timeouts, 4 * TRY_TIMEOUT) + 2 * round_trip;
@@ -428,7 +428,7 @@ impl Gateway {
         for (way, number) in ways.zip(0..) {
             let inspection = Request::new(object.clone(), Operation::Inspect, Caller::Itself);
             let reply_to = ReplyTo { gateway: cx.me, try_id: self.last_id + number };
-            out.post(way, Message::Delivery(Delivery::first(inspection, reply_to)));
+            out.post(way, Message::Delivery(Delivery::first(inspection, reply_to).into()));
         }
     }
 

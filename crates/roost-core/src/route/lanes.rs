@@ -4,9 +4,11 @@
 //! site and not one to each of its nodes. Nearby nodes are few, and are reached directly.
 
 use roost_types::Context;
+use roost_types::cluster::Regions;
 use roost_types::ids::NodeId;
-use roost_types::wire::Address;
-use roost_types::wire::envelope::Envelope;
+use roost_types::wire::envelope::{Content, Envelope};
+use roost_types::wire::residents::DirectoryMessage;
+use roost_types::wire::{Address, Message};
 
 /// Where the envelope may go next, best first. With none of them alive, it goes to its target.
 pub(super) fn ways(cx: &Context, envelope: &Envelope) -> impl Iterator<Item = NodeId> + use<> {
@@ -25,6 +27,30 @@ pub(super) fn ways(cx: &Context, envelope: &Envelope) -> impl Iterator<Item = No
         .map(order)
         .into_iter()
         .flatten()
+}
+
+/// The distributors by which a far shard's list is asked for and sent, best first. Without them, each
+/// holder would keep a link to every node.
+pub(super) fn ways_of_list(
+    cx: &Context,
+    regions: &mut Regions,
+    envelope: &Envelope,
+) -> Vec<NodeId> {
+    let (holder, member) = match envelope.content {
+        Content::Message(Message::Residents(DirectoryMessage::Ask { .. })) => {
+            (cx.me, envelope.target)
+        }
+        Content::Message(Message::Residents(DirectoryMessage::Page { .. })) => {
+            (envelope.target, cx.me)
+        }
+        _ => return Vec::new(),
+    };
+    if envelope.origin != cx.me || !cx.map.keeps_apart(holder, member) {
+        return Vec::new();
+    }
+    regions.follow(&cx.map);
+    let distributors = regions.distributors(&cx.map, cx.map.node(holder).site, member);
+    distributors.take_while(|&node| node != holder).collect()
 }
 
 /// Whether an envelope for `target` would have gone to or through `peer`.

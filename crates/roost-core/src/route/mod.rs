@@ -119,10 +119,10 @@ impl Router {
         out: &mut Outbox,
         shards: &Shards,
         (condition, call): (Condition, Option<Instant>),
-        reply: Reply,
+        reply: Box<Reply>,
     ) {
         for reply in self.commit_gate.on_provisional(cx.now.instant, condition, call, reply) {
-            self.gateway.on_reply(cx, out, shards, &mut self.dispatcher, reply);
+            self.gateway.on_reply(cx, out, shards, &mut self.dispatcher, *reply);
         }
     }
 
@@ -134,7 +134,7 @@ impl Router {
         news: CommitNews,
     ) {
         for reply in self.commit_gate.on_news(cx.now.instant, news) {
-            self.gateway.on_reply(cx, out, shards, &mut self.dispatcher, reply);
+            self.gateway.on_reply(cx, out, shards, &mut self.dispatcher, *reply);
         }
     }
 
@@ -145,7 +145,7 @@ impl Router {
         cx: &Context,
         out: &mut Outbox,
         shards: &Shards,
-        mut delivery: Delivery,
+        mut delivery: Box<Delivery>,
     ) {
         let object = &delivery.request.object;
         let location = self.locate(cx, shards, object);
@@ -242,6 +242,10 @@ impl Router {
         self.dispatcher.tick(cx, out, shards);
         self.commit_gate.tick(cx.now.instant);
         self.gateway.tick(cx, out, shards, &mut self.dispatcher);
+    }
+
+    pub fn announce_successor(&mut self, cx: &Context, shard: ShardId, leader: NodeId) {
+        self.dispatcher.announce_successor(cx, shard, leader);
     }
 
     /// It leaves in the next flush.

@@ -73,8 +73,11 @@ impl Runner {
         while let Some(mail) = rest.next() {
             OwnerMail::prefetch_next(rest.as_slice());
             match mail {
-                OwnerMail::Delivery(shard, call) => owners.on_delivery(cx, shards, shard, call),
-                OwnerMail::Message(shard, message) => owners.on_message(cx, shards, shard, message),
+                OwnerMail::Delivery(shard, call) => {
+                    let next_for = |object: &_| OwnerMail::take_call(&mut rest, (shard, object));
+                    owners.on_delivery(cx, shards, shard, call, next_for)
+                }
+                OwnerMail::Message(to, message) => owners.on_message(cx, shards, to, *message),
                 OwnerMail::Stamp(_) if Bug::UnheededStamp.is_planted() => {}
                 OwnerMail::Stamp(stamp) => owners.outputs.raise_stamp(stamp),
                 OwnerMail::EffectDone(ticket, result) => {
@@ -90,7 +93,7 @@ impl Runner {
     pub fn next_turn(&mut self, now: Now) -> Option<Turn> {
         self.cx.advance(now);
         let turn = self.owners.next_turn(&mut self.cx, &mut self.shards.lock())?;
-        Some(Turn(turn.map_ticket(|ticket| Ticket::Owner(self.id, ticket))))
+        Some(Turn::new(turn, |ticket| Ticket::Owner(self.id, ticket)))
     }
 
     /// The turn must be this runner's. The node passes on any that it is given instead.
@@ -144,6 +147,7 @@ impl Runner {
         owners.seal(cx, shards);
         shards.flush(cx);
         tell_owners(cx, shards, owners);
+        owners.send_provisional_replies(cx, shards);
     }
 
     pub(crate) fn report(&mut self) -> Report {

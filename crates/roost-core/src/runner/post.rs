@@ -1,14 +1,13 @@
 //! All that passes between a node and one of its runners.
 
 use bytes::Bytes;
-use roost_objects::{Agreement, EffectTicket, OwnerMessage, OwnerOutputs, backup};
+use roost_objects::{Agreement, ArrivedCall, EffectTicket, OwnerMessage, OwnerOutputs, backup};
 use roost_raft::{RaftParcel, RaftReport, RunnerId};
 use roost_sdk::runtime::Failure;
-use roost_types::ids::ShardId;
+use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::prefetch::{prefetch, prefetch_whole};
-use roost_types::request::Delivery;
-use roost_types::time::{ClockNews, Instant};
-use roost_types::wire::objects::EntryStamp;
+use roost_types::time::ClockNews;
+use roost_types::wire::objects::{Addressee, EntryStamp};
 use roost_types::{Counters, NodeView};
 
 use crate::turn::FinishedTurn;
@@ -28,9 +27,8 @@ impl Parcel {
 }
 
 pub(crate) enum OwnerMail {
-    /// With when the node had it, so that its wait in the post counts as time in the queue.
-    Delivery(ShardId, (Delivery, Instant)),
-    Message(ShardId, OwnerMessage),
+    Delivery(ShardId, ArrivedCall),
+    Message(Addressee, Box<OwnerMessage>),
     /// Of the message that follows.
     Stamp(EntryStamp),
     EffectDone(EffectTicket, Result<Bytes, Failure>),
@@ -40,10 +38,24 @@ pub(crate) enum OwnerMail {
 }
 
 impl OwnerMail {
+    /// Takes the first of the mail if it is a call for this object.
+    pub(super) fn take_call(
+        mail: &mut std::vec::IntoIter<Self>,
+        to: (ShardId, &ObjectKey),
+    ) -> Option<ArrivedCall> {
+        let Self::Delivery(shard, (first, _)) = mail.as_slice().first()? else { return None };
+        let is_wanted = (*shard, &first.request.object) == to;
+        let Self::Delivery(_, call) = is_wanted.then(|| mail.next())?? else { unreachable!() };
+        Self::prefetch_next(mail.as_slice());
+        Some(call)
+    }
+
     /// The node's thread wrote the mail, so each piece is asked for a few ahead of its turn.
     #[inline]
     pub(super) fn prefetch_next(mail: &[Self]) {
-        mail.get(3).into_iter().for_each(prefetch_whole);
+        if let Some(Self::Delivery(_, (delivery, _))) = mail.get(4) {
+            prefetch_whole(&**delivery);
+        }
         if let Some(Self::Delivery(_, (delivery, _))) = mail.get(1) {
             prefetch(&delivery.request.object.as_bytes()[..], 1);
         }

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use roost_types::background::Limits;
 use roost_types::collections::Map;
 use roost_types::ids::ObjectKey;
 use roost_types::time::Instant;
@@ -51,10 +52,6 @@ const DELTA_OVERHEAD_BYTES: usize = 128;
 /// The changes that one read pays for, in a whole copy [beside a holder](ChangePrice::BESIDE_A_HOLDER).
 const BYTES_PER_READ: usize = 1024;
 
-/// A node's copies should take no more changed rows than this each second, since one thread applies
-/// them, and their number grows with the whole cluster's writes.
-const MOST_CHANGED_ROWS: f64 = 100_000.0;
-
 /// The rate at which all of a node's copies change.
 #[derive(Default)]
 pub struct ChangeLoad {
@@ -68,13 +65,13 @@ impl ChangeLoad {
         self.rows.sample(now - std::mem::replace(&mut self.sampled_at, now));
     }
 
-    pub fn has_room(&self) -> bool {
-        self.rows.per_second < MOST_CHANGED_ROWS
+    pub fn has_room(&self, limits: Limits) -> bool {
+        self.rows.per_second < f64::from(limits.snapshot_rows_per_second)
     }
 
     /// Past the limit it rises steeply, so the copies with the most changes for each read go first.
-    pub fn price(&self) -> ChangePrice {
-        let excess = (self.rows.per_second / MOST_CHANGED_ROWS).max(1.0);
+    pub fn price(&self, limits: Limits) -> ChangePrice {
+        let excess = (self.rows.per_second / f64::from(limits.snapshot_rows_per_second)).max(1.0);
         ChangePrice(ChangePrice::PLAIN.0 * excess * excess * excess * excess)
     }
 }
@@ -195,12 +192,13 @@ mod tests {
     #[test]
     fn changes_are_dear_only_while_a_node_takes_too_many() {
         let (mut load, mut now) = (ChangeLoad::default(), Instant::default());
+        let limits = Limits::default();
         let after_a_minute = [90_000, 200_000, 0].map(|rows| {
             for _ in 0..60 {
                 now = now + Duration::from_secs(1);
                 load.add(now, rows);
             }
-            (load.has_room(), (load.price().0 / ChangePrice::PLAIN.0).round() as u32)
+            (load.has_room(limits), (load.price(limits).0 / ChangePrice::PLAIN.0).round() as u32)
         });
         assert_eq!(after_a_minute, [(true, 1), (false, 16), (true, 1)]);
     }

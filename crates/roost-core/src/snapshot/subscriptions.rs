@@ -247,7 +247,7 @@ impl Subscriptions {
 
     fn take_news(&mut self, cx: &Context, out: &mut Outbox, object: &ObjectKey, news: News) {
         self.change_load.add(cx.now.instant, news.changed_rows());
-        let price = self.change_load.price();
+        let price = self.change_load.price(cx.scheduler.limits);
         let is_urgent = self.change(cx, out, object, |cx, out, subscription, room_bytes| {
             let is_urgent = subscription.on_news(cx, out, news);
             if subscription.held_bytes() > room_bytes {
@@ -341,8 +341,11 @@ impl Subscriptions {
         }
         while self.stream_pace.allows(now)
             && let Some(at) = self.inflows.wake_at()
-            && let Some(due) = self.inflows.pop_due(now)
+            && let Some(mut due) = self.inflows.pop_due(now)
         {
+            if self.make_room(cx, out, due.shard) {
+                (due.is_inventory, due.is_urgent) = (true, true);
+            }
             let members = self.inflows.get(due.shard).map_or(0, |it| it.members.len());
             self.stream_pace.charge(now, at, MEMBER_COST * members as u32);
             self.renew_stream(cx, out, parts, &due);
@@ -354,6 +357,22 @@ impl Subscriptions {
             });
             self.pages.end_turn(&mut cx.scheduler, object, cost);
         }
+    }
+
+    /// While the last eighth of the memory is in use, drops the stream's copies that came unasked and
+    /// have not changed lately. Otherwise the limit would take those that grow, which are the busiest.
+    /// Returns whether it dropped any, which only an inventory can tell the leader.
+    fn make_room(&mut self, cx: &Context, out: &mut Outbox, shard: ShardId) -> bool {
+        let (most_bytes, before) = (cx.scheduler.limits.snapshot_bytes / 8 * 7, self.held_bytes);
+        let crowded = self.inflows.get(shard).filter(|_| before > most_bytes);
+        for object in Vec::from_iter(crowded.into_iter().flat_map(|it| &it.resting_shared).cloned())
+        {
+            if self.held_bytes > most_bytes {
+                self.wake(cx.now.instant, &object);
+                self.change(cx, out, &object, |_, out, quiet, _| quiet.drop_copy(out));
+            }
+        }
+        self.held_bytes < before
     }
 
     pub fn on_new_leader(&mut self, cx: &Context, shard: ShardId) {
@@ -379,7 +398,8 @@ impl Subscriptions {
         parts: &mut NodeParts,
         object: ObjectKey,
     ) {
-        let (stream, price) = (self.by_object[&object].stream, self.change_load.price());
+        let (stream, price) =
+            (self.by_object[&object].stream, self.change_load.price(cx.scheduler.limits));
         self.change(cx, out, &object, |cx, out, subscription, room_bytes| {
             subscription.review(cx, out, room_bytes, price);
             subscription.is_named = subscription.is_wanted();
@@ -443,7 +463,7 @@ impl Subscriptions {
         let (members, is_amendment) = (inflow.members.clone(), !inflow.resting.is_empty());
         let mut items = Vec::from_iter(left.into_iter().filter(|_| is_amendment).map(unwanted));
         self.change_load.add(cx.now.instant, 0);
-        let price = self.change_load.price();
+        let price = self.change_load.price(cx.scheduler.limits);
         for object in members {
             self.change(cx, out, &object, |cx, out, subscription, room_bytes| {
                 subscription.is_lost |= is_overdue;
@@ -475,7 +495,7 @@ impl Subscriptions {
             classes,
             // The last quarter is kept for objects that are asked for by name, and for growth.
             has_room: self.held_bytes < cx.scheduler.limits.snapshot_bytes / 4 * 3
-                && self.change_load.has_room(),
+                && self.change_load.has_room(cx.scheduler.limits),
             items,
             is_inventory,
             is_urgent,

@@ -186,19 +186,11 @@ impl Watches {
             };
             self.running.insert(self.runs, run);
             let Watch { object, call, caller } = watcher.watch.clone();
-            let (time, schema, ticket) = (now.wall, copy.schema, Ticket::Watch(self.runs));
+            let (time, schema, ticket) = (now.wall, copy.schema, self.runs);
             let release = watcher.release.clone();
-            Some(Turn(PreparedTurn {
-                object,
-                call,
-                caller,
-                time,
-                version,
-                schema,
-                rows,
-                release,
-                ticket,
-            }))
+            let turn =
+                PreparedTurn { object, call, caller, time, version, schema, rows, release, ticket };
+            Some(Turn::new(turn, Ticket::Watch))
         })
     }
 

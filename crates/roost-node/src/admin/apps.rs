@@ -5,9 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::{Method, Request};
 use roost_sdk::runtime::DeployNumber;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use super::{ledger, release_files, releases, require_addressee, secrets};
+use super::{allowances, engines, ledger, release_files, releases, require_addressee, secrets};
 use crate::client::{Methods, Problem, Response, json, parse};
 use crate::config::{AppChange, ConfigChange, TenantApp};
 use crate::file_work::beside;
@@ -16,10 +16,11 @@ use crate::releases::console::{LogPage, LogQuery};
 use crate::{Handle, clock};
 
 const PREFIX: &str = "/v1/admin/apps/";
-/// Every node keeps every change.
+/// Every node keeps the latest changes.
 const MAX_CHANGE_BYTES: usize = 1 << 20;
 /// A command takes a node that is silent for much longer to be down.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
+const PEERS_TELL_WITHIN: Duration = Duration::from_millis(400);
 
 pub fn path(tenant: &str, action: &str) -> String {
     format!("{PREFIX}{tenant}/{action}")
@@ -54,7 +55,33 @@ pub(crate) async fn serve_deployer(
         (_, Some((_, "change"))) if is_for_admins(&parse(request.body())?) => {
             forbidden("this change needs an admin token")
         }
-        (_, Some(parts)) => serve(node, parts, request).await,
+        (_, Some(parts @ (_, action))) => {
+            limit_deployer(node, own, action, request.body()).await?;
+            serve(node, parts, request).await
+        }
+    }
+}
+
+async fn limit_deployer(
+    node: &Handle,
+    tenant: &str,
+    action: &str,
+    body: &Bytes,
+) -> Result<(), Problem> {
+    let check_engine =
+        |bundle| engines::require_known(node.folder().config().apps.get(tenant), &bundle);
+    match action {
+        "load" => check_engine(parse(body)?),
+        "change" => {
+            if let AppChange::Deploy(deploy) = parse(body)? {
+                check_engine(deploy.bundle)?;
+            }
+            allowances::spend(node, tenant, allowances::CHANGES, body.len().min(MAX_CHANGE_BYTES))
+                .await
+        }
+        // The body is in base64.
+        "upload" => allowances::spend(node, tenant, allowances::FILES, body.len() / 4 * 3).await,
+        _ => Ok(()),
     }
 }
 
@@ -80,7 +107,7 @@ pub(super) async fn serve(
     }
     Ok(match action {
         "stored" => json(&releases::are_stored(node, tenant, &parse(body)?).await?),
-        "upload" => json(&releases::upload(node, parse(body)?).await?),
+        "upload" => json(&releases::upload(node, body.clone()).await?),
         "load" => json(&releases::load(node, tenant, parse(body)?).await),
         "change" if body.len() > MAX_CHANGE_BYTES => {
             let detail =
@@ -109,8 +136,11 @@ async fn change(node: &Handle, tenant: &str, change: AppChange) -> Result<Tenant
     while let config = node.folder().config()
         && !(is_unique && config.has_made(&change))
     {
-        match ledger::propose(node, config.change_count(), change.clone()).await {
+        let summary = config.summary_due(tenant);
+        let next = summary.as_ref().unwrap_or(&change).clone();
+        match ledger::propose(node, config.change_count(), next).await {
             Err(problem) if problem.code == "overtaken" => ledger::refresh(node).await?,
+            Ok(()) if summary.is_some() => {}
             proposed => {
                 proposed?;
                 break;
@@ -126,12 +156,18 @@ async fn change(node: &Handle, tenant: &str, change: AppChange) -> Result<Tenant
 async fn report(node: &Handle, tenant: &str, deploy: DeployNumber) -> ReleaseReport {
     let releases = &node.shared().releases;
     if node.folder().glance().latest_deploy() < deploy {
-        // Peers pass the news on too, but only with their next message.
-        let node = node.clone();
-        tokio::spawn(async move { ledger::refresh(&node).await });
+        tokio::spawn(catch_up(node.clone(), deploy));
     }
     let _ = timeout(LONGEST_WAIT, releases.until_serving(tenant, deploy)).await;
     releases.report(tenant)
+}
+
+/// Peers nearly always tell it first, which spares the ledger a call from every node.
+async fn catch_up(node: Handle, deploy: DeployNumber) {
+    sleep(PEERS_TELL_WITHIN).await;
+    if node.folder().glance().latest_deploy() < deploy {
+        let _ = ledger::refresh(&node).await;
+    }
 }
 
 /// Waits a little for a line.

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use roost_core::codec;
 use roost_core::ids::{NodeId, ObjectKey, ShardId};
 use roost_core::owner::backup::KeyPage;
@@ -21,12 +22,15 @@ use tokio::time::{sleep, timeout};
 use super::catalog::{current_view, inspect};
 use crate::Handle;
 use crate::client::Problem;
+use crate::errands::Topic;
 
 pub const MAX_IDS: usize = 10_000;
 /// A gateway answers within 5 s.
 const PATIENCE: Duration = Duration::from_millis(4800);
 /// Longer than a new link and a round trip take anywhere.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
+/// A node that is silent for this long is also asked through another, in case its link is cut.
+const DETOUR_AFTER: Duration = Duration::from_millis(500);
 const PAUSE: Duration = Duration::from_millis(100);
 /// The most keys that a shard looks at for one question.
 const MAX_KEYS_PER_READ: usize = 2000;
@@ -64,6 +68,8 @@ enum Question {
     Departures { prefix: Bytes },
     /// Each shard comes with the key to go on after.
     Keys { prefix: Bytes, shards: Vec<(ShardId, Option<ObjectKey>)>, limit: usize },
+    /// One of the others, to be passed on.
+    Detour { to: NodeId, question: Bytes },
 }
 
 /// It lacks any shard that the node does not lead.
@@ -80,7 +86,7 @@ pub(crate) async fn page(node: &Handle, query: IdQuery) -> Result<IdPage, Proble
     let after = after.map(|id| ObjectKey::new(&tenant, &class, &id)).transpose();
     let after = after.map_err(|why| Problem::new(422, "bad_id", why))?;
     let prefix = format!("{}{tenant}/{class}/{prefix}", char::from(ObjectKey::TAG)).into();
-    let gathering = Gathering { node, prefix, after, limit };
+    let gathering = Gathering { node, prefix, after, limit, answered: Mutex::default() };
     let gather = async {
         let _turn = GATHERING.acquire().await;
         loop {
@@ -99,6 +105,8 @@ struct Gathering<'a> {
     prefix: Bytes,
     after: Option<ObjectKey>,
     limit: usize,
+    /// The peers that have answered over their own links.
+    answered: Mutex<BTreeSet<NodeId>>,
 }
 
 /// Each with whether it is known to exist.
@@ -177,9 +185,19 @@ impl Gathering<'_> {
         if peer == self.node.me() {
             return Some(answer(self.node, question).await);
         }
-        let shared = self.node.shared();
-        let asked = shared.errands.ask(&shared.inbox, peer, codec::encode(&question));
-        codec::decode(&timeout(ASK_AGAIN_AFTER, asked).await.ok()?).ok()
+        let question = codec::encode(&question);
+        let detour = async {
+            sleep(DETOUR_AFTER).await;
+            let relay = fastrand::choice(&*self.answered.lock() - &[peer].into())?;
+            let detour = Question::Detour { to: peer, question: question.clone() };
+            ask_peer(self.node, relay, codec::encode(&detour)).await
+        };
+        tokio::select! {
+            answer = ask_peer(self.node, peer, question.clone()) => {
+                answer.inspect(|_| _ = self.answered.lock().insert(peer))
+            }
+            Some(answer) = detour => Some(answer),
+        }
     }
 
     /// Asks the objects that were only seen on the move whether they exist.
@@ -195,11 +213,16 @@ impl Gathering<'_> {
     }
 }
 
+async fn ask_peer(node: &Handle, peer: NodeId, question: Bytes) -> Option<Answer> {
+    let asked = node.shared().errands.ask(&node.shared().inbox, peer, Topic::Ids, question);
+    codec::decode(&timeout(ASK_AGAIN_AFTER, asked).await.ok()?).ok()
+}
+
 pub(super) async fn answer_peers(node: Handle) {
     let (node, shared) = (&node, node.shared());
     let serve = || async move {
         loop {
-            let asked = shared.errands.next_question().await;
+            let asked = shared.errands.next_question(Topic::Ids).await;
             if let Ok(question) = codec::decode(&asked.body) {
                 asked.answer(&shared.inbox, codec::encode(&answer(node, question).await));
             }
@@ -211,6 +234,10 @@ pub(super) async fn answer_peers(node: Handle) {
 async fn answer(node: &Handle, question: Question) -> Answer {
     let (prefix, shards, limit) = match question {
         Question::Keys { prefix, shards, limit } => (prefix, shards, Some(limit)),
+        Question::Detour { to, .. } if node.map().find_node(to).is_none() => return Answer::new(),
+        Question::Detour { to, question } => {
+            return ask_peer(node, to, question).await.unwrap_or_default();
+        }
         Question::Departures { prefix } => {
             let led = node.with_node(|core| {
                 let led = core.shards().readable().filter(|&shard| core.shards().leads(shard));

@@ -8,7 +8,7 @@ use std::time::Duration;
 use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::request::Operation;
 use roost_sdk::runtime::Call;
-use roost_sdk::{Class, List, Refusal, State, Table, Timestamp, Turn, class};
+use roost_sdk::{Cell, Class, List, Refusal, State, Table, Timestamp, Turn, class};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
@@ -32,6 +32,8 @@ pub struct Ledger {
     lifespans: Table<u32, String>,
     /// By node: when those last changed.
     lifespans_set: Table<u32, Timestamp>,
+    /// How often any have. A leader of 0.2.0 does not count.
+    span_changes: Cell<u64>,
 }
 
 /// Which nodes' builds have certain spans.
@@ -95,6 +97,12 @@ impl Ledger {
     pub fn set_lifespans(&mut self, turn: &mut Turn<Self>, node: u32, spans: String) {
         self.lifespans.insert(&node, &spans);
         self.lifespans_set.insert(&node, &turn.now());
+        self.span_changes.set(&(self.span_changes.get() + 1));
+    }
+
+    #[roost(internal)]
+    pub fn count_span_changes(&self) -> u64 {
+        self.span_changes.get()
     }
 
     #[roost(internal)]
@@ -147,7 +155,7 @@ pub async fn propose(node: &Handle, after: usize, change: ConfigChange) -> Resul
 /// The layout is checked here and not as a change is applied, since a node must still apply what
 /// an earlier release has recorded.
 fn check(config: &ClusterConfig, change: ConfigChange) -> anyhow::Result<()> {
-    config.clone().apply(change.clone())?;
+    config.clone().extend(config.change_count(), vec![change.clone()])?;
     let ConfigChange::AddNode { site, addresses, .. } = change else { return Ok(()) };
     let mut layout = Layout::of(config);
     layout.add_new(&config.map.site(site).name, &addresses);
@@ -165,7 +173,7 @@ async fn refill(node: &Handle) -> Result<(), Problem> {
     while kept > 0 && since(kept - 1).await?.is_empty() {
         kept -= 1;
     }
-    for (after, change) in (kept..).zip(config.changes_after(kept)) {
+    for (after, change) in (kept..).zip(Vec::from_iter(config.changes_after(kept))) {
         let text = serde_json::to_string(change).expect("a change has string keys");
         let args = json!({"after": after, "amendment": text});
         call::<()>(node, Operation::Write, "append", args).await?;
@@ -183,6 +191,10 @@ pub async fn redeem(node: &Handle, id: &str) -> Result<String, Problem> {
 
 pub async fn set_lifespans(node: &Handle, of: NodeId, spans: &str) -> Result<(), Problem> {
     call(node, Operation::Write, "set_lifespans", json!({"node": of, "spans": spans})).await
+}
+
+pub async fn count_span_changes(node: &Handle) -> Result<u64, Problem> {
+    call(node, Operation::Read, "count_span_changes", json!({})).await
 }
 
 pub async fn span_census(node: &Handle, spans: &str) -> Result<SpanCensus, Problem> {

@@ -12,8 +12,9 @@ use roost_core::time::Timestamp;
 use roost_sdk::Class;
 use tokio::time::sleep;
 
+use super::allowances::Allowance;
 use super::ledger::{self, SpanCensus};
-use super::release_files::StoredFile;
+use super::release_files::{FileList, StoredFile};
 use super::secrets::Vault;
 use crate::Handle;
 use crate::client::Problem;
@@ -25,12 +26,12 @@ const PAUSE_ONCE_AGREED: Duration = Duration::from_secs(20);
 /// For a build that has been admitted.
 pub async fn announce_agreements(node: Handle) {
     // A node of 0.2.0 lacks these classes, and must still agree with one that has the same app.
-    let newer = [StoredFile::NAME, Vault::NAME];
+    let newer = [Allowance::NAME, FileList::NAME, StoredFile::NAME, Vault::NAME];
     let spans = Lifespans::of(node.app().classes().filter(|it| !newer.contains(&it.name)));
     let text = serde_json::to_string(&spans).expect("its keys are strings");
-    let (mut pause, mut announced) = (FIRST_PAUSE, None);
+    let (mut pause, mut announced, mut last) = (FIRST_PAUSE, None, None);
     loop {
-        if let Ok(Some(at)) = agreed_since(&node, &text).await {
+        if let Ok(Some(at)) = agreed_since(&node, &text, &mut last).await {
             if announced.replace(at) != Some(at) {
                 node.input(Input::Deployed(Agreement { spans: spans.clone(), at }));
             }
@@ -42,10 +43,14 @@ pub async fn announce_agreements(node: Handle) {
 }
 
 /// `None` unless every node that may own an object has these spans.
-async fn agreed_since(node: &Handle, spans: &str) -> Result<Option<Timestamp>, Problem> {
+async fn agreed_since(
+    node: &Handle,
+    spans: &str,
+    last: &mut Option<(u64, SpanCensus)>,
+) -> Result<Option<Timestamp>, Problem> {
     let map = node.map();
     let is_gone = |id| map.node_ids().any(|it| it == id) && map.node(id).state == NodeState::Gone;
-    let mut census = ledger::span_census(node, spans).await?;
+    let mut census = census(node, spans, last).await?;
     // A node that was removed has changed too, or what it wrote would keep its span.
     let gone = census.lacking.iter().map(|&id| NodeId(id)).filter(|&id| is_gone(id));
     let me = Some(node.me()).filter(|me| !census.having.contains(&me.0));
@@ -57,6 +62,23 @@ async fn agreed_since(node: &Handle, spans: &str) -> Result<Option<Timestamp>, P
         census = ledger::span_census(node, spans).await?;
     }
     Ok(all_have(&map, &census).then_some(census.since))
+}
+
+/// A census reads a row for each node, so it is repeated only after a change. `last` has their count.
+async fn census(
+    node: &Handle,
+    spans: &str,
+    last: &mut Option<(u64, SpanCensus)>,
+) -> Result<SpanCensus, Problem> {
+    if !node.map().wire_6_in_force() {
+        return ledger::span_census(node, spans).await;
+    }
+    let changes = ledger::count_span_changes(node).await?;
+    let census = match last.take() {
+        Some((as_of, census)) if as_of == changes => census,
+        _ => ledger::span_census(node, spans).await?,
+    };
+    Ok(last.insert((changes, census)).1.clone())
 }
 
 fn all_have(map: &ClusterMap, census: &SpanCensus) -> bool {

@@ -5,6 +5,7 @@
 
 pub mod activity;
 mod after_crash;
+mod allowances;
 pub mod apps;
 pub mod backup;
 mod blocks;
@@ -15,6 +16,7 @@ pub mod cuts;
 pub mod data;
 mod deploys;
 mod drains;
+mod engines;
 pub mod failed;
 mod fences;
 pub mod fields;
@@ -25,6 +27,7 @@ mod lifespans;
 mod reach;
 mod release_files;
 mod release_loading;
+mod release_spreading;
 pub mod releases;
 mod report;
 pub mod secrets;
@@ -84,6 +87,7 @@ pub(crate) fn with_system_classes(app: App) -> App {
     app.with_class::<ledger::Ledger>()
         .with_class::<release_files::StoredFile>()
         .with_class::<release_files::FileList>()
+        .with_class::<allowances::Allowance>()
         .with_class::<secrets::Vault>()
 }
 
@@ -94,6 +98,7 @@ pub(crate) fn start(node: &Handle) {
     tokio::spawn(secrets::keep_ready(node.clone()));
     tokio::spawn(shipping::start_when_needed(node.clone()));
     tokio::spawn(ids::answer_peers(node.clone()));
+    tokio::spawn(release_spreading::answer_peers(node.clone()));
     tokio::spawn(widening::widen(node.clone()));
     tokio::spawn(blocks::follow_changes(node.clone()));
     tokio::spawn(drains::watch_members(node.clone()));

@@ -11,7 +11,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use roost_core::ids::{ObjectKey, Version};
+use roost_core::ids::ObjectKey;
 use roost_core::request::Operation;
 use roost_sdk::{Cell, Class, State, Table, Timestamp, Turn, class};
 use serde::de::DeserializeOwned;
@@ -21,12 +21,13 @@ use super::call_own_object;
 use super::ledger::{self, SYSTEM_TENANT};
 use crate::client::Problem;
 use crate::config::{FileHash, TenantApp};
+use crate::file_work::beside;
 use crate::{Handle, clock};
 
 pub const MAX_FILE_BYTES: usize = 12 << 20;
 /// Small enough that a piece holds up no other write or packet for long.
-const PIECE_BYTES: usize = 96 << 10;
-const PIECES_AT_ONCE: usize = 8;
+pub(super) const PIECE_BYTES: usize = 96 << 10;
+pub(super) const PIECES_AT_ONCE: usize = 8;
 /// Far longer than any deploy takes.
 const WANTED_FOR: Duration = Duration::from_hours(1);
 const REMOVED_AT_ONCE: usize = 64;
@@ -149,12 +150,13 @@ pub async fn is_stored(node: &Handle, hash: &FileHash) -> Result<bool, Problem> 
 }
 
 /// Repeating it is harmless.
-pub async fn store(node: &Handle, contents: &[u8]) -> Result<FileHash, Problem> {
+pub async fn store(node: &Handle, contents: Vec<u8>) -> Result<FileHash, Problem> {
     if contents.len() > MAX_FILE_BYTES {
         let detail = format!("a release's file has at most {} MiB", MAX_FILE_BYTES >> 20);
         return Err(Problem::new(413, "too_large", detail));
     }
-    let (hash, count) = (FileHash::of(contents), contents.len().div_ceil(PIECE_BYTES).max(1));
+    let (hash, contents) = beside(|| (FileHash::of(&contents), contents)).await;
+    let count = contents.len().div_ceil(PIECE_BYTES).max(1);
     let put = |number| {
         let piece = contents.chunks(PIECE_BYTES).nth(number).unwrap_or_default();
         let args = json!({"number": number, "count": count, "piece": STANDARD.encode(piece)});
@@ -175,7 +177,12 @@ pub async fn fetch(node: &Handle, hash: &FileHash) -> Result<Vec<u8>> {
     while let Some(piece) = pieces.try_next().await? {
         STANDARD.decode_vec(piece, &mut contents)?;
     }
-    ensure!(FileHash::of(&contents) == *hash, "the file {} is damaged", hash.as_str());
+    if_intact(hash, contents).await
+}
+
+pub(super) async fn if_intact(hash: &FileHash, contents: Vec<u8>) -> Result<Vec<u8>> {
+    let (found, contents) = beside(|| (FileHash::of(&contents), contents)).await;
+    ensure!(found == *hash, "the file {} is damaged", hash.as_str());
     Ok(contents)
 }
 
@@ -188,17 +195,13 @@ pub fn in_rows(hash: &FileHash, rows: &[(Bytes, Bytes)]) -> Option<Vec<u8>> {
     (FileHash::of(&contents) == *hash).then_some(contents)
 }
 
-/// A part never changes, so any copy that has it is right.
+/// A snapshot read would have every later file copied to the region, and those copies kept fresh.
 async fn read<R: DeserializeOwned>(
     node: &Handle,
     hash: &FileHash,
     method: &str,
     args: Value,
 ) -> Result<R> {
-    let nearby = |call| Operation::SnapshotRead { call, min_version: Version(0) };
-    if let Ok(Some(part)) = call(node, hash, nearby, method, args.clone()).await {
-        return Ok(part);
-    }
     let part = call::<Option<R>>(node, hash, Operation::Read, method, args).await;
     let part = part.map_err(|problem| anyhow::anyhow!("{problem}"))?;
     part.with_context(|| format!("the cluster does not have the file {}", hash.as_str()))

@@ -3,18 +3,20 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use futures_util::future::{FutureExt, try_join_all};
 use roost_sdk::App;
 use tokio::sync::oneshot;
 
-use super::release_files;
+use super::release_spreading;
 use crate::Handle;
 use crate::config::{Bundle, FileHash};
+use crate::file_work::beside;
 use crate::process::side_thread;
 use crate::releases::{LoadFailure, Tenant};
 
 pub const MAX_FILES: usize = 16;
-/// Compiling takes seconds. Where calls want the same core, it then gets a quarter of it.
+/// Compiling takes seconds. Where calls leave it no spare time, it gets a quarter of a core.
 const NICENESS: i32 = 5;
 
 /// It goes on if the caller leaves.
@@ -36,10 +38,16 @@ async fn fetch_and_load(
         return Err(LoadFailure::Unusable(format!("a release has at most {MAX_FILES} files")));
     }
     let _only_one = tenant.loading.lock().await;
-    forget_unused(&node);
-    let kept = try_join_all(bundle.0.values().map(|hash| keep_file(&node, hash.clone()))).await;
-    kept.map_err(|why| LoadFailure::NoFiles(format!("{why:#}")))?;
-    load_aside(node, bundle).await.map_err(unusable)
+    let (own, wanted) = (node.clone(), bundle.clone());
+    let lacking = beside(move || {
+        forget_unused(&own);
+        own.shared().releases.loader.lacking(&wanted)
+    })
+    .await;
+    let fetched =
+        try_join_all(lacking.iter().map(|hash| release_spreading::fetch(&node, hash))).await;
+    let fetched = lacking.into_iter().zip(fetched.map_err(LoadFailure::NoFiles)?);
+    load_aside(node, bundle, fetched.collect()).await
 }
 
 pub fn forget_unused(node: &Handle) {
@@ -48,22 +56,22 @@ pub fn forget_unused(node: &Handle) {
     node.shared().releases.loader.forget_others(&in_use);
 }
 
-async fn load_aside(node: Handle, bundle: Bundle) -> Result<Arc<App>> {
+async fn load_aside(
+    node: Handle,
+    bundle: Bundle,
+    fetched: Vec<(FileHash, Bytes)>,
+) -> Result<Arc<App>, LoadFailure> {
     let (done, loaded) = oneshot::channel();
-    side_thread::spawn("load", move || {
+    let load = move || {
         let _ = rustix::process::nice(NICENESS);
-        drop(done.send(node.shared().releases.loader.load_local(&bundle)));
-    })?;
-    loaded.await.context("loading it has panicked")?
-}
-
-async fn keep_file(node: &Handle, hash: FileHash) -> Result<()> {
-    let wanted = hash.clone();
-    if node.with_files(move |node| node.shared().releases.loader.has(&wanted)).await {
-        return Ok(());
-    }
-    let contents = release_files::fetch(node, &hash).await?;
-    node.with_files(move |node| node.shared().releases.loader.keep(&hash, &contents)).await
+        let loader = &node.shared().releases.loader;
+        let kept =
+            fetched.into_iter().try_for_each(|(hash, contents)| loader.keep(&hash, &contents));
+        kept.map_err(|why| LoadFailure::NoFiles(format!("{why:#}")))?;
+        loader.load_local(&bundle).map_err(unusable)
+    };
+    side_thread::spawn("load", || drop(done.send(load()))).map_err(unusable)?;
+    loaded.await.context("loading it has panicked").map_err(unusable)?
 }
 
 fn unusable(why: impl Into<anyhow::Error>) -> LoadFailure {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use bytes::Bytes;
 use futures_util::future::try_join_all;
 use roost_sdk::shape::Description;
 use serde::{Deserialize, Serialize};
@@ -14,8 +15,9 @@ pub use super::release_files::{in_rows as file_in_rows, key as file_key};
 use super::release_loading::MAX_FILES;
 use super::{release_files, release_loading};
 use crate::Handle;
-use crate::client::Problem;
+use crate::client::{Problem, parse};
 use crate::config::{Bundle, FileHash};
+use crate::file_work::beside;
 use crate::releases::LoadFailure;
 
 /// A command takes a node that is silent for much longer to be down.
@@ -51,9 +53,12 @@ pub(super) async fn are_stored(
     try_join_all(bundle.0.values().map(is_stored)).await
 }
 
-pub(super) async fn upload(node: &Handle, base64: String) -> Result<FileHash, Problem> {
-    let contents = STANDARD.decode(base64).map_err(|why| Problem::new(422, "bad_file", why))?;
-    release_files::store(node, &contents).await
+/// The body is a JSON string in base64.
+pub(super) async fn upload(node: &Handle, body: Bytes) -> Result<FileHash, Problem> {
+    let decode = move || {
+        STANDARD.decode(parse::<String>(&body)?).map_err(|why| Problem::new(422, "bad_file", why))
+    };
+    release_files::store(node, beside(decode).await?).await
 }
 
 /// In base64.

@@ -155,7 +155,8 @@ impl LedShard<'_> {
             // Shards that began together drift apart.
             let due = Instant::now() + SHIP_EVERY.mul_f64(1.0 - fastrand::f64() / 4.0);
             let before = self.with_log(|log| log.committed())?;
-            self.to.node.input(Input::Backup(self.shard, shipper.order()));
+            let had_base = self.has_base();
+            self.to.node.input(Input::Backup(self.shard, shipper.order(had_base)));
             for _ in 0..COMMIT_POLLS {
                 sleep(COMMIT_POLL).await;
                 if self.bytes_after(before)? > 0 {
@@ -169,10 +170,18 @@ impl LedShard<'_> {
                 sleep(RETRY_AFTER).await;
                 continue;
             };
-            while Instant::now() < due && self.bytes_after(shipped.index)? < FILE_BYTES as u64 {
+            while Instant::now() < due
+                && (had_base || !self.has_base())
+                && self.bytes_after(shipped.index)? < FILE_BYTES as u64
+            {
                 sleep(MEASURE_EVERY.min(due - Instant::now())).await;
             }
         }
+    }
+
+    /// A log that goes on from an earlier leader's note had one then.
+    fn has_base(&self) -> bool {
+        self.is_restorable.get() || self.chain.get() == 0 && self.shipped.get().is_some()
     }
 
     fn bytes_after(&self, index: LogIndex) -> Option<u64> {

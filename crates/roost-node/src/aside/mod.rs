@@ -77,7 +77,7 @@ impl Running {
     pub fn begin(id: u64, turn: Turn) -> (Self, Arc<Handler>) {
         let (trace, version) = (turn.trace().copied(), turn.version());
         let (turn, handler) = turn.split();
-        let (turn, handler, ran) = (Some(turn), Arc::new(handler), Duration::ZERO);
+        let (turn, ran) = (Some(turn), Duration::ZERO);
         let running = Self {
             id,
             trace,
@@ -113,6 +113,11 @@ impl Aside {
 
     pub fn is_idle(&self) -> bool {
         !self.has_waiting() && self.running.is_empty()
+    }
+
+    /// Whether its turns may begin unseen. Only the watchdog ends that, as it replaces a thread.
+    pub fn is_at_rest(&self) -> bool {
+        self.is_idle() && self.conduct.is_clean()
     }
 
     fn has_waiting(&self) -> bool {
@@ -201,7 +206,8 @@ impl Aside {
             if let Some(why) = turn.as_ref().and_then(|_| reason(&work))
                 && let Some(turn) = turn.take()
             {
-                finish(turn.block(why));
+                // Its first call is not to blame for a later one, which is refused when it comes again.
+                finish(if handler.is_past_first_call() { turn.abandon() } else { turn.block(why) });
             }
         }
         for task in std::mem::take(&mut self.tasks) {

@@ -54,5 +54,7 @@ impl KnownGaps {
 
 /// A tenant's app has a record of its own. Working the gaps out again would hold up every turn.
 fn may_change_gaps(config: &ClusterConfig, since: usize) -> bool {
-    config.changes_after(since).iter().any(|change| !matches!(change, ConfigChange::App { .. }))
+    config
+        .changes_after(since)
+        .any(|change| !matches!(change, ConfigChange::App { .. } | ConfigChange::AppSummary { .. }))
 }

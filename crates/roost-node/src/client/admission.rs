@@ -11,13 +11,17 @@ use parking_lot::Mutex;
 use roost_core::time::Instant;
 use roost_load::Shedder;
 
-use super::threads::this_thread;
+use super::threads::{this_thread, wait_among_floods};
 use crate::clock;
 
 const SAMPLE_EVERY: Duration = Duration::from_millis(2);
-/// One in this many of the calls that a shedder would refuse is served. A refusal costs about a
-/// fifth of an answer, so a large enough flood would otherwise leave time for nothing but refusals.
+/// One in this many of the calls that a shedder would refuse is served. A refusal costs about an
+/// eighth of an answer, so a large enough flood would otherwise leave time for nothing but refusals.
 const SERVES_ONE_IN: u32 = 8;
+/// So many would halve the pace at which a connection's backlog goes, and it would outlast its surge.
+const SERVES_ONE_IN_A_BACKLOG: u32 = 100;
+/// More than one read of a connection can spare. Calls that prove to be bad never ask for admission.
+const MOST_SPARED: u32 = 256;
 /// Refused calls are asked back at this share of the rate at which calls were served meanwhile.
 /// Were they all to return after a second, the surge would last until the last had been served.
 const RETURNING_SHARE: f64 = 0.25;
@@ -50,13 +54,24 @@ impl Admission {
             let state = Arc::clone(&self.0);
             let rounds = if this_thread().is_some() { 1 } else { ROUNDS_PER_CALL_BESIDE_DRIVER };
             spawn(Box::pin(async move {
-                for _ in 1..rounds {
+                // Beside the driver this takes the first round, or more if many connections are flooded.
+                wait_among_floods().await;
+                for _ in 2..rounds {
                     tokio::task::yield_now().await;
                 }
                 state.lock().run_queue.end_sample(clock::instant());
             }));
         }
         verdict
+    }
+
+    pub fn is_behind(&self) -> bool {
+        roost_load::is_late(self.0.lock().run_queue.wait)
+    }
+
+    /// For a call that is yet to be parsed. One that is not turned away must still be admitted.
+    pub fn turn_away(&self, now: Instant, is_late_in_intake: bool) -> Option<RetryAfter> {
+        self.0.lock().turn_away(now, is_late_in_intake)
     }
 
     /// For a call that was admitted, and that the core has shed.
@@ -69,20 +84,31 @@ impl Admission {
 struct State {
     run_queue: RunQueue,
     late_calls: u32,
+    /// Late calls that are to be served, and have yet to ask for admission.
+    spared: u32,
     retries: RetrySchedule,
 }
 
 impl State {
     fn admit(&mut self, now: Instant, is_late_in_intake: bool) -> Result<(), RetryAfter> {
-        let RunQueue { shedder, wait, .. } = &mut self.run_queue;
-        if shedder.sheds(now, *wait) || is_late_in_intake {
-            self.late_calls = (self.late_calls + 1) % SERVES_ONE_IN;
-            if self.late_calls != 0 {
-                return Err(self.retries.book(now));
-            }
+        if self.spared == 0 {
+            self.turn_away(now, is_late_in_intake).map_or(Ok(()), Err)?;
         }
+        self.spared = self.spared.saturating_sub(1);
         self.retries.on_served(now);
         Ok(())
+    }
+
+    fn turn_away(&mut self, now: Instant, is_late_in_intake: bool) -> Option<RetryAfter> {
+        let RunQueue { shedder, wait, .. } = &mut self.run_queue;
+        (shedder.sheds(now, *wait) || is_late_in_intake).then_some(())?;
+        let one_in = if is_late_in_intake { SERVES_ONE_IN_A_BACKLOG } else { SERVES_ONE_IN };
+        self.late_calls = (self.late_calls + 1) % one_in;
+        if self.late_calls == 0 {
+            self.spared = (self.spared + 1).min(MOST_SPARED);
+            return None;
+        }
+        Some(self.retries.book(now))
     }
 
     /// While this thread keeps up, the trouble is one object's, and retries cost others little.
@@ -140,7 +166,8 @@ impl RetrySchedule {
         const LONGEST: u8 = LONGEST_RETRY_AFTER_SECONDS;
         let seconds = (self.booked_until - now).as_secs();
         if seconds >= LONGEST.into() {
-            return RetryAfter(fastrand::u8(LONGEST / 2..=LONGEST));
+            // Drawn by the time, so that calls which are refused together can share one answer.
+            return RetryAfter(fastrand::Rng::with_seed(now.0 >> 24).u8(LONGEST / 2..=LONGEST));
         }
         self.booked_until = self.booked_until.max(now) + self.gap;
         RetryAfter(seconds as u8 + 1)
@@ -169,7 +196,7 @@ mod tests {
     #[test]
     fn a_flooded_connection_gets_few_answers_and_its_neighbour_gets_all() {
         let mut state = busy_node();
-        assert_eq!(refusals(&mut state, 800, 1000, true).len(), 700);
+        assert_eq!(refusals(&mut state, 800, 1000, true).len(), 792);
         assert_eq!(refusals(&mut state, 800, 1000, false), []);
     }
 

@@ -83,6 +83,8 @@ struct Lines {
     bucket: TokenBucket,
     /// Since the last line.
     omitted: u64,
+    /// When a refusal is next wanted for a line.
+    next_example: Instant,
 }
 
 impl CallLog {
@@ -95,6 +97,17 @@ impl CallLog {
 
     pub fn on_refused(&self, request: &Request, problem: &Problem) {
         self.write(&CallName::of(request), Some(problem), Duration::ZERO, Timing::default());
+    }
+
+    /// For a call that would be refused before its name is known. A few are wanted for the log's sake.
+    pub fn omits_refusal(&self, now: Instant) -> bool {
+        let lines = &mut *self.0[0].lock();
+        let omits = now < lines.next_example;
+        match omits {
+            true => lines.omitted += 1,
+            false => lines.next_example = now + LINE_COST,
+        }
+        omits
     }
 
     fn write(

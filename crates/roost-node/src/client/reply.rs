@@ -213,8 +213,8 @@ impl From<request::Problem> for Problem {
             }
             Unavailable => Self::new(503, "unavailable", "the owner did not answer in time"),
             OldBuild => {
-                let detail =
-                    "the owner's build lacks the class, method, member or schema that this needs";
+                let detail = "the owner's build lacks the class, method, member or schema that this needs, \
+                     or it waits for `roost finish-upgrade`";
                 Self::new(503, "old_build", detail)
             }
             request::Problem::CallbackDropped => {

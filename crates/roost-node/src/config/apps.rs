@@ -11,10 +11,12 @@ use roost_sdk::runtime::DeployNumber;
 use roost_sdk::shape::{Description, ShapeRecord};
 use serde::{Deserialize, Serialize};
 
-use super::{Claim, ClassNames, ClusterConfig};
+use super::{Claim, ClassNames, ClusterConfig, ConfigChange};
 
 /// How far back `roost rollback` can go.
 const EARLIER_KEPT: usize = 20;
+/// So many of an app's changes are kept, before one summary replaces them.
+const CHANGES_KEPT: usize = 100;
 const ID_DIGITS: usize = 12;
 const OVERTAKEN: &str = "the app changed meanwhile; run the command again";
 
@@ -103,6 +105,10 @@ impl TryFrom<String> for FileHash {
 }
 
 impl Bundle {
+    pub fn is_of_engine(file_name: &str) -> bool {
+        !file_name.starts_with("app.")
+    }
+
     /// What operators know the release by.
     pub fn id(&self) -> String {
         let hash = FileHash::of(&serde_json::to_vec(self).expect("its keys are strings"));
@@ -168,7 +174,20 @@ impl TenantApp {
     }
 }
 
+impl ConfigChange {
+    pub(super) fn is_of_app(&self, name: &str) -> bool {
+        matches!(self, Self::App { tenant, .. } | Self::AppSummary { tenant, .. } if tenant == name)
+    }
+}
+
 impl ClusterConfig {
+    /// What should be recorded before the app's next change, if anything.
+    pub fn summary_due(&self, tenant: &str) -> Option<ConfigChange> {
+        self.changes_after(0).filter(|it| it.is_of_app(tenant)).nth(CHANGES_KEPT - 1)?;
+        let app = self.apps.get(tenant)?.clone().into();
+        Some(ConfigChange::AppSummary { tenant: tenant.into(), app })
+    }
+
     /// Of all tenants.
     pub fn latest_deploy(&self) -> DeployNumber {
         self.apps.values().map(|it| it.deploy).max().unwrap_or_default()

@@ -81,7 +81,7 @@ impl ClusterConfig {
 
     /// Even if that backup has been stopped since.
     pub fn last_plan_for(&self, store: &Address) -> Option<&BackupPlan> {
-        self.changes_after(0).iter().rev().find_map(|change| match change {
+        self.changes_after(0).rev().find_map(|change| match change {
             ConfigChange::Backup(BackupChange::Start(plan) | BackupChange::Revise(plan)) => {
                 Some(plan).filter(|plan| plan.store == *store)
             }

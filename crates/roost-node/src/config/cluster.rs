@@ -7,7 +7,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
-use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -20,10 +19,10 @@ use roost_sdk::shape::{Description, Manifest, Misfit, ShapeRecord};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{AppChange, BackupChange, ImportOutcome, ImportedFile, TenantApp, files};
+use super::{AppChange, BackupChange, ImportOutcome, ImportedFile, TenantApp};
 
 /// Format 1 had no shapes.
-const FORMAT: u16 = 4;
+pub(super) const FORMAT: u16 = 4;
 
 /// The last release reads only format 3, and can return until the upgrade is finished.
 fn format_for(map: &ClusterMap) -> u16 {
@@ -54,8 +53,9 @@ pub struct ClusterConfig {
     /// By tenant. One stays after its tenant is removed, as the objects do.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub apps: BTreeMap<String, TenantApp>,
+    /// Copies of the configuration share them, since together they can be as large as the map.
     #[serde(rename = "amendments")]
-    changes: Vec<ConfigChange>,
+    changes: Vec<Arc<ConfigChange>>,
     lost: BTreeSet<NodeId>,
 }
 
@@ -164,6 +164,13 @@ pub enum ConfigChange {
     },
     /// From wire version 6 on.
     Backup(BackupChange),
+    /// The app as its changes so far have left it. Nodes then forget those. From wire version 6 on.
+    AppSummary {
+        tenant: String,
+        app: Box<TenantApp>,
+    },
+    /// Keeps the place of a change to this tenant's app, which a later summary stands for.
+    Summarized(String),
 }
 
 /// Tells configurations of one cluster apart.
@@ -216,26 +223,9 @@ impl ClusterConfig {
         }
     }
 
-    pub fn load(path: &Path) -> Result<Self> {
-        #[derive(Deserialize)]
-        struct Header {
-            format: u16,
-        }
-
-        let text = files::read_text(path)?;
-        let damaged = || format!("{} is damaged; copy another node's", path.display());
-        let Header { format } = serde_json::from_str(&text).with_context(damaged)?;
-        let path = path.display();
-        ensure!(
-            (1..=FORMAT).contains(&format),
-            "{path} has format {format}, and this release knows 1 to {FORMAT}"
-        );
-        let config: Self = serde_json::from_str(&text).with_context(damaged)?;
-        Ok(Self { format: format_for(&config.map), ..config })
-    }
-
-    pub fn save(&self, path: &Path) -> Result<()> {
-        files::write(path, serde_json::to_vec(self)?)
+    /// For one that an earlier release may have written.
+    pub(super) fn in_own_format(self) -> Self {
+        Self { format: format_for(&self.map), ..self }
     }
 
     /// For a stopped node of a cluster that is too old to agree on this as a change.
@@ -287,7 +277,7 @@ impl ClusterConfig {
     }
 
     pub fn has_made(&self, change: &ConfigChange) -> bool {
-        self.changes.contains(change)
+        self.changes_after(0).any(|it| it == change)
     }
 
     /// The change that voids a retired node's shards, if it was never in service and they are live.
@@ -305,8 +295,15 @@ impl ClusterConfig {
             && self.voiding(info.founders[0]).is_none()
     }
 
-    pub fn changes_after(&self, count: usize) -> &[ConfigChange] {
-        self.changes.get(count..).unwrap_or_default()
+    pub fn changes_after(&self, count: usize) -> impl DoubleEndedIterator<Item = &ConfigChange> {
+        self.changes.get(count..).unwrap_or_default().iter().map(|it| &**it)
+    }
+
+    /// Whether it has the same fences, waivers and landmarks as the earlier one.
+    pub(super) fn has_only_changes_beyond(&self, earlier: &Self) -> bool {
+        self.lost == earlier.lost
+            && self.map.waivers().eq(earlier.map.waivers())
+            && self.map.landmarks() == earlier.map.landmarks()
     }
 
     pub fn config_version(&self) -> ConfigVersion {
@@ -323,12 +320,18 @@ impl ClusterConfig {
             return None;
         }
         let after = theirs.changes.min(ours.changes);
-        let changes = self.changes[after..].to_vec();
+        let changes = self.changes_after(after).cloned().collect();
         let has_fence = ours.lost_digest != theirs.lost_digest;
         let landmarks = if has_fence { self.map.landmarks().clone() } else { Landmarks::new() };
         let waivers = self.map.waivers().cloned().collect();
         let news = News { after, changes, lost: self.lost.clone(), waivers, landmarks };
         Some(serde_json::to_vec(&news).expect("news has string keys").into())
+    }
+
+    /// For the holder of all but the last change.
+    pub fn latest_news(&self) -> Option<Bytes> {
+        let changes = self.changes.len().saturating_sub(1);
+        self.news_since(ConfigVersion { changes, ..ConfigVersion::default() })
     }
 
     /// Takes in the result of a peer's [`Self::news_since`].
@@ -367,7 +370,9 @@ impl ClusterConfig {
         for change in changes.into_iter().skip(known) {
             match change {
                 ConfigChange::Map(MapChange::RaiseWireVersion(_)) => self.apply(change)?,
-                ConfigChange::Map(_) | ConfigChange::AddNode { .. } => self.changes.push(change),
+                ConfigChange::Map(_) | ConfigChange::AddNode { .. } => {
+                    self.changes.push(change.into())
+                }
                 _ => self.apply(change)?,
             }
         }
@@ -383,6 +388,16 @@ impl ClusterConfig {
     /// Applies those of the changes that are new. `after` counts the ones before them.
     pub fn extend(&mut self, after: usize, changes: Vec<ConfigChange>) -> Result<()> {
         let known = self.changes.len().checked_sub(after).context("changes are missing")?;
+        let mut awaited = BTreeSet::new();
+        for change in changes.iter().skip(known) {
+            match change {
+                ConfigChange::Summarized(tenant) => awaited.insert(tenant),
+                ConfigChange::AppSummary { tenant, .. } => awaited.remove(tenant),
+                _ => false,
+            };
+        }
+        // A ledger that is being refilled can end between the two.
+        ensure!(awaited.is_empty(), "the summary of an app's changes is missing");
         changes.into_iter().skip(known).try_for_each(|change| self.apply(change))
     }
 
@@ -447,6 +462,9 @@ impl ClusterConfig {
                 self.shapes.deploy(build)?;
             }
             ConfigChange::App { tenant, change } => self.change_app(tenant, change)?,
+            ConfigChange::AppSummary { tenant, app } => self.summarize_app(tenant, app)?,
+            // What is known of the app is out of date, and must refuse no change until the summary.
+            ConfigChange::Summarized(tenant) => drop(self.apps.remove(tenant)),
             ConfigChange::RecordRunning(build) => self.shapes.add_running(build),
             ConfigChange::RecordImport(shapes) => self.shapes.import(shapes)?,
             ConfigChange::BeginImport(file) => ensure!(
@@ -460,7 +478,17 @@ impl ClusterConfig {
                 "no build has had a class, field, member, method or effect named {name:?}"
             ),
         }
-        self.changes.push(change);
+        self.changes.push(change.into());
+        Ok(())
+    }
+
+    fn summarize_app(&mut self, tenant: &str, app: &TenantApp) -> Result<()> {
+        ensure!(self.map.wire_6_in_force(), "summaries must wait for `roost finish-upgrade`");
+        let place = Arc::new(ConfigChange::Summarized(tenant.into()));
+        for change in self.changes.iter_mut().filter(|it| it.is_of_app(tenant)) {
+            *change = Arc::clone(&place);
+        }
+        self.apps.insert(tenant.into(), app.clone());
         Ok(())
     }
 
@@ -565,6 +593,32 @@ mod tests {
         assert!(receiver.knows(&news));
         receiver.learn(&news).unwrap();
         assert_eq!(receiver, sender);
+    }
+
+    #[test]
+    fn a_node_that_missed_any_part_of_what_is_summarized_ends_as_the_others() {
+        let (mut config, tenant) = (founding(), || DEFAULT_TENANT.to_owned());
+        let mut stages = vec![config.clone()];
+        for nonce in 0..250 {
+            config.summary_due(DEFAULT_TENANT).into_iter().for_each(|it| config.apply(it).unwrap());
+            let change = AppChange::NewSecrets { nonce };
+            config.apply(ConfigChange::App { tenant: tenant(), change }).unwrap();
+            if nonce % 70 == 0 {
+                let (quota, compiled_in) = (Quota::default(), Some(nonce % 140 != 0));
+                config
+                    .apply(ConfigChange::SetTenant { name: tenant(), quota, compiled_in })
+                    .unwrap();
+            }
+            stages.push(config.clone());
+        }
+        assert_eq!(config.apps[DEFAULT_TENANT].secret_changes, 250);
+        assert!(config.changes_after(0).filter(|it| it.is_of_app(DEFAULT_TENANT)).count() <= 100);
+        for mut behind in stages {
+            behind.merge(&config).unwrap();
+            assert!(behind == config);
+        }
+        let cut_short = config.changes_after(0).take(50).cloned().collect();
+        assert!(founding().extend(0, cut_short).is_err());
     }
 
     #[test]

@@ -1,6 +1,5 @@
 //! A node's folder, while the node runs. A change is on disk before anything acts on it.
 
-use std::borrow::Cow;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,6 +13,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use tokio::sync::watch;
 
+use super::charter_file::CharterFile;
 use super::{ClusterConfig, Https, Identity, Settings, Tls, expiry_of, files, tls};
 use crate::Barred;
 
@@ -30,7 +30,7 @@ pub struct NodeFolder {
     /// Never held while a file is read or written, since every new connection needs it.
     credentials: Mutex<Credentials>,
     /// Held while the configuration or the credentials change, so that changes take turns.
-    changing: Mutex<()>,
+    changing: Mutex<CharterFile>,
     /// Every peer passes each change on, mostly in the same words.
     last_news: Mutex<Vec<u8>>,
     /// The node has left, and every configuration that it still saves must say so.
@@ -73,11 +73,11 @@ impl NodeFolder {
         Ok(Self {
             settings,
             me,
+            changing: CharterFile::at(path.join(CONFIG_FILE)).into(),
             path,
             config: Arc::clone(&config).into(),
             configs: watch::Sender::new(config),
             credentials: credentials.into(),
-            changing: Mutex::default(),
             last_news: Mutex::default(),
             is_closed: AtomicBool::new(false),
             _lock: lock,
@@ -153,14 +153,14 @@ impl NodeFolder {
 
     /// Changes the configuration, or on any error leaves it as it was.
     pub fn revise(&self, change: impl FnOnce(&mut ClusterConfig) -> Result<()>) -> Result<()> {
-        let _turn = self.changing.lock();
+        let mut file = self.changing.lock();
         let old = self.config();
         let mut new = ClusterConfig::clone(&old);
         change(&mut new)?;
         if new.config_version() == old.config_version() && new.map.version == old.map.version {
             return Ok(());
         }
-        self.save(&new)?;
+        self.save(&mut file, &new)?;
         if new.authorities != old.authorities {
             let mut credentials = self.credentials.lock();
             let Credentials { identity, public, .. } = &*credentials;
@@ -175,17 +175,18 @@ impl NodeFolder {
     /// Keeps the node from ever starting again. The running node is not told, so it can still
     /// finish its requests.
     pub fn close_for_good(&self) -> Result<()> {
-        let _turn = self.changing.lock();
+        let mut file = self.changing.lock();
         self.is_closed.store(true, Ordering::Relaxed);
-        self.save(&self.config())
+        self.save(&mut file, &self.config())
     }
 
-    fn save(&self, config: &ClusterConfig) -> Result<()> {
-        let mut config = Cow::Borrowed(config);
+    fn save(&self, file: &mut CharterFile, config: &ClusterConfig) -> Result<()> {
         if self.is_closed.load(Ordering::Relaxed) {
-            config.to_mut().declare_lost(self.me)?;
+            let mut config = config.clone();
+            config.declare_lost(self.me)?;
+            return file.replace(&config).map(drop);
         }
-        config.save(&self.path.join(CONFIG_FILE))
+        file.update(&self.config(), config).map(drop)
     }
 
     /// Takes a new certificate for the same key, if peers would accept it.

@@ -69,7 +69,7 @@ impl ClusterConfig {
 
     /// Whether the file found the cluster fresh, and its import has yet to end.
     pub fn is_importing(&self, id: FileId) -> bool {
-        let is_open = self.changes_after(0).iter().rev().find_map(|change| match change {
+        let is_open = self.changes_after(0).rev().find_map(|change| match change {
             ConfigChange::BeginImport(begun) if begun.id == id => Some(true),
             ConfigChange::EndImport { file, .. } if *file == id => Some(false),
             // Release 0.2.0 began imports in live clusters too.
@@ -81,7 +81,7 @@ impl ClusterConfig {
 
     /// Whether another file that overlaps this one has begun, after that many changes.
     pub fn has_begun_import_beside(&self, file: &ImportedFile, after: usize) -> bool {
-        self.changes_after(after).iter().any(|change| {
+        self.changes_after(after).any(|change| {
             matches!(change, ConfigChange::BeginImport(it) if it.id != file.id && it.overlaps(file))
         })
     }

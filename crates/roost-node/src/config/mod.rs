@@ -7,6 +7,7 @@
 mod apps;
 mod authority;
 mod backup;
+mod charter_file;
 mod class_names;
 mod cluster;
 pub mod files;

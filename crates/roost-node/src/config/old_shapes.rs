@@ -14,14 +14,14 @@ impl ClusterConfig {
     /// The record by which builds are judged. Every node with the same changes has the same one.
     pub fn shapes_in_use(&self) -> ShapeRecord {
         let (mut record, mut retired_since) = (self.shapes.clone(), BTreeSet::new());
-        for change in self.changes_after(0).iter().rev() {
+        for change in self.changes_after(0).rev() {
             match change {
                 ConfigChange::Retire(name) => drop(retired_since.insert(&name[..])),
                 ConfigChange::RecordBuild(build) => record.recall(build, &retired_since),
                 _ => {}
             }
         }
-        for path in doubtful_retirements(self.changes_after(0)) {
+        for path in doubtful_retirements(&Vec::from_iter(self.changes_after(0))) {
             record.cancel_retirement_of_member(path);
         }
         record
@@ -30,19 +30,19 @@ impl ClusterConfig {
 
 /// Those from before wire version 5 that have not been repeated since. If release 0.2.0 put that
 /// version in force, it has been acting on them, so they stand.
-fn doubtful_retirements(changes: &[ConfigChange]) -> BTreeSet<&str> {
+fn doubtful_retirements<'a>(changes: &[&'a ConfigChange]) -> BTreeSet<&'a str> {
     use ConfigChange::{Map, RecordBuild, RecordDeploy, RecordRunning};
     let first_new = changes.iter().position(|it| matches!(it, RecordDeploy(_) | RecordRunning(_)));
     let (old, new) = changes.split_at(first_new.unwrap_or(changes.len()));
     if !old.iter().any(|it| matches!(it, RecordBuild(_)))
-        || changes.contains(&Map(MapChange::RaiseWireVersion(5)))
+        || changes.contains(&&Map(MapChange::RaiseWireVersion(5)))
     {
         return BTreeSet::new();
     }
     &retirements(old) - &retirements(new)
 }
 
-fn retirements(changes: &[ConfigChange]) -> BTreeSet<&str> {
+fn retirements<'a>(changes: &[&'a ConfigChange]) -> BTreeSet<&'a str> {
     let mut paths = BTreeSet::new();
     for change in changes {
         match change {

@@ -36,6 +36,7 @@ pub enum Frame<M = PeerMessage> {
 pub enum Errand {
     Question(u64, Bytes),
     Answer(u64, Bytes),
+    FileQuestion(u64, Bytes),
 }
 
 /// Appends one frame, or nothing and returns false if it would be too large.

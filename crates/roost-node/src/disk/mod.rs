@@ -16,7 +16,7 @@ mod ring;
 mod sectors;
 mod segments;
 mod space;
-mod spare_time;
+pub(crate) mod spare_time;
 mod store;
 mod store_job;
 #[cfg(test)]

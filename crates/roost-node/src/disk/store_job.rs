@@ -12,7 +12,7 @@ use roost_core::storage::{Checkpoint, DiskEvent};
 
 use super::folder::Folder;
 use super::segments::Trimmer;
-use super::spare_time::SpareTime;
+use super::spare_time::{SpareTime, give_way};
 use super::store::{Effort, Store, Tidied};
 use super::worker::Job;
 
@@ -26,10 +26,7 @@ const POLL_VIEWS_EVERY: Duration = Duration::from_secs(1);
 /// Enough to win back several times the space that a checkpoint takes.
 const MAX_STEPS_BEFORE_CHECKPOINT: usize = 128;
 
-/// A checkpoint that comes this soon after the last has ended shows that they set the node's pace, as they
-/// do while it is rebuilt. Only then is it worth taking more of the cores and the disk from requests.
-const HURRIED_WITHIN: Duration = Duration::from_millis(500);
-/// So many keep up with the thread that gathers their rows.
+/// So many keep up with the thread that gathers the rows of an urgent checkpoint.
 const HELPERS: usize = 2;
 
 pub(super) enum StoreTask {
@@ -48,7 +45,7 @@ pub(super) struct StoreJob {
     /// When the store's tables are next swept, and the log's segments trimmed.
     sweep_at: Option<Instant>,
     trim_at: Option<Instant>,
-    checkpointed_at: Option<Instant>,
+    garbage: Vec<Box<dyn Send>>,
 }
 
 impl StoreJob {
@@ -69,20 +66,17 @@ impl StoreJob {
             waiting: None,
             sweep_at,
             trim_at: None,
-            checkpointed_at: None,
+            garbage: Vec::new(),
         }
     }
 
     fn checkpoint(&mut self, checkpoint: &Checkpoint) {
-        let is_hurried = checkpoint.replaces_a_shard()
-            || self.checkpointed_at.is_some_and(|at| at.elapsed() < HURRIED_WITHIN);
-        self.store.helpers = if is_hurried { HELPERS } else { 0 };
+        self.store.helpers = if checkpoint.is_urgent() { HELPERS } else { 0 };
         checkpoint.order_fresh_rows();
         self.attempt("write a checkpoint", |this| {
             let mut write = || this.store.write(checkpoint.cleared(), checkpoint.changes());
-            if is_hurried { write() } else { this.spare_time.run(write) }
+            if checkpoint.is_urgent() { write() } else { this.spare_time.run(write) }
         });
-        self.checkpointed_at = Some(Instant::now());
         (self.on_event)(DiskEvent::Checkpointed(self.store.view()));
         self.trimmer.on_checkpointed(checkpoint.covers());
         self.sweep_at.get_or_insert(Instant::now() + SWEEP_AFTER);
@@ -118,7 +112,7 @@ impl Job for StoreJob {
                 let earlier = self.waiting.replace((checkpoint, 0));
                 assert!(earlier.is_none(), "only one checkpoint may be in flight");
             }
-            StoreTask::Discard(garbage) => self.spare_time.run(|| drop(garbage)),
+            StoreTask::Discard(garbage) => self.garbage.push(garbage),
         }
     }
 
@@ -127,6 +121,9 @@ impl Job for StoreJob {
     }
 
     fn step(&mut self) -> Option<Instant> {
+        if !self.garbage.is_empty() {
+            self.spare_time.run(|| self.garbage.drain(..).for_each(|_| give_way()));
+        }
         let now = Instant::now();
         if let Some((checkpoint, steps)) = self.waiting.take() {
             match steps < MAX_STEPS_BEFORE_CHECKPOINT && self.tidy(Effort::Urgent) {

@@ -238,13 +238,16 @@ fn round_trip(node: &Handle, to: SiteId) -> Duration {
     if map.has_site(to) { map.rtt(map.node(node.me()).site, to) } else { Duration::ZERO }
 }
 
-fn busy(node: &Handle, request: &Request, RetryAfter(seconds): RetryAfter) -> Problem {
+pub fn too_busy(RetryAfter(seconds): RetryAfter) -> Problem {
+    Problem::new(429, "gateway_busy", "this node has more calls than it can take")
+        .with_retry_after(seconds)
+}
+
+fn busy(node: &Handle, request: &Request, wait: RetryAfter) -> Problem {
     node.shared().metrics.calls_refused.add(1);
     // The same key may have been sent before.
     let outcome = if request.key.is_some() { Outcome::Unknown } else { Outcome::NotApplied };
-    let problem = Problem::new(429, "gateway_busy", "this node has more calls than it can take")
-        .with_outcome(outcome)
-        .with_retry_after(seconds);
+    let problem = too_busy(wait).with_outcome(outcome);
     node.shared().clients.log.on_refused(request, &problem);
     problem
 }

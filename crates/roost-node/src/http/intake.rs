@@ -21,12 +21,19 @@ use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use crate::client::budget::attach;
+use crate::client::threads::wait_among_floods;
 use crate::client::{Budget, Place};
 
 /// About a hundred small calls.
 pub const PORTION_BYTES: usize = 16 << 10;
 /// So many portions hold more calls than a node can refuse within the shedder's target.
 const MAX_PORTIONS_AHEAD: usize = 256;
+/// Late calls are mostly refused, which is quick. One portion a turn would not keep up with them.
+const LATE_PORTIONS_PER_TURN: usize = 4;
+
+pub fn portions_per_turn(place: &Place) -> usize {
+    if place.is_late() { LATE_PORTIONS_PER_TURN } else { 1 }
+}
 
 pub struct Intake<S> {
     socket: S,
@@ -39,7 +46,7 @@ pub struct Intake<S> {
     shedder: Shedder<Instant>,
     /// Since the last pause.
     handed_bytes: usize,
-    /// An empty task at the back of the run queue. Yielding would not do, since HTTP/2 reads again
+    /// A task at the back of the run queue. Yielding would not do, since HTTP/2 reads again
     /// for each request that it hands on.
     pause: Option<JoinHandle<()>>,
 }
@@ -100,10 +107,14 @@ impl<S: AsyncRead + Unpin> AsyncRead for Intake<S> {
             ready!(Pin::new(&mut self.socket).poll_read(cx, buffer))?;
         }
         self.handed_bytes += room - buffer.remaining();
-        if self.handed_bytes >= PORTION_BYTES {
-            (self.handed_bytes, self.pause) = (0, Some(tokio::spawn(async {})));
+        if self.handed_bytes >= PORTION_BYTES * portions_per_turn(&self.place) {
             // An error has closed the socket, so it shows again as the end of the stream.
             let _ = self.read_ahead(cx);
+            let pause = match self.ahead.is_empty() {
+                true => tokio::spawn(async {}),
+                false => tokio::spawn(wait_among_floods()),
+            };
+            (self.handed_bytes, self.pause) = (0, Some(pause));
         }
         Poll::Ready(Ok(()))
     }

@@ -12,6 +12,7 @@ mod cors;
 mod door;
 mod edge;
 mod events;
+mod glimpse;
 mod greeted;
 mod handshakes;
 mod health;

@@ -13,6 +13,7 @@ use super::upload::{MAX_BODY_BYTES, Upload};
 use super::{
     access, call, cors, edge, events, health, listing, objects, query_headers, socket, stamps,
 };
+use crate::client::admission::RetryAfter;
 use crate::client::budget::attach;
 use crate::client::token::{Grant, Identity};
 use crate::client::{
@@ -124,14 +125,18 @@ impl Exchange {
     }
 }
 
+/// `turned_away` is the verdict of its [`Glimpse`](super::glimpse::Glimpse), if one was taken.
+///
 /// Not an `async fn`, which would keep room for the request twice.
 pub fn respond(
     node: Handle,
     place: Place,
     mut head: Parts,
     upload: Upload,
+    turned_away: Option<RetryAfter>,
 ) -> impl Future<Output = Response> {
-    let restored = query_headers::restore(&mut head).map_err(Box::new);
+    let restored = query_headers::restore(&mut head);
+    let restored = turned_away.map(call::too_busy).map_or(restored, Err).map_err(Box::new);
     let is_probe = health::is_probe(head.uri.path());
     let is_api = head.uri.path().starts_with("/v1/");
     let is_head = head.method == Method::HEAD;

@@ -11,6 +11,7 @@ use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
 
+use super::glimpse::Glimpse;
 use super::greeted::Greeted;
 use super::routes::MAX_HEAD_BYTES;
 use super::upload::Upload;
@@ -53,7 +54,9 @@ async fn serve_http1(
 ) -> hyper::Result<()> {
     let service = service_fn(move |request: Request<_>| {
         let (head, body) = request.into_parts();
-        routes::respond(node.clone(), place.clone(), head, Upload::over_http1(body))
+        let glimpse = Glimpse::is_worth_taking(&node, &place).then(|| Glimpse::of(&head));
+        let turned_away = glimpse.and_then(|it| it.turn_away(&node, &place));
+        routes::respond(node.clone(), place.clone(), head, Upload::over_http1(body), turned_away)
             .map(Ok::<_, Infallible>)
     });
     let mut http1 = http1::Builder::new();

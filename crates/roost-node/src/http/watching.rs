@@ -50,6 +50,13 @@ impl Watching {
         let (kind, connection) = (kind_of(node, &object, &call.method), place.number());
         let (watches, mut watch) = (&node.shared().watches, Watch { object, call, caller });
         let mut watcher = match kind {
+            MethodKind::Topic if !node.map().wire_6_in_force() => {
+                return Err(Problem::new(
+                    422,
+                    "not_upgraded",
+                    "events need `roost finish-upgrade`",
+                ));
+            }
             MethodKind::Topic => {
                 // So all its listeners have one feed.
                 glue::parse::<NoArguments>(&std::mem::replace(&mut watch.call.args, "{}".into()))?;

@@ -3,6 +3,7 @@
 //! A message is delivered at most once and may be lost: when its queue is full, when the
 //! connection breaks, or to an emulated partition. Every queue is bounded.
 
+mod bridges;
 mod connect;
 mod early_news;
 mod fault_sync;
@@ -25,6 +26,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
+use roost_core::cluster::Regions;
 use roost_core::ids::NodeId;
 use roost_core::io::{Input, PeerMessage, Priority};
 use roost_core::time::{Instant, pop_due};
@@ -46,9 +48,11 @@ const LARGE_BYTES: usize = 512 << 10;
 const READ_BYTES: usize = 256 << 10;
 /// Over all links. Past it only what keeps leases is queued.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
-const CLOSE_AFTER_IDLE: Duration = Duration::from_secs(300);
-/// So many peers are drawn to hear of a change. Each passes it on, so hardly any node is missed.
-const TOLD_AT_ONCE: usize = 16;
+/// Longer than between two fetches of a shard's list, which keep the links of bridges open.
+const CLOSE_AFTER_IDLE: Duration = Duration::from_mins(15);
+/// So many peers are drawn to hear of a change. Each passes it on, so hardly any node waits for a heartbeat.
+const TOLD_AT_ONCE: usize = 8;
+const FIRST_SWEEP_AFTER: Duration = Duration::from_secs(5);
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
 
 pub struct Links {
@@ -71,6 +75,7 @@ pub struct Links {
     /// At least what is queued. It is counted afresh when that comes to matter.
     queued_bytes: usize,
     redials: Redials,
+    regions: Regions,
     next_sweep: Instant,
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
@@ -112,7 +117,8 @@ impl Links {
             down: Vec::new(),
             queued_bytes: 0,
             redials: Redials::default(),
-            next_sweep: clock::instant() + SWEEP_EVERY,
+            regions: Regions::default(),
+            next_sweep: clock::instant() + FIRST_SWEEP_AFTER,
             read_buffer: vec![0; READ_BYTES],
             write_buffer: Vec::new(),
             frames: Vec::new(),
@@ -311,7 +317,15 @@ impl Links {
         let mut encoded = std::mem::take(&mut self.write_buffer);
         encoded.clear();
         if frame::encode(&frame, &mut encoded) {
-            self.queue(now, peer, queue_for(message, encoded.len()), &encoded);
+            let (priority, crossing) =
+                (queue_for(message, encoded.len()), self.crossing(peer, message));
+            if let Some(crossing) = &crossing {
+                self.queue(now, crossing.bridge, priority, &encoded);
+                self.keep_linked(now, peer);
+            }
+            if crossing.is_none_or(|it| it.may_repeat) {
+                self.queue(now, peer, priority, &encoded);
+            }
         } else {
             self.node.shared().metrics.messages_dropped.add(1);
         }
@@ -352,6 +366,7 @@ impl Links {
     fn write_due(&mut self) -> Instant {
         let now = clock::instant();
         if now >= self.next_sweep {
+            self.keep_members_linked(now);
             self.close_idle(now);
         }
         let mut touched = std::mem::take(&mut self.touched);
@@ -377,7 +392,7 @@ impl Links {
             Ok(writes) => drop(self.node.shared().metrics.packets_sent.add(writes)),
             Err(why) => return self.on_broken(peer, &why.into()),
         }
-        if link.outbox.oldest().is_none() {
+        if !std::mem::take(&mut link.is_wanted) && link.outbox.oldest().is_none() {
             return;
         }
         if link.open().is_none() && link.dial_at.take_if(|at| *at <= now).is_some() {

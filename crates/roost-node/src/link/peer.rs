@@ -33,6 +33,8 @@ pub struct Link {
     /// Puts this link on the driver's list of those to read.
     pub waker: Waker,
     pub last_used: Instant,
+    /// It is to be dialled once, even with nothing to send.
+    pub is_wanted: bool,
     /// `None` while a dial is under way.
     pub dial_at: Option<Instant>,
     /// Dials that have failed in a row.
@@ -58,6 +60,7 @@ impl Link {
             path,
             waker,
             last_used: now,
+            is_wanted: false,
             dial_at: Some(now),
             failures: 0,
             keeps_leases: false,

@@ -3,6 +3,7 @@
 pub mod descriptors;
 pub mod listen;
 pub mod log_queue;
+pub mod memory;
 pub mod random;
 pub mod side_thread;
 pub mod startup;

@@ -4,17 +4,18 @@
 //! many ask for it.
 
 use std::collections::BTreeSet;
+use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail};
 use futures_util::future::{BoxFuture, FutureExt, Shared};
 use parking_lot::Mutex;
 use roost_sdk::App;
 use serde::{Deserialize, Serialize};
 
 use self::engine::Engines;
-use crate::config::{Bundle, FileHash, NodeFolder, files};
+use crate::config::{Bundle, FileHash, NodeFolder};
 
 /// In the node's folder.
 const FOLDER: &str = "releases";
@@ -34,6 +35,8 @@ pub enum LoadFailure {
 
 pub struct Loader {
     folder: PathBuf,
+    /// Keeps a draft from being removed as unused.
+    writing: Mutex<()>,
     /// Oldest first.
     recent: Mutex<Vec<(Bundle, Loading)>>,
     engines: Engines,
@@ -43,6 +46,7 @@ impl Loader {
     pub fn of(folder: &NodeFolder) -> Self {
         Self {
             folder: folder.path_of(FOLDER),
+            writing: Mutex::default(),
             recent: Mutex::default(),
             engines: Engines::of(folder),
         }
@@ -61,8 +65,8 @@ impl Loader {
 
     /// From the node's own files, on this thread.
     pub fn load_local(&self, bundle: &Bundle) -> Result<Arc<App>> {
-        for hash in bundle.0.values() {
-            ensure!(self.has(hash), "this node lacks the file {}", hash.as_str());
+        if let Some(hash) = self.lacking(bundle).first() {
+            bail!("this node lacks the file {}", hash.as_str());
         }
         let locate = |name: &str| self.folder.join(bundle.0.get(name).map_or("", FileHash::as_str));
         let app = Arc::new(self.engines.load(bundle, &locate)?);
@@ -89,14 +93,33 @@ impl Loader {
         loading
     }
 
-    /// It waits for the disk, as [`Self::has`] does.
+    /// The file is not synced, which would hold up the log's syncs. One that is torn is fetched again.
     pub fn keep(&self, hash: &FileHash, contents: &[u8]) -> Result<()> {
         std::fs::create_dir_all(&self.folder)?;
-        files::write(&self.folder.join(hash.as_str()), contents)
+        let path = self.folder.join(hash.as_str());
+        let write = || -> Result<()> {
+            // Another tenant's release may be reading the same file.
+            let mut draft = tempfile::NamedTempFile::new_in(&self.folder)?;
+            draft.write_all(contents)?;
+            Ok(draft.persist(&path).map(drop)?)
+        };
+        let _turn = self.writing.lock();
+        write().with_context(|| format!("cannot write {}", path.display()))
     }
 
-    pub fn has(&self, hash: &FileHash) -> bool {
-        std::fs::read(self.folder.join(hash.as_str())).is_ok_and(|it| FileHash::of(&it) == *hash)
+    /// It waits for the disk, as [`Self::lacking`] does.
+    pub fn read(&self, hash: &FileHash) -> Option<Vec<u8>> {
+        std::fs::read(self.folder.join(hash.as_str())).ok().filter(|it| FileHash::of(it) == *hash)
+    }
+
+    /// The files that must be fetched. Those of an engine that is loaded are not read, and need only be there.
+    pub fn lacking(&self, bundle: &Bundle) -> Vec<FileHash> {
+        let has_engine = self.engines.has_that_of(bundle);
+        let has = |name: &str, hash: &FileHash| match has_engine && Bundle::is_of_engine(name) {
+            true => self.folder.join(hash.as_str()).is_file(),
+            false => self.read(hash).is_some(),
+        };
+        bundle.0.iter().filter(|(name, hash)| !has(name, hash)).map(|it| it.1.clone()).collect()
     }
 
     /// Lets go of all releases but those in use and the last few.
@@ -113,6 +136,7 @@ impl Loader {
 
     /// Removes the files of the releases that it has let go of. It waits for the disk.
     pub fn remove_unused_files(&self) {
+        let _turn = self.writing.lock();
         let files = Vec::from_iter(std::fs::read_dir(&self.folder).into_iter().flatten().flatten());
         let hashes = |(bundle, _): &(Bundle, _)| Vec::from_iter(bundle.0.values().cloned());
         let used = Vec::from_iter(self.recent.lock().iter().flat_map(hashes));
@@ -130,6 +154,7 @@ mod engine {
 
     use super::*;
     use crate::config::Mode;
+    use crate::disk::spare_time::SpareTime;
     use crate::releases::fetch::GuardedFetch;
 
     /// Another comes back from its machine code, in a fraction of a second.
@@ -157,16 +182,23 @@ mod engine {
             let slot = self.slot_of(bundle);
             let sandbox = match &mut *slot.lock() {
                 Some(sandbox) => sandbox.clone(),
-                empty => {
-                    empty.insert(Sandbox::compile_from(locate, Some(&self.machine_code))?).clone()
-                }
+                empty => empty
+                    .insert(Sandbox::compile_from(locate, Some(&self.machine_code), |work| {
+                        SpareTime::default().run(work)
+                    })?)
+                    .clone(),
             };
-            Ok(sandbox.load_from(locate, self.fetch.clone())?)
+            Ok(SpareTime::default().run(|| sandbox.load_from(locate, self.fetch.clone()))?)
+        }
+
+        pub fn has_that_of(&self, bundle: &Bundle) -> bool {
+            let (modules, kept) = (modules_of(bundle), self.kept.lock());
+            let is_ready = |slot: &Slot| slot.try_lock().is_some_and(|it| it.is_some());
+            kept.iter().any(|(known, slot)| *known == modules && is_ready(slot))
         }
 
         fn slot_of(&self, bundle: &Bundle) -> Slot {
-            let (mut modules, mut kept) = (bundle.clone(), self.kept.lock());
-            modules.0.retain(|name, _| !name.starts_with("app."));
+            let (modules, mut kept) = (modules_of(bundle), self.kept.lock());
             let position = kept.iter().position(|(known, _)| *known == modules);
             let slot = position.map(|it| kept.remove(it).1).unwrap_or_default();
             if kept.len() == KEPT {
@@ -175,6 +207,12 @@ mod engine {
             kept.push((modules, Arc::clone(&slot)));
             slot
         }
+    }
+
+    fn modules_of(bundle: &Bundle) -> Bundle {
+        let mut modules = bundle.clone();
+        modules.0.retain(|name, _| Bundle::is_of_engine(name));
+        modules
     }
 }
 
@@ -189,8 +227,12 @@ mod engine {
             Self
         }
 
+        pub fn has_that_of(&self, _: &Bundle) -> bool {
+            false
+        }
+
         pub fn load(&self, _: &Bundle, _: &dyn Fn(&str) -> PathBuf) -> Result<App> {
-            anyhow::bail!("this node was built without the feature `typescript` of `roost-cli`")
+            bail!("this node was built without the feature `typescript` of `roost-cli`")
         }
     }
 }

@@ -17,6 +17,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
+use bytes::Bytes;
+use futures_util::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use roost_sdk::App;
 use roost_sdk::runtime::{
@@ -30,7 +32,7 @@ use self::loader::Loader;
 pub use self::running::Usage;
 pub(crate) use self::running::{Running, Tenant};
 use self::serving::Serving;
-use crate::config::{ClusterConfig, NodeFolder};
+use crate::config::{ClusterConfig, FileHash, NodeFolder};
 
 pub(crate) struct Releases {
     pub compiled: App,
@@ -44,7 +46,11 @@ pub(crate) struct Releases {
     /// By tenant: why a release that it runs could not be loaded.
     pub failures: Mutex<BTreeMap<String, LoadFailure>>,
     pub loader: Loader,
+    /// The files that the node is reading for its region, or has just read.
+    pub recent_files: Mutex<BTreeMap<FileHash, Reading>>,
 }
+
+pub(crate) type Reading = Shared<BoxFuture<'static, Result<Bytes, String>>>;
 
 /// What a node runs of one tenant's app.
 #[derive(Serialize, Deserialize)]
@@ -68,15 +74,25 @@ impl Releases {
     /// Loads the releases in use whose files the folder has. So a node that has only restarted never
     /// leads a shard without them.
     pub fn open(folder: &NodeFolder, compiled: App) -> Self {
-        let (serving, latest, revision, has_switched, tenants, failures) = Default::default();
+        let (serving, latest, revision, has_switched, tenants, failures, recent_files) =
+            Default::default();
         let (loader, config) = (Loader::of(folder), folder.config());
         for (tenant, app) in &config.apps {
             if let Err(why) = app.running().try_for_each(|it| loader.load_local(it).map(drop)) {
                 tracing::info!(tenant, %why, "an app waits until peers have sent it");
             }
         }
-        let releases =
-            Self { compiled, serving, latest, revision, has_switched, tenants, failures, loader };
+        let releases = Self {
+            compiled,
+            serving,
+            latest,
+            revision,
+            has_switched,
+            tenants,
+            failures,
+            loader,
+            recent_files,
+        };
         releases.switch(&config);
         releases
     }

@@ -107,17 +107,17 @@ async fn followers_get_each_entry_once_through_a_move_and_the_loss_of_their_gate
 }
 
 #[tokio::test]
-async fn a_follower_is_told_if_its_list_is_replaced_by_a_shorter_or_a_longer_one() {
+async fn a_follower_is_told_if_its_list_is_replaced_even_by_one_with_equal_entries() {
     let cluster = Cluster::start().await;
     let client = through(&cluster, &[1], Protocol::Auto);
     let room = client.object("room", "r@a");
-    for count in [0, 5, 500] {
+    for (count, bytes) in [(0, 2), (5, 2), (500, 2), (5, 1), (500, 1)] {
         room.delete().await.unwrap();
         add(&client, 3, 1).await;
         let mut entries = room.follow::<String>("log", &json!({}), -1).unwrap();
         assert_eq!(entries.next().await.unwrap().value, "2");
         room.delete().await.unwrap();
-        add(&client, count, 2).await;
+        add(&client, count, bytes).await;
         assert_eq!(entries.next().await.unwrap_err().problem().unwrap().code, "list_replaced");
     }
 }

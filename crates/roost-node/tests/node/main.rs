@@ -11,6 +11,7 @@ mod edge_answers;
 mod effect_backlogs;
 mod effect_timeouts;
 mod expiry;
+mod floods;
 mod handshakes;
 mod heartbeats;
 mod http;

@@ -7,6 +7,7 @@
 
 mod audit;
 mod numbers;
+pub mod passwords;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,7 +20,7 @@ use roost_types::collections::SendWindow;
 use roost_types::ids::{ChannelSeq, LogIndex, ShardId};
 use roost_types::request::Via;
 use roost_types::time::Instant;
-use roost_types::wire::objects::ChannelCounts;
+use roost_types::wire::objects::{AuditId, ChannelCounts};
 
 use self::audit::ChannelAudit;
 pub use self::numbers::{
@@ -27,6 +28,7 @@ pub use self::numbers::{
     outbox_position,
 };
 use self::numbers::{RECEIVED, SENT, last_received_from, last_sent_to, outbox_row, peer_row};
+pub use self::passwords::addressee;
 use crate::messages::{ChannelRecord, Epoch, OwnerMessage, OwnerPayload};
 use crate::rows::{CHANNELS, OUTBOX, RowsExt, decode};
 use crate::txn::Txn;
@@ -116,15 +118,23 @@ impl Channels {
         self.answered.get(&peer).map(|&(_, seq)| seq).unwrap_or_default()
     }
 
-    /// For the audit of `peer`. They may be told once the entry has committed, which shows that this
-    /// leader had not been deposed.
-    pub fn counts_for_audit(&self, txn: &mut Txn<'_>, peer: ShardId) -> (LogIndex, ChannelCounts) {
+    /// The answer may be sent once the entry has committed, which shows that this leader had not been
+    /// deposed.
+    pub fn answer_audit(
+        &mut self,
+        txn: &mut Txn<'_>,
+        (peer, id): (ShardId, AuditId),
+        epoch: Epoch,
+    ) -> (LogIndex, OwnerPayload) {
+        self.audit.on_question(txn, (peer, id), epoch);
+        // These are not counted, and the peer may have forgotten them.
+        while self.take_ahead(peer, ChannelSeq(u64::MAX)).is_some() {}
         let (sent, received) = (last_sent_to(txn, peer), last_received_from(txn, peer));
         let kept = self.outbound.get(&peer).map_or(0, |outbound| outbound.window.items().len());
         let counts =
             ChannelCounts { sent, acknowledged: ChannelSeq(sent.0 - kept as u64), received };
-        // No record has this number, so the entry changes nothing.
-        (txn.remove(&OUTBOX, outbox_row(peer, ChannelSeq(0))), counts)
+        let password = passwords::expected_from(txn, peer);
+        (passwords::expect(txn, peer, password), OwnerPayload::Audited(id, counts, password))
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
@@ -186,8 +196,7 @@ impl Channels {
                 outbound.timeouts += 1;
             }
             while let Some(body) = outbound.next_message(committed) {
-                let message = OwnerMessage { from: txn.shard, epoch, body };
-                txn.outputs.tell_leader(peer, message);
+                send_now(txn, peer, epoch, body);
             }
             if outbound.window.sent_bytes().is_some() && outbound.resend_at.is_none() {
                 let timeout = txn.resend_timeout(peer) * (outbound.timeouts + 1);
@@ -205,7 +214,7 @@ impl Channels {
 
     pub fn on_received(&mut self, txn: &mut Txn<'_>, peer: ShardId, through: ChannelSeq) {
         if through > last_sent_to(txn, peer) && txn.cx.map.wire_6_in_force() {
-            // A forgotten record was still on its way when the peer answered the audit.
+            // The shard went back before `finish-upgrade`, and so made no audit.
             return self.audit.on_forgotten_record(txn, peer);
         }
         let now = txn.cx.now.instant;
@@ -273,6 +282,12 @@ impl Channels {
         assert_eq!(self.bytes, bytes);
         assert_eq!(self.ahead_bytes, self.ahead.values().flatten().map(Bytes::len).sum::<usize>());
     }
+}
+
+/// For a message that speaks of nothing uncommitted, and so need not pass the output gate.
+pub fn send_now(txn: &mut Txn<'_>, peer: ShardId, epoch: Epoch, body: OwnerPayload) {
+    let to = addressee(txn, peer);
+    txn.outputs.tell_leader(to, OwnerMessage { from: txn.shard, epoch, body });
 }
 
 impl Outbound {

@@ -3,6 +3,7 @@
 //! A key is in one of its object's [`Generations`], and is kept until all of that has expired.
 //! Dropping a generation is one edit, however many keys it has.
 
+use std::cell::OnceCell;
 use std::cmp::Ordering;
 use std::time::Duration;
 
@@ -88,6 +89,11 @@ impl KeyRow {
         AnswerPromise::Key { name: self.name.clone(), lifetime: lifetime_of(txn, object, request) }
     }
 
+    /// Of every name under which it is looked for.
+    pub fn digests(&self) -> impl Iterator<Item = u64> {
+        std::iter::once(&self.name).chain(&self.other_names).map(|name| xxh3_64(name))
+    }
+
     fn of_caller(request: &Request, caller: &Caller) -> Option<Self> {
         let key = request.key.as_ref()?;
         let trimmed = key.trimmed_name();
@@ -146,6 +152,11 @@ pub fn export_key(generations: &Generations, (row, value): (Bytes, Bytes)) -> (B
 /// The version that the record's answer names.
 pub fn version_of_exported_key(value: &[u8]) -> Version {
     decode::<KeyRecord<Timestamp>>(value).answer.version
+}
+
+/// Begins the reads of memory that [`recall_key`] would wait for.
+pub fn prefetch_key(rows: &SpaceView, object: &Object, key: &KeyRow) {
+    object.header.keys.ids().for_each(|id| rows.prefetch(&id.row_to_read(&key.name)));
 }
 
 /// The first answer under this key, or `None` if the write is new.
@@ -210,13 +221,15 @@ impl FiledKey<'_> {
     }
 }
 
+/// Calls of one method may share `lifetime`, so that it is looked up once.
 pub fn file_key<'a>(
     txn: &Txn<'_>,
     object: &mut Object,
     request: &Request,
     key: &'a KeyRow,
+    lifetime: &OnceCell<Duration>,
 ) -> FiledKey<'a> {
-    let lifetime = lifetime_of(txn, object, request);
+    let lifetime = *lifetime.get_or_init(|| lifetime_of(txn, object, request));
     let id = file(txn, object, object.header.time, lifetime, key.earlier);
     FiledKey { key, id, fingerprint: fingerprint_of(request) }
 }

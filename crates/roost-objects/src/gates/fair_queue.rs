@@ -32,7 +32,7 @@ pub const LONGEST_WAIT: Duration = Duration::from_secs(1);
 const LONGEST_WAIT_IN_ALL: Duration = Duration::from_secs(3);
 
 pub struct WaitingRequest {
-    pub delivery: Delivery,
+    pub delivery: Box<Delivery>,
     pub since: Instant,
 }
 
@@ -143,6 +143,19 @@ impl FairQueue {
         waiting
     }
 
+    /// Undoes [`Self::pop`], so the request is again the first of its flow.
+    pub fn put_back(&mut self, waiting: WaitingRequest) {
+        let Some(split) = &mut self.split else { return self.plain.push_front(waiting) };
+        let flow = waiting.delivery.request.flow();
+        let queue = split.flows.entry(flow).or_insert_with(|| {
+            split.round.push_front(flow);
+            FlowQueue::default()
+        });
+        queue.debt = queue.debt.saturating_sub(REQUEST_COST);
+        queue.waiting.push_front(waiting);
+        split.len += 1;
+    }
+
     /// Takes a request that is to be refused: from the flow that `arrival` is about to join, or
     /// else from the front. Time before `held_until` was spent behind timers, and is no overload.
     pub fn pop_late(
@@ -198,8 +211,12 @@ impl FairQueue {
 /// The next requests come from memory while this one is served.
 #[inline]
 fn pop_first(queue: &mut VecDeque<WaitingRequest>) -> Option<WaitingRequest> {
-    queue.get(2).into_iter().for_each(prefetch_whole);
-    queue.get(1).into_iter().for_each(|next| next.delivery.request.prefetch_parts());
+    queue.get(4).into_iter().for_each(|later| prefetch_whole(&*later.delivery));
+    queue
+        .get(2)
+        .or(queue.get(1))
+        .into_iter()
+        .for_each(|next| next.delivery.request.prefetch_parts());
     queue.pop_front()
 }
 
@@ -324,7 +341,7 @@ mod tests {
             let request = Request::new(object, Operation::Delete, Caller::User(user.to_owned()));
             let delivery = Delivery::first(request, ReplyTo { gateway: NodeId(0), try_id: 0 });
             self.shed(Some(&delivery));
-            self.queue.push(WaitingRequest { delivery, since: self.now });
+            self.queue.push(WaitingRequest { delivery: delivery.into(), since: self.now });
         }
 
         fn shed(&mut self, arrival: Option<&Delivery>) {

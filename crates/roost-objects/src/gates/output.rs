@@ -13,6 +13,7 @@ use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, NodeId, ObjectKey, ShardId};
 use roost_types::request::{Delivery, Location, Reply, ReplyTo, Timing, Verdict};
 use roost_types::time::Instant;
+use roost_types::wire::objects::Addressee;
 use roost_types::wire::raft::Condition;
 
 use crate::messages::{Epoch, OwnerMessage, OwnerPayload};
@@ -21,26 +22,30 @@ use crate::txn::{EffectRun, OwnerOutputs};
 const RECENT_FORECASTS: usize = 16;
 
 pub enum HeldOutput {
-    /// Boxed, since it passes through several queues.
-    Reply(Box<HeldReply>),
+    Reply(HeldReply),
     Forward(ShardId, Box<Delivery>),
-    Message(ShardId, OwnerPayload),
+    Message(Addressee, OwnerPayload),
     Located(NodeId, ObjectKey, Location),
     Effect(EffectRun),
 }
 
 pub struct HeldReply {
     pub to: ReplyTo,
-    pub verdict: Verdict,
+    pub reply: Box<Reply>,
     /// Its own turn is in the log, so the commit proves that the node still led.
     pub logged: bool,
-    pub timing: Timing,
     pub since: Option<Instant>,
     /// Its gateway waits for this roll call, by this condition unless it has one for an entry.
     pub read_shortcut: Option<(RollCall, Condition)>,
 }
 
 impl HeldReply {
+    #[inline]
+    pub fn new(to: ReplyTo, verdict: Verdict, timing: Timing) -> Self {
+        let reply = Box::new(Reply { try_id: to.try_id, verdict, timing });
+        Self { to, reply, logged: false, since: None, read_shortcut: None }
+    }
+
     /// Returns whether the reply is a provisional one.
     fn send(
         self,
@@ -49,10 +54,8 @@ impl HeldReply {
         unanswered: RollCall,
         entry: Option<Condition>,
     ) -> bool {
-        let commit = self.since.map(|since| now - since).unwrap_or_default();
-        let ReplyTo { gateway, try_id } = self.to;
-        let reply =
-            Reply { try_id, verdict: self.verdict, timing: Timing { commit, ..self.timing } };
+        let (gateway, mut reply) = (self.to.gateway, self.reply);
+        reply.timing.commit = self.since.map(|since| now - since).unwrap_or_default();
         let read_shortcut = self.read_shortcut.filter(|&(call, _)| call >= unanswered);
         match read_shortcut {
             Some((call, no_entry)) => {
@@ -67,15 +70,7 @@ impl HeldReply {
 impl HeldOutput {
     /// A verdict that no turn produced, such as where the object went.
     pub fn hint(to: ReplyTo, verdict: Verdict) -> Self {
-        let timing = Timing::default();
-        Self::Reply(Box::new(HeldReply {
-            to,
-            verdict,
-            logged: false,
-            timing,
-            since: None,
-            read_shortcut: None,
-        }))
+        Self::Reply(HeldReply::new(to, verdict, Timing::default()))
     }
 
     /// Returns whether it is a provisional reply.
@@ -88,7 +83,7 @@ impl HeldOutput {
     ) -> bool {
         match self {
             Self::Reply(held) => return held.send(out, now, unanswered, None),
-            Self::Forward(shard, delivery) => out.forward(shard, *delivery),
+            Self::Forward(shard, delivery) => out.forward(shard, delivery),
             Self::Message(to, body) => {
                 out.tell_leader(to, OwnerMessage { from, epoch, body });
             }
@@ -106,18 +101,18 @@ pub struct OutputGate {
     /// Sorted by index.
     held: VecDeque<(LogIndex, HeldOutput)>,
     /// Replies that logged nothing, until the next flush calls the roll for them.
-    uncalled: Vec<(LogIndex, Box<HeldReply>)>,
+    uncalled: Vec<(LogIndex, HeldReply)>,
     /// The same, until it is answered. Sorted by roll call.
-    called: VecDeque<(RollCall, LogIndex, Box<HeldReply>)>,
+    called: VecDeque<(RollCall, LogIndex, HeldReply)>,
     /// Tries whose gateways wait for a roll call. They need a verdict only if the leader steps down
     /// before it is answered. Sorted by roll call.
     called_at_gateways: VecDeque<(RollCall, ReplyTo)>,
     /// Every roll call before this one has been answered.
     unanswered: RollCall,
     /// Answers that need no roll call here, until the next flush decides which way they go.
-    new_answers: Vec<(LogIndex, Box<HeldReply>)>,
-    /// Replies with a shortcut, until the leader has synced their entry. Sorted by index.
-    unsynced: VecDeque<(LogIndex, Box<HeldReply>)>,
+    new_answers: Vec<(LogIndex, HeldReply)>,
+    /// Replies with a shortcut, until their entry is sealed. Sorted by index.
+    unsynced: VecDeque<(LogIndex, HeldReply)>,
     /// Tries whose gateways have the reply, until its entry commits. They need a verdict only if the
     /// leader steps down. Sorted by index.
     provisional: VecDeque<(LogIndex, ReplyTo)>,
@@ -128,7 +123,7 @@ impl OutputGate {
         let until = if Bug::OpenOutputGate.is_planted() { LogIndex(0) } else { until };
         match held {
             HeldOutput::Reply(reply) if !reply.logged => self.uncalled.push((until, reply)),
-            HeldOutput::Reply(reply) if matches!(reply.verdict, Verdict::Answered { .. }) => {
+            HeldOutput::Reply(reply) if matches!(reply.reply.verdict, Verdict::Answered { .. }) => {
                 self.new_answers.push((until, reply));
             }
             held => insert(&mut self.held, until, held),
@@ -141,9 +136,9 @@ impl OutputGate {
         &mut self,
         mut try_shortcut: impl FnMut(NodeId) -> Option<(RollCall, Condition)>,
     ) {
-        let takes_shortcut = |(_, reply): &mut (LogIndex, Box<HeldReply>)| {
+        let takes_shortcut = |(_, reply): &mut (LogIndex, HeldReply)| {
             if matches!(
-                reply.verdict,
+                reply.reply.verdict,
                 Verdict::Answered { .. } | Verdict::ReadBy { .. } | Verdict::AnsweredAfter { .. }
             ) {
                 reply.read_shortcut = try_shortcut(reply.to.gateway);
@@ -186,6 +181,10 @@ impl OutputGate {
                 insert(&mut self.held, until, HeldOutput::Reply(reply));
             }
         }
+    }
+
+    pub fn has_shortcuts(&self) -> bool {
+        !self.unsynced.is_empty()
     }
 
     /// Of the replies with a shortcut that rest on entries up to `through`, sends those that have a
@@ -310,8 +309,8 @@ mod tests {
         let verdict = Verdict::Answered { answer, recorded: logged, location: None };
         let (to, timing) = (ReplyTo { gateway: NodeId(1), try_id: 0 }, Timing::default());
         let mut gate = OutputGate::default();
-        let reply = HeldReply { to, verdict, logged, timing, since: None, read_shortcut: None };
-        gate.hold(ENTRY, HeldOutput::Reply(reply.into()));
+        let reply = HeldReply { logged, ..HeldReply::new(to, verdict, timing) };
+        gate.hold(ENTRY, HeldOutput::Reply(reply));
         gate.take_shortcuts(|_, _| true);
         (gate, OwnerOutputs::default())
     }
@@ -326,9 +325,9 @@ mod tests {
             Message::Provisional(..) => "provisional",
             Message::ProvisionalRead(it, ..) if it.entry.index == ENTRY => "read for entry",
             Message::ProvisionalRead(..) => "read",
-            Message::Reply(Reply { verdict: Verdict::Answered { .. }, .. }) => "answer",
-            Message::Reply(Reply { verdict: Verdict::Unknown { .. }, .. }) => "unknown",
-            Message::Reply(Reply { verdict: Verdict::NotLeader { .. }, .. }) => "not leader",
+            Message::Reply(it) if matches!(it.verdict, Verdict::Answered { .. }) => "answer",
+            Message::Reply(it) if matches!(it.verdict, Verdict::Unknown { .. }) => "unknown",
+            Message::Reply(it) if matches!(it.verdict, Verdict::NotLeader { .. }) => "not leader",
 
             Message::Shard(message) if message.epoch == SENDER.1 => "message",
             other => panic!("{other:?}"),
@@ -424,7 +423,7 @@ mod tests {
     }
 
     fn message() -> HeldOutput {
-        HeldOutput::Message(ShardId(1), OwnerPayload::Received(Default::default()))
+        HeldOutput::Message(ShardId(1).into(), OwnerPayload::Received(Default::default()))
     }
 
     fn redirect() -> HeldOutput {

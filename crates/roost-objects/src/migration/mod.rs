@@ -96,8 +96,8 @@ impl MigrationState {
     }
 
     /// The requests that wait for a move to end.
-    pub fn into_orders(self) -> impl Iterator<Item = Delivery> {
-        self.transfers.into_values().flat_map(|transfer| transfer.orders)
+    pub fn into_orders(self) -> impl Iterator<Item = Box<Delivery>> {
+        self.transfers.into_values().flat_map(|transfer| transfer.orders).map(Box::new)
     }
 
     pub fn validate(&self, view: impl Fn(&Space) -> SpaceView) {

@@ -122,7 +122,7 @@ impl Migrations<'_, '_> {
     /// used, so idle ones cost nothing. In the same way Roost's own enter a wide shard, and others leave it.
     pub fn return_to_lane(&mut self, object: &Object) {
         let (map, now) = (&self.txn.cx.map, self.txn.cx.now);
-        if object.life != Life::Here || !self.budget.lock().may_rebalance(now.instant) {
+        if object.life != Life::Here {
             return;
         }
         let site = if object.header.pinned { self.founding_site() } else { self.txn.site() };
@@ -133,7 +133,9 @@ impl Migrations<'_, '_> {
             shard_in(map, site, &object.key, &object.header.confined_to)
                 .filter(|&home| map.shard(home).anchor != anchor || self.txn.is_wide())
         };
-        let Some(home) = home else { return };
+        // All shard threads share the budget's lock, so an object that is at home does not take it.
+        let may_rebalance = |_: &ShardId| self.budget.lock().may_rebalance(now.instant);
+        let Some(home) = home.filter(may_rebalance) else { return };
         self.budget.lock().count_rebalance(now.instant);
         if self.may_move(object) && !self.channels.is_stalled(home) {
             self.begin_transfer(

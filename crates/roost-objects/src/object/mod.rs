@@ -5,8 +5,10 @@
 
 mod alarms;
 mod call_share;
+mod chains;
 mod class;
 mod clock_survey;
+mod group_size;
 mod leap;
 mod lifespans;
 mod mail_queue;
@@ -24,11 +26,14 @@ use bytes::Bytes;
 use roost_sdk::runtime::Release;
 use roost_storage::Space;
 use roost_types::ids::{ObjectKey, ShardId};
-use roost_types::request::{Location, Operation};
+use roost_types::request::{Delivery, Location, Operation};
 use roost_types::time::{Instant, Timestamp};
 
 pub use self::alarms::{Alarms, disarm, object_of_alarm};
 use self::call_share::CallShare;
+use self::chains::Chains;
+pub use self::group_size::GROUP_TIME;
+use self::group_size::GroupSize;
 pub use self::leap::LastLeap;
 pub use self::lifespans::{Agreement, LifespanSweep, Lifespans, Rollout};
 use self::mail_queue::MailQueue;
@@ -38,7 +43,7 @@ pub use self::receipts::{receipts, store_retired_receipts};
 use self::reservation::Reservation;
 pub use self::reservation::{Allowance, RENEW_AFTER, RESERVATION_LIFETIME, write_reservation};
 pub use self::run_queue::RunQueue;
-pub use self::save::{Applied, raise_version, rise_to_floor, save, save_with};
+pub use self::save::{Applied, raise_version, rise_to_floor, save, save_with, write_data};
 pub use self::table::Objects;
 use crate::gates::FairQueue;
 use crate::placement::Demand;
@@ -58,15 +63,6 @@ pub enum Life {
     Here,
     /// It has just left, and the instance is about to be dropped.
     Left(Location),
-}
-
-/// Timers that have set each other for now.
-pub struct Chain {
-    pub next: TaskId,
-    /// In turns that were not idle, in a row and under this owner.
-    pub length: u32,
-    /// Its last turn did nothing but set its timer again, and the object has not changed since.
-    pub is_idle: bool,
 }
 
 /// Finds an instance in its shard's table, with no name to copy, hash or compare.
@@ -111,9 +107,10 @@ pub struct Object {
     pub awaited_task: Option<TaskId>,
     /// Since when it has run timers and nothing for its callers.
     pub timers_since: Option<Instant>,
-    pub chains: Vec<Chain>,
+    pub chains: Chains,
     pub precedence: Precedence,
     pub call_share: CallShare,
+    pub group_size: GroupSize,
     pub mail: MailQueue,
     /// The end of the last long run of timers. A wait for those is no sign of overload.
     pub held_until: Instant,
@@ -194,6 +191,11 @@ impl Object {
     pub fn on_write(&mut self, time: Timestamp) {
         self.renew(time);
         self.last_write.span = self.rollout.record(self.expire_after);
+    }
+
+    pub fn on_call_ended(&mut self, call: &Delivery, took: Duration) {
+        self.waiting.on_turn_ended(call, took);
+        self.call_share.on_call_ended(took);
     }
 
     pub fn on_timer(&mut self, now: Instant) {

@@ -1,9 +1,7 @@
 //! Makes a change to an object last: every change ends with [`save`], and the first registers its
 //! id.
 
-use std::collections::BTreeMap;
-
-use bytes::Bytes;
+use roost_sdk::runtime::{ChangedRows, ChangedValue};
 use roost_storage::{Patch, join};
 use roost_types::cluster::Slot;
 use roost_types::ids::LogIndex;
@@ -22,7 +20,7 @@ use crate::txn::{RowWriter, Txn};
 pub struct Applied {
     pub patch: Patch,
     /// The tenant's rows, without their prefix.
-    pub data: BTreeMap<Bytes, Option<Bytes>>,
+    pub data: ChangedRows,
     /// The object was empty before, so to its users it is born now.
     pub filled: bool,
     /// Names the callback that is to answer the turn's caller.
@@ -32,8 +30,17 @@ pub struct Applied {
 impl Applied {
     pub fn write(&self, rows: &mut RowWriter<'_, '_>) {
         rows.patch(&self.patch);
-        for (key, value) in &self.data {
-            rows.set(&join(&[DATA_PREFIX, key]), value.as_ref());
+        write_data(rows, &self.data);
+    }
+}
+
+pub fn write_data(rows: &mut RowWriter<'_, '_>, data: &ChangedRows) {
+    for (key, value) in data.iter() {
+        let key = &join(&[DATA_PREFIX, key]);
+        match value {
+            Some(ChangedValue::Packed(value)) => rows.copy(key, value),
+            Some(ChangedValue::Shared(value)) => rows.set(key, Some(value)),
+            None => rows.set(key, None),
         }
     }
 }

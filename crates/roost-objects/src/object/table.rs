@@ -90,7 +90,7 @@ impl Objects {
         Some(object)
     }
 
-    pub fn into_waiting(self) -> impl Iterator<Item = Delivery> {
+    pub fn into_waiting(self) -> impl Iterator<Item = Box<Delivery>> {
         self.live.into_iter().flat_map(|(_, it)| it.waiting.into_iter()).map(|it| it.delivery)
     }
 
@@ -127,9 +127,10 @@ impl Objects {
             queued: None,
             awaited_task: None,
             timers_since: None,
-            chains: Vec::new(),
+            chains: Default::default(),
             precedence: Precedence::default(),
             call_share: CallShare::default(),
+            group_size: Default::default(),
             mail: Default::default(),
             held_until: Instant::default(),
             demand: Demand::default(),

@@ -96,8 +96,8 @@ pub static ALARMS: Space = space(b"A");
 /// A number: the attempts of one log entry. The empty key: the horizon.
 pub static ATTEMPTS: Space = space(b"B");
 
-/// `s` or `r` and a shard: the last record sent to it, or received from it. The audit's rows are here
-/// too, from disk format 5 on.
+/// `s` or `r` and a shard: the last record sent to it, or received from it. The audit's rows and
+/// the passwords are here too, from disk format 5 on.
 pub static CHANNELS: Space = space(b"C");
 
 /// A shard and a number: a record that it has not acknowledged.

@@ -21,8 +21,9 @@ use roost_types::wire::objects::MailMark;
 
 use super::Tasks;
 use super::search::ReceiverSearch;
+use crate::channel::send_now;
 use crate::directory::Standing;
-use crate::messages::{ChannelRecord, Epoch, Mail, OwnerMessage, OwnerPayload};
+use crate::messages::{ChannelRecord, Epoch, Mail, OwnerPayload};
 use crate::rows::{HELD_MAIL, RowsExt, UNADDRESSED, decode, row};
 use crate::txn::Txn;
 
@@ -350,9 +351,8 @@ impl Tasks<'_, '_> {
             self.state.addressing.remind(self.txn);
         }
         let Addressing { mark, questions, answers, .. } = &mut self.state.addressing;
-        let (from, unanswered) = (self.txn.shard, self.txn.log().first_unanswered_roll_call());
-        let mut send =
-            |to, body| self.txn.outputs.tell_leader(to, OwnerMessage { from, epoch, body });
+        let unanswered = self.txn.log().first_unanswered_roll_call();
+        let mut send = |to, body| send_now(self.txn, to, epoch, body);
         for (shard, objects) in std::mem::take(questions) {
             for objects in objects.chunks(OBJECTS_PER_QUESTION) {
                 send(shard, OwnerPayload::WhoHas { objects: objects.to_vec(), mark: *mark });

@@ -11,6 +11,7 @@ use roost_types::ids::{LogIndex, ObjectKey, ShardId};
 use roost_types::time::Instant;
 
 use super::Tasks;
+use crate::channel::addressee;
 use crate::gates::HeldOutput;
 use crate::messages::OwnerPayload;
 use crate::object::Object;
@@ -84,7 +85,7 @@ impl Tasks<'_, '_> {
     fn tell_swamped(&mut self, object: &Object, shard: ShardId, pause: Duration) {
         if self.txn.cx.map.wire_6_in_force() {
             let news = OwnerPayload::Swamped { object: object.key.clone(), pause };
-            self.output.hold(LogIndex(0), HeldOutput::Message(shard, news));
+            self.output.hold(LogIndex(0), HeldOutput::Message(addressee(self.txn, shard), news));
         }
     }
 }

@@ -2,16 +2,18 @@
 
 use bytes::Bytes;
 use roost_raft::RollCall;
+use roost_sdk::runtime::Failure;
 use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::request::{Delivery, Location, Reply, ReplyTo, Verdict};
 use roost_types::trace::TraceId;
 use roost_types::wire::broadcast::Broadcast;
-use roost_types::wire::objects::{EntryStamp, OwnerMessage};
+use roost_types::wire::objects::{Addressee, EntryStamp, OwnerMessage, Password};
 use roost_types::wire::raft::Condition;
 use roost_types::wire::residents::DirectoryMessage;
 use roost_types::wire::{Address, LoadReport, Message};
+use roost_types::{Context, codec};
 
-use crate::messages::EffectTicket;
+use crate::messages::{EffectTicket, OwnerPayload};
 
 /// The node takes these after each call. There is a method for each message that a leader may send.
 #[derive(Default)]
@@ -50,9 +52,14 @@ impl OwnerOutputs {
     }
 
     /// The gateway shows it to no client until any `condition` is met.
-    pub(crate) fn reply(&mut self, gateway: NodeId, reply: Reply, condition: Option<Condition>) {
+    pub(crate) fn reply(
+        &mut self,
+        gateway: NodeId,
+        reply: Box<Reply>,
+        condition: Option<Condition>,
+    ) {
         let message = match condition {
-            Some(condition) => Message::Provisional(condition, reply),
+            Some(condition) => Message::Provisional(condition.naming_no_leader(), reply),
             None => Message::Reply(reply),
         };
         self.messages.push((Address::Node(gateway), message));
@@ -62,7 +69,7 @@ impl OwnerOutputs {
     pub(crate) fn reply_before_roll_call(
         &mut self,
         gateway: NodeId,
-        reply: Reply,
+        reply: Box<Reply>,
         call: RollCall,
         condition: Condition,
     ) {
@@ -75,16 +82,31 @@ impl OwnerOutputs {
         self.messages.push((Address::Node(to.gateway), Message::verdict(to.try_id, verdict)));
     }
 
-    pub(crate) fn forward(&mut self, shard: ShardId, delivery: Delivery) {
+    pub(crate) fn forward(&mut self, shard: ShardId, delivery: Box<Delivery>) {
         self.messages.push((Address::Shard(shard), Message::Delivery(delivery)));
     }
 
-    pub(crate) fn tell_leader(&mut self, shard: ShardId, message: OwnerMessage) {
-        let message = match self.stamp.run {
-            0 => Message::Shard(message),
-            _ => Message::Stamped(self.stamp, message),
+    pub(crate) fn tell_leader(&mut self, to: Addressee, message: OwnerMessage) {
+        let message = match (self.stamp.run, to.password) {
+            (0, Password(0)) => Message::Shard(message.into()),
+            _ => Message::Stamped(self.stamp, to.password, message.into()),
         };
-        self.messages.push((Address::Shard(shard), message));
+        self.messages.push((Address::Shard(to.shard), message));
+    }
+
+    /// This node no longer leads the effect's shard. Unless the next leader hears, it runs the effect
+    /// again after its timeout. It is told of no failure, which a repeated message would count twice.
+    pub fn pass_on_result(
+        &mut self,
+        cx: &Context,
+        ticket: &EffectTicket,
+        result: Result<Bytes, Failure>,
+    ) {
+        if let Some(output) = result.ok().filter(|_| cx.map.wire_6_in_force()) {
+            let body = OwnerPayload::EffectOutput(codec::encode(ticket), output);
+            let message = OwnerMessage { from: ticket.shard, epoch: Default::default(), body };
+            self.tell_leader(ticket.shard.into(), message);
+        }
     }
 
     pub(crate) fn tell_location(&mut self, gateway: NodeId, object: ObjectKey, location: Location) {

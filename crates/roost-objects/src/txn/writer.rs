@@ -30,9 +30,13 @@ impl RowWriter<'_, '_> {
     }
 
     pub fn put(&mut self, key: &[u8], value: &impl Serialize) {
+        codec::with_encoded(value, |encoded| self.copy(key, encoded));
+    }
+
+    pub fn copy(&mut self, key: &[u8], value: &[u8]) {
         match self.capture {
-            Some(_) => self.set(key, Some(&codec::encode(value))),
-            None => codec::with_encoded(value, |encoded| self.rows.put(key, encoded)),
+            Some(_) => self.set(key, Some(&Bytes::copy_from_slice(value))),
+            None => self.rows.put(key, value),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use roost_storage::RecordSeq;
 use roost_types::Context;
-use roost_types::ids::NodeId;
+use roost_types::ids::{NodeId, ShardId};
 use roost_types::wire::Priority;
 use roost_types::wire::raft::{CommitNews, RaftMessage, SendStamp, ShardMessage};
 
@@ -22,6 +22,8 @@ pub struct RaftOutputs {
     pub messages: Vec<(NodeId, ShardMessage)>,
     /// For gateways.
     pub commit_news: Vec<(NodeId, CommitNews)>,
+    /// The shards that this node has just handed over, and to whom.
+    pub successors: Vec<(ShardId, NodeId)>,
 }
 
 #[derive(Default)]

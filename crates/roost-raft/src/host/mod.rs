@@ -20,7 +20,7 @@ use roost_types::wire::raft::PromiseLength;
 pub use self::batch::RaftOutputs;
 pub use self::hub::Hub;
 pub use self::outbox::{ReplicaOutput, ShardEvent};
-pub use self::peers::{Observation, Peers, Reachability, TYPICAL_SYNC};
+pub use self::peers::{Observation, PeerChanges, Peers, Reachability, TYPICAL_SYNC};
 
 /// What a replica has of its node for the length of one step.
 pub struct Host<'a> {

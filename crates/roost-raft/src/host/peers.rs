@@ -7,6 +7,7 @@ use roost_types::collections::Map;
 use roost_types::ids::{Incarnation, NodeId};
 use roost_types::time::{Instant, Liveness};
 use roost_types::wire::raft::{SendStamp, SenderInfo};
+use smallvec::SmallVec;
 
 use super::outages::Outages;
 use super::stalls::{StallScore, is_majority};
@@ -69,12 +70,24 @@ pub enum Observation {
     Wanted,
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Peers {
     peers: Map<NodeId, Peer>,
+    /// Counts the changes: one for each in `changed`, and one for each review.
+    revision: u64,
+    /// Since the last review, which changes them all.
+    changed: Vec<NodeId>,
     /// The time that most peers have lately cost this node, as of the last review.
     commonly_lost: Duration,
     /// Whether this node limps by their verdicts, as of the last review.
+    is_limping: bool,
+}
+
+/// Brings a runner's copy of the [`Peers`] up to date. A node among 240 has many, and a
+/// round hears from few.
+pub struct PeerChanges {
+    peers: Vec<(NodeId, Peer)>,
+    commonly_lost: Duration,
     is_limping: bool,
 }
 
@@ -109,8 +122,32 @@ struct Peer {
 }
 
 impl Peers {
+    /// For a copy that is at `revision`, which this advances.
+    pub fn changes_since(&self, revision: &mut u64) -> PeerChanges {
+        let missed = (self.revision - std::mem::replace(revision, self.revision)) as usize;
+        let mut nodes: SmallVec<[NodeId; 16]> = match self.changed.len().checked_sub(missed) {
+            Some(known) => self.changed[known..].into(),
+            None => self.peers.keys().copied().collect(),
+        };
+        nodes.sort_unstable();
+        nodes.dedup();
+        let peers = nodes.into_iter().map(|node| (node, self.peers[&node].clone())).collect();
+        PeerChanges { peers, commonly_lost: self.commonly_lost, is_limping: self.is_limping }
+    }
+
+    pub fn follow(&mut self, changes: PeerChanges) {
+        changes.peers.into_iter().for_each(|(node, peer)| _ = self.peers.insert(node, peer));
+        (self.commonly_lost, self.is_limping) = (changes.commonly_lost, changes.is_limping);
+    }
+
+    fn change(&mut self, node: NodeId) -> &mut Peer {
+        self.revision += 1;
+        self.changed.push(node);
+        self.peers.entry(node).or_default()
+    }
+
     pub fn on_message(&mut self, now: Instant, sender: SenderInfo) {
-        let peer = self.peers.entry(sender.node).or_default();
+        let peer = self.change(sender.node);
         if peer.stamp.is_some_and(|last| last.incarnation != sender.incarnation) {
             peer.stalls.on_restart();
             peer.outages.on_return(now);
@@ -135,7 +172,7 @@ impl Peers {
 
     /// The sender is about to stop.
     pub fn on_notice(&mut self, sender: SenderInfo) {
-        self.peers.entry(sender.node).or_default().leaving = Some(sender.incarnation);
+        self.change(sender.node).leaving = Some(sender.incarnation);
     }
 
     pub fn has_given_notice(&self, node: NodeId, incarnation: Option<Incarnation>) -> bool {
@@ -144,7 +181,7 @@ impl Peers {
 
     /// Notes what a replica saw `at` that moment. Calls `ping` if the node is now due one.
     pub fn observe(&mut self, at: Instant, node: NodeId, seen: Observation, ping: impl FnOnce()) {
-        let peer = self.peers.entry(node).or_default();
+        let peer = self.change(node);
         match seen {
             Observation::Asked => {
                 peer.asked_at = Some(at);
@@ -173,6 +210,8 @@ impl Peers {
 
     /// Decides which peers limp, and whether this node does. Called at each heartbeat.
     pub fn review(&mut self, cx: &Context) {
+        self.revision += 1;
+        self.changed.clear();
         let now = cx.now.instant;
         let is_recent = |at: Instant| now - at < PROBATION;
         let mut losses = Vec::new();
@@ -286,5 +325,24 @@ impl Peer {
     /// When the present run of pings began. If there is none, the caller's interest begins one now.
     fn pinged_since(&self, now: Instant) -> Instant {
         self.pinged.since().filter(|_| !self.pinged.is_silent(now)).unwrap_or(now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_is_sent_only_the_peers_that_have_changed() {
+        let (mut peers, mut copy, mut revision) = (Peers::default(), Peers::default(), 0);
+        let now = Instant::default();
+        (0..100).for_each(|node| peers.observe(now, NodeId(node), Observation::Asked, || {}));
+        copy.follow(peers.changes_since(&mut revision));
+        (0..3).for_each(|_| peers.observe(now, NodeId(7), Observation::ShortOfRoom, || {}));
+        let changes = peers.changes_since(&mut revision);
+        assert_eq!(changes.peers.len(), 1);
+        copy.follow(changes);
+        assert!(copy.is_short_of_room(now, NodeId(7)) && copy.peers.len() == 100);
+        assert!(peers.changes_since(&mut revision).peers.is_empty());
     }
 }

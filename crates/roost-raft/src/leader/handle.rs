@@ -127,9 +127,9 @@ impl<'a> Leader<'a> {
         self.member.state.commit()
     }
 
-    /// The leader's own copy is synced through here.
-    pub fn synced(&self) -> LogIndex {
-        self.member.state.durable()
+    /// The last entry before the open one.
+    pub fn sealed(&self) -> LogIndex {
+        self.member.state.log().last_index()
     }
 
     /// Has followers tell the gateway when they have synced the entry, if that would save time.

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use roost_types::Context;
-use roost_types::ids::{LogIndex, NodeId};
+use roost_types::ids::NodeId;
 use roost_types::time::{Instant, backoff};
 use roost_types::wire::raft::QUORUM;
 
@@ -27,10 +27,6 @@ const URGENT_SPEEDUP: u32 = 16;
 
 /// After this long, earlier handovers are not held against the next.
 const MEMORY: Duration = Duration::from_secs(60);
-
-/// A member that has just been copied cannot ship earlier entries to a continuous backup, so the lead
-/// returns to it only once this leader has. That takes two shipments, and a store that is away gets no longer.
-const LONGEST_WAIT_FOR_BACKUP: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy)]
 pub struct Handover {
@@ -90,7 +86,6 @@ impl Handover {
         followers: &Followers,
         siting: &mut Siting,
         backoff: &mut HandoverBackoff,
-        backed_up_through: Option<LogIndex>,
     ) -> Option<Self> {
         let (now, mut order) = (cx.now.instant, member.succession(cx));
         if let Some(fit) = member.fit_leaders(cx).filter(|fit| !fit.is_empty()) {
@@ -118,11 +113,7 @@ impl Handover {
             let mut ahead = order.iter().take_while(|&&node| node != cx.me);
             let has_room = ahead.clone().all(has_room);
             let (first, since) = ahead.find_map(|&node| Some((node, eligible_since(node)?)))?;
-            let copied = followers.get(first)?.copied.zip(backed_up_through);
-            let leaves_gap = copied.is_some_and(|((index, at), backed_up)| {
-                backed_up < index && now - at < LONGEST_WAIT_FOR_BACKUP
-            });
-            (has_room && !leaves_gap && backoff.allows(now, since)).then_some(first)
+            (has_room && backoff.allows(now, since)).then_some(first)
         }?;
         backoff.on_try(now);
         // The log takes a commit to drain, which on slow disks is far longer than a round trip.

@@ -299,15 +299,8 @@ impl Leadership {
             self.review_members(cx, host, member);
             self.followers.review_eligibility(cx, member.state.log());
             if self.may_reconfigure(&member.state) || self.must_make_way(cx, member) {
-                self.handover = Handover::begin(
-                    cx,
-                    host,
-                    member,
-                    &self.followers,
-                    &mut self.siting,
-                    backoff,
-                    self.kept_for_backup,
-                );
+                self.handover =
+                    Handover::begin(cx, host, member, &self.followers, &mut self.siting, backoff);
             }
         }
         self.replicate(cx, host, member, due);

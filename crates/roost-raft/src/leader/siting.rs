@@ -8,17 +8,19 @@
 use std::time::Duration;
 
 use roost_types::Context;
-use roost_types::cluster::MEMBERS;
+use roost_types::cluster::{ClusterMap, MEMBERS};
 use roost_types::ids::{NodeId, SiteId};
 use roost_types::wire::raft::QUORUM;
 use smallvec::SmallVec;
 
 use crate::roster;
 
-/// A request that spends `SAFE` on the network is answered within 10 ms. One that spends `LATE` is
-/// not, since jitter, a disk and the threads take time too. Both are fitted to real processes.
-const SAFE: Duration = Duration::from_micros(5000);
-const LATE: Duration = Duration::from_micros(8500);
+/// News that takes `SAFE` to reach a gateway lets it answer within 10 ms. News that takes `LATE` does
+/// not. Both are fitted to real processes.
+const SAFE: Duration = Duration::from_micros(6000);
+const LATE: Duration = Duration::from_micros(10_300);
+/// What each link adds to its length: its jitter, and a round of the node at its end.
+const PER_LINK: Duration = Duration::from_micros(250);
 /// No member could answer in time a gateway that is this far from the shard's own site.
 const OUT_OF_REACH: Duration = Duration::from_micros(9500);
 
@@ -102,9 +104,10 @@ impl Siting {
         if cx.is_overworked() {
             return Some(here);
         }
-        let measured = |a, b| cx.measured_rtt(a, b);
-        let harm = self.late_share(home, members, measured)
-            - self.late_share(home, members, |a, b| cx.map.rtt(a, b));
+        let measured = |a, b| one_way(&cx.map, a, b, cx.measured_rtt(a, b));
+        let mapped = |a, b| one_way(&cx.map, a, b, cx.map.rtt(a, b));
+        let harm =
+            self.late_share(home, members, measured) - self.late_share(home, members, mapped);
         if harm < if home == here { MARGIN } else { MARGIN / 2.0 } {
             return way_back;
         }
@@ -124,32 +127,39 @@ impl Siting {
         &self,
         leader: SiteId,
         members: &[SiteId],
-        rtt: impl Fn(SiteId, SiteId) -> Duration,
+        leg: impl Fn(SiteId, SiteId) -> Duration,
     ) -> f32 {
         let assumed = members.iter().map(|&site| GatewayLoad { site, requests: 1.0 });
         let late = |GatewayLoad { site, requests }| {
-            requests * risk(network_time(site, leader, members, &rtt))
+            requests * risk_of_request(site, leader, members, &leg)
         };
         let late: f32 = self.gateways.iter().copied().chain(assumed).map(late).sum();
         late / (self.requests + members.len() as f32)
     }
 }
 
-/// To the leader, and back by way of the two followers that are best placed for the gateway.
-fn network_time(
+/// A path whose round trip is not that of the sites' own link crosses two.
+fn one_way(map: &ClusterMap, from: SiteId, to: SiteId, rtt: Duration) -> Duration {
+    let links = u32::from(from != to) + u32::from(rtt != map.direct_rtt(from, to));
+    rtt / 2 + PER_LINK * links
+}
+
+/// A request is late unless its gateway hears in time from the leader and from two followers. So three
+/// ways that are each just short enough are worse than one.
+fn risk_of_request(
     gateway: SiteId,
     leader: SiteId,
     members: &[SiteId],
-    rtt: impl Fn(SiteId, SiteId) -> Duration,
-) -> Duration {
-    let followers = members.iter().filter(|&&site| site != leader);
-    let mut ways: SmallVec<[_; MEMBERS]> =
-        followers.map(|&follower| rtt(leader, follower) + rtt(follower, gateway)).collect();
-    ways.sort_unstable();
-    let direct = rtt(gateway, leader);
-    ways.get(QUORUM - 2).map_or(LATE, |&back| (direct + back.max(direct)) / 2)
+    leg: impl Fn(SiteId, SiteId) -> Duration,
+) -> f32 {
+    let way_in = leg(gateway, leader);
+    let risk_by = |member| risk_of_way(way_in + leg(leader, member) + leg(member, gateway));
+    let followers = members.iter().filter(|&&site| site != leader).map(|&site| risk_by(site));
+    let (none_in_time, one_in_time) = followers
+        .fold((1.0, 0.0), |(none, one), risk| (none * risk, one * risk + none * (1.0 - risk)));
+    1.0 - (1.0 - risk_by(leader)) * (1.0 - none_in_time - one_in_time)
 }
 
-fn risk(time: Duration) -> f32 {
+fn risk_of_way(time: Duration) -> f32 {
     time.saturating_sub(SAFE).div_duration_f32(LATE - SAFE).min(1.0).powi(3)
 }

@@ -62,7 +62,8 @@ impl LedShards {
     /// Takes the node's state from the parcel, and gives its mail for [`Self::on_mail`].
     pub fn open(&mut self, cx: &mut Context, parcel: RaftParcel) -> Vec<RaftMail> {
         let flushed_at = self.view.flushed_at;
-        (self.view, self.peers, self.due) = (parcel.view, parcel.peers, self.due | parcel.due);
+        (self.view, self.due) = (parcel.view, self.due | parcel.due);
+        self.peers.follow(parcel.peers);
         if Bug::StaleFlushTime.is_planted() && parcel.mail.len() > 1 {
             self.view.flushed_at = flushed_at;
         }

@@ -43,6 +43,8 @@ pub struct Borrower {
     pub shards: Arc<Mutex<LedShards>>,
     pub mail: Vec<RaftMail>,
     pub due: DueTimers,
+    /// Of its copy of the node's peers, once it has opened its parcels.
+    pub peers_revision: u64,
     /// It should get a parcel, even an empty one.
     pub is_wanted: bool,
 }

@@ -6,7 +6,7 @@ use roost_types::time::Instant;
 use roost_types::wire::raft::{RaftMessage, SenderInfo};
 
 use super::summary::LeaderSummary;
-use crate::host::{HostView, Peers, ReplicaOutput, ShardEvent};
+use crate::host::{HostView, PeerChanges, ReplicaOutput, ShardEvent};
 use crate::replication::DueTimers;
 
 /// A node's runners are numbered from zero.
@@ -16,7 +16,7 @@ pub struct RunnerId(pub usize);
 /// From the node to a runner.
 pub struct RaftParcel {
     pub(crate) view: HostView,
-    pub(crate) peers: Peers,
+    pub(crate) peers: PeerChanges,
     pub(crate) due: DueTimers,
     pub(crate) mail: Vec<RaftMail>,
 }

@@ -173,9 +173,8 @@ impl PersistentState {
 
     pub fn save(&self, storage: &Storage) -> SavedState {
         let from = self.log.index_within(SAVED_TAIL_BYTES, self.commit).min(self.backed);
-        let most = self.log.index_within(SAVED_FOR_BACKUP_BYTES, self.commit);
-        let kept = storage.log_kept_after(self.shard).map(|it| it.max(self.log.base_index()));
-        let from = kept.filter(|&kept| kept >= most).map_or(from, |kept| kept.min(from));
+        let kept = self.kept_for_backup(storage, SAVED_FOR_BACKUP_BYTES);
+        let from = kept.map_or(from, |kept| kept.min(from));
         let holding = match (self.holding, self.cursor.clone()) {
             (Holding::Blank, _) => SavedHolding::Blank,
             (Holding::Partial, None) => SavedHolding::Partial,
@@ -191,6 +190,12 @@ impl PersistentState {
             entries: self.log.entries_after(from, u64::MAX),
             commit: self.commit,
         }
+    }
+
+    /// The entry after which a continuous backup has yet to ship the log, unless that is too much.
+    pub fn kept_for_backup(&self, storage: &Storage, most_bytes: u64) -> Option<LogIndex> {
+        let kept = storage.log_kept_after(self.shard)?.max(self.log.base_index());
+        (kept >= self.log.index_within(most_bytes, self.commit)).then_some(kept)
     }
 
     pub fn term(&self) -> Term {

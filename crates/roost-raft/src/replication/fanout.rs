@@ -37,7 +37,7 @@ const OUT_OF_THE_RACE: Duration = Duration::from_millis(5);
 /// A second try comes too late for a request that the network holds for this long.
 const NO_TIME_TO_RETRY: Duration = Duration::from_millis(4);
 /// A follower by which a request's way is this long would come too late anyway.
-const TOO_FAR_TO_HELP: Duration = Duration::from_millis(8);
+const TOO_FAR_TO_HELP: Duration = Duration::from_millis(9);
 
 /// Followers that are asked whatever any others are asked.
 pub type Racers = SmallVec<[NodeId; MEMBERS]>;

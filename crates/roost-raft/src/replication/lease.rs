@@ -225,7 +225,7 @@ impl Lease {
         };
         let margin = latency * ROUND_TRIPS_OF_MARGIN
             + peers.commonly_lost() / SHARE_OF_HICCUPS
-            + cx.overwork.longest(cx.now.instant) * LONG_ROUNDS_OF_MARGIN;
+            + cx.overwork.longest_round(cx.now.instant) * LONG_ROUNDS_OF_MARGIN;
         Some(PromiseLength::of(PromiseLength::SHORTEST.duration() + margin))
     }
 

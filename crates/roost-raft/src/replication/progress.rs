@@ -71,8 +71,6 @@ pub struct FollowerProgress {
     /// When it was last sent something that it must acknowledge.
     pub(super) asked_at: Instant,
     pub(super) copy: Option<CopySender>,
-    /// Where and when its last copy ended. Its log may have no earlier entry.
-    pub copied: Option<(LogIndex, Instant)>,
     /// Holds the shard's writers back while the follower answers but cannot catch up.
     backpressure: Backpressure,
     /// Since when it could have taken over the lead.
@@ -112,7 +110,6 @@ impl FollowerProgress {
             told_unheard: false,
             asked_at: Instant::default(),
             copy: None,
-            copied: None,
             backpressure: Backpressure::default(),
             able_since: None,
             eligible_since: None,
@@ -203,7 +200,6 @@ impl FollowerProgress {
             (FollowerHas::Part(_) | FollowerHas::Nothing, None) if self.is_wanted_as_stand_in => 0,
             (&FollowerHas::Log(index), Some(_)) if index >= log.base_index() => {
                 (self.copy, self.matched) = (None, self.matched.max(index));
-                self.copied = Some((index, now));
                 self.resume_after(now, index);
                 0
             }

@@ -1,7 +1,7 @@
 //! Commit in three hops: followers tell a gateway themselves that they have synced an entry.
 //!
-//! The leader sends its reply as a provisional one once its own copy is synced, and the gateway
-//! holds that until two followers have reported. So a client may learn of a commit before the
+//! The leader sends its reply as a provisional one, together with the entry. The gateway holds that
+//! until any three members have reported, usually the leader and two. So a client may learn of a commit before the
 //! leader does. When the leader does learn, it tells the gateway too, in case a report was lost.
 //! If one of the two is late, the other followers are asked as well.
 //!
@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use roost_types::Context;
+use roost_types::bugs::Bug;
 use roost_types::cluster::MEMBERS;
 use roost_types::ids::{LogIndex, NodeId};
 use roost_types::wire::raft::{CommitNews, Condition, EntryId, QUORUM, Rpc};
@@ -30,9 +31,6 @@ const FAR: Duration = Duration::from_millis(20);
 
 /// Less than this is lost in the jitter, and not worth two more packets.
 const LEAST_GAIN: Duration = Duration::from_micros(250);
-
-/// A write that is expected to take this long misses 10 ms if a hop or two are late.
-const TIGHT: Duration = Duration::from_micros(6500);
 
 /// The most that a follower owes at once. Beyond it, gateways wait for the leader's word.
 const MAX_OWED: usize = 4096;
@@ -53,6 +51,8 @@ struct Shortcut {
     reporters: Pair,
     /// The reporters and any racers, and the other followers too once the commit is late.
     asked: SmallVec<[NodeId; MEMBERS]>,
+    /// The leader has reported its own copy.
+    is_reported: bool,
 }
 
 /// Times the ways to a gateway, from the moment at which an entry is sent.
@@ -104,13 +104,6 @@ impl Forecast<'_> {
             |node| self.peers.latency(self.cx, node).saturating_sub(self.one_way(node, self.cx.me));
         let reports = pair.map(|node| synced(node) + self.one_way(node, gateway));
         reports.into_iter().fold(TYPICAL_SYNC + self.one_way(self.cx.me, gateway), Duration::max)
-    }
-
-    /// How long the leader's own sync may wait to be shared with another. To use all of that time
-    /// makes the reply one more message that can be late, which a [`TIGHT`] write cannot afford.
-    fn time_to_sync(&self, pair: Pair, gateway: NodeId) -> Duration {
-        let (way, back) = (self.one_way(self.cx.me, gateway), self.by_shortcut(pair, gateway));
-        if way + back < TIGHT { back - way } else { Duration::ZERO }
     }
 
     /// The two fastest followers, and the two that make the longest wait shortest. A wait counts from
@@ -213,7 +206,7 @@ impl Shortcuts {
         gateway: NodeId,
     ) -> Option<Condition> {
         let state = &member.state;
-        let is_pending = state.commit() < index && index <= state.durable();
+        let is_pending = state.commit() < index && index <= state.log().last_index();
         if !is_pending || !self.has(index, gateway) {
             return None;
         }
@@ -238,12 +231,12 @@ impl Shortcuts {
     ) {
         let (state, is_late) = (&member.state, matches!(recipients, Recipients::Everyone));
         self.announce_commit(host, state, followers);
+        self.report_own_copy(cx, host, member);
         for shortcut in self.sealed.iter_mut().filter(|it| is_late || it.asked.is_empty()) {
             let Shortcut { index, gateway, reporters, .. } = *shortcut;
             if shortcut.asked.is_empty() && index > state.durable() {
-                // The provisional reply should arrive no later than the reports.
-                let forecast = Forecast { cx, peers: host.peers, followers, state };
-                host.storage.hurry(cx.now.instant + forecast.time_to_sync(reporters, gateway));
+                // To wait for a sync to share would make its report one more that can be late.
+                host.storage.hurry(cx.now.instant);
             }
             for &FollowerProgress { node, confirmed, .. } in followers.iter() {
                 let is_wanted =
@@ -254,6 +247,21 @@ impl Shortcuts {
                 }
             }
         }
+    }
+
+    fn report_own_copy(&mut self, cx: &Context, host: &mut Host<'_>, member: &Member) {
+        let (state, mut owed) = (&member.state, OwedReports::default());
+        let index = match Bug::LeaderReportsBeforeSync.is_planted() {
+            true => state.log().last_index(),
+            false => state.durable(),
+        };
+        let entry = EntryId { shard: state.shard, term: state.term(), index };
+        let synced = self.sealed.iter_mut().take_while(|it| it.index <= entry.index);
+        for shortcut in synced.filter(|it| !it.is_reported && member.is_confirmed()) {
+            shortcut.is_reported = true;
+            owed.add(shortcut.index, shortcut.gateway);
+        }
+        owed.send(cx, host, entry);
     }
 
     /// A gateway awaits the news if too few of those who were asked to report have the entry.
@@ -268,8 +276,8 @@ impl Shortcuts {
         while let Some(done) = self.sealed.pop_front_if(|it| it.index <= entry.index) {
             let has_synced =
                 |&node: &NodeId| followers.get(node).is_some_and(|it| it.matched >= done.index);
-            let is_short =
-                done.asked.iter().filter(|node| has_synced(node)).count() < done.reporters.len();
+            let reports = done.asked.iter().filter(|node| has_synced(node)).count();
+            let is_short = reports + usize::from(done.is_reported) < QUORUM;
             match gateways.iter_mut().find(|(gateway, _)| *gateway == done.gateway) {
                 Some((_, is_awaited)) => *is_awaited |= is_short,
                 None => gateways.push((done.gateway, is_short)),
@@ -292,7 +300,10 @@ impl Shortcuts {
 
     fn add(&mut self, index: LogIndex, gateway: NodeId, reporters: Pair) {
         let place = self.sealed.partition_point(|it| it.index <= index);
-        self.sealed.insert(place, Shortcut { index, gateway, reporters, asked: SmallVec::new() });
+        self.sealed.insert(
+            place,
+            Shortcut { index, gateway, reporters, asked: SmallVec::new(), is_reported: false },
+        );
     }
 }
 
@@ -306,7 +317,7 @@ pub fn gateway_condition(me: NodeId, member: &Member, index: LogIndex) -> Option
     Some(Condition { entry, leader: me, voters: membership.voters[..].try_into().ok()? })
 }
 
-/// The reports that a follower owes. They end with the term in which they were asked for.
+/// The reports that a member owes. They end with the term in which they were asked for.
 #[derive(Default)]
 pub struct OwedReports(Vec<(NodeId, LogIndex)>);
 

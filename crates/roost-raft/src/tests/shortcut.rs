@@ -16,6 +16,7 @@ fn write(rig: &mut Rig) -> (LogIndex, bool) {
         let mut leader = process.shards.leader(SHARD).expect("it leads");
         let index = leader.write(&Space("rows".into()), Patch::default().put("row", "value"));
         written = Some((index, leader.try_shortcut(&process.cx, index, GATEWAY)));
+        assert!(leader.condition(NodeId(0), index, GATEWAY).is_none(), "the entry is still open");
     });
     written.expect("it runs")
 }
@@ -26,12 +27,11 @@ fn condition(rig: &mut Rig, index: LogIndex) -> Option<Condition> {
 }
 
 #[test]
-fn a_reply_may_be_provisional_from_the_leaders_sync_until_its_commit() {
+fn a_reply_may_be_provisional_from_its_entrys_seal_until_its_commit() {
     let mut rig = Rig::serving(5, 1, 1);
     rig.write_for(ms(100));
     let (index, is_taken) = write(&mut rig);
-    assert!(is_taken && condition(&mut rig, index).is_none());
-    rig.run_for(ms(1));
+    assert!(is_taken);
     assert_eq!(condition(&mut rig, index).map(|it| it.entry.index), Some(index));
     rig.run_for(ms(10));
     assert!(condition(&mut rig, index).is_none());

@@ -6,8 +6,7 @@ use wasmtime::error::Context;
 use wasmtime::{Config, Module, Result};
 
 use super::extension::Extension;
-use super::instrument::instrument;
-use super::machine_code;
+use super::machine_code::{self, Pace};
 
 /// How much of its thread's stack the engine may use. Rust gives a thread 2 MiB.
 const NATIVE_STACK_BYTES: usize = 1 << 20;
@@ -28,6 +27,7 @@ impl Engine {
     pub(crate) fn compile(
         read: &dyn Fn(&str) -> Result<Vec<u8>>,
         folder: Option<&Path>,
+        pace: Pace,
     ) -> Result<Self> {
         let mut config = Config::new();
         config.max_wasm_stack(NATIVE_STACK_BYTES);
@@ -35,8 +35,7 @@ impl Engine {
         config.wasm_backtrace_max_frames(None).generate_address_map(false);
         let compiler = wasmtime::Engine::new(&config)?;
         let compile = |name: &str, wasm: &[u8]| {
-            let module =
-                instrument(wasm).and_then(|it| machine_code::compile(&compiler, &it, folder));
+            let module = machine_code::compile(&compiler, wasm, folder, pace);
             module.with_context(|| format!("{name:?} is not a usable module"))
         };
         let extension = |name| {

@@ -61,6 +61,7 @@ impl Image {
         load: impl FnOnce(&mut Js) -> Result<T>,
     ) -> Result<(Arc<Self>, T), Fault> {
         let mut instance = Instance::link(engine, &functions)?;
+        let linked = 0..instance.memory.all(&instance.store).len();
         instance.start(&functions)?;
         let output = instance.attempt(|js| {
             let output = load(js)?;
@@ -68,7 +69,11 @@ impl Image {
         })?;
         let Instance { mut store, memory, .. } = instance;
         let (loaded, roots) = (memory.take_written(&mut store), store.data().roots);
-        let memory = memory.all(&store).to_vec();
+        // The rest is zeros, whose pages take no memory until they are written.
+        let (all, mut memory) = (memory.all(&store), vec![0; memory.all(&store).len()]);
+        for part in loaded.iter().chain([&linked]) {
+            memory[part.clone()].copy_from_slice(&all[part.clone()]);
+        }
         Ok((Arc::new(Self { engine: engine.clone(), functions, roots, memory, loaded }), output))
     }
 

@@ -10,25 +10,48 @@ use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::Path;
 use std::time::SystemTime;
 
-use ring::digest::{Context, Digest, SHA256, SHA256_OUTPUT_LEN, digest};
+use ring::digest::{Context, Digest, SHA256, SHA256_OUTPUT_LEN};
 use wasmtime::{Engine, Module, Result};
+
+use super::instrument::instrument;
 
 /// The modules of eight engines.
 const FILES_KEPT: usize = 48;
 
-pub fn compile(compiler: &Engine, wasm: &[u8], folder: Option<&Path>) -> Result<Module> {
-    let name =
-        String::from_iter(digest(&SHA256, wasm).as_ref().iter().map(|it| format!("{it:02x}")));
+/// Runs each long step of compiling once, on the calling thread. It may lower that thread's priority meanwhile.
+pub type Pace = fn(&mut dyn FnMut());
+
+pub fn compile(
+    compiler: &Engine,
+    wasm: &[u8],
+    folder: Option<&Path>,
+    pace: Pace,
+) -> Result<Module> {
+    let build = || {
+        let mut built = None;
+        pace(&mut || {
+            built = Some(instrument(wasm).and_then(|it| Module::from_binary(compiler, &it)))
+        });
+        built.expect("the step has been run")
+    };
+    // A build that rewrites modules in another way must not find this code.
+    let hash = checksum(include_str!("instrument.rs"), wasm);
+    let name = String::from_iter(hash.as_ref().iter().map(|it| format!("{it:02x}")));
     let Some((folder, file)) = folder.and_then(|it| Some((it, open_locked(it, &name).ok()?)))
     else {
-        return Module::from_binary(compiler, wasm);
+        return build();
     };
-    if let Some(module) = read(compiler, &file, &name) {
-        let _ = file.set_modified(SystemTime::now());
-        return Ok(module);
+    // Those who have waited for the code read it side by side.
+    if file.metadata().is_ok_and(|it| it.len() > 0) {
+        let _ = file.unlock();
+        if let Some(module) = read(compiler, &file, &name) {
+            let _ = file.set_modified(SystemTime::now());
+            return Ok(module);
+        }
+        let _ = file.lock();
     }
     remove_oldest(folder);
-    let module = Module::from_binary(compiler, wasm)?;
+    let module = build()?;
     let code = module.serialize()?;
     let contents = [checksum(&name, &code).as_ref(), &code].concat();
     if let Err(why) = file.set_len(0).and_then(|()| file.write_all_at(&contents, 0)) {
@@ -82,7 +105,8 @@ mod tests {
     #[test]
     fn damaged_code_is_not_run_and_is_replaced() {
         let (compiler, folder) = (Engine::default(), tempfile::tempdir().unwrap());
-        let compile = || compile(&compiler, b"\0asm\x01\0\0\0", Some(folder.path())).unwrap();
+        let compile =
+            || compile(&compiler, b"\0asm\x01\0\0\0", Some(folder.path()), |work| work()).unwrap();
         compile();
         let entry = fs::read_dir(&folder).unwrap().next().unwrap().unwrap();
         let (path, name) = (entry.path(), entry.file_name().into_string().unwrap());

@@ -25,6 +25,7 @@ pub use self::engine::Engine;
 pub use self::image::{Image, Run, Suspended, unrestored_bytes};
 pub use self::imports::Clock;
 pub use self::js::{Js, ObjectClass, Thrown};
+pub use self::machine_code::Pace;
 pub use self::value::{Atom, Tag, Value};
 
 /// A function that JavaScript calls as `__roost.NAME`. If it fails, the run ends: no code can catch that.

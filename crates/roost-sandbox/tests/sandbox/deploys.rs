@@ -378,3 +378,36 @@ async fn a_secret_changes_with_no_deploy_and_is_in_no_log_export_or_configuratio
     assert_eq!(length_at(&cluster.nodes[1].url).await, None);
     cluster.stop().await;
 }
+
+#[tokio::test]
+async fn a_deploy_needs_no_one_metro_of_three() {
+    let metros = [("nyc", 3, -74), ("lon", 2, 0), ("sin", 2, 104)];
+    let sites = Vec::from_iter(metros.into_iter().flat_map(|(metro, count, lon)| {
+        (1..=count).map(move |nth| json!({"name": format!("{metro}{nth}"), "lat": 0, "lon": lon}))
+    }));
+    let rtt_ms = |from: &Value, to: &Value| match from["lon"] == to["lon"] {
+        true => u8::from(from != to),
+        // So that London's own shards have only one member in New York.
+        false if from["lon"] == -74 || to["lon"] == -74 => 70,
+        false => 50,
+    };
+    let rows = sites.iter().map(|from| Vec::from_iter(sites.iter().map(|to| rtt_ms(from, to))));
+    let topology = json!({"sites": sites, "rtt_ms": Vec::from_iter(rows)});
+    let file = tempfile::NamedTempFile::new().unwrap();
+    serde_json::to_writer(&file, &topology).unwrap();
+    let mut cluster = Cluster::start_in(file.path().to_str().unwrap(), &[]).await;
+
+    for (edition, (lost, kept)) in (1..).zip([("nyc", "lon1"), ("lon", "nyc1"), ("sin", "nyc1")]) {
+        let lost = Vec::from_iter((0..7).filter(|&it| cluster.nodes[it].site.starts_with(lost)));
+        until("every shard is whole", async || {
+            let status = cluster.run(&["status", "--json"]).await.unwrap_or_default();
+            serde_json::from_str::<Value>(&status).is_ok_and(|it| it["healthy"] == true)
+        })
+        .await;
+        lost.iter().for_each(|&node| cluster.kill(node));
+        cluster.deploy(&meter(edition), &[]).await.unwrap();
+        assert_eq!(add(&cluster.client, &format!("{edition}@{kept}")).await, (edition, 1));
+        lost.iter().for_each(|&node| cluster.restart(node));
+    }
+    cluster.stop().await;
+}

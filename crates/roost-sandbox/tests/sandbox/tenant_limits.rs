@@ -126,7 +126,12 @@ async fn a_deployer_ships_its_own_tenants_app_and_can_do_nothing_else() {
 
     let client = cluster.client_of(&claims, Protocol::Auto).await;
     let claim = json!({"claim": {"after": 0, "classes": ["cart"], "claim": "granted"}});
+    let bundle = json!({"quickjs.wasm": "0".repeat(64)});
+    let deploy =
+        json!({"deploy": {"after": 0, "bundle": bundle, "percent": 100, "is_rollback": false}});
     for (path, body) in [
+        ("apps/acme/load", bundle),
+        ("apps/acme/change", deploy),
         ("apps/bolt/secret-names", Value::Null),
         ("apps/bolt/change", json!({"new_secrets": {"nonce": 1}})),
         ("apps/default/log", Value::Null),
@@ -139,6 +144,40 @@ async fn a_deployer_ships_its_own_tenants_app_and_can_do_nothing_else() {
     }
     let seen = get(&client, "/v1/admin/charter").await.unwrap().to_string();
     assert!(seen.contains("acme") && !seen.contains("bolt") && !seen.contains("jwk"));
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn a_deployers_changes_are_summarized_and_limited() {
+    let cluster = Cluster::start_production("").await;
+    let acme = new_tenant(&cluster, "acme", &[]).await;
+    cluster.deploy(&tally("cart", 1), &["--tenant", "acme"]).await.unwrap();
+    let claims = ["deployer", "ci", "--tenant", "acme"];
+    let client = cluster.client_of(&claims, Protocol::Auto).await;
+    let change = async |body: Value| {
+        client.request::<Value>(Method::PUT, "/v1/admin/apps/acme/change", &body).await
+    };
+    for nonce in 0..110 {
+        change(json!({"new_secrets": {"nonce": nonce}})).await.unwrap();
+    }
+    let charter = get(&cluster.client, "/v1/admin/charter/agreed").await.unwrap();
+    assert_eq!(charter["apps"]["acme"]["secret_changes"], 110);
+    assert!(charter["amendments"].to_string().matches("new_secrets").count() < 20);
+
+    for _ in 0..4 {
+        change(json!({"retire": "x".repeat(900 << 10)})).await.unwrap_err();
+    }
+    while change(json!({"retire": "x"})).await.unwrap_err().refusal() != Some("allowance_spent") {}
+    let (deployer, app) = (cluster.target_of(&claims).await, AppFolder::with(&tally("cart", 2)));
+    let refusal =
+        outcome(&mut cluster.command_of(&deployer, &["deploy", app.path()])).await.unwrap_err();
+    assert!(
+        refusal.contains("nothing was changed") && refusal.contains("4 MiB of changes in an hour"),
+        "{refusal}"
+    );
+    assert_eq!(add(&acme, "cart", "a").await, (1, 1));
+    cluster.deploy(&tally("cart", 2), &["--tenant", "acme"]).await.unwrap();
+    assert_eq!(add(&acme, "cart", "a").await, (2, 2));
     cluster.stop().await;
 }
 

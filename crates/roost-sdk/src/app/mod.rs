@@ -52,9 +52,8 @@ impl App {
     pub fn with_definition(mut self, name: &'static str, mut definition: ClassDefinition) -> Self {
         limits::assert_valid_class_name(name);
         assert!(self.class(name).is_none(), "two classes are named `{name}`");
-        if definition.methods.iter().any(|it| matches!(it.kind, MethodKind::Join { .. })) {
-            definition.methods.push(presence::definition());
-        }
+        // Its objects may have visitors even if nobody can join, since an earlier build let them in.
+        definition.methods.push(presence::definition());
         let methods = definition.methods.iter().map(|method| MethodInfo {
             name: method.name,
             read_only: method.read_only,
@@ -149,6 +148,7 @@ impl App {
             class
                 .methods
                 .iter()
+                .filter(|it| it.kind != MethodKind::Presence)
                 .for_each(|it| build.add_method(info.name, it.name, (it.arguments)()));
         }
         self.effect_types.iter().for_each(|(name, effect)| build.add_effect(name, effect));
@@ -392,6 +392,7 @@ fn run_turn(
         }
         _ => {}
     }
+    draft.version.set(Some(invocation.version));
     let EncodedResult { json: result, ending } = match method.kind {
         MethodKind::Plain => (method.run)(invocation, &draft)?,
         _ => run_special((name, class), method, invocation, &draft, gaps)?,

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use super::Guard;
 use crate::limits;
 use crate::runtime::{
-    Call, Callback, Changes, Direction, Effect, Event, KeyRange, Message, Rows, StartedWork, Timer,
+    Call, Callback, ChangedRows, ChangedValue, Changes, Direction, Effect, Event, KeyRange,
+    Message, Rows, StartedWork, Timer,
 };
 
 /// Counted for each row, timer, message and effect, so that tiny ones are limited too.
@@ -23,6 +24,8 @@ pub struct Draft {
     read_bytes: Cell<usize>,
     written_bytes: Cell<usize>,
     broadcast_bytes: Cell<usize>,
+    /// The object's. A migration does not see it, since it must give the same rows whenever it runs.
+    pub(crate) version: Cell<Option<u64>>,
     pub(crate) is_postponed: Cell<bool>,
     pub(crate) is_transient: Cell<bool>,
     pub(crate) guard: Guard,
@@ -39,6 +42,7 @@ impl Draft {
             read_bytes,
             written_bytes,
             broadcast_bytes,
+            version: Cell::new(None),
             is_postponed,
             is_transient: Cell::new(false),
             guard,
@@ -57,12 +61,16 @@ impl Draft {
     #[inline]
     pub(super) fn written(&self, key: &[u8]) -> Option<Option<Bytes>> {
         let changes = self.changes.borrow();
-        changes.rows.get(key).cloned().or_else(|| changes.delete.then_some(None))
+        changes.rows.get(key).or_else(|| changes.delete.then_some(None))
     }
 
     /// The row as it was when the turn began.
     pub(super) fn stored(&self, key: &[u8]) -> Option<Bytes> {
         self.stored.get(key)
+    }
+
+    pub(super) fn restored_from(&self) -> Option<u64> {
+        self.stored.restored_from()
     }
 
     /// Stored rows, without this turn's writes.
@@ -84,23 +92,15 @@ impl Draft {
         range: KeyRange,
         direction: Direction,
     ) -> Option<(Bytes, Option<Bytes>)> {
-        let changes = self.changes.borrow();
-        let mut written = changes.rows.range::<[u8], _>(range);
-        let first = match direction {
-            Direction::Ascending => written.next(),
-            Direction::Descending => written.next_back(),
-        };
-        first.map(|(key, value)| (key.clone(), value.clone()))
+        self.changes.borrow().rows.first(range, direction)
     }
 
-    pub(crate) fn set_row(&self, key: Bytes, value: Option<Bytes>) {
-        let size = |value: &Option<Bytes>| value.as_ref().map_or(0, Bytes::len);
-        let (key_bytes, value_bytes) = (key.len(), size(&value));
-        if let Some(replaced) = self.changes.borrow_mut().rows.insert(key, value) {
-            let freed = key_bytes + size(&replaced) + ITEM_OVERHEAD_BYTES;
+    pub(crate) fn set_row(&self, key: &[u8], value: Option<ChangedValue<'_>>) {
+        if let Some(replaced_bytes) = self.changes.borrow_mut().rows.set(key, value) {
+            let freed = key.len() + replaced_bytes + ITEM_OVERHEAD_BYTES;
             self.written_bytes.update(|bytes| bytes - freed);
         }
-        self.count_write(key_bytes + value_bytes);
+        self.count_write(key.len() + value.map_or(0, |value| value.len()));
     }
 
     pub(crate) fn set_timer(&self, name: &str, timer: Option<Timer>) {
@@ -158,7 +158,7 @@ impl Draft {
         self.assert_may_store();
         let mut changes = self.changes.borrow_mut();
         changes.delete = true;
-        changes.rows.clear();
+        changes.rows = ChangedRows::default();
         changes.timers.clear();
     }
 

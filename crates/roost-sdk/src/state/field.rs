@@ -12,6 +12,7 @@ use super::scan::Scan;
 use super::{Draft, Key, KeyRef, value};
 use crate::call::{lasting, with_scratch};
 use crate::limits;
+use crate::runtime::ChangedValue;
 use crate::shape::describe::{Described, Stored};
 use crate::shape::{Declared, FieldShape, Views, shape_of};
 
@@ -34,8 +35,8 @@ impl FieldType {
 }
 
 pub struct Field {
-    draft: Rc<Draft>,
-    name: &'static str,
+    pub(super) draft: Rc<Draft>,
+    pub(super) name: &'static str,
     views: &'static Views,
 }
 
@@ -57,8 +58,7 @@ impl Field {
 
     /// With the length of the row's key.
     pub(super) fn get_json(&self, key: &(impl KeyRef + ?Sized)) -> Option<(usize, Bytes)> {
-        with_scratch(|row_key| {
-            self.write_key(key, row_key);
+        self.with_key(key, |row_key| {
             let row = self.draft.written(row_key).unwrap_or_else(|| self.draft.stored(row_key));
             Some((row_key.len(), row?))
         })
@@ -69,7 +69,13 @@ impl Field {
         key: &(impl KeyRef + ?Sized),
         value: &V,
     ) {
-        self.set_json(key, self.encode(value), !value::is_plain::<V>());
+        with_scratch(|bytes| {
+            self.write_value(value, bytes);
+            let json_bytes = bytes.len();
+            self.write_key(key, bytes);
+            let (json, row_key) = bytes.split_at(json_bytes);
+            self.overwrite(row_key, ChangedValue::Packed(json), !value::is_plain::<V>());
+        });
     }
 
     pub(super) fn set_json(
@@ -78,12 +84,16 @@ impl Field {
         json: Bytes,
         may_have_members: bool,
     ) {
-        let row_key = self.lasting_key(key);
+        let json = ChangedValue::Shared(&json);
+        self.with_key(key, |row_key| self.overwrite(row_key, json, may_have_members));
+    }
+
+    fn overwrite(&self, row_key: &[u8], json: ChangedValue<'_>, may_have_members: bool) {
         // The new value may be an edit of the old one, made by a client that read it earlier.
         if may_have_members
             && self.is_watched()
-            && self.draft.written(&row_key).is_none()
-            && let Some(old) = self.draft.stored(&row_key)
+            && self.draft.written(row_key).is_none()
+            && let Some(old) = self.draft.stored(row_key)
         {
             self.draft.guard.inspect(self.name, self.views, &old);
         }
@@ -98,13 +108,14 @@ impl Field {
     /// Appends to a list. The item's row cannot be there yet, so no old value is inspected.
     pub(super) fn push_json(&mut self, item: Bytes) -> u64 {
         let position = self.length();
-        self.draft.set_row(self.lasting_key(&position), Some(item));
+        self.branch_if_due(position);
+        self.with_key(&position, |key| self.draft.set_row(key, Some(ChangedValue::Shared(&item))));
         self.set(&(), &(position + 1));
         position
     }
 
     pub(super) fn remove(&mut self, key: &(impl KeyRef + ?Sized)) {
-        self.draft.set_row(self.lasting_key(key), None);
+        self.with_key(key, |row_key| self.draft.set_row(row_key, None));
     }
 
     pub(super) fn range<K: Key, V: Serialize + DeserializeOwned>(
@@ -141,10 +152,18 @@ impl Field {
     }
 
     fn write_key(&self, key: &(impl KeyRef + ?Sized), row_key: &mut Vec<u8>) {
+        let start = row_key.len();
         row_key.extend_from_slice(self.name.as_bytes());
         row_key.push(0);
         key.encode(row_key);
-        limits::enforce(row_key.len(), limits::KEY_BYTES, "a key may take");
+        limits::enforce(row_key.len() - start, limits::KEY_BYTES, "a key may take");
+    }
+
+    fn with_key<R>(&self, key: &(impl KeyRef + ?Sized), work: impl FnOnce(&[u8]) -> R) -> R {
+        with_scratch(|row_key| {
+            self.write_key(key, row_key);
+            work(row_key)
+        })
     }
 
     pub(super) fn lasting_key(&self, key: &(impl KeyRef + ?Sized)) -> Bytes {
@@ -152,11 +171,14 @@ impl Field {
     }
 
     pub(super) fn encode<V: Serialize + DeserializeOwned>(&self, value: &V) -> Bytes {
-        lasting(|json| {
-            if let Err(why) = value::encode(value, json).and_then(|()| self.check_variants(json)) {
-                panic!("`{}` was given a value that could not be read back: {why}", self.name);
-            }
-        })
+        lasting(|json| self.write_value(value, json))
+    }
+
+    /// `json` must be empty.
+    fn write_value<V: Serialize + DeserializeOwned>(&self, value: &V, json: &mut Vec<u8>) {
+        if let Err(why) = value::encode(value, json).and_then(|()| self.check_variants(json)) {
+            panic!("`{}` was given a value that could not be read back: {why}", self.name);
+        }
     }
 
     fn check_variants(&self, json: &[u8]) -> Result<(), String> {

@@ -98,6 +98,17 @@ fn a_page_is_bounded_in_entries_and_bytes_and_its_marks_join_it_to_the_last() {
 }
 
 #[test]
+fn an_equal_entry_of_a_new_list_has_another_mark() {
+    let world = world();
+    let marks = ["old", "new"].map(|first| {
+        world.delete::<Room>("r");
+        [first, "same"].iter().for_each(|text| world.call("r", Room::CALL.note(text)).unwrap());
+        world.call("r", Room::CALL.page(Some(2))).unwrap().previous
+    });
+    assert_ne!(marks[0], marks[1]);
+}
+
+#[test]
 fn only_turns_that_commit_broadcast_and_only_to_those_with_the_right() {
     let world = world();
     let notes = world.listen("r", Room::CALL.notes()).unwrap();
@@ -173,4 +184,32 @@ fn joining_and_leaving_take_turns_even_if_leaving_fails() {
     world.call("r", Room::CALL.lock(false)).unwrap();
     world.advance(LASTS);
     assert_eq!(notes.take(), ["+ann", "+bob", "-bob"]);
+}
+
+#[test]
+fn visitors_leave_after_a_deploy_that_lets_nobody_join() {
+    #[derive(State)]
+    struct Room {
+        log: List<String>,
+    }
+
+    #[class]
+    impl Room {
+        pub fn last(&self) -> Option<String> {
+            self.log.iter_from(0).next_back()
+        }
+
+        #[roost(internal)]
+        fn left(&mut self, user: String) {
+            self.log.push(&format!("-{user}"));
+        }
+    }
+
+    let world = world();
+    let ann = world.attend("r", self::Room::CALL.join("ann")).unwrap();
+    world.deploy(App::new().with_class::<Room>());
+    ann.leave();
+    world.advance(2 * LASTS);
+    assert_eq!(world.call("r", Room::CALL.last()), Ok(Some("-ann".into())));
+    assert!(world.failed().is_empty());
 }

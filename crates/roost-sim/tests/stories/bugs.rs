@@ -261,6 +261,21 @@ fn a_report_before_the_sync() {
 }
 
 #[test]
+fn a_leaders_report_before_its_sync() {
+    catches(Bug::LeaderReportsBeforeSync, "Durable broken", |sim, register, owner| {
+        let [gateway, second, third, fourth] =
+            ["nyc2", "nyc3", "nyc4", "nyc5"].map(|it| sim.node(it));
+        let unsynced = [owner, third, fourth];
+        unsynced.into_iter().for_each(|id| sim.hang_disk(id));
+        try_puts(sim, gateway, register);
+        [gateway, second].into_iter().for_each(|id| sim.destroy(id));
+        unsynced.into_iter().for_each(|id| sim.restart(id));
+        [gateway, second].into_iter().for_each(|id| sim.start(id));
+        get(sim, owner, register);
+    });
+}
+
+#[test]
 fn an_answer_on_two_reports() {
     catches(Bug::TwoReports, "Durable broken", |sim, register, owner| {
         let (gateway, survivor) = (sim.node("nyc2"), sim.node("nyc3"));

@@ -12,14 +12,14 @@ use roost_sim::{
     run_seeds, secs,
 };
 
-fn put(sim: &mut Sim, value: impl std::fmt::Display) {
+pub fn put(sim: &mut Sim, value: impl std::fmt::Display) {
     let call = Call { method: "put".into(), args: format!(r#"{{"value":{value}}}"#).into() };
     let request = plain_request(&object_key("register", "r"), Operation::Write(call));
     let gateway = sim.any_gateway();
     sim.request(gateway, request).unwrap().answer.unwrap().result.unwrap();
 }
 
-fn value_at(sim: &Sim, backup: &ContinuousBackup, at: Moment) -> Result<Option<u64>, String> {
+pub fn value_at(sim: &Sim, backup: &ContinuousBackup, at: Moment) -> Result<Option<u64>, String> {
     let pages = backup.export(sim, at)?.objects.remove(&object_key("register", "r"));
     let mut rows = pages.into_iter().flatten().flat_map(|page| page.rows);
     let row = rows.find(|(row, _)| row.starts_with(DATA_PREFIX));
@@ -27,7 +27,7 @@ fn value_at(sim: &Sim, backup: &ContinuousBackup, at: Moment) -> Result<Option<u
 }
 
 /// With a time at which the register is 1.
-fn backed_up_cluster() -> (Sim, ContinuousBackup, Moment) {
+pub fn backed_up_cluster() -> (Sim, ContinuousBackup, Moment) {
     let (mut sim, mut backup) =
         (Sim::in_world(Seed(1), &metros(&[5]), 1), ContinuousBackup::default());
     put(&mut sim, 1);
@@ -35,7 +35,7 @@ fn backed_up_cluster() -> (Sim, ContinuousBackup, Moment) {
     (sim, backup, first)
 }
 
-fn ship_for(sim: &mut Sim, backup: &mut ContinuousBackup, span: Duration) {
+pub fn ship_for(sim: &mut Sim, backup: &mut ContinuousBackup, span: Duration) {
     for _ in 0..span.as_millis() / 500 {
         backup.step(sim, 1.0);
         sim.run_for(ms(500));
@@ -94,6 +94,65 @@ fn a_node_that_returns_with_an_empty_disk_leads_again_without_a_gap() {
     ship_for(&mut sim, &mut backup, secs(10));
     assert_eq!((backup.gaps, backup.windows().len()), (0, 1));
     assert_eq!(sim.owner(&register), Some(owner));
+}
+
+#[test]
+fn a_member_that_is_elected_as_soon_as_it_is_filled_leaves_no_gap() {
+    let (mut sim, mut backup, _) = backed_up_cluster();
+    ship_for(&mut sim, &mut backup, secs(2));
+    let register = object_key("register", "r");
+    let owner = sim.owner(&register).unwrap();
+    put(&mut sim, 2);
+    sim.run_for(secs(1));
+    let unshipped = Moment::from(sim.true_time());
+    for follower in sim.nodes().filter(|&it| it != owner) {
+        sim.destroy(follower);
+        sim.heal();
+        sim.wait_until_healthy();
+    }
+    sim.destroy(owner);
+    backup.catch_up(&mut sim);
+    // A base that is ahead of its shard's log is a window by itself, until the next shipment.
+    ship_for(&mut sim, &mut backup, secs(2));
+    assert_eq!((backup.gaps, backup.windows().len()), (0, 1));
+    assert_eq!(value_at(&sim, &backup, unshipped), Ok(Some(2)));
+}
+
+#[test]
+fn a_member_that_was_replaced_returns_and_leads_without_a_gap() {
+    let (mut sim, mut backup) =
+        (Sim::in_world(Seed(1), &metros(&[6]), 1), ContinuousBackup::default());
+    put(&mut sim, 1);
+    backup.catch_up(&mut sim);
+    ship_for(&mut sim, &mut backup, secs(2));
+    let register = object_key("register", "r");
+    let owner = sim.owner(&register).unwrap();
+    sim.crash(owner);
+    ship_for(&mut sim, &mut backup, secs(20));
+    sim.heal();
+    sim.run_for(secs(6));
+    ship_for(&mut sim, &mut backup, secs(20));
+    assert_eq!((backup.gaps, sim.owner(&register)), (0, Some(owner)));
+}
+
+#[test]
+fn a_new_shard_whose_log_began_twice_before_it_came_into_use_leaves_no_gap() {
+    let (mut sim, mut backup, _) = backed_up_cluster();
+    let known = Vec::from_iter(sim.map().shard_ids());
+    let node = sim.add_node(sim.site_of(sim.node("nyc1")));
+    ship_for(&mut sim, &mut backup, secs(10));
+    sim.run_for(secs(1));
+    let between = Moment::from(sim.true_time());
+    sim.run_for(secs(1));
+    // The old shards' next files cover these seconds, and name a charter that has the new ones.
+    for shard in Vec::from_iter(sim.map().shard_ids().filter(|it| !known.contains(it))) {
+        backup.begin_again(&mut sim, node, shard);
+    }
+    sim.enlist(node);
+    sim.run_for(secs(1));
+    backup.catch_up(&mut sim);
+    assert_eq!(backup.windows().len(), 1);
+    assert_eq!(value_at(&sim, &backup, between), Ok(Some(1)));
 }
 
 #[test]

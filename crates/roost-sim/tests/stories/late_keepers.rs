@@ -39,7 +39,9 @@ fn has_news(packet: &[u8]) -> bool {
     });
     let is_news = |message: &StreamMessage| matches!(message, StreamMessage::Packed(it) if !it.unpack().unwrap().entries.is_empty());
     envelopes.any(|envelope| match &envelope.content {
-        Content::Message(Message::Snapshot(SnapshotMessage::Bundle(it))) => {
+        Content::Message(Message::Snapshot(message))
+            if let SnapshotMessage::Bundle(it) = &**message =>
+        {
             it.messages.iter().any(is_news)
         }
         _ => false,

@@ -245,3 +245,42 @@ fn a_write_is_answered_by_the_followers_near_its_gateway_though_others_are_faste
     let (longest, _) = sale.write(secs(1));
     assert!(longest < ms(10), "{longest:?}");
 }
+
+/// `nyc3` is nearer than `nyc5` or `nyc6`, but only by way of `nyc2`.
+#[test]
+fn two_slow_links_leave_two_members_with_sound_ones_though_a_neighbour_is_behind_a_relay() {
+    let mut world = metros(&[6, 5]);
+    for (site, rtt_ms) in [(1, 1.5), (2, 21.0), (3, 2.0), (4, 4.5), (5, 4.6)] {
+        (world.rtt_ms[0][site], world.rtt_ms[site][0]) = (rtt_ms, rtt_ms);
+        for other in 1..site {
+            let rtt_ms = if site == 2 { 1.5 } else { 4.0 };
+            (world.rtt_ms[other][site], world.rtt_ms[site][other]) = (rtt_ms, rtt_ms);
+        }
+    }
+    let mut sim = Sim::in_world(Seed(7), &world, 1);
+    let (register, owner) = (Object::new(Class::Register, "price@nyc1"), sim.node("nyc1"));
+    times(&mut sim, owner, &register, 200);
+    ["nyc2", "nyc4"].into_iter().for_each(|site| sim.slow_link(owner, sim.node(site), ms(200)));
+    let times = times(&mut sim, owner, &register, 200);
+    assert!(times[100..].iter().all(|&time| time < ms(6)), "{times:?}");
+    sim.finish();
+}
+
+#[test]
+fn a_link_goes_round_at_once_when_another_between_the_same_sites_is_known_to_be_slow() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 2);
+    let [owners, gateways] = ["nyc1", "nyc2"].map(|it| sim.map().site(sim.site(it)).nodes.clone());
+    let registers = [0, 1].map(|lane| {
+        let mut all = (0..).map(|it| Object::new(Class::Register, &format!("{it}@nyc1")));
+        let lane_of = |it: &Object| sim.map().lane_node(sim.site("nyc1"), &it.key);
+        all.find(|it| lane_of(it) == Some(owners[lane])).unwrap()
+    });
+    registers.iter().for_each(|register| put(&mut sim, owners[0], register, 1000));
+    for &owner in &owners {
+        gateways.iter().for_each(|&gateway| sim.slow_link(gateway, owner, ms(200)));
+    }
+    times(&mut sim, gateways[0], &registers[0], 40);
+    let first = time_to_put(&mut sim, gateways[0], &registers[1], 1);
+    assert!(first < ms(6), "{first:?}");
+    sim.finish();
+}

@@ -274,6 +274,28 @@ fn a_region_with_too_little_memory_holds_what_fits_and_reads_the_rest_from_their
 }
 
 #[test]
+fn a_full_holder_drops_quiet_copies_so_that_a_busy_one_can_grow() {
+    let (mut sim, london, _) = london_reads();
+    let (log, writers) = (Object::new(Class::Log, "busy"), metro(&sim, "nyc"));
+    let reader = holder(&sim, london[0], &log);
+    let snapshot_bytes = stats(&sim, reader).bytes;
+    sim.set_copy_limits(Limits { snapshot_bytes, ..Limits::default() });
+    let mut far_reads = 0;
+    for value in 0..80 {
+        sim.call(writers[value as usize % 2], &log, Call::Append { value });
+        for _ in 0..4 {
+            sim.run_for(ms(100));
+            let began = sim.now();
+            sim.ask(reader, Ask::new(&log, Call::Read { from: 0, limit: 1 }).snapshot());
+            far_reads += usize::from(value >= 20 && sim.now() - began > ms(60));
+        }
+        assert!(stats(&sim, reader).bytes <= snapshot_bytes);
+    }
+    assert_eq!(far_reads, 0);
+    sim.finish();
+}
+
+#[test]
 fn a_site_that_joins_a_region_takes_over_its_share_of_the_copies() {
     let (mut sim, mut london, registers) = london_reads();
     let site = sim.add_site("lon6", sim.site("lon3"));

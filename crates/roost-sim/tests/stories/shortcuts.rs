@@ -207,8 +207,8 @@ fn a_move_and_an_export_that_begin_after_such_a_write_have_it() {
     assert_eq!(get(&mut restored, NodeId(0), &register), holds(2));
 }
 
-#[test]
-fn a_leader_syncs_at_once_for_a_write_that_has_no_time_to_spare() {
+/// As [`metro_with_register`], but so wide that three followers race for a write from `nyc7`.
+fn wide_metro_with_register() -> (Sim, Object, [NodeId; 2]) {
     let mut world = metros(&[7, 5]);
     for (from, row) in world.rtt_ms.iter_mut().enumerate().take(7) {
         (0..7).filter(|&to| to != from).for_each(|to| row[to] = 5.0);
@@ -219,16 +219,50 @@ fn a_leader_syncs_at_once_for_a_write_that_has_no_time_to_spare() {
     put(&mut sim, owner, &register, 1);
     sim.request(owner, plain_request(&register.key, Operation::Place(pinned(true))));
     put(&mut sim, gateway, &register, 2);
-    let replies = |sim: &Sim| sim.total(|counters| counters.provisional_replies);
-    let until_reply_leaves = median(&mut sim, 10, |sim, value| {
-        let (start, before) = (sim.now(), replies(sim));
-        let write = sim.begin(gateway, Ask::new(&register, Call::Put { value }));
-        assert!(sim.run_until(ms(10), |sim| replies(sim) > before));
+    (sim, register, [owner, gateway])
+}
+
+#[test]
+fn a_leader_syncs_at_once_for_a_neighbours_write() {
+    let (mut sim, register, [_, gateway]) = wide_metro_with_register();
+    let until_first_sync = median(&mut sim, 10, |sim, value| {
+        sim.run_for(ms(50));
+        sim.take_work();
+        let (start, write) =
+            (sim.now(), sim.begin(gateway, Ask::new(&register, Call::Put { value })));
+        while sim.take_work().syncs == 0 {
+            sim.run_for(us(50));
+        }
         let took = sim.now() - start;
         assert!(sim.wait_for(write).unwrap().answer.is_ok());
         took
     });
-    // The request's way, and a sync.
-    assert!(until_reply_leaves < us(2500) + us(900), "{until_reply_leaves:?}");
+    // The request's way, and a round.
+    assert!((us(2500)..us(2900)).contains(&until_first_sync), "{until_first_sync:?}");
+    sim.finish();
+}
+
+#[test]
+fn a_write_for_which_three_followers_race_does_not_wait_for_its_leaders_disk() {
+    let (mut sim, register, [owner, gateway]) = wide_metro_with_register();
+    let time = |sim: &mut Sim, value| time_to_put(sim, gateway, &register, value);
+    let usual = median(&mut sim, 10, time);
+    sim.hang_disk(owner);
+    let without_leader = median(&mut sim, 20, time);
+    assert!(without_leader < usual + us(500), "{without_leader:?} against {usual:?}");
+    sim.finish();
+}
+
+#[test]
+fn a_neighbours_first_write_after_a_handover_goes_straight_to_the_new_leader() {
+    let (mut sim, register, [owner, gateway]) = wide_metro_with_register();
+    let usual = median(&mut sim, 10, |sim, value| time_to_put(sim, gateway, &register, value));
+    sim.restart(owner);
+    assert!(sim.run_until(secs(5), |sim| sim.owner(&register.key).is_some_and(|it| it != owner)));
+    put(&mut sim, gateway, &register, 3);
+    assert!(sim.run_until(secs(5), |sim| sim.owner(&register.key) == Some(owner)));
+    sim.run_for(ms(20));
+    let first = time_to_put(&mut sim, gateway, &register, 4);
+    assert!(first < usual + ms(1), "{first:?} against {usual:?}");
     sim.finish();
 }

@@ -19,14 +19,20 @@ const SHARED_WORDS: usize = 4;
 /// A key that is ready to be looked for in any number of nodes.
 pub struct SoughtKey<'a> {
     pub key: &'a [u8],
-    start: KeyStart,
+    start: OnceCell<KeyStart>,
     hash: OnceCell<u64>,
 }
 
 impl<'a> SoughtKey<'a> {
     #[inline]
     pub fn new(key: &'a [u8]) -> Self {
-        Self { key, start: KeyStart::of(key), hash: OnceCell::new() }
+        Self { key, start: OnceCell::new(), hash: OnceCell::new() }
+    }
+
+    /// A hot object's keys are mostly found, or ruled out, by their hashes alone.
+    #[inline]
+    fn start(&self) -> &KeyStart {
+        self.start.get_or_init(|| KeyStart::of(self.key))
     }
 
     /// For filters, which only large trees have.
@@ -120,13 +126,13 @@ impl Heads {
         sought: &SoughtKey<'_>,
         key_at: impl Fn(usize) -> &'a [u8],
     ) -> Result<usize, usize> {
-        let shared = sought.start.shared_with(&self.sample);
+        let shared = sought.start().shared_with(&self.sample);
         if shared < self.shared {
-            let is_lower = sought.start.word(shared) < self.sample.word(shared);
+            let is_lower = sought.start().word(shared) < self.sample.word(shared);
             return Err(if is_lower { 0 } else { self.len });
         }
         // Two rounds of comparisons that do not wait for each other are quicker than five halvings.
-        let head = sought.start.word(self.shared);
+        let head = sought.start().word(self.shared);
         let (groups, _) = self.heads.as_chunks::<GROUP_HEADS>();
         let is_below = |own: &u64| usize::from(*own < head);
         let passed = groups[..groups.len() - 1].iter().map(|[.., last]| is_below(last));
@@ -150,14 +156,14 @@ impl Heads {
     #[inline]
     pub fn insert(&mut self, at: usize, new: &SoughtKey<'_>) {
         if self.len == 0 {
-            (self.sample, self.shared) = (new.start, SHARED_WORDS * WORD_BYTES);
+            (self.sample, self.shared) = (*new.start(), SHARED_WORDS * WORD_BYTES);
         }
-        let shared = new.start.shared_with(&self.sample);
+        let shared = new.start().shared_with(&self.sample);
         if shared < self.shared {
             self.share_only(shared);
         }
         self.heads.copy_within(at..self.len, at + 1);
-        self.heads[at] = new.start.word(self.shared);
+        self.heads[at] = new.start().word(self.shared);
         self.len += 1;
     }
 

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roost_sdk::runtime::{Direction, Rows};
+use roost_types::ids::LogIndex;
 use roost_types::time::Instant;
 
 use super::{EVERYTHING, Rig, SHARD, SPACE};
 use crate::store::row_key;
-use crate::{DiskEvent, DiskTask, Patch, Span};
+use crate::{DiskEvent, DiskTask, MemoryDisk, Patch, Span, Storage, WriteSet};
 
 #[test]
 fn a_small_object_takes_little_more_memory_than_its_rows() {
@@ -42,6 +43,25 @@ fn writers_are_held_back_only_while_checkpoints_lag() {
     assert!(rig.storage.is_behind() && !rig.storage.wants_checkpoint(Instant(0)));
     rig.settle();
     assert!(!rig.storage.is_behind());
+}
+
+#[test]
+fn a_checkpoint_is_urgent_only_for_a_copy_or_once_twice_its_size_waits() {
+    let is_urgent = |tenths_of_limit, is_copy| {
+        let mut rig = Rig::new();
+        // The first checkpoint of every cluster replaces its shards.
+        rig.storage.clear_shard(SHARD);
+        let row = vec![1; MemoryDisk::CHECKPOINT_BYTES * tenths_of_limit / 10];
+        let rows = WriteSet::of([(&SPACE, &Patch::default().put("row", row))]);
+        let change = if is_copy { Storage::install } else { Storage::apply };
+        change(&rig.storage, SHARD, LogIndex::default(), &rows);
+        rig.storage.checkpoint(rig.now, &mut rig.random, Bytes::new);
+        matches!(rig.tasks().last(), Some(DiskTask::Checkpoint(it)) if it.is_urgent())
+    };
+    assert_eq!(
+        [is_urgent(11, false), is_urgent(29, false), is_urgent(2, true)],
+        [false, true, true]
+    );
 }
 
 #[test]

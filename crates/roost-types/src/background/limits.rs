@@ -16,6 +16,9 @@ pub struct Limits {
     pub least_bytes_per_second: usize,
     /// The memory of all the snapshot copies that one node holds.
     pub snapshot_bytes: usize,
+    /// The changed rows that those may take each second. One thread applies them, and their number
+    /// grows with the whole cluster's writes.
+    pub snapshot_rows_per_second: u32,
 }
 
 impl Default for Limits {
@@ -27,6 +30,7 @@ impl Default for Limits {
             backlog_bytes: 64 << 20,
             least_bytes_per_second: 1 << 20,
             snapshot_bytes: 256 << 20,
+            snapshot_rows_per_second: 100_000,
         }
     }
 }
@@ -42,6 +46,7 @@ impl Limits {
             backlog_bytes: self.backlog_bytes / divisor,
             least_bytes_per_second: self.least_bytes_per_second / divisor,
             snapshot_bytes: self.snapshot_bytes / divisor,
+            ..self
         }
     }
 

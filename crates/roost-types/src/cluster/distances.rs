@@ -39,6 +39,7 @@ struct SlowLink {
     nodes: [NodeId; 2],
     sites: [SiteId; 2],
     rtt: Duration,
+    since: Instant,
     until: Instant,
 }
 
@@ -48,8 +49,9 @@ impl Distances {
         let Some((a, b)) = map.find_node(from).zip(map.find_node(to)) else { return };
         let (nodes, sites, until) = ([from, to], [a.site, b.site], now + REPORT_LASTS);
         let former = self.slow.extract_if(.., |link| link.nodes == nodes).next();
+        let since = former.as_ref().map_or(now, |link| link.since);
         self.changes += u64::from(former.map(|link| link.rtt) != rtt);
-        self.slow.extend(rtt.map(|rtt| SlowLink { nodes, sites, rtt, until }));
+        self.slow.extend(rtt.map(|rtt| SlowLink { nodes, sites, rtt, since, until }));
     }
 
     /// Drops the reports that have lapsed. It needs no timer.
@@ -92,6 +94,11 @@ impl Distances {
         others.any(|link| self.through(map, link.sites, site) * 2 < link.rtt)
     }
 
+    /// When this node first heard that the planned path between the sites is slow, if it still is.
+    pub fn slow_since(&self, a: SiteId, b: SiteId) -> Option<Instant> {
+        self.between(a, b).map(|link| link.since).min()
+    }
+
     fn through(&self, map: &ClusterMap, ends: [SiteId; 2], relay: SiteId) -> Duration {
         let hop =
             |end| map.direct_rtt(end, relay).max(self.reported(end, relay).unwrap_or_default());
@@ -99,8 +106,11 @@ impl Distances {
     }
 
     fn reported(&self, a: SiteId, b: SiteId) -> Option<Duration> {
-        let links = self.slow.iter().filter(|link| link.sites == [a, b] || link.sites == [b, a]);
-        links.map(|link| link.rtt).max()
+        self.between(a, b).map(|link| link.rtt).max()
+    }
+
+    fn between(&self, a: SiteId, b: SiteId) -> impl Iterator<Item = &SlowLink> {
+        self.slow.iter().filter(move |link| link.sites == [a, b] || link.sites == [b, a])
     }
 }
 

@@ -15,7 +15,7 @@ pub const MEMBERS: usize = 5;
 const NEAR: Duration = Duration::from_millis(7);
 
 /// The longest that a quick request takes in all.
-const QUICK: Duration = Duration::from_millis(10);
+pub(super) const QUICK: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterMap {
@@ -71,7 +71,8 @@ pub struct SiteInfo {
     pub shards: Vec<ShardId>,
     /// Of the direct link to each site.
     pub rtt_micros: Vec<u32>,
-    /// The other sites that have nodes, nearest first.
+    /// The other sites that have nodes, nearest first. But among close ones, four with a direct link
+    /// go ahead of any that is reached by a relay.
     pub nearest: Vec<SiteId>,
     /// The centre of its region.
     pub region: SiteId,

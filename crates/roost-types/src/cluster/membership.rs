@@ -16,6 +16,9 @@ use super::{Slot, Topology, TopologyError, TopologySite};
 use crate::codec::WIRE_VERSION;
 use crate::ids::{NodeId, ShardId, SiteId};
 
+/// A write that waits for a member this far off is still safely under 10 ms.
+const CLOSE_ENOUGH: Duration = Duration::from_millis(6);
+
 /// Enough for a lost node's shards to go to four different successors.
 const SHARDS_PER_NODE: usize = 4;
 
@@ -116,7 +119,10 @@ impl ClusterMap {
             MapChange::Retire(nodes) => self.retire(nodes)?,
             MapChange::RoundTrips { from, rtt_micros } => self.set_rtts(*from, rtt_micros)?,
             MapChange::UseRelays => self.find_all_paths(),
-            &MapChange::RaiseWireVersion(to) => self.wire_version = self.wire_version.max(to),
+            &MapChange::RaiseWireVersion(to) => {
+                self.wire_version = self.wire_version.max(to);
+                self.rank_sites();
+            }
             MapChange::Refound { node, absent } => self.refound(*node, absent)?,
             MapChange::AddWideShards(plan) => self.add_wide_shards(plan)?,
             &MapChange::EnlistWideShard(shard) => self.enlist_wide_shard(shard)?,
@@ -397,7 +403,8 @@ impl ClusterMap {
         let serves = Vec::from_iter(self.sites.iter().map(|site| !site.nodes.is_empty()));
         let mut centres: Vec<SiteId> = Vec::new();
         for site in self.site_ids() {
-            let nearest = self.ranked_from(site, serves.clone());
+            let mut nearest = self.ranked_from(site, serves.clone());
+            self.put_own_links_first(site, &mut nearest);
             let closest = centres.iter().copied().min_by_key(|&centre| self.rtt(site, centre));
             let region = closest.filter(|&centre| self.rtt(site, centre) <= REGION_RADIUS);
             if region.is_none() && serves[usize::from(site.0)] {
@@ -417,6 +424,17 @@ impl ClusterMap {
         let mut ranked = Vec::from_iter(others.map(|other| (self.rtt(site, other), other)));
         ranked.sort();
         ranked.iter().map(|&(_, other)| other).collect()
+    }
+
+    /// The first four are the members of the site's shards. One that is reached through another is slow
+    /// whenever that is, so two slow links could hold up three. A site with a link of its own takes its place.
+    fn put_own_links_first(&self, site: SiteId, nearest: &mut [SiteId]) {
+        if self.wire_6_in_force() {
+            let close = nearest.iter().take_while(|&&it| self.rtt(site, it) <= CLOSE_ENOUGH);
+            let linked = close.filter(|&&it| self.relay(site, it).is_none());
+            let first = Vec::from_iter(linked.copied().take(MEMBERS - 1));
+            nearest.sort_by_key(|it| !first.contains(it));
+        }
     }
 
     fn require_site(&self, site: SiteId) -> Result<(), MembershipError> {

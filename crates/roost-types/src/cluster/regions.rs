@@ -7,12 +7,15 @@ use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::map::QUICK;
 use super::{ClusterMap, Slot};
 use crate::ids::{NodeId, ObjectKey, SiteId};
 
 /// A region's holders all send to each other, so their number is bounded. Those nearest to the rest
 /// of the region are chosen, which also shortens the way to them.
 const MAX_HOLDING_SITES: usize = 8;
+/// Up to so many sites, idle nodes may as well all be linked.
+const MAX_FULLY_LINKED_SITES: usize = 64;
 
 /// The regions of one version of the map. A region is named by its centre, as in
 /// [`SiteInfo::region`](super::SiteInfo::region).
@@ -21,6 +24,20 @@ pub struct Regions {
     map_version: Option<u64>,
     /// By a region's centre. Each has nodes in service.
     holding_sites: Vec<Vec<SiteId>>,
+}
+
+impl ClusterMap {
+    pub fn is_sparsely_linked(&self) -> bool {
+        self.sites.len() > MAX_FULLY_LINKED_SITES && self.wire_6_in_force()
+    }
+
+    /// Whether two nodes deal with each other only through distributors while they are idle. A node then
+    /// keeps about two links for each region, however many sites those have.
+    pub fn keeps_apart(&self, a: NodeId, b: NodeId) -> bool {
+        self.is_sparsely_linked()
+            && self.site_of(a).region != self.site_of(b).region
+            && self.rtt(self.node(a).site, self.node(b).site) >= QUICK
+    }
 }
 
 impl Regions {
@@ -100,6 +117,18 @@ impl Regions {
         let first = usize::from(map.node(leader).site.0).checked_rem(sites.len()).unwrap_or(0);
         let (earlier, later) = sites.split_at(first);
         later.iter().chain(earlier).filter_map(move |&site| map.counterpart(leader, site))
+    }
+
+    /// The nodes that stay linked to both of two that are [kept apart](ClusterMap::keeps_apart), with the
+    /// shorter way first. Each is one end's distributor in the other's region.
+    pub fn bridges(&self, map: &ClusterMap, a: NodeId, b: NodeId) -> Vec<NodeId> {
+        let site = |node| map.node(node).site;
+        let bridge = |(near, far)| self.distributors(map, site(near), far).next();
+        let mut bridges = Vec::from_iter([(a, b), (b, a)].into_iter().filter_map(bridge));
+        bridges.retain(|it| ![a, b].contains(it));
+        let way = |it| map.direct_rtt(site(a), site(it)) + map.direct_rtt(site(it), site(b));
+        bridges.sort_by_key(|&it| (way(it), it));
+        bridges
     }
 }
 

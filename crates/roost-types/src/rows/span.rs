@@ -118,16 +118,18 @@ pub fn successor(key: &[u8]) -> Bytes {
     [key, &[0]].concat().into()
 }
 
-#[inline]
+#[inline(always)]
 pub fn join(parts: &[&[u8]]) -> ShortKey {
-    // Extending a `SmallVec` part by part takes four times the instructions.
-    let (mut bytes, mut length) = ([0; SHORT_KEY_BYTES], 0);
-    for part in parts {
-        match bytes.get_mut(length..length + part.len()) {
-            Some(room) => room.copy_from_slice(part),
-            None => return parts.concat().into(),
-        }
-        length += part.len();
+    let length = parts.iter().map(|part| part.len()).sum();
+    if length > SHORT_KEY_BYTES {
+        return parts.concat().into();
     }
-    ShortKey::from_buf_and_len(bytes, length)
+    // Extending a `SmallVec` part by part takes four times the instructions.
+    let mut key = ShortKey::from_buf_and_len([0; SHORT_KEY_BYTES], length);
+    parts.iter().fold(&mut key[..], |room, part| {
+        let (own, rest) = room.split_at_mut(part.len());
+        own.copy_from_slice(part);
+        rest
+    });
+    key
 }

@@ -22,7 +22,6 @@ pub struct Envelope {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "nearly all are messages, which a box would slow")]
 pub enum Content {
     Message(Message),
     Lookup(LeaderLookup),

@@ -62,15 +62,17 @@ impl PeerMessage {
 }
 
 /// What the router carries, at best effort, between any two places in the cluster.
+///
+/// It passes through many queues, so whatever is large is boxed once and then stays where it is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
-    Delivery(Delivery),
-    Reply(Reply),
+    Delivery(Box<Delivery>),
+    Reply(Box<Reply>),
     /// No client may see it until the condition is met.
-    Provisional(Condition, Reply),
+    Provisional(Condition, Box<Reply>),
     CommitNews(CommitNews),
-    Shard(OwnerMessage),
-    Snapshot(SnapshotMessage),
+    Shard(Box<OwnerMessage>),
+    Snapshot(Box<SnapshotMessage>),
     /// To a gateway that used the object just before it moved.
     Located(ObjectKey, Location),
     Residents(DirectoryMessage),
@@ -83,11 +85,12 @@ pub enum Message {
     Balance(BalanceReport),
     /// A provisional reply that logged nothing. A quorum of the condition's voters must also have been
     /// [present](raft::TermPresence) for a message with a later stamp than this. From wire version 6 on.
-    ProvisionalRead(Condition, Instant, Reply),
-    /// As [`Self::Shard`], once a continuous backup has been started. From wire version 6 on.
-    Stamped(objects::EntryStamp, OwnerMessage),
+    ProvisionalRead(Condition, Instant, Box<Reply>),
+    /// As [`Self::Shard`], once a continuous backup has been started or the sender has made an audit. From
+    /// wire version 6 on.
+    Stamped(objects::EntryStamp, objects::Password, Box<OwnerMessage>),
     /// Takes the place of `Snapshot` once its sender knows of a deploy, which needs wire version 6.
-    SnapshotUnder(DeployNumber, SnapshotMessage),
+    SnapshotUnder(DeployNumber, Box<SnapshotMessage>),
     /// From wire version 6 on.
     Broadcast(Box<broadcast::Broadcast>),
 }
@@ -107,7 +110,7 @@ impl Message {
             | Self::Balance(_)
             | Self::Broadcast(_)
             | Self::Residents(_) => Priority::Request,
-            Self::Shard(message) | Self::Stamped(_, message) => message.priority(),
+            Self::Shard(message) | Self::Stamped(.., message) => message.priority(),
             Self::Snapshot(message) | Self::SnapshotUnder(_, message) => message.priority(),
         }
     }
@@ -125,13 +128,13 @@ impl Message {
     /// No proof or copy reaches a node ahead of the latest deploy that its sender knows of.
     pub fn snapshot(known: DeployNumber, message: SnapshotMessage) -> Self {
         match known {
-            DeployNumber::NONE => Self::Snapshot(message),
-            _ => Self::SnapshotUnder(known, message),
+            DeployNumber::NONE => Self::Snapshot(message.into()),
+            _ => Self::SnapshotUnder(known, message.into()),
         }
     }
 
     pub fn verdict(try_id: u64, verdict: Verdict) -> Self {
-        Self::Reply(Reply { try_id, verdict, timing: Default::default() })
+        Self::Reply(Box::new(Reply { try_id, verdict, timing: Default::default() }))
     }
 }
 

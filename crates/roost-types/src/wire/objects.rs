@@ -32,6 +32,8 @@ impl OwnerMessage {
             | OwnerPayload::Swamped { .. }
             | OwnerPayload::Audit(_)
             | OwnerPayload::Audited(..)
+            | OwnerPayload::Expected(_)
+            | OwnerPayload::EffectOutput(..)
             | OwnerPayload::Has { .. } => Priority::Request,
         }
     }
@@ -74,10 +76,36 @@ pub enum OwnerPayload {
         object: ObjectKey,
         pause: Duration,
     },
-    /// The sender has recovered, and leads in this term. It asks what the receiver remembers of their
-    /// channels. From wire version 6 on.
-    Audit(Term),
-    Audited(Term, ChannelCounts),
+    /// The sender has recovered, and asks what the receiver remembers of their channels. This and the
+    /// rest are from wire version 6 on.
+    Audit(AuditId),
+    Audited(AuditId, ChannelCounts, Password),
+    /// A message was dropped, since it did not bear this.
+    Expected(Password),
+    /// To a shard from its last leader: the encoded ticket of an effect that it ran, and the output.
+    EffectOutput(Bytes, Bytes),
+}
+
+/// Drawn at random by each leader that makes an audit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditId(pub u64);
+
+/// Tells what a shard has sent since its last audit from what it sent before. It is no secret, and is
+/// zero until the first audit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Password(pub u64);
+
+/// The shard that an [`OwnerMessage`] is for, and the password that the message bears.
+#[derive(Clone, Copy, Debug)]
+pub struct Addressee {
+    pub shard: ShardId,
+    pub password: Password,
+}
+
+impl From<ShardId> for Addressee {
+    fn from(shard: ShardId) -> Self {
+        Self { shard, password: Password::default() }
+    }
 }
 
 /// One shard's count of the records between it and another.

@@ -3,12 +3,13 @@
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
-use roost_client::{Method, Target};
+use roost_client::{Client, Error, Method, Target};
+use roost_core::ids::ShardId;
 use roost_core::owner::DATA_PREFIX;
 use roost_core::owner::backup::Exported;
 use roost_node::admin::catalog::Name;
 use roost_node::admin::cuts::Packed;
-use roost_node::admin::data::ObjectData;
+use roost_node::admin::data::{Bookmark, ObjectData};
 use roost_node::admin::fields::Fields;
 
 use super::past::{ObjectArgs, inspect};
@@ -68,11 +69,24 @@ async fn present_data(remote: &Remote, name: &Name) -> Result<Option<ObjectData>
             return Ok(None);
         }
         let owner = remote.client_of(remote.node_named(&found.owner)?).without_retries().build()?;
-        match owner.request(Method::POST, "/v1/admin/data", &(found.shard, name)).await {
-            Ok(Packed(data)) => return Ok(Some(data)),
+        match read_pages(&owner, found.shard, name).await {
+            Ok(data) => return Ok(Some(data)),
             Err(error) if error.is_passing() && began.elapsed() < PATIENCE => {}
             Err(error) => return Err(error).with_context(|| format!("cannot read {name}")),
         }
         tokio::time::sleep(PAUSE).await;
+    }
+}
+
+async fn read_pages(owner: &Client, shard: ShardId, name: &Name) -> Result<ObjectData, Error> {
+    let (mut rows, mut from) = (Vec::new(), None::<Bookmark>);
+    loop {
+        let page: ObjectData;
+        Packed((page, from)) =
+            owner.request(Method::POST, "/v1/admin/data", &(shard, name, Packed(from))).await?;
+        rows.extend(page.rows);
+        if from.is_none() {
+            return Ok(ObjectData { rows, ..page });
+        }
     }
 }

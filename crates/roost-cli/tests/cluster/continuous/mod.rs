@@ -4,6 +4,7 @@ mod bucket;
 mod stores;
 mod troubles;
 
+use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use roost_core::owner::backup::is_key;
@@ -84,6 +85,28 @@ async fn undo_a_bad_write(mut cluster: Cluster, store: &str) {
     for id in ["zoë", "copy"] {
         assert_eq!(get(&fresh.client("lon1-0"), id).await, "good");
     }
+}
+
+#[tokio::test]
+async fn a_restore_ends_only_those_followers_of_a_list_that_had_passed_its_end() {
+    let (cluster, store) = (Cluster::dev().await, tempfile::tempdir().unwrap());
+    let client = cluster.client("nyc1-0");
+    let post = async |text: &str| {
+        call(&client, "chat", "c", "post", json!({"user": "ann", "text": text})).await;
+    };
+    post("kept").await;
+    cluster.roost(&["backup", "start", store.path().to_str().unwrap()]).await.ok();
+    let (then, mut marks) = (moment().await, Vec::new());
+    for text in ["first", "second", "third"] {
+        post(text).await;
+        post("same").await;
+        let page = client.object("chat", "c").read::<Value>("posts", &json!({"from": 0})).await;
+        let entries = page.unwrap().result["entries"].take();
+        marks.push([0, 2].map(|position| entries[position]["mark"].as_u64().unwrap()));
+        cluster.roost(&["restore", "chat", "c", "--at", &then]).await.ok();
+    }
+    let distinct = |nth: usize| BTreeSet::from_iter(marks.iter().map(|it| it[nth])).len();
+    assert_eq!([0, 1].map(distinct), [1, 3]);
 }
 
 #[tokio::test]

@@ -6,6 +6,8 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use serde_json::json;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpListener;
 
 use super::{moment, until_backed_up};
 use crate::harness::{Cluster, NYC, copy_folder, get, put, until};
@@ -101,6 +103,35 @@ async fn a_store_that_cannot_be_used_is_refused_and_nothing_starts() {
     assert!(again.contains("keeping 2years"), "{again}");
     let refusal = ours.roost(&["export", "--from", store, "--at", "latest", "-"]).await.error();
     assert!(refusal.contains("another key"), "{refusal}");
+}
+
+/// It says yes to every write, and keeps nothing.
+async fn serve_careless_bucket(listener: TcpListener) {
+    while let Ok((mut socket, _)) = listener.accept().await {
+        let mut request = String::new();
+        _ = BufReader::new(&mut socket).read_line(&mut request).await;
+        let is_read = request.starts_with("GET") && !request.contains("list-type");
+        let (status, body) =
+            (if is_read { 404 } else { 200 }, "<Result><Deleted><Key>k</Key></Deleted></Result>");
+        let head = format!("HTTP/1.1 {status} \r\netag: 1\r\nconnection: close\r\ncontent-length");
+        _ = socket.write_all(format!("{head}: {}\r\n\r\n{body}", body.len()).as_bytes()).await;
+        _ = tokio::io::copy(&mut socket, &mut tokio::io::sink()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_bucket_that_two_clusters_could_both_claim_is_refused() {
+    let mut cluster = Cluster::production().await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    cluster.command_environment = vec![
+        ("AWS_ENDPOINT_URL_S3", format!("http://{}", listener.local_addr().unwrap())),
+        ("AWS_ACCESS_KEY_ID", "any".into()),
+        ("AWS_SECRET_ACCESS_KEY", "any".into()),
+        ("AWS_SESSION_TOKEN", String::new()),
+    ];
+    tokio::spawn(serve_careless_bucket(listener));
+    let refusal = cluster.roost(&["backup", "start", "s3://careless"]).await.error();
+    assert!(refusal.contains("ignores If-None-Match"), "{refusal}");
 }
 
 async fn value_at(cluster: &Cluster, time: &str) -> serde_json::Value {

@@ -276,6 +276,20 @@ async fn a_call_that_crashes_in_any_way_is_named_and_refused_while_all_else_serv
     writers.verify(&client).await;
 }
 
+// So many calls at once share turns.
+#[tokio::test]
+async fn a_call_that_crashes_in_the_midst_of_a_rush_gets_no_other_blamed() {
+    let cluster = founded_with("crashing").await;
+    let client = cluster.roaming_client("nyc5-0");
+    assert_eq!(spring(&client, "a@nyc1", "").await.unwrap(), 1);
+    let send = |nth| spring(&client, "a@nyc1", if nth == 40 { "abort" } else { "" });
+    let mut answers = join_all((0..60).map(send)).await;
+    assert_blocked(answers.remove(40));
+    let mut counts = Vec::from_iter(answers.into_iter().map(Result::unwrap));
+    counts.sort_unstable();
+    assert_eq!(counts, Vec::from_iter(2..=60));
+}
+
 #[tokio::test]
 async fn a_watch_and_a_route_that_crash_on_every_node_at_once_restart_them_in_turn() {
     let cluster = founded_with("crashing").await;

@@ -108,6 +108,8 @@ async fn open_folders(release: &str, is_too_old: bool) {
     start_at_time_of(&mut cluster, recorded.path()).await;
     assert_is_whole(&cluster).await;
     assert!(cluster.roost(&["upgrade-folder"]).await.error().contains("stop the node first"));
+    let early = cluster.client(NYC[0]).object("chat", "c").listen::<Value>("typing").await.err();
+    assert!(early.unwrap().to_string().contains("`roost finish-upgrade`"));
 
     finish_upgrade(&cluster).await;
     cluster.kill(&NYC).await;

@@ -175,11 +175,18 @@ impl Fetches {
         self.schedule(shard, cx.now.instant + timeout);
     }
 
-    /// The next begins at random, so that lists which were fetched together do not stay together.
+    /// The next begins at random, so that lists which were fetched together do not stay together. But
+    /// those of one node that come through a distributor do, since they then share their packets.
     fn end_round(&mut self, cx: &mut Context, shard: ShardId) {
         let list = &mut self.lists[shard.0 as usize];
         (list.round, list.fetch) = (list.round.wrapping_add(1), None);
-        self.schedule(shard, cx.now.instant + REFRESH_EVERY.mul_f32(0.5 + cx.random.f32()));
+        let (anchor, soonest) = (cx.map.shard(shard).anchor, cx.now.instant + REFRESH_EVERY / 2);
+        let sibling = (shard.0.checked_sub(1).map(ShardId))
+            .filter(|&it| cx.map.shard(it).anchor == anchor && cx.map.keeps_apart(cx.me, anchor));
+        let shared =
+            sibling.and_then(|it| self.lists[it.0 as usize].ask_at).filter(|&at| at >= soonest);
+        let drawn = cx.now.instant + REFRESH_EVERY.mul_f32(0.5 + cx.random.f32());
+        self.schedule(shard, shared.unwrap_or(drawn));
     }
 
     fn schedule(&mut self, shard: ShardId, at: Instant) {

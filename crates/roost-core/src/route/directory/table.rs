@@ -104,8 +104,14 @@ fn bucket_of(hash: u64) -> usize {
     (hash >> (u64::BITS - BUCKETS.ilog2())) as usize
 }
 
+/// As a binary search, which would miss the cache at each step. Hashes spread evenly, so a key is
+/// within a few cache lines of where its size puts it.
 fn position(bucket: &[(u32, Hint)], hash: u64) -> Result<usize, usize> {
-    bucket.binary_search_by_key(&(hash as u32), |&(key, _)| key)
+    let key = hash as u32;
+    let (before, after) = bucket.split_at(((bucket.len() as u64 * u64::from(key)) >> 32) as usize);
+    let too_far = before.iter().rev().take_while(|it| it.0 >= key).count();
+    let at = before.len() - too_far + after.iter().take_while(|it| it.0 < key).count();
+    if bucket.get(at).is_some_and(|it| it.0 == key) { Ok(at) } else { Err(at) }
 }
 
 #[cfg(test)]
@@ -127,6 +133,21 @@ mod tests {
             assert_eq!(table.get(7), Some(at(2, first + 1)));
             table.remove(7, ShardId(2));
             assert_eq!(table.get(7), None);
+        }
+    }
+
+    #[test]
+    fn a_position_is_that_of_a_binary_search_however_the_keys_lie() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for keys in [0..=u32::MAX, 0..=400, u32::MAX - 400..=u32::MAX] {
+            let mut bucket = Vec::<(u32, Hint)>::new();
+            for key in (0..500).map(|_| random.u32(keys.clone())) {
+                let found = bucket.binary_search_by_key(&key, |it| it.0);
+                assert_eq!(position(&bucket, key.into()), found);
+                if let Err(place) = found {
+                    bucket.insert(place, (key, at(1, 1)));
+                }
+            }
         }
     }
 

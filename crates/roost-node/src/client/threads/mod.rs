@@ -27,7 +27,7 @@ pub use self::per_thread::PerThread;
 use self::seating::Seating;
 pub use self::seating::ThreadShare;
 pub use self::socket::Socket;
-pub use self::turnstile::Turnstile;
+pub use self::turnstile::{Turnstile, wait_among_floods};
 use crate::clock;
 use crate::process::side_thread::BLOCKING_THREADS;
 

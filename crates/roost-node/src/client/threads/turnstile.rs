@@ -3,8 +3,27 @@
 //! The thread polls its sockets and runs all else that is ready between each few. So the crowd never
 //! stands in the run queue, and gets the time that other work leaves.
 
+use std::sync::Arc;
+
 use tokio::sync::Semaphore;
 use tokio::task::yield_now;
+
+use super::this_thread;
+
+/// With more, the core would be given calls faster than it runs them, and shed them at a far higher cost.
+const FLOODS_PER_ROUND: usize = 2;
+
+thread_local! {
+    static FLOODS: Arc<Turnstile> = Arc::new(Turnstile::new(FLOODS_PER_ROUND));
+}
+
+/// What a connection with a backlog does between its turns. The runtime counts the tasks between two of
+/// the driver's rounds and not their work, so floods on the driver's own thread would outlast its leases.
+pub async fn wait_among_floods() {
+    if this_thread().is_none() {
+        FLOODS.with(Arc::clone).pass().await;
+    }
+}
 
 pub struct Turnstile(Semaphore);
 

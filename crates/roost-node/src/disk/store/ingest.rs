@@ -22,6 +22,7 @@ use super::table::{
     Entry, Probe, Table, TableName, TableWriter, Tables, WrittenTable, bytes_of, key_of,
     stands_alone,
 };
+use crate::disk::spare_time::{give_way, giving_way};
 
 /// A range with this many entries is cut out of the runs. Fewer get tombstones, since each cut
 /// lengthens the manifest, and a scan passes so few about as fast as it seeks.
@@ -56,16 +57,21 @@ pub(super) fn ingest(
         changes.next().inspect(|(key, _)| drop(removed.next_if_eq(key)))
     });
     let mut older = TablesAround::new(runs);
-    let entries = changes.filter_map(|change| entry_of(&mut older, change, random).transpose());
+    let mut leads = Vec::new();
+    let entries = giving_way(changes).filter_map(|change| {
+        let entry = entry_of(&mut older, change, random).transpose()?;
+        Some(entry.inspect(|entry| leads.extend(lead_from(entry, random))))
+    });
     let run = write_run(tables, entries, helpers)?;
     runs.insert(0, run);
-    cut_tombstones(runs, 1, random)
+    cut_around(runs, &leads)
 }
 
 /// Cuts the large ranges out, and returns the keys in the small ones.
 fn clear(runs: &mut [Run], cleared: impl Iterator<Item = Span>) -> Result<Vec<Bytes>> {
     let (mut holes, mut keys) = (Vec::new(), Vec::new());
     for span in cleared {
+        give_way();
         let (before, mut bytes) = (keys.len(), 0);
         let is_large = |keys: &[Bytes], bytes| {
             keys.len() >= MAX_CLEARED_KEYS.min(before + ENTRIES_FOR_CUT) || bytes >= BYTES_FOR_CUT
@@ -180,23 +186,32 @@ fn count_removed<'a>(tables: impl Iterator<Item = &'a Table>, probe: Probe<'_>) 
     Ok(row.inspect(|(entry, table)| table.add_dead(bytes_of(entry))).is_some())
 }
 
-/// Cuts out the long stretches with no row that the tombstones of the newest `count` runs lie in.
-///
-/// A consumed queue or a trimmed log leaves millions in a row. Passing them one by one would hold
-/// the node's thread up past its leases.
-pub(super) fn cut_tombstones(runs: &mut [Run], count: usize, random: &mut Rng) -> Result<()> {
+/// As a checkpoint does for its own tombstones, but for all of the store's.
+pub(super) fn cut_tombstones(runs: &mut [Run], random: &mut Rng) -> Result<()> {
     let mut leads = Vec::new();
-    let extents = runs[..count].iter().flat_map(Run::extents);
+    let extents = runs.iter().flat_map(Run::extents);
     for extent in extents.filter(|extent| extent.table.has_tombstones()) {
         for entry in extent.entries(extent.range()) {
-            let entry = entry?;
-            let is_lead = entry.is_tombstone() && random.u32(..TOMBSTONES_PER_LOOK) == 0;
-            leads.extend(is_lead.then(|| key_of(&entry)));
+            leads.extend(lead_from(&entry?, random));
         }
     }
     leads.sort_unstable();
-    let (mut leads, mut holes) = (&leads[..], Vec::new());
+    cut_around(runs, &leads)
+}
+
+/// Its key, if it is one of the tombstones to look round.
+fn lead_from(entry: &Entry, random: &mut Rng) -> Option<Bytes> {
+    (entry.is_tombstone() && random.u32(..TOMBSTONES_PER_LOOK) == 0).then(|| key_of(entry))
+}
+
+/// Cuts out the long stretches with no row that these keys lie in. They must rise.
+///
+/// A consumed queue or a trimmed log leaves millions of tombstones in a row. Passing them one by one would
+/// hold the node's thread up past its leases.
+fn cut_around(runs: &mut [Run], mut leads: &[Bytes]) -> Result<()> {
+    let mut holes = Vec::new();
     while let Some(lead) = leads.first() {
+        give_way();
         let (after, below) = first_row(runs, (Unbounded, Excluded(lead)), Descending)?;
         let (before, above) = first_row(runs, (Included(lead), Unbounded), Ascending)?;
         // An old tombstone's key may have a row again, which then ends its own stretch.

@@ -15,6 +15,7 @@ use super::policy::{self, TABLE_BYTES};
 use super::run::{Extent, Run};
 use super::runs;
 use super::table::{Entry, Probe, TableWriter, Tables, bytes_of, stands_alone};
+use crate::disk::spare_time::giving_way;
 
 /// Ends a step among entries that are nearly all dead, since a checkpoint may be waiting.
 const MAX_READ_BYTES: u64 = 8 * TABLE_BYTES;
@@ -79,7 +80,7 @@ impl Step {
             TableWriter::create(tables.name_next(), target.live_bytes() > MAX_BYTES_WITH_INDEX)?;
         let mut boundaries = target.overlapping(range).iter().map(|it| &it.last).peekable();
         let (mut last, mut read_bytes) = (None::<Slice>, 0);
-        for found in runs::versions(inputs, range, Direction::Ascending) {
+        for found in giving_way(runs::versions(inputs, range, Direction::Ascending)) {
             let (entry, table) = found?;
             let key = &entry.key.user_key;
             let is_newest = last.as_ref() != Some(key);

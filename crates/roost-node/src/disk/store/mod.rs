@@ -123,8 +123,8 @@ impl Store {
     /// Gives a store that is new, or of an earlier format, its manifest.
     pub(super) fn settle(&mut self) -> io::Result<()> {
         if Manifest::read(&self.folder)?.is_none() {
-            let (mut runs, all) = (self.runs.to_vec(), self.runs.len());
-            ingest::cut_tombstones(&mut runs, all, &mut self.random).map_err(into_io)?;
+            let mut runs = self.runs.to_vec();
+            ingest::cut_tombstones(&mut runs, &mut self.random).map_err(into_io)?;
             self.commit(runs)?;
         }
         upgrade::delete_old_list(&self.folder)

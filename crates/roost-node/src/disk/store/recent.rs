@@ -4,7 +4,7 @@
 
 use std::ops::Bound;
 
-use bytes::Bytes;
+use bytes::{Buf, BufMut, Bytes};
 use foldhash::fast::RandomState;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
@@ -16,6 +16,7 @@ const CAPACITY_BYTES: usize = 4 << 20;
 const ENTRY_OVERHEAD_BYTES: usize = 120;
 /// A larger answer costs little more to read than to copy.
 const MAX_ENTRY_BYTES: usize = 8 << 10;
+const NUMBER_BYTES: usize = size_of::<u16>();
 /// Of the caches' locks.
 const PARTS: usize = 16;
 
@@ -29,7 +30,8 @@ pub(super) struct Recent {
 
 #[derive(Clone)]
 enum Scanned {
-    Rows(Vec<Row>),
+    /// In one allocation. Each key and value in its own would cost a wait for memory to share, and one to free.
+    Packed(Bytes),
     /// Kept under the end of a range: there is no row from this key up to that. So reading the newest
     /// items of a list, which begins somewhere else each time, does not seek in vain again and again.
     EmptyFrom(Bytes),
@@ -66,20 +68,40 @@ impl Recent {
             return Vec::new();
         }
         let question = question_of(start, end, direction, limit);
-        if let Some(Scanned::Rows(rows)) = self.scans.find(&question) {
-            return rows;
+        if let Some(Scanned::Packed(rows)) = self.scans.find(&question) {
+            return unpack(rows);
         }
         let rows = read();
         if rows.is_empty() {
             let empty_from = || Scanned::EmptyFrom(Bytes::copy_from_slice(start));
             self.scans.keep(&of_end, start.len(), empty_from);
-        } else {
-            let bytes =
-                rows.iter().map(|(key, value)| key.len() + value.len() + ENTRY_OVERHEAD_BYTES);
-            self.scans.keep(&question, bytes.sum(), || Scanned::Rows(rows.clone()));
+        } else if let Some(packed) = pack(&rows) {
+            self.scans.keep(&question, packed.len(), || Scanned::Packed(packed));
         }
         rows
     }
+}
+
+/// The count, and then each key and value behind its length. `None` if that is too much to keep.
+fn pack(rows: &[Row]) -> Option<Bytes> {
+    let parts = rows.iter().flat_map(|(key, value)| [key, value]);
+    let bytes = NUMBER_BYTES + parts.clone().map(|it| NUMBER_BYTES + it.len()).sum::<usize>();
+    let mut packed = (bytes <= MAX_ENTRY_BYTES).then(|| Vec::with_capacity(bytes))?;
+    packed.put_u16(rows.len().try_into().ok()?);
+    for part in parts {
+        packed.put_u16(part.len().try_into().ok()?);
+        packed.put_slice(part);
+    }
+    Some(packed.into())
+}
+
+fn unpack(mut packed: Bytes) -> Vec<Row> {
+    let count = packed.get_u16();
+    let mut next = || {
+        let length = packed.get_u16();
+        packed.split_to(length.into())
+    };
+    (0..count).map(|_| (next(), next())).collect()
 }
 
 fn question_of(start: &[u8], end: &[u8], direction: Direction, limit: usize) -> ShortKey {

@@ -4,6 +4,7 @@
 
 mod date;
 mod download;
+mod flood;
 mod open_streams;
 mod request_head;
 mod response_head;
@@ -21,6 +22,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::coop::unconstrained;
 
 use self::open_streams::OpenStreams;
+use super::intake::portions_per_turn;
 use super::routes::MAX_HEAD_BYTES;
 use crate::Handle;
 use crate::client::Place;
@@ -70,12 +72,14 @@ impl<Io: AsyncRead + AsyncWrite + Unpin> Connection<Io> {
     fn pass(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let Self { wire, session, streams } = self;
         let (mut steps, mut may_have_input) = (0, true);
-        while steps < STEPS_PER_PASS {
+        let most_steps = STEPS_PER_PASS * portions_per_turn(streams.place());
+        streams.forget_refusals();
+        while steps < most_steps {
             // Encoding wakes the streams whose bodies it has used up, and they may have more at once.
             loop {
-                steps += streams.step(session, STEPS_PER_PASS - steps);
+                steps += streams.step(session, most_steps - steps);
                 let has_room = wire.gather(session, streams)?;
-                if !has_room || steps == STEPS_PER_PASS || !streams.has_work() {
+                if !has_room || steps == most_steps || !streams.has_work() {
                     break;
                 }
             }

@@ -8,12 +8,14 @@ use futures_util::FutureExt;
 use roost_http2::{Malformed, Reason, Session, StreamId, Streams};
 use tokio::io::ReadBuf;
 
+use super::flood::Flood;
 use super::request_head::{RequestHead, promised_bytes};
 use super::stream::{Filled, Stream};
 use super::woken::Woken;
 use crate::Handle;
 use crate::client::Place;
 use crate::http::arriving::Arriving;
+use crate::http::glimpse::Glimpse;
 use crate::http::routes;
 use crate::http::upload::Upload;
 
@@ -28,6 +30,10 @@ pub struct OpenStreams {
     newest: Option<StreamId>,
     /// The one that is arriving.
     head: RequestHead,
+    /// Only while calls are being turned away.
+    flood: Option<Box<Flood>>,
+    /// `flood` has the fields of the head that is arriving.
+    is_head_kept: bool,
     woken: Woken,
     orders: Vec<Order>,
 }
@@ -42,7 +48,26 @@ enum Order {
 impl OpenStreams {
     pub fn new(node: Handle, place: Place) -> Self {
         let (by_id, head, woken, orders) = Default::default();
-        Self { node, place, by_id, newest: None, head, woken, orders }
+        Self {
+            node,
+            place,
+            by_id,
+            newest: None,
+            head,
+            flood: None,
+            is_head_kept: false,
+            woken,
+            orders,
+        }
+    }
+
+    pub fn place(&self) -> &Place {
+        &self.place
+    }
+
+    pub fn forget_refusals(&mut self) {
+        self.flood.take_if(|_| !self.is_head_kept);
+        self.flood.iter_mut().for_each(|flood| flood.forget_refusals());
     }
 
     /// Steps the streams that have been woken so far, up to `most`. Returns how many that was.
@@ -72,10 +97,16 @@ impl OpenStreams {
         if self.has_work() { Poll::Ready(()) } else { self.woken.poll_for_any(cx) }
     }
 
-    fn open(&mut self, id: StreamId, has_body: bool) -> Result<Stream, Reason> {
+    fn open(&mut self, id: StreamId, has_body: bool, was_kept: bool) -> Result<Stream, Reason> {
         let connections = &self.node.shared().clients.connections;
         let admitted = connections.admit_stream(&self.place).ok_or(Reason::CANCEL)?;
         let waker = self.woken.waker_of(id);
+        if let Some(flood) = self.flood.as_mut().filter(|_| was_kept) {
+            if let Some(refusal) = flood.refusal(&self.node, &self.place) {
+                return Ok(Stream::turned_away(refusal, !has_body, waker, admitted));
+            }
+            flood.hand_over(&mut self.head)?;
+        }
         if self.head.is_too_large() {
             let refusal = ready(routes::head_too_large().into()).boxed();
             let body = has_body.then(|| Arriving::new(None));
@@ -88,7 +119,7 @@ impl OpenStreams {
             Some(_) => return Err(Malformed.into()),
         };
         let upload = Upload::over_http2(body.clone());
-        let answer = routes::respond(self.node.clone(), self.place.clone(), head, upload);
+        let answer = routes::respond(self.node.clone(), self.place.clone(), head, upload, None);
         Ok(Stream::new(Box::pin(answer), body, waker, admitted))
     }
 }
@@ -96,13 +127,25 @@ impl OpenStreams {
 impl Streams for OpenStreams {
     fn on_head_begun(&mut self, _: StreamId) {
         self.head.begin();
+        self.is_head_kept = Glimpse::is_worth_taking(&self.node, &self.place);
+        if self.is_head_kept {
+            self.flood.get_or_insert_default().begin_head();
+        }
     }
 
     fn on_field(&mut self, name: &[u8], value: &[u8]) -> Result<(), Malformed> {
+        if let Some(flood) = self.flood.as_mut().filter(|_| self.is_head_kept) {
+            if flood.keep(name, value) {
+                return Ok(());
+            }
+            self.is_head_kept = false;
+            flood.hand_over(&mut self.head)?;
+        }
         self.head.add(name, value)
     }
 
     fn on_head(&mut self, id: StreamId, is_last: bool) {
+        let was_kept = std::mem::take(&mut self.is_head_kept);
         // A stream's second head is its trailers, which nothing reads.
         if self.newest >= Some(id) {
             if let Some(stream) = self.by_id.get_mut(&id).filter(|_| !is_last) {
@@ -111,7 +154,7 @@ impl Streams for OpenStreams {
             return;
         }
         self.newest = Some(id);
-        match self.open(id, !is_last) {
+        match self.open(id, !is_last, was_kept) {
             Ok(stream) => {
                 self.by_id.insert(id, stream);
                 self.woken.add(id);

@@ -1,14 +1,13 @@
 //! Queues the head of a response, with the headers that HTTP/2 wants and without those that it forbids.
 
 use http::header::{CONNECTION, CONTENT_LENGTH, DATE};
-use http::{HeaderMap, HeaderName};
+use http::{HeaderMap, HeaderName, Response};
 use hyper::body::Body;
 use roost_http2::{Fields, Session, StreamId, Streams};
 
 use super::date;
-use crate::client::Response;
 
-pub fn send(session: &mut Session<impl Streams>, stream: StreamId, response: &Response) {
+pub fn send(session: &mut Session<impl Streams>, stream: StreamId, response: &Response<impl Body>) {
     let (status, headers, body) = (response.status(), response.headers(), response.body());
     let (date, mut digits) = (date::now(), itoa::Buffer::new());
     let (mut has_date, mut has_length) = (false, false);

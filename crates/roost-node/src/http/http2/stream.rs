@@ -12,6 +12,7 @@ use tokio::io::ReadBuf;
 use tokio::time::{Sleep, sleep};
 
 use super::download::Download;
+use super::flood::Refusal;
 use super::response_head;
 use crate::client::{Response, connections};
 use crate::http::arriving::Arriving;
@@ -30,6 +31,7 @@ pub struct Stream {
 
 enum Stage {
     Answering(BoxFuture<'static, Response>),
+    TurnedAway(Refusal),
     /// The body is asked for more only once its last chunk has been taken, so a watcher that gives no
     /// window skips updates.
     Sending {
@@ -54,6 +56,16 @@ impl Stream {
         Self { stage, waker, upload, unreleased_bytes: 0, has_received_all, admitted }
     }
 
+    pub fn turned_away(
+        refusal: Refusal,
+        has_received_all: bool,
+        waker: Waker,
+        admitted: connections::Stream,
+    ) -> Self {
+        let stage = Stage::TurnedAway(refusal);
+        Self { stage, waker, upload: None, unreleased_bytes: 0, has_received_all, admitted }
+    }
+
     /// Does what it can, after it was woken.
     pub fn step(&mut self, id: StreamId, session: &mut Session<impl Streams>) {
         let cx = &mut Context::from_waker(&self.waker);
@@ -69,6 +81,11 @@ impl Stream {
                     }
                     (self.stage, self.upload) = (Stage::Sending { chunk, rest }, None);
                 }
+            }
+            Stage::TurnedAway(refusal) => {
+                response_head::send(session, id, refusal);
+                let chunk = refusal.body().clone().into_inner().unwrap_or_default();
+                self.stage = Stage::Sending { chunk, rest: None };
             }
             Stage::Sending { chunk, rest } => {
                 while let Some(body) = rest.as_mut().filter(|_| chunk.is_empty())

@@ -357,11 +357,21 @@ pub struct EntryId {
 /// What a provisional reply waits for: a quorum of `voters` that have synced `entry`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Condition {
+    /// No entry has index 0, which asks for none.
     pub entry: EntryId,
-    /// It made the entry, is confirmed, and has synced it. No entry has index 0, which asks for none.
+    /// It is confirmed, and counts without a report of its own: as present for a read's roll call, and
+    /// otherwise as having synced the entry.
     pub leader: NodeId,
     /// In five sites. The leader needs no other quorum than one of these.
     pub voters: [NodeId; MEMBERS],
+}
+
+impl Condition {
+    /// For a leader that reports its sync as any member does. Wire version 5 reads it alike, since
+    /// only voters count.
+    pub fn naming_no_leader(self) -> Self {
+        Self { leader: NodeId(u32::MAX), ..self }
+    }
 }
 
 /// A message of the term's leader found a member confirmed, and still in that term.
