@@ -1,7 +1,7 @@
 // An object's stored fields. Each read gives a fresh copy, so a change counts only once it is `set`.
 
 import { host, UNLISTED } from "./host.js";
-import type { Input, ListPage, Output, Type } from "./types.js";
+import { type Input, type ListPage, type Output, type Type, withNulls } from "./types.js";
 
 export abstract class Field {
   /** @internal */
@@ -24,9 +24,14 @@ export class Cell<Out, In = Out> extends Field {
     host.set(this.place, undefined, value);
   }
 
-  /** Stores what `change` returns, and returns it. */
+  /** Stores what `change` returns, and returns it. To clear an optional value, return `null`. */
   update(change: (value: Out) => In): In {
-    const value = change(this.get());
+    const stored = this.get();
+    const value = change(stored);
+    // TypeScript lets a function with no `return` pass for one that returns an optional value.
+    if (value === undefined && stored !== undefined) {
+      throw new TypeError("`update` got nothing back: return the new value, or `null` to clear it");
+    }
     this.set(value);
     return value;
   }
@@ -123,7 +128,7 @@ export class List<Out, In = Out> extends Field {
 }
 
 export function cell<T extends Type>(value: T, initial: Input<T>): Cell<Output<T>, Input<T>> {
-  return new Cell({ layout: { cell: initial ?? null }, value });
+  return new Cell({ layout: { cell: withNulls(value, initial) ?? null }, value });
 }
 
 /** A key is an integer, a string, an enum or a tuple of those. */

@@ -59,6 +59,30 @@ export interface ListPage<Item> {
   entries: { position: number; mark: number; value: Item }[];
 }
 
+/** The type of what `whole` has under `name`. */
+function typeOfPart(type: Declaration, whole: object, name: string): Declaration | undefined {
+  type Listed = ReturnType<typeof listed>;
+  if (type.kind === "tuple") return (type.items as Type[])[Number(name)];
+  const variants = type.variants as { name: string; members: Listed }[] | undefined;
+  const variant = variants?.find((it) => it.name === Reflect.get(whole, type.tag as string));
+  const members = variant?.members ?? (type.members as Listed | undefined);
+  return members?.find((it) => it.name === name)?.value ?? ((type.item ?? type.value) as Type);
+}
+
+/**
+ * @internal An initial value or a default reaches the host as JSON, which would drop an optional part
+ * that is undefined. This makes each of those null.
+ */
+export function withNulls(type: Declaration | undefined, value: unknown): unknown {
+  if (type?.kind === "optional") return withNulls(type.value as Type, value) ?? null;
+  if (type?.kind === "with_default") return withNulls(type.value as Type, value);
+  if (!type || typeof value !== "object" || value === null) return value;
+  const part = (name: string, it: unknown) => withNulls(typeOfPart(type, value, name), it);
+  if (Array.isArray(value)) return value.map((it, nth) => part(String(nth), it));
+  if (typeof Reflect.get(value, "toJSON") === "function") return value;
+  return Object.fromEntries(Object.entries(value).map(([name, it]) => [name, part(name, it)]));
+}
+
 const listed = (members: Members) =>
   Object.entries(members).map(([name, value]) => ({ name, value }));
 
@@ -88,11 +112,18 @@ export const t = {
     value,
   }),
 
-  /** A member that reads as `fallback` where it is left out, as in rows that are older than it. */
+  /**
+   * A member that reads as `fallback` where it is left out, as in rows that are older than it. If its
+   * type is optional, a member that is there as `undefined` is not left out: it is stored as null.
+   */
   withDefault: <T extends Type>(
     value: T,
     fallback: Input<T>,
-  ): Type<Output<T>, Input<T> | undefined> => ({ kind: "with_default", value, fallback }),
+  ): Type<Output<T>, Input<T> | undefined> => ({
+    kind: "with_default",
+    value,
+    fallback: withNulls(value, fallback),
+  }),
 
   array: <T extends Type>(
     item: T,

@@ -24,12 +24,16 @@ pub(super) trait Source: Sized {
 
     fn open(&mut self, value: Self::Value) -> Result<Seen<Self>>;
     fn member(&mut self, object: &mut Self::Object, name: &Name) -> Result<Seen<Self>>;
+    /// What the object's `toJSON` gives, or else the object.
+    fn json_form(&mut self, object: Self::Object) -> Result<Seen<Self>>;
     fn entries(&mut self, object: Self::Object) -> Result<Vec<(String, Self::Value)>>;
 }
 
 /// The outermost level of a value.
 pub(super) enum Seen<S: Source> {
+    /// A member that its object does not have.
     Missing,
+    Undefined,
     Null,
     Bool(bool),
     Int(i128),
@@ -45,6 +49,12 @@ impl<S: Source> Seen<S> {
     pub fn number(number: f64) -> Self {
         let is_exact = number.fract() == 0.0 && number.abs() <= MAX_SAFE_INTEGER as f64;
         if is_exact { Self::Int((number as i64).into()) } else { Self::Float(number) }
+    }
+
+    /// Whether it leaves out a value of this type.
+    fn is_gap_in(&self, expected: &Type) -> bool {
+        matches!(self, Self::Missing)
+            || matches!(self, Self::Undefined if !expected.has_undefined())
     }
 }
 
@@ -93,15 +103,21 @@ impl<S: Source> Checker<S> {
     }
 
     fn check_seen(&mut self, expected: &'static Type, seen: Seen<S>) -> Result<Data> {
+        let seen = match (expected, seen) {
+            (Type::Json | Type::Record { .. }, Seen::Object(it)) => self.source.json_form(it)?,
+            (_, seen) => seen,
+        };
         Ok(match (expected, seen) {
-            (Type::Optional { .. }, Seen::Missing | Seen::Null) => Data::Absent,
-            (Type::WithDefault { value, fallback }, Seen::Missing) => {
+            (Type::Optional { .. }, Seen::Missing | Seen::Undefined | Seen::Null) => Data::Absent,
+            (Type::Optional { value }, seen) => self.check_seen(value, seen)?,
+            (Type::WithDefault { value, fallback }, seen) if seen.is_gap_in(value) => {
                 value.check_value(fallback.clone(), Bounds::Ignored)?
             }
-            (Type::Optional { value } | Type::WithDefault { value, .. }, seen) => {
-                self.check_seen(value, seen)?
-            }
-            (Type::Json, Seen::Missing | Seen::Null) => Data::Null,
+            (Type::WithDefault { value, .. }, seen) => match self.check_seen(value, seen)? {
+                Data::Absent => Data::Cleared,
+                data => data,
+            },
+            (Type::Json, Seen::Missing | Seen::Undefined | Seen::Null) => Data::Null,
             (Type::Boolean | Type::Json, Seen::Bool(truth)) => Data::Bool(truth),
             (Type::Int { min, max, width }, Seen::Int(number)) => {
                 let number = exactly(number, width.range())?;
@@ -170,7 +186,7 @@ impl<S: Source> Checker<S> {
             let mut entries = Vec::new();
             for (name, value) in this.source.entries(object)? {
                 let seen = this.source.open(value).map_err(at(&name))?;
-                if !matches!(seen, Seen::Missing) {
+                if !seen.is_gap_in(expected) {
                     let data = this.check_seen(expected, seen).map_err(at(&name))?;
                     entries.push((name, data));
                 }
@@ -238,7 +254,7 @@ fn exactly(number: i128, (min, max): (i64, i64)) -> Result<i64> {
 /// It repeats no text of the value, which may be long or private.
 fn unexpected<S: Source>(expected: &Type, seen: &Seen<S>) -> Error {
     let found: &dyn Display = match seen {
-        Seen::Missing => &"nothing",
+        Seen::Missing | Seen::Undefined => &"nothing",
         Seen::Null => &"null",
         Seen::Bool(truth) => truth,
         Seen::Int(number) => number,

@@ -11,6 +11,8 @@ use super::{Bounds, Name, Type};
 pub enum Data {
     /// An optional value that is left out: null in JSON, and undefined in JavaScript.
     Absent,
+    /// The same, where to leave it out would mean a default. So an object has it, as undefined.
+    Cleared,
     Null,
     Bool(bool),
     Int(i64),
@@ -43,7 +45,7 @@ impl Data {
 impl Serialize for Data {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self {
-            Self::Absent => serializer.serialize_none(),
+            Self::Absent | Self::Cleared => serializer.serialize_none(),
             Self::Null => serializer.serialize_unit(),
             Self::Bool(truth) => serializer.serialize_bool(*truth),
             Self::Int(number) => serializer.serialize_i64(*number),

@@ -36,7 +36,7 @@ impl Type {
 impl Data {
     pub fn give(&self, js: &mut Js, atoms: &[Atom]) -> Result<Value> {
         match self {
-            Self::Absent => Ok(Value::UNDEFINED),
+            Self::Absent | Self::Cleared => Ok(Value::UNDEFINED),
             Self::Null => Ok(Value::NULL),
             Self::Bool(truth) => Ok(Value::bool(*truth)),
             Self::Int(number) => js.number(*number as f64),
@@ -58,7 +58,11 @@ impl Data {
             }
             Self::Object(members) => {
                 let object = js.object()?;
-                for (name, value) in members.iter().filter(|(_, it)| !matches!(it, Self::Absent)) {
+                for (name, value) in members {
+                    // With a built-in name left out, code would see what the object inherits.
+                    if matches!(value, Self::Absent) && !name.is_built_in() {
+                        continue;
+                    }
                     let value = value.give(js, atoms)?;
                     js.define(object, atoms[name.place], value)?;
                 }
@@ -71,6 +75,7 @@ impl Data {
 struct Reader<'a, 'js> {
     js: &'a mut Js<'js>,
     atoms: &'a [Atom],
+    to_json: Option<Atom>,
     /// The references that reading has taken.
     held: Vec<Value>,
     /// No more than the length of the value's JSON. One small array can hold another many times over,
@@ -85,7 +90,8 @@ impl<'a, 'js> Reader<'a, 'js> {
         bounds: Bounds,
         check: impl FnOnce(&mut Checker<Self>) -> Result<Data>,
     ) -> Result<Data> {
-        let mut checker = Checker::new(Self { js, atoms, held: Vec::new(), bytes: 0 }, bounds);
+        let reader = Self { js, atoms, to_json: None, held: Vec::new(), bytes: 0 };
+        let mut checker = Checker::new(reader, bounds);
         let data = check(&mut checker)?;
         let Self { js, held, .. } = checker.source;
         held.into_iter().try_for_each(|value| js.free(value)).map(|()| data)
@@ -135,7 +141,7 @@ impl Source for Reader<'_, '_> {
     fn open(&mut self, value: Value) -> Result<Seen<Self>> {
         self.js.burn_fuel()?;
         Ok(match value.tag() {
-            Tag::Undefined => Seen::Missing,
+            Tag::Undefined => Seen::Undefined,
             Tag::Null => Seen::Null,
             Tag::Bool(truth) => Seen::Bool(truth),
             Tag::Int(number) => Seen::Int(number.into()),
@@ -153,9 +159,26 @@ impl Source for Reader<'_, '_> {
 
     fn member(&mut self, object: &mut Value, name: &Name) -> Result<Seen<Self>> {
         self.count(name.text.len());
-        let value = self.js.get(*object, self.atoms[name.place])?;
+        let atom = self.atoms[name.place];
+        let value = self.js.get(*object, atom)?;
         self.hold(value);
+        // Any other inherited value counts, since it may be a getter of the app's own class.
+        if (value == Value::UNDEFINED || name.is_built_in()) && !self.js.has_own(*object, atom)? {
+            return Ok(Seen::Missing);
+        }
         self.open(value)
+    }
+
+    fn json_form(&mut self, object: Value) -> Result<Seen<Self>> {
+        let to_json = match self.to_json {
+            Some(atom) => atom,
+            None => *self.to_json.insert(self.js.atom("toJSON")?),
+        };
+        let Some(form) = self.js.call_method(object, to_json)? else {
+            return Ok(Seen::Object(object));
+        };
+        self.hold(form);
+        self.open(form)
     }
 
     fn entries(&mut self, object: Value) -> Result<Vec<(String, Value)>> {

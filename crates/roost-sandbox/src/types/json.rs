@@ -56,6 +56,10 @@ impl Source for Json {
         object.get_mut(&name.text).map_or(Ok(Seen::Missing), |value| self.open(value.take()))
     }
 
+    fn json_form(&mut self, object: Self::Object) -> Result<Seen<Self>> {
+        Ok(Seen::Object(object))
+    }
+
     fn entries(&mut self, object: Self::Object) -> Result<Vec<(String, Value)>> {
         Ok(object.into_iter().collect())
     }

@@ -2,6 +2,9 @@
 //!
 //! Every value that enters or leaves the sandbox is checked against its type by the host, and becomes
 //! [`Data`] on the way. One function does that, whether the value is JSON or JavaScript.
+//!
+//! To give a value to the sandbox and take it back as the same type changes nothing.
+//! `sdk/typescript/test/round-trip.test.ts` holds generated types and values to that law.
 
 mod check;
 mod data;
@@ -94,6 +97,27 @@ pub struct Name {
     place: usize,
 }
 
+impl Name {
+    /// Whether every JavaScript object inherits a property of this name.
+    fn is_built_in(&self) -> bool {
+        matches!(
+            self.text.as_str(),
+            "constructor"
+                | "hasOwnProperty"
+                | "isPrototypeOf"
+                | "propertyIsEnumerable"
+                | "toLocaleString"
+                | "toString"
+                | "valueOf"
+                | "__defineGetter__"
+                | "__defineSetter__"
+                | "__lookupGetter__"
+                | "__lookupSetter__"
+                | "__proto__"
+        )
+    }
+}
+
 /// The Rust integer whose stored shape and key encoding an integer has.
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -148,6 +172,14 @@ impl Type {
     /// Whether an object must have a member of this type.
     pub fn is_required(&self) -> bool {
         !matches!(self, Self::Optional { .. } | Self::WithDefault { .. })
+    }
+
+    /// Whether code sees its null as undefined. Undefined is then one of its values, and no gap.
+    fn has_undefined(&self) -> bool {
+        match self {
+            Self::WithDefault { value, .. } => value.has_undefined(),
+            other => matches!(other, Self::Optional { .. }),
+        }
     }
 
     /// Adds the names of all members in the type to `names`, and has each remember its place there.

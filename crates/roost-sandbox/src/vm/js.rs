@@ -9,7 +9,7 @@ use std::rc::Rc;
 use wasmtime::{Instance, Result, Store, StoreContextMut, TypedFunc, ensure};
 
 use super::memory::Memory;
-use super::{Atom, Clock, State, Value};
+use super::{Atom, Clock, State, Tag, Value};
 
 /// The start of the scratch space takes what a function returns through a pointer.
 const ARGUMENTS_OFFSET: u32 = 16;
@@ -60,9 +60,12 @@ api! {
     new_array = JS_NewArrayFrom(u32, u32, u32) -> u64;
     new_object = JS_NewObject(u32) -> u64;
     new_atom = JS_NewAtomLen(u32, u32, u32) -> u32;
+    value_to_atom = JS_ValueToAtom(u32, u64) -> u32;
     atom_to_string = JS_AtomToString(u32, u32) -> u64;
     define_property = JS_DefinePropertyValue(u32, u64, u32, u64, i32) -> i32;
     get_property = JS_GetProperty(u32, u64, u32) -> u64;
+    get_own_property = JS_GetOwnProperty(u32, u32, u64, u32) -> i32;
+    is_function = JS_IsFunction(u32, u64) -> i32;
     get_item = JS_GetPropertyUint32(u32, u64, u32) -> u64;
     get_length = JS_GetLength(u32, u64, u32) -> i32;
     get_class_id = JS_GetClassID(u64) -> u32;
@@ -152,6 +155,16 @@ impl<'a> Js<'a> {
         self.checked(value)
     }
 
+    /// As `object[name]()`, or `None` if that is no function. It passes no arguments, so a host
+    /// function may use it.
+    pub fn call_method(&mut self, object: Value, name: Atom) -> Result<Option<Value>> {
+        let method = self.get(object, name)?;
+        let is_function = method.tag() == Tag::Object && call!(self.is_function(method.0))? != 0;
+        let result = is_function.then(|| call!(self.call(method.0, object.0, 0, 0))).transpose()?;
+        self.free(method)?;
+        result.map(|it| self.checked(it)).transpose()
+    }
+
     /// Until the run ends, making a promise stops it with this message.
     pub fn deny_promises(&mut self, why: &'static str) {
         self.store.data_mut().promises_denied = Some(why);
@@ -216,8 +229,15 @@ impl Js<'_> {
     }
 
     pub fn atom(&mut self, name: &str) -> Result<Atom> {
-        let length = name.len() as u32;
-        self.with_input(name.as_bytes(), |js, at| call!(js.new_atom(at, length))).map(Atom)
+        // `JS_NewAtomLen` first looks for a known name with the same bytes, and those are Latin-1.
+        let atom = if name.is_ascii() {
+            self.with_input(name.as_bytes(), |js, at| call!(js.new_atom(at, name.len() as u32)))?
+        } else {
+            let text = self.string(name)?;
+            let atom = call!(self.value_to_atom(text.0))?;
+            self.free(text).map(|()| atom)?
+        };
+        self.succeeded(atom != 0).map(|()| Atom(atom))
     }
 
     /// The object takes over the value. No setter runs, so `__proto__` is a name like any other.
@@ -251,6 +271,12 @@ impl Js<'_> {
     pub fn get_named(&mut self, object: Value, name: &str) -> Result<Value> {
         let name = self.atom(name)?;
         self.get(object, name)
+    }
+
+    /// As `Object.hasOwn`.
+    pub fn has_own(&mut self, object: Value, name: Atom) -> Result<bool> {
+        let status = call!(self.get_own_property(0, object.0, name.0))?;
+        self.succeeded(status >= 0).map(|()| status > 0)
     }
 
     pub fn item(&mut self, array: Value, index: u32) -> Result<Value> {
