@@ -1,7 +1,12 @@
 // A loopback server that fails in whichever way a test scripts.
 
 import { once } from "node:events";
-import { createServer, type IncomingHttpHeaders, type ServerResponse } from "node:http";
+import {
+  createServer,
+  type IncomingHttpHeaders,
+  type IncomingMessage,
+  type ServerResponse,
+} from "node:http";
 import type { AddressInfo } from "node:net";
 import type { TestContext } from "node:test";
 import { WebSocketServer } from "ws";
@@ -30,14 +35,26 @@ export function snapshotsApart(snapshot: Step, other: Step): Step {
 export const hangUp: Step = (response) => response.destroy();
 
 /** Answers each request with the next step, and with the last one from then on, until frozen. */
-export async function fakeGateway(test: TestContext, ...steps: Step[]) {
+export function fakeGateway(test: TestContext, ...steps: Step[]) {
+  return serve(test, steps, () => false);
+}
+
+/** The same, but the client's probes, which any delay can bring on, take no step and get no answer. */
+export async function gatewayDeafToProbes(test: TestContext, ...steps: Step[]) {
+  const probes: IncomingMessage[] = [];
+  const setAside = (request: IncomingMessage) =>
+    request.method === "GET" && request.url === "/healthz" && probes.push(request) > 0;
+  return { ...(await serve(test, steps, setAside)), probes };
+}
+
+async function serve(test: TestContext, steps: Step[], setAside: (it: IncomingMessage) => boolean) {
   const requests: IncomingHttpHeaders[] = [];
   let isFrozen = false;
   const freeze = () => {
     isFrozen = true;
   };
   const server = createServer((request, response) => {
-    if (isFrozen) return;
+    if (isFrozen || setAside(request)) return;
     steps[Math.min(requests.push(request.headers), steps.length) - 1]?.(response);
   });
   const sockets = new WebSocketServer({ server });

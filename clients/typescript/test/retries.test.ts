@@ -3,7 +3,15 @@ import type { ServerResponse } from "node:http";
 import { sleep } from "../src/backoff.js";
 import { Roost } from "../src/index.js";
 import { Session } from "../src/session.js";
-import { answer, fakeGateway, hangUp, logAt, problem, type Step } from "./fake-gateway.js";
+import {
+  answer,
+  fakeGateway,
+  gatewayDeafToProbes,
+  hangUp,
+  logAt,
+  problem,
+  type Step,
+} from "./fake-gateway.js";
 import { test } from "./steady-test.js";
 
 function keyOf(headers: Record<string, unknown>): string {
@@ -12,11 +20,25 @@ function keyOf(headers: Record<string, unknown>): string {
 
 test("a write keeps its key through every failure and gateway", async (t) => {
   const proxyError: Step = (response) => response.writeHead(502).end("<h1>Bad gateway</h1>");
-  const first = await fakeGateway(t, hangUp, proxyError);
-  const second = await fakeGateway(t, problem(503, "unknown"), answer(7, 1));
+  const first = await gatewayDeafToProbes(t, hangUp, proxyError);
+  const second = await gatewayDeafToProbes(t, problem(503, "unknown"), answer(7, 1));
   assert.equal((await logAt(first, second).call("append")).result, 7);
   const keys = [...first.requests, ...second.requests].map(keyOf);
   assert.deepEqual(keys, Array(4).fill(keys[0]));
+});
+
+test("a late failure brings a probe, but no copy of the write without its key", async (t) => {
+  const hangUpOnceProbed: Step = async (response) => {
+    while (first.probes.length === 0) await sleep(1, t.signal);
+    hangUp(response);
+  };
+  const first = await gatewayDeafToProbes(t, hangUpOnceProbed);
+  const second = await gatewayDeafToProbes(t, problem(503, "unknown"), answer(7, 1));
+  assert.equal((await logAt(first, second).call("append")).result, 7);
+  const keys = [...first.requests, ...second.requests].map(keyOf);
+  assert.deepEqual(keys, Array(4).fill(keys[0]));
+  assert.ok(first.requests[0]?.["idempotency-key"]);
+  assert.equal(first.probes[0]?.headers["idempotency-key"], undefined);
 });
 
 test("writes in flight have their own keys, and later ones reuse them", async (t) => {
@@ -48,8 +70,8 @@ test("a write is not repeated after a sleep that its key may not have outlasted"
 });
 
 test("overload is waited out at the same gateway", async (t) => {
-  const busy = await fakeGateway(t, problem(429, "not_applied"), answer(null, 1));
-  const spare = await fakeGateway(t, answer(null, 1));
+  const busy = await gatewayDeafToProbes(t, problem(429, "not_applied"), answer(null, 1));
+  const spare = await gatewayDeafToProbes(t, answer(null, 1));
   await logAt(busy, spare).call("append");
   assert.deepEqual([busy.requests.length, spare.requests.length], [2, 0]);
 });
