@@ -1,4 +1,4 @@
-//! The real binary of the last release, under load, on its way to this one.
+//! The real binaries of 0.2.0 and 0.3.0, under load, on their way to this one.
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -6,9 +6,19 @@ use serde_json::{Value, json};
 use super::queued_sale;
 use crate::harness::{Cluster, NYC, ROOST, Writers, call, read, until};
 
-async fn founded_by_last_release() -> Cluster {
+pub struct Release {
+    /// The variable that names its binary.
+    binary: &'static str,
+    disk_format: u16,
+    config_format: u16,
+}
+
+pub const V0_2: Release = Release { binary: "ROOST_0_2", disk_format: 4, config_format: 3 };
+pub const V0_3: Release = Release { binary: "ROOST_0_3", disk_format: 5, config_format: 4 };
+
+async fn founded_by(release: &Release) -> Cluster {
     let mut cluster = Cluster::empty();
-    cluster.binary = std::env::var("ROOST_LAST").expect("scripts/test names the binary");
+    cluster.binary = std::env::var(release.binary).expect("scripts/test names the binary");
     cluster.run_production().await;
     cluster
 }
@@ -75,12 +85,12 @@ fn formats(cluster: &Cluster) -> Vec<(String, Value)> {
     NYC.map(of_node).into()
 }
 
-fn everywhere(disk: u8, config: u8) -> Vec<(String, Value)> {
+fn everywhere(disk: u16, config: u16) -> Vec<(String, Value)> {
     vec![(format!("roost disk format {disk}\n"), config.into()); NYC.len()]
 }
 
-pub async fn finish_upgrade(cluster: &Cluster) {
-    assert_eq!(formats(cluster), everywhere(4, 3));
+pub async fn finish_upgrade(cluster: &Cluster, from: &Release) {
+    assert_eq!(formats(cluster), everywhere(from.disk_format, from.config_format));
     let finished = cluster.roost(&["finish-upgrade"]).await.ok();
     assert!(finished.contains("Wire version 7 is in force"));
     let is_marked = async || (formats(cluster) == everywhere(5, 4)).then_some(());
@@ -102,9 +112,20 @@ pub fn assert_all_was_understood(cluster: &Cluster) {
 }
 
 #[tokio::test]
-#[ignore = "needs the last release's binary, which scripts/test builds"]
+#[ignore = "needs an earlier release's binary, which scripts/test builds"]
 async fn the_last_release_works_beside_this_one_and_can_return_until_the_upgrade_is_finished() {
-    let mut cluster = founded_by_last_release().await;
+    assert_eq!(roll_back_and_forth(&V0_3).await, Some(78));
+}
+
+#[tokio::test]
+#[ignore = "needs an earlier release's binary, which scripts/test builds"]
+async fn so_does_0_2() {
+    assert_eq!(roll_back_and_forth(&V0_2).await, Some(1));
+}
+
+/// Returns the status with which the release exits once the upgrade is finished.
+async fn roll_back_and_forth(release: &Release) -> Option<i32> {
+    let mut cluster = founded_by(release).await;
     let (last, writers) = (cluster.binary.clone(), open_sale(&cluster).await);
 
     roll_out(&mut cluster, &writers, &NYC[..3], ROOST).await;
@@ -121,7 +142,7 @@ async fn the_last_release_works_beside_this_one_and_can_return_until_the_upgrade
     roll_out(&mut cluster, &writers, &NYC, &last).await;
     sell(&cluster, 3).await;
     roll_out(&mut cluster, &writers, &NYC, ROOST).await;
-    finish_upgrade(&cluster).await;
+    finish_upgrade(&cluster, release).await;
     sell(&cluster, 4).await;
     assert_hall_is_guarded(&cluster).await;
     assert_all_was_understood(&cluster);
@@ -129,24 +150,25 @@ async fn the_last_release_works_beside_this_one_and_can_return_until_the_upgrade
     cluster.kill(&["nyc5-0"]).await;
     cluster.binary = last;
     cluster.start(&["nyc5-0"]);
-    assert_eq!(cluster.exit_code("nyc5-0").await, Some(1));
+    let status = cluster.exit_code("nyc5-0").await;
     cluster.binary = ROOST.into();
     cluster.start(&["nyc5-0"]);
     cluster.until_healthy(&NYC).await;
     writers.verify(&cluster.client("nyc5-0")).await;
     cluster.kill(&NYC).await;
 
-    let (by_last, by_this) = tokio::join!(founded_by_last_release(), Cluster::production());
+    let (by_last, by_this) = tokio::join!(founded_by(release), Cluster::production());
     for restored in [&by_last, &by_this] {
         restored.roost(&["import", &export]).await.ok();
         assert_sold(restored, 2).await;
     }
+    status
 }
 
 #[tokio::test]
-#[ignore = "needs the last release's binary, which scripts/test builds"]
-async fn an_import_that_the_last_release_began_in_a_live_cluster_is_not_taken_up() {
-    let mut cluster = founded_by_last_release().await;
+#[ignore = "needs an earlier release's binary, which scripts/test builds"]
+async fn an_import_that_0_2_began_in_a_live_cluster_is_not_taken_up() {
+    let mut cluster = founded_by(&V0_2).await;
     call(&cluster.client("nyc1-0"), "seatmap", "hall", "create", json!({"seats": 3})).await;
     let export = cluster.dir().join("export").display().to_string();
     cluster.roost(&["export", &export]).await.ok();
@@ -159,15 +181,15 @@ async fn an_import_that_the_last_release_began_in_a_live_cluster_is_not_taken_up
     cluster.until_healthy(&NYC).await;
     let put_back = ["import", &export, "--only", "seatmap/hall", "--replace"];
     assert!(cluster.roost(&put_back).await.error().contains("finish-upgrade"));
-    finish_upgrade(&cluster).await;
+    finish_upgrade(&cluster, &V0_2).await;
     assert!(cluster.roost(&["import", &export]).await.error().contains("not fresh"));
     cluster.roost(&put_back).await.ok();
 }
 
 #[tokio::test]
-#[ignore = "needs the last release's binary, which scripts/test builds"]
+#[ignore = "needs an earlier release's binary, which scripts/test builds"]
 async fn a_finished_clusters_export_waits_for_the_upgrade_to_be_finished() {
-    let (source, mut standby) = tokio::join!(Cluster::production(), founded_by_last_release());
+    let (source, mut standby) = tokio::join!(Cluster::production(), founded_by(&V0_2));
     call(&source.client("nyc1-0"), "seatmap", "hall", "create", json!({"seats": 3})).await;
     let export = source.dir().join("export").display().to_string();
     source.roost(&["export", &export]).await.ok();
@@ -178,14 +200,14 @@ async fn a_finished_clusters_export_waits_for_the_upgrade_to_be_finished() {
     standby.until_healthy(&NYC).await;
     let error = standby.roost(&["import", &export]).await.error();
     assert!(error.contains("nothing was imported") && error.contains("finish-upgrade"), "{error}");
-    finish_upgrade(&standby).await;
+    finish_upgrade(&standby, &V0_2).await;
     standby.roost(&["import", &export]).await.ok();
 }
 
 #[tokio::test]
-#[ignore = "needs the last release's binary, which scripts/test builds"]
-async fn upgraded_gateways_keep_a_blocked_call_from_an_owner_of_the_last_release() {
-    let mut cluster = founded_by_last_release().await;
+#[ignore = "needs an earlier release's binary, which scripts/test builds"]
+async fn upgraded_gateways_keep_a_blocked_call_from_an_owner_of_0_2() {
+    let mut cluster = founded_by(&V0_2).await;
     let writers = Writers::start(&cluster, &NYC);
     roll_out(&mut cluster, &writers, &NYC[..2], ROOST).await;
     let remarks = cluster.roost(&["block", "register.put"]).await.remarks();

@@ -12,7 +12,9 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use super::earlier_releases::{assert_all_was_understood, assert_sold, finish_upgrade};
+use super::earlier_releases::{
+    Release, V0_2, V0_3, assert_all_was_understood, assert_sold, finish_upgrade,
+};
 use super::retirements;
 use crate::harness::{Cluster, NYC, call, copy_folder, read, until};
 
@@ -92,10 +94,11 @@ async fn assert_is_whole(cluster: &Cluster) {
     assert_all_was_understood(cluster);
 }
 
-async fn open_folders(release: &str, is_too_old: bool) {
+/// `rolls_from` is `None` if the folders are too old for a rolling upgrade.
+async fn open_folders(release: &str, rolls_from: Option<Release>) {
     let recorded = unpack(release);
     let mut cluster = with_folders_of(recorded.path()).await;
-    if is_too_old {
+    if rolls_from.is_none() {
         let refusal = cluster.roost(&["upgrade-folder"]).await.error();
         assert!(refusal.contains("add --yes") && !refusal.contains("not checked"), "{refusal}");
         assert!(!refusal.contains("roost retire"), "{refusal}");
@@ -109,7 +112,7 @@ async fn open_folders(release: &str, is_too_old: bool) {
     assert_is_whole(&cluster).await;
     assert!(cluster.roost(&["upgrade-folder"]).await.error().contains("stop the node first"));
 
-    finish_upgrade(&cluster).await;
+    finish_upgrade(&cluster, &rolls_from.unwrap_or(V0_2)).await;
     cluster.kill(&NYC).await;
     cluster.start(&NYC);
     assert_is_whole(&cluster).await;
@@ -124,11 +127,11 @@ async fn import_export(release: &str) {
 }
 
 macro_rules! releases {
-    ($($module:ident: $archive:literal, is_too_old: $is_too_old:literal;)*) => {$(
+    ($($module:ident: $archive:literal, rolls_from: $rolls_from:expr;)*) => {$(
         mod $module {
             #[tokio::test]
             async fn its_folders_open_whole() {
-                super::open_folders($archive, $is_too_old).await;
+                super::open_folders($archive, $rolls_from).await;
             }
 
             #[tokio::test]
@@ -140,11 +143,12 @@ macro_rules! releases {
 }
 
 releases! {
-    disk_format_1: "059df00", is_too_old: true;
-    disk_format_2: "e6eafbd", is_too_old: true;
-    disk_format_3: "d031bd6", is_too_old: true;
-    unfinished_upgrade_to_0_2: "d031bd6-then-7224fecd", is_too_old: true;
-    disk_format_4: "7224fecd", is_too_old: false;
+    disk_format_1: "059df00", rolls_from: None;
+    disk_format_2: "e6eafbd", rolls_from: None;
+    disk_format_3: "d031bd6", rolls_from: None;
+    unfinished_upgrade_to_0_2: "d031bd6-then-7224fecd", rolls_from: None;
+    disk_format_4: "7224fecd", rolls_from: Some(super::V0_2);
+    disk_format_5: "292d6b5f", rolls_from: Some(super::V0_3);
 }
 
 #[tokio::test]
