@@ -12,5 +12,6 @@ Report: `fix-effects/runaway-timer-cannot-be-deleted`. Found by a model tester o
   `a_delete_passes_two_runaways_but_not_before_their_time`. They scale the limit down to 1,000.
 - **Dropped.** Passing any chain after some seconds: a loaded node makes an honest chain that long. One count for the object: a runaway would condemn an honest chain that began later.
   A limit of 100,000: that is 1 to 3 s, which a `DELETE` would have waited for.
-- **Cost.** A `DELETE` drops the rest of an honest chain that has passed a million turns. The count is in memory, so a new owner begins it again, and it follows 16 chains of an object at most.
+- **Cost.** A `DELETE` drops the rest of an honest chain that has passed a million turns. The count is in memory, so a new owner begins it again.
+  At first only 16 chains of an object were followed, so that a waiting delete scanned few tasks in each turn. But a timer for each seat makes thousands. Now all are followed, and the scan remembers the task that stopped it, and is not made again until that has run.
   Each timer that is set for now costs one more read. That was not measured.

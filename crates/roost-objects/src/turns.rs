@@ -132,10 +132,10 @@ impl Owner<'_> {
         }
         // Due timers come before any call, but a runaway timer must not lock operators out. A delete
         // waits as a call does, since it would drop the timers that it passed.
-        let is_order = object.next_operation().is_some_and(|operation| match operation {
-            Operation::Delete => self.tasks().is_only_spinning(object, wall),
-            operation => operation.call().is_none(),
-        });
+        let is_order = match object.next_operation() {
+            Some(Operation::Delete) => self.tasks().is_only_spinning(object, wall),
+            operation => operation.is_some_and(|it| it.call().is_none()),
+        };
         if !is_order && object.expired_before_first_task(wall) {
             self.do_chores(object);
             return None;

@@ -14,6 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::call::Members;
 
+/// Timers that have set each other for now so many times have run away. That is ten seconds or more in
+/// which their object has answered no call.
+pub const LONGEST_CHAIN: u32 = 1_000_000;
+
 /// Milliseconds since the Unix epoch.
 #[derive(
     Clone,

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_sdk::runtime::Classes;
+use roost_sdk::runtime::{Classes, LONGEST_CHAIN};
 
 use crate::background::{Limits, Scheduler};
 use crate::cluster::{ClusterMap, Distances};
@@ -18,9 +18,6 @@ use crate::time::{ClusterClock, CopyMark, Instant, Now};
 use crate::{Counters, KnownDeploy};
 
 const SPARE_NETWORK_FOR: Duration = Duration::from_secs(5);
-
-/// Ten seconds or more in which the object has answered no call.
-const LONGEST_CHAIN: u32 = 1_000_000;
 
 pub struct Context {
     pub cluster: ClusterId,

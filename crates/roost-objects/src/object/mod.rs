@@ -5,6 +5,7 @@
 
 mod alarms;
 mod call_share;
+mod chains;
 mod class;
 mod clock_survey;
 mod leap;
@@ -29,6 +30,7 @@ use roost_types::time::{Instant, Timestamp};
 
 pub use self::alarms::{Alarms, disarm, object_of_alarm};
 use self::call_share::CallShare;
+use self::chains::Chains;
 pub use self::leap::LastLeap;
 pub use self::lifespans::{Agreement, LifespanSweep, Lifespans, Rollout};
 use self::mail_queue::MailQueue;
@@ -58,15 +60,6 @@ pub enum Life {
     Here,
     /// It has just left, and the instance is about to be dropped.
     Left(Location),
-}
-
-/// Timers that have set each other for now.
-pub struct Chain {
-    pub next: TaskId,
-    /// In turns that were not idle, in a row and under this owner.
-    pub length: u32,
-    /// Its last turn did nothing but set its timer again, and the object has not changed since.
-    pub is_idle: bool,
 }
 
 /// Finds an instance in its shard's table, with no name to copy, hash or compare.
@@ -111,7 +104,7 @@ pub struct Object {
     pub awaited_task: Option<TaskId>,
     /// Since when it has run timers and nothing for its callers.
     pub timers_since: Option<Instant>,
-    pub chains: Vec<Chain>,
+    pub chains: Chains,
     pub precedence: Precedence,
     pub call_share: CallShare,
     pub mail: MailQueue,

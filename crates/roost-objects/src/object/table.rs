@@ -127,7 +127,7 @@ impl Objects {
             queued: None,
             awaited_task: None,
             timers_since: None,
-            chains: Vec::new(),
+            chains: Default::default(),
             precedence: Precedence::default(),
             call_share: CallShare::default(),
             mail: Default::default(),

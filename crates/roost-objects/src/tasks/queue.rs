@@ -188,7 +188,7 @@ impl Tasks<'_, '_> {
     pub(super) fn remove_task(&mut self, object: &mut Object, id: TaskId) {
         self.txn.write(&object.space, Patch::default().remove(id.row()));
         object.awaited_task.take_if(|awaited| *awaited == id);
-        object.chains.retain(|chain| chain.next != id);
+        object.chains.on_removed(id);
         object.precedence.on_removed(id);
         if object.header.next_task == Some(id) {
             let next = self.txn.space(&object.space).under(TASK, Some(&id.row()), 1);

@@ -13,7 +13,7 @@ use super::kept::{Kept, KeptWork, WaitingEffect, Work};
 use crate::failed::{Cause, History, NEVER, discarded};
 use crate::limits::{InvalidId, is_valid_id};
 use crate::runtime::{
-    Address, Call, Changes, Classes, Ending, Invocation, Message, StartedWork, Timer,
+    Address, Call, Changes, Classes, Ending, Invocation, LONGEST_CHAIN, Message, StartedWork, Timer,
 };
 use crate::shape::{Gaps, Misfit, ShapeRecord};
 use crate::{App, Caller, Failure, Outcome, Timestamp};
@@ -53,8 +53,11 @@ struct Object {
     rows: Arc<BTreeMap<Bytes, Bytes>>,
     /// Each with its place among all that have been set.
     timers: BTreeMap<String, (Timer, u64)>,
-    /// The timers whose last turn only set them again for now, since the object last changed.
+    /// The timers whose last turn only set them again for now, since the object last changed, and
+    /// those whose chains are too long.
     spinning: BTreeSet<String>,
+    /// For each timer that a timer has set for now, how many turns in a row have done so.
+    chains: BTreeMap<String, u32>,
     written: Timestamp,
 }
 
@@ -443,9 +446,22 @@ impl Host {
                     .map(|_| name),
                 _ => None,
             };
+            self.follow_chains(address, &completion.changes, occasion);
             self.commit(address, completion.changes, spins);
         }
         Ok(turned)
+    }
+
+    fn follow_chains(&mut self, address: &Address, changes: &Changes, occasion: Occasion<'_>) {
+        let Some(Object { chains, timers, .. }) = self.objects.get_mut(address) else { return };
+        let length = match occasion {
+            Occasion::Timer(name) => Some(chains.get(name).map_or(1, |it| it.saturating_add(1))),
+            _ => None,
+        };
+        chains.retain(|name, _| timers.contains_key(name) && !changes.timers.contains_key(name));
+        let for_now =
+            changes.timers.iter().filter(|(_, it)| it.as_ref().is_some_and(|it| it.at <= self.now));
+        chains.extend(for_now.filter_map(|(name, _)| Some((name.clone(), length?))));
     }
 
     /// `spins` is the turn's timer, if `changes` only set it again for now.
@@ -472,6 +488,8 @@ impl Host {
             Some(name) => object.spinning.extend([name.to_owned()]),
             None => object.spinning.clear(),
         }
+        let runaways = object.chains.iter().filter(|(_, length)| **length >= LONGEST_CHAIN);
+        object.spinning.extend(runaways.map(|(name, _)| name.clone()));
         overwrite(Arc::make_mut(&mut object.rows), changes.rows);
         let numbered = changes.timers.into_iter().map(|(name, timer)| {
             self.timers_set += 1;

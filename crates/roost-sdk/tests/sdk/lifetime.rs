@@ -31,6 +31,19 @@ impl Clock {
         }
     }
 
+    pub fn run_away(&mut self, turn: &mut Turn<Self>) {
+        if self.degrees.get() == 0 {
+            turn.send("a", Self::CALL.stop());
+        }
+        self.degrees.set(&(self.degrees.get() + 1));
+        turn.set_timer("run", turn.now(), Self::CALL.run_away());
+    }
+
+    pub fn stop(&mut self, turn: &mut Turn<Self>) -> i32 {
+        turn.cancel_timer("run");
+        self.degrees.get()
+    }
+
     pub fn smash(&mut self, turn: &mut Turn<Self>) -> usize {
         self.degrees.set(&99);
         turn.delete();
@@ -87,6 +100,13 @@ fn timer_that_sets_itself_for_now_runs_each_time() {
     let world = world();
     world.call("a", Clock::CALL.set("tea", 0, 999)).unwrap();
     assert_eq!(world.call("a", Clock::CALL.rings()).unwrap().len(), 1000);
+}
+
+#[test]
+fn message_passes_a_timer_that_writes_and_has_set_itself_for_now_a_million_times() {
+    let world = world();
+    world.call("a", Clock::CALL.run_away()).unwrap();
+    assert_eq!(world.call("a", Clock::CALL.stop()), Ok(1 + 1_000_000));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use roost_core::request::{Operation, Problem};
 use roost_sdk::{App, Class, Effect, List, State, Turn, class, data};
-use roost_sim::{Seed, Sim, metros, object_key, plain_request, secs};
+use roost_sim::{Seed, Sim, metros, ms, object_key, plain_request, secs};
 use serde_json::json;
 
 use crate::raw::{answer, read, write, write_request};
@@ -34,6 +34,10 @@ impl Auction {
             Some(steps) => turn.set_timer("t", turn.now() + secs(wait), Self::CALL.close(steps, 0)),
             None => turn.send("ledger@nyc3", Self::CALL.enter(1)),
         }
+    }
+
+    pub fn close_the_vase(&mut self, turn: &mut Turn<Self>) {
+        turn.send("vase@nyc1", Self::CALL.close(0, 0));
     }
 
     pub fn spin_with_effect(&mut self, turn: &mut Turn<Self>) {
@@ -182,11 +186,21 @@ fn a_delete_passes_a_runaway_timer_that_runs_effects() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_delete_passes_any_number_of_runaway_timers() {
-    assert!(delete_after("spin_many", json!({"count": 16})).is_some());
-    let deleted = delete_after("spin_many", json!({"count": 17}));
-    assert!(deleted.is_some(), "KNOWN BUG: only 16 are followed");
+fn a_delete_passes_any_number_of_runaway_timers() {
+    for count in [16, 17, 1000] {
+        assert!(delete_after("spin_many", json!({"count": count})).is_some(), "{count}");
+    }
+}
+
+#[test]
+fn so_does_a_message() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+    deploy(&mut sim, App::new().with_class::<Auction>());
+    let (node, auction) = (sim.node("nyc1"), object_key("auction", "vase@nyc1"));
+    write(&mut sim, node, &auction, "spin_many", json!({"count": 100}));
+    write(&mut sim, node, &object_key("auction", "clerk@nyc2"), "close_the_vase", json!({}));
+    sim.run_for(ms(300));
+    assert_eq!(results(&mut sim), 1);
 }
 
 #[test]
