@@ -20,3 +20,17 @@ acknowledgement lowered that figure. If both ends had one when the cut came, eac
 **Tests.** `calls_go_round_a_cut_between_two_metros` and `a_gateway_with_many_draining_peers_reaches_a_leader_that_has_restarted` in the simulator's stories. The second cuts the link, which the seed did not: two attempts at its timing without the cut showed nothing.
 In `roost-transport`, `a_peer_that_returns_is_found_however_many_others_are_sought` has the seed's starvation by itself, and `a_search_finds_the_only_relay_whichever_that_is` the skipped paths.
 `a_link_that_is_cut_just_after_both_ends_were_congested_is_gone_round` has the second cause.
+
+## The first seconds of the cut
+
+Writes still got 503 for 4 s. The search began with the relays at either end, which the hedges had just tried. And a probe that did get through was answered by its relay only if the peer had budget for a hedge, which the same cut had spent.
+The search then tried every other relay before it came back. One simulated run each:
+
+| | Slowest of 25 writes, with one site to relay | Failed, of 1,440 between Tokyo and Sydney in `world-30` |
+|---|---|---|
+| Before | 3.7 s | 9 |
+| A far peer is first sought through a third region | 6 failed | 0 |
+| A probe from a peer that was unheard is answered whatever the budget | 2.1 s | 9 |
+| **Both** | 1.1 s | 0 |
+
+I expected the first to be enough. By itself it made the small world worse, since the good probe then came while the budget was surely empty.

@@ -310,6 +310,7 @@ impl Link {
     ) -> Option<ShardMessage> {
         let Datagram { from_start, intent, to_start, path, ack, body, .. } = datagram;
         self.peer_intent = self.peer_intent.max(intent);
+        let was_unheard = self.heard.is_silent(cx.now.instant);
         self.heard.hear(cx.now.instant);
         let is_for_me = to_start.is_none_or(|start| start == self.my_start);
         let unheard = self.last_acked.0 + 1..=self.last_sent.0;
@@ -333,6 +334,9 @@ impl Link {
             }
             DatagramBody::Bulk(envelope) => to.push_back(*envelope),
             DatagramBody::Packet(packet) => {
+                // A search that has found a way is answered whatever the budget, or it would try
+                // every other relay first. Its sender limits its pace.
+                let budget = Some(budget).filter(|_| !was_unheard || path == Path::Direct);
                 self.on_packet(cx, out, (from_start, path), packet, to, budget)
             }
         }
@@ -512,7 +516,7 @@ impl Link {
         (start, path): (StartId, Path),
         Packet { seq, urgency, is_raced, envelopes }: Packet,
         to: &mut VecDeque<Envelope>,
-        budget: &mut HedgeBudget,
+        budget: Option<&mut HedgeBudget>,
     ) {
         let (now, table) = (cx.now.instant, self.selector.table);
         let is_planned = table.came_as_planned(cx, path);
@@ -537,7 +541,7 @@ impl Link {
             && rival != self.selector.path
             && self.selector.rival() != Some(rival)
             && !self.rtt.is_congested()
-            && budget.allows_hedge(now)
+            && budget.is_none_or(|it| it.allows_hedge(now))
         {
             self.hedge(cx, out, Some(rival), |_| Urgency::Prompt);
         }

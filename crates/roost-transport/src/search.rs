@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use roost_types::Context;
-use roost_types::ids::NodeId;
+use roost_types::ids::{NodeId, SiteId};
 use roost_types::time::Instant;
 use roost_types::wire::packet::Path;
 
@@ -48,18 +48,20 @@ impl SearchQueue {
 }
 
 /// Which of the `paths`, given shortest first, a search tries in this `turn`. A cut may take in one
-/// link or a whole region. So even turns go by length, and odd ones from region to region.
+/// link or a whole region. So the turns go by length and from region to region alternately. A far peer
+/// is first sought through a third region, since hedges have tried the relays near either end.
 ///
 /// A relay that seems unfit comes last. It is still tried, since it may be the only way.
 pub(super) fn rival(
     cx: &Context,
+    peer: SiteId,
     mut paths: Vec<Path>,
     turn: usize,
     is_fit: impl Fn(Path) -> bool,
 ) -> Option<Path> {
     paths.sort_by_key(|&path| !is_fit(path));
     let rank = (turn / 2).checked_rem(paths.len())?;
-    if turn.is_multiple_of(2) {
+    if turn.is_multiple_of(2) == cx.map.is_nearby(cx.site(), peer) {
         return Some(paths[rank]);
     }
     let site = |path: Path| path.relay().map_or(cx.site(), |relay| cx.map.node(relay).site);
@@ -68,7 +70,8 @@ pub(super) fn rival(
         paths[..position].iter().filter(is_near).count()
     };
     let mut positions: Vec<_> = (0..paths.len()).collect();
-    positions.sort_by_cached_key(neighbours_ahead);
-    // The shortest has just been tried.
-    Some(paths[positions[(rank + 1) % paths.len()]])
+    let is_at_an_end =
+        |path| [cx.site(), peer].iter().any(|&end| cx.map.is_nearby(end, site(path)));
+    positions.sort_by_cached_key(|at| (neighbours_ahead(at), is_at_an_end(paths[*at])));
+    Some(paths[positions[rank]])
 }

@@ -222,7 +222,7 @@ impl PathSelector {
         self.probes.searched += 1;
         let mut paths = self.table.all(cx);
         paths.retain(|&path| path != self.path);
-        search::rival(cx, paths, turn, |path| shared.allows(path))
+        search::rival(cx, self.table.site, paths, turn, |path| shared.allows(path))
     }
 
     /// Returns how many came before it.

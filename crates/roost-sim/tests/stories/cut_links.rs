@@ -1,5 +1,8 @@
 //! Calls, votes and copies go round cut links.
 
+use std::iter::repeat;
+
+use roost_core::cluster::Topology;
 use roost_core::ids::NodeId;
 use roost_sim::{Ask, Call, Class, Object, Seed, Sim, metros, ms, secs};
 
@@ -179,7 +182,7 @@ fn every_gateway_finds_every_site_of_a_metro_that_it_is_cut_from() {
         };
         assert_eq!(failures(&mut sim), 0);
         sim.partition(&nyc, &lon);
-        failures(&mut sim);
+        assert_eq!(failures(&mut sim), 0, "at once, with seed {seed}");
         assert_eq!(failures(&mut sim), 0, "seed {seed}");
     }
 }
@@ -205,5 +208,28 @@ fn a_gateway_reaches_an_owner_in_its_own_site_round_a_cut_and_directly_once_that
         put(&mut sim, sibling, &register, 26);
         assert_eq!(sim.total(|counters| counters.relayed), relayed);
         sim.finish();
+    }
+}
+
+#[test]
+fn no_write_fails_when_two_metros_of_five_are_cut_apart() {
+    let world = Topology::parse(include_str!("../../../../topologies/world-30.json")).unwrap();
+    for (near, far) in [("nyc", "lon"), ("tyo", "syd"), ("gru", "nyc")] {
+        let mut sim = Sim::in_world(Seed(7), &world, 1);
+        let registers =
+            Vec::from_iter((1..=6).map(|n| register_in(&mut sim, &format!("{far}{n}"))));
+        let (near, far, mut calls) = (nodes_in(&sim, near), nodes_in(&sim, far), Vec::new());
+        for round in 0..40 {
+            if round == 10 {
+                sim.partition(&near, &far);
+            }
+            for (&gateway, register) in near.iter().flat_map(|id| repeat(id).zip(&registers)) {
+                let value = 2 + calls.len() as u64;
+                calls.push(sim.begin(gateway, Ask::new(register, Call::Put { value })));
+            }
+            sim.run_for(ms(100));
+        }
+        let failures = calls.into_iter().filter(|&it| sim.wait_for(it).unwrap().answer.is_err());
+        assert_eq!(failures.count(), 0);
     }
 }
