@@ -10,6 +10,8 @@ A new leader of a wide shard serves only once three voters share its time, and r
 **Fix.** A leaving node keeps its time until it has left its wide shards too. It gave the time up so as not to bring an unchecked one into another shard, and a leaving node joins none.
 We did not let a leader replace members before it serves, since it learns of confinements only by serving.
 
-**Still open.** A leaving node that restarts in that state keeps no time, so the same shards would wait for the metro. That follows from the code, and was not run.
+**If that node restarted,** it kept no time, and the shards stood still even after `roost recover`. Now a node that has only wide shards left goes by its four nearest sites, as it did while it had shards of its own. They do not go by it.
+Going by the wide shard's voters would be simpler, but it could make a third voter for a metro whose time is wrong. Carrying the time across a restart would not outlast a reboot.
+The restart still needs `roost recover`, as does that of any third member beside two dead ones.
 
-**Test.** `wide_shards::a_wide_shard_serves_again_though_one_of_its_last_three_members_is_leaving`.
+**Test.** `wide_shards::a_wide_shard_serves_again_though_one_of_its_last_three_members_is_leaving`, and the story that follows it.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use roost_storage::Storage;
 use roost_types::Context;
 use roost_types::bugs::Bug;
-use roost_types::cluster::ClusterMap;
+use roost_types::cluster::{ClusterMap, MEMBERS};
 use roost_types::ids::NodeId;
 use roost_types::time::TimeNote;
 
@@ -53,13 +53,13 @@ impl Shards {
         let links_metros = |shard| map.is_wide(shard) && !Bug::WideFellows.is_planted();
         let memberships = self.memberships().filter(|&(it, _)| counts(it) && !links_metros(it));
         let sides = Vec::from_iter(memberships.flat_map(|(_, membership)| membership.sides()));
-        // A wide shard may need a leaving member's time before it can replace it. That node joins no
-        // other shard, so it can keep its time, as one that is cut off from its fellows does.
-        let is_needed =
-            || !roster::is_active(map, me) && self.memberships().any(|(it, _)| links_metros(it));
-        if !sides.is_empty() || !is_needed() {
-            cx.clock.set_shards(sides.into_iter());
-        }
+        // A wide shard may need a leaving member's time before it can replace it. So that node goes by
+        // its former fellows. It joins no other shard, and nobody goes by it.
+        let is_needed = sides.is_empty()
+            && !roster::is_active(map, me)
+            && self.memberships().any(|(it, _)| links_metros(it));
+        let neighbours = is_needed.then(|| Vec::from_iter(map.candidates(me).take(MEMBERS)));
+        cx.clock.set_shards(sides.into_iter().chain(neighbours.as_deref()));
         cx.clock.set_joining(map.is_joining(me));
         // A start that may recover without some nodes must not wait for their clocks either.
         let is_starting = !cx.clock.is_confirmed();

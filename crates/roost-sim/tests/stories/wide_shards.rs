@@ -81,8 +81,7 @@ fn the_others_go_on_within_five_seconds_of_losing_any_metro_of_thirty_sites() {
 }
 
 /// London is lost. A node of New York has left all but its wide shards when a stall causes elections.
-#[test]
-fn a_wide_shard_serves_again_though_one_of_its_last_three_members_is_leaving() {
+fn assert_served_beside_a_leaver(then: impl FnOnce(&mut Sim, NodeId, &[NodeId])) {
     let mut topology = metros(&[6, 6, 1]);
     let metro_rtts_ms = [[1.0, 70.0, 90.0], [70.0, 1.0, 20.0], [90.0, 20.0, 1.0]];
     for (from, row) in topology.rtt_ms.iter_mut().enumerate() {
@@ -101,8 +100,27 @@ fn a_wide_shard_serves_again_though_one_of_its_last_three_members_is_leaving() {
     sim.retire(leaver);
     sim.run_for(secs(15));
     sim.resume(third_metro);
+    then(&mut sim, leaver, &london);
     sim.run_for(secs(5));
     assert_all_served(&mut sim, &new_york[1..], &cold);
+}
+
+#[test]
+fn a_wide_shard_serves_again_though_one_of_its_last_three_members_is_leaving() {
+    assert_served_beside_a_leaver(|_, _, _| {});
+}
+
+/// Any shard needs an operator once a third member has restarted beside two dead ones.
+#[test]
+fn it_recovers_if_that_member_restarts() {
+    for end in [Sim::kill, Sim::crash] {
+        assert_served_beside_a_leaver(|sim, leaver, london| {
+            end(sim, leaver);
+            sim.start(leaver);
+            sim.run_for(secs(3));
+            sim.recover_without(london);
+        });
+    }
 }
 
 /// One caller in thirty is at the very node that leads its id's registrar.
