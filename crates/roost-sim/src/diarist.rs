@@ -84,6 +84,15 @@ impl Diarist {
         turn.send(&to, Self::CALL.charge(token));
     }
 
+    /// Sends a message that each diarist on the `way` passes to the next, and the last receives.
+    pub fn pass_on(&mut self, turn: &mut Turn<Self>, token: u64, way: Vec<String>) {
+        match &way[..] {
+            [] => {}
+            [last] => turn.send(last, Self::CALL.receive(token, turn.id())),
+            [next, rest @ ..] => turn.send(next, Self::CALL.pass_on(token, rest.to_vec())),
+        }
+    }
+
     /// Runs an effect of another name.
     pub fn notify(&mut self, turn: &mut Turn<Self>, token: u64) {
         turn.run(Notify { token });

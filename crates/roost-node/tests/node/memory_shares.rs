@@ -210,6 +210,33 @@ async fn a_visitor_who_leaves_the_answer_to_a_write_unread_stops_no_other_visito
     }
 }
 
+/// A visitor opens one connection after another, and hoards on each, until a new one is refused at once.
+async fn hoard_on_many_connections(shop: &Shop, method: &str, path: &str) -> Vec<NonReader> {
+    let mut connections = Vec::new();
+    for _ in 0..40 {
+        if connections.push_mut(NonReader::connect(shop).await).hoard(method, path).await == 0 {
+            break;
+        }
+    }
+    connections
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_pages_left_unread_on_many_connections_stop_nobody_at_the_same_address() {
+    let shop = Shop::open().await;
+    let connections = hoard_on_many_connections(&shop, "GET", "/poster").await.len();
+    assert!(connections == 40, "KNOWN BUG: connection {connections} was refused its first page");
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_nor_do_the_answers_to_writes() {
+    let shop = Shop::open().await;
+    let connections = hoard_on_many_connections(&shop, "POST", "/ticket").await.len();
+    assert!(connections == 40, "KNOWN BUG: connection {connections} was refused its first write");
+}
+
 #[tokio::test]
 async fn each_caller_keeps_only_its_share_of_answers_unread() {
     let shop = Shop::open().await;

@@ -231,3 +231,15 @@ fn a_node_that_restarts_with_a_nearly_full_disk_votes_again() {
     sim.crash(second);
     assert_eq!(read(&mut sim, gateway, &note, "get", json!({})), "a");
 }
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_full_shard_takes_any_number_of_keyed_deletes_that_find_nothing() {
+    let (mut sim, absent) = (with_a_note(5, "a"), object_key("note", "absent@nyc1"));
+    fill(&mut sim, &["nyc1", "nyc2", "nyc3"]);
+    for number in 0..2000 {
+        let key = Some(IdempotencyKey { text: format!("{number:032}"), sequence: 0 });
+        let delete = Request { key, ..plain_request(&absent, Operation::Delete) };
+        assert!(!is_refused(&mut sim, delete), "KNOWN BUG: it took {number}");
+    }
+}
