@@ -16,6 +16,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [regional-copies](regional-copies.md) | Each region is sent the shared objects of the classes that it reads, with one proof for a shard |
 | [copies-that-pay](copies-that-pay.md) | What keeping copies costs a driver in a large cluster, two cuts, and the redesign that is still needed |
 | [copies-off-the-driver](copies-off-the-driver.md) | Snapshot copies get a thread, rest when nothing changes, and leave hot reads to followers |
+| [copies-in-memory](copies-in-memory.md) | Copies get a share of the memory, and quiet ones give way |
 | [snapshot-feed](snapshot-feed.md) | Snapshot copies are pushed to, and a version is their only position |
 | **Replication and storage** | |
 | [consensus](consensus.md) | A Raft of our own, and what it costs beside the `raft` crate |
@@ -151,6 +152,11 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [call-path](call-path.md) | Rows in pages, prefetching and remembered reads, and how builds with no inlining misled us |
 | [fresh-rows](fresh-rows.md) | A rush's rows are put in order later and elsewhere, and the store's tables share filters |
 | [tail-at-six-times-peak](tail-at-six-times-peak.md) | Checkpoints in spare time, a pause in the kernel's table of files, and why fewer wake-ups gain little |
+| [call-groups](call-groups.md) | One turn serves a group of a hot object's calls |
+| [members-on-own-links](members-on-own-links.md) | A third look at the rough on-sale's misses |
+| [cost-of-a-round](cost-of-a-round.md) | Where a quiet node's time goes, and why it did not halve |
+| [variants-by-the-second](variants-by-the-second.md) | How to rank variants on noisy machines, and that no placing of threads helps there |
+| [work-that-was-not-kept](work-that-was-not-kept.md) | Which of the changes that followed 0.3.0 were taken, and which are only in history |
 | [profile-guided-builds](profile-guided-builds.md) | What a profile gains, the load by cores, and figures beside etcd, workerd and Restate |
 | [cold-turns](cold-turns.md) | Why three times the peak took seconds, and the helper thread that runs cold objects' turns |
 | [pacing](pacing.md) | Busy links send together, the simulator pays for its work, and why that saved packets but little CPU |

@@ -1,5 +1,7 @@
 # A callback answers the caller
 
+Some of this describes `d0b1fbd1`, whose changes for speed [were not kept](work-that-was-not-kept.md).
+
 **Problem.** A turn could ask another object and hear back, but its client had its answer by then. So a transfer between two accounts needed a state machine, and a client that polled or a
 method that postponed itself. It should be one call, which runs to its end through any fault, gives a repeat the same answer, and takes under 10 ms within a site.
 
@@ -26,7 +28,7 @@ In the simulator a transfer took 7.5 ms within a shard, but 11.2 ms at the media
 That keeps a message out of the channel to a shard that is cut off. Shards that were founded on the same sites fail together, so between those the check is skipped, and the median fell under 10 ms.
 Sending on a hint, with no question at all, would save up to 1 ms more. It was not tried, because a channel's record cannot be taken back.
 
-On real processes it is at the target, and not safely under it. These are the manual's accounts in TypeScript on `roost dev`, on a shared machine, one run of each. A transfer is three commits in a row.
+On real processes it first seemed to be at the target, and not safely under it. These are the manual's accounts in TypeScript on `roost dev`, on a shared machine, one run of each. A transfer is three commits in a row.
 
 | Median, ms | One write | Within a site | To the next site | New York to London |
 |---|---|---|---|---|
@@ -35,6 +37,16 @@ On real processes it is at the target, and not safely under it. These are the ma
 | Rust client, HTTP/1.1 | 3.4 | 9.4 | | |
 | Rust client, HTTP/2 | 3.8 | 10.5 | | |
 | Rust client, WebSocket | 3.6 | 10.2 | | |
+
+Those figures were mostly the busy machine and the build. These are from three runs at `58fa74c1` with LTO on a quiet 32-core machine, by the example `time_live`, in one metro with accounts in Rust. The host took 32 s from the third.
+
+| Median and p99, ms | One write | Within a site |
+|---|---|---|
+| HTTP/1.1 | 2.4/3.4, 2.3/2.7, 2.5/3.1 | 7.0/9.7, 6.7/7.5, 7.4/9.4 |
+| WebSocket | 2.3/2.8, 2.3/2.7, 2.5/3.4 | 6.8/8.0, 6.6/7.7, 7.2/9.6 |
+
+No shard may act on what another has yet to commit, so the floor is three commits. Their round trips alone take 4.2 ms here. A transfer takes 2.9 times one write, so it can only get faster as writes do.
+The question to the receiver's shard goes during the first commit. So the guess that a hint would save 1 ms looks wrong, and it was not built.
 
 With [events](lists-events-presence.md), it first made an ordinary call up to 1% dearer, mostly by larger structs that each turn moves. Inlining, and a cheaper test for a turn with no changes, won most of that back.
 

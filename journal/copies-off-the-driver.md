@@ -1,5 +1,7 @@
 # Snapshot copies off the driver
 
+Some of this describes `d0b1fbd1`, whose changes for speed [were not kept](work-that-was-not-kept.md).
+
 **Problem.** At 240 sites, 6 to 7% of requests were not served, and [copies were the largest cause found](copies-that-pay.md#what-is-left-and-is-now-the-limit).
 The profile and counters of 36 machines as one region, at 18,000 requests/s a site, showed four separate things.
 
@@ -65,7 +67,7 @@ One run on six-core machines, with other work of the same day, was **still overl
 - On a few nodes it ran at up to 87% for 20 s after the load. I take that for large objects that fill again once they stop changing, but there is no profile.
 
 A second run, with that change and others, answered every request. Smooth, near writes took 13 / 191 ms. But snapshot reads from overseas took 16 ms at the median and 156 at p90, so over a tenth seem to go to their owners.
-I suspect the limit of 100,000 changed rows a second for each node, which was set to protect the driver. Raising it is untried.
+I suspected the limit of 100,000 changed rows a second for each node. [It was mostly memory](copies-in-memory.md).
 
 ## The thread has no clock
 

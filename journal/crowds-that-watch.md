@@ -1,5 +1,7 @@
 # A crowd that watches must not slow those who buy
 
+Some of this describes `d0b1fbd1`, whose changes for speed [were not kept](work-that-was-not-kept.md).
+
 **Problem.** In 0.2.0, 10,000 buyers who watched their place in line took other writes' median from 4 ms to 91, though no place changed. Each distinct watch ran on the
 driver at every version, 150,000 turns a second, and was sent whole even if its answer was the same. A chart of 10,000 seats cost each buyer 189 kB/s.
 The target is 170,000 watching buyers on an 8-core node in 4 GiB, near writes under 10 ms, each change seen in 250 ms, and a twentieth of the chart's bytes.
@@ -79,3 +81,22 @@ Both removed what the profile had named, and the samples moved to the next funct
 Both were taken out. What could gain is fewer separate allocations for a connection, or fewer writes.
 
 A beat of 200 ms would save a quarter of the writes, but with the push it passes 250 ms even on an idle node. It was not tried.
+
+## What the time is made of
+
+The same command on a quiet host, at a later commit, with a log of late beats. One run each:
+
+| | The chart is seen: p50, p99, worst ms | Client threads, % busy | Near writes' p99 |
+|---|---|---|---|
+| As it is | 106, 194, **222** | 60 to 69 | 5.5 |
+| With 15 threads in the generator and not six, as below | 105, 194, **267** | 67 to 83 | 7.2 |
+| With the node's pushes 20 ms apart, which changed nothing, since each object has 50 too | 110, 202, **242** | 69 to 80 | 8.5 |
+| A beat of 100 ms | 87, 178, 272 | 99 | 6.8 |
+
+The median and the p99 are what the design gives: 5 ms to commit, up to 50 until the push and up to 150 until the beat. That leaves 45 ms for any hiccup. In the run of 267, beats were up to 147 ms late in the second when the load began
+and woke all 15,000 at once, and 72 in the next, which was measured. A socket's write is 40% of a client thread, and takes longer when it must wake an idle generator.
+
+A beat of 120 ms took 18 ms off the p99 with 4,100 buyers on one thread, filled that thread, and took writes' median from 2.8 ms to 4.5. Letting a late thread's beats slip, so that no connection misses one, gave a worst of 268 and 610 ms
+on a full thread against 264 and 266 without. Those runs were on a busy machine, and neither was kept. The commit "Try early refusals, bounded rounds and beats that slip, by variables" has both.
+
+What is left to gain is the push. A node that is a member of the hall's shard has its rows 50 ms before its watches do.

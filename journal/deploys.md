@@ -1,5 +1,7 @@
 # Deploying to a running cluster
 
+Some of this describes `d0b1fbd1`, whose changes for speed [were not kept](work-that-was-not-kept.md).
+
 ## The problem
 
 A change of one line took a rolling restart: four steps on each of 240 nodes, as root. The [sandbox](sandbox.md) can load an app in
@@ -78,3 +80,50 @@ among them kills of every node with one disk lost. No seat was sold twice, no ac
 - **Ending a trial can stop paid seats** whose rows have the trial's member, and nothing said so. The commands now list what the release lacks.
 - **Still open: a copy does not know its shard's deploy number.** In three of the four runs with faults, a watch on a node that had just restarted showed the owner's new answer, then its own copy's under the old release, and then the new one.
   Hiding copies while a node lacks a deploy would send every watch to its owner at every deploy. The sound fix is a number in each answer and each copy.
+
+## Deploying to 240 nodes
+
+With 240 nodes on one machine, a first deploy took 5.7 to 8.5 s, and near writes had a p99 of 200 to 370 ms during any. On a machine that was also busy, one failed: the files' owners shed the reads of 240 nodes.
+A profile of 30 nodes and their counters showed this:
+
+| Cost | Change |
+|---|---|
+| Every node read every file from its owner, in base64: 22 calls for the engine. They were snapshot reads, most of which were passed on, and their large answers were hedged | One holder in each region reads the object. The others get plain bytes from it, at the priority of bulk. Turns for each node fell from 22 to 5.5 for a first deploy, and from 5 to 1.2 for a later one |
+| Every node called the ledger when the command asked whether it had switched | It first gives its peers 0.4 s to tell it |
+| Each file was synced, with its folder, and the whole charter was written and synced | Files are checked by their hash, so they need no sync. The charter is [appended to](large-clusters.md#appending-to-the-charter) |
+| The engine's files were read and hashed twice for each deploy: 2.5 ms | Not while that engine is loaded |
+| The engine was rewritten just to find the name of its machine code: 48 ms, also at each start | The name is a hash of the module and of the rewriter's source |
+| The image's 2 MiB of free heap were copied, with a fault for each page | Only what was written is copied |
+| Loading (11 ms) and compiling (3.2 s on two threads) ran at a niceness of 5 | They run in the idle class while they get on there |
+
+The changes were not timed one by one. Together, on a quiet 32-core machine, with one run of each build (`292d6b5f` and `d0d3ee79`, which differ in other ways too):
+
+| 240 nodes | Before | After |
+|---|---|---|
+| The first deploy, with no load | 7.3 s | 3.1 s |
+| Each node's CPU time meanwhile, with its idling | 367 ms | 108 ms |
+| A later deploy | 1.6 and 1.7 s | 1.1 and 1.2 s |
+| Each node's CPU time meanwhile | 151 and 161 ms | 68 and 75 ms |
+
+[The manual](../docs/operations/releases.md#speed) has the run under load, in which **near writes still miss 10 ms**. All nodes load at one moment and switch at another, which fills a machine that they share: the generator itself ran 4 to 8 ms late.
+Staggering the loads would help only that case, and would slow every real deploy, so it was not built. Nor was compiling on more threads, which needs a new dependency.
+
+A node that has missed a deploy reads the objects itself, since calls wait for it and its holder may be frozen.
+
+### Against workerd
+
+CPU time of a hold in µs, summed over all server processes, on the same machine. `wrk` used 64 connections to one node of `one-room.json`, with one core for each node. These are the medians and ranges of three runs of 2 s, taken in turns.
+
+| | Rust, five copies | TypeScript, five copies | workerd, one copy |
+|---|---|---|---|
+| One object | 56 (56 to 72) | 88 (84 to 93) | 382 (378 to 393) |
+| 2,000 objects | 89 (73 to 101) | 136 (131 to 157) | 605 (515 to 775) |
+
+So TypeScript serves 4.3 and 4.4 times what workerd does for each core, and 64 and 65% of what Rust does. The targets were three times and 60%.
+
+### A deployer's limits
+
+A limit at each node would be multiplied by the nodes, so a tenant's hourly allowance is an object. That costs a deployer one more write before each upload and each change.
+The sandbox trusts the engine's modules, and a deployer could upload any. It can now use only those whose hashes the node knows, or that an admin has deployed for it. Burning fuel at each call would have stopped a made-up engine's recursion, but not its keeping state.
+
+The [outside checker](#what-an-outside-test-found) passed again in all three modes once files were spread by region, with 26,000 answers, 48 commands and 18 faults.

@@ -115,3 +115,19 @@ which is 400 ms of the network, before anything counts as standing.
 
 Two slow links cannot keep a node paused under A, since most must be late. The row with no loss was not taken: on a noisy machine two hiccups in a row would pass for a full network,
 and that turns off commits in three hops for 5 s. That is by reasoning. Answers stayed at about 3,180 a second of the 3,600 offered, and nothing is refused.
+
+## What the last leases are lost to
+
+On seeds 7 to 30, 19 now lose 1 to 19 leases. Each gap that was logged lasted 2 to 180 ms, and many ended with an answer to a heartbeat that had taken 600 ms or more. None rested on a short promise, which was my guess.
+
+| Of those 24 seeds | Seeds that lose any | The most lost |
+|---|---|---|
+| As it is | 19 | 19 |
+| Standing after 20 ms | 12 | 8 |
+| That, and growing after 5 | 12 | 23 |
+| Detours pause for 300 ms | 19 | 19 |
+| They and heartbeats pause for 150 | 21 | 29 |
+| Calls pause for 300 at least | 17 | 24 |
+| Renewals every 50 ms to all followers while congested | 14 | 28, and another story failed |
+
+None was kept. Only a bound on a node's packets *before* any is late could spare that first queue, and it would delay the opening of every sale on a network that has room.

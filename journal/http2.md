@@ -1,5 +1,7 @@
 # HTTP/2 by nghttp2
 
+Some of this describes `d0b1fbd1`, whose changes for speed [were not kept](work-that-was-not-kept.md).
+
 **Problem.** Client threads took [39 of a request's 90 µs](request-costs.md), and `h2`, hyper and tokio were 45% of that. The target was a third of the whole. **It is missed by far.**
 
 ## Options
@@ -64,6 +66,9 @@ A client thread at 25,000 requests/s, by `perf`:
 No function of ours has over 3%. The 3 to 6 µs of a bare HTTP/2 server are the first two rows in large batches. A third of the old cost would need our own protocol, and calls that bypass the `http` crate's types.
 The gateway is as flat, at about 12% of the driver, and was left alone.
 
+A later profile, at 10,000 requests/s, was as flat: the kernel 22%, nghttp2 with our callbacks 20%, routes and reply 17%, handlers with their reads 14%, and finding rows 11%. At 50,000 the threads take 36 µs a request, and at 25,000 they take 51.
+So a further request costs about 21 µs, and the rest is spent on small batches because there is time for it. A bare server's 3 to 6 µs and the handlers' 5 put the roofline near 10. Nothing was cut, since the largest function outside the kernel, Huffman decoding, has 4.5%.
+
 Over HTTP/1.1 a request has a packet of its own, and the kernel is half of the thread. hyper seemed to spend 5% on room for 1,000 headers, but only in builds with `lto = "off"`.
 Neither it nor the WebSocket was changed.
 
@@ -79,6 +84,7 @@ Neither it nor the WebSocket was changed.
 | Ends the connection for one name or value of over 64 KiB, and has no option for that | Drop all of a proxy's users, where 0.2.0 answered 431 | A head that spans frames is held, and such a string is replaced by one of 64 KiB |
 
 For the last we could have patched the library, and would then have had to carry a copy of it. The filter reads only frames' headers, unless a head is over 64 KiB.
+A second reader (a model) found no way to make it panic, loop or put the two ends' tables out of step. An unfinished head holds up to 256 KiB, which no share of memory counts.
 
 ## Fuzzing
 

@@ -1,5 +1,7 @@
 # Listing ids by their prefix
 
+Some of this describes `d0b1fbd1`, whose changes for speed [were not kept](work-that-was-not-kept.md).
+
 ## The problem
 
 `roost list` took no prefix and no server's token, so a sales report listed all 5,318 objects and used grep. The command asks each node itself, which an app's server cannot do.
@@ -17,7 +19,8 @@ A newborn leaves its registrar with no pointer. So a first round asks every shar
 
 ## How a gateway asks
 
-An `Operation` would have reused the gateway's retries, but would read disk on the thread that runs turns. So nodes got *errands*: a question and an answer between their tasks, on the links and beside the core. They take no detours round a cut link.
+An `Operation` would have reused the gateway's retries, but would read disk on the thread that runs turns. So nodes got *errands*: a question and an answer between their tasks, on the links and beside the core. They take none of the core's detours,
+so one cut link once stopped every listing at both its ends. Now a node that is silent for 500 ms is also asked through one that has answered.
 
 ## Times
 
@@ -33,4 +36,4 @@ An `Operation` would have reused the gateway's retries, but would read disk on t
 | `export`, and `export --plain` (2,000,010 lines) | 0.54 s, 0.53 s | 34 s, 28 s |
 | The console's view of a list of a million rows | | 0.06 s |
 
-The third row was the worst, so a prefix with no class now lists each class by pages too. The floor for a page is two round trips, 0.14 s. `roost get` refuses that list, as over 16 MiB. Nothing was timed on more than ten nodes.
+The third row was the worst, so a prefix with no class now lists each class by pages too. The floor for a page is two round trips, 0.14 s. `roost get` refused that list, as over 16 MiB in one answer. It now reads pages of one view, which the leader keeps for 30 s. Starting again whenever the version changed would never end on a busy object. Nothing was timed on more than ten nodes.

@@ -1,5 +1,7 @@
 # Lists, events and presence
 
+Some of this describes `d0b1fbd1`, whose changes for speed [were not kept](work-that-was-not-kept.md).
+
 **Problem.** A watch gives the latest answer, so a chat that watched its last posts could skip some, and only 19 of 100 quick changes were seen. "Ann is typing" cost a write to five disks.
 And no object could learn that a user had gone. All three had to keep a class's access rules, bound a slow reader's memory, and share the watches' fan-out.
 
@@ -13,7 +15,7 @@ The position lives in the client, so no reconnect, move or failover can lose or 
 | Option | Why not |
 |---|---|
 | A cursor for each watcher in the node | Each would run the method and be encoded by itself, and the client would still need a position to reconnect with |
-| A row that gives the list an identity | Every push would check it, old lists lack it, and a restore brings the same one back. A hash of the last entry passed shows a replaced list, unless that entry is equal |
+| A row that gives the list an identity | Every push would check it, old lists lack it, and a restore brings the same one back. A hash of the last entry passed seemed enough. [It was not](bugs/follower-misses-replaced-list.md) |
 
 ## Events
 
@@ -52,10 +54,39 @@ On `roost dev` on a shared machine, one run of each, with the reader one site fr
 | 2,000 join at once | 242 ms | 108 to 409 ms | |
 | The object hears that they have all left | 1.3 s | | |
 
-A crowd of followers or listeners was not measured. The simulator's random runs draw no events and no presence, since their gateway's half is outside the core. Stories and tests of real nodes cover them.
+The simulator's random runs draw no events and no presence, since their gateway's half is outside the core. Stories and tests of real nodes cover them.
+
+## Crowds
+
+Three runs of the example `time_live` at `58fa74c1`, with LTO, on a quiet 32-core machine whose host was busy in the third. Each member has its own connection to one node with eight cores. There are 20 posts or events of 80 B a second.
+The ranges cover both server-sent events and WebSocket, by the Rust client. HTTP/2 was like them for 10 and 1,000, in one run on a shared machine. Nothing was missed.
+
+| | 10 | 1,000 | 15,000 |
+|---|---|---|---|
+| A post's delay, median | 6 to 8 ms | 20 to 26 | 104 to 121 |
+| The same, p99 | 54 to 104 | 33 to 45 | 219 to 318 |
+| The node's cores | 0.1 | 0.4 to 0.6 | 2.6 to 3.5 |
+| An event's delay, median | 0.9 to 1.3 | 6 to 10 | 74 to 77 |
+| The same, p99 | 1.4 to 3.3 | 14 to 23 | 167 to 201 |
+| All have joined | 4 to 5 | 59 to 86 | 641 to 801 |
+| The object has heard all leave | 1.0 s | 1.1 s | 1.6 to 2.7 s |
+
+The largest crowd is served on a beat of 150 ms, so its median cannot be under 75. The smallest one's p99 is its slowest post. That looks like a wait for the 50 ms between pushes, but was not traced.
+With the nodes on four cores and the crowd on four more, 500 a second were too many for 15,000: followers fell seconds behind, and listeners missed 29%.
+
+The worst gap was in the TypeScript client, where a post cost a follower nine times what an event costs a listener. It sorted each answer into a canonical text, which is needed only if a version comes twice.
+And an id in hex, such as `3e123`, sent the whole answer down the slow path that keeps long numbers. In a profile those took 0.8 and 1.2 s. Now the first is done on demand, and the second only where a number can begin.
+
+| `npm run crowd`, 1,000 followers on one thread, three alternating runs | Before | After |
+|---|---|---|
+| CPU for each post and follower, µs | 816, 633, 913 | 222, 333, 295 |
+| Median delay, ms | 353, 248, 599 | 58, 83, 82 |
+
+The two were not timed apart. The client still parses all 64 entries of the list's end for each update. In one run with 15,000 on that thread, a post took 1.1 s at the median and an event 0.4 s, and all had joined in 7 s.
 
 ## What went wrong
 
 - A visitor was first named by its method and arguments alone. The method runs only for a visitor's first connection. So where it checked its caller itself, a second user could pass the same arguments and never be checked. A user's name is now part of the visitor's.
+- Only a class with an `on_leave` had the hidden method. A deploy that removed the last one left its visitors as failed timers, though their own method was still there. Every class has it now.
 - A watch that resumed from a version waited for ever, since topics and visits have none. They now ignore it.
 - A test heard a number twice or late, once, as an owner was killed. It had left a transient call in flight, which a gateway repeats and no key guards. That cause was reasoned and not traced. The test now takes its numbers from a write.

@@ -89,3 +89,9 @@ The first five rows ran in turn. The last is three rebuilds of one cluster, and 
 Against the first row **it is 2.7 times as quick, where the aim was three.** The receiver's driver is now busy for 1.5 of the 1.9 s, decoding pieces and packing their rows.
 
 One thread still gathers the rows, since a thread for each shard would leave twenty small tables. Ordinary checkpoints get no more threads, which would take cores from requests.
+
+## In turn, on a busy machine
+
+Two clusters took a million appends each, and then lost three nodes in turn, on 19 cores with a load of 60 to 110. 0.2.0 rebuilt 139 MiB in 5.9, 4.4 and 5.0 s. This build rebuilt 180 MiB in 4.8, 3.3 and 3.0 s, **only 1.2 to 1.7 times as quickly.**
+Others' median write took 84 to 145 ms and 12 to 22. On a quiet machine, by itself, this build took 2.1, 2.4 and 2.4 s for 268 MiB. The driver and the store's thread were each busy for 1.4 to 1.8 s of that, so both must gain.
+Of the driver's time, 43% installs rows, 25% reads and decodes pieces, and 10% logs them. Nothing was changed.

@@ -1,5 +1,7 @@
 # What separate machines showed
 
+Some of this describes `d0b1fbd1`, whose changes for speed [were not kept](work-that-was-not-kept.md).
+
 One machine and the simulator had passed everything. Each step up in real machines then found
 something that neither could, because in both a packet is free. All runs are the on-sale with four
 nodes a site on 8-core virtual machines, joined by user-space tunnels, and every answer checked. No
@@ -260,3 +262,40 @@ Three things changed at once, so we do not know what each gave, or whether six c
 - **The rough run's latencies are mostly the generator's.** It had one thread on each machine, took 149 µs a request, and was 6.2 s late at p99. That also spared the nodes the top of each rush. I should have given it three threads.
   From the moment of sending, near writes took 17 ms at p50 and 615 at p99.
 - The rough run was cut to 10 s to fit what we could spend, so no hold lapsed in it. No site was lost in either.
+
+## Questions for the seventh time
+
+1. Every trial of threads and rests on separate machines has been lost in their hosts' noise, which changes from one run to the next. If all nodes change variant together each second, within one run, which variants shorten the tail? Ten machines are the fewest with two metros.
+2. At 240 machines, the rough run has never had generators that kept up, no site has been lost, and far snapshot reads miss their copies. Is the rough load served on time, do orphans answer in 2 s, and does a higher limit on changed rows bring those reads home? Each depends on the whole world's writes or on its busiest objects, so no smaller bed shows it.
+3. Does an answer that needs any three of five syncs, and not the leader's, shorten the tail on five machines? Only separate machines stall apart from each other.
+
+## The seventh time
+
+The first and third questions have [their own entry](variants-by-the-second.md).
+
+**My cure for the late generators was wrong.** I had blamed their one sending thread. But they were late at quiet sites too, and took 149 µs a request where thirty take 55. Each drew the requests of the whole world, 2 million a second,
+to find its own, and on a starved machine that was more than a core could do. Three senders would have changed nothing. They now draw their first minute beforehand, and choose their threads by their own busiest second, where they had assumed an even share.
+
+**Then I lost the reports of a run on 240 machines.** It had the rough on-sale, and the smooth one with a site and a neighbour frozen. Both ended with no wrong answer, by their exit codes. But most machines' files were too large to fetch,
+and I gave the machines back without looking. No latency from it is known. The counters and profiles of 45 nodes did come back, and showed four things:
+
+- Far reads missed because [holders were out of memory](copies-in-memory.md), with the limit on changed rows already at four times its old value. So that guess was wrong too, or only half of it.
+- 5.8% of the average driver went on copying all that it knows of its peers into each parcel for a runner, and more on freeing that. It now sends only the peers that have changed. Five nodes have four peers, so no local profile had shown it.
+- In the rough run, 3.2% went on inserting hints, and 1.1% on ranking every relay of a link. A hint's place is now guessed from its hash, which took a cold lookup among 1.3 million from 0.7 to 1.0 µs to 0.3 or 0.4, but for one disturbed trial of three. A probe ranks only the relays that could win.
+- A gateway in a metro with a rush was offered 60,000 to 70,000 tries a second while it led 7,000 writes. It answered 40,000, and made only 40 rounds a second.
+
+Questions for the finished build: do thirty machines still hold both on-sales, and if so, what do 240 give when rough, smooth, with a site lost, and during a deploy?
+
+### The full size is worse
+
+Both beds ran a guided build of `ef26efe3`, whose profile was taken on an overloaded machine. [Benchmarks](../docs/benchmarks.md#many-machines) has the figures.
+
+On thirty, `846d9fd3` ran the same smooth seeds in turn, at 7.4 / 30 · 7.2 / 20 · 9.5 / 47 ms and 5,850 to 5,990 requests/s for each core. The new build served 5,830 to 5,840. **So all the work between them shows no gain there.**
+
+On 240, the smooth seed that had given 13 / 191 ms now left 1.0% without an answer. We cannot say how much is the machines and how much is ours, since the older build did not run on this set.
+
+- The set was slower: the floor took 6.3 / 35 ms, where it had taken 4.6 / 27.
+- Nearly all failures were `gateway_busy`. Most refusals came from three gateways in one metro, whose neighbours answered 30,000 requests/s each. That build had just begun to take 256 new requests a round, and recovered from a flood in 5 to 10 s, which `5ff7d738` then shortened. **It is the first suspect,** and the cure has not run on machines.
+- Holders now took mostly 250 to 700 MiB, and the copies' thread 30% of a core on average. Far snapshot reads were no quicker, but the overload hides what that change gave.
+- With a site and its nearest neighbour frozen, every orphaned cart was answered within 1.8 s. Near writes to the lost site's objects then went from a p99 of 30 ms to 5 to 7 s, and were at 2 to 3 s when the run ended. That is not traced.
+- The rough run passed the time limit that I had set, since drawing its requests took 100 s on the slowest machine. The run with deploys was cut off for the same lack of time.

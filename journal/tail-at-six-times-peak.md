@@ -1,11 +1,13 @@
 # The tail at six times a site's peak
 
+Some of this describes `d0b1fbd1`, whose changes for speed [were not kept](work-that-was-not-kept.md).
+
 **Problem.** At 50,000 requests/s a site, near writes had a p50 of 6.7 ms and a p99 of 24 to 38. The target is 10, and **it is still missed**.
 
 All figures are from one metro on a 32-core virtual machine, with five cores a node, 100,000 objects, eight codegen units, and runs of 6 s. Dots part runs, and only the rows of one table compare.
 Commit 4c55ab6b has most of the switches and `scripts/trial`, and 3decb92c has the rest.
 
-## It is the disk's work
+## It comes with checkpoints
 
 Two switches took work away, to see what it costs. One run of each, in a sitting whose host was often contended:
 
@@ -42,11 +44,72 @@ table of files at 64, 128, 256 and so on. A probe in C showed each doubling to t
 
 **Sleeps** left the shard threads waiting for a core as long as before. **Keeping written changes** was meant to spare all busy objects a read of the store in the same moment. It gave 3% more for each core in short runs, nothing in long ones, and takes up to a checkpoint's worth of memory.
 
+## It was the scheduler, and not the disk
+
+Single seconds still had a p99 of 30 to 60 ms. I suspected the disk's queue, zeros ahead of the log, page faults and a lock on [fresh rows](fresh-rows.md). Two runs on tmpfs, with huge pages, ruled the disk out: the p99 was **41 ms with checkpoints and 8.2 without**.
+
+So a probe noted every round of over 1.5 ms, and `perf` said what its thread did meanwhile. The commit "Try probes and switches for the store's tail" has both. A shard thread was mostly runnable and not running.
+It had left its core in `sched_yield`, which `parking_lot` calls on any contended lock, or at the end of its slice. The two waited for a core for 15 to 25% of the time between them, against 4% with no checkpoint.
+
+My reading is this. The kernel's scheduler runs only threads that have had no more than their share, so it must pick the idle-class thread now and then. Nothing takes the core back until the next tick, which is up to 4 ms later.
+A shard thread that is 70% busy cannot lose that much, and its queue grows. The cure is for **the store to give way itself**, after every 128 rows.
+
+Two of our own rules also took the store out of the idle class, just when the node was busiest:
+
+- **Starved** meant under a fifth of a core for 50 ms, and cost 5 s in the usual class. That covered about two fifths of the store's work. Now it is owed a tenth, and its spells begin at 20 ms and grow only if it starves again. They cover under 1%.
+- **Hurried** meant a checkpoint within 0.5 s of the last, or one that replaced a shard. Now it means that a copy brought the rows, or that twice the limit waits.
+
+All runs below have a warm-up of 12 s. The first sitting tried the idea with a signal every 0.15 ms, whose handler yields:
+
+| | Near writes' p99, ms | Shard threads wait, % |
+|---|---|---|
+| As it was | 24 · 19 | 15 · 16 |
+| The signal | 38 | 21 |
+| **The signal, and a lenient rule for starving** | 27 · 12.0 | 9 · 7 |
+| Locks that spin and never yield | 49 | 17 |
+| All three | 34 · 13.6 · 12.5 | 8 · 8 · 6 |
+| All three, with no idle class | 24 | 20 |
+| All three, and each thread pinned to a core | 17 | 4 |
+
+The signal lost to plain calls, though the two were never timed in one sitting. It would interrupt system calls on network file systems. The second sitting has what was kept, beside other changes to commits and turns:
+
+| | Near writes' p99, ms | Syncs of over 1.5 ms |
+|---|---|---|
+| **As built** | 13.5 · 27, 18 with a trace, and 20 on a contended host | 780 to 930 on a quiet one |
+| The store does not give way | 38 · 25 | 1,270 · 1,240 |
+| Hurried within 0.5 s, as before. No checkpoint met that | 19 | 1,160 |
+| Tables synced every 64 KiB, not 256 | 20 | 650 |
+| Slices of 20 ms for client and shard threads | 16 · 16 | 900 · 800 |
+| That, and 10 ms for the driver | 12.3 | 740 |
+| A slice of 0.1 ms for the kernel's writer | 12.5 · 13.0 | 380 · 220 |
+| The driver begins the log's writes itself, with no `ASYNC` | 16 · 10.8 | 240 · 180 |
+| **Each thread pinned to a core** | 10.1, and no second over 11 | 810 |
+| As built, on tmpfs | 20 | 520 |
+| As built, at 45,000 a site | 10.6 | 720 |
+| As built, at 40,000 | 10.2 · 12.6 · 111. The last had a sync of 147 ms | 380 to 520 |
+
+The p99 of a run is set by its worst second, so few of these rows differ beyond doubt. Most seconds are now at 10 to 13 ms.
+
+Pinning was not adopted. Two nodes that were not told of each other would share one core for their drivers, every thread that a pinned one starts inherits its core, and it gained nothing on separate machines at peak.
+Without `ASYNC` the driver can wait for a file system's journal, which this machine's lacks.
+
+## Smaller changes
+
+| Change | Gain |
+|---|---|
+| A client thread's cache of answers replaces one at a time. It used to free 4,000 at once | That freeing was about two fifths of the running time in read batches of over 1.5 ms. Not timed by itself |
+| A checkpoint copies its rows into an arena, and notes tombstones as it writes them, where it read its tables back | I expected 15% of its time. Profiles on a busy machine showed none |
+| A remembered scan is one allocation | Carts' scans of the store went from 2.6% of a node to 2.5%, which is within the noise |
+
+Two suspects were cleared. Freeing tables in slices of 512 or 128 KiB, or reusing their files, did not clearly help the syncs of a log beside them. And seconds in which a log grew by zeros had a p99 of 10 to 14 ms, like others.
+Checkpoints of 32 or 384 MiB were no cure either, though both were tried under the old rules.
+
 ## What is left
 
-- Single seconds still have a p99 of 30 to 60 ms, mostly at the owner. They come only in runs with checkpoints, and I did not find their cause.
-- A second reader (a model) found that the idle thread could hold a lock on [fresh rows](fresh-rows.md) for which a turn waits. It now takes those locks before it yields. That may be their cause, but it was not timed.
-- A log grows by writing zeros ahead of itself until its segments are reused, which is for the first two checkpoints of any rush. Keeping full-length segments on an idle node would avoid that, for some 300 MiB of disk. Not built.
+- Single seconds of 25 to 60 ms remain, one or two in six. They have no move and no urgent checkpoint. The last pinned run had none, so I suspect that two busy threads get queued on one core. But pinned runs under the old rule for hurrying had them too.
+- **Runs of 6 s flatter us too.** One of 36 s had a p99 of 32 ms and got worse as the store grew, on a host that was somewhat contended. With merges of six runs, and with dead rows left until they are half of the store, another had 17 and stayed level.
+  That was not adopted, since it gives space back later than we promise.
+- To clean a table, a merge looks each row up in the newer runs. In one profile that was 30% of the store's thread. A cursor on each would be cheaper.
 
 ## Requests for each core at peak
 

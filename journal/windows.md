@@ -118,3 +118,13 @@ A pause of the whole machine still looks like a slow turn, so it takes two withi
 ## A burst of answers cost their square (`e50445bf`)
 
 A busy gateway spent 57% of its time polling one socket's calls. Once tokio's budget of 128 is spent, each ready future of a `FuturesUnordered` is polled in vain and woken again. They are now polled outside the budget.
+
+## Messages that are passed on
+
+An object whose message made it send to a swamped one was made to call itself swamped, for half of the pause that was left, so that a ring could not keep one going. In the simulator, twice as many messages as a hall
+could handle came to it through twenty pairs of objects. Of 100 requests a second, 55 to 70 were accepted where the hall took 50, so the backlog still grew. It was taken out.
+
+A pause is for one receiver at one shard, and a relay that is used once a second outlasts any short one. A fresh relay for each order would never be known at all. The signal would have to name a method, and not an object.
+
+The same trial showed that **a lone sender is not slowed even with no relay.** Its messages wait in its own rows, and its next batch arrives when the receiver's queue is empty and no wait can be foreseen.
+A check in the middle of a batch cut the accepted requests to 63 a second, since the receiver never sees more than one batch. Only the limit of 100,000 unsent messages holds such a sender. The sender would have to judge by the age of its oldest.

@@ -50,3 +50,12 @@ Neither was kept.
 Dropping them safely needs a count of the living descendants of a turn, across shards, moves and exports. That was not tried.
 
 **Test.** `known_bug_effects_keep_their_keys_whatever_the_order_of_the_messages_that_led_to_them`, in `stories/repeated_effects.rs`.
+
+## A second look for one simple rule
+
+Names by arguments are right if the order is random, and names by position if it is not. So we looked for a way to tell which. Neither was built.
+
+| Way | Why it fails |
+|---|---|
+| Run the turn again, and see whether the order changes | Two messages come in the same order every other time. To be sure takes about 30 runs of every turn that sends two, and a wrong guess in either cluster changes keys. |
+| Note whether the turn made a `HashMap` | Any library may make one. A message that holds the time would then lose its key, which is right today. |

@@ -24,3 +24,11 @@ So it would only make the lateness shorter, and replace an operator's choice of 
 A pause that outlasts the followers' promises, which are 0.9 s at most, elects another leader. So unless they too are paused or cut apart, the hold is short by under a second.
 
 **Tests.** `known_bug_a_metro_that_was_paused_catches_up_with_another_that_ran_on`, `known_bug_the_time_is_late_if_every_member_that_kept_it_was_paused` and `known_bug_a_hold_that_a_leader_takes_as_it_resumes_loses_the_pause`.
+
+## A second look for one simple rule
+
+| Rule | Why it fails |
+|---|---|
+| Call the roll only if no peer has been heard lately | The clock that measures "lately" is the one that stood still. |
+| Call it only for the first turn after a wait for input | A pause can fall inside a batch. And a calm node waits before every turn, so it would pay in full. |
+| Once the pause shows, hold back the time of the objects that were just written | Their older holds become late by as much, and the client has been told an expiry that is early all the same. |
