@@ -14,7 +14,7 @@ so it could go nowhere. Now the later one is refused, and moves on.
 
 **Rejected.** The shards could pass the claim on among themselves. But each knows only its own confinements, so the claim would have to carry the list of those tried.
 
-**What stays.** A pinned object is left out if one with such a confinement came to its shard first, even one that could have gone elsewhere. Import into a cluster with as many nodes in that site as the old one had.
+**What stays.** A pinned object is left out if one with such a confinement came to its shard first, even one that could have gone elsewhere. That was [fixed later](import-leaves-out-pinned-and-confined.md).
 
 **Cost.** An object that fits nowhere is tried once for each of its sites, 200 ms apart. An unpinned object whose id has the same confinement here stays in that id's site.
 

@@ -1,4 +1,5 @@
-//! Reads a shard's confinements, for an operator who asks why a member is not replaced.
+//! Reads a shard's confinements, for an operator who asks why a member is not replaced, or whether
+//! an import would find a place for each object.
 
 use std::ops::Bound;
 
@@ -6,6 +7,7 @@ use bytes::Bytes;
 use roost_storage::{ShardView, Space};
 use roost_types::ids::{ObjectKey, SiteId};
 
+pub use crate::migration::{BACKED_UP_ELSEWHERE, Claim, NO_PLACE, has_room};
 use crate::rows::{CONFINEMENTS, Presence, RowsExt, decode};
 
 /// Each set of sites that objects in the shard are confined to, and how many are.

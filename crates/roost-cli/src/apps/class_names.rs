@@ -55,13 +55,24 @@ pub async fn take(remote: &mut Remote, tenant: &str, classes: &[String]) -> Resu
         changes::make(remote, tenant, step(&remote.config, tenant, classes, claim)).await?;
         verdict
     };
-    steps.await.with_context(|| {
-        format!(
-            "the nodes have a compiled-in `{}`. An app can take such a name only by an admin's command, with \
-             every node up, and while its tenant has no object of that class",
-            classes.join("` and `")
-        )
-    })
+    steps.await.with_context(|| rule_for(classes))
+}
+
+/// Fails if [`take`] would now, and changes nothing.
+pub async fn check(remote: &Remote, tenant: &str, classes: &[String]) -> Result<()> {
+    if classes.is_empty() {
+        return Ok(());
+    }
+    require_unused(remote, tenant, classes).await.with_context(|| rule_for(classes))?;
+    require_every_node(remote, tenant).await.with_context(|| rule_for(classes))
+}
+
+fn rule_for(classes: &[String]) -> String {
+    format!(
+        "the nodes have a compiled-in `{}`. An app can take such a name only by an admin's command, with \
+         every node up, and while its tenant has no object of that class",
+        classes.join("` and `")
+    )
 }
 
 /// For a tenant that has never had an object, and to which compiled-in classes are closed. Its deployers

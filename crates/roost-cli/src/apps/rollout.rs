@@ -52,22 +52,42 @@ impl Rollout<'_> {
         remote.config.require_tenant(tenant)
     }
 
+    /// Makes the checks of [`Self::carry_out`], and returns the configuration that it would leave.
+    pub async fn rehearse(&self, remote: &Remote) -> Result<ClusterConfig> {
+        let (description, _) = load_everywhere(remote, self.tenant, &self.bundle).await?;
+        let (contested, supposed) = self.suppose(&remote.config, &description)?;
+        class_names::check(remote, self.tenant, &contested).await?;
+        Ok(supposed)
+    }
+
     pub async fn carry_out(self, remote: &mut Remote) -> Result<RolledOut> {
         const UNCHANGED: &str = "nothing was changed";
 
+        let tenant = self.tenant;
         let (description, ready) =
-            load_everywhere(remote, self.tenant, &self.bundle).await.context(UNCHANGED)?;
-        let (tenant, classes) = (self.tenant, description.manifest.classes.keys());
-        let contested = class_names::contested(&remote.config, tenant, classes.map(String::as_str));
-        let mut supposed = remote.config.clone();
-        class_names::suppose_taken(&mut supposed, tenant, &contested)?;
-        self.change(&supposed, &description).context(UNCHANGED)?;
+            load_everywhere(remote, tenant, &self.bundle).await.context(UNCHANGED)?;
+        let (contested, _) = self.suppose(&remote.config, &description).context(UNCHANGED)?;
         class_names::take(remote, tenant, &contested).await.context("it was not deployed")?;
 
         let change = self.change(&remote.config, &description).context(UNCHANGED)?;
         let unknown = "it may or may not have been deployed: `roost releases` tells";
         changes::record(remote, tenant, change).await.context(unknown)?;
         Ok(RolledOut { absent: changes::nodes_behind(remote, tenant, ready).await, description })
+    }
+
+    /// The names that the release must take first, and `config` as it would be with the release.
+    fn suppose(
+        &self,
+        config: &ClusterConfig,
+        description: &Description,
+    ) -> Result<(Vec<String>, ClusterConfig)> {
+        let (tenant, classes) = (self.tenant, description.manifest.classes.keys());
+        let contested = class_names::contested(config, tenant, classes.map(String::as_str));
+        let mut supposed = config.clone();
+        class_names::suppose_taken(&mut supposed, tenant, &contested)?;
+        let change = self.change(&supposed, description)?;
+        supposed.apply(ConfigChange::App { tenant: tenant.into(), change })?;
+        Ok((contested, supposed))
     }
 
     /// Fails if the cluster would refuse it.

@@ -28,6 +28,17 @@ impl ExportedApp {
     pub fn has_class(&self, class: &str) -> bool {
         self.names.is_own(class)
     }
+
+    /// Whether the cluster has had its classes, and has a release if it has one.
+    pub fn is_in(&self, config: &ClusterConfig, tenant: &str) -> bool {
+        let has_had = |class| config.apps.get(tenant).is_some_and(|it| it.names.is_own(class));
+        self.shapes.class_names().all(has_had) && self.release_for(config, tenant).is_none()
+    }
+
+    /// `None` if the tenant has a release, which it then keeps.
+    fn release_for(&self, config: &ClusterConfig, tenant: &str) -> Option<&Files> {
+        self.files.as_ref().filter(|_| config.apps.get(tenant).is_none_or(|it| it.live.is_none()))
+    }
 }
 
 /// A partial export goes on without a release whose files are in the shards that it lacks.
@@ -86,32 +97,47 @@ pub fn check_compiled_in(
 }
 
 /// Deploys the file's release for each tenant that has none, and holds every other to the file's shapes.
+/// It changes no app unless all would be taken.
 pub async fn restore(remote: &mut Remote, apps: &ExportedApps, options: &Options) -> Result<()> {
-    for (tenant, ExportedApp { shapes, files, .. }) in apps {
-        // The file then has none of the tenant's objects, or it would have been refused.
-        if remote.config.require_tenant(tenant).is_err() {
-            continue;
-        }
-        Rollout::check_cluster(remote, tenant)?;
-        let has_none = remote.config.apps.get(tenant).is_none_or(|it| it.live.is_none());
+    let mut rollouts = Vec::new();
+    for (tenant, app) in apps {
+        let rollout = rehearse(remote, tenant, app).await;
+        rollouts.push(rollout.with_context(|| format!("cannot restore the app of `{tenant}`"))?);
+    }
+    for ((tenant, app), rollout) in apps.iter().zip(rollouts) {
         let mut deployed = None;
-        if let Some(files) = files.as_ref().filter(|_| has_none) {
-            let id = files.bundle().id();
+        if let Some(rollout) = rollout {
+            let id = rollout.bundle.id();
             if options.dry_run {
                 println!("Would deploy the release {id} for `{tenant}`.");
                 continue;
             }
-            let bundle = files.upload(remote, tenant).await?;
-            let rollout = Rollout { tenant, bundle, percent: 100, is_rollback: false };
             deployed = Some(rollout.carry_out(remote).await?);
             eprintln!("Deployed the release {id} for `{tenant}`.");
         }
-        admit(remote, tenant, shapes.clone(), options).await?;
+        admit(remote, tenant, app.shapes.clone(), options).await?;
         if let Some(lacks) = deployed.and_then(|it| it.lacks(remote, tenant)) {
             eprintln!("{lacks}");
         }
     }
     Ok(())
+}
+
+/// Only loading a release shows what it stores, so even a dry run uploads its files.
+async fn rehearse<'a>(
+    remote: &Remote,
+    tenant: &'a str,
+    app: &ExportedApp,
+) -> Result<Option<Rollout<'a>>> {
+    Rollout::check_cluster(remote, tenant)?;
+    let (mut supposed, mut rollout) = (remote.config.clone(), None);
+    if let Some(files) = app.release_for(&remote.config, tenant) {
+        let bundle = files.upload(remote, tenant).await?;
+        let rollout = rollout.insert(Rollout { tenant, bundle, percent: 100, is_rollback: false });
+        supposed = rollout.rehearse(remote).await?;
+    }
+    shapes_change(remote, supposed, tenant, app.shapes.clone()).await?;
+    Ok(rollout)
 }
 
 /// Fails if the tenant's release would misread the file. Later releases are then held to it too.
@@ -121,16 +147,33 @@ pub async fn admit(
     shapes: ShapeRecord,
     options: &Options,
 ) -> Result<()> {
-    let ours = remote.config.apps.get(tenant).map(|it| it.shapes.clone()).unwrap_or_default();
+    let contested = class_names::contested(&remote.config, tenant, shapes.class_names());
+    let change = shapes_change(remote, remote.config.clone(), tenant, shapes).await?;
+    let Some(change) = change.filter(|_| !options.dry_run) else { return Ok(()) };
+    class_names::take(remote, tenant, &contested).await?;
+    remote.propose(change).await
+}
+
+/// The change that adds the shapes to `config`, unless it has them. Fails if that would be refused.
+async fn shapes_change(
+    remote: &Remote,
+    mut config: ClusterConfig,
+    tenant: &str,
+    shapes: ShapeRecord,
+) -> Result<Option<ConfigChange>> {
+    let ours = config.apps.get(tenant).map(|it| it.shapes.clone()).unwrap_or_default();
     let mut with_the_file = ours.clone();
     if let Err(misfit) = with_the_file.import(&shapes) {
         bail!("{misfit}. To retire what only the file has, import it with `--retire NAME`");
     }
-    if options.dry_run || with_the_file == ours {
-        return Ok(());
+    if with_the_file == ours {
+        return Ok(None);
     }
-    let contested = class_names::contested(&remote.config, tenant, shapes.class_names());
-    class_names::take(remote, tenant, &contested).await?;
+    let contested = class_names::contested(&config, tenant, shapes.class_names());
+    class_names::check(remote, tenant, &contested).await?;
+    class_names::suppose_taken(&mut config, tenant, &contested)?;
     let change = AppChange::Import(shapes.into());
-    remote.propose(ConfigChange::App { tenant: tenant.into(), change }).await
+    let change = ConfigChange::App { tenant: tenant.into(), change };
+    config.apply(change.clone())?;
+    Ok(Some(change))
 }

@@ -1,7 +1,6 @@
 //! The export file: a header line, a line for each record, and a last line with a count and a
 //! checksum. A file that was cut short or damaged is refused by its line.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read, Seek, Write};
 use std::time::{Duration, UNIX_EPOCH};
@@ -19,6 +18,7 @@ use roost_sdk::shape::ShapeRecord;
 use serde::{Deserialize, Serialize};
 
 use super::apps::ExportedApps;
+use super::contents::Contents;
 use crate::operator::hex;
 use crate::status::Outage;
 
@@ -106,8 +106,8 @@ impl Header {
         Ok(Timestamp(0) + time.duration_since(UNIX_EPOCH)?)
     }
 
-    /// The same for every copy of the file, however its lines end.
-    pub fn file_id(&self) -> FileId {
+    /// All exports of one time from a continuous backup have the same, whatever their filters.
+    pub fn cut_id(&self) -> FileId {
         let name = format!("{} {} {}", self.cluster, self.began, self.cut.unwrap_or_default().0);
         let digest = digest::digest(&SHA256, name.as_bytes());
         FileId(u64::from_be_bytes(*digest.as_ref().first_chunk().expect("it has 32 bytes")))
@@ -190,16 +190,6 @@ impl<W: Write> RecordWriter for Writer<W> {
     }
 }
 
-/// What the records of a file are of.
-#[derive(Default)]
-pub struct Contents {
-    pub objects: u64,
-    pub tenants: BTreeSet<String>,
-    classes: BTreeSet<String>,
-    pub tenant_classes: BTreeSet<(String, String)>,
-    pub has_work: bool,
-}
-
 pub struct Reader<R> {
     input: R,
     line: usize,
@@ -244,12 +234,9 @@ impl<R: BufRead> Reader<R> {
     pub fn verify(mut self) -> Result<Contents> {
         let mut contents = Contents::default();
         while let Some(record) = self.next()? {
-            contents.has_work = contents.has_work || record.has_work();
-            contents.tenant_classes.insert((record.name.tenant.clone(), record.name.class.clone()));
-            contents.tenants.insert(record.name.tenant);
-            contents.classes.insert(record.name.class);
+            contents.add(record);
         }
-        Ok(Contents { objects: self.tally.objects, ..contents })
+        Ok(contents)
     }
 
     /// `None` only once the whole file has proved sound.

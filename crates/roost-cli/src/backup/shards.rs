@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_client::{Client, Method};
-use roost_core::ids::{NodeId, ShardId};
+use roost_core::ids::{NodeId, ShardId, SiteId};
 use roost_core::owner::backup::{CutAnswer, CutStatus, Epoch, Order, Query};
 use roost_core::time::Timestamp;
+use roost_node::admin::confinements;
 use roost_node::admin::cuts::{OrderDone, Packed, Reading};
 use tokio::sync::Mutex;
 
@@ -91,6 +92,17 @@ impl Shards {
         self.ask_members(shard, async |client| {
             let Packed(answer) = client.request(Method::POST, READ_PATH, &reading).await?;
             Ok(answer)
+        })
+        .await
+    }
+
+    /// Each set of sites that objects of the shard are confined to.
+    pub async fn confinements(&self, shard: ShardId) -> Result<BTreeSet<Vec<SiteId>>> {
+        let query = confinements::Query { shard, with_names: false, after: None };
+        self.ask_members(shard, async |client| {
+            let page: confinements::Page =
+                client.request(Method::POST, "/v1/admin/confinements", &query).await?;
+            Ok(page.confinements.into_iter().map(|it| it.sites).collect())
         })
         .await
     }

@@ -4,13 +4,22 @@ use roost_client::Method;
 use serde_json::{Value, json};
 
 use crate::backup::sealed;
+use crate::continuous::{moment, until_backed_up};
 use crate::harness::{Cluster, get, put};
+use crate::unfinished_imports::begin_import;
 
 const NEW_YORK: [&str; 5] = ["nyc1", "nyc2", "nyc3", "nyc4", "nyc5"];
 
-/// Imports a register under each index, with the members of the change at that index.
 async fn import_registers(changes: &[Value]) -> Cluster {
     let cluster = Cluster::dev().await;
+    let file = file_of_registers(&cluster, changes).await;
+    cluster.roost(&["import", &file, "--dry-run"]).await.ok();
+    cluster.roost(&["import", &file]).await.ok();
+    cluster
+}
+
+/// It has a register under each index, with the members of the change at that index.
+async fn file_of_registers(cluster: &Cluster, changes: &[Value]) -> String {
     put(&cluster.client("nyc1-0"), "r", 7).await;
     let export = cluster.roost(&["export", "-"]).await.ok();
     cluster.client("nyc1-0").object("register", "r").delete().await.unwrap();
@@ -25,8 +34,7 @@ async fn import_registers(changes: &[Value]) -> Cluster {
     let file = cluster.dir().join("file").display().to_string();
     std::fs::write(&file, sealed(header, &Vec::from_iter(records.iter().map(String::as_str))))
         .unwrap();
-    cluster.roost(&["import", &file]).await.ok();
-    cluster
+    file
 }
 
 async fn assert_confined(cluster: &Cluster, id: &str, sites: [&str; 5]) -> Value {
@@ -90,4 +98,79 @@ async fn a_page_that_is_sent_again_widens_no_confinement_and_moves_no_pin() {
     assert_confined(&cluster, "confined", NEW_YORK).await;
     let report = cluster.roost(&["inspect", "register", "pinned", "--json"]).await.json();
     assert!(report["pinned"] == true && report["site"] == "nyc1", "{report}");
+}
+
+/// No two of these share five sites, so each needs a shard of its own.
+fn with_fifth_site(fifth: &str) -> [&str; 5] {
+    ["nyc1", "nyc2", "nyc3", "nyc4", fifth]
+}
+
+fn pinned_within(sites: [&str; 5]) -> Value {
+    json!({"site": "nyc1", "pinned": true, "confined_to": sites})
+}
+
+// Those of the first kind would take all four of the site's shards.
+#[tokio::test]
+async fn objects_that_are_pinned_to_one_site_and_fit_no_one_shard_get_different_shards() {
+    let sites = |index: usize| with_fifth_site(if index < 24 { "nyc5" } else { "lon1" });
+    let changes = Vec::from_iter((0..32).map(|index| pinned_within(sites(index))));
+    let cluster = import_registers(&changes).await;
+    for index in 0..32 {
+        let report = assert_confined(&cluster, &index.to_string(), sites(index)).await;
+        assert!(report["pinned"] == true && report["site"] == "nyc1", "{report}");
+    }
+}
+
+#[tokio::test]
+async fn a_dry_run_names_just_the_objects_that_the_real_run_leaves_out() {
+    let cluster = Cluster::dev().await;
+    let client = cluster.client("nyc1-0");
+    let mut changes = vec![
+        json!({}),
+        json!({}),
+        json!({"site": "mars", "pinned": true}),
+        json!({"confined_to": ["nyc1", "nyc2", "nyc3", "nyc4", "mars"]}),
+        json!({"confined_to": NEW_YORK}),
+        json!({"rows": [["Pw==", ""]]}),
+    ];
+    // That is one more than the site has shards.
+    changes
+        .extend(["lon1", "lon2", "lon3", "lon4", "nyc5"].map(with_fifth_site).map(pinned_within));
+    let file = file_of_registers(&cluster, &changes).await;
+    begin_import(&client, &file).await;
+    put(&client, "1", "in use").await;
+    let london = "lon1,lon2,lon3,lon4,lon5";
+    cluster.roost(&["move", "register", "4", "lon1", "--confine", london]).await.ok();
+
+    for line in [&["import", &file, "--dry-run"][..], &["import", &file]] {
+        assert!(get(&client, "0").await.is_null());
+        let error = cluster.roost(line).await.error();
+        let is_named = |index: &usize| error.contains(&format!("register/{index}:"));
+        let left_out = Vec::from_iter((0..changes.len()).filter(is_named));
+        assert_eq!(left_out, [1, 2, 3, 4, 5, 10], "{error}");
+    }
+}
+
+#[tokio::test]
+async fn no_import_brings_a_confinement_that_would_stop_the_backup() {
+    let (cluster, store) = (Cluster::dev().await, tempfile::tempdir().unwrap());
+    let client = cluster.client("nyc1-0");
+    let file = file_of_registers(&cluster, &[json!({"confined_to": NEW_YORK}), json!({})]).await;
+    cluster.roost(&["backup", "start", store.path().to_str().unwrap()]).await.ok();
+    until_backed_up(&cluster, &moment().await).await;
+    for line in [&["import", &file, "--dry-run"][..], &["import", &file]] {
+        let error = cluster.roost(line).await.error();
+        assert!(error.contains("nothing was imported") && error.contains("--also"), "{error}");
+    }
+
+    // So the owner answers a command that began before the backup did.
+    let text = std::fs::read_to_string(&file).unwrap();
+    let record: Value = serde_json::from_str(text.lines().nth(1).unwrap()).unwrap();
+    let body = json!([1, [[record, {"run": 1, "index": 0}]]]);
+    let outcome: Value = client.request(Method::PUT, "/v1/admin/import", &body).await.unwrap();
+    assert!(outcome.to_string().contains("continuous backup"), "{outcome}");
+
+    cluster.roost(&["import", &file, "--place-anywhere"]).await.ok();
+    assert_eq!(get(&client, "0").await, 7);
+    until_backed_up(&cluster, &moment().await).await;
 }

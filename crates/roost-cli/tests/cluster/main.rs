@@ -18,6 +18,7 @@ mod few_descriptors;
 mod format_1;
 mod full_and_hung_disks;
 mod import_one;
+mod import_parts;
 mod import_places;
 mod import_reruns;
 mod joining;

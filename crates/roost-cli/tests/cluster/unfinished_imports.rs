@@ -9,8 +9,8 @@ use serde_json::{Value, json};
 use crate::backup::sealed;
 use crate::harness::{Cluster, ROOST, get, put, until};
 
-/// Leaves the ledger as a run does that found the cluster fresh and was killed at once. So a fault
-/// that follows meets the next run as it sends objects, and not as it looks for ones in use.
+/// Leaves the ledger as a run of release 0.3.0 does that found the cluster fresh and was killed at once.
+/// So a fault that follows meets the next run as it sends objects, and not as it looks for ones in use.
 pub async fn begin_import(admin: &Client, file: &str) {
     let text = std::fs::read_to_string(file).unwrap();
     let header: Value = serde_json::from_str(text.lines().next().unwrap()).unwrap();
@@ -18,7 +18,9 @@ pub async fn begin_import(admin: &Client, file: &str) {
     let name = format!("{source} {began} {}", header["cut"]);
     let digest = ring::digest::digest(&ring::digest::SHA256, name.as_bytes());
     let id = u64::from_be_bytes(*digest.as_ref().first_chunk().unwrap());
-    let change = json!({"begin_import": {"id": id, "began": began, "tenants": ["default"]}});
+    let class = &header["only_class"];
+    let file = json!({"id": id, "began": began, "tenants": ["default"], "only_class": class});
+    let change = json!({"begin_import": file});
     until("no node's own change overtakes it", async || {
         let config: ClusterConfig =
             admin.request(Method::GET, "/v1/admin/charter/agreed", &()).await.unwrap();

@@ -86,6 +86,10 @@ impl ClusterConfig {
         })
     }
 
+    pub fn has_begun_import(&self, file: &ImportedFile) -> bool {
+        self.has_made(&ConfigChange::BeginImport(file.clone()))
+    }
+
     /// If so, another run of the file brings nothing in.
     pub fn has_imported_all_of(&self, file: FileId) -> bool {
         self.has_made(&ConfigChange::EndImport { file, outcome: ImportOutcome::AllIn })

@@ -3,13 +3,17 @@
 //! A shard takes such an object only if all its members lie within them, and while it has the
 //! object, repair may pick new members only there.
 
+use roost_sdk::runtime::Failure;
 use roost_types::cluster::ClusterMap;
 use roost_types::codec;
 use roost_types::ids::{ShardId, SiteId};
 
 use crate::object::Object;
-use crate::rows::{CONFINEMENTS, RowsExt, decode};
+use crate::rows::{CONFINEMENTS, RowsExt, SHIPPING, StoreSites, decode};
 use crate::txn::Txn;
+
+pub const BACKED_UP_ELSEWHERE: &str = "the continuous backup would copy it out of those sites; see \
+                                       `--site` and `--also` of `roost backup start`";
 
 /// Whether the members that a shard would choose all lie within `sites`. Empty allows any.
 pub fn would_lie_within(map: &ClusterMap, shard: ShardId, sites: &[SiteId]) -> bool {
@@ -19,6 +23,15 @@ pub fn would_lie_within(map: &ClusterMap, shard: ShardId, sites: &[SiteId]) -> b
 
 pub(super) fn lies_within(txn: &Txn<'_>, sites: &[SiteId]) -> bool {
     sites.is_empty() || txn.log().member_sites(txn.cx).iter().all(|site| sites.contains(site))
+}
+
+/// Every order that confines an object must pass this. A shard ships nothing while it has an object
+/// that its store may not hold, and no later time can then be restored.
+pub(super) fn check_backup(txn: &Txn<'_>, sites: &[SiteId]) -> Result<(), Failure> {
+    match StoreSites::in_space(&txn.space(&SHIPPING)).is_none_or(|it| it.respect(sites)) {
+        true => Ok(()),
+        false => Err(Failure::refused("no_place", BACKED_UP_ELSEWHERE)),
+    }
 }
 
 pub fn set_confinement(txn: &mut Txn<'_>, object: &mut Object, sites: Vec<SiteId>) {

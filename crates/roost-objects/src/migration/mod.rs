@@ -29,8 +29,8 @@ use roost_types::time::Instant;
 
 pub use self::birth::BirthHints;
 pub use self::budget::MigrationBudget;
-pub use self::claim::ClaimPlaced;
-pub use self::confinement::{publish_confinement, set_confinement};
+pub use self::claim::{Claim, ClaimPlaced, NO_PLACE, has_room};
+pub use self::confinement::{BACKED_UP_ELSEWHERE, publish_confinement, set_confinement};
 pub use self::handoff::PastMove;
 use self::handoff::RecentMisses;
 pub use self::newborns::NewbornStep;

@@ -10,19 +10,16 @@ use roost_types::request::{Delivery, Location, Operation, Placement, Problem, Ve
 use roost_types::time::age;
 
 use super::birth::SET_UP_TIME;
-use super::confinement::{lies_within, set_confinement, would_lie_within};
+use super::confinement::{check_backup, lies_within, set_confinement, would_lie_within};
 use super::{Destination, Migrations, site_on_time};
 use crate::gates::HeldOutput;
 use crate::messages::{ChannelRecord, MoveReason};
 use crate::object::{Life, Object};
 use crate::placement::{Advice, Evidence, Hysteresis, Situation};
-use crate::rows::{SHIPPING, StoreSites};
 
 const MAX_ORDERS: usize = 16;
 const NO_PLACE: &str = "an object's five copies lie in its site and the four nearest, which must \
                         exist and be within its confinement";
-const BACKED_UP_ELSEWHERE: &str = "the continuous backup would copy it out of those sites; see \
-                                   `--site` and `--also` of `roost backup start`";
 
 /// The object's shard in `site`, if the site exists and the shard lies within `confined_to`.
 pub fn shard_in(
@@ -242,12 +239,7 @@ impl Migrations<'_, '_> {
             placement.confine.unwrap_or_else(|| object.header.confined_to.clone());
         confined_to.sort_unstable();
         confined_to.dedup();
-        if !confined_to.is_empty()
-            && let Some(stores) = StoreSites::in_space(&self.txn.space(&SHIPPING))
-            && !stores.respect(&confined_to)
-        {
-            return Err(Failure::refused("no_place", BACKED_UP_ELSEWHERE));
-        }
+        check_backup(self.txn, &confined_to)?;
         let (map, here) = (&self.txn.cx.map, self.txn.site());
         let shard_for = |site| shard_in(map, site, &object.key, &confined_to);
         let pinned = placement.pin.unwrap_or(object.header.pinned);

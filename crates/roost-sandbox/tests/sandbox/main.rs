@@ -6,6 +6,7 @@ mod containment;
 mod deployment;
 mod deploys;
 mod effects;
+mod imports;
 mod parity;
 mod rust_seats;
 mod support;

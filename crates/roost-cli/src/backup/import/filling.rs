@@ -11,9 +11,9 @@ use anyhow::{Context, Result, ensure};
 use roost_core::owner::backup::FileId;
 use roost_node::admin::backup::Record;
 use roost_node::admin::catalog::Name;
-use xxhash_rust::xxh3::xxh3_128;
 
-use crate::backup::format::{Contents, Header, Partial, Reader};
+use crate::backup::contents::{Contents, digest};
+use crate::backup::format::{Header, Partial, Reader};
 use crate::backup::put_back::Timers;
 use crate::output::{print, printable};
 
@@ -55,7 +55,7 @@ impl Filling {
             if choice.takes(&record) {
                 taken += u64::from(record.page.last);
                 has_work |= record.has_work();
-                contents.tenants.insert(record.name.tenant);
+                contents.add(record);
             } else if record.page.first && choice.lacks(&record.name) {
                 // It was deleted since, or else it had moved to a missing shard.
                 print(&format_args!("Not restored: {}\n", printable(&record.name.to_string())))?;
@@ -66,14 +66,13 @@ impl Filling {
             "its messages and effects cannot be restored. To import its data without them, add \
              `--timers then` for its timers, or `--timers now` for none"
         );
-        contents.objects += taken;
         eprintln!("{taken} objects of the missing shards go back to {}.", header.began);
         Ok(Self { header, file, choice, keeps_timers: timers == Some(Timers::Then) })
     }
 
     /// An import can be resumed only with the same two files.
     pub fn joint_id(&self, partial: FileId) -> FileId {
-        FileId(partial.0 ^ self.header.file_id().0.rotate_left(1))
+        FileId(partial.0 ^ self.header.cut_id().0.rotate_left(1))
     }
 
     pub fn records(&self) -> Result<impl Iterator<Item = Result<Record>>> {
@@ -99,9 +98,4 @@ impl Choice {
         let sites = &self.partial.missing.sites;
         record.site.as_ref().is_some_and(|site| sites.contains(site)) && self.lacks(&record.name)
     }
-}
-
-/// Tenants and classes have no slash, so the text is as unique as the name.
-fn digest(name: &Name) -> u128 {
-    xxh3_128(name.to_string().as_bytes())
 }

@@ -5,6 +5,7 @@
 //! `fresh`, and an object that is named by `only` goes back into a live cluster as data alone.
 
 mod filling;
+mod forecast;
 mod fresh;
 mod only;
 mod sending;

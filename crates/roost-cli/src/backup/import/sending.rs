@@ -17,12 +17,16 @@ use roost_node::admin::backup::{Imported, Record};
 use roost_node::admin::catalog::Name;
 
 use crate::backup::BATCHES_AT_ONCE;
+use crate::backup::contents::Contents;
 use crate::backup::progress::Progress;
 use crate::backup::spool::Spool;
 use crate::operator::random_bytes;
 use crate::remote::{Gateways, Remote};
 
-const BATCH_BYTES: usize = 256 << 10;
+pub const PLACE_ANYWHERE: &str =
+    "; to restore it without its pin and confinement, add `--place-anywhere`";
+
+pub const BATCH_BYTES: usize = 256 << 10;
 /// Bounds the batches that are still filling, however many nodes there are.
 const WAITING_BYTES: usize = 32 << 20;
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -72,6 +76,10 @@ fn aim_at_next_site((record, number): &mut Numbered, tried: &mut BTreeMap<Name, 
     true
 }
 
+fn new_run() -> Result<PageNumber> {
+    Ok(PageNumber { run: u64::from_le_bytes(random_bytes()?), index: 0 })
+}
+
 fn has_no_place(outcome: &Imported) -> bool {
     outcome.is_refused_as("no_place") || outcome.is_refused_as("no_such_site")
 }
@@ -98,8 +106,18 @@ impl<'a> Sending<'a> {
         }
     }
 
-    pub async fn run(self, records: impl Iterator<Item = Result<Record>>) -> Result<Tally> {
-        let first_page = PageNumber { run: u64::from_le_bytes(random_bytes()?), index: 0 };
+    pub async fn run(
+        self,
+        contents: &Contents,
+        records: impl Iterator<Item = Result<Record>>,
+    ) -> Result<Tally> {
+        // Otherwise the objects of one confinement could take every shard that another might have.
+        if contents.first_confined().len() > 1 {
+            for claim in contents.first_confined() {
+                self.reserve_shard(claim.clone()).await?;
+            }
+        }
+        let first_page = new_run()?;
         self.all(records.map(|record| Ok((record?, first_page)))).await?;
 
         let (is_partial, mut waiting) = (self.lacks_an_object.get(), 0);
@@ -115,6 +133,34 @@ impl<'a> Sending<'a> {
             format!("Imported {imported} objects, beside {existing} from an earlier run,");
         self.progress.into_inner().finish(&summary);
         Ok(Tally { left_out: self.left_out.get(), waiting })
+    }
+
+    /// Has a shard take the claim's confinement on, without waiting for its members to change. Any
+    /// refusal comes again with the object itself.
+    async fn reserve_shard(&self, claim: Record) -> Result<()> {
+        let (node, mut sites_tried) = (self.registrar(&claim)?, BTreeMap::new());
+        let mut sent = [(claim, new_run()?)];
+        loop {
+            let outcomes = self.send_once(node, &sent).await?;
+            let is_refused = outcomes.iter().any(|it| it.is_refused_as("no_place"));
+            if !is_refused || !aim_at_next_site(&mut sent[0], &mut sites_tried) {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Has the owners check the records, and store none. Each goes as a later page of a run that
+    /// never began, which is the last thing that an owner refuses a page for.
+    pub async fn probe(&self, mut records: Vec<Record>) -> Result<Vec<(Name, Imported)>> {
+        let (node, number) = (self.registrar(&records[0])?, new_run()?);
+        records.iter_mut().for_each(|record| record.page.first = false);
+        let outcomes =
+            self.send(node, records.into_iter().map(|it| (it, number)).collect()).await?;
+        let verdict = |((record, _), outcome): (Numbered, Imported)| {
+            let has_passed = outcome.is_refused_as("import_lapsed");
+            (record.name, if has_passed { Imported::Done } else { outcome })
+        };
+        Ok(outcomes.into_iter().map(verdict).collect())
     }
 
     async fn all(&self, mut records: impl Iterator<Item = Result<Numbered>>) -> Result<()> {
@@ -195,11 +241,7 @@ impl<'a> Sending<'a> {
         let mut ended = Vec::new();
         let (began, mut sites_tried) = (Instant::now(), BTreeMap::new());
         while !records.is_empty() {
-            let outcomes: Vec<Imported> = self
-                .gateways
-                .near(node)?
-                .request(Method::PUT, "/v1/admin/import", &(self.file, &records))
-                .await?;
+            let outcomes = self.send_once(node, &records).await?;
             for (mut sent, outcome) in std::mem::take(&mut records).into_iter().zip(outcomes) {
                 match outcome {
                     Imported::Failed { retryable: true, .. } if began.elapsed() < PATIENCE => {
@@ -221,6 +263,11 @@ impl<'a> Sending<'a> {
             }
         }
         Ok(ended)
+    }
+
+    async fn send_once(&self, node: NodeId, records: &[Numbered]) -> Result<Vec<Imported>> {
+        let gateway = self.gateways.near(node)?;
+        Ok(gateway.request(Method::PUT, "/v1/admin/import", &(self.file, records)).await?)
     }
 
     /// Says whether the record is worth sending again.
@@ -256,9 +303,7 @@ impl<'a> Sending<'a> {
             // Stopping here would leave every object that waits for its last page unavailable.
             Imported::Failed { ref detail, is_claimed, .. } => {
                 self.lacks_an_object.update(|lacks| lacks || !is_claimed);
-                let advice =
-                    "; to restore it without its pin and confinement, add `--place-anywhere`";
-                let advice = if has_no_place(&outcome) { advice } else { "" };
+                let advice = if has_no_place(&outcome) { PLACE_ANYWHERE } else { "" };
                 eprintln!("cannot import {}: {detail}{advice}", record.name);
                 self.left_out.update(|count| count + 1);
             }

@@ -1,25 +1,30 @@
 //! Restores a whole export into a fresh cluster. It can be run again until it succeeds, and succeeds
 //! only if every object of the file is in.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufReader, Seek};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use roost_core::ids::{ClusterId, Version};
-use roost_core::owner::backup::{Order, floor_for_restore, wait_for_restore};
+use roost_core::owner::backup::{FileId, Order, floor_for_restore, wait_for_restore};
+use roost_core::owner::confined::BACKED_UP_ELSEWHERE;
 use roost_node::admin::backup::Record;
-use roost_node::config::{ImportOutcome, ImportedFile};
+use roost_node::config::{ClusterConfig, ImportOutcome, ImportedFile};
 
 use super::filling::Filling;
-use super::sending::{Sending, Tally};
+use super::forecast::Forecast;
+use super::sending::{PLACE_ANYWHERE, Sending, Tally};
 use super::{Args, fresh};
-use crate::backup::apps;
-use crate::backup::format::{Contents, Header, Reader};
-use crate::backup::put_back::Timers;
+use crate::backup::apps::{self, ExportedApps};
+use crate::backup::contents::Contents;
+use crate::backup::format::{Header, Reader};
+use crate::backup::put_back::{Options, Timers};
 use crate::backup::shards::Shards;
 use crate::backup::{is_pipe, open_input, shapes};
-use crate::output::cannot_use_temp_dir;
+use crate::output::{cannot_use_temp_dir, printable};
+use crate::remote::Remote;
 
 const NOTHING_IMPORTED: &str = "nothing was imported";
 
@@ -40,24 +45,18 @@ pub async fn import(args: &Args) -> Result<()> {
             .with_context(|| format!("cannot fill from {}", path.display()))
     };
     let filling = args.fill_from.as_deref().map(open_filling).transpose()?;
-    let id = filling.as_ref().map_or(header.file_id(), |it| it.joint_id(header.file_id()));
+    let cut = filling.as_ref().map_or(header.cut_id(), |it| it.joint_id(header.cut_id()));
     let mut remote = super::connect(&args.target).await?;
-    if remote.config.has_imported_all_of(id) {
-        eprintln!(
-            "All of this file has been imported here before, so nothing has changed. To put one \
-             object's data back, add `--only CLASS/ID`."
-        );
-        return Ok(());
+    let file = identify(&remote.config, cut, &header, &contents, args.all_classes);
+    let options = &apps::retire_in(&mut header.apps, options);
+    if remote.config.has_imported_all_of(file.id) {
+        return finish_imported(&mut remote, header.apps, options).await;
     }
-    apps::check_compiled_in(&remote, &header.apps, &contents.tenant_classes)
+    require_tenants(&remote.config, contents.tenants.iter().chain(header.apps.keys()))
+        .and_then(|()| apps::check_compiled_in(&remote, &header.apps, &contents.tenant_classes))
+        .and_then(|()| check_timers(&header, &contents, &file, args))
+        .and_then(|()| check_backup(&remote.config, &contents, args))
         .context(NOTHING_IMPORTED)?;
-    let file = ImportedFile {
-        id,
-        began: header.began.clone(),
-        only_class: only_class(&header, &contents, &remote.config.shapes, args)
-            .context(NOTHING_IMPORTED)?,
-        tenants: contents.tenants,
-    };
     let clearance =
         fresh::require(&remote, &file, args.abandon_unfinished).await.context(NOTHING_IMPORTED)?;
     if header.cut.is_none() {
@@ -70,18 +69,16 @@ pub async fn import(args: &Args) -> Result<()> {
             partial.missing
         );
     }
-    let options = &apps::retire_in(&mut header.apps, options);
-    // The cluster's record of shapes only grows, so this covers an earlier export's data too.
-    shapes::admit(&mut remote, header.shapes.clone(), options).await.context(NOTHING_IMPORTED)?;
-    apps::restore(&mut remote, &header.apps, options).await.context(NOTHING_IMPORTED)?;
-    if options.dry_run {
-        println!("Would import {} objects as of {}.", contents.objects, header.began);
-        return Ok(());
-    }
     let mut shards = Shards::find(remote).await?;
-    raise_version_floor(&shards, &header).await.context(NOTHING_IMPORTED)?;
+    // The cluster's record of shapes only grows, so this covers an earlier export's data too.
     let remote = &mut shards.remote;
-    fresh::begin(remote, &file, clearance).await.context(NOTHING_IMPORTED)?;
+    shapes::admit(remote, header.shapes.clone(), options).await.context(NOTHING_IMPORTED)?;
+    apps::restore(remote, &header.apps, options).await.context(NOTHING_IMPORTED)?;
+    let floor = version_floor(&shards, &header).await.context(NOTHING_IMPORTED)?;
+    if !options.dry_run {
+        shards.order(Order::RaiseFloor(floor)).await.context(NOTHING_IMPORTED)?;
+        fresh::begin(&mut shards.remote, &file, clearance).await.context(NOTHING_IMPORTED)?;
+    }
 
     let prepare = |record: Result<Record>| {
         let mut record = record?.coming_from(ClusterId::of(&header.cluster));
@@ -92,8 +89,15 @@ pub async fn import(args: &Args) -> Result<()> {
     };
     let earlier = filling.as_ref().map(Filling::records).transpose()?;
     let records = Reader::records_of(&input)?.chain(earlier.into_iter().flatten()).map(prepare);
-    let sending = Sending::new(remote, file.id, contents.objects, args.place_anywhere);
-    let Tally { left_out, waiting } = sending.run(records).await.context(
+    let sending = Sending::new(&shards.remote, file.id, contents.objects, args.place_anywhere);
+    if options.dry_run {
+        let forecast = Forecast::new(&shards, args.place_anywhere);
+        let takes_all = forecast.run(&sending, &contents, records).await?;
+        ensure!(takes_all, "the objects above would be left out; remove the causes first");
+        println!("Would import {} objects as of {}.", contents.objects, header.began);
+        return Ok(());
+    }
+    let Tally { left_out, waiting } = sending.run(&contents, records).await.context(
         "the import stopped part of the way; run it again with the very same export, since another \
          one needs a fresh cluster",
     )?;
@@ -104,7 +108,7 @@ pub async fn import(args: &Args) -> Result<()> {
          timers, messages or effects are unavailable"
     );
     ensure!(left_out == 0, advice);
-    let ending = fresh::end(remote, &file, ImportOutcome::AllIn);
+    let ending = fresh::end(&mut shards.remote, &file, ImportOutcome::AllIn);
     ending.await.context("cannot record that the import has ended; run it again")
 }
 
@@ -125,21 +129,93 @@ pub fn open_checked(path: &Path) -> Result<(Header, File, Contents)> {
     Ok((header, file, contents))
 }
 
-/// The file's class, if it has only one and so is not all of a cut. Its work is then left out, which
-/// the operator must have shown to know.
-fn only_class(
+/// The file as the cluster's ledger knows it, or will.
+fn identify(
+    config: &ClusterConfig,
+    cut: FileId,
     header: &Header,
     contents: &Contents,
-    ours: &roost_sdk::shape::ShapeRecord,
+    has_all_classes: bool,
+) -> ImportedFile {
+    let suspected = header.suspected_only_class(contents, &config.shapes);
+    let file = |id, suspected: Option<&String>| ImportedFile {
+        id,
+        began: header.began.clone(),
+        only_class: header.only_class.as_ref().or(suspected).cloned(),
+        tenants: contents.tenants.clone(),
+    };
+    // Up to release 0.3.0 a file was known by its cut alone, and so are the receipts of its objects.
+    // A file of format 1 still is, since the keys of its effects come from that id.
+    let goes_by_cut = header.cut.is_none()
+        || [suspected, None].into_iter().any(|it| config.has_begun_import(&file(cut, it)));
+    let id = if goes_by_cut { cut } else { contents.id_within(cut, header.only_class.is_some()) };
+    file(id, suspected.filter(|_| !has_all_classes))
+}
+
+/// Files with the same objects, or with none, may have different apps. And release 0.3.0 passed over
+/// the app of a tenant that the cluster lacked.
+async fn finish_imported(
+    remote: &mut Remote,
+    mut apps: ExportedApps,
+    options: &Options,
+) -> Result<()> {
+    apps.retain(|tenant, app| !app.is_in(&remote.config, tenant));
+    if apps.is_empty() {
+        eprintln!(
+            "All of this file has been imported here before, so nothing has changed. To put one \
+             object's data back, add `--only CLASS/ID`."
+        );
+        return Ok(());
+    }
+    eprintln!("This file's objects have been imported here before, but not all of its apps.");
+    require_tenants(&remote.config, apps.keys())?;
+    apps::restore(remote, &apps, options).await
+}
+
+/// An export has no tenant's quotas or keys, so an import adds no tenant.
+fn require_tenants<'a>(
+    config: &ClusterConfig,
+    tenants: impl Iterator<Item = &'a String>,
+) -> Result<()> {
+    let missing = BTreeSet::from_iter(tenants.filter(|it| config.require_tenant(it).is_err()));
+    let names = Vec::from_iter(missing.into_iter().map(|it| printable(it)));
+    ensure!(
+        names.is_empty(),
+        "the file has objects or apps of tenants that this cluster lacks: {}. Add each with `roost \
+         tenant set NAME` first",
+        names.join(", ")
+    );
+    Ok(())
+}
+
+/// The owners would refuse such objects too, but only after the others were in.
+fn check_backup(config: &ClusterConfig, contents: &Contents, args: &Args) -> Result<()> {
+    let Some(plan) = config.backup().plan.filter(|_| !args.place_anywhere) else { return Ok(()) };
+    for Record { name, confined_to, .. } in contents.first_confined() {
+        let sites = Vec::from_iter(confined_to.iter().filter_map(|it| config.map.site_named(it)));
+        ensure!(
+            plan.sites().respect(&sites),
+            "{}, and {BACKED_UP_ELSEWHERE}{PLACE_ANYWHERE}",
+            printable(&format!("{name} is confined to {}", confined_to.join(",")))
+        );
+    }
+    Ok(())
+}
+
+/// A file of one class is not all of a cut. Its work is left out, which the operator must have shown
+/// to know.
+fn check_timers(
+    header: &Header,
+    contents: &Contents,
+    file: &ImportedFile,
     args: &Args,
-) -> Result<Option<String>> {
-    let suspected = header.suspected_only_class(contents, ours).filter(|_| !args.all_classes);
-    let Some(class) = header.only_class.as_ref().or(suspected) else {
+) -> Result<()> {
+    let Some(class) = &file.only_class else {
         ensure!(
             args.options.timers != Some(Timers::Now) || args.fill_from.is_some(),
             "a whole export is restored with its timers, so leave `--timers now` out"
         );
-        return Ok(None);
+        return Ok(());
     };
     if contents.has_work && args.options.timers.is_none() {
         let rule = "the messages and effects in it cannot be restored. To import its data without \
@@ -152,16 +228,14 @@ fn only_class(
             ),
         }
     }
-    Ok(Some(class.clone()))
+    Ok(())
 }
 
-async fn raise_version_floor(shards: &Shards, header: &Header) -> Result<()> {
+async fn version_floor(shards: &Shards, header: &Header) -> Result<Version> {
     let (statuses, now) = shards.report().await?;
     let known = statuses.iter().map(|it| it.version_floor).fold(header.version_floor, Version::max);
     let wait = wait_for_restore(known, header.time()?, now);
     tokio::time::sleep(wait).await;
     let floor = floor_for_restore(known, header.time()?, now + wait);
-    let floor =
-        floor.context("versions would pass 2^53; check the clocks and the file's header")?;
-    shards.order(Order::RaiseFloor(floor)).await.map(drop)
+    floor.context("versions would pass 2^53; check the clocks and the file's header")
 }
