@@ -23,11 +23,15 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{AppChange, BackupChange, ImportOutcome, ImportedFile, TenantApp, files};
 
 /// Format 1 had no shapes.
-const FORMAT: u16 = 4;
+const FORMAT: u16 = 5;
 
-/// The last release reads only format 3, and can return until the upgrade is finished.
+/// An earlier release reads no format past its own, and can return until the upgrade is finished.
 fn format_for(map: &ClusterMap) -> u16 {
-    if map.wire_6_in_force() { FORMAT } else { 3 }
+    match map.wire_version {
+        ..=5 => 3,
+        6 => 4,
+        _ => FORMAT,
+    }
 }
 
 /// Always exists. It is the only tenant where tokens are off.
