@@ -56,8 +56,8 @@ async fn serve(runner: Runner, place: usize, edge: Edge) -> Result<Response, Pro
 }
 
 fn checked_body(edge: &Edge, expected: &'static Type) -> Result<Data, Problem> {
-    // Read as `Json`, the body waits if it has the name of any member that this build lacks.
-    let body = serde_json::to_value(edge.body::<Json>()?).expect("it has been parsed once");
+    let body = edge.body_declared::<Json>(Some(expected))?;
+    let body = serde_json::to_value(body).expect("it has been parsed once");
     expected.check_value(body, Bounds::Enforced).map_err(|error| edge.unfit_body(error))
 }
 
@@ -137,7 +137,7 @@ pub fn call(js: &mut Js, [method, id, args, options, ..]: Arguments) -> Result<V
     operations
         .count_sent(to.id.len() + call.args.len() + options.key.as_ref().map_or(0, String::len))?;
 
-    let mut call = scope.edge()?.call_untyped::<Json>(to, call);
+    let mut call = scope.edge()?.call_untyped::<Json>(to, call).returning(&method.returns);
     if options.trusted {
         call = call.trusted();
     }

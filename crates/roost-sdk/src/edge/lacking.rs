@@ -1,18 +1,79 @@
 //! Finds a member that this build lacks, in a body or a result that an edge handler reads.
 //!
 //! Those are not stored, so their types need no schema. Each member with a lacking one's name counts,
-//! unless the type proves that it reads it, by refusing the value once that member is spoilt.
+//! unless the type proves that it reads it, by refusing the value once that member is spoilt. A type
+//! that is declared at run time has a schema, which says so with no need for a proof.
+
+use std::collections::BTreeSet;
 
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
-use crate::shape::Gaps;
+use crate::shape::{Declared, Gaps, Names, Place, Shape};
 
 /// Each proof reads the whole value again. Past this, a member counts without one.
 const MAX_BYTES_READ: usize = 4 << 20;
 
+#[derive(Default)]
+pub struct Sighting<'a> {
+    /// The path of a member that the type would drop.
+    pub dropped: Option<&'a str>,
+    /// The names of those in a part that the type lets be any JSON.
+    pub untyped: BTreeSet<String>,
+}
+
+/// In a value that is read as the `declared` type, or else as `T`.
+pub fn search<'a, T: DeserializeOwned>(
+    gaps: &'a Gaps,
+    json: &[u8],
+    declared: Option<&'static dyn Declared>,
+) -> Sighting<'a> {
+    let mut seen = Sighting::default();
+    let Some(declared) = declared else {
+        return Sighting { dropped: find_in::<T>(gaps, json), ..seen };
+    };
+    // Working the shape out takes longer than this first look.
+    if let Some(path) = find_in::<Value>(gaps, json) {
+        match serde_json::from_slice(json) {
+            Ok(value) => seen.add(gaps, &value, &Place::at_root(&declared.shape())),
+            Err(_) => seen.dropped = Some(path),
+        }
+    }
+    seen
+}
+
+impl<'a> Sighting<'a> {
+    fn add(&mut self, gaps: &'a Gaps, value: &Value, place: &Place) {
+        match value {
+            Value::Array(items) => {
+                let place = place.item();
+                items.iter().for_each(|item| self.add(gaps, item, &place));
+            }
+            Value::Object(members) => {
+                let place = place.of_members(members);
+                for (name, member) in members {
+                    match gaps.lacking_input(name, member) {
+                        Some(path) if !place.surely_reads(name) => self.dropped = Some(path),
+                        Some(_) if place.may_be_anything(name) => {
+                            self.untyped.insert(name.clone());
+                        }
+                        _ => {}
+                    }
+                    self.add(gaps, member, &place.member(name));
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+/// In a body that the handler may read in any way. Returns the member's path.
+pub fn find_in_untyped<'a>(names: &'a Names, body: &[u8]) -> Option<&'a str> {
+    names.find(body, &Shape::Unknown)
+}
+
 /// Returns the member's path.
-pub fn find_in<'a, T: DeserializeOwned>(gaps: &'a Gaps, json: &[u8]) -> Option<&'a str> {
+fn find_in<'a, T: DeserializeOwned>(gaps: &'a Gaps, json: &[u8]) -> Option<&'a str> {
     if !gaps.lacks_any_input() {
         return None;
     }

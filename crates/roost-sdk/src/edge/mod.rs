@@ -1,6 +1,7 @@
 //! Edge handlers: stateless async code behind HTTP routes, run in the caller's site. They may
 //! wait, and they reach state only by calling objects.
 
+mod guard;
 mod lacking;
 mod problem;
 mod router;
@@ -8,7 +9,7 @@ mod visitor_keys;
 mod writes;
 
 use std::net::{IpAddr, Ipv4Addr};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
@@ -17,6 +18,7 @@ use http::{HeaderMap, HeaderValue, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use guard::WriteGuard;
 pub use problem::Problem;
 pub use router::Route;
 pub(crate) use router::{Audience, Router};
@@ -24,7 +26,7 @@ use visitor_keys::AllowedKeys;
 
 use crate::call::to_json;
 use crate::runtime::{self, Address};
-use crate::shape::Gaps;
+use crate::shape::{Declared, Gaps};
 use crate::{Call, Caller, Class};
 
 pub type Response = http::Response<Bytes>;
@@ -78,12 +80,8 @@ pub struct Edge {
     arrival: Arrival,
     caller: Option<Caller>,
     objects: Arc<dyn Objects>,
-    met: MetMember,
+    guard: Arc<WriteGuard>,
 }
-
-/// Why the handler makes no more writes, once a result has met a member that this build or its
-/// object's lacks. The handler might store that result without the member.
-type MetMember = Arc<OnceLock<String>>;
 
 /// Ends the result of a turn that read a row without one of its members. It is still the same JSON
 /// to every client and every release, and no other result ends so.
@@ -129,11 +127,23 @@ impl Edge {
 
     /// The request's body, read as JSON. A compressed one is refused.
     pub fn body<T: DeserializeOwned>(&self) -> Result<T, Problem> {
+        self.body_declared(None)
+    }
+
+    /// The same, for a caller that goes on to read it as the `declared` type.
+    #[doc(hidden)]
+    pub fn body_declared<T: DeserializeOwned>(
+        &self,
+        declared: Option<&'static dyn Declared>,
+    ) -> Result<T, Problem> {
         require_unencoded(self.request.headers())?;
         let gaps = self.objects.gaps();
-        if let Some(path) = lacking::find_in::<T>(&gaps, self.request.body()) {
+        let seen = lacking::search::<T>(&gaps, self.request.body(), declared);
+        if let Some(path) = seen.dropped {
             return Err(Problem::old_build(Gaps::failure_at(path)));
         }
+        self.guard.add_untyped(seen.untyped);
+        self.guard.on_body_typed();
         serde_json::from_slice(self.request.body()).map_err(|error| {
             if error.is_data() {
                 self.unfit_body(error)
@@ -177,13 +187,14 @@ impl Edge {
     pub fn call_untyped<R>(&self, to: Address, call: runtime::Call) -> EdgeCall<R> {
         EdgeCall {
             objects: Arc::clone(&self.objects),
-            met: Arc::clone(&self.met),
+            guard: Arc::clone(&self.guard),
             to,
             call,
             caller: self.caller.clone(),
             idempotency_key: None,
             allowed_keys: AllowedKeys::of(self.caller(), self.request.headers()),
             snapshot: false,
+            declared: None,
             result: std::marker::PhantomData,
         }
     }
@@ -192,13 +203,14 @@ impl Edge {
 #[must_use = "a call is sent when it is awaited"]
 pub struct EdgeCall<R> {
     objects: Arc<dyn Objects>,
-    met: MetMember,
+    guard: Arc<WriteGuard>,
     to: Address,
     call: runtime::Call,
     caller: Option<Caller>,
     idempotency_key: Option<String>,
     allowed_keys: AllowedKeys,
     snapshot: bool,
+    declared: Option<&'static dyn Declared>,
     result: std::marker::PhantomData<fn() -> R>,
 }
 
@@ -221,6 +233,12 @@ impl<R> EdgeCall<R> {
     pub fn snapshot(self) -> Self {
         Self { snapshot: true, ..self }
     }
+
+    /// For a caller that goes on to read the result as this type.
+    #[doc(hidden)]
+    pub fn returning(self, declared: &'static dyn Declared) -> Self {
+        Self { declared: Some(declared), ..self }
+    }
 }
 
 impl<R: DeserializeOwned> IntoFuture for EdgeCall<R> {
@@ -229,7 +247,16 @@ impl<R: DeserializeOwned> IntoFuture for EdgeCall<R> {
 
     fn into_future(self) -> Self::IntoFuture {
         let Self {
-            objects, met, to, call, caller, idempotency_key, allowed_keys, snapshot, ..
+            objects,
+            guard,
+            to,
+            call,
+            caller,
+            idempotency_key,
+            allowed_keys,
+            snapshot,
+            declared,
+            ..
         } = self;
         Box::pin(async move {
             let caller = caller.ok_or_else(Problem::no_token)?;
@@ -237,16 +264,17 @@ impl<R: DeserializeOwned> IntoFuture for EdgeCall<R> {
             if let Some(key) = call.idempotency_key.as_deref().filter(|_| objects.writes(&call)) {
                 allowed_keys.check(key)?;
             }
-            if let Some(why) = met.get().filter(|_| objects.writes(&call)) {
-                return Err(Problem::old_build(why));
+            let objection = guard.objection_to(&call, &objects.gaps());
+            if let Some(problem) = objection.filter(|_| objects.writes(&call)) {
+                return Err(problem);
             }
             let (result, gaps) = (objects.call(call).await?, objects.gaps());
-            if let Some(path) = lacking::find_in::<R>(&gaps, &result) {
-                met.get_or_init(|| Gaps::failure_at(path).to_string());
+            let seen = lacking::search::<R>(&gaps, &result, declared);
+            guard.add_untyped(seen.untyped);
+            if let Some(path) = seen.dropped {
+                guard.bar(Gaps::failure_at(path));
             } else if result.ends_with(PARTIAL_MARK) {
-                met.get_or_init(|| {
-                    "a result came from a row with a member that its build lacks".into()
-                });
+                guard.bar("a result came from a row with a member that its build lacks");
             }
             serde_json::from_slice(&result).map_err(|error| match gaps.is_behind() {
                 true => {

@@ -14,6 +14,7 @@ use percent_encoding::percent_decode_str;
 use schemars::JsonSchema;
 use serde_json::Value;
 
+use super::guard::WriteGuard;
 use super::writes::CountedWrites;
 use super::{Edge, Objects, Problem, Response};
 use crate::class::{SchemaFn, schema_of};
@@ -141,9 +142,9 @@ impl Router {
         }
         let writes = Arc::new(CountedWrites::new(objects, &request));
         let objects = writes.clone();
-        let (path_parameters, met) = Default::default();
+        let (path_parameters, guard) = (Vec::new(), WriteGuard::new(request.body().clone()).into());
         let arrival = request.extensions_mut().remove().unwrap_or_default();
-        let found = self.find(Edge { request, path_parameters, arrival, caller, objects, met });
+        let found = self.find(Edge { request, path_parameters, arrival, caller, objects, guard });
         let handled = AssertUnwindSafe(async move {
             let (handler, edge) = found?;
             handler(edge).await

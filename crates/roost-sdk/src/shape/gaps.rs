@@ -12,7 +12,7 @@ use serde_json::Value;
 
 use super::details::method_path;
 use super::facts::Lack;
-use super::place::{Place, as_word, without};
+use super::place::{Place, without};
 use super::returns::Returns;
 use super::{Shape, Stray, Views, is_inside};
 use crate::runtime::{Call, Failure};
@@ -46,6 +46,8 @@ pub struct Gaps {
     anywhere: Names,
     /// The arguments that this build's methods lack, which an edge handler may take from a body.
     arguments: Names,
+    /// By the path of a method: its arguments that this build lacks, and the members of the others.
+    carried: BTreeMap<String, Names>,
     /// By the path of each method whose arguments are not the newest build's.
     newer_arguments: BTreeMap<String, NewerArguments>,
     /// The paths of members that rows have held, and that no record shows.
@@ -112,6 +114,10 @@ impl Gaps {
         &self.anywhere
     }
 
+    pub(crate) fn carried_by(&self, class: &str, method: &str) -> Option<&Names> {
+        (!self.carried.is_empty()).then(|| self.carried.get(&method_path(class, method)))?
+    }
+
     pub(crate) fn stored_in(&self, class: &str) -> Option<&Names> {
         self.stored.get(class)
     }
@@ -172,18 +178,21 @@ impl Gaps {
         }
         self.lacking.insert(lack.path.clone());
         self.anywhere.add(lack);
+        if let Some((method, _)) = lack.path.split_once("().").filter(|_| class.is_none()) {
+            self.carried.entry(format!("{method}()")).or_default().add(lack);
+        }
         class.inspect(|&class| self.stored.entry(class.into()).or_default().add(lack));
     }
 
     pub(super) fn add_arguments(&mut self, method: String, newer: NewerArguments) {
         for name in &newer.added {
             let path = format!("{method}.{name}");
-            self.arguments.add(&Lack {
-                path,
-                name: name.clone(),
-                way: String::new(),
-                null_counts: false,
-            });
+            if !self.retired.contains(&path) {
+                let lack =
+                    Lack { path, name: name.clone(), way: String::new(), null_counts: false };
+                self.arguments.add(&lack);
+                self.carried.entry(method.clone()).or_default().add(&lack);
+            }
         }
         if newer.may_have_other_types || !newer.added.is_empty() {
             self.newer_arguments.insert(method, newer);
@@ -206,6 +215,10 @@ impl Names {
 
     pub fn has(&self, name: &str) -> bool {
         self.0.contains_key(name)
+    }
+
+    pub fn path_of(&self, name: &str) -> Option<&str> {
+        self.0.get(name).map(|lack| &lack.path[..])
     }
 
     pub fn null_counts(&self, name: &str) -> bool {
@@ -257,7 +270,7 @@ impl Names {
                 items.iter().find_map(|item| self.find_at(item, &place))
             }
             Value::Object(members) => {
-                let place = place.of_object(|name| members.get(name).map(as_word));
+                let place = place.of_members(members);
                 members.iter().find_map(|(name, value)| {
                     let lack = self.0.get(name).filter(|it| it.null_counts || !value.is_null());
                     match lack {

@@ -35,7 +35,7 @@ pub use self::declared::Declared;
 pub use self::details::Description;
 pub use self::gaps::Gaps;
 pub(crate) use self::gaps::Names;
-pub(crate) use self::place::without_denied;
+pub(crate) use self::place::{Place, without_denied};
 pub use self::record::{Misfit, ShapeRecord};
 pub(crate) use self::schema::shape_of;
 pub(crate) use self::strays::Stray;

@@ -1,6 +1,6 @@
 //! Follows a shape down through a value, to tell which of the value's members the type reads.
 
-use serde_json::Value;
+use serde_json::{Map, Value};
 
 use super::{Shape, member_named, text};
 
@@ -36,8 +36,9 @@ impl<'a> Place<'a> {
         }))
     }
 
-    /// Leaves the candidates that could read an object, given the object's member of each name.
-    pub fn of_object(&self, member: impl Fn(&str) -> Option<Option<String>>) -> Self {
+    /// Leaves the candidates that could read an object, given the text of the object's member of each
+    /// name, if that is a string.
+    fn of_object(&self, member: impl Fn(&str) -> Option<Option<String>>) -> Self {
         let could_read = |shape: &&Shape| match shape {
             Shape::Struct(members) => members.iter().all(|(name, it)| match &it.shape {
                 Shape::Word(tag) => member(name).flatten().as_ref() == Some(tag),
@@ -52,6 +53,10 @@ impl<'a> Place<'a> {
         Self { root: self.root, candidates }
     }
 
+    pub fn of_members(&self, members: &Map<String, Value>) -> Self {
+        self.of_object(|name| members.get(name).map(|it| it.as_str().map(String::from)))
+    }
+
     pub fn member(&self, name: &str) -> Self {
         self.with(self.candidates.iter().filter_map(|&shape| match shape {
             Shape::Struct(members) => Some(&member_named(members, name)?.1.shape),
@@ -64,6 +69,12 @@ impl<'a> Place<'a> {
     pub fn surely_reads(&self, name: &str) -> bool {
         !self.candidates.is_empty()
             && self.candidates.iter().all(|it| reads(it, name) == Some(true))
+    }
+
+    /// Whether the shape lets the member be there without saying what it is.
+    pub fn may_be_anything(&self, name: &str) -> bool {
+        let is_listed = self.candidates.iter().all(|it| matches!(it, Shape::Struct(_)));
+        !is_listed && self.member(name).candidates.contains(&&Shape::Any)
     }
 
     fn surely_lacks(&self, name: &str) -> bool {
@@ -94,11 +105,6 @@ fn add_recursive_parts<'a>(shape: &'a Shape, candidates: &mut Vec<&'a Shape>) {
         }
     }
     shape.parts().into_iter().for_each(|part| add_recursive_parts(part, candidates));
-}
-
-/// What [`Place::of_object`] asks of a member: its text, if it is a string.
-pub fn as_word(member: &Value) -> Option<String> {
-    member.as_str().map(String::from)
 }
 
 /// The text without the member that a type with `deny_unknown_fields` has objected to, if it has.
