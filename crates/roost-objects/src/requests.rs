@@ -44,7 +44,7 @@ impl Owner<'_> {
         let (arrived, delivery) = self.state.input.dequeue(&mut object.waiting)?;
         let (key, began) = (KeyRow::of(&delivery.request), self.txn.cx.now.instant);
         self.tell_if_behind(delivery.reply_to.gateway, Some(began - arrived));
-        let deploy = object.release.as_ref().map_or(DeployNumber::NONE, |it| it.deploy);
+        let deploy = object.code.release().map_or(DeployNumber::NONE, |it| it.deploy);
         let mut serving =
             Box::new(Serving { delivery, key, arrived, began, reads_version: None, deploy });
         self.lift_if_empty(object);
@@ -69,7 +69,7 @@ impl Owner<'_> {
         let caller = request.unscoped_caller().unwrap_or_else(|| request.caller.clone());
         // Even a read writes if it has rows to migrate.
         let is_current =
-            object.header.schema.is_some() && object.header.schema == object.class_schema;
+            object.header.schema.is_some() && object.header.schema == object.code.schema();
         serving.reads_version =
             (is_current && !request.operation.writes()).then_some(object.header.version);
         Some(self.start_turn(object, call.clone(), caller, TurnCause::Request(serving), rows))
@@ -84,6 +84,10 @@ impl Owner<'_> {
                 self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::DiskFull));
             }
             Operation::Import(..) => self.serve_import(object, serving),
+            // Only the class can say whether the rows' schema fits.
+            Operation::Replace(_) if object.code.is_held_back() => {
+                self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild));
+            }
             Operation::Replace(_) => self.serve_replacement(object, serving),
             // Only an import places an object in Roost's own name.
             Operation::Place(order)

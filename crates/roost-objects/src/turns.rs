@@ -199,7 +199,7 @@ impl Owner<'_> {
                     Life::Here | Life::Left(_) => None,
                 },
             }),
-            release: object.release.clone(),
+            release: object.code.release_for_turn(),
             ticket,
         }
     }
@@ -343,7 +343,7 @@ impl Owner<'_> {
             self.erase(object);
         }
         if fills || object.header.schema.is_some() {
-            object.header.schema = object.class_schema;
+            object.header.schema = object.code.schema();
         }
         let mut promise = None;
         if sends || !timers.is_empty() {

@@ -62,6 +62,12 @@ pub trait Classes: Send + Sync {
         crate::limits::DEFAULT_EFFECT_TIMEOUT
     }
 
+    /// The longest `expire_after` that an earlier deploy has given the object since it was `written`.
+    /// [`Duration::MAX`] is for ever.
+    fn longest_span_since(&self, _class: &str, _id: &str, _written: Timestamp) -> Duration {
+        Duration::ZERO
+    }
+
     /// The latest deploy that the host has loaded. It never falls while the host runs.
     fn latest_deploy(&self) -> DeployNumber {
         DeployNumber::NONE

@@ -183,7 +183,7 @@ fn check(txn: &Txn<'_>, object: &Object, terms: &ReplacementTerms) -> Result<(),
         (&object.header, |code, detail: &str| Err(Failure::refused(code, detail)));
     if terms.version > MAX_RESTORED_VERSION {
         Err(Failure::BadArguments("its version is too high".to_owned()))
-    } else if Some(terms.schema) > object.class_schema {
+    } else if Some(terms.schema) > object.code.schema() {
         refuse("newer_schema", "this cluster's build lacks its class, or has an earlier schema")
     } else if header.importing {
         refuse("partly_imported", "the import of a whole file has yet to finish it")

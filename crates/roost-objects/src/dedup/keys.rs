@@ -223,7 +223,7 @@ pub fn file_key<'a>(
 
 #[inline]
 fn lifetime_of(txn: &Txn<'_>, object: &Object, request: &Request) -> Duration {
-    let classes = object.release.as_ref().map_or(&*txn.cx.classes, |it| &*it.classes);
+    let classes = object.code.release().map_or(&*txn.cx.classes, |it| &*it.classes);
     let class = classes.class(object.key.class());
     let method =
         class.zip(request.operation.call()).and_then(|(class, call)| class.method(&call.method));

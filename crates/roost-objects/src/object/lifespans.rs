@@ -21,7 +21,7 @@ use roost_types::ids::{LogIndex, ObjectKey};
 use roost_types::time::{Instant, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::Object;
+use super::{Object, ObjectCode};
 use crate::overdue::expiry;
 use crate::rows::{LIFESPANS, Presence, RowsExt};
 use crate::txn::Txn;
@@ -30,7 +30,7 @@ const OBJECTS_PER_STEP: usize = 32;
 const AGREED_AT_ROW: &[u8] = b"t";
 
 /// What a write records if its build has no `expire_after`.
-const FOR_EVER: Duration = Duration::MAX;
+pub(super) const FOR_EVER: Duration = Duration::MAX;
 
 /// The `expire_after` of each class of a build.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -191,9 +191,9 @@ impl LifespanSweep {
     pub fn inform(&self, object: &mut Object) {
         if object.rollout_as_of.replace(self.revision) != Some(self.revision) {
             // Nodes agree only on the spans of compiled-in classes.
-            object.rollout = match object.release {
-                Some(_) => Rollout::Unknown,
-                None => self.rollout(object.key.class()),
+            object.rollout = match object.code {
+                ObjectCode::HeldBack | ObjectCode::Deployed { .. } => Rollout::Unknown,
+                ObjectCode::CompiledIn { .. } => self.rollout(object.key.class()),
             };
         }
     }

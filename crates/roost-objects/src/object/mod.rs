@@ -22,7 +22,6 @@ mod table;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_sdk::runtime::Release;
 use roost_storage::Space;
 use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::request::{Location, Operation};
@@ -31,6 +30,7 @@ use roost_types::time::{Instant, Timestamp};
 pub use self::alarms::{Alarms, disarm, object_of_alarm};
 use self::call_share::CallShare;
 use self::chains::Chains;
+pub use self::class::ObjectCode;
 pub use self::leap::LastLeap;
 pub use self::lifespans::{Agreement, LifespanSweep, Lifespans, Rollout};
 use self::mail_queue::MailQueue;
@@ -80,18 +80,15 @@ pub struct Object {
     /// Only while it is empty.
     pub reservation: Option<Reservation>,
     pub instance: InstanceId,
-    /// When the next three were worked out.
+    /// When the next two were worked out.
     class_as_of: Option<Deploys>,
-    /// `None` if its class is compiled in, or this node may not run it.
-    pub release: Option<Release>,
-    /// Of its class in this build, which may lack the class.
-    pub class_schema: Option<u32>,
+    pub code: ObjectCode,
     pub expire_after: Option<Duration>,
     /// How far that span has come among the nodes.
     pub rollout: Rollout,
     /// The revision of the shard's note of spans that it goes by.
     rollout_as_of: Option<u64>,
-    /// Loaded only if its class expires.
+    /// Loaded only if its class expires, or is not known.
     pub last_write: LastWrite,
     pub waiting: FairQueue,
     /// A turn that may write is running, so no other may start.
@@ -130,10 +127,10 @@ impl Object {
         }
     }
 
-    /// False while its rows are not whole, or are newer than this build, as they may be during an
-    /// upgrade. Its work then waits: a failure would lose a message, or be kept under a key.
+    /// False while its rows are not whole, or this node lacks the code for them, as it may during a
+    /// deploy. Its work then waits: a failure would lose a message, or be kept under a key.
     pub fn can_run(&self) -> bool {
-        !self.header.importing && self.header.schema <= self.class_schema
+        !self.header.importing && self.code.can_read(self.header.schema)
     }
 
     pub fn has_due_task(&self, wall: Timestamp) -> bool {
@@ -226,6 +223,14 @@ impl Object {
     pub fn expires_at(&self) -> Option<Timestamp> {
         let LastWrite { at, span: writers, .. } = self.last_write;
         let written = self.header.convergence.cluster_time(at);
+        let writers = match (writers, self.code.release()) {
+            (Some(span), Some(release)) => Some(span.max(release.classes.longest_span_since(
+                self.key.class(),
+                self.key.id(),
+                written,
+            ))),
+            _ => writers,
+        };
         self.header.expires_at(at, self.rollout.span(self.expire_after, written, writers)?)
     }
 
@@ -246,6 +251,7 @@ impl Object {
         if self.header.is_being_replaced() {
             return Some(wall); // So the next leader goes on with it unasked.
         }
-        [self.keys_expire_at(), self.expires_at(), self.retires_at()].into_iter().flatten().min()
+        let expiry = self.expires_at().or_else(|| self.expiry_without_class());
+        [self.keys_expire_at(), expiry, self.retires_at()].into_iter().flatten().min()
     }
 }

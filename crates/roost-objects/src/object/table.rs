@@ -16,7 +16,7 @@ use super::lifespans::Rollout;
 use super::rate::TurnRate;
 use super::reservation::Reservation;
 use super::run_queue::{RunQueue, RunQueues};
-use super::{InstanceId, Life, Object, Precedence};
+use super::{InstanceId, Life, Object, ObjectCode, Precedence};
 use crate::gates::FairQueue;
 use crate::placement::Demand;
 use crate::rows::{Header, LastWrite, Presence, RowsExt, TASK, TaskId};
@@ -115,8 +115,7 @@ impl Objects {
             life,
             instance,
             class_as_of: None,
-            release: None,
-            class_schema: None,
+            code: ObjectCode::HeldBack,
             expire_after: None,
             rollout: Rollout::Unknown,
             rollout_as_of: None,

@@ -132,7 +132,7 @@ impl Tasks<'_, '_> {
         record.runs = record.runs.saturating_add(1);
         // Runs that go unanswered back off too, since they may be what ends their node.
         let answered = self.failed_work(object, id).map_or(0, |work| work.history.tries);
-        let classes = object.release.as_ref().map_or(&*self.txn.cx.classes, |it| &*it.classes);
+        let classes = object.code.release().map_or(&*self.txn.cx.classes, |it| &*it.classes);
         let timeout = classes.effect_timeout(&record.effect.name).max(EFFECT_TIMEOUT);
         let wait = timeout + backoff(record.runs.saturating_sub(answered));
         let index = self.plan_next_run(object, id, &mut record, wait);

@@ -1,4 +1,4 @@
-//! Lists the work of an object whose schema is newer than this build's.
+//! Lists the work of an object whose schema is newer than this build's, or whose code is not here yet.
 //!
 //! Such work is never tried, so no failure would record it. It keeps its place in the queue, and
 //! so still runs before any call once a newer build has the object.
@@ -21,7 +21,10 @@ impl Tasks<'_, '_> {
         if !object.has_due_task_for_newer_build(wall) {
             return;
         }
-        let failure = Failure::BadArguments("the object has a newer schema than this build".into());
+        let failure = Failure::BadArguments(match object.code.schema() {
+            Some(_) => "the object has a newer schema than this build".into(),
+            None => "this node has yet to load the object's class, or its build lacks it".into(),
+        });
         let rows = self.txn.space(&object.space).under(TASK, None, MAX_LISTED);
         let ids = rows.iter().map(|(row, _)| TaskId::of_row(row));
         for id in ids.take_while(|id| id.due <= object.time(wall)) {

@@ -32,6 +32,7 @@ mod full_nodes;
 mod guarded_halls;
 mod handovers;
 mod heavy_load;
+mod held_back;
 mod holds;
 mod hot_objects;
 mod hot_sessions;
