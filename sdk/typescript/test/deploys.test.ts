@@ -77,6 +77,20 @@ test("a member can be dropped once it is retired", async () => {
   assert.deepEqual(await world.object("desk", "d").get({ at: 1 }), { buyer: "cy" });
 });
 
+test("a higher schema does not end the protection of a member that was rolled back", async () => {
+  const desk = (members: string, rest = "") =>
+    entry(
+      `export default r.app({ classes: { desk: class { tag = r.cell(t.object({ ${members} }), {}); ${rest} } } });`,
+    );
+  const raised = desk("", "up = r.migration({ schema: 2 }, () => {});");
+  await using world = await World.create(desk(""));
+  await world.deploy(desk("note: t.optional(t.string())"));
+  await world.deploy(desk(""));
+  await assert.rejects(world.deploy(raised), /`roost retire desk.tag.note` first/);
+  await world.retire("desk.tag.note");
+  await world.deploy(raised);
+});
+
 test("a migration runs once, within an object's next turn, and one that throws changes nothing", async () => {
   type Wallet = Record<"add" | "total", Method<object, number>>;
   const wallet = (parts: string) =>

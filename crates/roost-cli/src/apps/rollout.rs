@@ -96,12 +96,14 @@ impl Rollout<'_> {
         let TenantApp { deploy: after, shapes, .. } =
             config.apps.get(tenant).cloned().unwrap_or_default();
         let change = |description| {
+            let (bundle, ends) = (bundle.clone(), Default::default());
             AppChange::Deploy(
-                Deploy { after, bundle: bundle.clone(), description, percent, is_rollback }.into(),
+                Deploy { after, bundle, description, percent, is_rollback, ends }.into(),
             )
         };
-        let (described, mut with_it) = (change(Some(description.clone())), config.clone());
-        with_it.apply(ConfigChange::App { tenant: tenant.into(), change: described.clone() })?;
+        let described = change(Some(description.clone()));
+        let proposal = ConfigChange::App { tenant: tenant.into(), change: described.clone() };
+        let with_it = config.with_proposal(&proposal)?;
         Ok(if with_it.apps[tenant].shapes == shapes { change(None) } else { described })
     }
 }

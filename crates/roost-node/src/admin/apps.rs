@@ -7,9 +7,10 @@ use http::{Method, Request};
 use roost_sdk::runtime::DeployNumber;
 use tokio::time::timeout;
 
+use super::succession::Succession;
 use super::{ledger, release_files, releases, require_addressee, secrets};
 use crate::client::{Methods, Problem, Response, json, parse};
-use crate::config::{AppChange, ConfigChange, TenantApp};
+use crate::config::{AppChange, ClusterConfig, ConfigChange, Deploy, TenantApp};
 use crate::file_work::beside;
 use crate::releases::ReleaseReport;
 use crate::releases::console::{LogPage, LogQuery};
@@ -61,7 +62,7 @@ pub(crate) async fn serve_deployer(
 fn is_for_admins(change: &AppChange) -> bool {
     match change {
         AppChange::Deploy(_) | AppChange::Retire(_) | AppChange::NewSecrets { .. } => false,
-        AppChange::Import(_) | AppChange::Claim { .. } => true,
+        AppChange::Import(_) | AppChange::ImportSpans(_) | AppChange::Claim { .. } => true,
     }
 }
 
@@ -103,13 +104,16 @@ async fn change(node: &Handle, tenant: &str, change: AppChange) -> Result<Tenant
     {
         return Err(Problem::new(422, "bad_amendment", "the cluster lacks a file of the release"));
     }
-    // A name may be retired more than once. Any other change has a nonce, or names the one before it.
-    let is_unique = !matches!(change, AppChange::Retire(_) | AppChange::Import(_));
-    let change = ConfigChange::App { tenant: tenant.into(), change };
     while let config = node.folder().config()
-        && !(is_unique && config.has_made(&change))
+        && !is_repeat(&config, tenant, &change)
     {
-        match ledger::propose(node, config.change_count(), change.clone()).await {
+        let mut change = change.clone();
+        if let (AppChange::Deploy(deploy), Some(app)) = (&mut change, config.apps.get(tenant)) {
+            let succession = Succession::of(node, tenant, app, deploy).await?;
+            deploy.ends = succession.spans_cut_short(config.map.wire_7_in_force());
+        }
+        let change = ConfigChange::App { tenant: tenant.into(), change };
+        match ledger::propose(node, config.change_count(), change).await {
             Err(problem) if problem.code == "overtaken" => ledger::refresh(node).await?,
             proposed => {
                 proposed?;
@@ -120,6 +124,20 @@ async fn change(node: &Handle, tenant: &str, change: AppChange) -> Result<Tenant
     let own = node.clone();
     tokio::spawn(async move { release_files::remove_unused(&own).await });
     Ok(node.folder().config().apps.get(tenant).cloned().unwrap_or_default())
+}
+
+fn is_repeat(config: &ClusterConfig, tenant: &str, change: &AppChange) -> bool {
+    let is_same = |made: &AppChange| match (made, change) {
+        // A name may be retired more than once. Any other change has a nonce, or names the one before it.
+        (_, AppChange::Retire(_) | AppChange::Import(_)) => false,
+        (AppChange::Deploy(made), AppChange::Deploy(new)) => {
+            made.after == new.after && **made == Deploy { ends: made.ends.clone(), ..*new.clone() }
+        }
+        _ => made == change,
+    };
+    config.changes_after(0).iter().any(
+        |it| matches!(it, ConfigChange::App { tenant: of, change } if of == tenant && is_same(change)),
+    )
 }
 
 /// Waits a little for the node to serve that deploy.

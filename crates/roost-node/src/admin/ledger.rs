@@ -147,7 +147,7 @@ pub async fn propose(node: &Handle, after: usize, change: ConfigChange) -> Resul
 /// The layout is checked here and not as a change is applied, since a node must still apply what
 /// an earlier release has recorded.
 fn check(config: &ClusterConfig, change: ConfigChange) -> anyhow::Result<()> {
-    config.clone().apply(change.clone())?;
+    config.with_proposal(&change)?;
     let ConfigChange::AddNode { site, addresses, .. } = change else { return Ok(()) };
     let mut layout = Layout::of(config);
     layout.add_new(&config.map.site(site).name, &addresses);

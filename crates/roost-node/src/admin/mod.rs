@@ -30,6 +30,7 @@ mod report;
 pub mod secrets;
 pub mod shipping;
 mod shipping_shard;
+mod succession;
 mod upkeep;
 mod widening;
 

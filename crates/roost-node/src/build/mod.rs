@@ -115,7 +115,8 @@ impl Build {
             return Some(Err(Misfit(taken.to_vec())));
         }
         let mut with_it = record.clone();
-        let fits = with_it.deploy(&self.description);
+        let fits =
+            with_it.deploy(&self.description).and_then(|()| record.check_rise(&self.description));
         let is_recorded = with_it == *record && (is_current || self.start != Start::OtherBuild);
         Some(fits).filter(|fits| is_recorded || fits.is_err())
     }

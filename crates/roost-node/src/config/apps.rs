@@ -11,7 +11,7 @@ use roost_sdk::runtime::DeployNumber;
 use roost_sdk::shape::{Description, ShapeRecord};
 use serde::{Deserialize, Serialize};
 
-use super::{Claim, ClassNames, ClusterConfig};
+use super::{Claim, ClassNames, ClusterConfig, PastSpans, Share};
 
 /// How far back `roost rollback` can go.
 const EARLIER_KEPT: usize = 20;
@@ -40,6 +40,8 @@ pub struct TenantApp {
     pub earlier: Vec<Bundle>,
     /// How often its secrets have changed. They are never in the configuration.
     pub secret_changes: u64,
+    #[serde(default, skip_serializing_if = "PastSpans::is_empty")]
+    pub past_spans: PastSpans,
 }
 
 /// A release that some objects run in place of the live one.
@@ -68,6 +70,8 @@ pub enum AppChange {
         classes: Vec<String>,
         claim: Option<Claim>,
     },
+    /// Those of an export, before its objects come in. From wire version 7 on.
+    ImportSpans(PastSpans),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,6 +84,9 @@ pub struct Deploy {
     /// Of the objects. At 100 the release is live, and otherwise on trial.
     pub percent: u8,
     pub is_rollback: bool,
+    /// The spans that it cuts short. The node that records it fills this in. From wire version 7 on.
+    #[serde(default, skip_serializing_if = "PastSpans::is_empty")]
+    pub ends: PastSpans,
 }
 
 impl FileHash {
@@ -110,6 +117,12 @@ impl Bundle {
     }
 }
 
+impl Trial {
+    pub fn share(&self) -> Share {
+        Share { release: self.bundle.id(), percent: self.percent }
+    }
+}
+
 impl TenantApp {
     pub fn running(&self) -> impl Iterator<Item = &Bundle> {
         self.live.iter().chain(self.trial.iter().map(|it| &it.bundle))
@@ -128,6 +141,7 @@ impl TenantApp {
                 "no release has had a class, field, member, method or effect named {name:?}"
             ),
             AppChange::Import(shapes) => self.shapes.import(shapes)?,
+            AppChange::ImportSpans(spans) => self.past_spans.extend(spans),
             AppChange::NewSecrets { .. } => self.secret_changes += 1,
             AppChange::Claim { after, classes, claim } => {
                 ensure!(*after == self.deploy, OVERTAKEN);
@@ -138,7 +152,7 @@ impl TenantApp {
     }
 
     fn take_in(&mut self, deploy: &Deploy) -> Result<()> {
-        let Deploy { after, bundle, description, percent, is_rollback } = deploy;
+        let Deploy { after, bundle, description, percent, is_rollback, ends } = deploy;
         ensure!(*after == self.deploy, OVERTAKEN);
         ensure!((1..=100).contains(percent), "a share is 1% to 100%");
         if let Some(description) = description {
@@ -151,6 +165,7 @@ impl TenantApp {
             }
             self.shapes.deploy(description)?;
         }
+        self.past_spans.extend(ends);
         self.trial = None;
         if *percent < 100 {
             let live = self.live.as_ref().context("the first release needs all objects")?;
@@ -230,8 +245,8 @@ mod tests {
     }
 
     fn deploy(app: &mut TenantApp, code: &str, percent: u8, is_rollback: bool) -> Result<()> {
-        let (after, bundle) = (app.deploy, bundle(code));
-        app.take_in(&Deploy { after, bundle, description: None, percent, is_rollback })
+        let (after, bundle, ends) = (app.deploy, bundle(code), PastSpans::default());
+        app.take_in(&Deploy { after, bundle, description: None, percent, is_rollback, ends })
     }
 
     #[test]

@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use roost_sdk::runtime::{ClassInfo, Classes, Completion, Failure, Invocation};
 use roost_sdk::shape::Gaps;
-use roost_sdk::{App, console};
+use roost_sdk::{App, Timestamp, console};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use super::console::{Console, LogLine};
 use super::cpu_quota::CpuQuota;
 use crate::clock;
+use crate::config::{PastSpans, TenantApp};
 
 /// Reading a thread's CPU time takes a system call, so with no quota only one turn in this many is timed.
 const TIMED_EVERY: u32 = 8;
@@ -38,6 +39,7 @@ pub struct Running {
     /// What it lacks of its tenant's other releases.
     pub gaps: Arc<Gaps>,
     pub tenant: Arc<Tenant>,
+    past_spans: PastSpans,
     turns: AtomicU64,
     errors: AtomicU64,
     timed_turns: AtomicU64,
@@ -55,8 +57,9 @@ pub struct Usage {
 }
 
 impl Running {
-    pub fn new(id: String, app: Arc<App>, gaps: Gaps, tenant: Arc<Tenant>) -> Self {
-        Self { id, app, gaps: gaps.into(), tenant, ..Self::default() }
+    pub fn new(id: String, app: Arc<App>, agreed: &TenantApp, tenant: Arc<Tenant>) -> Self {
+        let gaps = agreed.shapes.gaps_of(&app.description()).into();
+        Self { id, app, gaps, tenant, past_spans: agreed.past_spans.clone(), ..Self::default() }
     }
 
     pub fn usage(&self) -> Usage {
@@ -106,6 +109,10 @@ impl Classes for Running {
 
     fn class(&self, name: &str) -> Option<&ClassInfo> {
         self.app.class(name)
+    }
+
+    fn longest_span_since(&self, class: &str, id: &str, written: Timestamp) -> Duration {
+        self.past_spans.longest_since(class, id, written)
     }
 
     fn invoke(&self, invocation: Invocation<'_>) -> Result<Completion, Failure> {

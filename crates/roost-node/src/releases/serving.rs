@@ -5,10 +5,9 @@ use std::sync::Arc;
 
 use roost_sdk::App;
 use roost_sdk::runtime::{Classes, DeployNumber};
-use xxhash_rust::xxh3::Xxh3;
 
 use super::{Running, Tenant};
-use crate::config::{Bundle, ClassNames, ClusterConfig, TenantApp};
+use crate::config::{Bundle, ClassNames, ClusterConfig, Share, TenantApp};
 
 #[derive(Default)]
 pub struct Serving {
@@ -25,8 +24,7 @@ pub struct ServedApp {
     pub deploy: DeployNumber,
     names: ClassNames,
     pub live: Option<Arc<Running>>,
-    /// With its share of the objects, in percent.
-    trial: Option<(Arc<Running>, u8)>,
+    trial: Option<(Arc<Running>, Share)>,
 }
 
 impl Serving {
@@ -39,9 +37,7 @@ impl Serving {
     ) -> Self {
         let serve = |(name, agreed): (&String, &TenantApp)| {
             let run = |bundle: &Bundle| {
-                let app = loaded(bundle)?;
-                let gaps = agreed.shapes.gaps_of(&app.description());
-                Some(Arc::new(Running::new(bundle.id(), app, gaps, tenant(name))))
+                Some(Arc::new(Running::new(bundle.id(), loaded(bundle)?, agreed, tenant(name))))
             };
             let unchanged = self.apps.get(name).filter(|it| it.deploy == agreed.deploy);
             (name.clone(), unchanged.cloned().unwrap_or_else(|| ServedApp::of(agreed, run)))
@@ -66,7 +62,7 @@ impl ServedApp {
         let deploy = if all.is_some() { agreed.deploy } else { DeployNumber::NONE };
         let mut all = all.into_iter().flatten();
         let (live, trial) =
-            (all.next(), all.next().zip(agreed.trial.as_ref().map(|it| it.percent)));
+            (all.next(), all.next().zip(agreed.trial.as_ref().map(|it| it.share())));
         Self { deploy, names: agreed.names.clone(), live, trial }
     }
 
@@ -79,34 +75,9 @@ impl ServedApp {
     fn choose(&self, class: &str, id: &str) -> Option<&Arc<Running>> {
         let has_class = |running: &&Arc<Running>| running.class(class).is_some();
         let live = self.live.as_ref().filter(has_class);
-        let Some((trial, percent)) = self.trial.as_ref().filter(|it| has_class(&&it.0)) else {
+        let Some((trial, share)) = self.trial.as_ref().filter(|it| has_class(&&it.0)) else {
             return live;
         };
-        live.filter(|_| !is_in_share(&trial.id, class, id, *percent)).or(Some(trial))
-    }
-}
-
-/// A larger share only adds objects, and each release is tried on other ones. Nodes of every version
-/// must agree on this.
-fn is_in_share(release: &str, class: &str, id: &str, percent: u8) -> bool {
-    let mut hasher = Xxh3::new();
-    [release, class, "/", id].iter().for_each(|part| hasher.update(part.as_bytes()));
-    hasher.digest() % 100 < percent.into()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_larger_share_only_adds_objects_and_another_release_gets_others() {
-        let share = |release, percent| {
-            let ids =
-                (0..10_000).filter(|id| is_in_share(release, "hall", &id.to_string(), percent));
-            std::collections::BTreeSet::from_iter(ids)
-        };
-        let (few, many) = (share("a", 5), share("a", 50));
-        assert!((400..600).contains(&few.len()) && few.is_subset(&many), "{}", few.len());
-        assert!(few.intersection(&share("b", 5)).count() < 60);
+        live.filter(|_| !share.has(class, id)).or(Some(trial))
     }
 }

@@ -168,6 +168,16 @@ impl Cluster {
         serde_json::from_str(&self.run(&["releases", "--json"]).await.unwrap()).unwrap()
     }
 
+    pub async fn skip_two_hours(&self) {
+        for node in &self.nodes {
+            self.run(&["fault", "clock", &node.name, "--offset-ms", "7200000"]).await.unwrap();
+        }
+        until("two hours have passed", async || {
+            self.run(&["accept-time", "--by-seconds", "7200"]).await.is_ok()
+        })
+        .await;
+    }
+
     pub fn node_in(&self, site: Option<&String>) -> usize {
         self.nodes.iter().position(|node| Some(&node.site) == site).unwrap()
     }

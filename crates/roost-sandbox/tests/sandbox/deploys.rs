@@ -187,13 +187,7 @@ async fn files_that_no_rollback_can_reach_are_removed_after_an_hour() {
     cluster.run(&["rollback"]).await.unwrap();
     client.request::<String>(Method::PUT, download, &hashes[2]).await.unwrap();
 
-    for node in &cluster.nodes {
-        cluster.run(&["fault", "clock", &node.name, "--offset-ms", "7200000"]).await.unwrap();
-    }
-    until("two hours have passed", async || {
-        cluster.run(&["accept-time", "--by-seconds", "7200"]).await.is_ok()
-    })
-    .await;
+    cluster.skip_two_hours().await;
     until("a change of the app has removed the third release", async || {
         cluster.run(&["secret", "remove", "KEY"]).await.unwrap();
         let file = once.request::<String>(Method::PUT, download, &hashes[2]).await;

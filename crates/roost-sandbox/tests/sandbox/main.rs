@@ -9,6 +9,7 @@ mod effects;
 mod imports;
 mod parity;
 mod rust_seats;
+mod spans;
 mod support;
 mod tail;
 mod tenant_limits;

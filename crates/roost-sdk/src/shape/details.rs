@@ -195,6 +195,18 @@ impl DetailRecord {
         self.all.objections_to(&build.details, retired)
     }
 
+    pub fn objections_to_rise(
+        &self,
+        build: &Description,
+        retired: &BTreeSet<String>,
+    ) -> Vec<String> {
+        let risen = build.details.rows.iter().filter_map(|(class, (schema, built))| {
+            let (_, recorded) = self.all.rows.get(class).filter(|(stored, _)| stored < schema)?;
+            Some(recorded.objections_to_rise(built, retired))
+        });
+        risen.flatten().collect()
+    }
+
     pub fn add(&mut self, build: &Description) {
         let is_new = self.builds.insert(build.digest());
         self.all.extend(&build.details);

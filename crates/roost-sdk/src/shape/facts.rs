@@ -226,6 +226,20 @@ impl Facts {
         objections
     }
 
+    /// The same for a build of a higher schema. These facts then go, so nothing would guard a member that
+    /// it drops. One that is required cannot have been left out unawares, as by a rollback.
+    pub fn objections_to_rise(&self, built: &Self, retired: &BTreeSet<String>) -> BTreeSet<String> {
+        let optional = self.lacking(built).filter(|(_, is_required)| !is_required);
+        let gone = optional.map(|(lack, _)| lack.path).filter(|path| !retired.contains(path));
+        gone.map(|path| {
+            format!(
+                "it raises the schema without `{path}`, which rows may hold and a rewrite would \
+                 drop: keep it, or run `roost retire {path}` first"
+            )
+        })
+        .collect()
+    }
+
     /// The paths at which some build has hidden its members.
     pub fn hidden(&self) -> impl Iterator<Item = &String> {
         self.spots().filter(|(.., spot)| spot.contains(&Fact::Hidden)).map(|(path, ..)| path)

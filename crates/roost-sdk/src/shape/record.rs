@@ -113,6 +113,15 @@ impl ShapeRecord {
         Ok(())
     }
 
+    /// Fails if the build raises a schema and would lose what its migration cannot reach. This is no part
+    /// of [`Self::deploy`], which must still take in what earlier releases of Roost have admitted.
+    pub fn check_rise(&self, build: &Description) -> Result<(), Misfit> {
+        let problems =
+            self.details.iter().flat_map(|it| it.objections_to_rise(build, &self.retired));
+        let problems = Vec::from_iter(problems);
+        if problems.is_empty() { Ok(()) } else { Err(Misfit(problems)) }
+    }
+
     /// Takes in the details of a build that was admitted by its manifest alone. It is serving, so
     /// it is too late to refuse it, but later builds are held to it. What it has is in use, though
     /// it may be retired: manifests alone never bring a part back.

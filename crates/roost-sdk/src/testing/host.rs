@@ -122,6 +122,7 @@ impl Host {
     pub fn deploy(&mut self, app: App) -> Result<(), Misfit> {
         // To a cluster, the same build again is a restart.
         if app.description() != self.app.description() {
+            self.shapes.check_rise(&app.description())?;
             self.shapes.deploy(&app.description())?;
         }
         self.app = Arc::new(app);

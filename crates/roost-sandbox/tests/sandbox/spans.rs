@@ -1,0 +1,50 @@
+//! Deploys that change a class's `expireAfter`.
+
+use roost_client::Method;
+use serde_json::Value;
+
+use crate::deployment::{Cluster, until};
+
+fn basket(minutes: u64) -> String {
+    format!(
+        r#"
+        import {{ app, cell, expireAfter, read, t, write }} from "roost-sdk";
+        class Basket {{
+          life = expireAfter({minutes} * 60_000);
+          full = cell(t.boolean(), false);
+          fill = write({{}}, () => this.full.set(true));
+          get = read({{}}, () => this.full.get());
+        }}
+        export default app({{ classes: {{ basket: Basket }} }});
+        "#
+    )
+}
+
+async fn fill(cluster: &Cluster, id: &str) {
+    cluster.client.object("basket", id).call::<Value>("fill", &()).await.unwrap();
+}
+
+async fn is_full(cluster: &Cluster, id: &str) -> bool {
+    cluster.client.object("basket", id).read("get", &()).await.unwrap().result
+}
+
+async fn past_spans(cluster: &Cluster) -> Value {
+    let charter = cluster.client.request::<Value>(Method::GET, "/v1/admin/charter/agreed", &());
+    charter.await.unwrap()["apps"]["default"]["past_spans"].take()
+}
+
+#[tokio::test]
+async fn a_shorter_span_leaves_an_object_what_it_was_given_since_its_last_write() {
+    let cluster = Cluster::start(&[]).await;
+    cluster.deploy(&basket(60), &[]).await.unwrap();
+    fill(&cluster, "early").await;
+    cluster.deploy(&basket(24 * 60), &[]).await.unwrap();
+    assert_eq!(past_spans(&cluster).await, Value::Null);
+    cluster.run(&["rollback"]).await.unwrap();
+    fill(&cluster, "late").await;
+
+    cluster.skip_two_hours().await;
+    until("the late one has had its hour", async || !is_full(&cluster, "late").await).await;
+    assert!(is_full(&cluster, "early").await, "it had been given a day");
+    cluster.stop().await;
+}
