@@ -202,6 +202,15 @@ impl<S: Streams> Session<S> {
         self.order(submit).map(StreamId)
     }
 
+    /// Sends an interim head, such as a 100. The response is still to come.
+    pub fn inform(&mut self, stream: StreamId, head: &Fields<'_>) {
+        // SAFETY: the library copies the fields.
+        self.order(|raw| unsafe {
+            let (fields, count) = (head.list.as_ptr(), head.list.len());
+            nghttp2_submit_headers(raw, NO_FLAGS, stream.0, null(), fields, count, null_mut())
+        });
+    }
+
     pub fn respond(&mut self, stream: StreamId, head: &Fields<'_>, has_body: bool) {
         let source = callbacks::body_source::<S>();
         let source = if has_body { &raw const source } else { null() };

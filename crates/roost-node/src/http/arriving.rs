@@ -42,6 +42,10 @@ impl Arriving {
         Ok(())
     }
 
+    pub fn is_awaited(&self) -> bool {
+        self.0.lock().reader.is_some()
+    }
+
     pub fn unread_bytes(&self) -> usize {
         self.0.lock().unread.len()
     }

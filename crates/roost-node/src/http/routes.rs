@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use http::request::Parts;
-use http::{Method, Request};
+use http::{Method, Request, StatusCode};
 use http_body_util::{Either, Full};
 use hyper::body::Body;
 use serde_json::json as object;
@@ -161,7 +161,14 @@ pub fn respond(
         if let Some(origin) = origin {
             cors::allow(origin, &mut response);
         }
-        if is_head { reply::without_body(response) } else { response }
+        match response.status() {
+            // These have no content, and an HTTP/2 client takes any for an error.
+            StatusCode::NO_CONTENT | StatusCode::RESET_CONTENT | StatusCode::NOT_MODIFIED => {
+                response.map(|_| Either::Left(Full::default()))
+            }
+            _ if is_head => reply::without_body(response),
+            _ => response,
+        }
     }
 }
 

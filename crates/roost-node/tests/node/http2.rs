@@ -211,3 +211,24 @@ async fn a_handler_gets_a_browsers_cookies_in_one_header_and_its_wrong_length_is
         assert_eq!(client.get("/cookies").await.json, "a=1; b=2");
     }
 }
+
+#[tokio::test]
+async fn a_client_that_expects_a_100_gets_one_only_if_its_body_is_wanted() {
+    let cluster = Cluster::start().await;
+    let mut line = Line::to(&cluster.client(0)).await;
+    let mut ask = async |path: &str| {
+        poll_fn(|cx| line.0.poll_ready(cx)).await.unwrap();
+        let request = Request::post(format!("http://node{path}")).header("expect", "100-continue");
+        let (mut response, upload) = line.0.send_request(request.body(()).unwrap(), false).unwrap();
+        let interim = poll_fn(|cx| response.poll_informational(cx)).await;
+        (interim.map(|it| it.unwrap().status().as_u16()), response, upload)
+    };
+    let (interim, response, mut upload) = ask(ADD).await;
+    assert_eq!(interim, Some(100));
+    upload.send_data(ONE, true).unwrap();
+    assert_eq!(json_of(response).await["result"], 1);
+
+    let (interim, response, _upload) = ask("/v1/objects/abacus/c/add").await;
+    assert_eq!(interim, None);
+    assert_eq!(json_of(response).await["code"], "no_such_class");
+}

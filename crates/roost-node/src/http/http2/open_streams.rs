@@ -8,7 +8,7 @@ use futures_util::FutureExt;
 use roost_http2::{Malformed, Reason, Session, StreamId, Streams};
 use tokio::io::ReadBuf;
 
-use super::request_head::{RequestHead, promised_bytes};
+use super::request_head::{RequestHead, expects_continue, promised_bytes};
 use super::stream::{Filled, Stream};
 use super::woken::Woken;
 use crate::Handle;
@@ -87,9 +87,10 @@ impl OpenStreams {
             None | Some(0) => None,
             Some(_) => return Err(Malformed.into()),
         };
+        let is_owed_continue = has_body && expects_continue(&head.headers);
         let upload = Upload::over_http2(body.clone());
         let answer = routes::respond(self.node.clone(), self.place.clone(), head, upload);
-        Ok(Stream::new(Box::pin(answer), body, waker, admitted))
+        Ok(Stream::new(Box::pin(answer), body, waker, admitted).owing_continue(is_owed_continue))
     }
 }
 

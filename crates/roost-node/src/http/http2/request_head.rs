@@ -1,6 +1,6 @@
 //! Builds the head of a request from its fields, as they are decoded, and checks them as RFC 9113 asks.
 
-use http::header::{CONTENT_LENGTH, COOKIE, TE};
+use http::header::{CONTENT_LENGTH, COOKIE, EXPECT, TE};
 use http::request::Parts;
 use http::uri::{self, Authority, PathAndQuery, Scheme};
 use http::{HeaderMap, HeaderName, Method, Request, Uri, Version};
@@ -107,6 +107,10 @@ pub fn promised_bytes(headers: &HeaderMap) -> Result<Option<u64>, Malformed> {
     let digits =
         first.to_str().ok().filter(|it| !it.starts_with('+') && values.all(|it| it == first));
     digits.and_then(|it| it.parse().ok()).map(Some).ok_or(Malformed)
+}
+
+pub fn expects_continue(headers: &HeaderMap) -> bool {
+    headers.get(EXPECT).is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(b"100-continue"))
 }
 
 /// The names that most calls have take no allocation.

@@ -36,6 +36,12 @@ pub fn send(session: &mut Session<impl Streams>, stream: StreamId, response: &Re
     session.respond(stream, &fields, has_body);
 }
 
+pub fn send_continue(session: &mut Session<impl Streams>, stream: StreamId) {
+    let mut fields = Fields::default();
+    fields.add(":status", b"100");
+    session.inform(stream, &fields);
+}
+
 /// HTTP/2 forbids these. An edge handler may pass them on from a server of HTTP/1.1.
 pub fn is_about_the_connection(name: &HeaderName) -> bool {
     matches!(

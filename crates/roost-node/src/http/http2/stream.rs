@@ -25,6 +25,8 @@ pub struct Stream {
     /// Bytes that have arrived, and still count against the windows.
     unreleased_bytes: usize,
     has_received_all: bool,
+    /// The client waits for a 100. It gets one once its body is wanted, so a refused one is never sent.
+    is_owed_continue: bool,
     admitted: connections::Stream,
 }
 
@@ -51,7 +53,19 @@ impl Stream {
         admitted: connections::Stream,
     ) -> Self {
         let (stage, has_received_all) = (Stage::Answering(answer), upload.is_none());
-        Self { stage, waker, upload, unreleased_bytes: 0, has_received_all, admitted }
+        Self {
+            stage,
+            waker,
+            upload,
+            unreleased_bytes: 0,
+            has_received_all,
+            is_owed_continue: false,
+            admitted,
+        }
+    }
+
+    pub fn owing_continue(self, is_owed_continue: bool) -> Self {
+        Self { is_owed_continue, ..self }
     }
 
     /// Does what it can, after it was woken.
@@ -68,6 +82,11 @@ impl Stream {
                         self.waker.wake_by_ref();
                     }
                     (self.stage, self.upload) = (Stage::Sending { chunk, rest }, None);
+                } else if self.is_owed_continue
+                    && self.upload.as_ref().is_some_and(Arriving::is_awaited)
+                {
+                    self.is_owed_continue = false;
+                    response_head::send_continue(session, id);
                 }
             }
             Stage::Sending { chunk, rest } => {
