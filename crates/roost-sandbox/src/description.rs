@@ -9,8 +9,11 @@ use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 use http::uri::Authority;
-use roost_sdk::glue::FieldType;
-use roost_sdk::guest::{DEFAULT_EFFECT_TIMEOUT, Declared, VALID_TIMEOUT, is_valid_timeout};
+use roost_sdk::glue::{DEFAULT_KEY_LIFETIME, FieldType};
+use roost_sdk::guest::{
+    DEFAULT_EFFECT_TIMEOUT, DEFAULT_MAX_ATTEMPTS, Declared, VALID_TIMEOUT, is_valid_timeout,
+};
+use roost_sdk::limits::KEY_LIFETIME;
 use roost_sdk::shape::Carried;
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, Deserializer, Error};
@@ -83,7 +86,8 @@ pub struct Method {
     pub read_only: bool,
     #[serde(default)]
     pub allow: Allow,
-    pub key_lifetime_ms: Option<u64>,
+    #[serde(default, deserialize_with = "limit")]
+    key_lifetime_ms: Option<Limit<u64>>,
     pub args: Type,
     pub returns: Type,
     pub refusals: Option<Vec<String>>,
@@ -120,11 +124,16 @@ pub struct Effect {
     pub name: String,
     pub args: Type,
     pub returns: Type,
-    pub max_attempts: Option<NonZeroU32>,
+    #[serde(default, deserialize_with = "limit")]
+    max_attempts: Option<Limit<NonZeroU32>>,
     timeout_ms: Option<u64>,
 }
 
 impl Effect {
+    pub fn max_attempts(&self) -> u32 {
+        self.max_attempts.map_or(DEFAULT_MAX_ATTEMPTS, |limit| limit.map_or(u32::MAX, u32::from))
+    }
+
     pub fn timeout(&self) -> Duration {
         self.timeout_ms.map_or(DEFAULT_EFFECT_TIMEOUT, Duration::from_millis)
     }
@@ -150,6 +159,16 @@ pub enum RouteAllow {
     Servers,
     Users,
     Anyone,
+}
+
+/// `None` is `Infinity`, which JSON writes as null.
+type Limit<T> = Option<T>;
+
+/// Tells a null from an option that is left out.
+fn limit<'de, D: Deserializer<'de>, T: DeserializeOwned>(
+    given: D,
+) -> Result<Option<Limit<T>>, D::Error> {
+    Limit::deserialize(given).map(Some)
 }
 
 /// Reads a list so that an error names the part that it is in.
@@ -248,6 +267,11 @@ impl Field {
 }
 
 impl Method {
+    pub fn key_lifetime(&self) -> Duration {
+        let span = |limit: Limit<u64>| limit.map_or(KEY_LIFETIME, Duration::from_millis);
+        self.key_lifetime_ms.map_or(DEFAULT_KEY_LIFETIME, span)
+    }
+
     fn validate(&'static self) -> Result<()> {
         validate_name(&self.name)?;
         let argument = |name: &str| self.args.members().iter().find(|it| it.name.text == name);

@@ -1,18 +1,48 @@
-//! The host's functions that any code may call: `Math.random` and the log.
+//! The host's functions that any code may call: `Math.random`, the log and a look at `#` fields.
+
+use std::cell::RefCell;
 
 use roost_sdk::console::{self, Level, MAX_LINE_BYTES};
-use wasmtime::Result;
+use rustix::rand::{GetRandomFlags, getrandom};
+use wasmtime::{Result, ensure};
 
 use crate::classes::TurnScope;
 use crate::program::without_secrets;
 use crate::tasks::TaskScope;
-use crate::vm::{Arguments, HostFunction, Js, Value};
+use crate::vm::{Arguments, HostFunction, Js, Tag, Value};
 
-pub const FUNCTIONS: &[HostFunction] = &[("random", random), ("log", log)];
+pub const FUNCTIONS: &[HostFunction] =
+    &[("random", random), ("log", log), ("privateFields", private_fields)];
 
+/// Tenants share threads, so the numbers come from the kernel: none can be foretold from others.
 fn random(js: &mut Js, _: Arguments) -> Result<Value> {
+    thread_local!(static DRAWN: RefCell<Vec<[u8; 8]>> = const { RefCell::new(Vec::new()) });
+
     js.clock().admit_randomness()?;
-    js.number(fastrand::f64())
+    let bits = DRAWN.with_borrow_mut(|drawn| -> Result<u64> {
+        if drawn.is_empty() {
+            // The kernel fills a request of up to 256 bytes whole.
+            let mut fresh = [[0; 8]; 32];
+            getrandom(fresh.as_flattened_mut(), GetRandomFlags::empty())?;
+            drawn.extend(fresh);
+        }
+        Ok(u64::from_le_bytes(drawn.pop().expect("it is not empty")))
+    })?;
+    let digits = f64::MANTISSA_DIGITS;
+    js.number((bits >> (u64::BITS - digits)) as f64 / (1u64 << digits) as f64)
+}
+
+/// As `Object.entries`, for the fields that JavaScript cannot list.
+fn private_fields(js: &mut Js, [object, ..]: Arguments) -> Result<Value> {
+    ensure!(object.tag() == Tag::Object, "only an object has fields");
+    let mut entries = Vec::new();
+    for key in js.private_keys(object)? {
+        if let Some(name) = js.name_of(key)?.filter(|name| name.starts_with('#')) {
+            let entry = [js.string(&name)?, js.get(object, key)?];
+            entries.push(js.array(&entry)?);
+        }
+    }
+    js.array(&entries)
 }
 
 fn log(js: &mut Js, [level, line, ..]: Arguments) -> Result<Value> {

@@ -15,6 +15,7 @@ pub mod world;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use roost_sdk::App;
 use wasmtime::error::Context;
@@ -27,7 +28,10 @@ pub use self::vm::{thread_cpu_time, unrestored_bytes};
 
 /// The compiled engine. Making one takes seconds, and loading an app into it milliseconds.
 #[derive(Clone)]
-pub struct Sandbox(vm::Engine);
+pub struct Sandbox {
+    engine: vm::Engine,
+    is_upgrading: Arc<AtomicBool>,
+}
 
 /// Why an engine or a bundle was refused, with the stack of any code that failed.
 #[derive(Debug, thiserror::Error)]
@@ -65,7 +69,13 @@ impl Sandbox {
         locate: &Locate<'_>,
         machine_code: Option<&Path>,
     ) -> Result<Self, LoadError> {
-        Ok(Self(vm::Engine::compile(&|name| read(locate, name), machine_code)?))
+        let engine = vm::Engine::compile(&|name| read(locate, name), machine_code)?;
+        Ok(Self { engine, is_upgrading: Arc::default() })
+    }
+
+    /// While the flag is set, its apps store nothing that Roost's last release could not read.
+    pub fn with_upgrade_flag(self, is_upgrading: Arc<AtomicBool>) -> Self {
+        Self { is_upgrading, ..self }
     }
 
     /// Runs the top-level code of the bundle in `folder`, and returns the app that it describes.
@@ -83,7 +93,8 @@ impl Sandbox {
         let (code, source_map) = (read(BUNDLE)?, read(&format!("{BUNDLE}.map"))?);
         let source_map = SourceMap::parse(&source_map).context("the source map is not valid")?;
         let functions = [&classes::functions(), tasks::FUNCTIONS, globals::FUNCTIONS].concat();
-        let program = Program::load(&self.0, functions, &code, source_map);
+        let program =
+            Program::load(&self.engine, functions, &code, source_map, self.is_upgrading.clone());
         globals::pass_lines_to_log();
         let program = Arc::new(program?);
         Ok(tasks::add_handlers(classes::add_classes(App::new(), &program), &program, fetch)?)

@@ -1,6 +1,7 @@
 //! A loaded bundle: its image, its description and the functions that the host calls in it.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use roost_sdk::console::{self, Level};
 use roost_sdk::runtime::{Address, Call};
@@ -22,6 +23,8 @@ pub struct Program {
     pub description: &'static Description,
     pub exports: Exports,
     pub source_map: SourceMap,
+    /// See [`Sandbox::with_upgrade_flag`](crate::Sandbox::with_upgrade_flag).
+    pub is_upgrading: Arc<AtomicBool>,
 }
 
 /// Values in the image. The lists are in the description's order.
@@ -48,15 +51,17 @@ impl Program {
         functions: Vec<HostFunction>,
         code: &str,
         source_map: SourceMap,
+        is_upgrading: Arc<AtomicBool>,
     ) -> Result<Self> {
         let built = Image::build(engine, functions, |js| {
             js.eval(code, BUNDLE)?;
             js.run_jobs()?;
-            read_exports(js)
+            let exports = read_exports(js)?;
+            js.eval(include_str!("tasks/body.js"), "body.js").map(|_| exports)
         });
         let (image, (description, exports)) =
             built.map_err(|fault| wasmtime::Error::msg(report(&source_map, &fault)))?;
-        Ok(Self { image, description, exports, source_map })
+        Ok(Self { image, description, exports, source_map, is_upgrading })
     }
 
     /// The fault's message, and its stack with the places that its author knows.

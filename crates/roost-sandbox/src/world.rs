@@ -15,7 +15,10 @@ use bytes::Bytes;
 use roost_sdk::edge::Problem;
 use roost_sdk::guest::{panic_message, to_json};
 use roost_sdk::runtime::Call;
-use roost_sdk::testing::{Attendance, FailedWork, Listener, StartedCall, StartedEffect, World};
+use roost_sdk::testing::{
+    Attendance, FailedWork, Listener, StartedCall, StartedEffect, StartedRequest, World,
+    require_valid_id,
+};
 use roost_sdk::{App, Failure, Secrets};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -64,6 +67,10 @@ enum Command {
         site: String,
         address: std::net::IpAddr,
     },
+    /// Asks again about a request that was waiting.
+    Response {
+        request: usize,
+    },
     SetSecret {
         name: String,
         value: String,
@@ -111,8 +118,9 @@ struct Target {
 }
 
 impl Target {
-    fn call(&self) -> Call {
-        Call { method: self.method.clone(), args: self.args.clone().into() }
+    fn call(&self) -> Answer<Call> {
+        require_valid_id(&self.id)?;
+        Ok(Call { method: self.method.clone(), args: self.args.clone().into() })
     }
 }
 
@@ -121,10 +129,11 @@ struct Session {
     sandbox: Option<Sandbox>,
     worlds: HashMap<u32, World>,
     secrets: HashMap<u32, BTreeMap<String, String>>,
-    /// The test names these by their places. An effect or an attendance has the number of its world.
+    /// The test names these by their places. Those that keep their world alive have its number.
     effects: Vec<Option<(u32, StartedEffect<Bytes>)>>,
     failed: Vec<FailedWork>,
     calls: Vec<StartedCall<Value>>,
+    requests: Vec<Option<(u32, StartedRequest)>>,
     listeners: Vec<Listener<Value>>,
     attendances: Vec<Option<(u32, Attendance)>>,
 }
@@ -144,7 +153,10 @@ pub fn serve(input: impl BufRead, mut output: impl Write) -> io::Result<()> {
         crate::globals::pass_lines_to_log();
         let answer = answer.map_err(|error| match error.downcast::<Failure>() {
             Ok(failure) => json!(Problem::from(*failure)),
-            Err(error) => json!({"detail": error.to_string()}),
+            Err(error) => match error.downcast::<Problem>() {
+                Ok(problem) => json!(problem),
+                Err(error) => json!({"detail": error.to_string()}),
+            },
         });
         writeln!(output, "{}", json!(answer))?;
         output.flush()?;
@@ -166,6 +178,7 @@ impl Session {
             Command::Close => {
                 // A world reports its failed work when it is dropped, and these keep it alive.
                 self.effects.iter_mut().for_each(|it| drop(it.take_if(|(of, _)| *of == number)));
+                self.requests.iter_mut().for_each(|it| drop(it.take_if(|(of, _)| *of == number)));
                 self.attendances
                     .iter_mut()
                     .for_each(|it| drop(it.take_if(|(of, _)| *of == number)));
@@ -173,19 +186,19 @@ impl Session {
             }
             Command::Listen(to) => {
                 answer = json!(self.listeners.len());
-                self.listeners.push(world?.listen_in(&to.class, &to.id, &to.call())?);
+                self.listeners.push(world?.listen_in(&to.class, &to.id, &to.call()?)?);
             }
             Command::TakeEvents { listener } => answer = self.listeners[listener].take().into(),
             Command::Attend(to) => {
                 answer = json!(self.attendances.len());
                 self.attendances
-                    .push(Some((number, world?.attend_in(&to.class, &to.id, &to.call())?)));
+                    .push(Some((number, world?.attend_in(&to.class, &to.id, &to.call()?)?)));
             }
             Command::Leave { attendance } => {
                 self.attendances[attendance].take().into_iter().for_each(|(_, it)| it.leave());
             }
             Command::Call(to) => {
-                let call = world?.start_in(&to.class, &to.id, &to.call());
+                let call = world?.start_in(&to.class, &to.id, &to.call()?);
                 answer = progress(&call, self.calls.len())?;
                 self.calls.extend(answer.get("waiting").map(|_| call));
             }
@@ -193,13 +206,12 @@ impl Session {
             Command::Request { method, url, headers, body, site, address } => {
                 let mut request = http::Request::builder().method(&*method).uri(url).body(body)?;
                 *request.headers_mut() = headers.parse()?;
-                let secrets = Secrets::from(self.secrets.get(&number).cloned().unwrap_or_default());
-                let (head, body) = secrets
-                    .during(|| world.map(|it| it.arriving(&site, address).request(request)))?
-                    .into_parts();
-                let headers = Headers::json_of(&head.headers);
-                answer = json!({"status": head.status.as_u16(), "headers": headers, "body": body});
+                let started =
+                    world?.arriving(&site, address).start_request(request.map(Bytes::from));
+                self.requests.push(Some((number, started)));
+                answer = self.response(self.requests.len() - 1)?;
             }
+            Command::Response { request } => answer = self.response(request)?,
             Command::SetSecret { name, value } => {
                 self.secrets.entry(number).or_default().insert(name, value);
             }
@@ -230,6 +242,17 @@ impl Session {
             Command::Discard { work } => world?.discard(&self.failed[work]),
         }
         Ok(answer)
+    }
+
+    fn response(&mut self, place: usize) -> Answer {
+        let (world, request) = self.requests[place].as_mut().ok_or("the world is closed")?;
+        let secrets = Secrets::from(self.secrets.get(world).cloned().unwrap_or_default());
+        let Some(response) = secrets.during(|| request.response()) else {
+            return Ok(json!({"waiting": place}));
+        };
+        self.requests[place] = None;
+        let (status, headers) = (response.status().as_u16(), Headers::json_of(response.headers()));
+        Ok(json!({"result": {"status": status, "headers": headers, "body": response.body()}}))
     }
 
     fn started(&mut self, effect: usize) -> Answer<StartedEffect<Bytes>> {

@@ -28,7 +28,7 @@ export interface EffectOptions<M extends Members> {
   /** Effects that are waiting are stored under it. */
   name: string;
   args?: M;
-  /** After the handler has thrown this many times, the callback hears that it failed. Ten by default. */
+  /** After the handler has thrown this many times, the callback hears that it failed. Ten by default, and `Infinity` never gives up. */
   maxAttempts?: number;
   /** An attempt that takes longer is dropped, as if it had thrown. 10 s by default, and 15 minutes at most. */
   timeoutMs?: number;

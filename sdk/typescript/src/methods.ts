@@ -44,7 +44,7 @@ export interface MethodOptions<M extends Members, Code extends string> {
   allow?: "servers" | "users" | "owner" | "internal" | { user: NoInfer<StringNames<M>> };
   /** The codes that it may refuse with, for its callers' types. Any other then fails the turn. */
   refusals?: readonly Code[];
-  /** How long an idempotency key is remembered: 15 minutes by default. */
+  /** How long an idempotency key is remembered: 15 minutes by default, and for ever with `Infinity`. */
   keyLifetimeMs?: number;
   /**
    * For `write`. Clients then attend the method, and do not call it. It runs as a visitor joins, and

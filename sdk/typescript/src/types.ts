@@ -71,13 +71,20 @@ function typeOfPart(type: Declaration, whole: object, name: string): Declaration
 
 /**
  * @internal An initial value or a default reaches the host as JSON, which would drop an optional part
- * that is undefined. This makes each of those null.
+ * that is undefined. This makes each of those null, and refuses what JSON would change.
  */
 export function withNulls(type: Declaration | undefined, value: unknown): unknown {
   if (type?.kind === "optional") return withNulls(type.value as Type, value) ?? null;
   if (type?.kind === "with_default") return withNulls(type.value as Type, value);
-  if (!type || typeof value !== "object" || value === null) return value;
-  const part = (name: string, it: unknown) => withNulls(typeOfPart(type, value, name), it);
+  if (
+    value instanceof Map ||
+    value instanceof Set ||
+    (typeof value === "number" && !Number.isFinite(value))
+  ) {
+    throw new TypeError(`an initial value or a default cannot hold ${value}`);
+  }
+  if (typeof value !== "object" || value === null) return value;
+  const part = (name: string, it: unknown) => withNulls(type && typeOfPart(type, value, name), it);
   if (Array.isArray(value)) return value.map((it, nth) => part(String(nth), it));
   if (typeof Reflect.get(value, "toJSON") === "function") return value;
   return Object.fromEntries(Object.entries(value).map(([name, it]) => [name, part(name, it)]));

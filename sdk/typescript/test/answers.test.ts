@@ -40,3 +40,24 @@ test("a method that does not return the callback's answer fails, and starts noth
   await assert.rejects(world.object("till", "t").forgets(), { detail: /must return what/ });
   assert.equal(await world.takeEffect(pay), undefined);
 });
+
+test("an answer that comes through two callbacks has the type of the method that was called", async () => {
+  await using world = await open();
+  const reserved = world.object("desk", "d").reserve();
+  for (let step = 0; step < 2; step++) await (await world.takeEffect(pay))?.succeed(true);
+  assert.deepEqual(await reserved, { seat: "A1", fee: 250 });
+});
+
+test("a route waits for an answer that follows an effect", async () => {
+  await using world = await open();
+  const response = world.request("/charges", { method: "POST", body: "t" });
+  await (await world.takeEffect(pay))?.succeed(true);
+  assert.equal(await (await response).json(), "paid");
+});
+
+test("an id that a cluster would refuse is refused, in a call and in a route", async () => {
+  await using world = await open();
+  await assert.rejects(world.object("till", "").count(), { status: 400, code: "bad_id" });
+  const response = await world.request("/charges", { method: "POST" });
+  assert.deepEqual([response.status, (await response.json()).code], [400, "bad_id"]);
+});

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { World } from "roost-sdk/testing";
-import { entry } from "./support.js";
+import { entry, objectOf } from "./support.js";
 
 const hall = (parts: string) => `export default r.app({ classes: { hall: class { ${parts} } } });`;
 const having = (parts: string) => `export default r.app({ classes: {}, ${parts} });`;
@@ -21,6 +21,30 @@ const mistakes: [string, string, RegExp][] = [
   ["randomness at load", `crypto.randomUUID(); ${hall("")}`, /may not use randomness/],
   ["a read at load", `r.cell(t.int(), 0).get(); ${hall("")}`, /only in a method of their class/],
   ["a plain field", hall("count = 0"), /`hall.count` would be forgotten/],
+  ["a private field", hall("#sold = new Set()"), /`hall.#sold` would be forgotten/],
+  [
+    "an inherited private field",
+    "class Base { #count = 0 } export default r.app({ classes: { hall: class extends Base {} } });",
+    /`hall.#count` would be forgotten/,
+  ],
+  ["a static set", hall("static sold = new Set()"), /`hall.sold` would be forgotten/],
+  ["a private static field", hall("static #count = 0"), /`hall.#count` would be forgotten/],
+  ["a bound of NaN", hall("n = r.list(t.int({ max: 0 / 0 }))"), /`max` cannot be NaN/],
+  [
+    "a bound that nothing meets",
+    hall("n = r.list(t.int({ min: Infinity }))"),
+    /`min` cannot be Infinity/,
+  ],
+  [
+    "an infinite initial value",
+    hall("n = r.cell(t.json(), { deep: { max: Infinity } })"),
+    /cannot hold Infinity/,
+  ],
+  [
+    "a map as a default",
+    hall("n = r.list(t.withDefault(t.json(), new Map()))"),
+    /cannot hold \[object Map/,
+  ],
   ["an async method", hall("go = r.write({}, async () => {})"), /`hall.go` cannot be async/],
   [
     "a misspelt option",
@@ -66,3 +90,16 @@ for (const [name, code, cause] of mistakes) {
   test(`an app with ${name} is refused with the cause`, () =>
     assert.rejects(World.create(entry(code)), cause));
 }
+
+test("a class may have private methods and constants, and a turn that assigns a property fails", async () => {
+  const call = await objectOf(`
+    static FEE = 250;
+    #twice = (cents) => 2 * cents;
+    #fee() { return It.FEE; }
+    fees = r.read({ returns: t.int({ min: -Infinity, max: Infinity }) }, () => this.#twice(this.#fee()));
+    remember = r.write({}, () => { this.sold = true; });
+    raise = r.write({}, () => { It.FEE++; });`);
+  assert.equal(await call("fees"), 500);
+  await assert.rejects(call("remember"), /not extensible/);
+  await assert.rejects(call("raise"), /read-only/);
+});

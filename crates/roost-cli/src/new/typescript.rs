@@ -36,6 +36,7 @@ const SDK: &[(&str, &str)] = sdk_files![
     "src/web/events.ts",
     "src/web/fetch.ts",
     "src/web/globals.ts",
+    "src/web/locale.ts",
     "src/web/operations.ts",
     "src/web/timers.ts",
     "tsconfig.json",

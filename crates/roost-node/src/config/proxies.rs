@@ -21,12 +21,23 @@ impl TrustedProxies {
         let lines = headers.get_all("x-forwarded-for").iter().rev();
         let mut entries = lines.flat_map(|line| line.as_bytes().rsplit(|&byte| byte == b','));
         let mut client = peer;
-        while self.0.iter().any(|network| network.contains(&client))
+        while self.has(client)
             && let Some(earlier) = entries.next().and_then(address_in)
         {
             client = earlier.to_canonical();
         }
         client
+    }
+
+    /// The first in `X-Forwarded-Proto`, which is that of the proxy that the client reached.
+    pub fn scheme_behind(&self, peer: IpAddr, headers: &HeaderMap) -> Option<&'static str> {
+        let line = headers.get("x-forwarded-proto").filter(|_| self.has(peer))?;
+        let first = line.to_str().ok()?.split(',').next()?.trim();
+        ["http", "https"].into_iter().find(|scheme| scheme.eq_ignore_ascii_case(first))
+    }
+
+    fn has(&self, address: IpAddr) -> bool {
+        self.0.iter().any(|network| network.contains(&address))
     }
 }
 

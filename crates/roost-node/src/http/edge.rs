@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::HashMap;
 use futures_util::future::BoxFuture;
-use http::header::CONTENT_LENGTH;
+use http::header::{CONTENT_LENGTH, HOST};
 use http::{Method, StatusCode};
 use http_body_util::{Either, Full};
 use parking_lot::Mutex;
@@ -83,10 +83,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let has_session = exchange.head.headers.contains_key(&objects::MIN_VERSION);
     let is_head = exchange.head.method == Method::HEAD;
     let mut request = exchange.take_request(body);
-    let proxies = &node.folder().settings.trusted_proxies;
-    let client_address = proxies.client_behind(exchange.place.address(), request.headers());
-    let site = node.map().site_of(node.me()).name.clone();
-    request.extensions_mut().insert(edge::Arrival { site, client_address });
+    note_arrival(&node, &exchange.place, &mut request);
     let work = Arc::new(RouteWork::new(route, tenant, asker.clone(), &request));
     call::require_unblocked(&node, &*work)?;
     let secrets = match is_admitted {
@@ -141,6 +138,21 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         response.headers_mut().remove(CONTENT_LENGTH);
     }
     Ok(response.map(|body| Either::Left(Full::new(body))))
+}
+
+/// Tells the handler the same of its client's URL, whichever protocol has brought the request.
+fn note_arrival(node: &Handle, place: &Place, request: &mut http::Request<Bytes>) {
+    let (proxies, peer) = (&node.folder().settings.trusted_proxies, place.address());
+    let own_scheme = || node.folder().tls().https.is_some().then_some("https");
+    let arrival = edge::Arrival {
+        site: node.map().site_of(node.me()).name.clone(),
+        client_address: proxies.client_behind(peer, request.headers()),
+        scheme: proxies.scheme_behind(peer, request.headers()).or_else(own_scheme),
+    };
+    request.extensions_mut().insert(arrival);
+    if let Some(Ok(host)) = request.uri().authority().map(|it| it.as_str().parse()) {
+        request.headers_mut().insert(HOST, host);
+    }
 }
 
 fn no_secrets() -> Problem {

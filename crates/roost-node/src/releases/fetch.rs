@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use http::header::{CONTENT_LENGTH, HOST, TRANSFER_ENCODING};
 use http::{Request, Response};
-use http_body_util::{BodyExt, Full, Limited};
+use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper_util::rt::TokioIo;
 use roost_sandbox::Fetch;
 use roost_sdk::EffectError;
@@ -22,6 +22,8 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
 
 use crate::config::{Mode, NodeFolder};
+
+const MAX_HEADERS: usize = 1000;
 
 /// Networks that are private, local, shared, reserved or for groups, each with its prefix's length.
 const NOT_PUBLIC: [([u8; 4], u32); 13] = [
@@ -110,13 +112,18 @@ async fn exchange(
     socket: impl AsyncRead + AsyncWrite + Unpin,
     request: Request<Full<Bytes>>,
 ) -> Result<Response<Bytes>> {
-    let (mut sender, connection) =
-        hyper::client::conn::http1::handshake(TokioIo::new(socket)).await?;
+    let mut http1 = hyper::client::conn::http1::Builder::new();
+    http1.max_headers(MAX_HEADERS).allow_obsolete_multiline_headers_in_responses(true);
+    let (mut sender, connection) = http1.handshake(TokioIo::new(socket)).await?;
     let answer = async move {
         let (head, body) = sender.send_request(request).await?.into_parts();
-        let body = Limited::new(body, RESULT_BYTES).collect().await.map_err(|why| anyhow!(why));
-        let too_large = || format!("cannot read an answer of at most {} MiB", RESULT_BYTES >> 20);
-        Ok(Response::from_parts(head, body.with_context(too_large)?.to_bytes()))
+        match Limited::new(body, RESULT_BYTES).collect().await {
+            Ok(body) => Ok(Response::from_parts(head, body.to_bytes())),
+            Err(why) if why.is::<LengthLimitError>() => {
+                bail!("an answer has at most {} MiB", RESULT_BYTES >> 20)
+            }
+            Err(why) => Err(anyhow!(why).context("the answer broke off")),
+        }
     };
     // A connection that breaks fails the answer too.
     let carry = async {
@@ -153,7 +160,26 @@ fn is_public(address: IpAddr) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
+
     use super::*;
+
+    async fn read(answer: String) -> Result<Response<Bytes>> {
+        let (ours, mut theirs) = duplex(1 << 16);
+        let serve = async move {
+            theirs.read_u8().await.unwrap();
+            theirs.write_all(answer.as_bytes()).await.unwrap();
+        };
+        tokio::join!(exchange(ours, Request::default()), serve).0
+    }
+
+    #[tokio::test]
+    async fn an_answer_may_have_many_or_folded_headers_and_one_that_is_cut_says_so() {
+        let fields = "x-many: 1\r\n".repeat(120) + "x-folded: a\r\n b\r\ncontent-length: 2\r\n";
+        let with_body = |body| read(format!("HTTP/1.1 200 OK\r\n{fields}\r\n{body}"));
+        assert_eq!(with_body("ok").await.unwrap().headers()["x-folded"], "a b");
+        assert_eq!(with_body("o").await.unwrap_err().to_string(), "the answer broke off");
+    }
 
     /// It opens no socket.
     fn admits(guard: &Guard, host: &str, addresses: &[&str]) -> bool {

@@ -6,6 +6,8 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, ensure};
 use futures_util::future::{BoxFuture, FutureExt, Shared};
@@ -14,7 +16,7 @@ use roost_sdk::App;
 use serde::{Deserialize, Serialize};
 
 use self::engine::Engines;
-use crate::config::{Bundle, FileHash, NodeFolder, files};
+use crate::config::{Bundle, ClusterConfig, FileHash, NodeFolder, files};
 
 /// In the node's folder.
 const FOLDER: &str = "releases";
@@ -37,6 +39,8 @@ pub struct Loader {
     /// Oldest first.
     recent: Mutex<Vec<(Bundle, Loading)>>,
     engines: Engines,
+    /// Every app that it has loaded shares this.
+    is_upgrading: Arc<AtomicBool>,
 }
 
 impl Loader {
@@ -45,7 +49,12 @@ impl Loader {
             folder: folder.path_of(FOLDER),
             recent: Mutex::default(),
             engines: Engines::of(folder),
+            is_upgrading: Arc::new(true.into()),
         }
+    }
+
+    pub fn note_upgrade(&self, config: &ClusterConfig) {
+        self.is_upgrading.store(!config.map.wire_7_in_force(), Relaxed);
     }
 
     /// Calls `start` unless the release is loaded or on its way. After a failure the next call tries again.
@@ -65,7 +74,7 @@ impl Loader {
             ensure!(self.has(hash), "this node lacks the file {}", hash.as_str());
         }
         let locate = |name: &str| self.folder.join(bundle.0.get(name).map_or("", FileHash::as_str));
-        let app = Arc::new(self.engines.load(bundle, &locate)?);
+        let app = Arc::new(self.engines.load(bundle, &locate, self.is_upgrading.clone())?);
         drop(self.find_or_add(bundle, || std::future::ready(Ok(Arc::clone(&app))).boxed()));
         Ok(app)
     }
@@ -153,7 +162,12 @@ mod engine {
             Self { kept: Mutex::default(), machine_code, fetch: GuardedFetch::of(folder).into() }
         }
 
-        pub fn load(&self, bundle: &Bundle, locate: &Locate<'_>) -> Result<App> {
+        pub fn load(
+            &self,
+            bundle: &Bundle,
+            locate: &Locate<'_>,
+            is_upgrading: Arc<AtomicBool>,
+        ) -> Result<App> {
             let slot = self.slot_of(bundle);
             let sandbox = match &mut *slot.lock() {
                 Some(sandbox) => sandbox.clone(),
@@ -161,7 +175,7 @@ mod engine {
                     empty.insert(Sandbox::compile_from(locate, Some(&self.machine_code))?).clone()
                 }
             };
-            Ok(sandbox.load_from(locate, self.fetch.clone())?)
+            Ok(sandbox.with_upgrade_flag(is_upgrading).load_from(locate, self.fetch.clone())?)
         }
 
         fn slot_of(&self, bundle: &Bundle) -> Slot {
@@ -189,7 +203,12 @@ mod engine {
             Self
         }
 
-        pub fn load(&self, _: &Bundle, _: &dyn Fn(&str) -> PathBuf) -> Result<App> {
+        pub fn load(
+            &self,
+            _: &Bundle,
+            _: &dyn Fn(&str) -> PathBuf,
+            _: Arc<AtomicBool>,
+        ) -> Result<App> {
             anyhow::bail!("this node was built without the feature `typescript` of `roost-cli`")
         }
     }

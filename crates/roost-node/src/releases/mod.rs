@@ -84,6 +84,7 @@ impl Releases {
     /// Runs what the configuration says, as far as that is loaded. Returns whether any code has changed.
     /// One caller at a time may call it.
     pub fn switch(&self, config: &ClusterConfig) -> bool {
+        self.loader.note_upgrade(config);
         for name in config.apps.keys() {
             // A tenant that is removed keeps its last quota, since its timers go on.
             config.tenants.get(name).inspect(|it| self.tenant(name).cpu.set(it.cpu_percent));

@@ -23,6 +23,7 @@ mod memory_shares;
 mod overdue_turns;
 mod padded_keys;
 mod pings;
+mod protocols;
 mod readiness;
 mod restarts;
 mod slow_clients;

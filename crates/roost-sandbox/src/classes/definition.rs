@@ -62,9 +62,7 @@ fn method_definition(program: &Arc<Program>, class: Class, place: usize) -> Meth
         name: &method.name,
         doc: &method.doc,
         read_only: method.read_only,
-        key_lifetime: method
-            .key_lifetime_ms
-            .map_or(glue::DEFAULT_KEY_LIFETIME, Duration::from_millis),
+        key_lifetime: method.key_lifetime(),
         audience: audience(method),
         kind: match program.description.on_leave(method).expect("it was validated") {
             Some(on_leave) => MethodKind::Join { on_leave },

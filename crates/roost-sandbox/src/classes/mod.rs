@@ -3,6 +3,7 @@
 //! Rights, limits, rollback, migrations and the rules for stored shapes are that crate's, and are the
 //! same as for a Rust class. This folder only moves values between a turn's draft and the sandbox.
 
+mod answered;
 mod definition;
 mod run;
 mod state;
@@ -15,7 +16,9 @@ use std::sync::Arc;
 use roost_sdk::glue::{Draft, FieldType};
 use roost_sdk::guest::{GuestTurn, Scan};
 
+use self::answered::Answered;
 pub use self::definition::add_classes;
+use crate::description::Method;
 use crate::program::Program;
 use crate::vm::HostFunction;
 
@@ -43,9 +46,11 @@ pub struct TurnScope {
     scans: RefCell<Vec<(usize, Scan)>>,
 }
 
+#[allow(clippy::large_enum_variant, reason = "a turn has one, and its scope is on the heap")]
 enum Rights {
     Read,
     /// It may write rows and do nothing else, since it also runs ahead of read-only methods.
     Migrate,
-    Write(GuestTurn),
+    /// With the method that is running, and those on whose behalf it answers.
+    Write(GuestTurn, &'static Method, Answered),
 }

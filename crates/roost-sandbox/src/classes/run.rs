@@ -12,14 +12,14 @@ use roost_sdk::{Caller, Failure, Outcome};
 use serde_json::{Map, json};
 use wasmtime::{Result, ensure};
 
-use super::{Class, Rights, TurnScope};
+use super::{Answered, Class, Rights, TurnScope};
 use crate::description::{Method, OUTCOME};
 use crate::program::Program;
 use crate::types::{Bounds, Data, Mismatch, Type};
 use crate::vm::{Clock, Js, Run, Tag, Thrown, Value};
 
 /// This leaves time to stop the code, take its stack and restore its memory within 50 ms.
-const TURN_CPU: Duration = Duration::from_millis(35);
+pub const TURN_CPU: Duration = Duration::from_millis(35);
 
 enum Ending {
     Returned(Data),
@@ -39,6 +39,7 @@ pub fn method(
 ) -> Result<EncodedResult, Failure> {
     let (method, exports) = (&program.description.methods[place], &program.exports);
     let mut given: Map<_, _> = glue::parse(&invocation.call.args)?;
+    let answered = Answered::take_from(&mut given, program, method)?;
     let outcome = method.outcome.as_ref().map(|it| read_outcome(it, given.remove(OUTCOME)));
     let unreadable = |error| Failure::BadArguments(format!("in `{OUTCOME}`: {error}"));
     let outcome = outcome.transpose().map_err(unreadable)?;
@@ -54,7 +55,7 @@ pub fn method(
     } else {
         let now = Duration::from_millis(invocation.time.0);
         (
-            Rights::Write(GuestTurn::new(class.name, invocation, draft)),
+            Rights::Write(GuestTurn::new(class.name, invocation, draft), method, answered.clone()),
             Clock::Fixed(now),
             exports.turn,
         )
@@ -83,7 +84,8 @@ pub fn method(
             ensure!(method.answers, "`{}` returned a Refusal: throw it", method.name);
             return Ok(Ending::Refused(refusal));
         }
-        match program.take_result(js, &method.returns, result) {
+        let taken = program.take_result(js, &method.returns, result);
+        match taken.and_then(|result| answered.conform(js, program, result)) {
             Err(error) if error.is::<Mismatch>() => Ok(Ending::Unfit(format!("{error:#}"))),
             taken => taken.map(Ending::Returned),
         }

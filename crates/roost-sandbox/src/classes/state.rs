@@ -1,7 +1,9 @@
 //! The host's functions behind cells, tables and lists.
 
+use std::cell::Cell;
 use std::ops::Bound;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use roost_sdk::KeyRef;
@@ -9,6 +11,7 @@ use roost_sdk::guest::GuestField;
 use wasmtime::error::Context;
 use wasmtime::{Error, Result, ensure};
 
+use super::run::TURN_CPU;
 use super::{Rights, TurnScope};
 use crate::description::{self, Layout};
 use crate::program::place;
@@ -26,6 +29,14 @@ pub const FUNCTIONS: &[HostFunction] = &[
     ("scan", scan),
     ("next", next),
 ];
+
+/// A value of any kind costs about as much as so many bytes of text.
+const VALUE_WEIGHT: usize = 16;
+/// Only one large entry takes a page this far past its limit.
+const HEAVY_PAGE_WEIGHT: usize = 384 << 10;
+/// Such an entry may have taken a whole turn to leave the sandbox. To be read, it is also parsed, checked
+/// and built again.
+const HEAVY_PAGE_CPU: Duration = TURN_CPU.saturating_mul(5);
 
 fn get(js: &mut Js, [field, key, ..]: Arguments) -> Result<Value> {
     let field = Field::open(js, place(field))?;
@@ -70,7 +81,15 @@ fn page(js: &mut Js, [field, from, ..]: Arguments) -> Result<Value> {
     let Field { scope, described, rows, .. } = Field::open(js, place(field))?;
     let from = scope.program.take(js, Type::ANY, from, "page")?;
     let from = from.read_as().context("`page` takes a whole number")?;
-    let page = rows.page(from, |json| described.value.parse(json)).map_err(Error::msg)?;
+    let page_weight = Cell::new(0);
+    let parse = |json: &[u8]| {
+        page_weight.update(|sum| sum + weight(json));
+        described.value.parse(json)
+    };
+    let page = rows.page(from, weight, parse).map_err(Error::msg)?;
+    if page_weight.get() > HEAVY_PAGE_WEIGHT && matches!(scope.rights, Rights::Read) {
+        js.allow_cpu(HEAVY_PAGE_CPU);
+    }
     let object =
         |members: [(&str, Data); 3]| Data::Map(members.map(|(name, it)| (name.into(), it)).into());
     let entries = page.entries.into_iter().map(|entry| {
@@ -82,6 +101,13 @@ fn page(js: &mut Js, [field, from, ..]: Arguments) -> Result<Value> {
     scope
         .program
         .give(js, &object([("length", length), ("previous", previous), ("entries", entries)]))
+}
+
+/// What an entry costs to bring into the sandbox and out again, in bytes of text. The count of its
+/// values errs on the high side, since it looks inside strings too.
+fn weight(json: &[u8]) -> usize {
+    let values = 1 + json.iter().filter(|byte| matches!(byte, b',' | b'[' | b'{')).count();
+    json.len().max(values * VALUE_WEIGHT)
 }
 
 /// Opens a range, and returns the number by which [`next`] knows it.

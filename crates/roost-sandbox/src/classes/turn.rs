@@ -1,17 +1,19 @@
 //! The host's functions behind a writing method's `turn`: timers, messages and effects.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use roost_sdk::Timestamp;
-use roost_sdk::guest::{DEFAULT_MAX_ATTEMPTS, GuestTurn};
-use roost_sdk::runtime::{Address, Call, Callback, Effect, Event, Message, Timer};
+use roost_sdk::guest::GuestTurn;
+use roost_sdk::runtime::{Address, Callback, Effect, Event, Message, Timer};
 use serde_json::json;
 use wasmtime::error::Context;
 use wasmtime::{Result, bail, ensure};
 
-use super::{Rights, TurnScope};
+use super::{Answered, Rights, TurnScope};
 use crate::description::Method;
 use crate::program::{caller_json, listed, text};
 use crate::types::{Data, Type};
-use crate::vm::{Arguments, HostFunction, Js, Value};
+use crate::vm::{Arguments, HostFunction, Js, Tag, Value};
 
 pub const FUNCTIONS: &[HostFunction] = &[
     ("fact", fact),
@@ -48,6 +50,11 @@ fn fact(js: &mut Js, [name, ..]: Arguments) -> Result<Value> {
 fn set_timer(js: &mut Js, [name, at, method, args, ..]: Arguments) -> Result<Value> {
     with_turn(js, |js, scope, turn| {
         let name = text(js, name, "a timer's name")?;
+        // A timer is never early, so a fraction of a millisecond rounds up.
+        let at = match at.tag() {
+            Tag::Float => js.float(at).and_then(|at| js.number(at.ceil()))?,
+            _ => at,
+        };
         let at = Timestamp(scope.program.take(js, Type::UNSIGNED, at, "setTimer")?.read_as()?);
         let method = scope.own_method(method)?;
         ensure!(method.outcome.is_none(), "a timer cannot call the callback `{}`", method.name);
@@ -82,7 +89,7 @@ fn run(js: &mut Js, [effect, args, then, context, ..]: Arguments) -> Result<Valu
         let effect = Effect {
             name: effect.name.clone(),
             args: scope.program.take(js, &effect.args, args, &effect.name)?.to_json(),
-            max_attempts: effect.max_attempts.map_or(DEFAULT_MAX_ATTEMPTS, u32::from),
+            max_attempts: effect.max_attempts(),
             then,
         };
         turn.run(effect, answers);
@@ -121,7 +128,7 @@ fn with_turn<T>(
 ) -> Result<T> {
     const NO_TURN: &str = "only a writing method has a turn";
     let scope = js.scope::<TurnScope>().context(NO_TURN)?;
-    let Rights::Write(turn) = &scope.rights else { bail!(NO_TURN) };
+    let Rights::Write(turn, ..) = &scope.rights else { bail!(NO_TURN) };
     work(js, &scope, turn)
 }
 
@@ -144,7 +151,16 @@ impl TurnScope {
         }
         let method = self.own_method(method)?;
         ensure!(method.outcome.is_some(), "`{}` must be declared with `callback`", method.name);
-        let Call { method: name, args: context } = self.program.take_call(js, method, context)?;
-        Ok((Some(Callback { method: name, context }), method.answers))
+        let args = self.program.take(js, &method.args, context, &method.name)?;
+        let answered = match &self.rights {
+            // 0.3.0 would refuse the names as an unknown argument.
+            Rights::Write(_, running, answered)
+                if method.answers && !self.program.is_upgrading.load(Relaxed) =>
+            {
+                answered.passed_on(running, method)
+            }
+            _ => Answered::default(),
+        };
+        Ok((Some(answered.callback(method, &args)), method.answers))
     }
 }

@@ -8,7 +8,7 @@ use serde::Deserialize;
 use serde_json::json;
 use wasmtime::{Result, ensure};
 
-use super::TaskScope;
+use super::{TaskScope, coding};
 use crate::types::{Data, Type};
 use crate::vm::{Arguments, Js, Value};
 
@@ -75,10 +75,11 @@ pub fn fetch(js: &mut Js, [head, body, ..]: Arguments) -> Result<Value> {
         let is_listed = hosts.iter().any(|it| it.eq_ignore_ascii_case(host));
         ensure!(is_listed, "the app's `hosts` do not list `{host}`");
         let response = fetcher.fetch(request).await.map_err(wasmtime::Error::from_boxed)?;
+        let response = coding::decode(response)?;
         let (status, headers) = (response.status(), Headers::json_of(response.headers()));
         let head = json!({"status": status.as_u16(), "statusText": status.canonical_reason(), "headers": headers});
         Ok(vec![Data::Absent, Data::of(head)?, Data::Bytes(response.into_body())])
     };
     let failed = |error: wasmtime::Error| vec![Data::Text(format!("{error:#}"))];
-    operations.start_request(async move { exchange.await.unwrap_or_else(failed) })
+    operations.start_fetch(async move { exchange.await.unwrap_or_else(failed) })
 }

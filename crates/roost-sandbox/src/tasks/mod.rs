@@ -4,8 +4,10 @@
 //! parts of memory that it has changed. So runs share nothing, one that is stopped fails alone, and
 //! a thousand of them cost no thousand copies of the app.
 
+mod coding;
 mod effect;
 mod fetch;
+mod leftovers;
 mod operations;
 mod route;
 
@@ -14,12 +16,14 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use roost_sdk::console::{self, Level};
 use roost_sdk::edge::Edge;
 use roost_sdk::{App, NoSecret};
 use wasmtime::error::Context;
 use wasmtime::{Result, format_err};
 
 pub use self::fetch::{Fetch, Headers, NoFetch};
+use self::leftovers::Leftovers;
 use self::operations::Operations;
 use crate::program::{Program, place};
 use crate::types::Data;
@@ -38,7 +42,7 @@ pub const FUNCTIONS: &[HostFunction] = &[
 ];
 
 pub fn add_handlers(app: App, program: &Arc<Program>, fetch: Arc<dyn Fetch>) -> Result<App> {
-    let runner = Runner { program: Arc::clone(program), fetch };
+    let runner = Runner { program: Arc::clone(program), fetch, leftovers: Arc::default() };
     route::add_routes(effect::add_effects(app, &runner), &runner)
 }
 
@@ -61,6 +65,7 @@ impl TaskScope {
 struct Runner {
     program: Arc<Program>,
     fetch: Arc<dyn Fetch>,
+    leftovers: Arc<Leftovers>,
 }
 
 impl Runner {
@@ -72,7 +77,7 @@ impl Runner {
         start: (Value, Vec<Data>),
         finish: impl Fn(&mut Js, Value) -> Result<T>,
     ) -> Result<T, Fault> {
-        let Self { program, fetch } = self;
+        let Self { program, fetch, leftovers } = self;
         let (mut memory, mut operations) = (Suspended::default(), Operations::default());
         let (mut function, mut arguments) = start;
         let ended = loop {
@@ -83,7 +88,12 @@ impl Runner {
                 let run = Run { cpu: STEP_CPU, clock: Clock::Live, scope: scope.clone() };
                 let step = self.program.image.resume(&mut memory, run, |js| {
                     let results = self.step(js, function, &arguments)?;
-                    (results != Value::UNDEFINED).then(|| finish(js, results)).transpose()
+                    if results == Value::UNDEFINED {
+                        return Ok(None);
+                    }
+                    let output = finish(js, results)?;
+                    self.log_unhandled_rejections(js);
+                    Ok(Some(output))
                 });
                 operations = scope.operations.take();
                 step
@@ -95,9 +105,15 @@ impl Runner {
             arguments = operations.next().await.ok_or_else(never)?;
             function = program.exports.settle;
         };
-        // As anywhere in JavaScript, a request goes out whether or not its promise is awaited.
-        operations.finish_requests().await;
+        leftovers.finish(operations).await;
         ended
+    }
+
+    fn log_unhandled_rejections(&self, js: &mut Js) {
+        for fault in js.unhandled_rejections() {
+            let line = format!("unhandled rejection: {}", self.program.report(&fault));
+            console::log(Level::Error, &line);
+        }
     }
 
     fn step(&self, js: &mut Js, function: Value, arguments: &[Data]) -> Result<Value> {

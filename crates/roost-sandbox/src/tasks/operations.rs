@@ -15,6 +15,9 @@ const MAX_PENDING: usize = 1024;
 /// The host holds a run's requests, so the sandbox's own limit on memory does not bound them.
 const MAX_SENT_BYTES: usize = 32 << 20;
 
+/// The values for the promise of the SDK's `completion`. A request's first is its error, or absent.
+pub type Results = BoxFuture<'static, Vec<Data>>;
+
 #[derive(Default)]
 pub struct Operations {
     started: i32,
@@ -25,38 +28,52 @@ pub struct Operations {
 
 struct Operation {
     number: i32,
-    /// Only a timeout has one.
-    end: Option<Instant>,
-    /// The values for the promise of the SDK's `completion`.
-    results: BoxFuture<'static, Vec<Data>>,
+    kind: Kind,
+    results: Results,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Fetch,
+    Call,
+    Timeout(Instant),
+}
+
+impl Kind {
+    fn end(self) -> Option<Instant> {
+        if let Self::Timeout(end) = self { Some(end) } else { None }
+    }
 }
 
 impl Operations {
     /// Returns the number by which the SDK knows it.
-    pub fn start_request(
+    pub fn start_fetch(
         &mut self,
         results: impl Future<Output = Vec<Data>> + Send + 'static,
     ) -> Result<Value> {
-        self.start(None, results.boxed())
+        self.start(Kind::Fetch, results.boxed())
+    }
+
+    pub fn start_call(
+        &mut self,
+        results: impl Future<Output = Vec<Data>> + Send + 'static,
+    ) -> Result<Value> {
+        self.start(Kind::Call, results.boxed())
     }
 
     pub fn start_timeout(&mut self, end: Instant) -> Result<Value> {
-        self.start(Some(end), sleep_until(end).map(|()| Vec::new()).boxed())
+        self.start(Kind::Timeout(end), sleep_until(end).map(|()| Vec::new()).boxed())
     }
 
-    fn start(
-        &mut self,
-        end: Option<Instant>,
-        results: BoxFuture<'static, Vec<Data>>,
-    ) -> Result<Value> {
+    fn start(&mut self, kind: Kind, results: Results) -> Result<Value> {
         let has_room = self.pending.len() < MAX_PENDING;
         ensure!(
             has_room,
             "a handler may wait for {MAX_PENDING} timeouts, fetches and calls at once"
         );
         self.started += 1;
-        let place = self.pending.partition_point(|it| it.end <= end);
-        self.pending.insert(place, Operation { number: self.started, end, results });
+        let place = self.pending.partition_point(|it| it.kind.end() <= kind.end());
+        self.pending.insert(place, Operation { number: self.started, kind, results });
         Ok(Value::int(self.started))
     }
 
@@ -81,7 +98,7 @@ impl Operations {
                     results.insert(0, Data::Int(self.pending.remove(place).number.into()));
                     return Poll::Ready(Some(results));
                 }
-                if operation.end.is_some() {
+                if operation.kind.end().is_some() {
                     break; // No later timeout may pass this one.
                 }
             }
@@ -90,9 +107,16 @@ impl Operations {
         .await
     }
 
-    /// Drops the timeouts, and waits for the rest.
-    pub async fn finish_requests(mut self) {
-        self.pending.retain(|it| it.end.is_none());
-        while self.next().await.is_some() {}
+    /// What is left of the fetches and of the calls, once the handler has ended. Timeouts are dropped.
+    pub fn into_requests(self) -> (Vec<Results>, Vec<Results>) {
+        let (mut fetches, mut calls) = (Vec::new(), Vec::new());
+        for Operation { kind, results, .. } in self.pending {
+            match kind {
+                Kind::Fetch => fetches.push(results),
+                Kind::Call => calls.push(results),
+                Kind::Timeout(_) => {}
+            }
+        }
+        (fetches, calls)
     }
 }

@@ -66,7 +66,7 @@ fn request_head(edge: &Edge) -> serde_json::Value {
     let named = || Authority::try_from(request.headers().get(HOST)?.as_bytes()).ok();
     let host = request.uri().authority().cloned().or_else(named);
     let host = host.as_ref().map_or("localhost", Authority::as_str);
-    let scheme = request.uri().scheme_str().unwrap_or("http");
+    let scheme = edge.scheme();
     let path = request.uri().path_and_query().map_or("/", |it| it.as_str());
     json!({
         "method": request.method().as_str(),
@@ -147,7 +147,7 @@ pub fn call(js: &mut Js, [method, id, args, options, ..]: Arguments) -> Result<V
     if let Some(key) = options.key {
         call = call.key(key);
     }
-    operations.start_request(async move {
+    operations.start_call(async move {
         let read = |json: Json| {
             method.returns.parse(&guest::to_json(&json)).map_err(Problem::handler_failed)
         };

@@ -8,6 +8,8 @@ use super::{Data, MAX_SAFE_INTEGER, Member, Name, Type};
 
 /// JSON parsers stop at 128 levels, and a value may yet be wrapped in a few.
 const MAX_DEPTH: usize = 120;
+/// A page puts its entries this much deeper. So what is read or returned may be, and what is stored not.
+const PAGE_DEPTH: usize = 3;
 
 /// Whether a type's `min` and `max` apply. They do not to what is stored already, so that a deploy
 /// which tightens them leaves every row readable.
@@ -216,8 +218,9 @@ impl<S: Source> Checker<S> {
     }
 
     fn nested(&mut self, check: impl FnOnce(&mut Self) -> Result<Data>) -> Result<Data> {
-        if self.depth == MAX_DEPTH {
-            return Err(Mismatch::error(format!("it has a cycle, or over {MAX_DEPTH} levels")));
+        let most = MAX_DEPTH + if self.bounds == Bounds::Ignored { PAGE_DEPTH } else { 0 };
+        if self.depth == most {
+            return Err(Mismatch::error(format!("it has a cycle, or over {most} levels")));
         }
         self.depth += 1;
         let data = check(self);

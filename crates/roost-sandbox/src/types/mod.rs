@@ -25,7 +25,7 @@ pub use self::data::Data;
 const MAX_SAFE_INTEGER: i64 = (1 << 53) - 1;
 
 /// `sdk/typescript/src/types.ts` writes these.
-#[derive(Debug, Deserialize)]
+#[derive(Debug, PartialEq, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Type {
     Boolean,
@@ -75,13 +75,13 @@ pub enum Type {
     },
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Debug, PartialEq, Deserialize)]
 pub struct Member {
     pub name: Name,
     pub value: Type,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Debug, PartialEq, Deserialize)]
 pub struct Variant {
     name: String,
     members: Vec<Member>,
@@ -95,6 +95,12 @@ pub struct Name {
     /// Among all the names of the app.
     #[serde(skip)]
     place: usize,
+}
+
+impl PartialEq for Name {
+    fn eq(&self, other: &Self) -> bool {
+        self.text == other.text
+    }
 }
 
 impl Name {
@@ -119,7 +125,7 @@ impl Name {
 }
 
 /// The Rust integer whose stored shape and key encoding an integer has.
-#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Width {
     U8,

@@ -31,6 +31,10 @@ impl Budget {
         Self { cpu, memory_bytes, began: Instant::now(), cpu_at_start: None, host_steps: 0 }
     }
 
+    pub fn raise_to(&mut self, cpu: Duration) {
+        self.cpu = self.cpu.max(cpu);
+    }
+
     pub fn enforce(&mut self) -> Result<()> {
         self.require(Duration::ZERO)
     }

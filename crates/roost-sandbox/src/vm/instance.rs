@@ -13,7 +13,9 @@ use super::instrument::{LEDGER, MAX_MEMORY_BYTES};
 use super::js::{Api, Roots, SCRATCH_BYTES};
 use super::memory::Memory;
 use super::value::SAMPLES;
-use super::{Arguments, Clock, Engine, Fault, HostFunction, Js, State, Thrown, Value, stack};
+use super::{
+    Arguments, Clock, Engine, Fault, HostFunction, Js, State, Thrown, Value, rejections, stack,
+};
 
 /// The global object that holds the host's functions.
 const HOST_OBJECT: &str = "__roost";
@@ -32,7 +34,8 @@ pub struct Instance {
     pub memory: Memory,
     stack_pointer: Global,
     stack_top: wasmtime::Val,
-    /// The place in the function table of the promise hook. The host's functions follow it.
+    /// The place in the function table of the promise hook. The tracker of rejections follows it, and
+    /// then the host's functions.
     first_slot: u32,
     initializers: Vec<Initializer>,
 }
@@ -46,6 +49,7 @@ impl Instance {
             budget: Budget::new(LOAD_CPU, MAX_MEMORY_BYTES),
             clock: Clock::Fixed(Duration::ZERO),
             promises_denied: None,
+            rejections: Vec::new(),
             scope: None,
         };
         let mut store = Store::new(engine.main.engine(), state);
@@ -78,6 +82,8 @@ impl Instance {
         let initializers = initializers.collect::<Result<_>>()?;
         let promise_hook = Func::wrap(&mut store, on_promise);
         let first_slot = table.grow(&mut store, 1, promise_hook.into())? as u32;
+        let tracker = Func::wrap(&mut store, rejections::track);
+        table.grow(&mut store, 1, tracker.into())?;
         for &function in functions {
             let function = as_c_function(&mut store, function);
             table.grow(&mut store, 1, function.into())?;
@@ -89,8 +95,10 @@ impl Instance {
     /// Makes the JavaScript context, with the web APIs and the host's functions in it.
     pub fn start(&mut self, functions: &[HostFunction]) -> Result<()> {
         let api = self.js().api;
-        let runtime = api.new_runtime.call(&mut self.store, ())?;
-        let context = api.new_context.call(&mut self.store, (runtime,))?;
+        // The extensions rely on what the package's own start sets up, as to read a `DataView`.
+        ensure!(api.start.call(&mut self.store, ())? == 0, "the engine failed to start");
+        let runtime = api.get_runtime.call(&mut self.store, ())?;
+        let context = api.get_context.call(&mut self.store, ())?;
         let scratch = self.js().allocate(SCRATCH_BYTES)?;
         self.store.data_mut().roots = Roots { runtime, context, scratch };
         // QuickJS has now seeded its hashes and noted the time. Nothing else may, since whatever is in
@@ -99,11 +107,12 @@ impl Instance {
 
         api.set_max_stack_size.call(&mut self.store, (runtime, STACK_BYTES))?;
         api.set_promise_hook.call(&mut self.store, (runtime, self.first_slot, 0))?;
+        api.set_rejection_tracker.call(&mut self.store, (runtime, self.first_slot + 1, 0))?;
         for initializer in &self.initializers {
             let status = initializer.call(&mut self.store, (context, runtime))?;
             ensure!(status == 0, "an extension of the engine failed to start");
         }
-        let slots = self.first_slot + 1..;
+        let slots = self.first_slot + 2..;
         let mut js = self.js();
         for (code, tag) in SAMPLES {
             ensure!(

@@ -5,6 +5,7 @@
 
 use std::any::Any;
 use std::rc::Rc;
+use std::time::Duration;
 
 use wasmtime::{Instance, Result, Store, StoreContextMut, TypedFunc, ensure};
 
@@ -20,6 +21,7 @@ pub(super) const SCRATCH_BYTES: u32 = 4096;
 const EVAL_STRICT: i32 = 1 << 3;
 const CONFIGURABLE_WRITABLE_ENUMERABLE: i32 = 0b111;
 const ENUMERABLE_STRING_KEYS: i32 = 1 | 1 << 4;
+const PRIVATE_KEYS: i32 = 1 << 2;
 
 macro_rules! api {
     ($($field:ident = $export:ident($($parameter:ty),*) -> $result:ty;)*) => {
@@ -40,14 +42,16 @@ api! {
     initialize = _initialize() -> ();
     malloc = malloc(u32) -> u32;
     free = free(u32) -> ();
-    new_runtime = JS_NewRuntime() -> u32;
-    new_context = JS_NewContext(u32) -> u32;
+    start = qjs_init() -> i32;
+    get_runtime = qjs_get_runtime_ptr() -> u32;
+    get_context = qjs_get_context_ptr() -> u32;
     set_max_stack_size = JS_SetMaxStackSize(u32, u32) -> ();
     set_gc_threshold = JS_SetGCThreshold(u32, u32) -> ();
     run_gc = JS_RunGC(u32) -> ();
     eval = JS_Eval(u32, u32, u32, u32, i32) -> u64;
     call = JS_Call(u32, u64, u64, u32, u32) -> u64;
     set_promise_hook = JS_SetPromiseHook(u32, u32, u32) -> ();
+    set_rejection_tracker = JS_SetHostPromiseRejectionTracker(u32, u32, u32) -> ();
     is_job_pending = JS_IsJobPending(u32) -> i32;
     execute_pending_job = JS_ExecutePendingJob(u32, u32) -> i32;
     get_exception = JS_GetException(u32) -> u64;
@@ -74,6 +78,7 @@ api! {
     to_c_string = JS_ToCStringLen2(u32, u32, u64, i32) -> u32;
     get_bytes = JS_GetUint8Array(u32, u32, u64) -> u32;
     free_c_string = JS_FreeCString(u32, u32) -> ();
+    dup_value = JS_DupValue(u32, u64) -> u64;
     free_value = JS_FreeValue(u32, u64) -> ();
     js_free = js_free(u32, u32) -> ();
 }
@@ -134,6 +139,11 @@ impl<'a> Js<'a> {
         self.store.data_mut().budget.count_step()
     }
 
+    /// Lets the run take this much CPU time in all.
+    pub fn allow_cpu(&mut self, cpu: Duration) {
+        self.store.data_mut().budget.raise_to(cpu);
+    }
+
     /// Runs a script in strict mode. Stacks name it `file`.
     pub fn eval(&mut self, code: &str, file: &str) -> Result<Value> {
         let length = u32::try_from(code.len())?;
@@ -187,6 +197,11 @@ impl<'a> Js<'a> {
 
     pub fn global(&mut self) -> Result<Value> {
         call!(self.get_global_object()).map(Value)
+    }
+
+    /// Takes one more reference to the value.
+    pub(super) fn keep(&mut self, value: Value) -> Result<Value> {
+        call!(self.dup_value(value.0)).map(Value)
     }
 
     pub fn free(&mut self, value: Value) -> Result<()> {
@@ -300,8 +315,16 @@ impl Js<'_> {
 
     /// As `Object.keys`.
     pub fn keys(&mut self, object: Value) -> Result<Vec<Atom>> {
+        self.own_keys(object, ENUMERABLE_STRING_KEYS)
+    }
+
+    /// The names of its `#` fields, and the mark by which the engine knows that it has `#` methods.
+    pub fn private_keys(&mut self, object: Value) -> Result<Vec<Atom>> {
+        self.own_keys(object, PRIVATE_KEYS)
+    }
+
+    fn own_keys(&mut self, object: Value, flags: i32) -> Result<Vec<Atom>> {
         let (list_at, count_at) = (self.roots.scratch, self.roots.scratch + 4);
-        let flags = ENUMERABLE_STRING_KEYS;
         let status = call!(self.get_own_property_names(list_at, count_at, object.0, flags))?;
         self.succeeded(status >= 0)?;
         let list = u32::from_le_bytes(self.read(list_at)?);

@@ -14,6 +14,7 @@ mod instrument;
 mod js;
 mod machine_code;
 mod memory;
+mod rejections;
 mod stack;
 mod value;
 
@@ -58,5 +59,6 @@ pub struct State {
     clock: Clock,
     /// Why the run may make no promise, if it may not.
     promises_denied: Option<&'static str>,
+    rejections: Vec<rejections::Rejection>,
     scope: Option<Rc<dyn Any>>,
 }

@@ -148,3 +148,27 @@ fn a_damaged_engine_is_refused_by_its_file() {
     let refusal = Sandbox::compile(folder.path()).err().unwrap().to_string();
     assert!(refusal.contains("crypto.so\" is not a usable module"), "{refusal}");
 }
+
+#[test]
+fn a_valid_module_that_is_not_the_published_one_is_refused() {
+    const CUSTOM_SECTION: &[u8] = b"\0\x02\x01x";
+
+    for name in ["quickjs.wasm", "crypto.so"] {
+        let folder = bundle("seats");
+        let path = folder.path().join(name);
+        std::fs::write(&path, [&std::fs::read(&path).unwrap(), CUSTOM_SECTION].concat()).unwrap();
+        let refusal = Sandbox::compile(folder.path()).err().expect(name).to_string();
+        assert!(refusal.contains(name) && refusal.contains("`quickjs-wasi`"), "{refusal}");
+    }
+}
+
+#[test]
+fn math_random_does_not_draw_from_the_generator_of_its_thread() {
+    let (world, state) = (World::new(load("mistakes")), fastrand::get_seed());
+    let draw = |_| {
+        let drawn = call(&world, "random", json!({})).unwrap();
+        (serde_json::from_str::<Value>(&drawn).unwrap()[0].as_f64().unwrap() * 4.0).floor() as i32
+    };
+    assert_eq!(BTreeSet::from_iter((0..200).map(draw)), [0, 1, 2, 3].into());
+    assert_eq!(fastrand::get_seed(), state);
+}

@@ -18,7 +18,7 @@ use crate::support::SDK;
 const FIVE_SITES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../topologies/one-room.json");
 
 /// Far beyond what anything takes, though each node compiles the engine.
-const DEADLINE: Duration = Duration::from_secs(300);
+pub const DEADLINE: Duration = Duration::from_secs(300);
 
 pub async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
     let began = Instant::now();

@@ -1,9 +1,12 @@
 //! Effects' handlers, with `fetch` going to a mock on the loopback address.
 
 use std::convert::Infallible;
+use std::io::Read;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use flate2::Compression;
+use flate2::read::{GzEncoder, ZlibEncoder};
 use futures_util::future::{BoxFuture, join_all};
 use http::{Request, Response};
 use http_body_util::{BodyExt, Full};
@@ -11,10 +14,13 @@ use hyper::body::Incoming;
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use roost_sandbox::{Fetch, unrestored_bytes};
-use roost_sdk::{App, EffectError, Failure, Outcome};
+use roost_sdk::{App, EffectError, Failure, Outcome, console};
 use serde_json::{Value, json};
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
+use tokio::time::timeout;
 
+use crate::deployment::DEADLINE;
 use crate::support::{load, load_with};
 
 struct Loopback;
@@ -150,4 +156,77 @@ async fn zod_jose_and_stripes_library_run() {
     assert_eq!(request.uri(), "/v1/payment_intents");
     assert_eq!(request.headers()["idempotency-key"], "key-1");
     assert_eq!(request.body(), "amount=900&currency=usd");
+}
+
+#[tokio::test]
+async fn a_result_does_not_wait_for_a_fetch_that_nobody_awaits_and_that_is_still_sent() {
+    let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let args = json!({"port": silent.local_addr().unwrap().port()});
+    let app = load_with("outside", Arc::new(Loopback));
+    assert_eq!(timeout(DEADLINE, run(&app, "hasty", args)).await, Ok(Ok(json!("paid"))));
+    let (mut socket, _) = timeout(DEADLINE, silent.accept()).await.unwrap().unwrap();
+    let mut line = [0; 15];
+    socket.read_exact(&mut line).await.unwrap();
+    assert_eq!(&line, b"GET /statistics");
+}
+
+#[tokio::test]
+async fn a_rejection_is_logged_only_if_nothing_has_handled_it_by_the_end() {
+    assert_eq!(run(&load("outside"), "rejections", json!({})).await, Ok(json!("done")));
+    let lines = console::take().unwrap_or_default().lines;
+    let [(_, line)] = &lines[..] else { panic!("{lines:?}") };
+    assert!(line.starts_with("unhandled rejection: Error: never handled"), "{line}");
+    assert!(line.contains("outside.ts:"), "{line}");
+}
+
+/// Answers every request with this `Content-Encoding` and body.
+#[derive(Default)]
+struct Encoded(Mutex<(&'static str, Vec<u8>)>);
+
+impl Fetch for Encoded {
+    fn fetch(&self, _: Request<Bytes>) -> BoxFuture<'static, Result<Response<Bytes>, EffectError>> {
+        let (coding, body) = self.0.lock().unwrap().clone();
+        Box::pin(async move {
+            Ok(Response::builder().header("content-encoding", coding).body(body.into())?)
+        })
+    }
+}
+
+#[tokio::test]
+async fn a_compressed_answer_is_decoded_within_the_limit_or_fails_its_fetch() {
+    fn all_of(mut reader: impl Read) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        reader.read_to_end(&mut bytes).map(|_| bytes).unwrap()
+    }
+    let gzip = |text: &[u8]| all_of(GzEncoder::new(text, Compression::fast()));
+    let server = Arc::new(Encoded::default());
+    let app = load_with("outside", server.clone());
+    let page = async |coding, body| {
+        *server.0.lock().unwrap() = (coding, body);
+        run(&app, "page", json!({})).await
+    };
+    let brotli = b"\x8b\x01\x80\x73\x65\x61\x74\x03";
+    for (coding, body) in [
+        ("GZIP", gzip(b"seat")),
+        ("deflate", all_of(ZlibEncoder::new(&b"seat"[..], Compression::fast()))),
+        ("br", brotli.to_vec()),
+        ("zstd", zstd::encode_all(&b"seat"[..], 0).unwrap()),
+        ("br, gzip", gzip(brotli)),
+    ] {
+        let cut = body[..body.len() / 2].to_vec();
+        assert_eq!(page(coding, body).await, Ok(json!([null, "seat"])), "{coding}");
+        let error = page(coding, cut).await.expect_err(coding).to_string();
+        assert!(error.starts_with("TypeError: fetch failed: cannot decode"), "{error}");
+    }
+    assert_eq!(page("utf-8", b"seat".into()).await, Ok(json!(["utf-8", "seat"])));
+    let error = page("gzip", gzip(&vec![0; 9 << 20])).await.unwrap_err().to_string();
+    assert!(error.contains("over 8 MiB"), "{error}");
+}
+
+#[tokio::test]
+async fn a_redirect_fails_a_fetch_that_asked_to_follow_it() {
+    let app = load_with("outside", Arc::new(Loopback));
+    assert_eq!(run(&app, "follow", mock(200).await.0).await, Ok(json!(200)));
+    let error = run(&app, "follow", mock(302).await.0).await.unwrap_err().to_string();
+    assert!(error.starts_with("TypeError: fetch got a redirect"), "{error}");
 }

@@ -7,6 +7,7 @@ mod deployment;
 mod deploys;
 mod effects;
 mod imports;
+mod loose_ends;
 mod parity;
 mod rust_seats;
 mod spans;

@@ -23,9 +23,13 @@ pub fn load(name: &str) -> App {
 }
 
 pub fn load_with(name: &str, fetch: Arc<dyn Fetch>) -> App {
+    let folder = bundle(name);
+    sandbox(&folder).load(folder.path(), fetch).unwrap_or_else(|why| panic!("{why}"))
+}
+
+/// All bundles have the same engine, so it is compiled once.
+pub fn sandbox(bundle: &TempDir) -> Sandbox {
     static SANDBOX: OnceLock<Sandbox> = OnceLock::new();
 
-    let folder = bundle(name);
-    let sandbox = SANDBOX.get_or_init(|| Sandbox::compile(folder.path()).unwrap());
-    sandbox.load(folder.path(), fetch).unwrap_or_else(|why| panic!("{why}"))
+    SANDBOX.get_or_init(|| Sandbox::compile(bundle.path()).unwrap()).clone()
 }

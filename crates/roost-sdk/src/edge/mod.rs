@@ -65,11 +65,13 @@ pub struct ObjectCall {
 pub struct Arrival {
     pub site: String,
     pub client_address: IpAddr,
+    /// The client's, if the connection or a trusted proxy shows it.
+    pub scheme: Option<&'static str>,
 }
 
 impl Default for Arrival {
     fn default() -> Self {
-        Self { site: "test".into(), client_address: Ipv4Addr::LOCALHOST.into() }
+        Self { site: "test".into(), client_address: Ipv4Addr::LOCALHOST.into(), scheme: None }
     }
 }
 
@@ -109,6 +111,12 @@ impl Edge {
     /// That of the connection, or the one in `X-Forwarded-For` if the node's `trusted_proxies` sent it.
     pub fn client_address(&self) -> IpAddr {
         self.arrival.client_address
+    }
+
+    /// Of the URL that the client asked for.
+    #[doc(hidden)]
+    pub fn scheme(&self) -> &str {
+        self.arrival.scheme.or(self.request.uri().scheme_str()).unwrap_or("http")
     }
 
     /// The decoded part of the path that matched `{name}`.

@@ -49,13 +49,14 @@ impl GuestField {
         self.field.push_json(json)
     }
 
-    /// Of a list.
+    /// Of a list. `weigh` says how many of the page's bytes an entry's JSON counts for.
     pub fn page<V, E: Display>(
         &self,
         from: Option<i64>,
+        weigh: fn(&[u8]) -> usize,
         parse: impl Fn(&[u8]) -> Result<V, E>,
     ) -> Result<ListPage<V>, String> {
-        self.field.page(from, |key_bytes, json| self.decode(key_bytes, json, &parse))
+        self.field.page(from, weigh, |key_bytes, json| self.decode(key_bytes, json, &parse))
     }
 
     /// A bound may be the first parts of a tuple, and then stands for every key that starts so.

@@ -51,7 +51,7 @@ impl<T: Serialize + DeserializeOwned> List<T> {
     /// A negative `from` counts back from the end. With none, it gives the last few entries.
     pub fn page(&self, from: Option<i64>) -> ListPage<T> {
         let decode = |key_bytes, json: &[u8]| Ok::<_, Infallible>(self.0.decode(key_bytes, json));
-        let Ok(page) = self.0.page(from, decode);
+        let Ok(page) = self.0.page(from, <[u8]>::len, decode);
         page
     }
 

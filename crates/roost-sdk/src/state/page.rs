@@ -41,19 +41,22 @@ fn mark_of(json: &[u8]) -> u32 {
 }
 
 impl Field {
-    /// `decode` gets the length of a row's key, and its value.
+    /// `weigh` says how many bytes an entry's JSON counts for. `decode` gets the length of a row's key, and its value.
     pub(super) fn page<T, E>(
         &self,
         from: Option<i64>,
+        weigh: fn(&[u8]) -> usize,
         decode: impl Fn(usize, &[u8]) -> Result<T, E>,
     ) -> Result<ListPage<T>, E> {
         let length = self.length();
         let rows = match from {
             Some(from) => {
                 let start = u64::try_from(from).unwrap_or(length.saturating_add_signed(from));
-                self.rows_within(start..length, PAGE_SIZE)
+                self.rows_within(start..length, PAGE_SIZE, weigh)
             }
-            None => self.rows_within((0..length).rev(), END_SIZE).into_iter().rev().collect(),
+            None => {
+                self.rows_within((0..length).rev(), END_SIZE, weigh).into_iter().rev().collect()
+            }
         };
         let before = rows.first().map_or(length, |(position, _)| *position).checked_sub(1);
         let previous = before.and_then(|it| self.get_json(&it)).map_or(0, |row| mark_of(&row.1));
@@ -67,10 +70,11 @@ impl Field {
         &self,
         positions: impl Iterator<Item = u64>,
         (count, mut bytes): (usize, usize),
+        weigh: fn(&[u8]) -> usize,
     ) -> Vec<(u64, (usize, Bytes))> {
         let read = |position| {
             let row = (bytes > 0).then(|| self.get_json(&position))??;
-            bytes = bytes.saturating_sub(row.1.len());
+            bytes = bytes.saturating_sub(weigh(&row.1));
             Some((position, row))
         };
         positions.take(count).map_while(read).collect()

@@ -5,20 +5,21 @@ mod asker;
 mod host;
 mod kept;
 mod live;
+mod request;
 
 use std::marker::PhantomData;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::{self, BoxFuture};
 use serde::de::DeserializeOwned;
 
 pub use self::asker::StartedCall;
 use self::host::Host;
 use self::kept::WaitingEffect;
 pub use self::live::{Attendance, Listener};
-use crate::edge::{Arrival, ObjectCall, Objects, Problem, Response};
+pub use self::request::{StartedRequest, require_valid_id};
+use crate::edge::Arrival;
 use crate::effect::encode_output;
 use crate::failed::{Cause, Kind};
 use crate::runtime::{self, Address};
@@ -52,7 +53,7 @@ impl World {
 
     /// The same world, whose routes see this site and client address. They are `test` and 127.0.0.1 otherwise.
     pub fn arriving(&self, site: &str, client_address: std::net::IpAddr) -> Self {
-        let arrival = Arrival { site: site.into(), client_address };
+        let arrival = Arrival { site: site.into(), client_address, scheme: None };
         Self { host: Arc::clone(&self.host), caller: self.caller.clone(), arrival }
     }
 
@@ -77,15 +78,6 @@ impl World {
         let call = runtime::Call { method: method.into(), args: args.to_owned().into() };
         let json = self.host().call(&address(class, id), &call, &self.caller)?;
         Ok(String::from_utf8_lossy(&json).into_owned())
-    }
-
-    /// Sends `request` to the app's edge handlers. Idempotency keys are not modelled.
-    pub fn request(&self, mut request: http::Request<impl Into<Bytes>>) -> Response {
-        request.extensions_mut().insert(self.arrival.clone());
-        let app = self.host().app();
-        let response =
-            app.serve(request.map(Into::into), Some(self.caller.clone()), self.host.clone());
-        futures_executor::block_on(response)
     }
 
     pub fn now(&self) -> Timestamp {
@@ -252,25 +244,6 @@ impl<E> StartedEffect<E> {
     #[doc(hidden)]
     pub fn finish(self, outcome: Outcome<Bytes>) {
         lock(&self.host).finish_effect(self.waiting, outcome);
-    }
-}
-
-impl Objects for Mutex<Host> {
-    fn call(&self, call: ObjectCall) -> BoxFuture<'static, Result<Bytes, Problem>> {
-        let answer = lock(self).call(&call.to, &call.call, &call.caller);
-        Box::pin(future::ready(answer.map_err(Problem::from)))
-    }
-
-    fn writes(&self, call: &ObjectCall) -> bool {
-        lock(self).writes(&call.to.class, &call.call.method)
-    }
-
-    fn mint_id(&self) -> String {
-        lock(self).mint_id()
-    }
-
-    fn gaps(&self) -> Arc<Gaps> {
-        Arc::clone(&lock(self).gaps)
     }
 }
 

@@ -2,7 +2,7 @@
 // is loaded. `crates/roost-sandbox/src/description.rs` reads the description.
 
 import type { App } from "../app.js";
-import { UNLISTED } from "../host.js";
+import { host, UNLISTED } from "../host.js";
 import { type Callable, Callback, Expiry, later, Method, Migration, Refusal } from "../methods.js";
 import { Field } from "../state.js";
 import { type Class, defineStub } from "../stub.js";
@@ -20,7 +20,8 @@ class Listing {
     const stubs: [string, number][] = [];
     let migration: Migration | undefined;
     let expiry: Expiry | undefined;
-    for (const [member, part] of Object.entries(new target())) {
+    const instance = new target();
+    for (const [member, part] of Object.entries(instance)) {
       const [path, names] = [`${name}.${member}`, { class: name, name: member }];
       if (part instanceof Field) {
         place(part, path, this.fields, names);
@@ -35,11 +36,18 @@ class Listing {
         expiry = part;
       } else if (part instanceof Migration || part instanceof Expiry) {
         throw new TypeError(`\`${path}\`: a class has one migration and one expiry at most`);
-      } else if (typeof part !== "function") {
-        throw new TypeError(
-          `\`${path}\` would be forgotten after each turn: make it a cell, or a constant outside the class`,
-        );
+      } else {
+        refuseState(path, part);
       }
+    }
+    seal(name, instance, []);
+    for (let it = target; it !== Function.prototype; it = Object.getPrototypeOf(it)) {
+      // Once the class is frozen, a static number or string is a constant.
+      seal(
+        name,
+        it,
+        Object.entries(it).filter(([, value]) => value instanceof Object),
+      );
     }
     defineStub(target, stubs);
     this.migrations.push(migration?.handler);
@@ -47,6 +55,37 @@ class Listing {
     const expireAfterMs = expiry && (expiry.milliseconds || 0);
     return { name, schema: migration?.schema ?? 1, expireAfterMs };
   }
+}
+
+function refuseState(path: string, value: unknown): void {
+  if (typeof value === "function") return;
+  throw new TypeError(
+    `\`${path}\` would be forgotten after each turn: make it a cell with a plain name, or a constant outside the class`,
+  );
+}
+
+/** Refuses state in its `#` fields and in `others`. To assign it a property then throws. */
+function seal(name: string, holder: object, others: [string, unknown][]): void {
+  for (const [member, value] of [...(host.privateFields?.(holder) ?? []), ...others]) {
+    refuseState(`${name}.${member}`, value);
+  }
+  Object.freeze(holder);
+}
+
+/** JSON writes an infinity as null. For these options, the host reads that as "no limit". */
+const UNLIMITED = new Map([
+  ["min", -Infinity],
+  ["max", Infinity],
+  ["expireAfterMs", Infinity],
+  ["keyLifetimeMs", Infinity],
+  ["maxAttempts", Infinity],
+]);
+
+function refuseLostNumber(option: string, value: unknown): unknown {
+  if (typeof value !== "number" || Number.isFinite(value) || UNLIMITED.get(option) === value) {
+    return value;
+  }
+  throw new RangeError(`\`${option}\` cannot be ${value}`);
 }
 
 function place(part: Field | Callable, path: string, list: object[], names: object): void {
@@ -71,14 +110,17 @@ export function link(app: App | undefined) {
   for (const effect of effects) place(effect, effect.name, listedEffects, {});
   const { fields, methods, handlers, migrations } = listing;
   return {
-    description: JSON.stringify({
-      classes,
-      fields,
-      methods,
-      effects: listedEffects,
-      routes: routes.map((route) => route.declared),
-      hosts,
-    }),
+    description: JSON.stringify(
+      {
+        classes,
+        fields,
+        methods,
+        effects: listedEffects,
+        routes: routes.map((route) => route.declared),
+        hosts,
+      },
+      refuseLostNumber,
+    ),
     methods: handlers,
     migrations,
     effects: effects.map(effectRunner),

@@ -54,7 +54,9 @@ type MethodName<C extends Class> = keyof Signatures<C> & string;
 type EventOf<Signature> = Signature extends { result: { events: (infer E)[] } } ? AsJson<E> : never;
 type ArgumentsOf<Signature> = Signature extends { args: infer Args } ? ArgumentList<Args> : never;
 
-type Progress = { result: unknown } | { waiting: number };
+type Progress<Result> = { result: Result } | { waiting: number };
+
+type Details = object | Promise<object>;
 
 let worlds = 0;
 /** Each wakes a call that waits for its callback, once the test has done something more. */
@@ -96,7 +98,7 @@ export class World<A extends App> {
    */
   object<Name extends ClassName<A>>(name: Name, id: string): TestObject<A["classes"][Name]> {
     const call = (method: string, args: unknown = {}) =>
-      this.#call({ class: name, id, method, args: JSON.stringify(args) });
+      this.#untilAnswered("call", { class: name, id, method, args: JSON.stringify(args) });
     // With a method `then`, the object would be taken for a promise.
     const get = (_: object, method: string | symbol) =>
       typeof method === "string" && method !== "then" ? call.bind(null, method) : undefined;
@@ -125,17 +127,23 @@ export class World<A extends App> {
     return { leave: () => this.#send("leave", { attendance }) };
   }
 
-  /** Sends a request to the app's routes. Idempotency keys are not modelled, and `fetch` fails. */
+  /**
+   * Sends a request to the app's routes. Idempotency keys are not modelled, and `fetch` fails. If an
+   * effect's callback answers one of its calls, it settles once the test has ended that effect.
+   */
   async request(path: string, init?: RequestInit & Arrival): Promise<Response> {
     const request = new Request(new URL(path, "http://localhost"), init);
-    const { body, ...head } = await this.#send<ResponseInit & { body: number[] }>("request", {
-      method: request.method,
-      url: request.url,
-      site: init?.site ?? "test",
-      address: init?.clientAddress ?? "127.0.0.1",
-      headers: [...request.headers],
-      body: [...new Uint8Array(await request.arrayBuffer())],
-    });
+    const { body, ...head } = await this.#untilAnswered<ResponseInit & { body: number[] }>(
+      "request",
+      request.arrayBuffer().then((bytes) => ({
+        method: request.method,
+        url: request.url,
+        site: init?.site ?? "test",
+        address: init?.clientAddress ?? "127.0.0.1",
+        headers: [...request.headers],
+        body: [...new Uint8Array(bytes)],
+      })),
+    );
     return new Response(body.length > 0 ? new Uint8Array(body) : null, head);
   }
 
@@ -201,19 +209,22 @@ export class World<A extends App> {
     return this.close();
   }
 
-  async #call(details: object): Promise<unknown> {
-    let asked = this.#send<Progress>("call", details);
+  async #untilAnswered<Result>(kind: "call" | "request", details: Details): Promise<Result> {
+    const command = kind === "call" ? "answer" : "response";
+    let asked = this.#send<Progress<Result>>(kind, details);
     for (;;) {
       const nextStep = new Promise<void>((wake) => waitingCalls.push(wake));
       const progress = await asked;
       if ("result" in progress) return progress.result;
       await nextStep;
-      asked = send({ ...this.#identity, command: "answer", call: progress.waiting });
+      asked = send({ ...this.#identity, command, [kind]: progress.waiting });
     }
   }
 
-  #send<Result>(command: string, details: object = {}): Promise<Result> {
-    const sent = send<Result>({ ...this.#identity, command, ...details });
+  #send<Result>(command: string, details: Details = {}): Promise<Result> {
+    const sent = send<Result>(
+      Promise.resolve(details).then((it) => ({ ...this.#identity, command, ...it })),
+    );
     for (const wake of waitingCalls.splice(0)) wake();
     return sent;
   }

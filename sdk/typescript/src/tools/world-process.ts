@@ -65,9 +65,16 @@ class WorldProcess {
 }
 
 let shared: WorldProcess | undefined;
+/** Settles once all the commands so far are ready to be written. */
+let ready: Promise<unknown> = Promise.resolve();
 
-/** A failed call of an object rejects with a `Problem`, and anything else with a plain `Error`. */
-export function send<Result>(command: object): Promise<Result> {
+/**
+ * Commands run in the order of these calls, even if one has yet to read a request's body. A failed call
+ * of an object rejects with a `Problem`, and anything else with a plain `Error`.
+ */
+export async function send<Result>(command: object | Promise<object>): Promise<Result> {
   shared ??= new WorldProcess();
-  return shared.send(command) as Promise<Result>;
+  const inTurn = Promise.allSettled([ready, command]).then(() => command);
+  ready = inTurn;
+  return shared.send(await inTurn) as Promise<Result>;
 }

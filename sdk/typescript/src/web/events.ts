@@ -12,7 +12,13 @@ export class EventTarget {
   /** For each type of event, its listeners and whether each is to be called only once. */
   readonly #listeners = new Map<string, Map<Listener, boolean>>();
 
-  addEventListener(type: string, listener: Listener, options?: { once?: boolean }): void {
+  addEventListener(
+    type: string,
+    listener: Listener,
+    options?: { once?: boolean; signal?: AbortSignal },
+  ): void {
+    if (options?.signal?.aborted) return;
+    options?.signal?.addEventListener("abort", () => this.removeEventListener(type, listener));
     const listeners = this.#listeners.get(type) ?? new Map<Listener, boolean>();
     this.#listeners.set(type, listeners.set(listener, options?.once ?? false));
   }

@@ -1,5 +1,6 @@
 // `fetch`, `Request` and `Response`, with whole bodies: there are no streams, blobs or multipart forms.
-// The host makes each request, and decides where one may go.
+// The host makes each request, and decides where one may go. It also adds the property `body`, in
+// `crates/roost-sandbox/src/tasks/body.js`.
 
 import { host } from "../host.js";
 import { cancel, completion } from "./operations.js";
@@ -53,12 +54,15 @@ interface RequestInit {
   headers?: HeadersInit;
   body?: BodyInit;
   signal?: AbortSignal | null;
+  redirect?: RequestRedirect;
+  integrity?: string;
 }
 
 export class Request extends Body {
   readonly url: string;
   readonly method: string;
   readonly signal: AbortSignal;
+  readonly redirect: RequestRedirect;
 
   constructor(input: string | URL | Request, init: RequestInit = {}) {
     const base = input instanceof Request ? input : undefined;
@@ -66,6 +70,8 @@ export class Request extends Body {
     this.url = base?.url ?? new URL(String(input)).href;
     this.method = (init.method ?? base?.method ?? "GET").toUpperCase();
     this.signal = init.signal ?? base?.signal ?? new AbortController().signal;
+    this.redirect = init.redirect ?? base?.redirect ?? "manual";
+    if (init.integrity) throw new TypeError("`integrity` is not supported");
   }
 
   clone(): Request {
@@ -110,6 +116,8 @@ export class Response extends Body {
   }
 }
 
+const REDIRECTS = [301, 302, 303, 307, 308];
+
 type Fetched = [error: string | undefined, head: ResponseInit, body: Uint8Array];
 
 export function fetch(input: string | URL | Request, init?: RequestInit): Promise<Response> {
@@ -124,7 +132,11 @@ export function fetch(input: string | URL | Request, init?: RequestInit): Promis
     });
     const respond = ([error, head, body]: Fetched) => {
       if (error !== undefined) throw new TypeError(`fetch failed: ${error}`);
-      return Object.assign(new Response(body, head), { url });
+      const response = Object.assign(new Response(body, head), { url });
+      if (request.redirect !== "manual" && REDIRECTS.includes(response.status)) {
+        throw new TypeError('fetch got a redirect, and follows none: use `redirect: "manual"`');
+      }
+      return response;
     };
     completion<Fetched>(operation).then(respond).then(resolve, reject);
   });

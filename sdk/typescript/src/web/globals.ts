@@ -4,6 +4,7 @@ import { host } from "../host.js";
 import { console } from "./console.js";
 import * as events from "./events.js";
 import * as fetching from "./fetch.js";
+import "./locale.js";
 import * as timers from "./timers.js";
 
 Object.assign(globalThis, events, fetching, timers, { console, self: globalThis });

@@ -1,4 +1,4 @@
-import { app, callback, cell, effect, Refusal, read, t, write } from "roost-sdk";
+import { app, callback, cell, effect, Refusal, read, route, t, write } from "roost-sdk";
 
 export const pay = effect({ name: "pay", args: {}, returns: t.boolean() }, async () => true);
 
@@ -29,4 +29,28 @@ class Order {
   place = write({ returns: t.string() }, (_, turn) => turn.ask(Till, "t", this.charged).charge());
 }
 
-export default app({ classes: { till: Till, order: Order }, effects: [pay] });
+const ticket = t.object({ seat: t.string(), doorCode: t.string() });
+
+class Desk {
+  issued = callback({ outcome: t.boolean(), returns: ticket }, () => ({
+    seat: "A1",
+    doorCode: "4711",
+  }));
+  checked = callback({ outcome: t.boolean(), returns: ticket }, (_, turn) =>
+    turn.run(pay, {}, this.issued),
+  );
+  reserve = write(
+    { returns: t.object({ seat: t.string(), fee: t.withDefault(t.int(), 250) }) },
+    (_, turn) => turn.run(pay, {}, this.checked),
+  );
+}
+
+const charge = route({ method: "POST", path: "/charges" }, async (request, edge) =>
+  Response.json(await edge.object(Till, await request.text()).charge()),
+);
+
+export default app({
+  classes: { till: Till, order: Order, desk: Desk },
+  routes: [charge],
+  effects: [pay],
+});

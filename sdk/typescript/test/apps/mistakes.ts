@@ -7,6 +7,11 @@ let calls = 0;
 const kept: unknown[] = [];
 const view = new DataView(new ArrayBuffer(256 * 1025));
 
+const hidden = new (class {
+  #count = 0;
+  next = () => this.#count++;
+})();
+
 function descend(depth: number): number {
   return descend(depth + 1) + 1; // recursion
 }
@@ -49,7 +54,6 @@ const runaways: Record<string, () => unknown> = {
 export class Mistakes {
   count = cell(t.int(), 0);
   anything = cell(t.json(), null);
-  #secret = 0;
 
   run_away = write({ args: { name: t.string() } }, ({ name }) => {
     this.count.set(99);
@@ -61,7 +65,7 @@ export class Mistakes {
 
   /** Changes memory in every way that it can, and returns what it found there. */
   litter = write({ args: { bytes: t.int() } }, ({ bytes }) => {
-    const found = [calls++, this.#secret++, kept.length, "leak" in globalThis, "leak" in []];
+    const found = [calls++, hidden.next(), kept.length, "leak" in globalThis, "leak" in []];
     kept.push(
       new Uint8Array(bytes).fill(7),
       "x".repeat(bytes % 5000),

@@ -23,6 +23,27 @@ const effects = [
     return answer.then(String, (error) => error.name);
   }),
 
+  effect({ name: "hasty", ...withPort }, async ({ port }) => {
+    fetch(`http://127.0.0.1:${port}/statistics`).catch(() => {});
+    return "paid";
+  }),
+
+  effect({ name: "follow", ...withPort }, async ({ port }) => {
+    return (await fetch(`http://127.0.0.1:${port}/`, { redirect: "follow" })).status;
+  }),
+
+  effect({ name: "page", ...plain }, async () => {
+    const response = await fetch("http://127.0.0.1/");
+    return [response.headers.get("content-encoding"), await response.text()];
+  }),
+
+  effect({ name: "rejections", ...plain }, async () => {
+    const late = Promise.reject(new Error("handled after a wait"));
+    Promise.reject(new Error("never handled"));
+    await sleep(0);
+    return late.catch(() => "done");
+  }),
+
   effect({ name: "timeouts", ...plain }, async () => {
     const order: string[] = [];
     setTimeout(() => order.push("never"), 3_600_000);

@@ -1,0 +1,60 @@
+//! What an app leaves open is neither cut short nor lost in silence.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use roost_sandbox::NoFetch;
+use roost_sdk::runtime::{Call, Classes, Effect, Invocation};
+use roost_sdk::testing::World;
+use roost_sdk::{App, Caller, Timestamp, console, limits};
+use serde_json::Value;
+
+use crate::support::{bundle, load, sandbox};
+
+fn effects_of(app: &App, class: &str, method: &str) -> Vec<Effect> {
+    let (call, caller) = (&Call { method: method.into(), args: Bytes::new() }, &Caller::Itself);
+    let (time, rows) = (Timestamp(1), Arc::new(BTreeMap::<Bytes, Bytes>::new()));
+    let turn = Invocation { class, id: "a", call, caller, time, version: 0, schema: None, rows };
+    app.invoke(turn).unwrap().changes.effects
+}
+
+#[test]
+fn an_infinite_limit_is_the_greatest_and_not_the_default() {
+    let app = load("loose-ends");
+    let attempts = effects_of(&app, "voucher", "cancel").into_iter().map(|it| it.max_attempts);
+    assert_eq!(Vec::from_iter(attempts), [u32::MAX, 10]);
+    let lifetime = |name| app.class("voucher").unwrap().method(name).unwrap().key_lifetime;
+    assert_eq!((lifetime("cancel"), lifetime("redeem").as_secs()), (limits::KEY_LIFETIME, 900));
+}
+
+#[test]
+fn the_failure_of_a_call_that_nobody_awaits_is_logged() {
+    assert_eq!(World::new(load("loose-ends")).request(http::Request::new("")).status(), 200);
+    let lines = console::take().unwrap_or_default().lines;
+    let [(_, warning), (_, error)] = &lines[..] else { panic!("{lines:?}") };
+    assert!(warning.contains("ended before its calls") && error.contains("spent"), "{lines:?}");
+}
+
+#[test]
+fn a_rust_worlds_route_does_not_deny_a_write_whose_answer_is_still_to_come() {
+    let world = World::new(load("answers"));
+    let response = world.request(http::Request::post("/charges").body("t").unwrap());
+    let problem: Value = serde_json::from_slice(response.body()).unwrap();
+    assert_eq!((response.status().as_u16(), problem["outcome"].as_str()), (503, Some("unknown")));
+    assert_eq!(world.call_json("till", "t", "count", "{}").unwrap(), "1");
+}
+
+#[test]
+fn a_callback_names_the_method_that_it_answers_only_once_the_upgrade_is_finished() {
+    let (folder, is_upgrading) = (bundle("answers"), Arc::new(AtomicBool::new(true)));
+    let sandbox = sandbox(&folder).with_upgrade_flag(is_upgrading.clone());
+    let app = sandbox.load(folder.path(), Arc::new(NoFetch)).unwrap();
+    let context = |class, method| effects_of(&app, class, method).remove(0).then.unwrap().context;
+    assert_eq!(context("desk", "reserve"), "{}");
+    is_upgrading.store(false, Relaxed);
+    assert_eq!(context("desk", "reserve"), r#"{"roost:answers":["reserve"]}"#);
+    assert_eq!(context("till", "charge"), "{}");
+}

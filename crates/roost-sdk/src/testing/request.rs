@@ -1,0 +1,109 @@
+//! A request to one of the app's routes, whose handler calls the world's objects.
+
+use std::future::{poll_fn, ready};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+use std::task::Poll;
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use http::StatusCode;
+
+use super::{Host, World, lock};
+use crate::edge::{ObjectCall, Objects, Problem, Response};
+use crate::limits::{InvalidId, is_valid_id};
+use crate::shape::Gaps;
+
+/// A request whose handler may be waiting for a callback's answer.
+#[doc(hidden)]
+pub struct StartedRequest {
+    response: BoxFuture<'static, Response>,
+    objects: Arc<WorldObjects>,
+}
+
+struct WorldObjects {
+    host: Arc<Mutex<Host>>,
+    /// A call has found that its answer needs the test's next step.
+    is_waiting: Arc<AtomicBool>,
+    /// Whether such a call waits. If not it fails at once, as it would in a cluster after some seconds.
+    may_wait: bool,
+}
+
+impl World {
+    /// Sends `request` to the app's edge handlers. Idempotency keys are not modelled.
+    ///
+    /// No effect can end meanwhile. So a call that is answered after one fails as it would in a cluster
+    /// whose effect is slow: with 503 `unavailable` and the outcome `unknown`.
+    pub fn request(&self, request: http::Request<impl Into<Bytes>>) -> Response {
+        self.serve(request.map(Into::into), false).response().expect("no call of it waits")
+    }
+
+    #[doc(hidden)]
+    pub fn start_request(&self, request: http::Request<Bytes>) -> StartedRequest {
+        self.serve(request, true)
+    }
+
+    fn serve(&self, mut request: http::Request<Bytes>, may_wait: bool) -> StartedRequest {
+        request.extensions_mut().insert(self.arrival.clone());
+        let (app, host) = (self.host().app(), Arc::clone(&self.host));
+        let objects = Arc::new(WorldObjects { host, is_waiting: Arc::default(), may_wait });
+        let response = app.serve(request, Some(self.caller.clone()), objects.clone());
+        StartedRequest { response, objects }
+    }
+}
+
+impl StartedRequest {
+    /// Runs the handler as far as it can go. `None` if it then waits for the test.
+    pub fn response(&mut self) -> Option<Response> {
+        futures_executor::block_on(poll_fn(|context| match self.response.poll_unpin(context) {
+            Poll::Pending if self.objects.is_waiting.swap(false, Relaxed) => Poll::Ready(None),
+            polled => polled.map(Some),
+        }))
+    }
+}
+
+/// What a gateway does before it sends a call on.
+#[doc(hidden)]
+pub fn require_valid_id(id: &str) -> Result<(), Problem> {
+    let refusal = || Problem::new(StatusCode::BAD_REQUEST, "bad_id", InvalidId);
+    is_valid_id(id).then_some(()).ok_or_else(refusal)
+}
+
+impl Objects for WorldObjects {
+    fn call(&self, call: ObjectCall) -> BoxFuture<'static, Result<Bytes, Problem>> {
+        if let Err(refusal) = require_valid_id(&call.to.id) {
+            return Box::pin(ready(Err(refusal)));
+        }
+        let slot = lock(&self.host).start(&call.to, &call.call, &call.caller);
+        let (is_waiting, may_wait) = (Arc::clone(&self.is_waiting), self.may_wait);
+        Box::pin(poll_fn(move |_| match slot.get() {
+            Some(answer) => Poll::Ready(answer.clone().map_err(Problem::from)),
+            // It needs no waker, since the test asks again after each of its steps.
+            None if may_wait => {
+                is_waiting.store(true, Relaxed);
+                Poll::Pending
+            }
+            None => Poll::Ready(Err(unanswered())),
+        }))
+    }
+
+    fn writes(&self, call: &ObjectCall) -> bool {
+        lock(&self.host).writes(&call.to.class, &call.call.method)
+    }
+
+    fn mint_id(&self) -> String {
+        lock(&self.host).mint_id()
+    }
+
+    fn gaps(&self) -> Arc<Gaps> {
+        Arc::clone(&lock(&self.host).gaps)
+    }
+}
+
+fn unanswered() -> Problem {
+    let detail = "the callback that is to answer waits for an effect, or for failed work";
+    let problem = Problem::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", detail);
+    Problem { retryable: true, outcome: "unknown", ..problem }
+}
