@@ -14,7 +14,7 @@ use crate::member::Member;
 use crate::replica::Replica;
 use crate::replication::Follower;
 use crate::roster;
-use crate::timing::{CHECKPOINT_TIMEOUT, DISK_TIMEOUT, HEARTBEAT, LONGEST_CHECKPOINT};
+use crate::timing::{CHECKPOINT_TIMEOUT, DISK_TIMEOUT, HEARTBEAT, LONGEST_CHECKPOINT_STALL};
 
 /// A handover leaves a shard without a leader for a few round trips, and fails no request. It must
 /// not make a load balancer drop all five members at once.
@@ -40,8 +40,10 @@ pub enum Fault {
     Read,
     #[error("its disk is hung: a checkpoint has held up writes for {CHECKPOINT_TIMEOUT:?}")]
     Backlog,
-    #[error("its disk is hung: a checkpoint has not finished in {LONGEST_CHECKPOINT:?}")]
+    #[error("its disk is hung: a checkpoint has made no progress in {LONGEST_CHECKPOINT_STALL:?}")]
     Checkpoint,
+    #[error("its disk is too slow: others write far more than its checkpoints can store")]
+    Outrun,
     #[error("it has been declared lost or removed, and is fenced for good")]
     Fenced,
     #[error("it is stopping")]
@@ -94,10 +96,15 @@ impl Health {
             Some(Fault::Log)
         } else if has_lasted(storage.reading_since(), DISK_TIMEOUT) {
             Some(Fault::Read)
-        } else if has_lasted(storage.checkpointing_since(), LONGEST_CHECKPOINT) {
+        } else if has_lasted(storage.checkpoint_advanced_at(), LONGEST_CHECKPOINT_STALL) {
             Some(Fault::Checkpoint)
+        } else if !self.holds_up_writes(now) {
+            None
+        } else if has_lasted(storage.checkpoint_advanced_at(), CHECKPOINT_TIMEOUT) {
+            Some(Fault::Backlog)
         } else {
-            has_lasted(self.behind_since, CHECKPOINT_TIMEOUT).then_some(Fault::Backlog)
+            // A follower cannot refuse entries, so only silence bounds its memory.
+            storage.is_outrun().then_some(Fault::Outrun)
         };
         let was_well = std::mem::replace(&mut self.fault, fault).is_none();
         match fault {
@@ -106,6 +113,12 @@ impl Health {
             _ => {}
         }
         was_well && fault.is_some()
+    }
+
+    /// Whether its checkpoints have long been behind, so that another node had better lead. While
+    /// they advance, that is no fault: what slows one member's often slows all the others' too.
+    pub fn holds_up_writes(&self, now: Instant) -> bool {
+        self.behind_since.is_some_and(|since| now - since >= CHECKPOINT_TIMEOUT)
     }
 
     pub fn is_confirmed(&self, cx: &Context, replicas: Replicas<'_>) -> bool {

@@ -310,7 +310,7 @@ impl Shards {
         }
         self.hub.storage.flush(cx.now.instant);
         if due.heartbeat {
-            self.hub.peers.review(cx);
+            self.hub.peers.review(cx, self.health.holds_up_writes(now));
             self.tell_clock_of_peers(cx);
             cx.clock.witnesses().into_iter().for_each(|node| self.hub.batch.ping(node));
             self.health.sample(cx, Replicas { own: &self.replicas, lent: &self.loans });

@@ -13,7 +13,7 @@ use super::generation::Generation;
 use super::layer::Layer;
 use super::store::{self, CHECKPOINT_KEY, StoreView};
 use super::wal::LogStart;
-use super::{Damage, RecordSeq};
+use super::{Damage, Headway, RecordSeq};
 
 /// Stored with the rows, so that both change in one step.
 #[derive(Serialize, Deserialize)]
@@ -35,6 +35,7 @@ pub struct Checkpoint {
     pub(super) log: LogStart,
     /// It may be megabytes, so it is encoded on the disk's thread.
     pub(super) preamble: Box<dyn Fn() -> Bytes + Send + Sync>,
+    pub(super) headway: Headway,
 }
 
 /// A key of the store and its new value. `None` removes it.
@@ -44,7 +45,17 @@ impl Checkpoint {
     /// The first checkpoint of a founding disk. `log_tag` is a random number.
     pub fn founding(preamble: Bytes, log_tag: u64) -> Self {
         let log = LogStart { tag: log_tag, after: RecordSeq::default() };
-        Self { shards: BTreeMap::new(), log, preamble: Box::new(move || preamble.clone()) }
+        Self {
+            shards: BTreeMap::new(),
+            log,
+            preamble: Box::new(move || preamble.clone()),
+            headway: Headway::default(),
+        }
+    }
+
+    /// The node takes its disk for hung if this hears of no step for long.
+    pub fn headway(&self) -> Headway {
+        self.headway.clone()
     }
 
     /// The last record of the log that it sums up.

@@ -21,6 +21,7 @@ mod disk;
 mod empty_spans;
 mod fresh_rows;
 mod generation;
+mod headway;
 mod kept_log;
 mod key_filter;
 mod layer;
@@ -66,6 +67,7 @@ pub use self::checkpoint::{Change, Checkpoint};
 pub use self::cow_map::{CowMap, RowRef};
 pub use self::disk::{Append, Damage, Disk, DiskEvent, DiskTask, Room};
 use self::generation::Generation;
+pub use self::headway::Headway;
 pub use self::kept_log::KEPT_LOG;
 pub use self::key_filter::KeyFilter;
 use self::log::{NodeLog, SharedLog};
@@ -209,8 +211,9 @@ impl Storage {
         self.0.log.read().takes_copies()
     }
 
-    pub fn checkpointing_since(&self) -> Option<Instant> {
-        self.0.log.read().checkpointing_since()
+    /// When the checkpoint in flight began, or was last seen to make [`Headway`].
+    pub fn checkpoint_advanced_at(&self) -> Option<Instant> {
+        self.0.log.read().checkpoint_advanced_at()
     }
 
     pub fn wants_checkpoint(&self, now: Instant) -> bool {
@@ -223,13 +226,19 @@ impl Storage {
     }
 
     pub fn is_checkpointing(&self) -> bool {
-        self.checkpointing_since().is_some()
+        self.checkpoint_advanced_at().is_some()
     }
 
     /// Whether changes come faster than checkpoints take them. Writers must then wait, or memory
     /// would grow without bound.
     pub fn is_behind(&self) -> bool {
         self.0.log.is_behind()
+    }
+
+    /// Whether far more changes wait than this node's own writers could have made. The leaders that it
+    /// follows are then faster than its store.
+    pub fn is_outrun(&self) -> bool {
+        self.0.log.read().is_outrun()
     }
 
     /// Writes all committed rows to the store, atomically with what `preamble` encodes, which must sum up every
@@ -245,11 +254,11 @@ impl Storage {
         let table = self.0.table.load();
         let changes = table.shards.iter().map(|(&shard, rows)| (shard, rows.begin_checkpoint()));
         let shards = BTreeMap::from_iter(changes);
-        let log = self.0.log.change(|log| {
+        let (log, headway) = self.0.log.change(|log| {
             self.count_memory(log);
-            log.begin_checkpoint(now, random)
+            (log.begin_checkpoint(now, random), log.headway.clone())
         });
-        let checkpoint = Checkpoint { shards, log, preamble: Box::new(preamble) };
+        let checkpoint = Checkpoint { shards, log, preamble: Box::new(preamble), headway };
         self.0.log.change(|log| log.tasks.push(DiskTask::Checkpoint(checkpoint)));
     }
 

@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use super::schedule::Schedule;
 use super::wal::{LogStart, Records, Wal};
-use super::{Damage, Disk, DiskTask, OpenReads, RecordSeq, Room};
+use super::{Damage, Disk, DiskTask, Headway, OpenReads, RecordSeq, Room};
 
 /// The log for many threads. What they ask for in each turn is kept outside the lock too.
 pub(super) struct SharedLog {
@@ -61,8 +61,9 @@ pub(super) struct NodeLog {
     pub wal: Wal,
     pub schedule: Schedule,
     checkpoint_bytes: usize,
-    /// The last record that the checkpoint in flight sums up, and when it began.
+    /// The last record that the checkpoint in flight sums up, and when it last advanced.
     checkpointing: Option<(RecordSeq, Instant)>,
+    pub headway: Headway,
     reads: Arc<OpenReads>,
     /// Since when a read of the store has been seen to be open.
     pub reading_since: Option<Instant>,
@@ -90,6 +91,7 @@ impl NodeLog {
             schedule,
             checkpoint_bytes: disk.checkpoint_bytes,
             checkpointing: None,
+            headway: Headway::default(),
             reads: disk.reads.clone(),
             reading_since: None,
             room: Room::Ample,
@@ -108,6 +110,11 @@ impl NodeLog {
 
     pub fn flush(&mut self, now: Instant) {
         self.schedule.observe(now);
+        if let Some((_, advanced_at)) = &mut self.checkpointing
+            && self.headway.take()
+        {
+            *advanced_at = now;
+        }
         self.reading_since = (!self.reads.try_swap()).then(|| self.reading_since.unwrap_or(now));
         if !self.garbage.is_empty() {
             self.tasks.push(DiskTask::Discard(Box::new(std::mem::take(&mut self.garbage))));
@@ -137,12 +144,16 @@ impl NodeLog {
         self.checkpointing.is_some() && self.schedule.is_far_overdue()
     }
 
+    pub fn is_outrun(&self) -> bool {
+        self.schedule.is_outrun(self.checkpoint_bytes)
+    }
+
     pub fn checkpoint_due_at(&self) -> Option<Instant> {
         self.schedule.due_at().filter(|_| self.checkpointing.is_none())
     }
 
-    pub fn checkpointing_since(&self) -> Option<Instant> {
-        self.checkpointing.map(|(_, began)| began)
+    pub fn checkpoint_advanced_at(&self) -> Option<Instant> {
+        self.checkpointing.map(|(_, at)| at)
     }
 
     /// Returns where replay will begin once the checkpoint is durable.

@@ -15,6 +15,9 @@ const REPLAYED_SHARE: u32 = 8;
 /// Leaders pause once this many checkpoints' worth of changes wait behind the one in flight.
 const MAX_BACKLOG: usize = 4;
 
+/// No node's own limit for that backlog reaches this many checkpoints of the usual size.
+const OUTRUN_BY: usize = 2 * MAX_BACKLOG;
+
 /// Measures what has built up since the last checkpoint began.
 pub(super) struct Schedule {
     /// Both limits are drawn anew each time, so that nodes which share a disk or a shard, and so
@@ -62,6 +65,10 @@ impl Schedule {
 
     pub fn is_far_overdue(&self) -> bool {
         self.bytes() > MAX_BACKLOG * self.limit_bytes
+    }
+
+    pub fn is_outrun(&self, checkpoint_bytes: usize) -> bool {
+        self.bytes() > OUTRUN_BY * checkpoint_bytes
     }
 
     fn bytes(&self) -> usize {

@@ -115,6 +115,7 @@ impl Job for StoreJob {
     fn take(&mut self, task: StoreTask) {
         match task {
             StoreTask::Checkpoint(checkpoint) => {
+                self.store.headway = checkpoint.headway();
                 let earlier = self.waiting.replace((checkpoint, 0));
                 assert!(earlier.is_none(), "only one checkpoint may be in flight");
             }

@@ -74,7 +74,7 @@ pub struct Peers {
     peers: Map<NodeId, Peer>,
     /// The time that most peers have lately cost this node, as of the last review.
     commonly_lost: Duration,
-    /// Whether this node limps by their verdicts, as of the last review.
+    /// Whether this node limps, as of the last review.
     is_limping: bool,
 }
 
@@ -172,7 +172,7 @@ impl Peers {
     }
 
     /// Decides which peers limp, and whether this node does. Called at each heartbeat.
-    pub fn review(&mut self, cx: &Context) {
+    pub fn review(&mut self, cx: &Context, holds_up_writes: bool) {
         let now = cx.now.instant;
         let is_recent = |at: Instant| now - at < PROBATION;
         let mut losses = Vec::new();
@@ -188,7 +188,7 @@ impl Peers {
 
         let verdicts = self.peers.values().filter_map(|peer| peer.verdict);
         let verdicts = verdicts.filter(|&(_, at)| is_recent(at)).map(|(limps, _)| limps);
-        let limps = is_majority(verdicts) && !cx.is_overworked();
+        let limps = holds_up_writes || is_majority(verdicts) && !cx.is_overworked();
         let was_limping = std::mem::replace(&mut self.is_limping, limps);
         match (was_limping, self.is_limping) {
             (false, true) => tracing::warn!("this node limps, and hands over the shards it leads"),
@@ -208,7 +208,8 @@ impl Peers {
         self.peers.get(&node).is_some_and(is_watched) && !cx.must_spare_network()
     }
 
-    /// Whether most of this node's leaders say that it limps, and its own work does not explain that.
+    /// Whether its checkpoints hold up writes, or most of its leaders say that it limps and its own
+    /// work does not explain that.
     pub fn is_limping(&self) -> bool {
         self.is_limping
     }

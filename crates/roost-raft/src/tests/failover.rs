@@ -139,6 +139,49 @@ fn a_quiet_node_whose_checkpoint_never_ends_stands_aside_and_says_why() {
     assert!(fault(&rig, 0).contains("checkpoint"), "{}", fault(&rig, 0));
 }
 
+/// Each checkpoint that is being held takes one step a second.
+fn crawl_for(rig: &mut Rig, seconds: u32) {
+    for _ in 0..seconds {
+        let held = rig.machines.iter().filter_map(|machine| machine.held_checkpoint.as_ref());
+        held.for_each(|checkpoint| checkpoint.headway().note());
+        rig.run_for(ms(1000));
+    }
+}
+
+fn stands_aside(rig: &Rig, node: u32) -> bool {
+    rig.process(node).unwrap().status().fault.is_some()
+}
+
+fn write_until_behind(rig: &mut Rig, node: u32) {
+    rig.row_bytes = 2000;
+    rig.write_until(ms(5000), |rig| rig.process(node).unwrap().shards.storage().is_behind());
+}
+
+#[test]
+fn nodes_whose_checkpoints_all_take_minutes_go_on_serving() {
+    let mut rig = Rig::serving(5, 1, 1);
+    rig.machines.iter_mut().for_each(|machine| machine.are_checkpoints_hung = true);
+    crawl_for(&mut rig, 200);
+    rig.write_for(ms(10));
+    rig.run_until(ms(100), |rig| rig.unanswered() == 0 && rig.all_shards_serve());
+
+    write_until_behind(&mut rig, 0);
+    crawl_for(&mut rig, 30);
+    assert!(rig.all_shards_serve() && !rig.nodes().any(|node| stands_aside(&rig, node)));
+}
+
+#[test]
+fn the_one_node_whose_checkpoint_crawls_gives_up_the_lead_and_stands_aside_once_it_is_outrun() {
+    let mut rig = Rig::serving(5, 1, 1);
+    rig.machine(0).are_checkpoints_hung = true;
+    write_until_behind(&mut rig, 0);
+    crawl_for(&mut rig, 12);
+    assert!(has_new_leader(&rig) && !stands_aside(&rig, 0));
+
+    rig.write_until(ms(5000), |rig| stands_aside(rig, 0));
+    assert!(fault(&rig, 0).contains("too slow"), "{}", fault(&rig, 0));
+}
+
 #[test]
 fn draining_and_restarting_every_node_leaves_no_write_in_doubt() {
     let mut rig = Rig::serving(5, 1, 1);

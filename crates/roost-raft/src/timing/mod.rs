@@ -56,12 +56,12 @@ pub const LAZY_DELAY: Duration = Duration::from_millis(20);
 /// A sync that takes this long has hung.
 pub const DISK_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A node that has had to refuse writes for this long, for want of a checkpoint, has a hung disk
-/// too.
+/// A node that has had to refuse writes for this long, for want of a checkpoint, should not lead. If
+/// the checkpoint has not advanced for as long, its disk has hung.
 pub const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// So has one whose checkpoint takes this long, however little waits for it.
-pub const LONGEST_CHECKPOINT: Duration = Duration::from_secs(120);
+/// So has that of one whose checkpoint stands still for this long, however little waits for it.
+pub const LONGEST_CHECKPOINT_STALL: Duration = Duration::from_secs(120);
 
 /// How long a member may be silent before it is replaced. A restart takes less.
 pub const REPAIR_GRACE: Duration = Duration::from_secs(10);

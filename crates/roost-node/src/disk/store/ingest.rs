@@ -11,10 +11,11 @@ use std::thread;
 use bytes::Bytes;
 use fastrand::Rng;
 use lsm_tree::{Result, ValueType};
-use roost_core::storage::{Change, Span};
-use roost_sdk::runtime::Direction::{self, Ascending, Descending};
+use roost_core::storage::{CHECKPOINT_KEY, Change, Headway, Span};
+use roost_sdk::runtime::Direction::{Ascending, Descending};
 use roost_sdk::runtime::KeyRange;
 
+use super::pass::RunsPass;
 use super::policy::TABLE_BYTES;
 use super::run::{Extent, Run};
 use super::runs::{self, TablesAround};
@@ -45,8 +46,9 @@ pub(super) fn ingest(
     changes: impl Iterator<Item = Change>,
     random: &mut Rng,
     helpers: usize,
+    headway: &Headway,
 ) -> Result<()> {
-    let mut removed = clear(runs, cleared)?.into_iter().peekable();
+    let mut removed = clear(runs, cleared, headway)?.into_iter().peekable();
     let mut changes = changes.peekable();
     let changes = std::iter::from_fn(|| {
         let comes_first = |key: &Bytes| changes.peek().is_none_or(|(rival, _)| key < rival);
@@ -56,21 +58,41 @@ pub(super) fn ingest(
         changes.next().inspect(|(key, _)| drop(removed.next_if_eq(key)))
     });
     let mut older = TablesAround::new(runs);
+    let changes = changes.inspect(|_| headway.note());
     let entries = changes.filter_map(|change| entry_of(&mut older, change, random).transpose());
     let run = write_run(tables, entries, helpers)?;
     runs.insert(0, run);
-    cut_tombstones(runs, 1, random)
+    drop_old_summaries(runs);
+    cut_tombstones(runs, 1, random, headway)
+}
+
+/// Each can be megabytes, and all that is left of a run. Small ones wait for a merge, as any dead row does.
+fn drop_old_summaries(runs: &mut [Run]) {
+    let has_summary = |run: &&mut Run| run.around(CHECKPOINT_KEY).is_some();
+    for run in runs.iter_mut().filter(has_summary).skip(1) {
+        if let [rows @ .., last] = run.extents()
+            && last.first == CHECKPOINT_KEY
+            && last.table.has_large_block()
+        {
+            *run = Run::new(rows.to_vec(), run.is_draining);
+        }
+    }
 }
 
 /// Cuts the large ranges out, and returns the keys in the small ones.
-fn clear(runs: &mut [Run], cleared: impl Iterator<Item = Span>) -> Result<Vec<Bytes>> {
+fn clear(
+    runs: &mut [Run],
+    cleared: impl Iterator<Item = Span>,
+    headway: &Headway,
+) -> Result<Vec<Bytes>> {
+    let mut pass = RunsPass::new(runs, Ascending, headway);
     let (mut holes, mut keys) = (Vec::new(), Vec::new());
     for span in cleared {
         let (before, mut bytes) = (keys.len(), 0);
         let is_large = |keys: &[Bytes], bytes| {
             keys.len() >= MAX_CLEARED_KEYS.min(before + ENTRIES_FOR_CUT) || bytes >= BYTES_FOR_CUT
         };
-        for entry in runs::entries(runs, span.bounds(), Ascending) {
+        for entry in pass.entries(span.bounds())? {
             let entry = entry?;
             bytes += bytes_of(&entry);
             keys.push(key_of(&entry));
@@ -81,7 +103,8 @@ fn clear(runs: &mut [Run], cleared: impl Iterator<Item = Span>) -> Result<Vec<By
             }
         }
     }
-    runs::cut(runs, &holes)?;
+    drop(pass);
+    runs::cut(runs, &holes, headway)?;
     Ok(keys)
 }
 
@@ -184,10 +207,16 @@ fn count_removed<'a>(tables: impl Iterator<Item = &'a Table>, probe: Probe<'_>) 
 ///
 /// A consumed queue or a trimmed log leaves millions in a row. Passing them one by one would hold
 /// the node's thread up past its leases.
-pub(super) fn cut_tombstones(runs: &mut [Run], count: usize, random: &mut Rng) -> Result<()> {
+pub(super) fn cut_tombstones(
+    runs: &mut [Run],
+    count: usize,
+    random: &mut Rng,
+    headway: &Headway,
+) -> Result<()> {
     let mut leads = Vec::new();
     let extents = runs[..count].iter().flat_map(Run::extents);
     for extent in extents.filter(|extent| extent.table.has_tombstones()) {
+        headway.note();
         for entry in extent.entries(extent.range()) {
             let entry = entry?;
             let is_lead = entry.is_tombstone() && random.u32(..TOMBSTONES_PER_LOOK) == 0;
@@ -195,27 +224,34 @@ pub(super) fn cut_tombstones(runs: &mut [Run], count: usize, random: &mut Rng) -
         }
     }
     leads.sort_unstable();
-    let (mut leads, mut holes) = (&leads[..], Vec::new());
+    let holes = long_stretches(runs, &leads, headway)?;
+    runs::cut(runs, &holes, headway)
+}
+
+/// One pass finds where the stretch around each of the sorted `leads` ends, and one where it begins.
+fn long_stretches(runs: &[Run], mut leads: &[Bytes], headway: &Headway) -> Result<Vec<Span>> {
+    let (mut pass, mut ends) = (RunsPass::new(runs, Ascending, headway), Vec::new());
     while let Some(lead) = leads.first() {
-        let (after, below) = first_row(runs, (Unbounded, Excluded(lead)), Descending)?;
-        let (before, above) = first_row(runs, (Included(lead), Unbounded), Ascending)?;
+        let (before, above) = first_row(&mut pass, (Included(lead), Unbounded))?;
         // An old tombstone's key may have a row again, which then ends its own stretch.
         leads = &leads[leads.partition_point(|it| before.as_ref().is_none_or(|end| it <= end))..];
+        ends.push((lead, before, above));
+    }
+    let (mut pass, mut holes) = (RunsPass::new(runs, Descending, headway), Vec::new());
+    for (lead, before, above) in ends.into_iter().rev() {
+        let (after, below) = first_row(&mut pass, (Unbounded, Excluded(lead)))?;
         let (after, before) = (after.as_deref(), before.as_deref());
         let stretch = (after.map_or(Unbounded, Excluded), before.map_or(Unbounded, Excluded));
         holes.extend((below + above >= ENTRIES_FOR_CUT).then(|| Span::of(stretch)));
     }
-    runs::cut(runs, &holes)
+    holes.reverse();
+    Ok(holes)
 }
 
 /// Its key, and how many tombstones come before it.
-fn first_row(
-    runs: &[Run],
-    range: KeyRange<'_>,
-    direction: Direction,
-) -> Result<(Option<Bytes>, usize)> {
+fn first_row(pass: &mut RunsPass<'_>, range: KeyRange<'_>) -> Result<(Option<Bytes>, usize)> {
     let mut tombstones = 0;
-    for entry in runs::entries(runs, range, direction) {
+    for entry in pass.entries(range)? {
         match entry? {
             entry if entry.is_tombstone() => tombstones += 1,
             row => return Ok((Some(key_of(&row)), tombstones)),

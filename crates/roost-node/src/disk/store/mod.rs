@@ -7,6 +7,7 @@ mod huge_words;
 mod ingest;
 mod manifest;
 mod merge;
+mod pass;
 mod policy;
 mod recent;
 mod run;
@@ -28,7 +29,7 @@ use std::sync::Arc;
 use super::folder::sync_folder;
 use super::space::DiskSpace;
 use fastrand::Rng;
-use roost_core::storage::{Change, OpenReads, Span, StoreView};
+use roost_core::storage::{Change, Headway, OpenReads, Span, StoreView};
 
 use self::manifest::Manifest;
 use self::policy::{MAX_RUNS, Room};
@@ -62,6 +63,8 @@ pub enum Tidied {
 pub struct Store {
     /// How many more threads write the tables of a checkpoint.
     pub helpers: usize,
+    /// Hears of each small step of its work.
+    pub headway: Headway,
     folder: PathBuf,
     tables: Tables,
     /// As the manifest lists them: newest first, none empty, and the last not draining.
@@ -104,6 +107,7 @@ impl Store {
         let tables = Tables::open(folder, &manifest.tables).map_err(into_io)?;
         Ok(Self {
             helpers: 0,
+            headway: Headway::default(),
             folder: folder.to_owned(),
             runs: manifest.into_runs(&tables)?.into(),
             tables,
@@ -124,7 +128,8 @@ impl Store {
     pub(super) fn settle(&mut self) -> io::Result<()> {
         if Manifest::read(&self.folder)?.is_none() {
             let (mut runs, all) = (self.runs.to_vec(), self.runs.len());
-            ingest::cut_tombstones(&mut runs, all, &mut self.random).map_err(into_io)?;
+            ingest::cut_tombstones(&mut runs, all, &mut self.random, &self.headway)
+                .map_err(into_io)?;
             self.commit(runs)?;
         }
         upgrade::delete_old_list(&self.folder)
@@ -170,6 +175,7 @@ impl Store {
             changes,
             &mut self.random,
             self.helpers,
+            &self.headway,
         )
         .map_err(into_io)?;
         self.recent = Arc::default();
@@ -178,6 +184,7 @@ impl Store {
 
     /// Frees, merges or cleans a table's worth. Returns `None` if there is nothing to do.
     pub fn tidy(&mut self, effort: Effort) -> io::Result<Option<Tidied>> {
+        self.headway.note();
         if effort != Effort::Urgent && self.tables.free_one()? {
             return Ok(Some(Tidied::Freed));
         }

@@ -2,10 +2,11 @@
 //!
 //! No step is chosen unless the disk has room for it.
 
+use std::ops::Bound::{Included, Unbounded};
 use std::ops::Range;
 
 use super::merge::Step;
-use super::run::Run;
+use super::run::{Run, live_bytes_of};
 use super::runs;
 use super::table::Table;
 
@@ -124,7 +125,8 @@ fn merge_newest(runs: &mut [Run], room: Room) -> Option<Step> {
     is_needed.then(|| merge(&mut runs[..newest], room)).flatten()
 }
 
-/// A merge of newer runs goes ahead of one that has begun, so a long one lets none pile up.
+/// A merge of newer runs goes ahead of one that has begun, so a long one lets none pile up. It must be
+/// much shorter than what is left of that, or a store that is short of time would finish no merge.
 fn choose_inputs(runs: &[Run]) -> Option<Range<usize>> {
     let idle = runs.iter().take_while(|run| !run.is_draining).count();
     let (mut newer_bytes, mut count) = (0, 0);
@@ -133,9 +135,18 @@ fn choose_inputs(runs: &[Run]) -> Option<Range<usize>> {
         count = if bytes <= GROWTH * newer_bytes { position + 1 } else { count };
         newer_bytes += bytes;
     }
-    if count >= MIN_MERGED_RUNS {
-        return Some(0..count);
-    }
-    let target = idle + runs[idle..].iter().position(|run| !run.is_draining)?;
-    Some(idle..target + 1)
+    let newest = (count >= MIN_MERGED_RUNS).then_some(0..count);
+    let Some(draining) = runs[idle..].iter().position(|run| !run.is_draining) else {
+        return newest;
+    };
+    let begun = idle..idle + draining + 1;
+    let bytes: u64 = runs[..count].iter().map(Run::live_bytes).sum();
+    newest.filter(|_| GROWTH * bytes < bytes_left(&runs[begun.clone()])).or(Some(begun))
+}
+
+/// About how much a merge that has begun has yet to read.
+fn bytes_left(inputs: &[Run]) -> u64 {
+    let heads = inputs.iter().filter(|run| run.is_draining).filter_map(|run| run.extents().first());
+    let Some(head) = heads.map(|extent| &extent.first[..]).min() else { return 0 };
+    inputs.iter().map(|run| live_bytes_of(run.overlapping((Included(head), Unbounded)))).sum()
 }

@@ -42,7 +42,10 @@ impl Extent {
     }
 
     /// `range` must overlap the extent.
-    pub fn entries(&self, range: KeyRange<'_>) -> impl DoubleEndedIterator<Item = Result<Entry>> {
+    pub fn entries(
+        &self,
+        range: KeyRange<'_>,
+    ) -> impl DoubleEndedIterator<Item = Result<Entry>> + use<'_> {
         let tighter = |own: &Bytes, bound: Bound<&[u8]>| match contains(range, own) {
             true => Included(Slice::from(own.clone())),
             false => bound.map(Slice::from),
@@ -98,10 +101,8 @@ impl Run {
         &self.extents
     }
 
-    /// About how much of the disk it would take if it were rewritten.
     pub fn live_bytes(&self) -> u64 {
-        let tables = self.extents.chunk_by(|one, next| Arc::ptr_eq(&one.table, &next.table));
-        tables.map(|it| it[0].table.file_bytes() - it[0].table.dead_file_bytes()).sum()
+        live_bytes_of(&self.extents)
     }
 
     pub fn around(&self, key: &[u8]) -> Option<&Extent> {
@@ -115,14 +116,19 @@ impl Run {
         &rest[..rest.partition_point(|it| contains((Unbounded, end), &it.first))]
     }
 
+    /// The extents that may have an entry in the range. This reads no block.
+    pub fn suspects(&self, range: KeyRange<'_>) -> impl DoubleEndedIterator<Item = &Extent> {
+        let space = SpaceHash::of_range(range);
+        let is_suspect =
+            move |it: &&Extent| space.is_none_or(|space| it.table.may_contain_space(space));
+        self.overlapping(range).iter().filter(is_suspect)
+    }
+
     pub fn entries<'a>(
         &'a self,
         range: KeyRange<'a>,
     ) -> impl DoubleEndedIterator<Item = Result<(Entry, &'a Table)>> {
-        let space = SpaceHash::of_range(range);
-        let is_suspect =
-            move |it: &&Extent| space.is_none_or(|space| it.table.may_contain_space(space));
-        self.overlapping(range).iter().filter(is_suspect).flat_map(move |extent| {
+        self.suspects(range).flat_map(move |extent| {
             extent.entries(range).map(move |entry| Ok((entry?, &*extent.table)))
         })
     }
@@ -167,6 +173,12 @@ impl Run {
     }
 }
 
-fn contains(range: KeyRange<'_>, key: &[u8]) -> bool {
+/// About how much of the disk they would take if they were rewritten.
+pub(super) fn live_bytes_of(extents: &[Extent]) -> u64 {
+    let tables = extents.chunk_by(|one, next| Arc::ptr_eq(&one.table, &next.table));
+    tables.map(|it| it[0].table.file_bytes() - it[0].table.dead_file_bytes()).sum()
+}
+
+pub(super) fn contains(range: KeyRange<'_>, key: &[u8]) -> bool {
     RangeBounds::<[u8]>::contains(&range, key)
 }

@@ -4,10 +4,11 @@ use std::ops::Bound::{Included, Unbounded};
 use std::sync::Arc;
 
 use lsm_tree::Result;
-use roost_core::storage::Span;
+use roost_core::storage::{Headway, Span};
 use roost_sdk::runtime::{Direction, KeyRange};
 use smallvec::SmallVec;
 
+use super::pass::RunsPass;
 use super::run::Run;
 use super::shared_filters::FilterEra;
 use super::table::{Entry, Probe, Table};
@@ -119,10 +120,18 @@ pub(super) fn entries<'a>(
 }
 
 /// Drops every entry in the holes, which come in order and do not overlap.
-pub(super) fn cut(runs: &mut [Run], holes: &[Span]) -> Result<()> {
+pub(super) fn cut(runs: &mut [Run], holes: &[Span], headway: &Headway) -> Result<()> {
     for run in runs.iter_mut().filter(|_| !holes.is_empty()) {
-        holes.iter().try_for_each(|hole| run.count_dead(hole))?;
-        *run = run.without(holes)?;
+        let mut pass = RunsPass::new(std::slice::from_ref(run), Direction::Ascending, headway);
+        let mut own_holes = Vec::new();
+        for hole in holes {
+            if pass.has_entry_in(hole.bounds())? {
+                run.count_dead(hole)?;
+                own_holes.push(hole.clone());
+            }
+        }
+        drop(pass);
+        *run = run.without(&own_holes)?;
     }
     Ok(())
 }

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -14,6 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use lsm_tree::table::filter::standard_bloom;
 use lsm_tree::{Cache, Checksum, DescriptorTable, InternalValue, Result, SeqNo, Slice, TableId};
+use parking_lot::Mutex;
 use roost_core::storage::{CHECKPOINT_KEY, KeyFilter};
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +28,10 @@ use crate::process::descriptors::Descriptors;
 const CACHE_BYTES: u64 = 1 << 20;
 
 /// `lsm-tree` ends a block with the entry that reaches this.
-const BLOCK_BYTES: u64 = 4 << 10;
+pub(super) const BLOCK_BYTES: u64 = 4 << 10;
+
+/// An entry over this size makes its block dear to load, and perhaps too large for the cache.
+const LARGE_ENTRY_BYTES: u64 = 4 * BLOCK_BYTES;
 
 /// A seek within a block decodes up to this many rows.
 const ROWS_PER_RESTART: u8 = 4;
@@ -95,6 +99,8 @@ pub(super) struct Table {
     filters: Option<OwnFilters>,
     /// Supersedes the figure in `info`. Only the store's thread uses it.
     dead_bytes: AtomicU64,
+    /// Kept only beside a large block, which each absent key that passes the filters would load.
+    last_gap: Mutex<Range<Bytes>>,
 }
 
 /// These are made as a table is written, and are not stored.
@@ -125,6 +131,10 @@ impl Table {
 
     pub fn dead_file_bytes(&self) -> u64 {
         (self.file_bytes() as f64 * self.dead_share()) as u64
+    }
+
+    pub fn has_large_block(&self) -> bool {
+        self.info.largest_entry > LARGE_ENTRY_BYTES
     }
 
     pub fn has_tombstones(&self) -> bool {
@@ -158,7 +168,21 @@ impl Table {
     }
 
     pub fn get(&self, probe: Probe<'_>) -> Result<Option<Entry>> {
-        self.file.get(probe.key, SeqNo::MAX, probe.hash)
+        if !self.has_large_block() {
+            return self.file.get(probe.key, SeqNo::MAX, probe.hash);
+        }
+        let key = Bytes::copy_from_slice(probe.key);
+        if self.last_gap.lock().contains(&key) {
+            return Ok(None);
+        }
+        let mut rest = self.entries((Bound::Included(probe.key.into()), Bound::Unbounded));
+        match rest.next().transpose()? {
+            Some(next) if *next.key.user_key != *key => {
+                *self.last_gap.lock() = key..key_of(&next);
+                Ok(None)
+            }
+            found => Ok(found),
+        }
     }
 
     pub fn entries(
@@ -275,7 +299,8 @@ impl Tables {
         info: TableInfo,
         filters: Option<OwnFilters>,
     ) -> Arc<Table> {
-        let table = Arc::new(Table { file, info, filters, dead_bytes: info.dead_bytes.into() });
+        let (dead_bytes, last_gap) = (info.dead_bytes.into(), Mutex::default());
+        let table = Arc::new(Table { file, info, filters, dead_bytes, last_gap });
         self.open.insert(info.id, table.clone());
         table
     }

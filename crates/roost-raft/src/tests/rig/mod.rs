@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use roost_storage::{DiskTask, MemoryDisk};
+use roost_storage::{Checkpoint, DiskTask, MemoryDisk};
 use roost_types::Context;
 use roost_types::cluster::{ClusterMap, Topology, TopologySite};
 use roost_types::ids::{Incarnation, LogIndex, NodeId, ShardId};
@@ -45,6 +45,8 @@ pub struct Machine {
     tasks: VecDeque<(Instant, DiskTask)>,
     pub is_disk_hung: bool,
     pub are_checkpoints_hung: bool,
+    /// The one that this has kept from the disk.
+    pub held_checkpoint: Option<Checkpoint>,
     pub are_reads_hung: bool,
     pub is_paused: bool,
     /// How much slower than true time its clock runs, in percent.
@@ -296,6 +298,8 @@ impl Rig {
             if !is_hung {
                 self.syncs += u64::from(matches!(task, DiskTask::Append(_)));
                 self.machines[node as usize].tasks.push_back((self.now + SYNC_TIME, task));
+            } else if let DiskTask::Checkpoint(checkpoint) = task {
+                self.machine(node).held_checkpoint = Some(checkpoint);
             }
         }
         self.machine(node).process = Some(process);

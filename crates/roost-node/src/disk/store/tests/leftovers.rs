@@ -1,7 +1,9 @@
 //! Runs and dead rows do not pile up, however little room or waste there is.
 
 use super::*;
+use crate::disk::Tidied;
 use crate::disk::store::policy::{MAX_RUNS, TABLE_BYTES};
+use crate::disk::store::run::Run;
 
 /// A view, such as an export's, keeps more in old tables than the disk has free.
 #[test]
@@ -33,4 +35,21 @@ fn the_space_of_a_few_overwritten_rows_comes_back() {
     settle(&mut store, Effort::Sweep);
     let (used, needed) = (disk_bytes(folder.path()), disk_bytes(fresh.path()));
     assert!(used <= needed * 4 / 3 + TABLE_BYTES / 2, "{used} bytes for {needed}");
+}
+
+/// The store's thread has time for too few steps between checkpoints, as on a starved machine.
+#[test]
+fn merges_that_fall_behind_are_finished_and_not_overtaken_again_and_again() {
+    let folder = tempdir().unwrap();
+    let mut store = Store::open_intact(folder.path());
+    for first in 0..40 {
+        checkpoint(&mut store, (first..80_000).step_by(40).map(put));
+        for _ in 0..3 {
+            while store.tidy(Effort::Usual).unwrap() == Some(Tidied::Freed) {}
+        }
+        let ends_merge = |pair: &&[Run]| pair[0].is_draining && !pair[1].is_draining;
+        let unfinished = store.runs.windows(2).filter(ends_merge).count();
+        assert!(unfinished <= 2, "{unfinished} merges of {} runs", store.run_count());
+    }
+    assert!(store.run_count() <= MAX_RUNS, "{} runs", store.run_count());
 }

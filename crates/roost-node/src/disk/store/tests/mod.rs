@@ -2,6 +2,7 @@
 
 mod leftovers;
 mod model;
+mod reads;
 mod space;
 mod space_filter;
 mod summary;
@@ -59,6 +60,11 @@ fn rows(store: &Store) -> Vec<(Bytes, Bytes)> {
 /// The rows and tombstones that a scan of everything passes.
 fn steps(store: &Store) -> usize {
     runs::entries(&store.runs, (Unbounded, Unbounded), Direction::Ascending).count()
+}
+
+fn bytes_read_by_this_thread() -> usize {
+    let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+    counts.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
 }
 
 fn files(folder: &Path) -> Files {

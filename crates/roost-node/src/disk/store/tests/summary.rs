@@ -3,11 +3,6 @@ use super::*;
 /// Twenty shards' tails of the log come to more than this.
 const SUMMARY_BYTES: usize = 2 << 20;
 
-fn bytes_read_by_this_thread() -> usize {
-    let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
-    counts.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
-}
-
 /// Once a copy of many small objects read the summary again for each, and held its node for seconds.
 #[test]
 fn reading_rows_never_loads_a_checkpoints_summary() {
