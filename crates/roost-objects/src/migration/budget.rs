@@ -7,6 +7,7 @@ use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::time::Instant;
 
 use super::precopy::AbortReason;
+use super::ration::Ration;
 use crate::object::Allowance;
 use crate::placement::Loads;
 
@@ -23,6 +24,7 @@ pub struct MigrationBudget {
     aborts: VecDeque<(ObjectKey, AbortReason)>,
     rebalance_at: Instant,
     pub loads: Loads,
+    pub(super) ration: Ration,
     reservations: Allowance,
 }
 
@@ -33,6 +35,11 @@ impl MigrationBudget {
 
     pub fn has_room_for_transfer(&self) -> bool {
         self.transfers.values().sum::<usize>() < MAX_TRANSFERS
+    }
+
+    /// An object that has proved too large must not use up the ration again.
+    pub fn admits_rationed(&mut self, now: Instant, key: &ObjectKey) -> bool {
+        self.abort_reason(key) != Some(AbortReason::TooCostly) && self.ration.admits(now)
     }
 
     pub fn may_rebalance(&self, now: Instant) -> bool {

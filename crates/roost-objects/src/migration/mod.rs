@@ -15,6 +15,7 @@ mod newborns;
 mod pages;
 mod place;
 mod precopy;
+mod ration;
 mod reader;
 mod staging;
 mod times;

@@ -72,14 +72,20 @@ impl Migrations<'_, '_> {
             Advice::Move(site, evidence) if self.may_move(object) => {
                 let shard = shard_for(site).expect("the site was allowed");
                 let destination = Destination::new(shard, MoveReason::Demand(evidence), header);
+                let mut is_rationed = false;
                 if let Some(neighbour) = neighbour_in(site) {
-                    self.budget.lock().loads.book(instant, neighbour, turns);
+                    let mut budget = self.budget.lock();
+                    is_rationed = !evidence.follows && budget.loads.is_any_busy(instant);
+                    if is_rationed && !budget.admits_rationed(instant, &object.key) {
+                        return;
+                    }
+                    budget.loads.book(instant, neighbour, turns);
                 }
                 let may_go = self.may_go_uninvited(shard, origin, delivery);
                 if !(self.channels.is_stalled(shard)
                     || may_go && self.depart_if_small(object, &destination))
                 {
-                    self.begin_transfer(object, destination);
+                    self.begin_transfer(object, destination).is_rationed = is_rationed;
                 }
             }
             Advice::Stay => {

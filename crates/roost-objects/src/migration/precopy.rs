@@ -47,6 +47,8 @@ pub enum AbortReason {
     Refused,
     #[error("it changed faster than it could be copied")]
     Outrun,
+    #[error("the nodes were too busy to copy so much for so small a gain")]
+    TooCostly,
     #[error("its shard changed its leader")]
     NewLeader,
     #[error("the time of its shard is behind the wall clocks, so its timers might ring early")]
@@ -72,6 +74,8 @@ pub struct Transfer {
     pub orders: Vec<Delivery>,
     /// It could not leave in one record. Finding that out again would cost each request a page.
     pub(super) must_copy: bool,
+    /// Its pages are charged to the node's [`Ration`](super::ration::Ration).
+    pub(super) is_rationed: bool,
     reader: ChunkReader,
     copier: Copier<NumberedChunk>,
     chunks_read: u32,
@@ -130,7 +134,11 @@ impl Transfer {
 
 impl Migrations<'_, '_> {
     /// Replaces any transfer of the object that is under way.
-    pub(super) fn begin_transfer(&mut self, object: &Object, destination: Destination) {
+    pub(super) fn begin_transfer(
+        &mut self,
+        object: &Object,
+        destination: Destination,
+    ) -> &mut Transfer {
         self.abort_transfer(&object.key);
         let move_number = object.header.move_number;
         let Destination { confined_to, reason, .. } = destination.clone();
@@ -144,7 +152,7 @@ impl Migrations<'_, '_> {
         let via = self.channels.send_record(self.txn, destination.shard, &invitation);
         let reader = ChunkReader::new(Phase::Rows { start: Bytes::new() });
         let id = TransferId { move_number, invitation: via.seq };
-        self.open_transfer(&object, id, destination, reader);
+        self.open_transfer(&object, id, destination, reader)
     }
 
     pub(super) fn open_transfer(
@@ -164,6 +172,7 @@ impl Migrations<'_, '_> {
             id,
             orders: Vec::new(),
             must_copy: false,
+            is_rationed: false,
             reader,
             chunks_read: 0,
             copied_bytes: 0,
@@ -280,8 +289,11 @@ impl Migrations<'_, '_> {
         let timers = transfer.copier.wake_at().into_iter().chain(slowed_until).chain(pages_at);
         transfer.wake_at = timers.fold(check_at, Instant::min);
         let abort_reason = transfer.abort_reason(now, limits, changes(self.txn.state, key).bytes());
+        let is_too_costly = transfer.is_rationed
+            && transfer.reader.has_more()
+            && self.budget.lock().ration.is_overdrawn(now);
         self.state.transfers.insert(key.clone(), transfer);
-        if let Some(why) = abort_reason {
+        if let Some(why) = abort_reason.or(is_too_costly.then_some(AbortReason::TooCostly)) {
             self.give_up_transfer(key, why);
         }
         None
@@ -300,7 +312,7 @@ impl Migrations<'_, '_> {
     /// There is always a first chunk, even if empty, since its answer is the target's consent.
     /// Returns when to look again for pages that are being read.
     fn send_chunks(&mut self, key: &ObjectKey, transfer: &mut Transfer) -> Option<Instant> {
-        let Transfer { reader, copier, chunks_read, id, destination, .. } = transfer;
+        let Transfer { reader, copier, chunks_read, id, destination, is_rationed, .. } = transfer;
         let (now, target, space) = (self.txn.cx.now.instant, destination.shard, key.into());
         if !self.channels.is_acknowledged(target, id.invitation) {
             return None;
@@ -321,8 +333,16 @@ impl Migrations<'_, '_> {
                 break awaits_pages;
             };
             reader.take_task().into_iter().for_each(|task| self.txn.log().read_aside(task));
-            if let rows @ 1.. = reader.take_row_count() {
-                self.txn.cx.scheduler.charge(Job::Copies, now, COPIED_ROW_COST * rows);
+            let (scheduler, cost) =
+                (&mut self.txn.cx.scheduler, COPIED_ROW_COST * reader.take_row_count());
+            if !cost.is_zero() {
+                scheduler.charge(Job::Copies, now, cost);
+            }
+            if *is_rationed {
+                self.budget
+                    .lock()
+                    .ration
+                    .charge(now, cost + scheduler.limits.time_for(chunk.bytes()));
             }
             let object = key.clone();
             let body = OwnerPayload::Chunk { object, transfer: *id, number, pass, chunk };

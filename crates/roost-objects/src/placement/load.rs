@@ -54,6 +54,7 @@ pub struct Loads {
     /// What the moves that this node has begun will take off that wait.
     relief: Fading,
     neighbours: Map<NodeId, Neighbour>,
+    any_busy_until: Instant,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -91,13 +92,20 @@ impl Loads {
         let (sample, kept) = (load.busy * millis(load.round), self.wait.left(now, MEASURED));
         let ms = self.wait.ms * kept + sample.min(FULL_MS) * (1.0 - kept);
         (self.wait, self.calls_per_second) = (Fading { ms, at: now }, load.calls_per_second);
-        (ms > CALM_MS || load.busy >= BUSY)
-            .then(|| LoadReport { node: me, wait: Duration::from_secs_f32(ms / 1000.0) })
+        (ms > CALM_MS || load.busy >= BUSY).then(|| {
+            self.any_busy_until = now + REPORTED;
+            LoadReport { node: me, wait: Duration::from_secs_f32(ms / 1000.0) }
+        })
+    }
+
+    /// Whether this node or one nearby has just been busy.
+    pub fn is_any_busy(&self, now: Instant) -> bool {
+        now < self.any_busy_until
     }
 
     pub fn on_report(&mut self, now: Instant, LoadReport { node, wait }: LoadReport) {
         let Neighbour { peak, busy_until, .. } = self.neighbours.entry(node).or_default();
-        *busy_until = now + REPORTED;
+        (*busy_until, self.any_busy_until) = (now + REPORTED, now + REPORTED);
         *peak = Fading { ms: peak.get(now, REPORTED).max(millis(wait).min(FULL_MS)), at: now };
     }
 

@@ -1,0 +1,43 @@
+//! Rations the moves that only even out load, or save a little time, among busy nodes.
+//!
+//! A node's neighbours are members of its shards, so each of them stores whatever any of them moves.
+//! Were such moves free, an overload would cause moves, and the moves would keep up the overload.
+//! `journal/an-hour-at-peak.md` has the figures.
+
+use std::time::Duration;
+
+use roost_types::time::Instant;
+
+/// Each moment that such a move takes is paid for by this many without one.
+const SLOWDOWN: u32 = 200;
+
+/// What a move costs besides its pages.
+const LEAST_COST: Duration = Duration::from_micros(250);
+
+/// A move is given up before it owes more than this, which is a few megabytes. A node that is full of
+/// larger objects hands over whole shards instead, and that copies nothing.
+const MAX_DEBT: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Ration {
+    paid_at: Instant,
+}
+
+impl Ration {
+    /// Whether a move may begin now. If so, it is charged.
+    pub fn admits(&mut self, now: Instant) -> bool {
+        let is_paid = self.paid_at <= now;
+        if is_paid {
+            self.charge(now, LEAST_COST);
+        }
+        is_paid
+    }
+
+    pub fn charge(&mut self, now: Instant, cost: Duration) {
+        self.paid_at = self.paid_at.max(now) + cost * SLOWDOWN;
+    }
+
+    pub fn is_overdrawn(&self, now: Instant) -> bool {
+        self.paid_at > now + MAX_DEBT
+    }
+}
