@@ -9,13 +9,17 @@ Found by a model tester, whose part was TypeScript apps.
 **Fix.** The host now tells a member that is missing from one that is `undefined`. For an optional type, `undefined` is a value. A null that has a default is given as a member that is there and `undefined`, so a spread keeps it.
 That is all in the host, so deployed apps get it. An initial value or a default reaches the host as JSON, so the SDK now writes its undefined optional parts as null, which needs a new deploy.
 
+Our first fix stopped there. But a method with no `returns` has the type `t.json()`, so it still answered the seat map without its free seats. The host now notes the names under which a run was given such a null, and `t.json()` keeps those.
+An app's own `JSON.stringify`, and so `Response.json`, still drops them, as the language says.
+
 Reading the code for the law showed one more breach. An optional member named `constructor` or `__proto__` read as what every object inherits. That is fixed too.
 
 | Other option | Against it |
 |---|---|
 | Give the null as `null` | The static type says `undefined`. In a deployed app, `limit === undefined \|\| sold < limit` would turn false |
 | Refuse `withDefault(optional)` at a deploy | Deployed apps have it |
-| Keep `undefined` as null in `t.json()` too | Every result with no `returns` would gain members. So such a result still leaves out a record's undefined entries, as `JSON.stringify` does |
+| Keep every `undefined` as null in `t.json()` | Every result with no `returns` would gain members |
+| Mark the objects that the host gave | A copy or a filter would lose the mark |
 
 **Cost.** Code that wrote `{ limit: undefined }` to get that default now stores null. Taking a member that is undefined makes one more call into the engine, which we did not time.
 

@@ -107,3 +107,13 @@ test("a value with `toJSON` is what that gives, unless its type lists members", 
   assert.deepEqual(await open("till")("any"), { prices: ["2.50"] });
   assert.deepEqual(await open("till")("typed"), { cents: 250 });
 });
+
+test("a result with no `returns` keeps the nulls that it was given, and drops any other undefined", async () => {
+  const call = await objectOf(`
+    seats = r.cell(t.record(t.optional(t.string())), { A1: "ann", A2: null });
+    rules = r.cell(t.object({ limit: t.withDefault(t.optional(t.int()), 4) }), { limit: null });
+    show = r.read({}, () => ({ seats: { ...this.seats.get() }, rules: this.rules.get(), note: undefined }));
+    blank = r.read({}, () => ({ A2: undefined }));`);
+  assert.deepEqual(await call("show"), { seats: { A1: "ann", A2: null }, rules: { limit: null } });
+  assert.deepEqual(await call("blank"), {});
+});

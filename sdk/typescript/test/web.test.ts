@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { World } from "roost-sdk/testing";
-import { entry } from "./support.js";
+import { entry, objectOf } from "./support.js";
 
 /** The value of an expression in a route, or the name of the error that it throws. */
 async function evaluate(code: string): Promise<unknown> {
@@ -66,4 +66,11 @@ test("a timer whose time has a fraction rings at the next whole millisecond", as
   assert.equal(await world.exists("egg", "e"), true);
   await world.advance(1);
   assert.equal(await world.exists("egg", "e"), false);
+});
+
+test("half of a surrogate pair in a refusal becomes one replacement character", async () => {
+  const call = await objectOf(
+    'no = r.read({}, () => { throw new r.Refusal("no", "한🎫".slice(0, 2)); })',
+  );
+  await assert.rejects(call("no"), { detail: "한\ufffd" });
 });

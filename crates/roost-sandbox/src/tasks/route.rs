@@ -122,9 +122,9 @@ fn read_answer(js: &mut Js, results: Value) -> Result<Result<Response, Problem>>
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct CallOptions {
-    trusted: bool,
+    trusted: Option<bool>,
     key: Option<String>,
-    snapshot: bool,
+    snapshot: Option<bool>,
 }
 
 pub fn call(js: &mut Js, [method, id, args, options, ..]: Arguments) -> Result<Value> {
@@ -138,10 +138,10 @@ pub fn call(js: &mut Js, [method, id, args, options, ..]: Arguments) -> Result<V
         .count_sent(to.id.len() + call.args.len() + options.key.as_ref().map_or(0, String::len))?;
 
     let mut call = scope.edge()?.call_untyped::<Json>(to, call).returning(&method.returns);
-    if options.trusted {
+    if options.trusted == Some(true) {
         call = call.trusted();
     }
-    if options.snapshot {
+    if options.snapshot == Some(true) {
         call = call.snapshot();
     }
     if let Some(key) = options.key {

@@ -28,7 +28,12 @@ pub(super) trait Source: Sized {
     fn member(&mut self, object: &mut Self::Object, name: &Name) -> Result<Seen<Self>>;
     /// What the object's `toJSON` gives, or else the object.
     fn json_form(&mut self, object: Self::Object) -> Result<Seen<Self>>;
-    fn entries(&mut self, object: Self::Object) -> Result<Vec<(String, Self::Value)>>;
+    /// `expected` is the type of each.
+    fn entries(
+        &mut self,
+        object: Self::Object,
+        expected: &Type,
+    ) -> Result<Vec<(String, Self::Value)>>;
 }
 
 /// The outermost level of a value.
@@ -186,7 +191,7 @@ impl<S: Source> Checker<S> {
     fn entries(&mut self, expected: &'static Type, object: S::Object) -> Result<Data> {
         self.nested(|this| {
             let mut entries = Vec::new();
-            for (name, value) in this.source.entries(object)? {
+            for (name, value) in this.source.entries(object, expected)? {
                 let seen = this.source.open(value).map_err(at(&name))?;
                 if !seen.is_gap_in(expected) {
                     let data = this.check_seen(expected, seen).map_err(at(&name))?;

@@ -51,24 +51,32 @@ impl Data {
             Self::Map(entries) => {
                 let object = js.object()?;
                 for (name, value) in entries {
-                    let (name, value) = (js.atom(name)?, value.give(js, atoms)?);
-                    js.define(object, name, value)?;
+                    let name = js.atom(name)?;
+                    value.give_as_member(js, atoms, object, name)?;
                 }
                 Ok(object)
             }
             Self::Object(members) => {
                 let object = js.object()?;
                 for (name, value) in members {
-                    // With a built-in name left out, code would see what the object inherits.
-                    if matches!(value, Self::Absent) && !name.is_built_in() {
-                        continue;
+                    if !matches!(value, Self::Absent) {
+                        value.give_as_member(js, atoms, object, atoms[name.place])?;
+                    } else if name.is_built_in() {
+                        // With it left out, code would see what the object inherits.
+                        js.define(object, atoms[name.place], Value::UNDEFINED)?;
                     }
-                    let value = value.give(js, atoms)?;
-                    js.define(object, atoms[name.place], value)?;
                 }
                 Ok(object)
             }
         }
+    }
+
+    fn give_as_member(&self, js: &mut Js, atoms: &[Atom], object: Value, name: Atom) -> Result<()> {
+        let value = self.give(js, atoms)?;
+        if value == Value::UNDEFINED {
+            js.names_of_nulls().insert(name);
+        }
+        js.define(object, name, value)
     }
 }
 
@@ -181,11 +189,16 @@ impl Source for Reader<'_, '_> {
         self.open(form)
     }
 
-    fn entries(&mut self, object: Value) -> Result<Vec<(String, Value)>> {
+    fn entries(&mut self, object: Value, expected: &Type) -> Result<Vec<(String, Value)>> {
         let entries = self.js.keys(object)?.into_iter().map(|key| {
             let name = self.js.name_of(key)?.ok_or_else(broken_text)?;
             self.count(name.len());
-            self.js.get(object, key).map(|value| (name, self.hold(value)))
+            let value = self.js.get(object, key)?;
+            // Any JSON would drop what came in as null. Its name outlasts any copy of its object.
+            let was_null = value == Value::UNDEFINED
+                && *expected == Type::Json
+                && self.js.names_of_nulls().contains(&key);
+            Ok((name, if was_null { Value::NULL } else { self.hold(value) }))
         });
         entries.collect()
     }

@@ -60,7 +60,7 @@ impl Source for Json {
         Ok(Seen::Object(object))
     }
 
-    fn entries(&mut self, object: Self::Object) -> Result<Vec<(String, Value)>> {
+    fn entries(&mut self, object: Self::Object, _: &Type) -> Result<Vec<(String, Value)>> {
         Ok(object.into_iter().collect())
     }
 }

@@ -13,8 +13,7 @@ use wasmtime::{Result, ensure};
 use super::budget::Budget;
 use super::instance::Instance;
 use super::js::Roots;
-use super::rejections::Rejection;
-use super::{Clock, Engine, Fault, HostFunction, Js};
+use super::{Clock, Engine, Fault, HostFunction, Js, Notes};
 
 const MAX_IMAGE_BYTES: usize = 64 << 20;
 /// What one run may allocate.
@@ -46,7 +45,7 @@ pub struct Suspended {
     parts: Vec<Range<usize>>,
     /// Those of all the parts, end to end.
     contents: Vec<u8>,
-    rejections: Vec<Rejection>,
+    notes: Notes,
 }
 
 thread_local! {
@@ -115,7 +114,7 @@ impl Image {
         let state = instance.store.data_mut();
         state.budget = Budget::new(run.cpu, self.memory.len() - HEADROOM_BYTES + RUN_BYTES);
         (state.clock, state.scope, state.promises_denied) = (run.clock, Some(run.scope), None);
-        state.rejections.clear();
+        state.notes = Notes::default();
         Ok(instance)
     }
 
@@ -166,12 +165,12 @@ impl Suspended {
         let (parts, all) = (memory.take_written(store), memory.all(store));
         let contents = Vec::from_iter(parts.iter().map(|part| &all[part.clone()])).concat();
         let memory_bytes = all.len();
-        let rejections = std::mem::take(&mut store.data_mut().rejections);
-        Self { memory_bytes, parts, contents, rejections }
+        let notes = std::mem::take(&mut store.data_mut().notes);
+        Self { memory_bytes, parts, contents, notes }
     }
 
     fn apply(&mut self, Instance { store, memory, .. }: &mut Instance) -> Result<()> {
-        store.data_mut().rejections = std::mem::take(&mut self.rejections);
+        store.data_mut().notes = std::mem::take(&mut self.notes);
         memory.grow_to(store, self.memory_bytes)?;
         let mut rest = &self.contents[..];
         for part in &self.parts {

@@ -49,7 +49,7 @@ impl Instance {
             budget: Budget::new(LOAD_CPU, MAX_MEMORY_BYTES),
             clock: Clock::Fixed(Duration::ZERO),
             promises_denied: None,
-            rejections: Vec::new(),
+            notes: Default::default(),
             scope: None,
         };
         let mut store = Store::new(engine.main.engine(), state);

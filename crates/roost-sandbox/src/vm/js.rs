@@ -4,6 +4,7 @@
 //! [`Js::free`] is needed only where a long run would otherwise fill it.
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -137,6 +138,11 @@ impl<'a> Js<'a> {
     /// For each pass of a loop of the host's own, so that it can be stopped as the engine's are.
     pub fn burn_fuel(&mut self) -> Result<()> {
         self.store.data_mut().budget.count_step()
+    }
+
+    /// The names under which this run has been given a null as undefined.
+    pub fn names_of_nulls(&mut self) -> &mut BTreeSet<Atom> {
+        &mut self.store.data_mut().notes.names_of_nulls
     }
 
     /// Lets the run take this much CPU time in all.
@@ -356,7 +362,15 @@ impl Js<'_> {
 
     /// As [`Self::text`], for a message, in which a broken character does no harm.
     pub fn lossy_text(&mut self, value: Value) -> Result<String> {
-        Ok(String::from_utf8_lossy(&self.encoded(value)?).into_owned())
+        let mut text = String::new();
+        for chunk in self.encoded(value)?.utf8_chunks() {
+            text.push_str(chunk.valid());
+            // Each of a surrogate's three bytes is a chunk of its own, and this is the first.
+            if chunk.invalid() == [0xed] {
+                text.push(char::REPLACEMENT_CHARACTER);
+            }
+        }
+        Ok(text)
     }
 
     /// The contents of a `Uint8Array`.

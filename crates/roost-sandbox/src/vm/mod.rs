@@ -19,6 +19,7 @@ mod stack;
 mod value;
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 pub use self::budget::thread_cpu_time;
@@ -59,6 +60,13 @@ pub struct State {
     clock: Clock,
     /// Why the run may make no promise, if it may not.
     promises_denied: Option<&'static str>,
-    rejections: Vec<rejections::Rejection>,
+    notes: Notes,
     scope: Option<Rc<dyn Any>>,
+}
+
+/// What the host remembers of one run, across its waits.
+#[derive(Default)]
+struct Notes {
+    rejections: Vec<rejections::Rejection>,
+    names_of_nulls: BTreeSet<Atom>,
 }

@@ -23,7 +23,7 @@ pub fn track(
     _opaque: u32,
 ) -> Result<()> {
     let (mut js, promise) = (Js::new(caller.as_context_mut()), Value(promise));
-    let kept = &mut js.store.data_mut().rejections;
+    let kept = &mut js.store.data_mut().notes.rejections;
     if is_handled != 0 {
         if let Some(place) = kept.iter().position(|it| it.promise == promise) {
             kept.remove(place);
@@ -40,7 +40,7 @@ impl Js<'_> {
     /// For the end of a run. Describing a reason can run the app's code, so this stops at the first
     /// that cannot be described, and never fails.
     pub fn unhandled_rejections(&mut self) -> Vec<Fault> {
-        let rejections = std::mem::take(&mut self.store.data_mut().rejections);
+        let rejections = std::mem::take(&mut self.store.data_mut().notes.rejections);
         let describe = |Rejection { reason, .. }| {
             let message = self.lossy_text(reason).ok()?;
             let stack = stack::of_failure(self, Some(reason)).unwrap_or_default();

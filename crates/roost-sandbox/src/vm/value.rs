@@ -6,7 +6,7 @@
 pub struct Value(pub(super) u64);
 
 /// A property's name, interned by the engine.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Atom(pub(super) u32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
