@@ -6,8 +6,11 @@ Found by a model tester, whose part was lists, events and watches.
 
 **Cause.** A page was bounded in bytes, but its cost in the sandbox follows its number of values: here 130,000. And a page puts each entry three levels deeper.
 
-**Fix.** In the sandbox a value counts as 16 bytes, so a page has about 16,000 at most. What is read or returned may be three levels deeper than what is stored.
-One entry may have taken a whole turn to store, and takes longer to read. So a read-only turn whose page has a very large entry gets five times the time. That factor is reasoned from the steps, and not measured.
+**Fix.** In the sandbox a value counts as 32 bytes, so a page has about 8,000 at most. What is read or returned may be three levels deeper than what is stored.
+One entry may have taken a whole turn to store, and takes longer to read. So a read-only turn whose page counts for over 64 KiB gets five times the time.
+
+Our first guess was 16 bytes, and more time only past 384 KiB. We then stored the largest array that a turn would take, of eight kinds of item, and read its page, in a debug build on a busy machine.
+Two failed: 9,251 objects of one member cost as much as 58,641 integers. With the present numbers all eight are read. A page's cost still depends on the machine, so this is a wide margin and no proof.
 
 | Other option | Against it |
 |---|---|

@@ -19,17 +19,17 @@ test("a page of entries with many values has fewer of them, and the pages have a
   const read: Json[] = [];
   while (read.length < strokes.length) {
     const { entries } = (await call("history", { from: read.length })) as ListPage<Json>;
-    assert.ok(entries.length > 0 && entries.length <= 33, `a page has ${entries.length} strokes`);
+    assert.ok(entries.length > 0 && entries.length <= 17, `a page has ${entries.length} strokes`);
     read.push(...entries.map((entry) => entry.value));
   }
   assert.deepEqual(read, strokes);
 });
 
-test("only a page with a very large entry gets more time", async () => {
+test("only a heavy page gets more time", async () => {
   const call = await objectOf(BOARD);
   await call("draw", { stroke: [0] });
   await assert.rejects(call("spin"), /its limit of 35 ms/);
-  await call("draw", { stroke: "x".repeat(400 << 10) });
+  await call("draw", { stroke: Array(2100).fill(0) });
   await assert.rejects(call("spin"), /its limit of 175 ms/);
 });
 

@@ -31,10 +31,10 @@ pub const FUNCTIONS: &[HostFunction] = &[
 ];
 
 /// A value of any kind costs about as much as so many bytes of text.
-const VALUE_WEIGHT: usize = 16;
-/// Only one large entry takes a page this far past its limit.
-const HEAVY_PAGE_WEIGHT: usize = 384 << 10;
-/// Such an entry may have taken a whole turn to leave the sandbox. To be read, it is also parsed, checked
+const VALUE_WEIGHT: usize = 32;
+/// A page up to this takes a small part of a turn's time, even on a slow machine.
+const HEAVY_PAGE_WEIGHT: usize = 64 << 10;
+/// One entry may have taken a whole turn to leave the sandbox. To be read, it is also parsed, checked
 /// and built again.
 const HEAVY_PAGE_CPU: Duration = TURN_CPU.saturating_mul(5);
 
