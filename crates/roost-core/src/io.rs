@@ -13,10 +13,11 @@ use roost_storage::{DiskEvent, DiskTask};
 use roost_types::cluster::ClusterMap;
 use roost_types::ids::{MoveNumber, NodeId, ObjectKey, ShardId, Version};
 use roost_types::request::{Answer, Operation, Request, Response, Timing};
-use roost_types::time::Instant;
 pub use roost_types::wire::broadcast::{Broadcast, LISTENING_LASTS};
 use roost_types::wire::snapshot::{Delta, Origin};
 pub use roost_types::wire::{Address, PeerMessage, Priority};
+
+use crate::proof::VersionProof;
 
 /// The driver's name for a client's request or watch. Its two highest bits are never both set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -119,8 +120,6 @@ pub struct Served {
     pub(crate) copy: Option<ServedCopy>,
     /// Those that the copy has taken since the last of these. They leave a gap if it was filled again.
     pub(crate) deltas: Vec<Arc<Delta>>,
-    /// The last of these had a copy that was proved until at least then.
-    pub(crate) rested_until: Instant,
 }
 
 pub(crate) struct ServedCopy {
@@ -128,7 +127,7 @@ pub(crate) struct ServedCopy {
     pub schema: Option<u32>,
     pub moves: MoveNumber,
     pub rows: Arc<dyn Rows>,
-    pub fresh_until: Instant,
+    pub proof: VersionProof,
 }
 
 /// Another node's read of a busy shard, which the driver is to have a [`LocalReader`](crate::snapshot::LocalReader) try.

@@ -19,6 +19,7 @@ pub mod io;
 mod knobs;
 mod node;
 mod outbox;
+pub mod proof;
 pub mod route;
 pub mod runner;
 pub mod snapshot;

@@ -9,6 +9,7 @@ use parking_lot::MutexGuard;
 use roost_core::watch::WatchInput;
 
 use crate::turns::{Ran, Seat};
+use crate::watch::PULSE_EVERY;
 use crate::{Handle, clock};
 
 /// How long methods run before their answers go out, and newer versions come in.
@@ -25,7 +26,7 @@ fn run(node: &Handle, seat: Seat) {
     let (mut inputs, mut outputs) = (Vec::new(), Vec::new());
     loop {
         let mut core = watches.core.lock();
-        let round = watches.last_round();
+        let round = watches.pulse.last_driver_round();
         watches.mailbox.take(&mut inputs);
         // What this build lacks of the others decides which members an answer has.
         let gaps = node.gaps();
@@ -51,11 +52,11 @@ fn run(node: &Handle, seat: Seat) {
 
         core.flush(now.instant, &mut outputs);
         outputs.drain(..).for_each(|output| watches.act_on(output));
-        watches.on_caught_up(round);
+        watches.pulse.pass_on(round);
         watches.runs.store(core.runs(), Relaxed);
         drop(core);
         if now.instant < ends {
-            watches.mailbox.wait();
+            watches.mailbox.wait(PULSE_EVERY);
         }
     }
 }

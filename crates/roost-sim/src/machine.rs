@@ -8,8 +8,9 @@ use bytes::Bytes;
 use roost_core::cadence::Cadence;
 use roost_core::cluster::{ClusterMap, NodeState};
 use roost_core::codec::MAX_FRAME_BYTES;
-use roost_core::ids::{ClusterId, Incarnation, NodeId};
+use roost_core::ids::{ClusterId, Incarnation, NodeId, ObjectKey};
 use roost_core::io::{Agreement, ClientId, Input, Lifespans, Output, PeerMessage, PeerRead};
+use roost_core::proof::VersionProof;
 use roost_core::runner::Report;
 use roost_core::snapshot::{KeeperJob, KeeperReport, LocalReader};
 use roost_core::storage::{Disk, DiskTask, MemoryDisk};
@@ -73,6 +74,10 @@ pub struct Process {
     pub keeper_is_held_up: bool,
     /// They have a thread of their own, so their work takes the node no time.
     pub watches: Watches,
+    /// What waits for that thread, while it is held up.
+    pub held_watch_mail: Option<Vec<WatchInput>>,
+    /// The last that the thread has given of each object.
+    pub copy_proofs: BTreeMap<ObjectKey, VersionProof>,
     /// The build that it started with.
     pub classes: Arc<dyn Classes>,
     pub reader: LocalReader,
@@ -262,6 +267,8 @@ impl Sim {
             keeper_job: None,
             keeper_is_held_up: false,
             watches: Watches::default(),
+            held_watch_mail: None,
+            copy_proofs: BTreeMap::new(),
             classes,
             reads_ahead: BTreeMap::new(),
             flaw: None,

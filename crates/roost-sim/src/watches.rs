@@ -8,7 +8,8 @@ use roost_check::{Call, Mode, Outcome, Reply};
 use roost_core::ids::{NodeId, ObjectKey, Version};
 use roost_core::io::{ClientId, Watch};
 use roost_core::request::Answer;
-use roost_core::watch::{WatchInput, WatchOutput};
+use roost_core::time::Instant;
+use roost_core::watch::{WatchInput, WatchOutput, settled_until};
 use roost_sdk::runtime::Caller;
 
 use crate::dice::{ms, us};
@@ -20,7 +21,7 @@ pub struct Watching {
     pub gateway: NodeId,
     ask: Ask,
     latest: Option<(Version, Outcome)>,
-    is_stalled: bool,
+    current_until: Option<Instant>,
     is_settled: bool,
 }
 
@@ -33,7 +34,7 @@ impl Sim {
         if self.is_up(gateway) {
             self.watches.insert(
                 client,
-                Watching { gateway, ask, latest: None, is_stalled: false, is_settled: false },
+                Watching { gateway, ask, latest: None, current_until: None, is_settled: false },
             );
             let caller = Caller::Server(String::new());
             let watch = Watch { object: object.key.clone(), call, caller };
@@ -56,9 +57,24 @@ impl Sim {
         }
     }
 
-    /// Whether a live watch has been told that it may be missing changes.
+    /// Whether a live watch's proof has ended, by its gateway's clock.
     pub fn is_stalled(&self, client: ClientId) -> bool {
-        self.watches.get(&client).is_some_and(|watching| watching.is_stalled)
+        let Some(watching) = self.watches.get(&client) else { return false };
+        let machine = &self.machines[watching.gateway.0 as usize];
+        let process = machine.process.as_ref().filter(|_| watching.is_settled);
+        let of_copy = process.map(|it| settled_until(&it.copy_proofs[&watching.ask.object.key]));
+        let ends = of_copy.or(watching.current_until);
+        ends.is_some_and(|end| machine.clock.read(self.now).instant >= end)
+    }
+
+    /// Keeps all that the node says from the watches' thread, until that is freed.
+    pub fn hold_up_watches(&mut self, id: NodeId) {
+        self.process(id).expect("it is up").held_watch_mail.get_or_insert_default();
+    }
+
+    pub fn free_watches(&mut self, id: NodeId) {
+        let mail = self.process(id).and_then(|process| process.held_watch_mail.take());
+        self.step_watches(id, mail.unwrap_or_default());
     }
 
     /// The latest version that a live watch can report.
@@ -80,6 +96,9 @@ impl Sim {
         let machine = &mut self.machines[id.0 as usize];
         let (now, life) = (machine.clock.read(self.now), Some(machine.life));
         let Some(process) = &mut machine.process else { return };
+        if let Some(held) = &mut process.held_watch_mail {
+            return held.extend(inputs);
+        }
         let build = Build { classes: &*process.classes, flaw: process.flaw };
         for input in inputs {
             process.watches.handle(now.instant, &*process.classes, input);
@@ -112,8 +131,11 @@ impl Sim {
                 self.watches.entry(client).and_modify(|watching| watching.is_settled = is);
             }
             WatchOutput::Advanced(object, version) => self.on_advanced(id, &object, version),
-            WatchOutput::Stalled(client, is) => {
-                self.watches.entry(client).and_modify(|watching| watching.is_stalled = is);
+            WatchOutput::Proved(object, proof) => {
+                self.process(id).expect("it has just stepped").copy_proofs.insert(object, proof);
+            }
+            WatchOutput::CurrentUntil(client, end) => {
+                self.watches.entry(client).and_modify(|it| it.current_until = Some(end));
             }
             WatchOutput::ToNode(input) => {
                 self.process(id)

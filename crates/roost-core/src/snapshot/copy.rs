@@ -12,8 +12,9 @@ use roost_storage::copier::Page;
 use roost_types::Context;
 use roost_types::wire::snapshot::{Delta, Head, Position, RangeHash, Update};
 
-use super::freshness::{CopyProof, is_fresh, proof_ends};
+use super::freshness::{is_fresh, proof_ends};
 use super::outline;
+use crate::proof::CopyProof;
 
 /// Roughly what a row takes in memory, beyond its bytes.
 const ROW_OVERHEAD_BYTES: usize = 120;

@@ -7,9 +7,6 @@
 //! An answer may come long after the question, and then counts the time between, less what two
 //! clocks may differ by. A holder passes on no more time than its own proof has.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::Duration;
 
 use roost_raft::Shards;
@@ -66,53 +63,6 @@ pub fn proof_ends(cx: &Context, proof: Proof) -> Instant {
 pub fn own_proof(cx: &Context, shards: &Shards, shard: ShardId) -> Instant {
     let current_at = shards.current_at(shard, cx.now.instant);
     current_at.map_or(Instant::default(), |at| unless_paused(cx, at + FRESH_FOR))
-}
-
-/// The end of a stream's last good proof. Its copies share it, so a proof visits none of them.
-#[derive(Clone, Default)]
-pub struct StreamProof(Arc<AtomicU64>);
-
-impl StreamProof {
-    pub fn until(&self) -> Instant {
-        Instant(self.0.load(Acquire))
-    }
-
-    pub fn extend(&self, until: Instant) {
-        self.0.fetch_max(until.0, Release);
-    }
-}
-
-/// Until when one copy may be served.
-#[derive(Clone, Default)]
-pub struct CopyProof {
-    own: Instant,
-    /// While the copy counts in a stream's digest: that stream's proof, and where it ended when the copy
-    /// joined. Only a later end can have come with a digest that had this copy in it.
-    stream: Option<(StreamProof, Instant)>,
-}
-
-impl CopyProof {
-    pub fn until(&self) -> Instant {
-        let Some((stream, at_joining)) = &self.stream else { return self.own };
-        let until = stream.until();
-        let is_covered = until > *at_joining || Bug::ProofFromBeforeJoining.is_planted();
-        if is_covered { until.max(self.own) } else { self.own }
-    }
-
-    pub fn extend(&mut self, until: Instant) {
-        self.own = self.own.max(until);
-    }
-
-    pub fn join(&mut self, stream: &StreamProof) {
-        self.stream.get_or_insert_with(|| (stream.clone(), stream.until()));
-    }
-
-    /// It keeps what the stream has proved so far.
-    pub fn leave(&mut self) {
-        if !Bug::ProofAfterLeaving.is_planted() {
-            *self = Self { own: self.until(), stream: None };
-        }
-    }
 }
 
 /// The time by which a thread judges proofs.

@@ -16,7 +16,7 @@ use roost_types::time::{Instant, backoff, earliest, pop_due};
 use roost_types::wire::snapshot::{Stamp, VersionDigest};
 
 use super::bundles::DISTRIBUTE_EVERY;
-use super::freshness::StreamProof;
+use crate::proof::StreamProof;
 
 /// A proof is shortened by a tenth of its stamp's age, to allow for clock drift, so stamps are
 /// renewed this often.

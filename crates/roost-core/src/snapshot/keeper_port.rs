@@ -80,11 +80,6 @@ impl KeeperPort {
         self.push_at.is_some()
     }
 
-    /// When the job was made that the keeper is out on.
-    pub fn out_since(&self) -> Option<Instant> {
-        self.keeper.is_none().then_some(self.made_at)
-    }
-
     /// When the next job is due.
     pub fn wake_at(&self, cx: &Context, shards: &Shards) -> Option<Instant> {
         self.keeper.as_ref()?;

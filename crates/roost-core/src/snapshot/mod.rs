@@ -356,9 +356,4 @@ impl Snapshots {
     pub fn stats(&self) -> SnapshotStats {
         self.keeper.stats()
     }
-
-    /// Since when the keeper has been out on a job. Watches hear of nothing later until it is back.
-    pub fn keeper_out_since(&self) -> Option<Instant> {
-        self.keeper.out_since()
-    }
 }

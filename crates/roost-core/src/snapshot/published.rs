@@ -21,8 +21,9 @@ use roost_types::time::ClockReading;
 use roost_types::wire::snapshot::Origin;
 use roost_types::{Context, KnownDeploy};
 
-use super::freshness::{CopyProof, FRESH_FOR, Moment};
+use super::freshness::{FRESH_FOR, Moment};
 use super::turns::ServableState;
+use crate::proof::CopyProof;
 
 /// A hint that another has pushed out sends one read to the core, which gives it again.
 const HINT_SLOTS: usize = 1 << 18;

@@ -13,12 +13,13 @@ use roost_types::{Code, Context};
 use super::copy::LocalCopy;
 use super::demand::{ChangePrice, CopyCost, ReadDemand, SHARED_BYTES, push_interval};
 use super::feed::{Feed, Offer};
-use super::freshness::{CopyProof, stamp_now, unless_paused};
+use super::freshness::{stamp_now, unless_paused};
 use super::inflow::Inflows;
 use super::published::{PublishedCopy, PublishedViews, ShownCopy};
 use super::turns::ServableState;
 use crate::io::{Served, ServedCopy};
 use crate::outbox::Outbox;
+use crate::proof::{CopyProof, VersionProver};
 
 /// A stale copy is kept this long, so that it can go on from its version after a failover.
 const KEEP_STALE: Duration = Duration::from_secs(10);
@@ -53,8 +54,8 @@ pub struct Subscription {
     pub may_rest: bool,
     /// It has no review, and is left out of its stream's renewals.
     pub is_resting: bool,
-    /// Until when the copy that its watches were last told of was proved while it rested.
-    rested_until: Instant,
+    /// Of the version that its watches were last told of, while that is the copy's current one.
+    prover: Option<VersionProver>,
     /// What the copy has taken since its watches were last told.
     untold: Vec<Arc<Delta>>,
     /// Those for whom this node is the holder.
@@ -100,7 +101,7 @@ impl Subscription {
             is_watched: false,
             may_rest: false,
             is_resting: false,
-            rested_until: Instant::default(),
+            prover: None,
             untold: Vec::new(),
             feed: Feed::default(),
             stream: None,
@@ -143,11 +144,6 @@ impl Subscription {
         self.is_resting
     }
 
-    pub fn wake(&mut self) {
-        let copy = self.copy.as_ref().expect("only a copy rests");
-        (self.is_resting, self.rested_until) = (false, copy.proof.until());
-    }
-
     pub fn is_refusing(&self) -> bool {
         self.copy.is_none() && self.budget_bytes() < self.needs.bytes_at(self.change_price())
     }
@@ -181,6 +177,10 @@ impl Subscription {
             (Some(copy), Some(stream)) => copy.proof.join(stream),
             (Some(copy), None) => copy.proof.leave(),
             (None, _) => {}
+        }
+        self.prover.take_if(|prover| Some(prover.version) != version);
+        if let Some((prover, copy)) = self.prover.as_ref().zip(self.copy.as_ref()) {
+            prover.follow(&copy.proof);
         }
         let Some(shown) = self.shown(cx) else { return self.published = None };
         self.published.get_or_insert_with(|| PublishedCopy::new(views, &self.object)).set(shown);
@@ -337,22 +337,29 @@ impl Subscription {
 
     pub fn tell_watches(&mut self, cx: &Context, out: &mut Outbox) {
         let deltas = std::mem::take(&mut self.untold);
-        let rested_until = std::mem::take(&mut self.rested_until);
+        let prover = self.prover.take();
         if !self.is_watched {
             return;
         }
         let copy = self.live_copy(cx).filter(|_| !self.is_outdated(cx));
-        let copy = copy.map(|LocalCopy { head, rows, proof, .. }| ServedCopy {
-            version: head.version,
-            schema: head.schema,
-            moves: head.location.move_number,
-            rows: rows.clone(),
-            fresh_until: proof.until(),
+        let told = copy.map(|LocalCopy { head, rows, proof, .. }| {
+            let prover = prover.filter(|prover| prover.version == head.version);
+            let prover = prover.unwrap_or_else(|| VersionProver::new(head.version));
+            let copy = ServedCopy {
+                version: head.version,
+                schema: head.schema,
+                moves: head.location.move_number,
+                rows: rows.clone(),
+                proof: prover.follow(proof).clone(),
+            };
+            (copy, prover)
         });
+        let copy;
+        (copy, self.prover) = told.unzip();
         let (object, shard, awaits_birth) =
             (self.object.clone(), self.shard(cx), self.awaits_birth);
         let round_trip = cx.map.rtt(cx.site(), cx.map.shard_site(shard));
-        out.serve(Served { object, shard, round_trip, awaits_birth, copy, deltas, rested_until });
+        out.serve(Served { object, shard, round_trip, awaits_birth, copy, deltas });
     }
 
     /// Returns false if an earlier update went missing.

@@ -126,7 +126,7 @@ impl Subscriptions {
             inflow.resting_shared.remove(object);
             inflow.members.insert(subscription.object.clone());
         });
-        subscription.wake();
+        subscription.is_resting = false;
         self.reviews.extend(subscription.is_named.then(|| (now, object.clone())));
     }
 

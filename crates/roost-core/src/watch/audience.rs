@@ -108,23 +108,26 @@ impl Audience {
     }
 
     pub fn on_served(&mut self, now: Instant, parts: &mut WatchParts, served: Served) {
-        let Served { object, shard, round_trip, awaits_birth, copy, deltas, rested_until } = served;
-        self.copy.iter_mut().for_each(|it| it.fresh_until = it.fresh_until.max(rested_until));
+        let Served { object, shard, round_trip, awaits_birth, copy, deltas } = served;
         (self.owner, self.awaits_birth) = (Some((shard, round_trip)), awaits_birth);
         // The proof may have ended on its way here.
-        let copy = copy.filter(|copy| now < copy.fresh_until);
+        let copy = copy.filter(|copy| now < copy.proof.fresh_until());
         let both = self.copy.as_ref().zip(copy.as_ref());
+        let keeps_proof = both.is_some_and(|(old, new)| old.proof.is_same_as(&new.proof));
         let (before, after) = (version_of(&self.copy), version_of(&copy));
         if std::mem::take(&mut self.is_outdated)
             || !both.is_some_and(|(old, new)| is_told_by(&deltas, old, new))
         {
-            self.unsettle_all(parts);
+            self.unsettle_all(now, parts);
         } else if before != after {
-            self.unsettle_readers(parts, &deltas);
+            self.unsettle_readers(now, parts, &deltas);
         }
         self.copy = copy;
         if let Some(version) = after.filter(|_| before != after) {
-            parts.out.push(WatchOutput::Advanced(object, version));
+            parts.out.push(WatchOutput::Advanced(object.clone(), version));
+        }
+        if let Some(copy) = self.copy.as_ref().filter(|_| !keeps_proof) {
+            parts.out.push(WatchOutput::Proved(object, copy.proof.clone()));
         }
         if !self.unsettled.is_empty() {
             self.stop_resting(parts);
@@ -146,20 +149,20 @@ impl Audience {
         parts.tell_node(Input::Follow(self.object.clone()));
     }
 
-    fn unsettle_all(&mut self, parts: &mut WatchParts) {
+    fn unsettle_all(&mut self, now: Instant, parts: &mut WatchParts) {
         self.leave_state(parts);
         while let Some(&client) = self.settled.first() {
-            self.unsettle(parts, client);
+            self.unsettle(now, parts, client);
         }
     }
 
-    fn unsettle_readers(&mut self, parts: &mut WatchParts, deltas: &[Arc<Delta>]) {
+    fn unsettle_readers(&mut self, now: Instant, parts: &mut WatchParts, deltas: &[Arc<Delta>]) {
         self.leave_state(parts);
         for (key, value) in deltas.iter().flat_map(|delta| delta.changes.edits().rows()) {
             if value.is_none() && Bug::UnwatchedRemoval.is_planted() {
                 continue;
             }
-            self.readers.of(key).into_iter().for_each(|client| self.unsettle(parts, client));
+            self.readers.of(key).into_iter().for_each(|client| self.unsettle(now, parts, client));
         }
     }
 
@@ -169,7 +172,7 @@ impl Audience {
     }
 
     /// Leaves the watch with the version and the proof that the copy has now.
-    fn unsettle(&mut self, parts: &mut WatchParts, client: ClientId) {
+    fn unsettle(&mut self, now: Instant, parts: &mut WatchParts, client: ClientId) {
         if !self.settled.remove(&client) {
             return;
         }
@@ -180,7 +183,8 @@ impl Audience {
             self.readers.remove(client, &reads);
         }
         watcher.sent.iter_mut().for_each(|sent| sent.version = copy.version);
-        watcher.currency.prove(copy.fresh_until);
+        watcher.currency.prove(copy.proof.fresh_until());
+        watcher.report(now, &mut parts.out);
         self.unsettled.insert(client);
         parts.out.push(WatchOutput::Settled(client, false));
     }
@@ -209,7 +213,7 @@ impl Audience {
         match self.copy_for(now, watcher).zip(watcher.local) {
             Some((copy, (method, _))) => {
                 match watcher.has(copy.version) {
-                    true => watcher.currency.prove(copy.fresh_until),
+                    true => watcher.currency.prove(copy.proof.fresh_until()),
                     false => watcher.fall_behind(now),
                 }
                 if !watcher.is_past(copy.version) && matches!(watcher.state, WatchState::Idle) {

@@ -36,10 +36,12 @@ use roost_types::time::{Instant, Now};
 use roost_types::{Code, PreparedTurn};
 
 use self::audience::{Audience, WatchParts};
+pub use self::currency::settled_until;
 use self::lines::LineId;
 use self::reads::{ReadSet, RecordingRows};
 use self::watcher::{AnswerSource, WatchState, Watcher};
 use crate::io::{ClientId, Input, Served, Watch};
+use crate::proof::VersionProof;
 use crate::turn::{FinishedTurn, Ticket, Turn};
 
 pub enum WatchInput {
@@ -65,8 +67,10 @@ pub enum WatchOutput {
     /// While this is true, the watch's last answer holds at its object's last [`Self::Advanced`].
     Settled(ClientId, bool),
     Advanced(ObjectKey, Version),
-    /// The watch's last answer has not been proved current in time, or has been again.
-    Stalled(ClientId, bool),
+    /// The object's settled watches are current until [`settled_until`] of this, which goes on growing.
+    Proved(ObjectKey, VersionProof),
+    /// While the watch is not settled, it is stalled from then on. This comes again once that has passed.
+    CurrentUntil(ClientId, Instant),
     ToNode(Box<Input>),
 }
 
@@ -181,7 +185,7 @@ impl Watches {
                 version,
                 deploy: watcher.deploy(),
                 state_number: audience.state_number,
-                fresh_until: copy.fresh_until,
+                fresh_until: copy.proof.fresh_until(),
                 since: now.instant,
             };
             self.running.insert(self.runs, run);

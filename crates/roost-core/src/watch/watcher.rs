@@ -22,8 +22,8 @@ pub struct Watcher {
     pub sent: Option<SentAnswer>,
     /// Not kept up while it is settled.
     pub currency: Currency,
-    /// What the driver was last told. It may have used the id before, so it is always told once.
-    is_stalled: Option<bool>,
+    /// The end that the driver was last told, and whether it had passed.
+    reported: Option<(Instant, bool)>,
     pub state: WatchState,
     /// Its poll waits or is in flight.
     pub is_polling: bool,
@@ -67,7 +67,7 @@ impl Watcher {
             release: None,
             sent: None,
             currency: Currency::new(now),
-            is_stalled: None,
+            reported: None,
             state: WatchState::Idle,
             is_polling: false,
             has_failed: false,
@@ -94,7 +94,7 @@ impl Watcher {
     /// fresh, so it needs a proof that still holds.
     pub fn may_use(&self, now: Instant, copy: &ServedCopy) -> bool {
         self.local.is_some_and(|(_, schema)| copy.schema <= Some(schema))
-            && (self.sent.is_some() || now < copy.fresh_until)
+            && (self.sent.is_some() || now < copy.proof.fresh_until())
     }
 
     pub fn has(&self, version: Version) -> bool {
@@ -140,10 +140,10 @@ impl Watcher {
     }
 
     pub fn report(&mut self, now: Instant, out: &mut Vec<WatchOutput>) {
-        let is_stalled = self.currency.is_stalled(now);
+        let (until, is_stalled) = (self.currency.current_until(), self.currency.is_stalled(now));
         let is_known = is_stalled || self.sent.is_some();
-        if is_known && self.is_stalled.replace(is_stalled) != Some(is_stalled) {
-            out.push(WatchOutput::Stalled(self.client, is_stalled));
+        if is_known && self.reported.replace((until, is_stalled)) != Some((until, is_stalled)) {
+            out.push(WatchOutput::CurrentUntil(self.client, until));
         }
     }
 }

@@ -267,8 +267,7 @@ impl Driver {
             thread.submit(job);
         }
         if !stays_open {
-            let said_at = core.snapshots().keeper_out_since().unwrap_or(now.instant);
-            self.node.shared().watches.on_round(said_at);
+            self.node.shared().watches.pulse.on_driver_round(now.instant);
         }
     }
 

@@ -8,6 +8,7 @@
 //! whether the watch is current, and when that was. Other clients must ask for them, since they may
 //! take any named event for an error.
 
+use std::future::poll_fn;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
@@ -27,7 +28,7 @@ use super::watching::Watching;
 use crate::client::connections::Offered;
 use crate::client::token::Grant;
 use crate::client::{Place, Problem, Response, reply};
-use crate::watch::{News, REPORT_EVERY};
+use crate::watch::{Look, News, REPORT_EVERY};
 use crate::{Handle, clock};
 
 /// Keeps proxies from closing a quiet stream, and shows the kernel a client that has vanished.
@@ -63,17 +64,12 @@ pub async fn watch(
     let (node, place, busy) =
         (exchange.node.clone(), exchange.place.clone(), exchange.place.busy());
     let watching = Watching::start(&node, &grant, &place, object, call, after).await?;
-    let watching = watching.with_differences(accept::wants_differences(&exchange.head.headers));
+    let mut watching = watching.with_differences(accept::wants_differences(&exchange.head.headers));
+    watching.report_from_now();
     let stopping = node.shared().clients.stopping.subscribe();
     let (is_stalled, wishes) = (watching.is_stalled(), &exchange.head.headers);
     let has_heartbeats =
         are_wanted_by_a_browser(wishes) || accept::wanted(wishes) == Wanted::EventsWithHeartbeats;
-    // A dead path sends nothing, so a client can tell it from a quiet object only by missing heartbeats.
-    let mut ticks = every(REPORT_EVERY);
-    // Only a heartbeat shows that the first answer is fresh, or that a resumed watch missed nothing.
-    if has_heartbeats && !is_stalled {
-        ticks.reset_immediately();
-    }
     let events = Events {
         node,
         grant,
@@ -81,8 +77,8 @@ pub async fn watch(
         watching,
         has_heartbeats,
         asked_at,
-        ticks,
-        ticked: 0,
+        owes_first_heartbeat: has_heartbeats && !is_stalled,
+        reports: 0,
         stopping,
     };
     let reader = (exchange.head.version == http::Version::HTTP_2).then(|| exchange.place.clone());
@@ -118,11 +114,7 @@ fn on_offer(
 }
 
 pub fn keepalives() -> Interval {
-    every(KEEPALIVE_EVERY)
-}
-
-fn every(period: Duration) -> Interval {
-    let mut ticks = interval_at(Instant::now() + period, period);
+    let mut ticks = interval_at(Instant::now() + KEEPALIVE_EVERY, KEEPALIVE_EVERY);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     ticks
 }
@@ -134,28 +126,35 @@ struct Events {
     watching: Watching,
     has_heartbeats: bool,
     asked_at: Instant,
-    ticks: Interval,
-    ticked: u32,
+    /// Only a heartbeat shows that the first answer is fresh, or that a resumed watch missed nothing.
+    owes_first_heartbeat: bool,
+    /// Since the last keepalive.
+    reports: u32,
     stopping: watch::Receiver<bool>,
 }
 
 impl Events {
     async fn next(mut self) -> Option<(impl Stream<Item = Bytes>, Self)> {
-        let (news, is_tick) = tokio::select! {
+        let is_first = std::mem::take(&mut self.owes_first_heartbeat);
+        let look = poll_fn(|cx| match is_first {
+            true => Poll::Ready(self.watching.look_now()),
+            false => self.watching.poll_look(cx),
+        });
+        let Look { news, is_report } = tokio::select! {
             biased;
             () = self.stopping.wait_for(|&stopping| stopping).map(drop) => return None,
-            // A heartbeat vouches for all that came before it, so it must not overtake any news.
-            _ = self.ticks.tick() => (self.watching.report(), true),
-            news = self.watching.next() => (Some(news), false),
+            look = look => look.ok()?,
         };
-        self.ticked += u32::from(is_tick);
-        let owes_keepalive = is_tick && REPORT_EVERY * self.ticked >= KEEPALIVE_EVERY;
+        self.reports += u32::from(is_report);
+        let owes_keepalive = REPORT_EVERY * self.reports >= KEEPALIVE_EVERY;
         if owes_keepalive {
-            self.ticked = 0;
+            self.reports = 0;
         }
         let keepalive =
             (owes_keepalive && !self.has_heartbeats).then_some(Bytes::from_static(b":\n\n"));
-        let then = if is_tick && self.has_heartbeats { Some(self.status()) } else { keepalive };
+        // A dead path sends nothing, so a client can tell it from a quiet object only by missing heartbeats.
+        let owes_heartbeat = self.has_heartbeats && (is_report || is_first);
+        let then = if owes_heartbeat { Some(self.status()) } else { keepalive };
         let chunks = match news {
             Some(News::Update(update)) => [Some(update.event(&self.place)), then],
             Some(News::Difference(difference)) => [Some(difference.event().into()), then],
@@ -163,7 +162,6 @@ impl Events {
             Some(News::Stalled | News::Current) | None => [Some(self.status()), None],
         };
         self.grant.check(&self.node.folder().config(), clock::wall()).ok()?;
-        self.watching.check_right().ok()?;
         Some((stream::iter(chunks.into_iter().flatten()), self))
     }
 

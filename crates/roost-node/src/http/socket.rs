@@ -7,19 +7,15 @@
 use std::borrow::Cow;
 use std::ops::ControlFlow;
 use std::pin::pin;
-use std::sync::Arc;
-use std::task::{Poll, ready};
 
 use bytes::Bytes;
-use foldhash::HashMap;
-use futures_util::stream::{self, AbortHandle, BoxStream, SelectAll};
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use http::{Method, Request};
 use hyper::upgrade::{OnUpgrade, Upgraded};
 use hyper_util::rt::TokioIo;
 use roost_core::ids::{ObjectKey, Version};
 use roost_core::request;
-use roost_core::time::{Instant, Timestamp};
+use roost_core::time::Timestamp;
 use roost_core::trace::TraceId;
 use roost_sdk::runtime::Call;
 use serde::Deserialize;
@@ -37,20 +33,18 @@ use super::call::{self, Ended};
 use super::closing::{self, Ending, Socket};
 use super::routes::Exchange;
 use super::socket_calls::Calls;
+use super::socket_frames::{FRAGMENT_BYTES, WatchFrame, error_frame};
 use super::socket_meter::Meter;
+use super::socket_watches::SocketWatches;
 use super::upload::MAX_BODY_BYTES;
 use super::watching::{self, Watching};
 use super::{access, events, objects, stamps};
 use crate::client::token::Grant;
-use crate::client::{Account, Busy, Place, Problem, Response, parse, response, write_success};
-use crate::watch::{News, Update};
+use crate::client::{Account, Place, Problem, Response, parse, response, write_success};
 use crate::{Handle, clock};
 
 /// How many frames are handled between two writes, at most.
 const FRAMES_PER_WRITE: usize = 128;
-/// Each frame is copied into its socket's buffer, which never shrinks. So a larger update or
-/// answer is sent in fragments of this size.
-const FRAGMENT_BYTES: usize = 16 << 10;
 
 pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
     let grant = exchange.admit()?;
@@ -77,12 +71,9 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
             grant,
             account,
             place: place.clone(),
-            updates: SelectAll::new(),
-            watches: HashMap::default(),
+            watches: SocketWatches::default(),
             takes_differences,
             unsent: Bytes::new(),
-            silence_seen: Instant::default(),
-            is_pong_queued: false,
         };
         loop {
             tokio::select! {
@@ -148,24 +139,10 @@ struct Session {
     place: Place,
     account: Account,
     calls: Calls,
-    updates: SelectAll<BoxStream<'static, WatchFrame>>,
-    watches: HashMap<u64, AbortHandle>,
+    watches: SocketWatches,
     takes_differences: bool,
     /// The rest of the message that is being sent. No other message may come between its fragments.
     unsent: Bytes,
-    /// The node's last silence, as of the last ping.
-    silence_seen: Instant,
-    /// A pong is among the updates. No command is read until it is sent, so no other pong passes it.
-    is_pong_queued: bool,
-}
-
-enum WatchFrame {
-    Update(Bytes),
-    /// The watcher's own first fragment, and the shared rest.
-    LargeUpdate(Bytes, Bytes),
-    /// The watch with this id could not start.
-    Failed(u64, Problem),
-    Pong(Bytes),
 }
 
 impl Session {
@@ -195,7 +172,7 @@ impl Session {
                 return ControlFlow::Continue(());
             }
         };
-        self.updates.clear();
+        self.watches = SocketWatches::default();
         // An update may have been refused after it was split.
         self.unsent = Bytes::new();
         // Nothing may follow a client's Close but its echo.
@@ -219,9 +196,9 @@ impl Session {
             self.feed(socket, next?).await?;
             // Updates come first here, since to look for a command costs more than one of them.
             let more =
-                (sent < FRAMES_PER_WRITE).then(|| match self.updates.next().now_or_never() {
-                    Some(Some(frame)) => Some(self.begin_update(frame)),
-                    _ => self.next_to_send(socket).now_or_never(),
+                (sent < FRAMES_PER_WRITE).then(|| match self.watches.next().now_or_never() {
+                    Some(frame) => Some(self.begin_update(frame)),
+                    None => self.next_to_send(socket).now_or_never(),
                 });
             let Some(more) = more.flatten() else { break };
             next = more;
@@ -256,7 +233,7 @@ impl Session {
             tokio::select! {
                 biased;
                 Some(answer) = self.calls.next() => return Ok(self.begin_answer(answer)),
-                message = socket.next(), if !self.is_pong_queued => match message.ok_or(Ending::ByClient)?? {
+                message = socket.next(), if self.watches.takes_pings() => match message.ok_or(Ending::ByClient)?? {
                     message @ (Message::Text(_) | Message::Binary(_)) => {
                         socket.get_mut().on_message();
                         if let Err(refusal) = self.on_frame(&message.into_data()) {
@@ -270,7 +247,7 @@ impl Session {
                     Message::Close(_) => return Err(Ending::ByClient),
                     Message::Ping(_) | Message::Pong(_) | Message::Frame(_) => {}
                 },
-                Some(frame) = self.updates.next() => return self.begin_update(frame),
+                frame = self.watches.next() => return self.begin_update(frame),
             }
         }
     }
@@ -282,14 +259,8 @@ impl Session {
                 self.unsent = rest;
                 self.while_authorized(fragment(first, Data::Text, false))
             }
-            WatchFrame::Pong(pong) => {
-                self.is_pong_queued = false;
-                Ok(text(pong))
-            }
-            WatchFrame::Failed(id, problem) => {
-                self.watches.remove(&id);
-                Ok(self.error(Some(id), &problem))
-            }
+            WatchFrame::Pong(id) => Ok(text(format!("{{\"id\":{id}}}").into())),
+            WatchFrame::Failed(id, problem) => Ok(self.error(Some(id), &problem)),
         }
     }
 
@@ -323,29 +294,15 @@ impl Session {
             Op::Call => self.call(command),
             Op::Watch => self.watch(command),
             Op::Cancel => {
-                self.watches.remove(&id).inspect(AbortHandle::abort);
+                self.watches.cancel(id);
                 Ok(())
             }
             Op::Ping => {
-                self.ping(id);
+                self.watches.ping(id);
                 Ok(())
             }
         };
         done.map_err(|problem| self.error(Some(id), &problem))
-    }
-
-    /// A client takes a pong as proof of its watches. After a pause of the process this thread may run
-    /// before any that would wake them, so each is polled first, and tells of its stall.
-    fn ping(&mut self, id: u64) {
-        let pong = Bytes::from(format!("{{\"id\":{id}}}"));
-        let silence = self.node.shared().watches.last_silence();
-        if std::mem::replace(&mut self.silence_seen, silence) == silence {
-            return self.calls.push(Box::pin(std::future::ready(pong)));
-        }
-        // A new set polls all its streams, in this order.
-        let last = stream::iter([WatchFrame::Pong(pong)]).boxed();
-        self.updates = std::mem::take(&mut self.updates).into_iter().chain([last]).collect();
-        self.is_pong_queued = true;
     }
 
     /// Makes the checks of an HTTP request, and says whether the method is read-only.
@@ -419,16 +376,11 @@ impl Session {
         let (node, grant, busy) = (self.node.clone(), self.grant.clone(), self.place.busy());
         let place = self.place.clone();
         let takes_differences = self.takes_differences;
-        let start =
-            async move { Watching::start(&node, &grant, &place, object, call, after).await };
-        let frames = start.map(move |started| match started {
-            Ok(watching) => watch_frames(id, watching.with_differences(takes_differences), busy),
-            Err(problem) => stream::iter([WatchFrame::Failed(id, problem)]).boxed(),
-        });
-        let (frames, cancel) = stream::abortable(frames.flatten_stream());
-        // An id that is used again names the newer watch.
-        self.watches.insert(id, cancel).inspect(AbortHandle::abort);
-        self.updates.push(frames.boxed());
+        let start = async move {
+            let watching = Watching::start(&node, &grant, &place, object, call, after).await?;
+            Ok((watching.with_differences(takes_differences), busy))
+        };
+        self.watches.add(id, command.after.is_some(), start.boxed());
         Ok(())
     }
 }
@@ -455,52 +407,4 @@ fn answer_frame(node: &Handle, id: u64, ended: Ended) -> Result<Bytes, Problem> 
 
 fn fragment(part: Bytes, kind: Data, is_last: bool) -> Message {
     Message::Frame(Frame::message(part, OpCode::Data(kind), is_last))
-}
-
-/// A watch that waits for a later version may have sent nothing yet when it stalls or fails. Its
-/// client cannot tell that from a watch that did not start, so it ends too.
-fn watch_frames(id: u64, mut watching: Watching, busy: Busy) -> BoxStream<'static, WatchFrame> {
-    let unavailable = || Problem::from(request::Problem::Unavailable);
-    if watching.is_stalled() {
-        return stream::iter([WatchFrame::Failed(id, unavailable())]).boxed();
-    }
-    let (mut is_first, mut has_failed) = (true, false);
-    let frames = stream::poll_fn(move |cx| {
-        while !has_failed {
-            let news = ready!(watching.poll_with_reports(cx));
-            let frame = match news {
-                _ if let Err(refusal) = watching.check_right() => WatchFrame::Failed(id, refusal),
-                News::Update(update) => match update.fault().filter(|_| is_first) {
-                    Some(problem) => WatchFrame::Failed(id, problem.clone()),
-                    None => update_frame(id, &update, busy.place()),
-                },
-                News::Difference(it) => WatchFrame::Update(frame_of(id, &it.rest_of_body)),
-                News::Stalled if is_first => WatchFrame::Failed(id, unavailable()),
-                News::Stalled => WatchFrame::Update(error_frame(Some(id), &unavailable())),
-                // Clients take any frame that is not an error for a new version.
-                News::Current => continue,
-            };
-            (is_first, has_failed) = (false, matches!(frame, WatchFrame::Failed(..)));
-            return Poll::Ready(Some(frame));
-        }
-        Poll::Ready(None)
-    });
-    frames.boxed()
-}
-
-fn update_frame(id: u64, update: &Arc<Update>, to: &Place) -> WatchFrame {
-    match update.rest_of_body(to) {
-        Ok(rest) if rest.len() > FRAGMENT_BYTES => WatchFrame::LargeUpdate(frame_of(id, &[]), rest),
-        Ok(rest) => WatchFrame::Update(frame_of(id, &rest)),
-        Err(problem) => WatchFrame::Update(error_frame(Some(id), problem)),
-    }
-}
-
-fn frame_of(id: u64, rest_of_body: &[u8]) -> Bytes {
-    [br#"{"id":"#, itoa::Buffer::new().format(id).as_bytes(), b",", rest_of_body].concat().into()
-}
-
-fn error_frame(id: Option<u64>, problem: &Problem) -> Bytes {
-    let id = id.map_or("null".into(), |id| id.to_string());
-    format!("{{\"id\":{id},\"error\":{}}}", problem.to_json()).into()
 }

@@ -1,4 +1,8 @@
 //! One client's watch, whether it is sent as events or over a WebSocket.
+//!
+//! A transport only encodes what it gets from here. It may call the watch current, by a heartbeat or a
+//! pong, only after it has sent the news of a look that it has just taken. Each look checks the proof
+//! and the caller's right, and one comes every few seconds even if nothing happens.
 
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -15,7 +19,7 @@ use crate::Handle;
 use crate::blocks::MethodCall;
 use crate::client::token::Grant;
 use crate::client::{Place, Problem};
-use crate::watch::{News, Watcher};
+use crate::watch::{Look, News, Watcher};
 
 const STARTS_WITHIN: Duration = Duration::from_secs(4);
 
@@ -76,8 +80,8 @@ impl Watching {
         Ok(Self { watcher, authorized_at: 0, permit })
     }
 
-    /// Call it after taking news and before sending it. The watch must end if this fails.
-    pub fn check_right(&mut self) -> Result<(), Problem> {
+    /// Follows the taking of news, so that a release which gave the news has also given the right.
+    fn check_right(&mut self) -> Result<(), Problem> {
         let WatchPermit(node, identity) = &self.permit;
         let revision = node.shared().releases.revision();
         // Any deploy may take a user's right away.
@@ -109,20 +113,20 @@ impl Watching {
         self.watcher.is_stalled()
     }
 
-    /// Loses nothing if it is cancelled.
-    pub async fn next(&mut self) -> News {
-        self.watcher.next().await
+    /// Counts its reports from now, and not by its connection's beat.
+    pub fn report_from_now(&mut self) {
+        self.watcher.report_from_now();
     }
 
-    /// Makes its reports itself.
-    pub fn poll_with_reports(&mut self, cx: &Context<'_>) -> Poll<News> {
-        self.watcher.poll_with_reports(cx)
+    /// Waits for news or for the next report. The watch must end if this fails.
+    pub fn poll_look(&mut self, cx: &Context<'_>) -> Poll<Result<Look, Problem>> {
+        self.watcher.poll_look(cx).map(|look| self.check_right().map(|()| look))
     }
 
-    /// Call it once in [`REPORT_EVERY`](crate::watch::REPORT_EVERY), since an answer that stays the
-    /// same is news at no other time.
-    pub fn report(&mut self) -> Option<News> {
-        self.watcher.report()
+    /// As [`Self::poll_look`], without the wait.
+    pub fn look_now(&mut self) -> Result<Look, Problem> {
+        let news = self.watcher.catch_up();
+        self.check_right().map(|()| Look { news, is_report: false })
     }
 }
 

@@ -12,18 +12,22 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use roost_core::ids::ObjectKey;
 use roost_core::request::{IdempotencyKey, Operation, Request};
+use roost_core::time::Instant;
 use roost_sdk::presence::{Lease, Step};
 use roost_sdk::{Caller, Outcome};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::feed::Feed;
 use super::gateway::Gateway;
+use crate::clock;
 use crate::process::random::random;
 
 /// It outlasts one renewal that is lost to a failover.
 const LEASE_LASTS: Duration = Duration::from_secs(15);
 const RENEW_AFTER: Duration = Duration::from_secs(5);
+/// A visit is current for this long after its lease was renewed, so it stalls well before a lapse.
+const CURRENT_FOR: Duration = LEASE_LASTS.saturating_sub(RENEW_AFTER);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// A client that connects again within this time has never left.
 const LINGER: Duration = Duration::from_secs(1);
@@ -40,13 +44,13 @@ struct LeaseState {
     name: u64,
     /// The object has forgotten the visits that it entered under an earlier one.
     since: u64,
-    /// It may have lapsed.
-    is_in_doubt: bool,
+    /// When it was made, or when the last renewal that succeeded was asked for.
+    renewed_at: Instant,
 }
 
 impl LeaseState {
     fn fresh() -> Self {
-        Self { name: random() as u64, since: 0, is_in_doubt: false }
+        Self { name: random() as u64, since: 0, renewed_at: clock::instant() }
     }
 
     fn terms(self) -> Lease {
@@ -84,19 +88,19 @@ impl Leases {
 
 /// Runs until the lease has no visits.
 async fn renew(node: impl Gateway, all: Arc<Leases>, object: ObjectKey, lease: Weak<SharedLease>) {
-    let mut renewed_at = Instant::now();
+    let mut renewed_at = clock::instant();
     loop {
-        sleep(RENEW_AFTER.saturating_sub(renewed_at.elapsed()).max(RETRY_AFTER)).await;
+        sleep(RENEW_AFTER.saturating_sub(clock::instant() - renewed_at).max(RETRY_AFTER)).await;
         let Some(lease) = lease.upgrade() else { break };
-        let (terms, asked_at) = (lease.borrow().terms(), Instant::now());
+        let (terms, asked_at) = (lease.borrow().terms(), clock::instant());
         let renewal = Operation::Write(Step::Renew(terms).call());
         let since =
             ask(&node, Request::new(object.clone(), renewal, Caller::Server(String::new()))).await;
         update(&lease, terms.name, |state| {
             if let Some(Ok(since)) = since {
                 (state.since, renewed_at) = (state.since.max(since), asked_at);
+                state.renewed_at = asked_at;
             }
-            state.is_in_doubt = renewed_at.elapsed() >= LEASE_LASTS - RENEW_AFTER;
         });
     }
     let all = &mut *all.0.lock();
@@ -145,21 +149,26 @@ impl<Node: Gateway> Visit<'_, Node> {
             self.under = Some(terms.name);
             let entered = self.call(&Step::enter(terms, self.number, &self.feed.watch.call)).await;
             self.feed.show(entered.clone().map(|_| Bytes::from_static(b"null")));
-            self.feed.set_unproved(false);
             let Ok(since) = entered else {
                 self.under = None;
+                self.feed.prove_until(clock::instant() + CURRENT_FOR);
                 sleep(RENEW_AFTER).await;
                 continue;
             };
             update(&self.lease, terms.name, |state| state.since = state.since.max(since));
+            let mut current_until = None;
             loop {
                 let state = *changes.borrow_and_update();
                 if (state.name, state.since) != (terms.name, since) {
                     break;
                 }
-                self.feed.set_unproved(state.is_in_doubt);
+                current_until = Some(state.renewed_at + CURRENT_FOR);
+                self.feed.prove_until(state.renewed_at + CURRENT_FOR);
                 changes.changed().await.expect("the visit holds the lease");
             }
+            // It stalls unless it enters again soon.
+            current_until
+                .inspect(|&end| self.feed.prove_until(end.min(clock::instant() + RENEW_AFTER)));
         }
     }
 
@@ -180,13 +189,9 @@ impl<Node: Gateway> Visit<'_, Node> {
         request.key =
             Some(IdempotencyKey { text: format!("~{:x}", self.number), sequence: self.calls });
         request.scope_key_to(Some(caller));
-        let began = Instant::now();
         loop {
             if let Some(outcome) = ask(self.node, request.clone()).await {
                 return outcome;
-            }
-            if began.elapsed() >= RENEW_AFTER {
-                self.feed.set_unproved(true);
             }
             sleep(RETRY_AFTER.mul_f64(1.0 + fastrand::f64())).await;
         }

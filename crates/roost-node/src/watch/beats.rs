@@ -46,6 +46,17 @@ impl Beat {
         period.map_or_else(Self::default, |it| Self::next(Instant::now(), connection, it.1))
     }
 
+    pub fn at(instant: Instant) -> Self {
+        Self(instant.saturating_duration_since(*ORIGIN).as_millis() as u64)
+    }
+
+    /// The first that is after `now`, and one or more periods after this.
+    pub fn repeated_after(self, now: Instant, period: Duration) -> Self {
+        let (period_ms, late_ms) =
+            (period.as_millis() as u64, Self::at(now).0.saturating_sub(self.0));
+        Self(self.0 + (late_ms / period_ms + 1) * period_ms)
+    }
+
     fn instant(self) -> Instant {
         *ORIGIN + Duration::from_millis(self.0)
     }

@@ -12,8 +12,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use roost_core::ids::Version;
 use roost_core::io::{ClientId, Watch};
+use roost_core::proof::VersionProof;
 use roost_core::request::Answer;
-use roost_core::watch::WatchInput;
+use roost_core::time::Instant;
+use roost_core::watch::{WatchInput, settled_until};
 use roost_sdk::Outcome;
 use tokio::sync::Notify;
 
@@ -21,6 +23,7 @@ use super::differences::{Differences, step_between};
 use super::fan_out::{Parked, Seat};
 use super::memory::Latest;
 use super::{Source, Update, Watches};
+use crate::clock;
 
 /// An update that found no room is asked for again after one to two times this.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(3);
@@ -47,19 +50,23 @@ pub struct Status {
     /// The latest answer holds up to this version, and up to its object's while `is_settled`.
     holds_at: Version,
     is_settled: bool,
-    is_unproved: bool,
+    /// The end of its own proof, for while it is not settled. A new feed has none.
+    current_until: Option<Instant>,
+    /// As of the last [`Feed::check_proof`]. With `None` it is neither current nor stalled as yet.
+    pub is_proved: Option<bool>,
     pub lacks_room: bool,
-    lacks_driver: bool,
     /// How many stalls have begun.
     pub stalls: u64,
     pub watchers: usize,
     pub parked: Parked,
 }
 
-/// The version of the node's copy of one object.
+/// The version of the node's copy of one object, and its proof. Renewing that visits no feed.
 #[derive(Default)]
 pub struct Progress {
     version: AtomicU64,
+    /// Is locked after a feed's status.
+    proof: Mutex<VersionProof>,
     /// The watchers that any later version may be news to. Is locked after a feed's status.
     eager: Mutex<Parked>,
 }
@@ -119,20 +126,26 @@ impl Feed {
     pub fn set_settled(&self, is_settled: bool) {
         let status = &mut *self.status.lock();
         (status.holds_at, status.is_settled) = (self.version(status), is_settled);
+        self.check_proof(status);
     }
 
-    pub fn set_unproved(&self, is_unproved: bool) {
+    pub fn prove_until(&self, end: Instant) {
         let status = &mut *self.status.lock();
-        if status.is_unproved != is_unproved {
-            self.change(status, |status| status.is_unproved = is_unproved);
-        }
+        status.current_until = Some(end);
+        self.check_proof(status);
     }
 
-    /// Stalls it while the core's word is overdue.
-    pub fn check_recency(&self, status: &mut Status) {
-        let is_overdue = self.watches.recency.is_overdue();
-        if status.lacks_driver != is_overdue {
-            self.change(status, |status| status.lacks_driver = is_overdue);
+    pub fn proof_ends(&self, status: &Status) -> Option<Instant> {
+        let of_copy = status.is_settled.then(|| settled_until(&self.progress.proof.lock()));
+        of_copy.or(status.current_until)
+    }
+
+    /// Begins or ends a stall, as the clock has it now.
+    pub fn check_proof(&self, status: &mut Status) {
+        let ends = self.proof_ends(status).map(|it| it.min(self.watches.pulse.lasts_until()));
+        let is_proved = ends.map(|end| clock::instant() < end);
+        if status.is_proved != is_proved {
+            self.change(status, |status| status.is_proved = is_proved);
         }
     }
 
@@ -160,7 +173,7 @@ impl Feed {
                 return;
             }
             // A new watch would only begin the wait for an answer again.
-            if !status.is_unproved {
+            if status.is_proved != Some(false) {
                 self.watches.mailbox.push(WatchInput::Unwatch(self.id));
                 self.watches.mailbox.push(WatchInput::Watch(self.id, Watch::clone(&self.watch)));
             }
@@ -170,13 +183,17 @@ impl Feed {
 
 impl Status {
     pub fn is_stalled(&self) -> bool {
-        self.is_unproved || self.lacks_room || self.lacks_driver
+        self.is_proved == Some(false) || self.lacks_room
     }
 }
 
 impl Progress {
     pub fn version(&self) -> Version {
         Version(self.version.load(Acquire))
+    }
+
+    pub fn prove(&self, proof: VersionProof) {
+        *self.proof.lock() = proof;
     }
 
     pub fn advance(&self, watches: &Watches, version: Version) {

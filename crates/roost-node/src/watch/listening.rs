@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use super::feed::Feed;
 use super::gateway::Gateway;
+use crate::clock;
 
 /// Events are missed for up to this long once a new owner has followed one that died.
 const RENEW_AFTER: Duration = Duration::from_millis(1500);
@@ -61,20 +62,20 @@ async fn relay(node: &impl Gateway, feed: &Arc<Feed>, mut batches: mpsc::Receive
     let renew_after = async |pause| {
         sleep(pause).await;
         let Watch { object, call, caller } = Watch::clone(&feed.watch);
+        let asked_at = clock::instant();
         let response = node.request(Request::new(object, Operation::Read(call), caller)).await;
-        response.answer.is_ok_and(|answer| answer.result.is_ok())
+        response.answer.is_ok_and(|answer| answer.result.is_ok()).then_some(asked_at)
     };
-    let (mut renewal, mut renewed_at) = (Box::pin(renew_after(Duration::ZERO)), Instant::now());
+    let mut renewal = Box::pin(renew_after(Duration::ZERO));
     let mut recent = RecentEvents::default();
     loop {
         tokio::select! {
             () = feed.ended.notified() => return,
-            is_renewed = &mut renewal => {
-                if is_renewed {
-                    renewed_at = Instant::now();
+            renewed_at = &mut renewal => {
+                if let Some(renewed_at) = renewed_at {
                     feed.show(Ok(recent.to_json()));
+                    feed.prove_until(renewed_at + LISTENING_LASTS);
                 }
-                feed.set_unproved(renewed_at.elapsed() >= LISTENING_LASTS);
                 renewal.set(renew_after(RENEW_AFTER));
             }
             Some(batch) = batches.recv() => {

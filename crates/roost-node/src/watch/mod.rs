@@ -4,6 +4,9 @@
 //! merged updates, has no queue, and holds nobody up. While a watch is stalled its latest update
 //! may be old, and is shown to nobody.
 //!
+//! A feed is current only until its proof ends, and each watcher compares that with the clock before
+//! it says anything. So a late thread or a full queue stalls a watch without any word of it coming.
+//!
 //! The core's watches are stepped by a [thread of their own](crate::watch_thread), whose work for an
 //! update does not grow with its watchers: `fan_out` wakes them, and `beats` spaces a crowd's updates.
 //! What updates may take of the node's memory is in `memory`.
@@ -16,10 +19,10 @@ mod differences;
 mod fan_out;
 mod feed;
 mod gateway;
-mod guard;
 mod listening;
 mod mailbox;
 mod memory;
+mod pulse;
 mod update;
 mod watcher;
 
@@ -38,15 +41,15 @@ pub use self::beats::REPORT_EVERY;
 use self::fan_out::FanOut;
 use self::feed::{Feed, Progress};
 pub use self::gateway::Gateway;
-use self::guard::Recency;
 use self::mailbox::Mailbox;
 use self::memory::UpdateMemory;
+pub use self::pulse::PULSE_EVERY;
+use self::pulse::Pulse;
 pub use self::update::Update;
-pub use self::watcher::{News, Watcher};
+pub use self::watcher::{Look, News, Watcher};
 use crate::client::threads::ClientThreads;
 use crate::config::MAX_CLIENT_THREADS;
 use crate::inbox::{Event, Inbox};
-use crate::process::side_thread;
 
 /// What fills a feed.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -73,7 +76,7 @@ pub struct Watches {
     /// By thread.
     beats: [Arc<Beats>; MAX_CLIENT_THREADS],
     memory: UpdateMemory,
-    recency: Recency,
+    pub pulse: Pulse,
 }
 
 /// Is locked before any feed's status, if both are.
@@ -86,14 +89,11 @@ struct State {
     objects: HashMap<ObjectKey, (Arc<Progress>, usize)>,
     watchers: usize,
     started: u64,
-    /// The thread of `guard` is running.
-    is_guarded: bool,
 }
 
 impl Watches {
     pub fn new(inbox: Arc<Inbox>, threads: Arc<ClientThreads>) -> Self {
-        let (mailbox, core, gaps, runs, state, fan_out, beats, memory, recency) =
-            Default::default();
+        let (mailbox, core, gaps, runs, state, fan_out, beats, memory, pulse) = Default::default();
         let (topics, leases) = Default::default();
         Self {
             topics,
@@ -108,19 +108,22 @@ impl Watches {
             fan_out,
             beats,
             memory,
-            recency,
+            pulse,
         }
     }
 
     pub fn act_on(&self, output: WatchOutput) {
         let feed = |id| self.state.lock().feeds.get(&id).map(|(feed, _)| Arc::clone(feed));
+        let progress = |object| self.state.lock().objects.get(object).map(|it| Arc::clone(&it.0));
         match output {
             WatchOutput::Update(id, answer) => _ = feed(id).map(|feed| feed.publish(answer)),
             WatchOutput::Settled(id, is) => _ = feed(id).map(|feed| feed.set_settled(is)),
-            WatchOutput::Stalled(id, is) => _ = feed(id).map(|feed| feed.set_unproved(is)),
-            WatchOutput::Advanced(object, version) => {
-                let progress = self.state.lock().objects.get(&object).map(|it| Arc::clone(&it.0));
-                progress.inspect(|progress| progress.advance(self, version));
+            WatchOutput::CurrentUntil(id, end) => _ = feed(id).map(|feed| feed.prove_until(end)),
+            WatchOutput::Advanced(ref object, version) => {
+                progress(object).inspect(|progress| progress.advance(self, version));
+            }
+            WatchOutput::Proved(ref object, proof) => {
+                _ = progress(object).map(|it| it.prove(proof))
             }
             WatchOutput::ToNode(input) => self.inbox.push(Event::Input(*input)),
         }
@@ -140,11 +143,6 @@ impl Watches {
         fill: impl FnOnce(Arc<Feed>),
     ) -> (Arc<Feed>, u64) {
         let state = &mut *self.state.lock();
-        if !state.is_guarded {
-            self.recency.start();
-            let watches = Arc::downgrade(self);
-            state.is_guarded = side_thread::spawn("guard", move || guard::run(&watches)).is_ok();
-        }
         state.started += 1;
         let id = *state.ids.entry((source, Arc::new(watch))).or_insert_with_key(|(_, watch)| {
             let id = ClientId(state.started);

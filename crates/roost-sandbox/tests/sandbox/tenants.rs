@@ -173,3 +173,37 @@ async fn a_deploy_that_closes_a_method_to_a_user_ends_that_users_watch_and_no_ot
     }
     cluster.stop().await;
 }
+
+#[tokio::test]
+async fn a_deploy_that_closes_a_join_to_users_makes_those_who_attend_leave() {
+    let room = |allow: &str| {
+        r#"
+        import { app, read, t, table, write } from "roost-sdk";
+        const args = { user: t.string({ max: 64 }) };
+        class Room {
+          present = table(args.user, t.boolean());
+          left = write({ args, allow: "internal" }, ({ user }) => this.present.delete(user));
+          join = write({ args, allow: "ALLOW", onLeave: this.left }, ({ user }) => this.present.set(user, true));
+          count = read({}, () => [...this.present].length);
+        }
+        export default app({ classes: { room: Room } });
+        "#
+        .replace("ALLOW", allow)
+    };
+    let cluster = Cluster::start_production("").await;
+    cluster.deploy(&room("users"), &[]).await.unwrap();
+    let mut visits = Vec::new();
+    for (user, protocol) in [("ann", Protocol::Http2), ("bob", Protocol::WebSocket)] {
+        let (client, args) =
+            (cluster.client_of(&["user", user], protocol).await, json!({"user": user}));
+        visits.push(client.object("room", "lobby").attend("join", &args).await.unwrap());
+    }
+    let lobby = cluster.client.object("room", "lobby");
+    let present = async || lobby.read::<u32>("count", &()).await.unwrap().result;
+    assert_eq!(present().await, 2);
+
+    cluster.deploy(&room("servers"), &[]).await.unwrap();
+    until("both have left", async || present().await == 0).await;
+    drop(visits);
+    cluster.stop().await;
+}

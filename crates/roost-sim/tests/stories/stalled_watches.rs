@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use roost_core::ids::NodeId;
 use roost_core::io::ClientId;
-use roost_sim::{Call, Class, Object, Reply, Seed, Sim, ms, secs};
+use roost_sim::{Call, Class, Object, Reply, Seed, Sim, metros, ms, secs};
 
 use crate::raw::confine_to_nyc;
 use crate::{cluster_with_register, holds, put};
@@ -182,5 +183,35 @@ fn a_new_watch_starts_at_once_beside_thousands_of_unborn_objects() {
         sim.run_for(secs(1) - BY_POLLING);
         all.extend(watches);
         assert!(!all.iter().any(|&it| sim.is_stalled(it)));
+    }
+}
+
+#[test]
+fn no_old_answer_is_current_whichever_thread_of_the_gateway_is_held_up() {
+    type Act = fn(&mut Sim, NodeId);
+    let threads: [(&str, Act, Act); 3] = [
+        ("keeper", Sim::hold_up_keeper, Sim::free_keeper),
+        ("watches", Sim::hold_up_watches, Sim::free_watches),
+        ("all", Sim::pause, Sim::resume),
+    ];
+    for (thread, hold_up, free) in threads {
+        // These are the owner, the far region's holder, and the nodes that the holder feeds.
+        for site in ["nyc1", "lon1", "lon2", "lon3", "lon4", "lon5"] {
+            let mut sim = Sim::threaded(Seed(7), &metros(&[5, 5]), 1, 1);
+            let register = Object::new(Class::Register, "price@nyc1");
+            let (writer, gateway) = (sim.node("nyc2"), sim.node(site));
+            put(&mut sim, writer, &register, 1);
+            let watch = sim.watch(gateway, &register, Call::Get);
+            assert!(!sim.run_until(secs(12), |sim| sim.is_stalled(watch)), "{site} was quiet");
+
+            hold_up(&mut sim, gateway);
+            put(&mut sim, writer, &register, 2);
+            sim.run_for(UNPROVED);
+            let is_wrong = |sim: &Sim| !sim.is_stalled(watch) && sim.watched(watch) != holds(2);
+            assert!(!sim.run_until(secs(3), is_wrong), "{thread} of {site}, while held up");
+            free(&mut sim, gateway);
+            assert!(!sim.run_until(secs(5), is_wrong), "{thread} of {site}, once freed");
+            assert!(!sim.is_stalled(watch), "{thread} of {site} stays stalled");
+        }
     }
 }

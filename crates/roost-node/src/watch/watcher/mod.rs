@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use roost_core::ids::Version;
 use roost_core::io::Watch;
@@ -17,6 +18,12 @@ use super::feed::{Feed, Status};
 use super::gateway::Gateway;
 use super::listening::listen;
 use super::{Source, Update, Watches};
+use crate::clock;
+
+/// A watcher looks at its feed within this long after the proof has ended. It divides [`REPORT_EVERY`].
+const LOOK_WITHIN: Duration = Duration::from_millis(300);
+/// A copy's proof grows without a word to anybody, so a stalled watcher looks again after this long.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(700);
 
 pub enum News {
     Update(Arc<Update>),
@@ -28,14 +35,22 @@ pub enum News {
     Current,
 }
 
+/// What a watcher found at its feed. Once its client has that, it lacks nothing that the feed had.
+pub struct Look {
+    pub news: Option<News>,
+    /// It is the one that comes in every [`REPORT_EVERY`], with or without news.
+    pub is_report: bool,
+}
+
 pub struct Watcher {
     feed: Arc<Feed>,
     seat: Seat,
     view: View,
     /// It sends no update before this.
     beat: Beat,
-    /// Its next report, and the waker that is parked for that.
-    report: Option<(Beat, Waker)>,
+    next_report: Beat,
+    /// When it will be woken though its feed is silent, and the waker that is parked for that.
+    alarm: Option<(Beat, Waker)>,
 }
 
 #[derive(Default)]
@@ -95,7 +110,8 @@ impl Watcher {
             seat: Seat::new(connection, number),
             view,
             beat: Beat::default(),
-            report: None,
+            next_report: Beat::next(Instant::now(), connection, REPORT_EVERY),
+            alarm: None,
         }
     }
 
@@ -109,21 +125,36 @@ impl Watcher {
     }
 
     /// As [`Self::next`], with a [`Self::report`] in every [`REPORT_EVERY`].
-    pub fn poll_with_reports(&mut self, cx: &Context<'_>) -> Poll<News> {
-        let passed = self.report.as_ref().filter(|(beat, _)| self.has_passed(*beat));
-        if passed.is_some() {
-            self.report = None;
-            if let Some(news) = self.report() {
-                return Poll::Ready(news);
-            }
+    pub fn poll_look(&mut self, cx: &Context<'_>) -> Poll<Look> {
+        if self.has_passed(self.next_report) {
+            self.next_report = self.next_report.repeated_after(Instant::now(), REPORT_EVERY);
+            return Poll::Ready(Look { news: self.report(), is_report: true });
         }
-        if self.report.as_ref().is_none_or(|(_, parked)| !parked.will_wake(cx.waker())) {
-            let next = || Beat::next(Instant::now(), self.seat.connection(), REPORT_EVERY);
-            let beat = self.report.as_ref().map_or_else(next, |(beat, _)| *beat);
-            self.park_until(beat, cx.waker());
-            self.report = Some((beat, cx.waker().clone()));
+        let news = self.poll_next(cx);
+        if news.is_pending() {
+            self.set_alarm(cx.waker());
         }
-        self.poll_next(cx)
+        news.map(|news| Look { news: Some(news), is_report: false })
+    }
+
+    /// Counts its reports from now, and not by its connection's beat.
+    pub fn report_from_now(&mut self) {
+        self.next_report = Beat::at(Instant::now() + REPORT_EVERY);
+    }
+
+    /// For its next report, or for the end of the proof if that is sooner.
+    fn set_alarm(&mut self, waker: &Waker) {
+        let is_set =
+            |(at, parked): &(Beat, Waker)| !self.has_passed(*at) && parked.will_wake(waker);
+        if self.alarm.as_ref().is_some_and(is_set) {
+            return;
+        }
+        let ends = self.feed.proof_ends(&self.feed.status.lock()).filter(|_| !self.is_stalled());
+        let wait = ends.map_or(LOOK_AGAIN_AFTER, |end| end - clock::instant());
+        let look = Beat::next(Instant::now() + wait, self.seat.connection(), LOOK_WITHIN);
+        let beat = look.min(self.next_report);
+        self.park_until(beat, waker);
+        self.alarm = Some((beat, waker.clone()));
     }
 
     fn has_passed(&self, beat: Beat) -> bool {
@@ -142,8 +173,17 @@ impl Watcher {
 
     /// What [`Self::next`] has ready, or else the same answer if it has reached a later version.
     pub fn report(&mut self) -> Option<News> {
+        self.take_news(true)
+    }
+
+    /// What [`Self::next`] would give, without waiting to be woken or for a beat.
+    pub fn catch_up(&mut self) -> Option<News> {
+        self.take_news(self.view.is_eager)
+    }
+
+    fn take_news(&mut self, wants_version: bool) -> Option<News> {
         let status = &mut *self.feed.status.lock();
-        let news = self.view.take_news(&self.feed, status, true)?;
+        let news = self.view.take_news(&self.feed, status, wants_version)?;
         self.beat = Beat::for_audience(self.seat.connection(), status.watchers);
         Some(news)
     }
@@ -172,15 +212,8 @@ impl Watcher {
         self.feed.status.lock().lacks_room
     }
 
-    /// That waits for no beat, since a pong would pass it.
-    fn has_untold_stall(&self) -> bool {
-        let status = &mut *self.feed.status.lock();
-        self.feed.check_recency(status);
-        status.is_stalled() && self.view.stalls_told < status.stalls
-    }
-
     fn poll_next(&mut self, cx: &Context<'_>) -> Poll<News> {
-        if !self.has_passed(self.beat) && !self.has_untold_stall() {
+        if !self.has_passed(self.beat) {
             self.park_until(self.beat, cx.waker());
             return Poll::Pending;
         }
@@ -200,7 +233,7 @@ impl Watcher {
 
 impl View {
     fn take_news(&mut self, feed: &Feed, status: &mut Status, wants_version: bool) -> Option<News> {
-        feed.check_recency(status);
+        feed.check_proof(status);
         if status.is_stalled() {
             (std::mem::replace(&mut self.stalls_told, status.stalls) < status.stalls)
                 .then_some(())?;
@@ -208,7 +241,7 @@ impl View {
             return Some(News::Stalled);
         }
         let (version, changes) = (feed.version(status), status.changes);
-        let latest = status.latest.as_mut()?;
+        let latest = status.latest.as_mut().filter(|_| status.is_proved.is_some())?;
         let digest = latest.update.digest;
         let is_news = match self.shown {
             // Only another build answers otherwise at the same version.

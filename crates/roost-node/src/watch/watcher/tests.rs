@@ -3,8 +3,9 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use roost_core::ids::ObjectKey;
 use roost_core::io::ClientId;
+use roost_core::proof::{CopyProof, VersionProver};
 use roost_core::request::Answer;
-use roost_core::watch::WatchOutput::{self, Advanced, Settled, Stalled};
+use roost_core::watch::WatchOutput::{self, Advanced, CurrentUntil, Proved, Settled};
 use roost_sdk::runtime::{Call, Caller, Failure};
 
 use super::*;
@@ -22,6 +23,16 @@ fn answer(result: &str, version: u64) -> WatchOutput {
     WatchOutput::Update(ID, Answer { result, version: Version(version) })
 }
 
+fn in_an_hour() -> roost_core::time::Instant {
+    clock::instant() + Duration::from_hours(1)
+}
+
+fn proved() -> WatchOutput {
+    let mut of_copy = CopyProof::default();
+    of_copy.extend(in_an_hour());
+    Proved(hall(), VersionProver::new(Version(1)).follow(&of_copy).clone())
+}
+
 fn watcher_of(watches: &Arc<Watches>) -> Watcher {
     let call = Call { method: "counts".to_owned(), args: "{}".into() };
     Watcher::new(watches, 0, Watch { object: hall(), call, caller: Caller::Itself })
@@ -32,7 +43,9 @@ fn watches_showing(result: &str) -> (Arc<Watches>, Watcher) {
     let threads = Arc::new(ClientThreads::start(0).unwrap());
     let watches = Arc::new(Watches::new(Arc::default(), threads));
     let mut watcher = watcher_of(&watches);
-    tell(&watches, [Advanced(hall(), Version(1)), answer(result, 1), Settled(ID, true)]);
+    watches.pulse.pass_on(in_an_hour());
+    tell(&watches, [Advanced(hall(), Version(1)), proved(), answer(result, 1), Settled(ID, true)]);
+    tell(&watches, [CurrentUntil(ID, in_an_hour())]);
     assert_eq!(ready(&mut watcher), Some(1));
     (watches, watcher)
 }
@@ -79,10 +92,27 @@ async fn a_newcomer_and_the_end_of_a_stall_get_the_latest_version_at_once() {
     let (watches, mut watcher) = watches_showing("7");
     tell(&watches, [Advanced(hall(), Version(2))]);
     assert_eq!(ready(&mut watcher_of(&watches)), Some(2));
-    tell(&watches, [Stalled(ID, true)]);
+    tell(&watches, [CurrentUntil(ID, clock::instant()), Settled(ID, false)]);
     assert!(matches!(watcher.next().now_or_never(), Some(News::Stalled)));
-    tell(&watches, [Stalled(ID, false)]);
+    tell(&watches, [CurrentUntil(ID, in_an_hour())]);
     assert_eq!(ready(&mut watcher), Some(2));
+}
+
+#[tokio::test]
+async fn a_watch_stalls_when_its_proof_ends_though_no_word_of_that_comes() {
+    let (watches, mut watcher) = watches_showing("7");
+    let soon = clock::instant() + Duration::from_millis(50);
+    tell(&watches, [CurrentUntil(ID, soon), Settled(ID, false)]);
+    let news = async {
+        loop {
+            if let Some(news) = poll_fn(|cx| watcher.poll_look(cx)).await.news {
+                return news;
+            }
+        }
+    };
+    let news = tokio::time::timeout(Duration::from_secs(60), news).await.unwrap();
+    assert!(matches!(news, News::Stalled));
+    assert!(matches!(watcher_of(&watches).catch_up(), Some(News::Stalled)));
 }
 
 #[tokio::test]
