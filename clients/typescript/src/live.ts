@@ -1,6 +1,6 @@
 // Listening and being present. Each is a watch whose answers are of no version of the object.
 
-import type { Answer } from "./answer.js";
+import { type Answer, foreign } from "./answer.js";
 
 /** A topic's latest events. `next` counts them from the start of the stream. */
 export interface Events<Event> {
@@ -47,8 +47,9 @@ export async function listener<Event>(
 export async function attendance(
   answers: Answers<unknown>,
   leave: () => void,
+  signal: AbortSignal | undefined,
 ): Promise<Attendance> {
-  await answers.next();
+  if ((await answers.next()).done) throw foreign("the join was aborted", signal?.reason);
   const stay = async () => {
     while (!(await answers.next()).done);
   };

@@ -5,6 +5,7 @@ import { Call, deletion, type Target, targetOf, type Write } from "./call.js";
 import { entriesFrom, type ListEntry, type ListPage } from "./follow.js";
 import type { Gateways } from "./gateways.js";
 import { optional, optionalText, optionsOf } from "./inputs.js";
+import { readJson, writeJson } from "./json.js";
 import { type Attendance, attendance, type Events, listener } from "./live.js";
 import type { Request } from "./request.js";
 import type { Session } from "./session.js";
@@ -139,10 +140,12 @@ export class ObjectHandle<Class extends Methods<Class>> {
     ...[args, options]: Rest<Class[Name], WatchOptions>
   ): AsyncGenerator<ListEntry<Item<Class[Name]>>, void> {
     type Page = Answer<ListPage<Item<Class[Name]>>>;
-    const { from: given, ...others } = (args ?? {}) as { from?: unknown };
+    const { from: given, ...rest } = (args ?? {}) as { from?: unknown };
     const from = typeof given === "bigint" ? Number(given) : (given ?? 0);
     if (!Number.isSafeInteger(from)) throw new TypeError("from must be a whole number");
     const { signal } = optionsOf(options);
+    // Later pages are of the same list even if the caller changes its arguments.
+    const others = readJson(writeJson(rest)) as object;
     const page = (from?: number) => new Call(this.#target, method, { ...others, from });
     return entriesFrom(from as number, {
       ends: this.#watch(page(), options) as AsyncIterable<Page>,
@@ -170,7 +173,7 @@ export class ObjectHandle<Class extends Methods<Class>> {
     method: Name,
     ...[args, options]: Rest<Class[Name], WatchOptions>
   ): Promise<Attendance> {
-    return attendance(...this.#watchLive(method, args, options));
+    return attendance(...this.#watchLive(method, args, options), options?.signal);
   }
 
   async delete(options?: WriteOptions): Promise<void> {

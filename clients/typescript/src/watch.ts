@@ -133,7 +133,8 @@ export class Watch {
       };
       try {
         // This version is asked for too, since a deploy may have changed its answer.
-        const frame = this.#subject.frame(this.#version - 1);
+        // A pong waits only for the start of a watch that names a version, so 0 is named too.
+        const frame = this.#subject.frame(needsSocket ? -1 : Math.max(this.#version - 1, 0));
         await this.#sockets.follow(frame, { onAnswer, onContact }, signal);
       } catch (error) {
         if (!this.#isPassing(error)) throw error;

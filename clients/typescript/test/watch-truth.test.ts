@@ -23,6 +23,7 @@ interface Subscription {
   socket: WebSocket;
   token: string | null;
   args: unknown;
+  after: unknown;
   send(members: object): void;
 }
 
@@ -34,9 +35,10 @@ async function watchedGateway(t: TestContext, ...steps: Step[]) {
     const token = new URL(request.url ?? "", gateway.url).searchParams.get("access_token");
     t.after(() => socket.terminate());
     socket.on("message", (data) => {
-      const { id, op, args } = JSON.parse(String(data));
+      const { id, op, args, after } = JSON.parse(String(data));
       const send = (members: object) => socket.send(JSON.stringify({ id, ...members }));
-      if (op !== "cancel") (op === "watch" ? watches : pings).push({ socket, token, args, send });
+      if (op !== "cancel")
+        (op === "watch" ? watches : pings).push({ socket, token, args, after, send });
     });
   });
   const nth = (list: Subscription[]) => async (index: number) => {
@@ -77,6 +79,36 @@ test("a watch keeps the arguments that it was given", LIMIT, async (t) => {
   await gateway.watch(1);
   assert.deepEqual(new Set(urls), new Set(['/v1/objects/log/a/seat?roost-args={"seat":1}']));
   for (const watch of gateway.watches) assert.deepEqual(watch.args, { seat: 1 });
+});
+
+test("a follower keeps the arguments that it was given", LIMIT, async (t) => {
+  const urls: string[] = [];
+  const entries = ["a", "b"].map((value, position) => ({ position, mark: position + 1, value }));
+  const gateway = await watchedGateway(t, (response) => {
+    const url = decodeURIComponent(response.req.url ?? "");
+    urls.push(url);
+    const start = url.includes("from") ? 0 : 1;
+    answer({ length: 2, previous: start, entries: entries.slice(start) }, 1)(response);
+  });
+  const of = { team: "red" };
+  const follower = logAt(gateway).follow("page", { of }, { signal: t.signal });
+  of.team = "blue";
+  await follower.next();
+  assert.equal(urls.at(-1), '/v1/objects/log/a/page?roost-args={"of":{"team":"red"},"from":0}');
+});
+
+test("a watch of an unborn object names its version, so that pongs wait", LIMIT, async (t) => {
+  const gateway = await watchedGateway(t, answer(null, 0));
+  follow(t, logAt(gateway));
+  assert.equal((await gateway.watch(0)).after, 0);
+});
+
+test("a visitor whose join is aborted is not told that they are present", LIMIT, async (t) => {
+  const [gateway, aborter] = [await watchedGateway(t, answer(null, 1)), new AbortController()];
+  const joining = logAt(gateway).attend("join", {}, { signal: aborter.signal });
+  await gateway.watch(0);
+  aborter.abort();
+  await assert.rejects(joining, { name: "AbortError" });
 });
 
 test("a watch yields nothing behind its client's write, and asks the owner", LIMIT, async (t) => {
