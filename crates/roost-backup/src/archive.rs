@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::key::{Key, random};
 use crate::names::{CharterName, IDENTITY, SHARDS};
-use crate::store::Store;
+use crate::store::{NoBackup, Store};
 
 const FORMAT: u32 = 1;
 
@@ -50,7 +50,7 @@ pub(crate) struct BadFile {
 impl Archive {
     /// Takes the store for the cluster, unless it is another's or does not behave.
     pub async fn claim(store: Store, key: Key, cluster: &str) -> Result<Self> {
-        let archive = Self { store, key };
+        let mut archive = Self { store, key };
         if archive.identity().await?.is_none() {
             let key_fingerprint = archive.key.fingerprint(b"");
             let ours = Identity { roost_backup: FORMAT, cluster: cluster.into(), key_fingerprint };
@@ -61,6 +61,7 @@ impl Archive {
             archive.probe().await?;
             archive.store.create(IDENTITY, serde_json::to_vec(&ours)?).await?;
         }
+        archive.store.expect_identity();
         let owner = archive.cluster().await?;
         ensure!(owner == cluster, "it holds the backup of another cluster, {owner:?}");
         archive.check().await?;
@@ -72,7 +73,8 @@ impl Archive {
         Ok(store.get(IDENTITY).await?.is_some())
     }
 
-    pub async fn open(store: Store, key: Key) -> Result<Self> {
+    pub async fn open(mut store: Store, key: Key) -> Result<Self> {
+        store.expect_identity();
         let archive = Self { store, key };
         archive.check().await?;
         Ok(archive)
@@ -80,9 +82,8 @@ impl Archive {
 
     /// Fails if the store has been emptied or swapped, or is a folder that is not mounted.
     pub async fn check(&self) -> Result<()> {
-        let identity = self.identity().await?;
         let Identity { roost_backup, cluster, key_fingerprint } =
-            identity.with_context(|| format!("it holds no backup: {IDENTITY} is missing"))?;
+            self.identity().await?.ok_or(NoBackup)?;
         ensure!(
             roost_backup == FORMAT,
             "it has format {roost_backup}, and this release knows only {FORMAT}"
@@ -141,7 +142,15 @@ impl Archive {
     where
         T: DeserializeOwned + Send + 'static,
     {
-        let (file, key) = (self.store.get(&name).await?, self.key.clone());
+        self.read_sized(name, 0).await
+    }
+
+    /// For a file that may be large, and is of about `bytes` as stored.
+    pub(crate) async fn read_sized<T>(&self, name: String, bytes: u64) -> Result<T>
+    where
+        T: DeserializeOwned + Send + 'static,
+    {
+        let (file, key) = (self.store.get_sized(&name, bytes).await?, self.key.clone());
         let open = move || {
             let is_missing = file.is_none();
             let contents = file.and_then(|file| codec::decode(&key.open(&name, file)?).ok());

@@ -98,7 +98,7 @@ impl Reader {
         while let Some(shard) = unread.pop() {
             let listed = self.usable_logs(shard, start, to.0).await?;
             // The window has no gap, so a log that begins within it is of a shard that joined then.
-            let first = listed.first().map_or(start, |log| log.after.max(start));
+            let first = listed.first().map_or(start, |(log, _)| log.after.max(start));
             let (logs, _) = chain(listed, first, Stamp { micros: to.0, ..start });
             let (mut leads, mut slot_moved) = (BTreeSet::new(), false);
             let mut files = std::pin::pin!(self.read_logs(shard, &logs));

@@ -49,19 +49,19 @@ impl Archive {
 }
 
 /// Those of the sorted `logs` that lead from `from` towards `until` with no hole, and how far they come.
-pub fn chain(
-    logs: impl IntoIterator<Item = LogName>,
+pub fn chain<T>(
+    logs: impl IntoIterator<Item = (LogName, T)>,
     from: Stamp,
     until: Stamp,
-) -> (Vec<LogName>, Stamp) {
+) -> (Vec<(LogName, T)>, Stamp) {
     let (mut chain, mut reached) = (Vec::new(), from);
-    for log in logs {
+    for (log, details) in logs {
         if reached >= until || log.after > reached {
             break;
         }
         if log.through > reached {
             reached = log.through;
-            chain.push(log);
+            chain.push((log, details));
         }
     }
     (chain, reached)

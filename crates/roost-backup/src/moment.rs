@@ -4,8 +4,8 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::Context;
-use chrono::{DateTime, SecondsFormat};
+use anyhow::{Context, ensure};
+use chrono::{DateTime, FixedOffset, SecondsFormat};
 use roost_core::time::Timestamp;
 use serde::{Serialize, Serializer};
 
@@ -41,11 +41,19 @@ impl From<Timestamp> for Moment {
     }
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("the time has no zone: add Z for UTC, or an offset such as +05:30")]
+pub struct NoZone;
+
 impl FromStr for Moment {
     type Err = anyhow::Error;
 
-    fn from_str(rfc_3339: &str) -> anyhow::Result<Self> {
-        let micros = DateTime::parse_from_rfc3339(rfc_3339)?.timestamp_micros();
+    /// RFC 3339, and also the zones that `date` and PostgreSQL print.
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let text = text.replace(',', ".");
+        let with_ending = |ending| format!("{text}{ending}").parse::<DateTime<FixedOffset>>();
+        ensure!(with_ending("Z").is_err(), NoZone);
+        let micros = with_ending("").or(with_ending(":00"))?.timestamp_micros();
         micros.try_into().map(Self).ok().context("it is before 1970")
     }
 }

@@ -16,7 +16,7 @@ use crate::erasures::Erasure;
 use crate::listing::chain;
 use crate::moment::{Moment, RunMoment};
 use crate::names::{BaseName, CHARTERS, CharterName, LogName, SHARDS};
-use crate::shipper::LogFile;
+use crate::shipper::{FILE_BYTES, LogFile};
 use crate::{REQUESTS_AT_ONCE, Stamp};
 
 /// Each may take some megabytes, and several shards are read at once.
@@ -79,12 +79,13 @@ impl Spaces {
 /// The files that give one shard as of a stamp.
 pub(crate) struct Plan {
     base: BaseName,
-    logs: Vec<LogName>,
+    /// Each with its size.
+    logs: Vec<(LogName, u64)>,
 }
 
 impl Plan {
     fn charter(&self) -> u64 {
-        self.logs.iter().map(|log| log.charter).fold(self.base.charter, u64::max)
+        self.logs.iter().map(|(log, _)| log.charter).fold(self.base.charter, u64::max)
     }
 }
 
@@ -186,9 +187,10 @@ impl Reader {
         shard: ShardId,
         from: Stamp,
         until: u64,
-    ) -> Result<Vec<LogName>> {
-        let logs = self.archive.logs(shard, from, until).await?.into_iter().map(|(name, _)| name);
-        Ok(logs.filter(|log| !self.bad.lock().contains_key(&log.file(shard))).collect())
+    ) -> Result<Vec<(LogName, u64)>> {
+        let logs = self.archive.logs(shard, from, until).await?.into_iter();
+        let logs = logs.map(|(name, file)| (name, file.bytes));
+        Ok(logs.filter(|(log, _)| !self.bad.lock().contains_key(&log.file(shard))).collect())
     }
 
     /// Each run and when its first base was taken, going by the first shard.
@@ -220,7 +222,7 @@ impl Reader {
             return Ok(Plan { base, logs });
         }
         let from = Moment(reached.micros);
-        let next = listed.iter().find(|log| log.after > reached);
+        let next = listed.iter().map(|(log, _)| log).find(|log| log.after > reached);
         let next = next.ok_or(Unrestorable::Ends(shard, from))?;
         let file = LogName { after: reached, through: next.after, ..*next }.file(shard);
         bail!(Unrestorable::Gap { shard, from, to: Moment(next.after.micros), file })
@@ -314,7 +316,9 @@ impl Reader {
     async fn read_base(&self, shard: ShardId, base: BaseName, of: &Spaces) -> Result<RebuiltShard> {
         let index: BaseIndex = self.archive.read(base.index(shard)).await?;
         let wanted = (0..index.len()).filter(|&it| of.has_any_between(&index[it].0, &index[it].1));
-        let read = |number| self.archive.read::<BasePart>(base.part(shard, number));
+        let read = |number| {
+            self.archive.read_sized::<BasePart>(base.part(shard, number), FILE_BYTES as u64)
+        };
         let mut parts = stream::iter(wanted).map(read).buffered(FILES_AT_ONCE);
         let mut rows = RebuiltShard::new(shard);
         while let Some(part) = parts.try_next().await? {
@@ -326,10 +330,10 @@ impl Reader {
     pub(crate) fn read_logs(
         &self,
         shard: ShardId,
-        logs: &[LogName],
+        logs: &[(LogName, u64)],
     ) -> impl futures_util::Stream<Item = Result<(LogName, LogFile)>> {
-        let read = move |&log: &LogName| async move {
-            let entries = self.archive.read(log.file(shard)).await;
+        let read = move |&(log, bytes): &(LogName, u64)| async move {
+            let entries = self.archive.read_sized(log.file(shard), bytes).await;
             Ok((log, entries.map_err(|error| self.note_if_bad(log.file(shard), error))?))
         };
         stream::iter(logs).map(read).buffered(FILES_AT_ONCE)

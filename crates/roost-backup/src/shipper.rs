@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_core::ids::ShardId;
 use roost_core::owner::backup::{
     CommittedTail, LogPoint, Order, Shipping, ShippingOrder, StoreSites, confines_away_from,
@@ -20,7 +19,6 @@ use crate::names::LogName;
 
 /// A file ends with the entry or page that reaches this, before compression.
 pub const FILE_BYTES: usize = 4 << 20;
-const UPLOADS_AT_ONCE: usize = 4;
 
 /// Each entry with the microseconds of its stamp.
 pub(crate) type LogFile = Vec<(u64, WriteSet)>;
@@ -89,12 +87,10 @@ impl Shipper {
         if !self.is_store_ours && self.has_diverged(to, &files).await? {
             return Ok(Shipment::Diverged);
         }
-        let upload = |(after, last, entries): (LogPoint, LogPoint, LogFile)| async move {
+        // One at a time, since a file that arrived ahead of a failed one would look like the end of a gap.
+        for (after, last, entries) in files {
             let name = LogName { after: after.stamp, through: last.stamp, charter };
-            to.write(name.file(shard), &entries).await.map(|()| last)
-        };
-        let mut uploads = stream::iter(files).map(upload).buffered(UPLOADS_AT_ONCE);
-        while let Some(last) = uploads.try_next().await? {
+            to.write(name.file(shard), &entries).await?;
             self.state.shipped = Some(last);
         }
         Ok(Shipment::Continued)

@@ -48,7 +48,8 @@ impl Upkeep {
             });
         };
         let logs = archive.logs(shard, base.stamp, shipped.micros).await?;
-        let (_, reached) = chain(logs.iter().map(|(name, _)| *name), base.stamp, shipped);
+        let (_, reached) =
+            chain(logs.iter().map(|(name, file)| (*name, file)), base.stamp, shipped);
         let parts = archive.store.list(&base.parts(shard)).await?.files;
         let is_restorable = reached >= shipped
             && match archive.read::<BaseIndex>(base.index(shard)).await {

@@ -152,7 +152,7 @@ impl Reader {
         };
         let mut extents =
             Vec::from_iter(bases.iter().map(|it| extent(it.stamp, it.stamp, it.charter)));
-        extents.extend(logs.iter().map(|it| extent(it.after, it.through, it.charter)));
+        extents.extend(logs.iter().map(|(it, _)| extent(it.after, it.through, it.charter)));
         extents.sort_by_key(|it| (it.from, it.to));
         Ok(extents)
     }

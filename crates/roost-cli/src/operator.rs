@@ -78,7 +78,7 @@ impl Operator {
 
     pub fn forget_earlier_authorities(&self) -> Result<()> {
         let folder = self.folder.join(EARLIER_AUTHORITIES);
-        if folder.exists() {
+        if folder.try_exists()? {
             fs::remove_dir_all(&folder)
                 .with_context(|| format!("cannot delete {}", folder.display()))?;
         }

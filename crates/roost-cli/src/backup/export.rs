@@ -89,7 +89,11 @@ async fn write_to(
     // Through any link, which would otherwise be replaced and leave its file as it was.
     let path = file.canonicalize().or_else(|_| std::path::absolute(file))?;
     let cannot_write = || format!("cannot write {}", path.display());
-    ensure!(!path.exists() || path.is_file(), "{} is not a plain file", path.display());
+    ensure!(
+        !path.try_exists().with_context(cannot_write)? || path.is_file(),
+        "{} is not a plain file",
+        path.display()
+    );
     let draft = Draft::create(&path).with_context(cannot_write)?;
     let output = Box::new(draft.file().try_clone()?);
     write(Sink { output, folder: Some(draft.folder().into()), is_plain }).await?;

@@ -30,7 +30,7 @@ pub fn prepare(
     topology: Option<Topology>,
     ports: &mut Ports,
 ) -> Result<ClusterConfig> {
-    if !dir.join(SHAPE_FILE).exists() {
+    if !dir.join(SHAPE_FILE).try_exists()? {
         return found(dir, args, topology, ports);
     }
     remove_if_present(&dir.join(listing::FILE))?;
@@ -94,10 +94,10 @@ fn resume(dir: &Path, first_port: Option<u16>, ports: &mut Ports) -> Result<Clus
 fn finish_adding(dir: &Path, config: &ClusterConfig) -> Result<()> {
     for node in config.nodes().filter(|&node| config.map.is_joining(node)) {
         let folder = dir.join(&config.map.node(node).name);
-        if folder.join(CONFIG_FILE).exists() {
+        if folder.join(CONFIG_FILE).try_exists()? {
             continue;
         }
-        if folder.exists() {
+        if folder.try_exists()? {
             fs::remove_dir_all(&folder)
                 .with_context(|| format!("cannot remove {}", folder.display()))?;
         }

@@ -28,8 +28,9 @@ const REVIEW_EVERY: Duration = Duration::from_mins(1);
 /// The first shard's leader notes the last whole cut this often, and retention counts back from that.
 const LONGEST_BETWEEN_CUTS: Duration = Duration::from_mins(10);
 const RETRY_BASE_AFTER: Duration = Duration::from_secs(5);
-/// A base keeps the node from freeing old rows on its disk, so it does not wait for ever.
-const LONGEST_STALL: Duration = Duration::from_mins(1);
+/// Retention needs every store, and a shard's base waits for it. So one that hangs is given up.
+const LONGEST_TO_OPEN: Duration = Duration::from_secs(10);
+const LONGEST_RETENTION_STEP: Duration = Duration::from_mins(10);
 /// A base rests this many times as long as it has worked, so it takes a tenth of a core.
 const REST_FACTOR: u32 = 9;
 /// Stamps that are further ahead than this were made before the cluster's time was set back.
@@ -88,13 +89,16 @@ impl<'a> Destination<'a> {
         Ok(number)
     }
 
-    /// All the plan's stores as one. A shard may have sent to any of them before.
-    async fn whole_backup(&self) -> Result<Archive> {
+    /// Takes a step in all the plan's stores as one. A shard may have sent to any of them before.
+    async fn in_whole_backup(&self, step: impl AsyncFnOnce(Archive) -> Result<()>) -> Result<()> {
         let mut all = self.archive.clone();
         for other in self.plan.stores().filter(|&other| other != self.other) {
-            all.include(super::shipping::connect(self.node, self.plan, other).await?).await?;
+            let open =
+                timeout(LONGEST_TO_OPEN, super::shipping::connect(self.node, self.plan, other));
+            let silent = || format!("{} does not answer", self.plan.address_of(other));
+            all.include(open.await.ok().with_context(silent)??).await?;
         }
-        Ok(all)
+        timeout(LONGEST_RETENTION_STEP, step(all)).await.ok().context("a store hangs")?
     }
 
     async fn begin_another_run(&self, why: &str) {
@@ -243,7 +247,7 @@ impl LedShard<'_> {
         // First, since it may make room for the base. But a store that refuses deletes still gets that.
         let mut pruning = Ok(());
         if let Some(kept) = upkeep.keeps_from.filter(|_| upkeep.keeps_from > *pruned) {
-            let prune = async { self.to.whole_backup().await?.prune(self.shard, kept).await };
+            let prune = self.to.in_whole_backup(async |all| all.prune(self.shard, kept).await);
             pruning = prune.await.map(|()| *pruned = Some(kept));
         }
         if upkeep.wants_base {
@@ -255,7 +259,7 @@ impl LedShard<'_> {
             self.to.cut_noted_at.set(Some(Instant::now()));
             let lately = Moment(shipped.micros).minus(REVIEW_EVERY);
             let note =
-                async { self.to.whole_backup().await?.note_last_cut(self.to.run, lately).await };
+                self.to.in_whole_backup(async |all| all.note_last_cut(self.to.run, lately).await);
             pruning = pruning.and(note.await);
         }
         pruning.context("cannot delete old files")
@@ -271,20 +275,12 @@ impl LedShard<'_> {
         let is_in_use = self.to.node.folder().config().is_in_use(self.shard);
         ensure!(is_in_use || !has_received_any(&view), "its node's configuration is behind");
         let charter = self.to.prepare().await?;
-        let (worked_until, has_advanced) = (Cell::new(clock::thread_time()), Cell::new(true));
+        let worked_until = Cell::new(clock::thread_time());
         let rest = || async {
-            has_advanced.set(true);
             sleep((clock::thread_time() - worked_until.get()) * REST_FACTOR).await;
             worked_until.set(clock::thread_time());
         };
-        let stall = async {
-            while has_advanced.take() {
-                sleep(LONGEST_STALL).await;
-            }
-        };
-        tokio::select! {
-            written = self.to.archive.write_base(self.shard, view, charter, rest) => written,
-            () = stall => bail!("the store hangs"),
-        }
+        // The view keeps the node from freeing old rows. An upload that hangs times out, and so drops it.
+        self.to.archive.write_base(self.shard, view, charter, rest).await
     }
 }

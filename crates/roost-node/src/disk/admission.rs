@@ -42,7 +42,7 @@ pub(super) fn admit(folder: &Folder, claim: &Claim) -> Result<Label, DiskError> 
             return Err(DiskError::Foreign { path, found, wanted });
         }
     }
-    let is_trusted = folder.is_vouched_for();
+    let is_trusted = folder.is_vouched_for().map_err(|cause| folder.error(cause))?;
     let check = || {
         let [log, store] = labels;
         let (log, store) = (log?, store?);

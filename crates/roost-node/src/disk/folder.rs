@@ -113,16 +113,16 @@ impl Folder {
         self.path.join(STORE)
     }
 
-    pub fn has_data(&self) -> bool {
-        self.log().exists() || self.store().exists()
+    pub fn has_data(&self) -> io::Result<bool> {
+        Ok(self.log().try_exists()? || self.store().try_exists()?)
     }
 
     pub(super) fn vouch_for(&self) -> io::Result<()> {
         self.write(ADOPT, "")
     }
 
-    pub(super) fn is_vouched_for(&self) -> bool {
-        self.path.join(ADOPT).exists()
+    pub(super) fn is_vouched_for(&self) -> io::Result<bool> {
+        self.path.join(ADOPT).try_exists()
     }
 
     pub(super) fn condemnation(&self) -> io::Result<Option<Condemnation>> {
@@ -168,7 +168,7 @@ impl Folder {
             }
         }
         for mark in [CONDEMNED, ADOPT].map(|name| self.path.join(name)) {
-            if mark.exists() {
+            if mark.try_exists()? {
                 fs::remove_file(mark)?;
                 self.handle.sync_all()?;
             }
@@ -189,7 +189,7 @@ impl Folder {
         }
         fs::create_dir_all(&aside)?;
         for name in names {
-            if self.path.join(name).exists() {
+            if self.path.join(name).try_exists()? {
                 fs::rename(self.path.join(name), aside.join(name))?;
                 sync_folder(&aside)?;
                 self.handle.sync_all()?;

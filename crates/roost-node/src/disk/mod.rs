@@ -53,7 +53,7 @@ use self::worker::Worker;
 /// Writes a founding disk into a folder that holds no data yet.
 pub fn found(path: &Path, claim: &Claim, preamble: Bytes) -> Result<(), DiskError> {
     let folder = Folder::lock(path)?;
-    if folder.has_data() {
+    if folder.has_data().map_err(|cause| folder.error(cause))? {
         return Err(DiskError::NotEmpty(path.to_owned()));
     }
     let checkpoint = Checkpoint::founding(preamble, fastrand::u64(..));

@@ -163,7 +163,7 @@ async fn claim(remote: &Remote, store: &Address, access: &Access, keys: &Keys) -
         std::fs::create_dir_all(folder)?;
     }
     let (key_file, opened) = (keys.file(remote.dir())?, Store::open(store, access)?);
-    if !key_file.exists() {
+    if !key_file.try_exists()? {
         ensure!(
             !Archive::is_in(&opened).await?,
             "it holds a backup already. Unless that is of another cluster, put its key back as {}",

@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Error, Result, ensure};
 use futures_util::future::OptionFuture;
 use roost_backup::{
-    Access, Address, Archive, Charter, Key, Moment, Reader, Repeated, Store, StoreLink, Window,
+    Access, Address, Archive, Charter, Key, Moment, NoBackup, NoZone, Reader, Repeated, Store,
+    StoreLink, Window,
 };
 use roost_node::config::{ClusterConfig, files};
 
@@ -100,7 +101,15 @@ impl Keys {
                 all.include(other.clone()).await.map(|()| other)
             };
             let outcome = include.await.with_context(|| format!("cannot read {address}"));
-            last = outcome.map_err(|why| troubles.extend(is_current.then_some(why))).ok();
+            let note = |why: Error| match is_current {
+                true => troubles.push(why),
+                // A store that has been dropped is meant to be removed in time.
+                false if why.is::<NoBackup>() => {}
+                false => {
+                    eprintln!("Warning: earlier times may be in a store that was dropped: {why:#}.")
+                }
+            };
+            last = outcome.map_err(note).ok();
             seen.push(address);
         }
         Ok((all, troubles))
@@ -175,7 +184,10 @@ impl FromStr for When {
         let time = match text.strip_suffix("-ago") {
             Some(span) => humantime::parse_duration(span).ok().map(Time::Ago),
             None if text == "latest" => Some(Time::Latest),
-            None => text.parse().ok().map(Time::At),
+            None => match text.parse::<Moment>() {
+                Err(why) if why.is::<NoZone>() => return Err(why),
+                time => time.ok().map(Time::At),
+            },
         };
         let time = time.context("a time is such as 2027-01-05T09:30:00Z, 10m-ago or latest")?;
         Ok(Self { time, run })
@@ -236,5 +248,23 @@ mod tests {
         for text in ["2027-01-05T09:30:00", "10m", "-ago", "1969-01-01T00:00:00Z", "", "latest@"] {
             assert!(text.parse::<When>().is_err(), "{text}");
         }
+    }
+
+    #[test]
+    fn a_zone_may_be_as_other_tools_print_it_and_a_missing_one_is_named() {
+        for text in [
+            "2027-01-05T15:00:00+0530",
+            "2027-01-05 09:30:00+00",
+            "2027-01-05 04:30:00.000-05",
+            "2027-01-05 09:30:00 UTC",
+            "2027-01-05 15:00:00 +0530",
+            "2027-01-05T09:30:00,000000000+00:00",
+        ] {
+            let when: When = text.parse().expect(text);
+            assert_eq!(when.time, Time::At(Moment(1_799_141_400_000_000)), "{text}");
+        }
+        let error = "2027-01-05 09:30:00".parse::<When>().unwrap_err().to_string();
+        assert!(error.contains("no zone"), "{error}");
+        assert!("2027-01-05 09:30:00 EST".parse::<When>().is_err());
     }
 }

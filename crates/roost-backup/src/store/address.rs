@@ -1,4 +1,4 @@
-//! A folder or an S3 bucket, as a set of named files that appear whole or not at all.
+//! Where a store is, and the keys that reach it.
 
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -7,21 +7,12 @@ use std::time::Duration;
 use std::{env, fmt};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::try_join_all;
-use futures_util::{StreamExt, stream};
 use object_store::aws::AmazonS3Builder;
-use object_store::local::LocalFileSystem;
-use object_store::memory::InMemory;
 use object_store::path::Path;
-use object_store::{
-    ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig,
-};
+use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use serde::{Deserialize, Serialize};
 
-use crate::moment::Moment;
-
 const S3: &str = "s3://";
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -79,7 +70,10 @@ impl Access {
         Self { instance_keys, ..Self::from_variables(variable, site) }
     }
 
-    fn from_variables(variable: impl Fn(&str) -> Option<String>, site: Option<&str>) -> Self {
+    pub(super) fn from_variables(
+        variable: impl Fn(&str) -> Option<String>,
+        site: Option<&str>,
+    ) -> Self {
         let read = |suffix: &str| {
             let variable = |name| variable(&format!("AWS_{name}{suffix}"));
             Self {
@@ -112,14 +106,17 @@ impl Access {
         self.session_token.is_some()
     }
 
-    fn bucket(&self, name: &str) -> Result<impl ObjectStore> {
+    pub(super) fn client(
+        &self,
+        name: &str,
+        options: ClientOptions,
+    ) -> Result<Arc<dyn ObjectStore>> {
         // The client takes the process's provider. It is no error if there is one already.
         _ = Arc::unwrap_or_clone(roost_tls::provider()).install_default();
         let retry_timeout = Duration::from_secs(5);
-        let options = ClientOptions::new().with_timeout(REQUEST_TIMEOUT).with_allow_http(true);
         let mut bucket = AmazonS3Builder::new()
             .with_bucket_name(name)
-            .with_client_options(options)
+            .with_client_options(options.with_allow_http(true))
             .with_retry(RetryConfig { max_retries: 3, retry_timeout, ..RetryConfig::default() });
         // The client panics at what it cannot put in a URL or a header.
         let in_headers = self.keys.iter().map(|(id, _)| id).chain(&self.session_token);
@@ -147,162 +144,14 @@ impl Access {
                  cloud's metadata address for keys"
             ),
         }
-        Ok(bucket.build()?)
+        Ok(Arc::new(bucket.build()?))
     }
-}
-
-/// Several can be taken as one. That has the files of all, and each write goes to all.
-#[derive(Clone)]
-pub struct Store(Vec<Place>);
-
-#[derive(Clone)]
-struct Place {
-    files: Arc<dyn ObjectStore>,
-    prefix: Path,
-    /// False in the simulator, which must not depend on the date.
-    has_clock: bool,
-}
-
-/// What lies directly in a folder.
-#[derive(Default)]
-pub(crate) struct Folder {
-    pub files: Vec<Listed>,
-    pub folders: Vec<String>,
-}
-
-pub(crate) struct Listed {
-    pub name: String,
-    pub bytes: u64,
-    /// By the store's clock.
-    pub written: Moment,
-}
-
-impl Place {
-    fn path(&self, name: &str) -> Path {
-        self.prefix.parts().chain(Path::from(name).parts()).collect()
-    }
-
-    async fn list(&self, folder: &str) -> Result<Folder> {
-        let found = self.files.list_with_delimiter(Some(&self.path(folder))).await.map_err(flat)?;
-        let name = |path: &Path| path.filename().unwrap_or_default().to_owned();
-        let files = found.objects.iter().map(|file| Listed {
-            name: name(&file.location),
-            bytes: file.size,
-            written: match self.has_clock {
-                true => Moment(file.last_modified.timestamp_micros().try_into().unwrap_or(0)),
-                false => Moment::END,
-            },
-        });
-        let folders = found.common_prefixes.iter().map(name).collect();
-        Ok(Folder { files: files.collect(), folders })
-    }
-}
-
-impl Store {
-    pub fn open(address: &Address, access: &Access) -> Result<Self> {
-        Ok(Self(vec![match address {
-            Address::Folder(path) => {
-                ensure!(path.is_dir(), "there is no folder {}", path.display());
-                let folder = LocalFileSystem::new_with_prefix(path)?;
-                let files = Arc::new(folder.with_fsync(true).with_automatic_cleanup(true));
-                Place { files, prefix: Path::default(), has_clock: true }
-            }
-            Address::Bucket { name, prefix } => Place {
-                files: Arc::new(access.bucket(name)?),
-                prefix: Path::parse(prefix)?,
-                has_clock: true,
-            },
-        }]))
-    }
-
-    /// For the simulator. Its futures are ready at once, and need no runtime.
-    pub fn in_memory() -> Self {
-        let files = Arc::new(InMemory::new());
-        Self(vec![Place { files, prefix: Path::default(), has_clock: false }])
-    }
-
-    pub(crate) fn include(&mut self, other: Self) {
-        self.0.extend(other.0);
-    }
-
-    pub async fn get(&self, name: &str) -> Result<Option<Vec<u8>>> {
-        for place in &self.0 {
-            match place.files.get(&place.path(name)).await {
-                Err(Error::NotFound { .. }) => {}
-                found => return Ok(Some(found.map_err(flat)?.bytes().await.map_err(flat)?.into())),
-            }
-        }
-        Ok(None)
-    }
-
-    pub async fn put(&self, name: &str, contents: Vec<u8>) -> Result<()> {
-        self.put_as(PutMode::Overwrite, name, contents).await.map_err(flat)
-    }
-
-    /// False if there is such a file already.
-    pub(crate) async fn create(&self, name: &str, contents: Vec<u8>) -> Result<bool> {
-        match self.put_as(PutMode::Create, name, contents).await {
-            Err(Error::AlreadyExists { .. }) => Ok(false),
-            put => put.map(|()| true).map_err(flat),
-        }
-    }
-
-    async fn put_as(&self, mode: PutMode, name: &str, contents: Vec<u8>) -> Result<(), Error> {
-        let contents = PutPayload::from(contents);
-        for place in &self.0 {
-            place.files.put_opts(&place.path(name), contents.clone(), mode.clone().into()).await?;
-        }
-        Ok(())
-    }
-
-    pub async fn delete(&self, names: Vec<String>) -> Result<()> {
-        for place in &self.0 {
-            let paths = Vec::from_iter(names.iter().map(|name| Ok(place.path(name))));
-            let mut outcomes = place.files.delete_stream(stream::iter(paths).boxed());
-            while let Some(outcome) = outcomes.next().await {
-                if !matches!(outcome, Err(Error::NotFound { .. })) {
-                    outcome.map_err(flat)?;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    pub(crate) async fn list(&self, folder: &str) -> Result<Folder> {
-        let mut all = Folder::default();
-        for found in try_join_all(self.0.iter().map(|place| place.list(folder))).await? {
-            all.files.extend(found.files);
-            all.folders.extend(found.folders);
-        }
-        all.files.sort_by(|a, b| a.name.cmp(&b.name));
-        all.files.dedup_by(|a, b| a.name == b.name);
-        all.folders.sort();
-        all.folders.dedup();
-        Ok(all)
-    }
-
-    /// The full name of every file at any depth, in order.
-    pub async fn all_under(&self, folder: &str) -> Result<Vec<String>> {
-        let (mut names, mut unlisted) = (Vec::new(), vec![folder.to_owned()]);
-        while let Some(folder) = unlisted.pop() {
-            let Folder { files, folders } = self.list(&folder).await?;
-            names.extend(files.iter().map(|file| format!("{folder}/{}", file.name)));
-            unlisted.extend(folders.iter().map(|name| format!("{folder}/{name}")));
-        }
-        names.sort();
-        Ok(names)
-    }
-}
-
-/// The library's errors spell out their causes but for the last, so a chain would repeat itself.
-fn flat(error: Error) -> anyhow::Error {
-    let (text, root) = (error.to_string(), anyhow::Error::new(error).root_cause().to_string());
-    anyhow::Error::msg(if text.contains(&root) { text } else { format!("{text}: {root}") })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Store;
 
     #[test]
     fn a_mistyped_bucket_is_not_taken_for_a_folder() {

@@ -1,0 +1,195 @@
+//! A store's files in an S3 bucket.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode};
+
+use super::traffic::LONGEST_SILENCE;
+use super::{Access, IfPresent, Listed, Listing};
+use crate::moment::Moment;
+
+/// A restore over a narrow link takes hours, and one broken connection must not end it.
+const TRIES_PER_FILE: u32 = 4;
+
+#[derive(Clone)]
+pub(super) struct Bucket {
+    client: Arc<dyn ObjectStore>,
+    /// It has no read timeout, which would run all the while that a file is being sent.
+    uploader: Arc<dyn ObjectStore>,
+    prefix: Path,
+    /// False in the simulator, which must not depend on the date.
+    has_clock: bool,
+}
+
+impl Bucket {
+    pub fn open(name: &str, prefix: &str, access: &Access) -> Result<Self> {
+        let patient =
+            ClientOptions::new().with_timeout_disabled().with_connect_timeout(LONGEST_SILENCE);
+        Ok(Self {
+            client: access.client(name, patient.clone().with_read_timeout(LONGEST_SILENCE))?,
+            uploader: access.client(name, patient)?,
+            prefix: Path::parse(prefix)?,
+            has_clock: true,
+        })
+    }
+
+    pub fn in_memory() -> Self {
+        let files = Arc::new(InMemory::new());
+        Self { client: files.clone(), uploader: files, prefix: Path::default(), has_clock: false }
+    }
+
+    fn path(&self, name: &str) -> Path {
+        self.prefix.parts().chain(Path::from(name).parts()).collect()
+    }
+
+    pub async fn get(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        let mut tries = 1;
+        loop {
+            let body = match self.client.get(&self.path(name)).await {
+                Err(Error::NotFound { .. }) => return Ok(None),
+                found => found.map_err(flat)?.bytes().await,
+            };
+            match body {
+                Err(_) if tries < TRIES_PER_FILE => tries += 1,
+                body => return Ok(Some(body.map_err(flat)?.into())),
+            }
+        }
+    }
+
+    pub async fn put(&self, name: &str, contents: Bytes, if_present: IfPresent) -> Result<bool> {
+        let mode = match if_present {
+            IfPresent::Replace => PutMode::Overwrite,
+            IfPresent::Keep => PutMode::Create,
+        };
+        match (
+            self.uploader.put_opts(&self.path(name), contents.into(), mode.into()).await,
+            if_present,
+        ) {
+            (Err(Error::AlreadyExists { .. }), IfPresent::Keep) => Ok(false),
+            (put, _) => put.map(|_| true).map_err(flat),
+        }
+    }
+
+    pub async fn delete(&self, names: &[String]) -> Result<()> {
+        let paths = Vec::from_iter(names.iter().map(|name| Ok(self.path(name))));
+        let mut outcomes = self.client.delete_stream(stream::iter(paths).boxed());
+        while let Some(outcome) = outcomes.next().await {
+            if !matches!(outcome, Err(Error::NotFound { .. })) {
+                outcome.map_err(flat)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn list(&self, folder: &str) -> Result<Listing> {
+        let found =
+            self.client.list_with_delimiter(Some(&self.path(folder))).await.map_err(flat)?;
+        let name = |path: &Path| path.filename().unwrap_or_default().to_owned();
+        let files = found.objects.iter().map(|file| Listed {
+            name: name(&file.location),
+            bytes: file.size,
+            written: match self.has_clock {
+                true => Moment(file.last_modified.timestamp_micros().try_into().unwrap_or(0)),
+                false => Moment::END,
+            },
+        });
+        let folders = found.common_prefixes.iter().map(name).collect();
+        Ok(Listing { files: files.collect(), folders })
+    }
+}
+
+/// The library's errors spell out their causes but for the last, so a chain would repeat itself.
+fn flat(error: Error) -> anyhow::Error {
+    let (text, root) = (error.to_string(), anyhow::Error::new(error).root_cause().to_string());
+    anyhow::Error::msg(if text.contains(&root) { text } else { format!("{text}: {root}") })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+    use crate::Store;
+
+    fn store_at(server: &TcpListener) -> Store {
+        let variable = |name: &str| match name {
+            "AWS_ENDPOINT_URL_S3" => Some(format!("http://{}", server.local_addr().unwrap())),
+            _ => Some("mock".to_owned()),
+        };
+        Store::open(&"s3://b".parse().unwrap(), &Access::from_variables(variable, None)).unwrap()
+    }
+
+    async fn next_request(server: &TcpListener) -> TcpStream {
+        let mut lines = BufReader::new(server.accept().await.unwrap().0).lines();
+        while !lines.next_line().await.unwrap().unwrap().is_empty() {}
+        let connection = lines.into_inner().into_inner();
+        connection.set_nodelay(true).unwrap();
+        connection
+    }
+
+    async fn begin_reply(connection: &mut TcpStream, bytes: usize) {
+        let head = format!(
+            "HTTP/1.1 200 OK\r\nContent-Length: {bytes}\r\nETag: 1\r\nConnection: close\r\n\
+             Last-Modified: Tue, 05 Jan 2027 09:30:00 GMT\r\n\r\n"
+        );
+        connection.write_all(head.as_bytes()).await.unwrap();
+    }
+
+    /// The clock is paused only for this, or it would also leap whenever the sockets were waited for.
+    async fn let_pass(seconds: u32) {
+        tokio::time::pause();
+        for _ in 0..seconds {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        tokio::time::resume();
+    }
+
+    #[tokio::test]
+    async fn a_download_may_take_minutes_and_outlasts_a_broken_connection() {
+        const BYTES: usize = 200;
+
+        let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let store = store_at(&server);
+        tokio::spawn(async move {
+            for sent in [BYTES / 2].into_iter().chain(std::iter::repeat(BYTES)) {
+                let mut connection = next_request(&server).await;
+                begin_reply(&mut connection, BYTES).await;
+                for _ in 0..sent {
+                    let_pass(1).await;
+                    _ = connection.write_all(b"x").await;
+                }
+            }
+        });
+        assert_eq!(store.get("file").await.unwrap().unwrap(), [b'x'; BYTES]);
+    }
+
+    #[tokio::test]
+    async fn an_upload_that_needs_a_minute_is_given_it_at_the_second_try() {
+        let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let store = store_at(&server);
+        tokio::spawn(async move {
+            let mut connections = Vec::new();
+            loop {
+                let mut connection = next_request(&server).await;
+                if connections.is_empty() {
+                    let_pass(30).await;
+                } else {
+                    let_pass(60).await;
+                    begin_reply(&mut connection, 0).await;
+                }
+                connections.push(connection);
+            }
+        });
+        let put = async || store.put("file", vec![0; 40_000]).await;
+        put().await.unwrap_err();
+        put().await.unwrap();
+    }
+}
