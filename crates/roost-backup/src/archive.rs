@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::key::{Key, random};
-use crate::names::{CharterName, IDENTITY, SHARDS};
+use crate::names::{CHARTERS, CharterName, IDENTITY, SHARDS};
 use crate::store::{NoBackup, Store};
 
 const FORMAT: u32 = 1;
@@ -32,7 +32,7 @@ struct Identity {
 /// The cluster's configuration at some time.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Charter {
-    /// Rises with each change.
+    /// Rises with each change within a run.
     pub number: u64,
     /// Those that may hold data. A cut needs them all.
     pub shards: BTreeSet<ShardId>,
@@ -124,6 +124,17 @@ impl Archive {
         match self.read::<Charter>(name.file()).await {
             Err(error) if error.is::<BadFile>() => self.write(name.file(), charter).await,
             read => read.map(drop),
+        }
+    }
+
+    /// The last charter in the store that has this number or a lower one, unless it is damaged.
+    pub async fn charter_up_to(&self, number: u64) -> Result<Option<Charter>> {
+        let files = self.store.list(CHARTERS).await?.files;
+        let names = files.iter().filter_map(|file| CharterName::parse(&file.name));
+        let Some(name) = names.filter(|it| it.number <= number).max() else { return Ok(None) };
+        match self.read(name.file()).await {
+            Err(error) if error.is::<BadFile>() => Ok(None),
+            read => read.map(Some),
         }
     }
 

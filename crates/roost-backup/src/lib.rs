@@ -11,11 +11,12 @@
 //! |---|---|
 //! | `store`, `key`, `archive`, `stores` | Reaching a store, its sealed files, and several stores as one |
 //! | `names`, `listing` | Which files a shard has, and what they cover |
-//! | `shipper`, `base`, `upkeep` | A leader's part: log files, bases and retention |
+//! | `shipper`, `backlog`, `base`, `upkeep` | A leader's part: log files, their charters, bases and retention |
 //! | `reader`, `windows`, `erasures` | One shard as of a stamp, the times that can be restored, and hidden ids |
 //! | `cut`, `object`, `history` | The whole cluster, one object, and one object's versions |
 
 mod archive;
+mod backlog;
 mod base;
 mod cut;
 mod erasures;

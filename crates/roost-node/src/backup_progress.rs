@@ -19,8 +19,10 @@ static SHARDS: Mutex<BTreeMap<ShardId, Progress>> = Mutex::new(BTreeMap::new());
 static GAPS: AtomicU64 = AtomicU64::new(0);
 
 struct Progress {
-    /// The last time that can be restored. Until that is known, when the node was first seen to lead.
-    through: Moment,
+    /// The last time that can be restored, once that is known.
+    through: Option<Moment>,
+    /// When the node was first seen to lead.
+    led_from: Moment,
     log_trouble: Option<String>,
     upkeep_trouble: Option<String>,
 }
@@ -47,7 +49,7 @@ impl Report {
         let describe = |shard| {
             with(shard, |it| ShardReport {
                 shard,
-                behind_ms: now.0.abs_diff(it.through.timestamp().0),
+                behind_ms: now.0.abs_diff(it.through.unwrap_or(it.led_from).timestamp().0),
                 trouble: it.log_trouble.clone().or(it.upkeep_trouble.clone()),
             })
         };
@@ -90,7 +92,12 @@ pub async fn wait_for_first_bases(node: &Handle, is_new: impl Fn(&ClusterMap, Sh
 }
 
 fn with<T>(shard: ShardId, change: impl FnOnce(&mut Progress) -> T) -> T {
-    let new = Progress { through: clock::wall().into(), log_trouble: None, upkeep_trouble: None };
+    let new = Progress {
+        through: None,
+        led_from: clock::wall().into(),
+        log_trouble: None,
+        upkeep_trouble: None,
+    };
     change(SHARDS.lock().entry(shard).or_insert(new))
 }
 
@@ -99,7 +106,16 @@ pub fn forget_all() {
 }
 
 pub fn note_restorable(shard: ShardId, through: Moment) {
-    with(shard, |it| it.through = through);
+    with(shard, |it| it.through = Some(through));
+}
+
+/// A new leader is as far behind as the last one was. `shipped` may read the disk, so no lock is held.
+pub fn inherit(shard: ShardId, shipped: impl FnOnce() -> Option<Moment>) {
+    if with(shard, |it| it.through.is_none())
+        && let Some(through) = shipped()
+    {
+        note_restorable(shard, through);
+    }
 }
 
 pub fn note_gap(shard: ShardId) {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use roost_storage::{ShardView, Space};
 use roost_types::ids::{ObjectKey, SiteId};
 
-pub use crate::migration::{BACKED_UP_ELSEWHERE, Claim, NO_PLACE, has_room};
+pub use crate::migration::{BACKED_UP_ELSEWHERE, Claim, NO_PLACE, has_room, shard_in};
 use crate::rows::{CONFINEMENTS, Presence, RowsExt, decode};
 
 /// Each set of sites that objects in the shard are confined to, and how many are.

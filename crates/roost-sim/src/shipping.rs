@@ -82,7 +82,8 @@ impl ContinuousBackup {
         // In a node these steps lie apart, and any of them can be the first or the last of a term.
         if sim.dice.chance(0.7) {
             let tail = runner.lock().with_log(shard, |log| shipper.take(log))?;
-            let shipment = at_once(shipper.ship(archive, &tail, charter.number)).expect("a file");
+            let shipment = shipper.ship(archive, &tail, charter.number, async |kept| Ok(kept));
+            let shipment = at_once(shipment).expect("a file");
             assert_ne!(shipment, Shipment::Diverged, "shard {shard} has lost shipped entries");
             self.gaps += u64::from(shipment == Shipment::Began { after_gap: true });
         }
@@ -101,7 +102,7 @@ impl ContinuousBackup {
                 at_once(archive.prune(shard, kept)).expect("it deletes");
             }
         }
-        sim.deliver(id, Input::Backup(shard, shipper.order()).into());
+        sim.deliver(id, Input::Backup(shard, shipper.order(charter.number)).into());
         Some(())
     }
 

@@ -9,10 +9,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use roost_client::{Client, Error, Method};
-use roost_core::cluster::Slot;
+use roost_core::cluster::{ClusterMap, Slot};
 use roost_core::ids::{ObjectKey, SiteId, Version};
 use roost_core::owner::Inspection;
 use roost_core::owner::backup::{Inventory, PageNumber};
+use roost_core::owner::confined::shard_in;
 use roost_core::request::{Placement, ReplacementStep, ReplacementTerms, TimerChoice};
 use roost_node::admin::backup::{PutBackOrder, PutBackRequest, Record};
 use roost_node::admin::catalog::Name;
@@ -146,7 +147,7 @@ impl PutBack {
             .await
             .map_err(with_advice)
             .context(NOTHING_CHANGED)?;
-        let placement = place.placement(&remote.config.map).map_err(|problem| {
+        let placement = placement_of(&place, &now, &live.key, &remote.config.map).map_err(|problem| {
             anyhow!(
                 "{NOTHING_CHANGED}: {problem}. First pin or confine the id here, with `roost move`"
             )
@@ -192,6 +193,31 @@ fn place_to_restore(mut record: Record, now: &Inspection) -> Record {
         record.confined_to.clear();
     }
     record
+}
+
+/// The old site's four nearest may no longer lie within the confinement. An object with no pin then
+/// goes to another site whose do.
+fn placement_of(
+    place: &Record,
+    now: &Inspection,
+    key: &ObjectKey,
+    map: &ClusterMap,
+) -> Result<Option<Placement>> {
+    let mut placement = place.placement(map).map_err(|problem| anyhow!("{problem}"))?;
+    if let Some(Placement { site, confine: Some(sites), .. }) = &mut placement {
+        let is_within =
+            now.copies.iter().chain(&now.lagging).all(|it| place.confined_to.contains(it));
+        let here = map.site_named(&now.site).filter(|_| is_within);
+        let fits = |&it: &SiteId| Some(it) == here || shard_in(map, it, key, sites).is_some();
+        let others = sites.iter().copied().filter(|_| !place.pinned);
+        let found = site.iter().copied().chain(others).find(fits);
+        let found = found.context(
+            "no site that it may have lies within its confinement with its four nearest",
+        )?;
+        // Without a site, the owner picks the nearest that fits.
+        *site = site.and(Some(found));
+    }
+    Ok(placement)
 }
 
 fn plan(
@@ -250,6 +276,7 @@ fn with_advice(error: Error) -> anyhow::Error {
 struct LiveObject {
     gateway: Client,
     name: Name,
+    key: ObjectKey,
     birth_site: Option<SiteId>,
 }
 
@@ -258,11 +285,11 @@ impl LiveObject {
         let (map, gateways) = (&remote.config.map, Gateways::new(remote));
         let key = ObjectKey::new(&name.tenant, &name.class, &name.id)?;
         let gateway = gateways.near(map.shard(map.registrar(Slot::of(&key))).anchor)?;
-        let mut live = Self { gateway, name: name.clone(), birth_site: record.site_in(map) };
+        let mut live = Self { gateway, name: name.clone(), key, birth_site: record.site_in(map) };
         let now: Inspection = live.ask(PutBackOrder::Inspect).await?;
         // Each page waits for the last one, so they take the shortest way.
         let newborn =
-            live.birth_site.filter(|_| !now.exists).and_then(|it| map.lane_node(it, &key));
+            live.birth_site.filter(|_| !now.exists).and_then(|it| map.lane_node(it, &live.key));
         if let Some(owner) = newborn.or(map.node_named(&now.owner)) {
             live.gateway = gateways.near(owner)?;
         }

@@ -174,3 +174,26 @@ async fn no_import_brings_a_confinement_that_would_stop_the_backup() {
     assert_eq!(get(&client, "0").await, 7);
     until_backed_up(&cluster, &moment().await).await;
 }
+
+#[tokio::test]
+async fn one_object_whose_old_site_no_longer_fits_its_confinement_is_put_back_in_another() {
+    let cluster = Cluster::dev().await;
+    let sites = [&NEW_YORK[..], &["lon1"]].concat();
+    let change = |pinned| json!({"site": "lon1", "pinned": pinned, "confined_to": sites});
+    let file = file_of_registers(&cluster, &[false, true].map(change)).await;
+    cluster.roost(&["import", &file, "--only", "register/0"]).await.ok();
+    assert_eq!(get(&cluster.client("nyc1-0"), "0").await, 7);
+    let pinned = cluster.roost(&["import", &file, "--only", "register/1", "--dry-run"]).await;
+    assert!(pinned.error().contains("within its confinement"));
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_one_object_is_put_back_within_a_confinement_that_no_shard_lies_in() {
+    let cluster = Cluster::dev().await;
+    let file =
+        file_of_registers(&cluster, &[json!({"confined_to": with_fifth_site("lon1")})]).await;
+    let failure = cluster.roost(&["import", &file, "--only", "register/0"]).await.failure();
+    let has_no_place = failure.is_some_and(|it| it.contains("within its confinement"));
+    assert!(!has_no_place, "KNOWN BUG: only a whole import draws a shard within the sites");
+}

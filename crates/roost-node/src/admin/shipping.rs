@@ -10,10 +10,12 @@ use anyhow::{Context, Result, anyhow};
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use roost_backup::{Access, Address, Archive, Key, Store};
+use roost_backup::{Access, Address, Archive, Key, Moment, Store};
 use roost_core::ids::ShardId;
 use roost_core::io::Input;
-use roost_core::owner::backup::{Order, ShippingOrder, committed_stamp};
+use roost_core::owner::backup::{Order, ShippingOrder, committed_stamp, shipped_by_view};
+use roost_core::owner::confined::confinements;
+use roost_core::storage::ShardView;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -99,10 +101,19 @@ async fn carry_out(node: &Handle, run: &BackupRun) {
 /// Ships the shards that send to one of the stores. No other store holds it up.
 async fn ship_to(node: &Handle, run: u32, plan: &BackupPlan, other: Option<usize>) {
     let sites = plan.sites();
+    let sends_here = |shard| {
+        let confined_to = match plan.others.is_empty() {
+            true => Vec::new(),
+            false => confinements(&view_of(node, shard)).into_iter().map(|it| it.0).collect(),
+        };
+        sites.other_for_shard(node.folder().config().map.shard_site(shard), &confined_to) == other
+    };
     let its_shards = || {
-        let (config, mut led) = (node.folder().config(), Vec::from_iter(led_shards(node)));
-        let map = &config.map;
-        led.retain(|&it| map.has_shard(it) && sites.other_for(map.shard_site(it)) == other);
+        let led = Vec::from_iter(led_shards(node).into_iter().filter(|&it| sends_here(it)));
+        for &shard in &led {
+            let shipped = || shipped_by_view(&view_of(node, shard), run);
+            backup_progress::inherit(shard, || shipped().map(|it| Moment(it.stamp.micros)));
+        }
         led
     };
     let archive = loop {
@@ -123,7 +134,15 @@ async fn ship_to(node: &Handle, run: u32, plan: &BackupPlan, other: Option<usize
     loop {
         for shard in its_shards().into_iter().filter(|&shard| shipping.insert(shard)) {
             tasks.push(async move {
-                ship_while_leading(destination, shard).await;
+                let changes_store = async {
+                    while sends_here(shard) {
+                        sleep(LOOK_FOR_SHARDS_EVERY).await;
+                    }
+                };
+                tokio::select! {
+                    () = ship_while_leading(destination, shard) => {}
+                    () = changes_store => {}
+                }
                 // The node may take a moment to hear that it no longer leads.
                 sleep(LOOK_FOR_SHARDS_EVERY).await;
                 shard
@@ -134,6 +153,10 @@ async fn ship_to(node: &Handle, run: u32, plan: &BackupPlan, other: Option<usize
             () = sleep(LOOK_FOR_SHARDS_EVERY) => {}
         }
     }
+}
+
+fn view_of(node: &Handle, shard: ShardId) -> ShardView {
+    node.with_node(|core| core.shards().storage().shard_view(shard))
 }
 
 pub(super) async fn connect(

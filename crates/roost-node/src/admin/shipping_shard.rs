@@ -1,6 +1,6 @@
 //! When one led shard's log is shipped, and when it takes a base. The two go on side by side.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,7 +11,7 @@ use roost_core::owner::backup::{has_received_any, is_confined_away_from, stamp_o
 use roost_core::runner::SharedRunner;
 use roost_core::shard::Leader;
 use tokio::sync::{Mutex, Notify, Semaphore};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::backup_progress as progress;
 use crate::config::{BackupChange, BackupPlan, ConfigChange};
@@ -76,17 +76,30 @@ impl<'a> Destination<'a> {
         }
     }
 
-    /// Makes sure that the store is still the backup's and has the node's charter. Returns its number.
+    /// Makes sure that the store is still the backup's, and has the charter that the node has as this
+    /// begins. Returns its number.
     async fn prepare(&self) -> Result<u64> {
-        self.archive.check().await?;
-        let mut kept = self.charter.lock().await;
         let config = self.node.folder().config();
-        let number = config.change_count() as u64;
+        self.archive.check().await?;
+        let (number, mut kept) = (config.charter_number(), self.charter.lock().await);
         if kept.is_none_or(|(last, seen)| last != number || seen.elapsed() > REVIEW_EVERY) {
             self.archive.keep_charter(&config.charter()).await?;
             *kept = Some((number, Instant::now()));
         }
         Ok(number)
+    }
+
+    /// A store lacks the charters that came and went while it was away. If it has none to make this one
+    /// from, the present one must do.
+    async fn keep_earlier_charter(&self, number: u64) -> Result<u64> {
+        let stored = self.archive.charter_up_to(number).await?;
+        if stored.as_ref().is_some_and(|it| it.number == number) {
+            return Ok(number);
+        }
+        match stored.and_then(|it| self.node.folder().config().earlier_charter(number, &it)) {
+            Some(charter) => self.archive.keep_charter(&charter).await.map(|()| charter.number),
+            None => self.prepare().await,
+        }
     }
 
     /// Takes a step in all the plan's stores as one. A shard may have sent to any of them before.
@@ -125,18 +138,39 @@ pub fn runner_of(node: &Handle, shard: ShardId) -> Option<SharedRunner> {
 pub async fn ship_while_leading(to: &Destination<'_>, shard: ShardId) {
     let Some(runner) = runner_of(to.node, shard) else { return };
     let (shipped, chain, is_restorable, was_reviewed, wants_review) = Default::default();
-    let led =
-        LedShard { to, shard, runner, shipped, chain, is_restorable, was_reviewed, wants_review };
+    let noted = RefCell::new(Noted {
+        shipper: Shipper::new(shard, to.run, to.plan.sites(), to.other),
+        at: Instant::now(),
+    });
+    let led = LedShard {
+        to,
+        shard,
+        runner,
+        noted,
+        shipped,
+        chain,
+        is_restorable,
+        was_reviewed,
+        wants_review,
+    };
     tokio::select! {
         _ = led.ship_log() => {}
+        () = led.keep_noting() => {}
         () = led.keep_up() => {}
     }
+}
+
+/// The last note that the shard was given.
+struct Noted {
+    shipper: Shipper,
+    at: Instant,
 }
 
 struct LedShard<'a> {
     to: &'a Destination<'a>,
     shard: ShardId,
     runner: SharedRunner,
+    noted: RefCell<Noted>,
     shipped: Cell<Option<Stamp>>,
     /// Counts the times that the log has begun again, each of which outdates a review.
     chain: Cell<u64>,
@@ -153,13 +187,13 @@ impl LedShard<'_> {
 
     /// Ends once the node no longer leads the shard.
     async fn ship_log(&self) -> Option<()> {
-        let mut shipper =
-            Shipper::new(self.shard, self.to.run, self.to.plan.sites(), self.to.other);
+        let mut shipper = self.noted.borrow().shipper.clone();
         loop {
             // Shards that began together drift apart.
             let due = Instant::now() + SHIP_EVERY.mul_f64(1.0 - fastrand::f64() / 4.0);
             let before = self.with_log(|log| log.committed())?;
-            self.to.node.input(Input::Backup(self.shard, shipper.order()));
+            self.noted.borrow_mut().shipper = shipper.clone();
+            self.note();
             for _ in 0..COMMIT_POLLS {
                 sleep(COMMIT_POLL).await;
                 if self.bytes_after(before)? > 0 {
@@ -179,6 +213,27 @@ impl LedShard<'_> {
         }
     }
 
+    fn note(&self) {
+        let (node, mut noted) = (self.to.node, self.noted.borrow_mut());
+        noted.at = Instant::now();
+        let order = noted.shipper.order(node.folder().config().charter_number());
+        node.input(Input::Backup(self.shard, order));
+    }
+
+    /// Notes tell which charter each entry was made under, so they go on while a shipment is held up.
+    async fn keep_noting(&self) {
+        let mut configs = self.to.node.folder().configs();
+        // Later than the next shipment's own note, unless that is held up.
+        let due = || self.noted.borrow().at + SHIP_EVERY + MEASURE_EVERY;
+        loop {
+            let changes = configs.borrow_and_update().change_count();
+            let change = configs.wait_for(|config| config.change_count() != changes);
+            if timeout_at(due(), change).await.is_ok() || due() <= Instant::now() {
+                self.note();
+            }
+        }
+    }
+
     fn bytes_after(&self, index: LogIndex) -> Option<u64> {
         self.with_log(|log| log.committed_bytes_after(index))
     }
@@ -186,7 +241,8 @@ impl LedShard<'_> {
     async fn ship_once(&self, shipper: &mut Shipper) -> Result<()> {
         let tail = self.with_log(|log| shipper.take(log)).context(DEPOSED)?;
         let charter = self.to.prepare().await?;
-        let shipment = shipper.ship(&self.to.archive, &tail, charter).await?;
+        let keep_earlier = async |number| self.to.keep_earlier_charter(number).await;
+        let shipment = shipper.ship(&self.to.archive, &tail, charter, keep_earlier).await?;
         if matches!(shipment, Shipment::Began { .. } | Shipment::Confined) {
             self.chain.update(|count| count + 1);
             self.is_restorable.set(false);

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{ClusterConfig, ConfigChange};
 
+const CHARTERS_PER_RUN: u64 = 1_000_000_000;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BackupPlan {
     pub store: Address,
@@ -104,9 +106,26 @@ impl ClusterConfig {
         (app.map_or_else(|| self.shapes_in_use(), |app| app.shapes.clone()), app.is_some())
     }
 
+    /// A cluster whose folders are put back makes other changes under the counts that it has lost. It also
+    /// begins a new run, which keeps the two histories' charters apart.
+    pub fn charter_number(&self) -> u64 {
+        let run = if self.map.wire_7_in_force() { self.backup().number } else { 0 };
+        u64::from(run) * CHARTERS_PER_RUN + self.change_count() as u64
+    }
+
+    /// This configuration's earlier charter of that number, made from a still earlier one. `None` if that
+    /// is of another history.
+    pub fn earlier_charter(&self, number: u64, from: &Charter) -> Option<Charter> {
+        let mut earlier: Self = serde_json::from_slice(&from.json).ok()?;
+        let changes = self.changes_after(0).get(..(number % CHARTERS_PER_RUN) as usize)?;
+        let news = changes.strip_prefix(earlier.changes_after(0))?.to_vec();
+        earlier.extend(earlier.change_count(), news).ok()?;
+        Some(earlier.charter())
+    }
+
     pub fn charter(&self) -> Charter {
         Charter {
-            number: self.change_count() as u64,
+            number: self.charter_number(),
             shards: self.map.shard_ids().filter(|&shard| self.is_in_use(shard)).collect(),
             json: serde_json::to_vec(self).expect("its keys are strings or numbers").into(),
         }

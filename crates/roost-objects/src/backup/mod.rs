@@ -42,8 +42,8 @@ pub use self::replace::{Inventory, MalformedRow, STAGING_LIFETIME, is_timer};
 pub(crate) use self::replace::{discard_staged_rows, move_staged_rows, replace};
 pub use self::sighting::{Departure, Sighting, spaces_about};
 pub use self::stamps::{
-    CommittedTail, ShippingOrder, committed_stamp, confines_away_from, is_confined_away_from,
-    stamp_of_entry, stamp_of_view,
+    CommittedTail, ShippingOrder, charter_noted_in, committed_stamp, confines_away_from,
+    is_confined_away_from, shipped_by_view, stamp_of_entry, stamp_of_view,
 };
 pub(crate) use self::stamps::{inherit_stamp, stamp_open_entry};
 use crate::dedup::version_of_exported_key;

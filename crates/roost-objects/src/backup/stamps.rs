@@ -17,23 +17,36 @@ use roost_types::wire::raft::{LogEntry, Payload};
 use crate::rows::{CONFINEMENTS, LogPoint, RowsExt, SHIPPING, STAMP, Shipping, StoreSites, decode};
 use crate::txn::Txn;
 
+/// In the space `SHIPPING`.
+const CHARTER_ROW: &[u8] = b"c";
+
 #[derive(Clone, Debug)]
 pub enum ShippingOrder {
     /// It also makes an entry, whose stamp shows that an idle shard has had no other.
-    Note(Shipping, Arc<StoreSites>),
+    Note {
+        shipping: Shipping,
+        stores: Arc<StoreSites>,
+        /// The number of the leader's charter.
+        charter: u64,
+    },
     /// Ends every run before this one.
     Stop { run: u32 },
 }
 
 pub(super) fn on_shipping_order(txn: &mut Txn<'_>, order: ShippingOrder) {
     match order {
-        ShippingOrder::Note(shipping, stores) if shipping.run >= txn.outputs.stamp().run => {
+        ShippingOrder::Note { shipping, stores, charter }
+            if shipping.run >= txn.outputs.stamp().run =>
+        {
             txn.outputs.raise_stamp(EntryStamp { run: shipping.run, micros: 1 });
             // A new leader's first order knows nothing of what the last one shipped.
             let shipped = shipping.shipped.max(shipped_in(&txn.space(&SHIPPING), shipping.run));
             txn.put(&SHIPPING, Bytes::new(), &Shipping { shipped, ..shipping });
             if StoreSites::in_space(&txn.space(&SHIPPING)).as_ref() != Some(&stores) {
                 txn.put(&SHIPPING, StoreSites::ROW.into(), &*stores);
+            }
+            if txn.cx.map.wire_7_in_force() {
+                txn.put(&SHIPPING, CHARTER_ROW.into(), &charter);
             }
             if let Some(shipped) = shipped {
                 txn.put(&KEPT_LOG, Bytes::new(), &shipped.index);
@@ -45,10 +58,11 @@ pub(super) fn on_shipping_order(txn: &mut Txn<'_>, order: ShippingOrder) {
             txn.put(&STAMP, Bytes::new(), &end);
             txn.remove(&SHIPPING, Bytes::new());
             txn.remove(&SHIPPING, StoreSites::ROW.into());
+            txn.remove(&SHIPPING, CHARTER_ROW.into());
             txn.remove(&KEPT_LOG, Bytes::new());
             txn.keep_log_for_backup(None);
         }
-        ShippingOrder::Note(..) | ShippingOrder::Stop { .. } => {}
+        ShippingOrder::Note { .. } | ShippingOrder::Stop { .. } => {}
     }
 }
 
@@ -88,6 +102,17 @@ pub fn stamp_of_view(view: &ShardView) -> EntryStamp {
 pub fn stamp_of_entry(writes: &WriteSet) -> Option<EntryStamp> {
     let (_, edits) = writes.spaces().find(|(space, _)| **space == *STAMP.0)?;
     edits.rows().find_map(|(_, value)| value.map(decode))
+}
+
+/// The number of the charter that the leader had, if the entry has a note.
+pub fn charter_noted_in(writes: &WriteSet) -> Option<u64> {
+    let (_, edits) = writes.spaces().find(|(space, _)| **space == *SHIPPING.0)?;
+    edits.rows().find(|(row, _)| *row == CHARTER_ROW)?.1.map(decode)
+}
+
+/// The last entry of the run that any leader has noted as shipped.
+pub fn shipped_by_view(view: &ShardView, run: u32) -> Option<LogPoint> {
+    shipped_in(&view.space(&SHIPPING), run)
 }
 
 /// Whether the entry brings in an object whose rows may not go to a store in `site`.

@@ -36,6 +36,7 @@ pub use self::handoff::PastMove;
 use self::handoff::RecentMisses;
 pub use self::newborns::NewbornStep;
 use self::newborns::Newborns;
+pub use self::place::shard_in;
 use self::precopy::Transfer;
 pub use self::times::site_on_time;
 use crate::channel::Channels;

@@ -40,6 +40,14 @@ impl StoreSites {
         self.others.iter().position(|sites| sites.contains(&site))
     }
 
+    /// As [`Self::other_for`] its site. A shard whose site was removed may belong to one outside its
+    /// objects' `confinements`, and then sends where a site within them all does.
+    pub fn other_for_shard(&self, site: SiteId, confinements: &[Vec<SiteId>]) -> Option<usize> {
+        let is_allowed = |site: &&SiteId| confinements.iter().all(|it| it.contains(site));
+        let mut sites = [&site].into_iter().chain(confinements.iter().flatten());
+        self.other_for(*sites.find(is_allowed).unwrap_or(&site))
+    }
+
     pub fn site_of(&self, other: Option<usize>) -> Option<SiteId> {
         other.map_or(self.main, |other| self.others[other].first().copied())
     }
@@ -54,5 +62,18 @@ impl StoreSites {
     pub(crate) fn in_space(shipping: &SpaceView) -> Option<Self> {
         let Shipping { site, .. } = shipping.read(b"")?;
         Some(shipping.read(Self::ROW).unwrap_or(Self { main: site, others: Vec::new() }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shard_that_passes_to_a_site_outside_its_confinements_keeps_a_store_within_them() {
+        let london = Vec::from_iter((5..11).map(SiteId));
+        let stores = StoreSites { main: Some(SiteId(0)), others: vec![london.clone()] };
+        assert_eq!(stores.other_for_shard(SiteId(11), &[]), None);
+        assert_eq!(stores.other_for_shard(SiteId(11), &[london]), Some(0));
     }
 }

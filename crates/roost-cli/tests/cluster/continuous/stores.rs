@@ -110,3 +110,16 @@ async fn a_store_that_was_replaced_still_leads_to_the_latest_state() {
     let export = cluster.roost(&["export", "-", "--from", &old, "--at", "latest"]).await.ok();
     assert!(export.contains("newest@lon1"));
 }
+
+#[tokio::test]
+async fn a_dropped_store_is_passed_over_in_silence_only_once_it_has_been_removed() {
+    let (cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let [main, dropped] = ["main", "dropped"].map(|it| disk.path().join(it).display().to_string());
+    cluster.roost(&["backup", "start", &main, "--also", &format!("nyc5={dropped}")]).await.ok();
+    cluster.roost(&["backup", "start", &main, "--alone"]).await.ok();
+    let remarks = async || cluster.roost(&["backup", "status"]).await.remarks();
+    fs::write(format!("{dropped}/roost-backup.json"), "damaged").unwrap();
+    assert!(remarks().await.contains(&format!("cannot read {dropped}")));
+    fs::rename(&dropped, disk.path().join("removed")).unwrap();
+    assert!(!remarks().await.contains(&dropped));
+}

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde_json::json;
 
@@ -36,8 +36,6 @@ async fn writes_go_on_while_the_store_is_away_and_are_shipped_when_it_is_back() 
     })
     .await;
 
-    // A file that was on its way may have made the folder again.
-    _ = fs::remove_dir_all(&mounted);
     fs::rename(disk.path().join("away"), &mounted).unwrap();
     until_backed_up(&cluster, &moment().await).await;
     let data = cluster.roost(&["get", "register", "r", "--at", &meanwhile]).await.json();
@@ -188,4 +186,81 @@ async fn a_cluster_whose_disks_are_all_put_back_keeps_its_two_histories_apart() 
     until_a_second_run(&cluster).await;
     assert_eq!(value_at(&cluster, &abandoned).await, "abandoned");
     assert_eq!(value_at(&cluster, "0s-ago").await, "copied");
+}
+
+/// Whether the configuration that the backup gives for the time has the tenant.
+async fn has_tenant(cluster: &Cluster, store: &str, time: &str, tenant: &str) -> bool {
+    let line = ["export", "-", "--from", store, "--at", time, "--tenant", tenant];
+    let failure = cluster.roost(&line).await.failure();
+    failure.inspect(|why| assert!(why.contains("no tenant named"), "{why}")).is_none()
+}
+
+async fn lag(cluster: &Cluster) -> f64 {
+    let mut most = 0.0;
+    for node in NYC {
+        most = cluster.metric(node, "roost_backup_lag_seconds").await.max(most);
+    }
+    most
+}
+
+#[tokio::test]
+async fn a_time_within_an_outage_has_its_own_configuration_and_a_restart_hides_no_lag() {
+    let (mut cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let [store, away] = ["store", "away"].map(|it| disk.path().join(it).display().to_string());
+    cluster.roost(&["backup", "start", &store]).await.ok();
+    fs::rename(&store, &away).unwrap();
+    cluster.roost(&["tenant", "set", "early"]).await.ok();
+    let (meanwhile, since) = (moment().await, Instant::now());
+    // The manual says to go back this far.
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    cluster.roost(&["tenant", "set", "late"]).await.ok();
+    cluster.kill(&NYC).await;
+    cluster.start(&NYC);
+    until("the lag is as long as the outage", async || {
+        let outage = since.elapsed().as_secs_f64();
+        cluster.until_healthy(&NYC).await;
+        (lag(&cluster).await >= outage - 1.0).then_some(())
+    })
+    .await;
+
+    fs::rename(&away, &store).unwrap();
+    until_backed_up(&cluster, &moment().await).await;
+    assert!(has_tenant(&cluster, &store, &meanwhile, "early").await);
+    assert!(!has_tenant(&cluster, &store, &meanwhile, "late").await);
+    assert!(has_tenant(&cluster, &store, "latest", "late").await);
+}
+
+#[tokio::test]
+async fn a_cluster_whose_whole_folders_are_put_back_keeps_its_two_configurations_apart() {
+    let (mut cluster, store) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let store = store.path().to_str().unwrap();
+    cluster.roost(&["backup", "start", store]).await.ok();
+    let folders =
+        NYC.map(|it| (cluster.dir().join(it), cluster.dir().join(format!("copies/{it}"))));
+    cluster.kill(&NYC).await;
+    fs::create_dir(cluster.dir().join("copies")).unwrap();
+    folders.iter().for_each(|(folder, copy)| copy_folder(folder, copy));
+    cluster.start(&NYC);
+    cluster.until_healthy(&NYC).await;
+    for tenant in ["lost", "lost-2", "lost-3", "lost-4"] {
+        cluster.roost(&["tenant", "set", tenant]).await.ok();
+    }
+    let abandoned = moment().await;
+    until_backed_up(&cluster, &abandoned).await;
+
+    cluster.kill(&NYC).await;
+    for (folder, copy) in &folders {
+        fs::remove_dir_all(folder).unwrap();
+        copy_folder(copy, folder);
+    }
+    cluster.start(&NYC);
+    cluster.until_healthy(&NYC).await;
+    until_a_second_run(&cluster).await;
+    // With the new run, that makes as many changes as were lost.
+    for tenant in ["new", "new-2", "new-3"] {
+        cluster.roost(&["tenant", "set", tenant]).await.ok();
+    }
+    until_backed_up(&cluster, &moment().await).await;
+    assert!(has_tenant(&cluster, store, "latest", "new").await);
+    assert!(has_tenant(&cluster, store, &abandoned, "lost").await);
 }
