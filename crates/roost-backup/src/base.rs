@@ -11,7 +11,7 @@ use roost_core::wire::raft::RowKey;
 use crate::archive::Archive;
 use crate::key::random;
 use crate::names::BaseName;
-use crate::shipper::FILE_BYTES;
+use crate::store::FILE_BYTES;
 
 /// What is read between two pauses: about a millisecond's work.
 const PAGE_BYTES: usize = 64 << 10;

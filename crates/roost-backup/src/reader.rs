@@ -16,7 +16,8 @@ use crate::erasures::Erasure;
 use crate::listing::chain;
 use crate::moment::{Moment, RunMoment};
 use crate::names::{BaseName, CHARTERS, CharterName, LogName, SHARDS};
-use crate::shipper::{FILE_BYTES, LogFile};
+use crate::shipper::LogFile;
+use crate::store::FILE_BYTES;
 use crate::{REQUESTS_AT_ONCE, Stamp};
 
 /// Each may take some megabytes, and several shards are read at once.

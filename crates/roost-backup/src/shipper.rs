@@ -18,9 +18,7 @@ use crate::archive::Archive;
 use crate::backlog::charters_of;
 use crate::moment::Moment;
 use crate::names::LogName;
-
-/// A file ends with the entry or page that reaches this, before compression.
-pub const FILE_BYTES: usize = 4 << 20;
+use crate::store::FILE_BYTES;
 
 /// Each entry with the microseconds of its stamp.
 pub(crate) type LogFile = Vec<(u64, WriteSet)>;

@@ -164,7 +164,9 @@ mod tests {
                 begin_reply(&mut connection, BYTES).await;
                 for _ in 0..sent {
                     let_pass(1).await;
-                    _ = connection.write_all(b"x").await;
+                    if connection.write_all(b"x").await.is_err() {
+                        break;
+                    }
                 }
             }
         });

@@ -20,6 +20,9 @@ use self::traffic::Traffic;
 use crate::moment::Moment;
 use crate::names::IDENTITY;
 
+/// A file ends with the entry or page that reaches this, before compression.
+pub const FILE_BYTES: usize = 4 << 20;
+
 /// Several can be taken as one. That has the files of all, and each write goes to all.
 #[derive(Clone)]
 pub struct Store(Vec<Place>);

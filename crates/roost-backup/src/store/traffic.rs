@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use crate::shipper::FILE_BYTES;
+use super::FILE_BYTES;
 
 pub(super) const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use roost_backup::Moment;
+use roost_backup::{Access, Address, Archive, FILE_BYTES, Key, Moment, Shipper, Store};
 use roost_core::bugs::Bug;
 use roost_core::owner::DATA_PREFIX;
+use roost_core::owner::backup::StoreSites;
 use roost_core::request::Operation;
 use roost_sdk::runtime::Call;
 use roost_sim::{
@@ -169,4 +170,34 @@ fn a_shard_whose_files_are_all_gone_is_not_taken_for_an_empty_one() {
         assert!(refusal.contains(&format!("shards/{shard}/")), "{refusal}");
         assert_eq!(backup.windows(), []);
     }
+}
+
+#[test]
+fn no_log_file_arrives_ahead_of_one_that_the_store_refuses() {
+    let (mut sim, mut backup, _) = backed_up_cluster();
+    ship_for(&mut sim, &mut backup, secs(2));
+    (0..FILE_BYTES / 40_000).for_each(|_| put(&mut sim, format!("{:?}", "x".repeat(50_000))));
+    let core = sim.core(sim.owner(&object_key("register", "r")).unwrap()).unwrap();
+    let tails = sim.map().shard_ids().filter_map(|shard| {
+        let mut shipper = Shipper::new(shard, 1, StoreSites::default(), None);
+        let runner = core.owners().runner_of(core.shards(), shard)?;
+        let tail = runner.lock().with_log(shard, |log| shipper.take(log))?;
+        Some((shipper, tail))
+    });
+    let (shipper, tail) = tails.max_by_key(|(_, it)| it.writes().map(Iterator::count)).unwrap();
+
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(&Address::Folder(folder.path().into()), &Access::default()).unwrap();
+    tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap().block_on(async {
+        let archive = Archive::claim(store.clone(), Key::generate().unwrap(), "sim").await.unwrap();
+        let ship = async || shipper.clone().ship(&archive, &tail, 0, async |it| Ok(it)).await;
+        ship().await.unwrap();
+        let files = store.all_under("shards").await.unwrap();
+        assert!(files.len() > 1);
+        store.delete(files.clone()).await.unwrap();
+        // A folder of the first file's name keeps just that one out.
+        std::fs::create_dir_all(folder.path().join(&files[0])).unwrap();
+        ship().await.unwrap_err();
+        assert_eq!(store.all_under("shards").await.unwrap(), [""; 0]);
+    });
 }

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::{Duration, Instant};
 
+use roost_node::config::{CONFIG_FILE, ClusterConfig};
 use serde_json::json;
 
 use super::{moment, until_backed_up};
@@ -242,13 +243,14 @@ async fn a_cluster_whose_whole_folders_are_put_back_keeps_its_two_configurations
     folders.iter().for_each(|(folder, copy)| copy_folder(folder, copy));
     cluster.start(&NYC);
     cluster.until_healthy(&NYC).await;
-    for tenant in ["lost", "lost-2", "lost-3", "lost-4"] {
-        cluster.roost(&["tenant", "set", tenant]).await.ok();
-    }
+    cluster.roost(&["tenant", "set", "lost"]).await.ok();
+    cluster.roost(&["tenant", "set", "lost-too"]).await.ok();
     let abandoned = moment().await;
     until_backed_up(&cluster, &abandoned).await;
 
     cluster.kill(&NYC).await;
+    let changes = || ClusterConfig::load(&folders[0].0.join(CONFIG_FILE)).unwrap().change_count();
+    let lost_changes = changes();
     for (folder, copy) in &folders {
         fs::remove_dir_all(folder).unwrap();
         copy_folder(copy, folder);
@@ -256,11 +258,12 @@ async fn a_cluster_whose_whole_folders_are_put_back_keeps_its_two_configurations
     cluster.start(&NYC);
     cluster.until_healthy(&NYC).await;
     until_a_second_run(&cluster).await;
-    // With the new run, that makes as many changes as were lost.
-    for tenant in ["new", "new-2", "new-3"] {
-        cluster.roost(&["tenant", "set", tenant]).await.ok();
+    while changes() < lost_changes {
+        let (before, quota) = (changes(), (1000 + changes()).to_string());
+        cluster.roost(&["tenant", "set", "default", "--requests-per-second", &quota]).await.ok();
+        until("the node has saved that", async || (changes() > before).then_some(())).await;
     }
     until_backed_up(&cluster, &moment().await).await;
-    assert!(has_tenant(&cluster, store, "latest", "new").await);
+    assert!(!has_tenant(&cluster, store, "latest", "lost").await);
     assert!(has_tenant(&cluster, store, &abandoned, "lost").await);
 }

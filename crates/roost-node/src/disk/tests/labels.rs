@@ -174,3 +174,12 @@ fn a_flipped_count_of_a_tables_sections_is_found_before_memory_is_asked_for() {
     fs::write(&table, bytes).unwrap();
     assert!(reason_set_aside(folder.path()).contains("a bad list of sections"));
 }
+
+#[test]
+fn a_folder_whose_data_cannot_be_examined_is_not_taken_for_an_empty_one() {
+    let folder = tempdir().unwrap();
+    // Every look at a link to itself fails, as one does on a bad disk.
+    std::os::unix::fs::symlink("store", folder.path().join("store")).unwrap();
+    disk::found(folder.path(), &claim(), Bytes::new()).unwrap_err();
+    assert!(!folder.path().join("log").exists());
+}
