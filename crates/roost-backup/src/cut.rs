@@ -7,8 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use roost_core::ids::{ShardId, Version};
-use roost_core::owner::backup::{ChannelBalance, Export, Exported, Filter, spaces_between_objects};
+use roost_core::ids::{ObjectKey, ShardId, Version};
+use roost_core::owner::backup::{
+    ChannelBalance, Doubt, Export, Exported, Filter, spaces_between_objects,
+};
 use roost_core::storage::{RebuiltShard, ShardView};
 
 use crate::Stamp;
@@ -29,16 +31,28 @@ pub struct Cut<'a> {
 
 impl<'a> Cut<'a> {
     pub async fn at(reader: &'a Reader, at: Moment, filter: Filter) -> Result<Self> {
+        Self::without(reader, BTreeSet::new(), at, filter).await
+    }
+
+    /// One cut of all other shards, as a partial export of a live cluster is.
+    pub async fn without(
+        reader: &'a Reader,
+        missing: BTreeSet<ShardId>,
+        at: Moment,
+        filter: Filter,
+    ) -> Result<Self> {
         let stamp = reader.stamp(at).await?;
-        let charter = reader.plan_all(stamp).await?;
+        let charter = reader.plan_all_but(&missing, stamp).await?;
         let spaces = Spaces::These(spaces_between_objects().into());
         let load = async |&shard| anyhow::Ok((shard, reader.load(shard, stamp, &spaces).await?.0));
         let loads = stream::iter(&charter.shards).map(load).buffer_unordered(SHARDS_AT_ONCE);
         let mut views: BTreeMap<_, _> = loads.try_collect().await?;
-        for shard in reader.check_balance(&views)?.receivers() {
-            views.entry(shard).or_insert_with(|| empty(shard));
+        for shard in reader.check_balance(&views, &missing)?.receivers() {
+            if !missing.contains(&shard) {
+                views.entry(shard).or_insert_with(|| empty(shard));
+            }
         }
-        let mut export = Export::new(views.keys().copied(), filter);
+        let mut export = Export::new(views.keys().copied(), filter).without(missing);
         for _round_before_the_objects in 0..2 {
             for (&shard, view) in &views {
                 while let Some(query) = export.query(shard) {
@@ -54,32 +68,46 @@ impl<'a> Cut<'a> {
         self.export.version_floor()
     }
 
-    /// The pages of an object follow each other. Returns how many objects were left out as erased.
-    pub async fn read(self, mut take: impl AsyncFnMut(Exported) -> Result<()>) -> Result<u64> {
+    pub fn copied_to_missing(&self) -> impl Iterator<Item = &ObjectKey> {
+        self.export.copied_to_missing().filter(|it| self.reader.erasure(it).is_none())
+    }
+
+    /// The pages of an object follow each other. Returns how many objects were left out as erased, and
+    /// where missing shards leave the cut in doubt.
+    pub async fn read(
+        self,
+        mut take: impl AsyncFnMut(Exported) -> Result<()>,
+    ) -> Result<(u64, BTreeSet<Doubt>)> {
         let Self { reader, stamp, charter, shards, mut export } = self;
         let load = async |shard| match charter.shards.contains(&shard) {
             true => anyhow::Ok((shard, reader.load(shard, stamp, &Spaces::Objects).await?.0)),
             false => Ok((shard, empty(shard))),
         };
         let (mut views, mut erased) = (stream::iter(shards).map(load).buffered(SHARDS_AT_ONCE), 0);
-        while let Some((shard, view)) = views.try_next().await? {
-            let mut has_begun = false;
-            while let Some(query) = export.query(shard) {
-                for exported in export.on_answer(shard, query.answer(&view))? {
-                    let Some(erasure) = reader.erasure(&exported.object) else {
-                        take(exported).await?;
-                        continue;
-                    };
-                    if stamp <= erasure.through {
-                        erased += u64::from(exported.page.first);
-                    } else if let Some(page) = erasure.clean(exported.page, &mut has_begun) {
-                        take(Exported { page, ..exported }).await?;
-                    }
+        let mut has_begun = false;
+        let mut take_unerased = async |pages: Vec<Exported>| {
+            for exported in pages {
+                let Some(erasure) = reader.erasure(&exported.object) else {
+                    take(exported).await?;
+                    continue;
+                };
+                if stamp <= erasure.through {
+                    erased += u64::from(exported.page.first);
+                } else if let Some(page) = erasure.clean(exported.page, &mut has_begun) {
+                    take(Exported { page, ..exported }).await?;
                 }
+            }
+            anyhow::Ok(())
+        };
+        while let Some((shard, view)) = views.try_next().await? {
+            while let Some(query) = export.query(shard) {
+                take_unerased(export.on_answer(shard, query.answer(&view))?).await?;
             }
         }
         assert!(!export.next_round(), "the objects come last");
-        Ok(erased)
+        let (stranded, doubts) = export.remainder()?;
+        take_unerased(stranded).await?;
+        Ok((erased, doubts))
     }
 }
 
@@ -93,10 +121,14 @@ impl Reader {
     pub(crate) fn check_balance(
         &self,
         views: &BTreeMap<ShardId, ShardView>,
+        missing: &BTreeSet<ShardId>,
     ) -> Result<ChannelBalance> {
         let mut balance = ChannelBalance::default();
         views.iter().for_each(|(&shard, view)| balance.add(shard, view));
         for pair in balance.mismatches() {
+            if pair.iter().any(|shard| missing.contains(shard)) {
+                continue;
+            }
             if let Some(&absent) = pair.iter().find(|shard| !views.contains_key(shard)) {
                 bail!(Unrestorable::NoBase(absent));
             }

@@ -3,7 +3,7 @@
 //! It follows the directory as a request would. That is only a guide: the search ends where the object
 //! is, or where its registrar says that there is none. If it finds neither, it reads every shard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -79,7 +79,7 @@ impl<'a> Search<'a> {
         loop {
             let Some(shard) = leads.pop() else {
                 if std::mem::replace(&mut has_all, true) {
-                    return self.reader.check_balance(&self.views).map(|_| None);
+                    return self.reader.check_balance(&self.views, &BTreeSet::new()).map(|_| None);
                 }
                 self.load_all().await?;
                 leads.extend(self.views.keys());

@@ -231,8 +231,32 @@ impl Reader {
 
     /// The charter of the whole cut, with every shard that has a part in it. Any other was empty then.
     pub(crate) async fn plan_all(&self, at: Stamp) -> Result<Charter> {
+        self.plan_all_but(&BTreeSet::new(), at).await
+    }
+
+    /// The shards whose logs end before `at`, and when each does.
+    pub async fn ended_before(&self, at: Moment) -> Result<BTreeMap<ShardId, Moment>> {
+        let (at, mut ended) = (self.stamp(at).await?, BTreeMap::new());
+        let plans = stream::iter(self.shards().await?).map(|shard| self.plan(shard, at));
+        let mut plans = plans.buffered(REQUESTS_AT_ONCE);
+        while let Some(plan) = plans.next().await {
+            if let Err(error) = plan
+                && let Unrestorable::Ends(shard, end) = error.downcast()?
+            {
+                ended.insert(shard, end);
+            }
+        }
+        Ok(ended)
+    }
+
+    pub(crate) async fn plan_all_but(
+        &self,
+        missing: &BTreeSet<ShardId>,
+        at: Stamp,
+    ) -> Result<Charter> {
         let plan = async |shard| (shard, self.plan(shard, at).await.map(|plan| plan.charter()));
-        let mut plans = stream::iter(self.shards().await?).map(plan).buffered(REQUESTS_AT_ONCE);
+        let mut plans =
+            stream::iter(&self.shards().await? - missing).map(plan).buffered(REQUESTS_AT_ONCE);
         let (mut planned, mut unplanned) = (BTreeMap::new(), BTreeMap::new());
         while let Some((shard, plan)) = plans.next().await {
             match plan {
@@ -244,7 +268,9 @@ impl Reader {
             bail!(unplanned.into_values().next().unwrap_or(Unrestorable::TooEarly));
         };
         let mut charter = self.charter(number).await?;
-        for &shard in charter.shards.iter().filter(|shard| !planned.contains_key(shard)) {
+        for &shard in
+            charter.shards.difference(missing).filter(|shard| !planned.contains_key(shard))
+        {
             match unplanned.remove(&shard).unwrap_or(Unrestorable::NoBase(shard)) {
                 Unrestorable::NoBase(_) if self.joined_after(shard, at).await? => {}
                 why => bail!(why),

@@ -40,11 +40,11 @@ pub struct Args {
     /// Write only the data, as readable JSON with a row on each line. It cannot be imported
     #[arg(long)]
     plain: bool,
-    /// If some shards do not serve, export the others, name those, and mark the file as partial
+    /// If some shards do not serve, or their backups end early, export the others, name those, and mark the file as partial
     #[arg(long)]
     partial: bool,
     /// Read this continuous backup, and no cluster: `s3://BUCKET/PREFIX` or a folder
-    #[arg(long, value_name = "STORE", requires = "at", conflicts_with = "partial")]
+    #[arg(long, value_name = "STORE", requires = "at")]
     from: Option<Address>,
     /// As of this time in it: such as 2027-01-05T09:30:00Z, 10m-ago or latest
     #[arg(long, value_name = "TIME", requires = "from")]
@@ -62,7 +62,9 @@ pub async fn run(
         let (reader, at) = when.resolve(reader, own_time()?).await?;
         mention_repeats(&reader, at, at).await?;
         wait_if_recent(&reader, at, own_time()?).await?;
-        let write = async |sink| match export_past::write((&reader, at), filter, sink).await {
+        let extent = export_past::Extent::find(&reader, (when, at), partial).await?;
+        let at = extent.at;
+        let write = async |sink| match export_past::write((&reader, extent), filter, sink).await {
             Err(error) => Err(reader.explain(at, error).await),
             written => written,
         };
@@ -119,7 +121,7 @@ const INTERRUPTED: &str = "interrupted; there is no export";
 
 async fn write(cut: &Cut, filter: Filter, progress: Progress, sink: Sink) -> Result<()> {
     let (only_class, missing) = (filter.class.clone(), &cut.shards.missing);
-    let partial = Partial { missing: missing.clone(), only_tenant: filter.tenant.clone() };
+    let only_tenant = filter.tenant.clone();
     let remote = &cut.shards.remote;
     let download = async |bundle: &Bundle| crate::apps::download(remote, bundle).await;
     let apps = super::apps::gather(&remote.config, &filter, !missing.is_empty(), download).await?;
@@ -129,6 +131,10 @@ async fn write(cut: &Cut, filter: Filter, progress: Progress, sink: Sink) -> Res
         export: RefCell::new(Export::new(cut.shards.ids(), filter).without(missing.shards.clone())),
     };
     reading.round(None).await?;
+    reading.export.borrow_mut().next_round();
+    reading.round(None).await?;
+    let moved_there = reading.export.borrow().copied_to_missing().map(Into::into).collect();
+    let partial = Partial { missing: missing.clone(), only_tenant, moved_there };
     let floor = reading.export.borrow().version_floor();
     let header = Header::of_cut(&cut.shards.remote.config, cut.epoch, cut.time, floor, only_class);
     let mut header = if missing.is_empty() { header } else { header.marked(partial) };
@@ -148,11 +154,15 @@ async fn write(cut: &Cut, filter: Filter, progress: Progress, sink: Sink) -> Res
         stall = output.stall() => return Err(stall),
     };
     progress.finish(&format!("Exported {objects} objects as of {began}"));
+    print_what_is_missing(missing, &doubts);
+    Ok(())
+}
+
+pub(super) fn print_what_is_missing(missing: &Outage, doubts: &BTreeSet<Doubt>) {
     if !missing.is_empty() {
         eprintln!("The export is PARTIAL: it lacks the objects of {missing}.");
     }
     doubts.iter().for_each(|doubt| eprintln!("Check: {}.", printable(&doubt.to_string())));
-    Ok(())
 }
 
 struct Reading<'a> {
@@ -177,7 +187,7 @@ impl Reading<'_> {
             let answer = answer.context("no member that keeps the cut is left; export again")?;
             let pages = self.export.borrow_mut().on_answer(shard, answer)?;
             for record in self.records(pages) {
-                object.pass(record, output.expect("the first round reads no object")).await?;
+                object.pass(record, output.expect("only the last round reads objects")).await?;
             }
         }
         Ok(())

@@ -1,25 +1,58 @@
 //! `roost export --from`: every object as it was at some time, from a continuous backup alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use roost_backup::{Cut, Moment, Reader};
 use roost_core::cluster::ClusterMap;
+use roost_core::ids::ShardId;
 use roost_core::owner::backup::{Epoch, Filter};
 use roost_node::admin::backup::Record;
 use roost_node::admin::releases::{file_in_rows, file_key};
 use roost_node::config::{Bundle, ClusterConfig};
 
 use super::continuous::get::data_in;
-use super::continuous::{check_class_names, config_of, print_warnings};
-use super::format::Header;
+use super::continuous::{USUAL_SPREAD, When, check_class_names, config_of, print_warnings};
+use super::format::{Header, Partial};
 use super::output::{OpenObject, Output, Sink};
 use super::progress::Progress;
 use crate::apps::Files;
+use crate::status::Outage;
 
-pub async fn write((reader, at): (&Reader, Moment), filter: Filter, sink: Sink) -> Result<()> {
+/// Which shards are exported, and as of when.
+pub struct Extent {
+    pub at: Moment,
+    missing: BTreeSet<ShardId>,
+    lacks_writes_until: Option<Moment>,
+}
+
+impl Extent {
+    /// `at` is what `when` means for all shards. The latest time of a partial export is that of the
+    /// shards which went on the longest.
+    pub async fn find(
+        reader: &Reader,
+        (when, mut at): (When, Moment),
+        may_be_partial: bool,
+    ) -> Result<Self> {
+        let newest = if when.is_latest() { reader.latest(at).await?.1 } else { at };
+        let lacks_writes_until = Some(newest).filter(|it| it.since(at) > USUAL_SPREAD);
+        if !may_be_partial {
+            return Ok(Self { at, missing: BTreeSet::new(), lacks_writes_until });
+        }
+        if lacks_writes_until.is_some() {
+            let ends = reader.ended_before(newest).await?.into_values();
+            at = ends.filter(|&it| newest.since(it) <= USUAL_SPREAD).fold(newest, Ord::min);
+        }
+        let in_use = reader.newest_charter().await?.shards;
+        let ended = reader.ended_before(at).await?.into_keys().filter(|it| in_use.contains(it));
+        Ok(Self { at, missing: ended.collect(), lacks_writes_until: None })
+    }
+}
+
+pub async fn write((reader, extent): (&Reader, Extent), filter: Filter, sink: Sink) -> Result<()> {
+    let Extent { at, missing, lacks_writes_until } = extent;
     let progress = Progress::new("Exported", None);
-    let cut = Cut::at(reader, at, filter.clone()).await?;
+    let cut = Cut::without(reader, missing.clone(), at, filter.clone()).await?;
     let config = config_of(&cut.charter)?;
     check_filter(&config, &filter)?;
     check_class_names(reader, at, &config, |tenant, class| filter.admits(tenant, class)).await?;
@@ -27,8 +60,15 @@ pub async fn write((reader, at): (&Reader, Moment), filter: Filter, sink: Sink) 
     // An import tells files apart by their cuts, and two runs may have the same time.
     let name = Epoch(at.0 ^ (u64::from(reader.name_of(at).run.unwrap_or(0)) << 32));
     let mut header = Header::of_cut(&config, name, at.timestamp(), floor, only_class);
+    header.lacks_writes_until = lacks_writes_until.map(|it| it.to_string());
+    let missing = Outage::of(missing, &config.map);
+    if !missing.is_empty() {
+        let moved_there = cut.copied_to_missing().map(Into::into).collect();
+        let only_tenant = filter.tenant.clone();
+        header = header.marked(Partial { missing: missing.clone(), only_tenant, moved_there });
+    }
     let release = async |bundle: &Bundle| release(reader, at, &config.map, bundle).await;
-    header.apps = super::apps::gather(&config, &filter, false, release).await?;
+    header.apps = super::apps::gather(&config, &filter, !missing.is_empty(), release).await?;
 
     let (output, written) = Output::begin(sink, header, progress);
     let read = async {
@@ -37,15 +77,16 @@ pub async fn write((reader, at): (&Reader, Moment), filter: Filter, sink: Sink) 
             Some(record) => object.pass(record, &output).await,
             None => Ok(()),
         };
-        let erased = cut.read(pass).await?;
+        let left_out = cut.read(pass).await?;
         output.end().await;
-        Ok(erased)
+        Ok(left_out)
     };
-    let (erased, (objects, progress)) = tokio::try_join!(read, written)?;
+    let ((erased, doubts), (objects, progress)) = tokio::try_join!(read, written)?;
     progress.finish(&format!("Exported {objects} objects as of {}", reader.name_of(at)));
     if erased > 0 {
         eprintln!("Left out {erased} that `roost backup erase` has erased.");
     }
+    super::export::print_what_is_missing(&missing, &doubts);
     print_warnings(reader);
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! The export file: a header line, a line for each record, and a last line with a count and a
 //! checksum. A file that was cut short or damaged is refused by its line.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read, Seek, Write};
 use std::time::{Duration, UNIX_EPOCH};
@@ -49,6 +50,9 @@ pub struct Header {
     all_classes: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub partial: Option<Partial>,
+    /// The latest time of a continuous backup was asked for, and some shards went on to this later one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lacks_writes_until: Option<String>,
 }
 
 /// What a file lacks that was exported while some shards did not serve.
@@ -56,6 +60,9 @@ pub struct Header {
 pub struct Partial {
     pub missing: Outage,
     pub only_tenant: Option<String>,
+    /// The objects whose rows had just gone to those shards.
+    #[serde(default)]
+    pub moved_there: BTreeSet<Name>,
 }
 
 impl Header {
@@ -79,6 +86,7 @@ impl Header {
             all_classes: only_class.is_none(),
             only_class,
             partial: None,
+            lacks_writes_until: None,
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use roost_client::Target;
-use roost_core::cluster::MEMBERS;
+use roost_core::cluster::{ClusterMap, MEMBERS};
 use roost_core::ids::ShardId;
 use serde::{Deserialize, Serialize};
 
@@ -49,16 +49,17 @@ impl Outage {
             if !may_serve_soon || began.elapsed() >= PATIENCE {
                 let some_serve = stopped.len() < survey.shards.len();
                 ensure!(some_serve, "no shard serves; `roost status` says why");
-                let map = &remote.config.map;
-                let shards = BTreeSet::from_iter(stopped.into_iter().map(|(&shard, _)| shard));
-                let sites = shards
-                    .iter()
-                    .filter(|&&it| !map.is_wide(it))
-                    .map(|&it| map.site(map.shard_site(it)).name.clone());
-                return Ok(Self { sites: sites.collect(), shards });
+                let shards = stopped.into_iter().map(|(&shard, _)| shard).collect();
+                return Ok(Self::of(shards, &remote.config.map));
             }
             tokio::time::sleep(PAUSE).await;
         }
+    }
+
+    pub fn of(shards: BTreeSet<ShardId>, map: &ClusterMap) -> Self {
+        let with_objects = shards.iter().filter(|&&it| map.has_shard(it) && !map.is_wide(it));
+        let sites = with_objects.map(|&it| map.site(map.shard_site(it)).name.clone());
+        Self { sites: sites.collect(), shards }
     }
 
     pub fn is_empty(&self) -> bool {

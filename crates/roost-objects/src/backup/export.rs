@@ -103,6 +103,13 @@ impl Export {
         self
     }
 
+    /// Once the second round is over, the objects whose rows had been copied to a missing shard and then
+    /// left. The export lacks each, unless it has come back.
+    pub fn copied_to_missing(&self) -> impl Iterator<Item = &ObjectKey> {
+        let departures = self.missing.stranded.values().map(|(_, handoff)| handoff);
+        departures.filter(|it| it.transfer.is_some()).map(|it| &it.object)
+    }
+
     /// After the last round, the objects that were last seen on their way to a missing shard. Their
     /// work is left out but for timers, since that shard may have done it.
     pub fn remainder(&mut self) -> Result<(Vec<Exported>, BTreeSet<Doubt>), PartlyImported> {

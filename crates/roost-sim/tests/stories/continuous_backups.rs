@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use roost_backup::{Access, Address, Archive, FILE_BYTES, Key, Moment, Shipper, Store};
+use roost_backup::{Access, Address, Archive, FILE_BYTES, Key, Moment, Shipper, Store, Upkeep};
 use roost_core::bugs::Bug;
+use roost_core::ids::ShardId;
 use roost_core::owner::DATA_PREFIX;
-use roost_core::owner::backup::StoreSites;
+use roost_core::owner::backup::{StoreSites, stamp_of_view};
 use roost_core::request::Operation;
 use roost_sdk::runtime::Call;
 use roost_sim::{
@@ -200,4 +201,18 @@ fn no_log_file_arrives_ahead_of_one_that_the_store_refuses() {
         ship().await.unwrap_err();
         assert_eq!(store.all_under("shards").await.unwrap(), [""; 0]);
     });
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_leader_replaces_a_damaged_base() {
+    let (mut sim, mut backup, _) = backed_up_cluster();
+    let (shard, core) = (ShardId(0), sim.core(sim.node("nyc1")).unwrap());
+    let shipped = stamp_of_view(&core.shards().storage().shard_view(shard));
+    backup.catch_up(&mut sim);
+    for part in at_once(backup.store.all_under("shards/0/parts")).unwrap() {
+        at_once(backup.store.put(&part, b"damaged".to_vec())).unwrap();
+    }
+    let upkeep = at_once(Upkeep::review(&backup.archive, shard, shipped, backup.keep)).unwrap();
+    assert!(upkeep.wants_base, "KNOWN BUG: it takes the base for whole");
 }

@@ -9,4 +9,4 @@ mod source;
 mod status;
 
 pub use self::past::{own_time, print_warnings, wait_if_recent};
-pub use self::source::{Keys, When, check_class_names, config_of, mention_repeats};
+pub use self::source::{Keys, USUAL_SPREAD, When, check_class_names, config_of, mention_repeats};

@@ -17,7 +17,7 @@ use crate::operator::Operator;
 use crate::remote::DEFAULT_DIR;
 
 /// Shards' logs end this far apart at most, unless one has stopped.
-const USUAL_SPREAD: Duration = Duration::from_secs(10);
+pub const USUAL_SPREAD: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Keys {
@@ -196,6 +196,10 @@ impl FromStr for When {
 
 impl When {
     pub const NOW: Self = Self { time: Time::Ago(Duration::ZERO), run: None };
+
+    pub fn is_latest(self) -> bool {
+        self.time == Time::Latest
+    }
 
     /// With the reader that takes the time as it is meant.
     pub async fn resolve(self, reader: Reader, now: Moment) -> Result<(Reader, Moment)> {

@@ -70,6 +70,10 @@ impl Filling {
         Ok(Self { header, file, choice, keeps_timers: timers == Some(Timers::Then) })
     }
 
+    pub fn time(&self) -> &str {
+        &self.header.began
+    }
+
     /// An import can be resumed only with the same two files.
     pub fn joint_id(&self, partial: FileId) -> FileId {
         FileId(partial.0 ^ self.header.cut_id().0.rotate_left(1))
@@ -95,7 +99,8 @@ impl Choice {
 
     /// One that was elsewhere is more likely to have been deleted there than to have moved.
     fn takes(&self, record: &Record) -> bool {
-        let sites = &self.partial.missing.sites;
-        record.site.as_ref().is_some_and(|site| sites.contains(site)) && self.lacks(&record.name)
+        let Partial { missing, moved_there, .. } = &self.partial;
+        let was_there = record.site.as_ref().is_some_and(|site| missing.sites.contains(site));
+        (was_there || moved_there.contains(&record.name)) && self.lacks(&record.name)
     }
 }

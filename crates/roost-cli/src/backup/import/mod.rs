@@ -7,6 +7,7 @@
 mod filling;
 mod forecast;
 mod fresh;
+mod losses;
 mod only;
 mod sending;
 mod whole;
@@ -45,6 +46,10 @@ pub struct Args {
     /// its objects are of one class
     #[arg(long, conflicts_with_all = ["only", "timers"])]
     all_classes: bool,
+    /// Import a file that lacks acknowledged writes: a partial one, or a backup's latest cut if some shards
+    /// went on after it
+    #[arg(long, conflicts_with = "only")]
+    accept_loss: bool,
     /// Give up the unfinished import of another export, once all that it brought has been deleted
     #[arg(long, conflicts_with = "only")]
     abandon_unfinished: bool,

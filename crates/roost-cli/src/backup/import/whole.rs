@@ -16,7 +16,7 @@ use roost_node::config::{ClusterConfig, ImportOutcome, ImportedFile};
 use super::filling::Filling;
 use super::forecast::Forecast;
 use super::sending::{PLACE_ANYWHERE, Sending, Tally};
-use super::{Args, fresh};
+use super::{Args, fresh, losses};
 use crate::backup::apps::{self, ExportedApps};
 use crate::backup::contents::Contents;
 use crate::backup::format::{Header, Reader};
@@ -62,13 +62,9 @@ pub async fn import(args: &Args) -> Result<()> {
     if header.cut.is_none() {
         eprintln!("{NOT_ONE_CUT}");
     }
-    if let Some(partial) = header.partial.as_ref().filter(|_| filling.is_none()) {
-        eprintln!(
-            "This file is PARTIAL: it lacks the objects of {}. Their ids will be empty, and messages \
-             to them will create them anew. `--fill-from` takes their data from an earlier export.",
-            partial.missing
-        );
-    }
+    let accepts_loss = args.accept_loss || remote.config.is_importing(file.id);
+    losses::require_accepted(&header, filling.as_ref().map(Filling::time), accepts_loss)
+        .context(NOTHING_IMPORTED)?;
     let mut shards = Shards::find(remote).await?;
     // The cluster's record of shapes only grows, so this covers an earlier export's data too.
     let remote = &mut shards.remote;

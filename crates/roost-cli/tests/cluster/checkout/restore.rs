@@ -94,7 +94,7 @@ async fn a_sale_that_loses_a_metro_is_restored_from_the_continuous_backup_alone(
 
     roost(&["export", "--from", &store, "--key", &key, "--at", "latest", &file]).await.ok();
     let new = cluster_that_pays_at(&payments).await;
-    new.roost(&["import", &file]).await.ok();
+    new.roost(&["import", &file, "--accept-loss"]).await.ok();
     let client = new.client("nyc4-0");
     let ticks: Vec<usize> = read(&client, "log", "ticks@nyc2", "read").await;
     let due = acknowledged.iter().filter(|&&at| at + Duration::from_secs(10) < lost_at).count();

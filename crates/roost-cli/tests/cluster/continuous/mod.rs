@@ -1,6 +1,7 @@
 //! The continuous backup, as an operator uses it.
 
 mod bucket;
+mod lost_shards;
 mod stores;
 mod troubles;
 

@@ -1,0 +1,57 @@
+//! A restore from the store alone keeps what the other shards wrote after some were lost.
+
+use std::time::Duration;
+
+use roost_backup::Moment;
+use serde_json::{Value, json};
+
+use super::{moment, until_backed_up};
+use crate::backup::sealed;
+use crate::harness::{Cluster, get, put, until};
+
+#[tokio::test]
+async fn the_survivors_later_writes_are_restored_and_no_loss_passes_unaccepted() {
+    let (mut old, new) = tokio::join!(Cluster::dev(), Cluster::production());
+    let [store, whole, partial] =
+        ["store", "whole", "partial"].map(|it| new.dir().join(it).display().to_string());
+    let client = old.client("nyc1-0");
+    for id in ["kept@nyc1", "moving@nyc1", "lost@lon1"] {
+        put(&client, id, "before").await;
+    }
+    old.roost(&["backup", "start", &store]).await.ok();
+    until_backed_up(&old, &moment().await).await;
+    old.kill(&["lon1-0", "lon2-0", "lon3-0", "lon4-0", "lon5-0"]).await;
+    let well_after = moment().await.parse::<Moment>().unwrap().plus(Duration::from_secs(10));
+    put(&client, "kept@nyc1", "after").await;
+    let export = ["export", "--from", &store, "--at", "latest"];
+    let text = until("the survivors have gone on", async || {
+        let text = old.roost(&[&export[..], &["--partial", "-"]].concat()).await.ok();
+        let header: Value = serde_json::from_str(text.lines().next()?).unwrap();
+        let is_later = header["began"].as_str()?.parse::<Moment>().unwrap() > well_after;
+        // That is the later value in base64.
+        (is_later && text.contains("ImFmdGVyIg")).then_some(text)
+    })
+    .await;
+    old.roost(&[&export[..], &[&whole]].concat()).await.ok();
+
+    // The file is made to look as if that object had just been copied to London.
+    let lines = Vec::from_iter(text.lines().filter(|it| !it.contains("moving@nyc1")));
+    let mut header: Value = serde_json::from_str(lines[0]).unwrap();
+    header["partial"]["moved_there"] =
+        json!([{"tenant": "default", "class": "register", "id": "moving@nyc1"}]);
+    std::fs::write(&partial, sealed(&header.to_string(), &lines[1..lines.len() - 1])).unwrap();
+
+    let both = ["import", &partial, "--fill-from", &whole, "--accept-loss"];
+    for line in [&["import", &whole], &both[..2], &both[..4]] {
+        let error = new.roost(line).await.error();
+        assert!(
+            error.contains("nothing was imported") && error.contains("--accept-loss"),
+            "{error}"
+        );
+    }
+    new.roost(&both).await.ok();
+    let client = new.client("nyc1-0");
+    assert_eq!(get(&client, "kept@nyc1").await, "after");
+    assert_eq!(get(&client, "lost@lon1").await, "before");
+    assert_eq!(get(&client, "moving@nyc1").await, "before");
+}
