@@ -9,4 +9,4 @@ A model that tried the shop in a browser found that it sold correctly, and was h
 | The name in the address after a change of site | The page takes it out as it loads | Changing sites with no new page, which leaves the address naming a site that may die |
 | A failed chat line was dropped | It stays, and is tried again under its first key | Putting it back in the field, which posts it twice if only the answer was lost |
 
-Tabs used to be separate buyers, which made a quick demonstration. A button now opens one. A buyer's tabs share holds and the order through storage events, so two that write in the same instant can forget a hold. It then shows as another's until it lapses.
+Tabs used to be separate buyers, which made a quick demonstration. A button now opens one. A buyer's tabs shared their holds through storage events, until [that proved wrong](bugs/shop-believes-the-browser.md).

@@ -15,6 +15,7 @@ pub mod ledger;
 pub mod queue;
 mod references;
 mod roll;
+mod view;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -30,6 +31,7 @@ use self::ledger::PaymentLedger;
 pub use self::references::Payment;
 use self::references::{name_of, present_life};
 use self::roll::{Heard, Page, new_serial};
+pub use self::view::{BuyersView, OwnSeat};
 use crate::page::DEFAULT_PAGE;
 
 /// Servers choose freely, but a user must not keep a hall to themselves.
@@ -225,6 +227,12 @@ impl SeatMap {
             return letters;
         }
         chart::with_holds(&letters, from, &self.held_among(&hall, seats))
+    }
+
+    /// The `chart`, and which of its seats the buyer holds, is paying for or has bought.
+    pub fn view(&self, buyer: String, from: Option<u64>, limit: Option<usize>) -> BuyersView {
+        let (chart, from) = (self.chart(from, limit), from.unwrap_or(0));
+        BuyersView { own: self.seats_of(&buyer, from..from + chart.len() as u64), chart }
     }
 
     /// The sold seats numbered `from` and up, in order: 10,000 unless `limit` says otherwise.

@@ -65,6 +65,13 @@ export interface Api {
       refusal: never;
       readOnly: true;
     };
+    /** The `chart`, and which of its seats the buyer holds, is paying for or has bought. */
+    view: {
+      args: { buyer: string; from?: number | null; limit?: number | null };
+      result: BuyersView;
+      refusal: never;
+      readOnly: true;
+    };
   };
   /** A first-come, first-served waiting room. */
   queue: {
@@ -345,9 +352,13 @@ export interface ApiRoutes {
 
 export type AuditStage = { stage: "running" } | { stage: "done" } | { sales: Array<string>; stage: "unsure" } | { error: string; stage: "failed" };
 
+export type BuyersView = { chart: string; own: Array<OwnSeat> };
+
 export type Counts = { free: number; held: number; sold: number };
 
 export type Opening = { admitted_per_second: number; seats: number };
+
+export type OwnSeat = { seat: number; state: "held"; until: Timestamp } | { checkout: string; seat: number; state: "paying" } | { seat: number; state: "sold" };
 
 export type Place = { admitted: boolean; admitting?: boolean; position: number };
 
@@ -373,3 +384,6 @@ export type Terms = { seat_price_cents: number; takes_cards: boolean };
 
 /** Seats that were paid for. The seat map has the lasting record. */
 export type Tickets = { sale: string; seats: Array<number> };
+
+/** Milliseconds since the Unix epoch. */
+export type Timestamp = number;

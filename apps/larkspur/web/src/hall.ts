@@ -2,7 +2,7 @@
 
 import { element } from "./page.js";
 
-export type Look = "free" | "held" | "sold" | "mine" | "bought";
+export type Look = "free" | "held" | "sold" | "mine" | "bought" | "unknown";
 
 const ROW_LENGTHS = [16, 18, 20, 22, 22, 24, 26, 28, 28, 30, 32, 32];
 const FOCUS = { x: 450, y: -300 };
@@ -23,6 +23,10 @@ export function seatName(seat: number): string {
   return place ? `${rowName(place.row)}${place.column + 1}` : `#${seat}`;
 }
 
+export function seatNames(seats: number[]): string {
+  return seats.map(seatName).join(", ");
+}
+
 /** Returns a function that repaints every seat. */
 export function drawHall(onPick: (seat: number) => void): (look: (seat: number) => Look) => void {
   const shapes = PLACES.map(({ row, column, length }, seat) => {
@@ -37,7 +41,8 @@ export function drawHall(onPick: (seat: number) => void): (look: (seat: number) 
       tabindex: 0,
       "data-seat": seat,
     });
-    shape.onclick = () => onPick(seat);
+    // The second half of a double click would put back the seat that the first has held.
+    shape.onclick = ({ detail }) => void (detail < 2 && onPick(seat));
     shape.addEventListener("keydown", ({ key }) => key === "Enter" && onPick(seat));
     return shape;
   });

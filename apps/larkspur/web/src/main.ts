@@ -13,8 +13,7 @@ addEventListener("unhandledrejection", ({ reason }) => {
 beginVisit().then((visit) => {
   const seating = new Seating(visit);
   return Promise.all([
-    seating.watchChart(),
-    seating.watchTickets(),
+    seating.watch(),
     seating.resumePurchase(),
     waitInQueue(visit, () => seating.admit()),
     joinChat(visit),

@@ -1,16 +1,17 @@
 // One order, followed to its end.
 //
-// The browser remembers it from before it is sent until its end has been shown. A second order for the
-// same seats would fail on the first one's lock, and tell the buyer that nothing was charged.
+// The browser remembers it from before it is sent until its end has been shown. An order from another
+// site may still take its seats first, so the hall has the last word on what has become of them.
 //
 // A server may delete a checkout, which cancels nothing, and a `start` after that is a second order.
 // So a failure shows that nothing was charged only if `start` was called once.
 
 import { RoostError } from "roost-client";
 import type { Reason, Stage } from "./api.js";
-import { seatName } from "./hall.js";
+import { seatNames } from "./hall.js";
 import type { Order } from "./memory.js";
 import { element, say, sleep, warnBy } from "./page.js";
+import type { View } from "./view.js";
 import { timed, type Visit } from "./visit.js";
 
 const REASONS: Record<Reason, string> = {
@@ -22,24 +23,16 @@ const REASONS: Record<Reason, string> = {
 };
 
 const PAUSE_MS = 1_000;
-
-export function cartId({ buyer }: Visit): string {
-  return `${buyer}~cart`;
-}
-
-export function namesOf({ seats }: Order): string {
-  return seats.map(seatName).join(", ");
-}
+const SLOW_AFTER_MS = 3_000;
 
 export async function newOrder({ roost, buyer }: Visit, seats: number[]): Promise<Order> {
   return { id: `${buyer}~${await roost.mintId()}`, seats };
 }
 
-/** Starts the order unless it has begun, and resolves with the stage that settled its seats. */
-export async function purchase(visit: Visit, order: Order): Promise<Stage | undefined> {
-  const { roost, memory } = visit;
-  let isRepeat = memory.order !== null;
-  memory.order = order;
+/** Starts the order unless it has begun, and follows it. */
+export async function purchase(visit: Visit, view: View, order: Order): Promise<void> {
+  let isRepeat = visit.memory.order !== null;
+  visit.memory.order = order;
   say("notice", "");
   try {
     while (!(await start(visit, order))) {
@@ -47,43 +40,46 @@ export async function purchase(visit: Visit, order: Order): Promise<Stage | unde
       element("stale-order").hidden = false;
       await sleep(PAUSE_MS);
     }
-    const stages = roost.object("checkout", order.id).watch("status", {}, warnBy("stale-order"));
-    for await (const { result: status } of stages) {
-      // A card is declined only while the order has the seats, so no earlier one has bought them.
-      if (
-        status === null ||
-        (isRepeat && status.stage === "failed" && status.reason !== "declined")
-      ) {
-        const isSold = await hasTickets(visit, order);
-        say("notice", isSold ? describe({ stage: "sold" }, order) : describeDoubt(status));
-        memory.forget(order);
-        return isSold ? { stage: "sold" } : (status ?? undefined);
-      }
-      say("notice", describe(status, order));
-      if (status.stage === "reserving" || status.stage === "paying") continue;
-      memory.forget(order);
-      return status;
-    }
   } finally {
     element("stale-order").hidden = true;
   }
+  await follow(visit, view, order, isRepeat);
 }
 
-async function hasTickets(visit: Visit, { seats }: Order): Promise<boolean> {
-  const { result } = await visit.roost.object("cart", cartId(visit)).read("tickets");
-  const bought = result.filter(({ sale }) => sale === visit.sale).flatMap((it) => it.seats);
-  return seats.every((seat) => bought.includes(seat));
+/** Tells of an order that has begun, until its seats are settled. */
+export async function follow(visit: Visit, view: View, order: Order, isRepeat = false) {
+  const checkout = visit.roost.object("checkout", order.id);
+  const slow = setTimeout(() => {
+    element("slow-order").hidden = false;
+  }, SLOW_AFTER_MS);
+  try {
+    // A watch is never behind what this client has seen, so it cannot then miss the order's start.
+    await checkout.read("status");
+    for await (const { result: status } of checkout.watch("status", {}, warnBy("stale-order"))) {
+      if (status?.stage === "reserving" || status?.stage === "paying") {
+        say("notice", describe(status, order));
+        continue;
+      }
+      await view.refresh();
+      say("notice", describeEnd(status, order, view, isRepeat));
+      return visit.memory.forget(order);
+    }
+  } finally {
+    clearTimeout(slow);
+    element("slow-order").hidden = true;
+    element("stale-order").hidden = true;
+  }
 }
 
 /** Says whether the order is known to have started. This may be repeated. */
 async function start(visit: Visit, order: Order): Promise<boolean> {
   const { id, seats } = order;
-  const { roost, sale, memory, terms } = visit;
+  const { roost, sale, buyer, memory, terms } = visit;
   // With no payment server the page acts as the box office, which only `roost dev` lets it do.
   const card = terms.takes_cards ? "test-card" : null;
   try {
     await timed(
-      roost.object("checkout", id).call("start", { sale, seats, card, cart: cartId(visit) }),
+      roost.object("checkout", id).call("start", { sale, seats, card, cart: `${buyer}~cart` }),
     );
     return true;
   } catch (error) {
@@ -95,9 +91,20 @@ async function start(visit: Visit, order: Order): Promise<boolean> {
   }
 }
 
-function describeDoubt(status: { reason: Reason } | null): string {
-  const what = status ? REASONS[status.reason] : "The shop has cleared this order away.";
-  return `${what} If you were charged, your tickets will show here, or it will be paid back.`;
+function describeEnd(status: Stage | null, order: Order, view: View, isRepeat: boolean): string {
+  const isSold = order.seats.every((seat) => view.stateOf(seat) === "sold");
+  if (isSold || status?.stage === "sold") return describe({ stage: "sold" }, order);
+  const doubt = "If you were charged, your tickets will show here, or it will be paid back.";
+  if (status === null) return `The shop has cleared this order away. ${doubt}`;
+  // A card is declined only while the order has the seats, so no earlier one has bought them.
+  if (isRepeat && status.stage === "failed" && status.reason !== "declined") {
+    return `${REASONS[status.reason]} ${doubt}`;
+  }
+  // The order's word to unlock its seats may still be on its way to the hall.
+  const isUnlocking = view.payingOrder?.id === order.id;
+  const freed = order.seats.filter((seat) => isUnlocking || !view.stateOf(seat));
+  const loss = freed.length > 0 ? ` You no longer hold ${seatNames(freed)}.` : "";
+  return describe(status, order) + loss;
 }
 
 function describe(status: Stage, order: Order): string {
@@ -107,7 +114,7 @@ function describe(status: Stage, order: Order): string {
     case "paying":
       return "Taking payment…";
     case "sold":
-      return `They’re yours: ${namesOf(order)}. Enjoy the show!`;
+      return `They’re yours: ${seatNames(order.seats)}. Enjoy the show!`;
     case "failed":
       return `${REASONS[status.reason]} Nothing was charged for this order.`;
     default:

@@ -1,33 +1,38 @@
 // The live seat map, the buyer's seats and the buy button.
 
 import { RoostError } from "roost-client";
-import { drawHall, type Look, SEAT_COUNT, seatName } from "./hall.js";
-import { HOLD_MS, Holds } from "./holds.js";
-import { create, dollars, element, say, sleep, warnBy } from "./page.js";
-import { cartId, namesOf, newOrder, purchase } from "./purchase.js";
+import { drawHall, type Look, seatName, seatNames } from "./hall.js";
+import { create, dollars, element, say } from "./page.js";
+import { follow, newOrder, purchase } from "./purchase.js";
+import { type Hold, View } from "./view.js";
 import { timed, type Visit } from "./visit.js";
 
-const CHECK_EVERY_MS = 1_000;
+const HOLD_MS = 120_000;
+/** How far the page's idea of the cluster's time may be behind. */
+const CLOCK_SLACK_MS = 2_000;
 const TOO_EARLY = "Hang on: it is not your turn yet.";
+const NO_ANSWER = "Something went wrong: the shop did not answer.";
 
 export class Seating {
   readonly #visit: Visit;
-  readonly #holds: Holds;
+  readonly #view: View;
   readonly #paint = drawHall((seat) => this.#pick(seat));
-  /** Seats with a call in flight. A second hold would be refused as taken, by the first. */
-  readonly #pending = new Set<number>();
-  #chart = "";
-  #bought: number[] = [];
+  /** How each seat looked as its call was sent. The same call again would be refused, by the first. */
+  readonly #pending = new Map<number, Look>();
+  /** The seats whose holds have run out since the buyer last did anything. */
+  #lapsed: number[] = [];
+  /** It is followed once, though its locks may outlast its last stage. */
+  #followedOrder: string | undefined;
   #admitted = false;
   #buying = false;
 
   constructor(visit: Visit) {
     this.#visit = visit;
-    this.#holds = new Holds(visit.memory);
+    this.#view = new View(visit, (ended) => this.#onChange(ended));
     say("price", dollars(visit.terms.seat_price_cents));
-    element("buy").onclick = () => this.#buy();
+    element("buy").onclick = () => this.#whileBuying(() => this.#buy());
     setInterval(() => this.#render(), 1000);
-    this.#checkDoubts();
+    this.#render();
   }
 
   admit(): void {
@@ -35,145 +40,126 @@ export class Seating {
     if (element("notice").textContent === TOO_EARLY) say("notice", "");
   }
 
-  async watchChart(): Promise<void> {
-    const charts = this.#seatMap.watch("chart", { limit: SEAT_COUNT }, warnBy("stale-seats"));
-    for await (const { result } of charts) {
-      this.#chart = result;
-      this.#render();
-    }
+  watch(): Promise<never> {
+    return this.#view.watch();
   }
 
-  async watchTickets(): Promise<void> {
-    const { roost, sale } = this.#visit;
-    const cart = roost.object("cart", cartId(this.#visit));
-    for await (const { result } of cart.watch("tickets", {}, warnBy("stale-tickets"))) {
-      this.#bought = result.filter((order) => order.sale === sale).flatMap(({ seats }) => seats);
-      this.#holds.remove(this.#bought);
-      this.#render();
-    }
-  }
-
-  /** Follows the order that was under way when the page was reloaded, if any. */
+  /** Goes on with the order that was under way when the page was reloaded, if any. */
   async resumePurchase(): Promise<void> {
-    if (this.#visit.memory.order) await this.#buy();
-  }
-
-  get #seatMap() {
-    return this.#visit.roost.object("seatmap", this.#visit.sale);
+    if (this.#visit.memory.order) await this.#whileBuying(() => this.#buy());
   }
 
   async #pick(seat: number): Promise<void> {
-    if (this.#buying || this.#pending.has(seat)) return;
+    const { roost, sale, buyer } = this.#visit;
+    const [name, look] = [seatName(seat), this.#view.look(seat)];
+    if (this.#buying || this.#pending.has(seat) || look === "unknown") return;
+    this.#lapsed = [];
+    if (look === "bought") return say("notice", `${name} is yours already.`);
     if (!this.#admitted) return say("notice", TOO_EARLY);
     say("notice", "");
-    const choice = { buyer: this.#visit.buyer, seats: [seat] };
-    this.#pending.add(seat);
+    const [hall, choice] = [roost.object("seatmap", sale), { buyer, seats: [seat] }];
+    this.#pending.set(seat, look);
     try {
-      if (this.#holds.has(seat)) {
-        this.#holds.doubt(seat);
-        await timed(this.#seatMap.call("release", choice));
-        this.#holds.remove([seat]);
-      } else {
-        await this.#hold(seat);
-      }
+      if (look === "mine") await timed(hall.call("release", choice));
+      else await timed(hall.call("hold", { ...choice, ttl_ms: HOLD_MS }));
+      await this.#view.refresh();
     } catch (error) {
-      if (!(error instanceof RoostError && error.refused)) throw error;
-      if (error.code === "not_held") this.#holds.remove([seat]);
-      else if (error.code === "taken") say("notice", `${seatName(seat)} is taken.`);
-      else say("notice", `Sorry: ${error.detail}.`);
+      if (!(error instanceof RoostError && error.refused)) return await this.#outlast(error);
+      await this.#view.refresh();
+      if (error.code === "not_held") return;
+      if (error.code !== "taken") say("notice", `Sorry: ${error.detail}.`);
+      // The buyer may have taken it themselves, in another tab.
+      else if (!this.#view.stateOf(seat)) say("notice", `${name} is taken.`);
     } finally {
-      this.#pending.delete(seat);
-    }
-    this.#render();
-  }
-
-  async #hold(seat: number): Promise<void> {
-    const { buyer } = this.#visit;
-    const wasDoubted = this.#holds.doubted.includes(seat);
-    if (wasDoubted) await this.#check(seat);
-    if (this.#holds.has(seat)) return;
-    const askedAt = Date.now();
-    this.#holds.doubt(seat);
-    try {
-      await timed(this.#seatMap.call("hold", { buyer, seats: [seat], ttl_ms: HOLD_MS }));
-      this.#holds.add(seat, askedAt);
-    } catch (error) {
-      // An earlier hold of the buyer's own may be what has taken the seat.
-      if (error instanceof RoostError && error.refused && !wasDoubted) this.#holds.remove([seat]);
-      throw error;
+      if (this.#pending.get(seat) === look) this.#pending.delete(seat);
     }
   }
 
-  async #checkDoubts(): Promise<never> {
-    for (;;) {
-      for (const seat of this.#holds.doubted) {
-        // If the hall cannot say, the seat stays in doubt until the next round.
-        if (!this.#pending.has(seat)) await this.#check(seat).catch(() => {});
-      }
-      await sleep(CHECK_EVERY_MS);
-    }
-  }
-
-  async #check(seat: number): Promise<void> {
-    await this.#holds.check(seat, async () => {
-      const { result } = await this.#seatMap.read("seat", { seat });
-      return result.state === "held" && result.buyer === this.#visit.buyer;
-    });
-    this.#render();
+  /** Tells of an outage for as long as it lasts. Any other error is thrown again. */
+  async #outlast(error: unknown): Promise<void> {
+    if (!(error instanceof RoostError && error.retryable)) throw error;
+    say("notice", NO_ANSWER);
+    await this.#view.refresh();
+    if (element("notice").textContent !== NO_ANSWER) return;
+    say("notice", "Something went wrong, but the shop is back, and your seats are as shown.");
   }
 
   async #buy(): Promise<void> {
-    this.#buying = true;
+    const { memory } = this.#visit;
+    const order = memory.order ?? (await newOrder(this.#visit, this.#view.seats("held")));
+    // Another tab may have made its order while this one waited for an id.
+    await purchase(this.#visit, this.#view, memory.order ?? order);
+  }
+
+  async #whileBuying(work: () => Promise<void>): Promise<void> {
+    [this.#buying, this.#lapsed] = [true, []];
     this.#render();
     try {
-      const order = this.#visit.memory.order ?? (await newOrder(this.#visit, this.#holds.seats));
-      const end = await purchase(this.#visit, order);
-      // One lapsed hold fails the order and leaves the others standing.
-      if (!(end?.stage === "failed" && end.reason === "not_held")) this.#holds.remove(order.seats);
-      // What the order has said of that must stay on the page.
-      else this.#holds.takeLapsed();
+      await work();
+    } catch (error) {
+      await this.#outlast(error);
     } finally {
       this.#buying = false;
-      this.#render();
+      this.#onChange([]);
     }
   }
 
-  #look(seat: number): Look {
-    if (this.#bought.includes(seat)) return "bought";
-    if (this.#holds.has(seat)) return "mine";
-    return this.#chart[seat] === "." ? "free" : this.#chart[seat] === "h" ? "held" : "sold";
+  #onChange(ended: Hold[]): void {
+    this.#tellOf(ended);
+    for (const [seat, look] of this.#pending) {
+      if (look !== this.#view.look(seat)) this.#pending.delete(seat);
+    }
+    this.#render();
+    const order = this.#view.payingOrder;
+    if (this.#buying || order?.id === this.#followedOrder) return;
+    this.#followedOrder = order?.id;
+    if (order) void this.#whileBuying(() => follow(this.#visit, this.#view, order));
   }
 
-  /** An order tells of its own seats, which it may keep for longer than their holds. */
-  #tellOfLapses(): void {
-    if (this.#buying || this.#visit.memory.order) return;
-    const lapsed = this.#holds.takeLapsed().map(seatName);
-    if (lapsed.length > 0) say("notice", `Your hold on ${lapsed.join(", ")} has run out.`);
+  /** An order tells of its own seats. */
+  #tellOf(ended: Hold[]): void {
+    if (this.#buying || ended.length === 0) return;
+    const seats = ended.map(({ seat }) => seat);
+    if (seats.every((seat) => this.#pending.has(seat))) {
+      say("notice", `You have put back ${seatNames(seats)}.`);
+    } else if (ended.every(({ until }) => until <= this.#visit.now() + CLOCK_SLACK_MS)) {
+      this.#lapsed = [...this.#lapsed.filter((seat) => !this.#view.stateOf(seat)), ...seats];
+      say("notice", `Your hold on ${seatNames(this.#lapsed)} has run out.`);
+    } else {
+      say("notice", `You no longer hold ${seatNames(seats)}.`);
+    }
   }
 
   #render(): void {
-    this.#tellOfLapses();
-    this.#paint((seat) => this.#look(seat));
+    const view = this.#view;
+    this.#paint((seat) => view.look(seat));
     for (const [id, letter] of Object.entries({ free: ".", held: "h", sold: "s" })) {
-      say(id, this.#chart === "" ? "–" : this.#chart.split(letter).length - 1);
+      say(id, view.chart === "" ? "–" : view.chart.split(letter).length - 1);
     }
-    const held = this.#holds.seats;
-    const { order } = this.#visit.memory;
-    const wanted = order?.seats ?? held;
-    const tickets = [...this.#bought, ...held];
+    say("availability", availability(view.chart));
+    const tickets = [...view.seats("sold"), ...view.seats("paying", "held")];
     element("basket").replaceChildren(
-      ...tickets.map((seat) => create("li", this.#look(seat), seatName(seat))),
+      ...tickets.map((seat) => create("li", view.look(seat), seatName(seat))),
     );
+    const { order } = this.#visit.memory;
+    const wanted = (view.payingOrder ?? order)?.seats ?? view.seats("held");
     const total = dollars(wanted.length * this.#visit.terms.seat_price_cents);
     // An order that an error has stopped comes first, and must not pass for one of the held seats.
-    if (order && !this.#buying) say("buy", `Go on with your order for ${namesOf(order)}`);
+    if (order && !this.#buying) say("buy", `Go on with your order for ${seatNames(order.seats)}`);
     else say("buy", wanted.length > 0 ? `Buy ${wanted.length} for ${total}` : "Choose a seat");
     element<HTMLButtonElement>("buy").disabled = this.#buying || wanted.length === 0;
-    say("countdown", held.length > 0 ? `held for ${clock(this.#holds.msUntilFirstEnds)}` : "");
+    const left = Math.min(...view.holds.map(({ until }) => until)) - this.#visit.now();
+    say("countdown", view.holds.length > 0 ? `held for ${clock(left)}` : "");
   }
 }
 
+function availability(chart: string): string {
+  if (chart === "") return "Tickets";
+  if (chart.includes(".")) return "On sale now";
+  return chart.includes("h") ? "No seat is free just now" : "Sold out";
+}
+
 function clock(ms: number): string {
-  const seconds = Math.floor(ms / 1000);
+  const seconds = Math.max(0, Math.floor(ms / 1000));
   return `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
 }

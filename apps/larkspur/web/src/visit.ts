@@ -14,6 +14,8 @@ export interface Visit {
   buyer: string;
   memory: Memory;
   terms: Terms;
+  /** The cluster's time, by which holds end. The browser's clock may be far from it. */
+  now: () => number;
 }
 
 const RETRY_PAUSE_MS = 1_000;
@@ -27,30 +29,34 @@ export async function beginVisit(): Promise<Visit> {
   const sale = new URLSearchParams(location.search).get("sale") || "night-herons";
   const buyer = identify();
   say("buyer", shortName(buyer));
-  element("another").onclick = () => {
-    open(`/?${new URLSearchParams({ sale, buyer: newName() })}`, "_blank", "noopener");
-  };
   const memory = new Memory(sale, buyer);
 
-  const { nodes } = await untilOpen(() => fetchJson<{ nodes: Entrance[] }>("/v1/cluster"));
+  const [{ nodes }, headers] = await untilOpen(() =>
+    fetchJson<{ nodes: Entrance[] }>("/v1/cluster"),
+  );
+  // A node that has yet to find the time says zero.
+  const aheadMs = (Number(headers.get("roost-time")) || Date.now()) - Date.now();
   const gateways = [...new Set([location.origin, ...nodes.map(({ url }) => url)])];
   const roost = new Roost<Api>({ gateways });
+  element("another").onclick = () => {
+    const query = new URLSearchParams({ sale, buyer: newName() });
+    open(new URL(`/?${query}`, roost.gateway), "_blank", "noopener");
+  };
   const leaveFor = (url: string) => {
     const query = new URLSearchParams({ sale, ...introduce(buyer) });
-    // The Back button must not lead to this site's memory, which is about to fall behind.
     location.replace(`${url}/?${query}${memory.takeAlong()}`);
   };
   void offerSites(nodes, () => roost.gateway, leaveFor);
 
   const body = JSON.stringify({ seats: SEAT_COUNT, admitted_per_second: 2 });
-  const [terms] = await untilOpen((tries) => {
+  const [[terms]] = await untilOpen((tries) => {
     const shop = `${gateways[tries % gateways.length]}/shop`;
     return Promise.all([
       fetchJson<Terms>(`${shop}/terms`),
       fetchJson(`${shop}/sales/${encodeURIComponent(sale)}`, { method: "POST", body }),
     ]);
   });
-  return { roost, sale, buyer, memory, terms };
+  return { roost, sale, buyer, memory, terms, now: () => Date.now() + aheadMs };
 }
 
 /** Repeats a step of entering the shop for as long as an outage lasts. */
@@ -76,12 +82,12 @@ export async function timed<A extends Answer>(write: Promise<A>): Promise<A> {
   return answer;
 }
 
-async function fetchJson<Body>(url: string, init?: RequestInit): Promise<Body> {
+async function fetchJson<Body>(url: string, init?: RequestInit): Promise<[Body, Headers]> {
   const lost = () => Promise.reject(new Outage());
   const signal = AbortSignal.timeout(FETCH_PATIENCE_MS);
   const response = await fetch(url, { ...init, signal }).catch(lost);
   if (response.status >= 500 || response.status === 429) throw new Outage();
   const body = await response.json().catch(lost);
   if (!response.ok) throw new Error(body.detail);
-  return body;
+  return [body, response.headers];
 }

@@ -105,12 +105,10 @@ test("the page takes back its word to wait, and says when a hold has run out", a
   await queue.call("admit", { count: 1 });
   await page.getByText("not your turn yet").waitFor({ state: "hidden" });
 
+  await page.route("**/hold*", (route) =>
+    route.continue({ postData: { ...route.request().postDataJSON(), ttl_ms: 5_000 } }),
+  );
   await button(page, "A1, free").click();
-  await button(page, "A1, mine").waitFor();
-  await page.evaluate(() => {
-    const now = Date.now;
-    Date.now = () => now() + 121_000;
-  });
   await page.getByText("Your hold on A1 has run out.").waitFor();
 });
 
@@ -120,4 +118,9 @@ test("with its node dead, the page names the site that it uses, and offers no de
   process.kill(cluster.nodes.at(-1)?.pid as number, "SIGKILL");
   await page.locator("option:disabled", { hasText: "lon5 (down)" }).waitFor({ state: "attached" });
   await page.locator("option:checked:enabled").waitFor({ state: "attached" });
+  const [added] = await Promise.all([
+    page.context().waitForEvent("page"),
+    button(page, "Add a buyer").click(),
+  ]);
+  await added.getByText("You’re in").waitFor();
 });

@@ -80,7 +80,7 @@ test("a hold whose answer was lost is not called taken", async () => {
   ann.off("pageerror", assert.fail);
   await loseAnswerTo(ann, "hold");
   await button(ann, "A1, free").click();
-  await ann.getByText("Something went wrong").waitFor();
+  await ann.getByText("Something went wrong, but the shop is back").waitFor();
   await button(ann, "A1, mine").waitFor();
   await ann.close();
 });
@@ -93,7 +93,7 @@ test("a hold whose answer has not come is the buyer's after a reload, and at ano
   ] as const) {
     await ann.route("**/hold*", (route) => void route.fetch().catch(() => {}));
     await button(ann, `${seat}, free`).click();
-    await button(ann, `${seat}, held`).waitFor();
+    await button(ann, `${seat}, free`).waitFor({ state: "detached" });
     await leave();
     await button(ann, `${seat}, mine`).waitFor();
     await ann.getByText("You’re in").waitFor();

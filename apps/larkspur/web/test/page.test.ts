@@ -45,18 +45,6 @@ test("a buyer's holds are still theirs after a reload", async () => {
   await seat(ann, "B3", "bought").waitFor();
 });
 
-test("a seat that the buyer no longer holds can still be put back", async () => {
-  const ann = await enter("lapse", "ann", 1);
-  await seat(ann, "A1", "free").click();
-  await seat(ann, "A1", "mine").waitFor();
-  await through(1)
-    .object("seatmap", "lapse")
-    .call("release", { buyer: "ann", seats: [0] });
-  await seat(ann, "A1", "mine").click();
-  await seat(ann, "A1", "free").waitFor();
-  assert.equal(await ann.locator("#notice").textContent(), "");
-});
-
 test("a double click asks for a seat once, so a buyer does not race themselves", async () => {
   const ann = await enter("twice", "ann", 1);
   const holds: Route[] = [];
