@@ -15,6 +15,7 @@ The report was of a 503, and the first idea was to treat only retryable errors s
 
 **Test.** `a_keyed_repeat_that_fails_before_its_write_does_not_deny_that_it_applied`, which has those cases.
 
-**What is left.** A handler that makes its key from the path or the body gets no such care, since nothing shows that a request may be a repeat before the write is reached.
+**Keys from the path or the body** at first got no such care, since nothing shows that such a request may be a repeat. A model tester of histories showed the harm. Nothing shows that it is *not* one either, so now every error of a `PUT` or `DELETE`
+is `unknown`, and every final one of a `POST`. A retryable error of a `POST` with no key stays `not_applied`: without that, the Rust client could no longer retry such a request after a 429. The test is `nor_does_a_repeat_that_fails_before_any_write`.
 
 **Cost.** A keyed request with a bad body, or whose one write is refused, now says `unknown`, where `not_applied` was true.

@@ -8,6 +8,7 @@
 use std::borrow::Cow;
 
 use serde::Deserialize;
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::decimal::Decimal;
@@ -15,17 +16,24 @@ use crate::lossless::MAX_DEPTH;
 use crate::runtime::Call;
 
 pub fn fingerprint(call: &Call) -> u64 {
-    digest(call, Numbers::Exact)
+    digest(call, Numbers::Exact, Repeats::InAnyOrder)
+}
+
+/// The same, unless an object has a member twice. The last one counts, so their order does too.
+pub fn fingerprint_with_repeats_in_order(call: &Call) -> u64 {
+    digest(call, Numbers::Exact, Repeats::InOrder)
 }
 
 /// Whether any release may have stored this for the call.
 pub fn is_fingerprint_of(stored: u64, call: &Call) -> bool {
-    [Numbers::Exact, Numbers::Rounded, Numbers::AsMaps].iter().any(|&it| digest(call, it) == stored)
+    let is_earlier = |numbers| digest(call, numbers, Repeats::InAnyOrder) == stored;
+    fingerprint_with_repeats_in_order(call) == stored
+        || [Numbers::Exact, Numbers::Rounded, Numbers::AsMaps].into_iter().any(is_earlier)
 }
 
-fn digest(call: &Call, numbers: Numbers) -> u64 {
+fn digest(call: &Call, numbers: Numbers, repeats: Repeats) -> u64 {
     let by_meaning = str::from_utf8(&call.args).ok().and_then(|rest| {
-        let mut digester = Digester { rest, numbers };
+        let mut digester = Digester { rest, numbers, repeats };
         let args = digester.value(MAX_DEPTH)?;
         digester.peek().is_none().then_some(args)
     });
@@ -40,6 +48,13 @@ enum Numbers {
     Rounded,
     /// As earlier releases took such numbers if an app had turned on `arbitrary_precision`.
     AsMaps,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Repeats {
+    InOrder,
+    /// As releases up to 0.3.0 took members of one name.
+    InAnyOrder,
 }
 
 /// The hash of a JSON value, taken as it is parsed so that a keyed write allocates no tree.
@@ -71,6 +86,7 @@ impl JsonHash {
 struct Digester<'a> {
     rest: &'a str,
     numbers: Numbers,
+    repeats: Repeats,
 }
 
 impl<'a> Digester<'a> {
@@ -88,13 +104,22 @@ impl<'a> Digester<'a> {
     }
 
     fn object(&mut self, room: usize) -> Option<JsonHash> {
-        let mut sum = 0_u64;
+        let mut members = SmallVec::<[(u64, u64); 8]>::new();
         self.each_part("{", "}", |json| {
             let name = json.text()?;
             json.skip(":")?;
-            sum = sum.wrapping_add(name.then(json.value(room)?).0);
+            members.push((name.0, name.then(json.value(room)?).0));
             Some(())
         })?;
+        if self.repeats == Repeats::InOrder {
+            members.sort_by_key(|&(name, _)| name);
+            for namesakes in members.chunk_by_mut(|one, next| one.0 == next.0) {
+                for (nth, (_, member)) in (0..).zip(namesakes).skip(1) {
+                    *member = JsonHash(*member).then(JsonHash(nth)).0;
+                }
+            }
+        }
+        let sum = members.iter().fold(0_u64, |sum, &(_, member)| sum.wrapping_add(member));
         Some(JsonHash::of(JsonKind::Object, &sum.to_le_bytes()))
     }
 

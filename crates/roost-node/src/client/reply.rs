@@ -150,18 +150,11 @@ impl Problem {
         Self { retry_after: Some(seconds).filter(|&seconds| seconds > 1), ..self }
     }
 
-    /// An earlier send under the same key may have applied, and a refusal that depends on the
-    /// moment, or on this node's build, cannot rule that out.
+    /// For an error that the object did not give. An earlier send under the same key may have applied,
+    /// however wrong this one looks: a deploy, a setting or a proxy may have come between them.
     #[must_use]
     pub fn for_keyed_write(self) -> Self {
-        if self.retryable
-            || matches!(self.status, 401 | 404 | 408)
-            || matches!(&*self.code, "no_such_tenant" | "blocked")
-        {
-            self.with_outcome(Outcome::Unknown)
-        } else {
-            self
-        }
+        self.with_outcome(Outcome::Unknown)
     }
 
     /// The result and version of a response from the core, if it is a success.

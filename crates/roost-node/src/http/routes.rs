@@ -7,6 +7,7 @@ use http::request::Parts;
 use http::{Method, Request, StatusCode};
 use http_body_util::{Either, Full};
 use hyper::body::Body;
+use roost_sdk::edge::EarlierSends;
 use serde_json::json as object;
 
 use super::upload::{MAX_BODY_BYTES, Upload};
@@ -37,7 +38,7 @@ pub struct Exchange {
     /// For an answer that cannot be refused, since the request may have changed something.
     pub may_overdraw: bool,
     /// Apart from `head`, which a handler may take.
-    is_keyed_write: bool,
+    earlier_sends: EarlierSends,
 }
 
 impl Exchange {
@@ -120,7 +121,8 @@ impl Exchange {
         if problem.retryable && is_watch && events::are_wanted_by_a_browser(headers) {
             return events::come_back_later(&problem);
         }
-        if self.is_keyed_write { problem.for_keyed_write() } else { problem }.into()
+        let is_in_doubt = self.earlier_sends.may_have_written(problem.retryable);
+        if is_in_doubt { problem.for_keyed_write() } else { problem }.into()
     }
 }
 
@@ -136,9 +138,12 @@ pub fn respond(
     let is_api = head.uri.path().starts_with("/v1/");
     let is_head = head.method == Method::HEAD;
     let may_overdraw = !head.method.is_safe();
-    let is_keyed_write = !head.method.is_safe() && head.headers.contains_key(&objects::KEY);
+    let earlier_sends = match is_api {
+        true => EarlierSends::of_call(&head.method, &head.headers),
+        false => EarlierSends::of_route(&head.method, &head.headers),
+    };
     let mut exchange =
-        Exchange { node, place, head, upload, grant: None, may_overdraw, is_keyed_write };
+        Exchange { node, place, head, upload, grant: None, may_overdraw, earlier_sends };
     async move {
         let (origin, mut response) = match cors::check(&exchange.node, &exchange.head) {
             Ok(origin) => {
@@ -149,7 +154,7 @@ pub fn respond(
                 let response = routed.unwrap_or_else(|problem| exchange.refuse(problem));
                 (origin, exchange.hold(response).unwrap_or_else(|it| exchange.refuse(it)))
             }
-            Err(refusal) => (None, refusal.into()),
+            Err(refusal) => (None, exchange.refuse(refusal)),
         };
         if !is_probe {
             exchange.node.shared().metrics.count_response(response.status().as_u16());

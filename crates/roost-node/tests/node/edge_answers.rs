@@ -64,8 +64,9 @@ async fn a_refusal_that_a_handler_passes_on_has_its_status_and_version() {
     let cluster = Cluster::start().await;
     let client = cluster.client(0);
     client.add("full@a", u64::MAX).await;
-    let direct = client.call("full@a/add", r#"{"amount":1}"#).await;
+    let mut direct = client.call("full@a/add", r#"{"amount":1}"#).await;
     assert!(direct.json["version"].is_u64());
+    direct.json["outcome"] = "unknown".into();
     assert_eq!(client.send("POST", "/add-and-show/full@a", "").await.json, direct.json);
 }
 

@@ -20,6 +20,7 @@ mod links;
 mod live;
 mod local_reads;
 mod memory_shares;
+mod outcomes;
 mod overdue_turns;
 mod padded_keys;
 mod pings;

@@ -1,6 +1,7 @@
 //! Edge handlers: stateless async code behind HTTP routes, run in the caller's site. They may
 //! wait, and they reach state only by calling objects.
 
+mod earlier_sends;
 mod guard;
 mod lacking;
 mod problem;
@@ -18,6 +19,7 @@ use http::{HeaderMap, HeaderValue, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use earlier_sends::EarlierSends;
 use guard::WriteGuard;
 pub use problem::Problem;
 pub use router::Route;

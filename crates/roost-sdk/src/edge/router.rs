@@ -137,10 +137,10 @@ impl Router {
         caller: Option<Caller>,
         objects: Arc<dyn Objects>,
     ) -> BoxFuture<'static, Response> {
-        if !self.has(request.method(), request.uri().path()) {
-            return Box::pin(ready(self.no_route(request.uri().path())));
-        }
         let writes = Arc::new(CountedWrites::new(objects, &request));
+        if !self.has(request.method(), request.uri().path()) {
+            return Box::pin(ready(self.no_route(request.uri().path(), &writes)));
+        }
         let objects = writes.clone();
         let (path_parameters, guard) = (Vec::new(), WriteGuard::new(request.body().clone()).into());
         let arrival = request.extensions_mut().remove().unwrap_or_default();
@@ -176,17 +176,19 @@ impl Router {
         at(method).or_else(|| at(&Method::GET).filter(|_| method == Method::HEAD))
     }
 
-    fn no_route(&self, path: &str) -> Response {
+    fn no_route(&self, path: &str, writes: &CountedWrites) -> Response {
         let methods = self.paths.keys().chain([&Method::HEAD]);
         let allowed = methods.filter(|method| self.route(method, path).is_some());
         let allowed = Vec::from_iter(BTreeSet::from_iter(allowed.map(Method::as_str))).join(", ");
         if allowed.is_empty() {
-            return Problem::new(StatusCode::NOT_FOUND, "not_found", "no route matches")
+            return writes
+                .qualify(Problem::new(StatusCode::NOT_FOUND, "not_found", "no route matches"))
                 .into_response();
         }
         let detail = format!("this path takes {allowed}");
-        let mut response =
-            Problem::new(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", detail).into_response();
+        let mut response = writes
+            .qualify(Problem::new(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", detail))
+            .into_response();
         response.headers_mut().insert(ALLOW, allowed.parse().expect("methods are tokens"));
         response
     }

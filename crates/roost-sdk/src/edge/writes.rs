@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 
-use super::{ObjectCall, Objects, Problem};
+use super::{EarlierSends, ObjectCall, Objects, Problem};
 use crate::shape::Gaps;
 
 /// The objects as one request's handler reaches them.
@@ -15,20 +15,20 @@ pub(super) struct CountedWrites {
     objects: Arc<dyn Objects>,
     /// Writes that were sent, less those known to have changed nothing.
     unrefuted: Arc<AtomicUsize>,
-    /// The request has a key, so an earlier send of it may have written, whatever this one meets.
-    is_keyed: bool,
+    earlier_sends: EarlierSends,
 }
 
 impl CountedWrites {
     pub fn new(objects: Arc<dyn Objects>, request: &http::Request<Bytes>) -> Self {
-        let is_keyed =
-            !request.method().is_safe() && request.headers().contains_key("idempotency-key");
-        Self { objects, unrefuted: Arc::default(), is_keyed }
+        let earlier_sends = EarlierSends::of_route(request.method(), request.headers());
+        Self { objects, unrefuted: Arc::default(), earlier_sends }
     }
 
     /// Makes the problem's outcome that of the whole request, and not just of its last step.
     pub fn qualify(&self, problem: Problem) -> Problem {
-        match self.unrefuted.load(Relaxed) > 0 || self.is_keyed {
+        match self.unrefuted.load(Relaxed) > 0
+            || self.earlier_sends.may_have_written(problem.retryable)
+        {
             true => Problem { outcome: "unknown", ..problem },
             false => problem,
         }

@@ -47,6 +47,7 @@ fn world() -> World {
             .with_route(Route::post("/open/{word}").users(), write_trusted)
             .with_route(Route::post("/closed/{word}"), write_trusted)
             .with_route(Route::post("/begin"), begin_then_write)
+            .with_route(Route::get("/begin"), begin_then_write)
             .with_route(Route::post("/broken"), write_trusted),
     )
 }
@@ -81,9 +82,17 @@ fn bad_requests_and_panics_become_problems() {
 fn handler_that_fails_after_a_write_does_not_claim_that_nothing_changed() {
     let world = world();
     for outcome in [r#""outcome":"unknown""#, r#""outcome":"not_applied""#] {
-        let (status, body) = post(&world, "/begin", "7");
-        assert!(status == 422 && body.contains(outcome), "{body}");
+        let answer = world.request(http::Request::get("/begin").body("7").unwrap());
+        let body = String::from_utf8_lossy(answer.body());
+        assert!(answer.status() == 422 && body.contains(outcome), "{body}");
     }
+}
+
+#[test]
+fn nor_does_a_repeat_that_fails_before_any_write() {
+    let world = world();
+    let [_, (status, body)] = [(); 2].map(|()| post(&world, "/begin", "7"));
+    assert!(status == 422 && body.contains(r#""outcome":"unknown""#), "{body}");
 }
 
 #[test]
