@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use roost_objects::OwnerOutputs;
+use roost_objects::RunNews;
 use roost_raft::{Joining, ReadBarrier, Shards};
 use roost_sdk::runtime::Classes;
 use roost_storage::{Damage, Disk};
@@ -163,7 +164,8 @@ impl Node {
                 out.pass_on(shards.storage_mut().drain_tasks().map(Output::Disk));
             }
             Input::EffectDone(ticket, result) => {
-                if runners.shared.on_effect_done(&ticket) {
+                let has_ended = RunNews::in_result(&result) != Some(RunNews::StillRunning);
+                if has_ended && runners.shared.on_effect_done(&ticket) {
                     shards.wake_all_runners();
                 }
                 // With no leader here it is dropped, and the next leader runs the effect again.

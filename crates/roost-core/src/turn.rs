@@ -126,6 +126,16 @@ impl Handler {
         &self.0.caller
     }
 
+    /// The call of the class's own that it will make, if it is of a method that Roost has added.
+    pub fn inner_call(&self) -> Option<Call> {
+        roost_sdk::presence::hook_of(&self.0.call, self.0.rows.clone())
+    }
+
+    /// `None` if its class is compiled in.
+    pub fn release(&self) -> Option<&Release> {
+        self.0.release.as_ref()
+    }
+
     pub fn run(&self, classes: &dyn Classes) -> Result<Completion, Failure> {
         let _span = self.0.ticket.map(|trace| trace.span().entered());
         let classes = self.0.release.as_ref().map_or(classes, |it| &*it.classes);
@@ -170,9 +180,14 @@ impl OpenTurn {
         FinishedTurn { ticket: self.0, result }
     }
 
+    /// Ends a turn that has not run, so that it is prepared anew. A task keeps its place.
+    pub fn give_back(self) -> FinishedTurn {
+        FinishedTurn { ticket: self.0, result: Err(Problem::Unavailable) }
+    }
+
     /// Frees the object of a handler that does not return. The request spends no key.
     pub fn abandon(self) -> FinishedTurn {
         assert!(self.may_be_abandoned());
-        FinishedTurn { ticket: self.0, result: Err(Problem::Unavailable) }
+        self.give_back()
     }
 }

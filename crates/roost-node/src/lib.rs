@@ -48,6 +48,7 @@ mod shard;
 mod slow_reads;
 mod tenant;
 mod trace;
+mod turn_start;
 mod turns;
 mod watch;
 mod watch_thread;

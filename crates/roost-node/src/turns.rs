@@ -17,7 +17,7 @@ use roost_core::request::Problem;
 use roost_core::time::{Instant, Now};
 use roost_core::turn::{FinishedTurn, Handler, Turn};
 use roost_core::watch::WatchInput;
-use roost_sdk::runtime::{Classes, Completion, Failure};
+use roost_sdk::runtime::Classes;
 
 use crate::aside::{Aside, Running};
 use crate::blocks::MethodCall;
@@ -27,7 +27,8 @@ use crate::inbox::Event;
 use crate::process::side_thread;
 use crate::process::side_thread::exit_on_panic;
 use crate::releases::Tenant;
-use crate::{Handle, clock, crash};
+use crate::turn_start::{HandlerEnd, reason_to_block, run_after_wait, run_handler};
+use crate::{Handle, clock};
 
 pub const WATCHDOG_TICK: Duration = Duration::from_millis(20);
 /// A turn that runs or blocks for this long is counted and logged.
@@ -185,7 +186,7 @@ impl Turns {
             if let Some(took) = slow_for {
                 state.slow.entry(method).or_default().note(method, &running, took);
             }
-            return Ran::Here(running.turn.expect("only those aside are abandoned").finish(result));
+            return Ran::Here(result.end(running.turn.expect("only those aside are abandoned")));
         }
         drop(state);
         if self.end_aside(node, method, id, result, slow_for) {
@@ -216,7 +217,7 @@ impl Turns {
     fn work_aside(&self, node: &Handle, method: Method) {
         while let Some((id, handler)) = self.next_aside(method) {
             let stopwatch = Stopwatch::start(clock::instant());
-            let result = run_handler(node, handler);
+            let result = run_after_wait(node, handler);
             let slow_for = stopwatch.at_least(SLOW, clock::instant());
             if !self.end_aside(node, method, id, result, slow_for) {
                 return;
@@ -238,7 +239,7 @@ impl Turns {
         node: &Handle,
         method: Method,
         id: u64,
-        result: Result<Completion, Failure>,
+        result: HandlerEnd,
         slow_for: Option<Duration>,
     ) -> bool {
         let mut state = self.state.lock();
@@ -249,7 +250,7 @@ impl Turns {
         }
         drop(state);
         if let Some(turn) = ended.turn {
-            hand_back(node, turn.finish(result));
+            hand_back(node, result.end(turn));
         }
         !ended.is_overdue
     }
@@ -363,7 +364,7 @@ fn put_off(node: &Handle, tenant: Arc<Tenant>, turn: Turn) -> Option<FinishedTur
     let (node, own) = (node.clone(), Arc::clone(&tenant));
     let work = move || {
         while let Some((turn, handler)) = own.cpu.next_put_off().map(Turn::split) {
-            hand_back(&node, turn.finish(run_handler(&node, handler.into())));
+            hand_back(&node, run_after_wait(&node, handler.into()).end(turn));
         }
     };
     tenant.cpu.put_off(turn, || side_thread::spawn("quota", || exit_on_panic(work)).is_ok());
@@ -377,16 +378,6 @@ fn add_thread(node: &Handle, method: Method, aside: &mut Aside, watched: &[Watch
         let node = node.clone();
         side_thread::spawn("slow", move || node.shared().turns.work_aside(&node, method)).is_ok()
     });
-}
-
-/// Takes the handler, so that its view of the object is dropped before its changes are made.
-fn run_handler(node: &Handle, handler: Arc<Handler>) -> Result<Completion, Failure> {
-    let work = MethodCall(handler.object(), handler.call(), handler.caller());
-    crash::during(&work, || handler.run(&InCluster(node)))
-}
-
-fn reason_to_block(node: &Handle, work: &MethodCall<'_>) -> Option<String> {
-    node.shared().blocks.find(work).map(|block| block.to_string())
 }
 
 fn method_of(node: &Handle, turn: &Turn) -> Option<Method> {

@@ -7,8 +7,9 @@
 //!
 //! All of this is ordinary rows and timers of the object, which one hidden method changes.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use schemars::JsonSchema;
@@ -20,7 +21,7 @@ use crate::class::{
     Audience, DEFAULT_KEY_LIFETIME, EncodedResult, MethodDefinition, encode_result, parse,
 };
 use crate::ordered::Ordered;
-use crate::runtime::{Call, Invocation, MethodKind, Timer};
+use crate::runtime::{Call, Invocation, MethodKind, Rows, Timer};
 use crate::state::{Draft, Field, FieldType};
 use crate::{Caller, Cell, Failure, Table, limits};
 
@@ -110,6 +111,35 @@ struct Presence<'a> {
     restored_from: Cell<Option<u64>>,
 }
 
+static FIELDS: LazyLock<[FieldType; 4]> = LazyLock::new(|| {
+    [
+        FieldType::of::<Table<u64, u64>>("~leases"),
+        FieldType::of::<Table<(u64, u64), String>>("~visits"),
+        FieldType::of::<Table<String, Visitor>>("~visitors"),
+        FieldType::of::<Cell<Option<u64>>>("~restored_from"),
+    ]
+});
+
+const VISITORS_FIELD: usize = 2;
+
+/// The call of the class's own method that this call may make, if it is a [`Step`].
+pub fn hook_of(call: &Call, rows: Arc<dyn Rows>) -> Option<Call> {
+    let step = Some(call).filter(|it| it.method == METHOD).and_then(|it| parse(&it.args).ok())?;
+    let (method, args) = match step {
+        Step::Enter { method, args, .. } => (method, args),
+        Step::Leave { visitor } => {
+            let draft = Rc::new(Draft::new(rows, Default::default()));
+            let visitors: Table<String, Visitor> =
+                Field::new(&draft, &FIELDS[VISITORS_FIELD]).into();
+            // A row that cannot be read unwinds, and the turn itself will fail on it.
+            let found = catch_unwind(AssertUnwindSafe(|| visitors.get(&visitor))).ok()??;
+            (found.on_leave, found.args)
+        }
+        Step::Exit { .. } | Step::Renew(_) | Step::Lapse { .. } => return None,
+    };
+    Some(Call { method, args: args.into() })
+}
+
 pub(crate) fn take_step(
     invocation: &Invocation<'_>,
     draft: &Rc<Draft>,
@@ -141,21 +171,13 @@ pub(crate) fn take_step(
 
 impl<'a> Presence<'a> {
     fn open(invocation: &'a Invocation<'a>, draft: &'a Rc<Draft>) -> Self {
-        static FIELDS: LazyLock<[FieldType; 4]> = LazyLock::new(|| {
-            [
-                FieldType::of::<Table<u64, u64>>("~leases"),
-                FieldType::of::<Table<(u64, u64), String>>("~visits"),
-                FieldType::of::<Table<String, Visitor>>("~visitors"),
-                FieldType::of::<Cell<Option<u64>>>("~restored_from"),
-            ]
-        });
         let field = |nth: usize| Field::new(draft, &FIELDS[nth]);
         Self {
             invocation,
             draft,
             leases: field(0).into(),
             visits: field(1).into(),
-            visitors: field(2).into(),
+            visitors: field(VISITORS_FIELD).into(),
             restored_from: field(3).into(),
         }
     }

@@ -3,23 +3,27 @@
 //! The core limits how many run at once. If it hears nothing, it counts no attempt and starts the
 //! effect again.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use roost_core::ids::ObjectKey;
 use roost_core::io::{EffectRun, Input};
-use roost_core::owner::EFFECT_TIMEOUT;
-use roost_sdk::Failure;
+use roost_core::owner::{EFFECT_TIMEOUT, EffectTicket, RunNews};
 use roost_sdk::runtime::Classes;
-use tokio::time::timeout;
+use roost_sdk::{Failure, Secrets};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
 use tracing::{Instrument, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::blocks::Work;
 use crate::crash::Witnessed;
+use crate::in_cluster::AppOf;
 use crate::releases::Running;
-use crate::{Handle, admin};
+use crate::tenant::LatestRun;
+use crate::{Handle, admin, clock};
 
 struct EffectWork {
     object: ObjectKey,
@@ -45,49 +49,110 @@ impl Work for EffectWork {
     }
 }
 
+/// An object, and the key of one of its effects.
+type EffectId = (ObjectKey, String);
+
 pub fn run_effect(node: &Handle, effect: EffectRun) {
     let (shared, ticket) = (node.shared(), effect.ticket.clone());
     let id = (ticket.object.clone(), effect.key.clone());
     let (name, args) = (effect.name.clone(), effect.args.clone());
-    let work = EffectWork { object: ticket.object.clone(), name, args };
-    if let Some(block) = shared.blocks.find(&work) {
-        // As after a panic, the effect is kept, uses up no attempt, and its callback hears nothing.
-        return node.input(Input::EffectDone(ticket, Err(Failure::Panicked(block.to_string()))));
+    let work = Arc::new(EffectWork { object: ticket.object.clone(), name, args });
+    // Its pool's threads may all hang, which may be why it was blocked.
+    if let Err(blocked) = require_unblocked(node, &work) {
+        return node.input(Input::EffectDone(ticket, Err(blocked)));
     }
     // While a run blocks, a second would take another thread. And if that one failed for good, the
     // first could act after the callback had heard so. So the first stands for the second, and
     // takes its ticket, since the core counts an error only from the latest run.
+    let latest = LatestRun { ticket, next_run_at: effect.next_run_at };
     if !shared.build.is_admitted()
-        || shared.tenant.effects_running.lock().insert(id.clone(), ticket).is_some()
+        || shared.tenant.effects_running.lock().insert(id.clone(), latest).is_some()
     {
         return;
     }
     let is_known = node.app_of(&work.object).has_effect(&effect.name);
     let name = if is_known { &effect.name } else { "" };
-    let pool = shared.tenant.effects.pool(name, |name| format!("effect({name})"));
-    let attempt = Witnessed::new(Arc::new(work), attempt(node.clone(), effect));
-    let (run, node) = (pool.spawn(attempt), node.clone());
+    let pool = shared.tenant.effects.pool(work.tenant(), name, |name| format!("effect({name})"));
+    let (begins, has_begun) = oneshot::channel();
+    let attempt = attempt(node.clone(), Arc::clone(&work), effect, begins);
+    let (run, node) = (pool.spawn(Witnessed::new(work, attempt)), node.clone());
     shared.tenant.effects.runtime().spawn(async move {
-        // After this long the core has given up on a run that has not begun.
-        let ended = run.output(EFFECT_TIMEOUT).await;
-        let ticket = node.shared().tenant.effects_running.lock().remove(&id);
-        if let (Some(ticket), Ok(result)) = (ticket, ended) {
-            node.input(Input::EffectDone(ticket, result));
+        let while_running = async {
+            has_begun.await.ok()?;
+            hold_off_next_run(&node, &id).await
+        };
+        let ended = tokio::select! {
+            // After this long the core has given up on a run that has had no thread.
+            ended = run.output(EFFECT_TIMEOUT) => ended,
+            Some(never) = while_running => match never {},
+        };
+        let latest = node.shared().tenant.effects_running.lock().remove(&id);
+        if let (Some(latest), Ok(result)) = (latest, ended) {
+            report(&node, latest.ticket, result);
         }
     });
 }
 
-async fn attempt(node: Handle, effect: EffectRun) -> Result<Bytes, Failure> {
-    let EffectRun { name, key, args, is_awaited, trace, ticket } = effect;
-    let app = node.app_of(&ticket.object);
-    if let Some(release) = app.release() {
-        // Before its time begins to run, so that the wait uses up no attempt.
+fn latest_run(node: &Handle, id: &EffectId) -> Option<LatestRun> {
+    node.shared().tenant.effects_running.lock().get(id).cloned()
+}
+
+fn report(node: &Handle, ticket: EffectTicket, result: Result<Bytes, Failure>) {
+    if RunNews::in_result(&result).is_none() || node.map().wire_7_in_force() {
+        node.input(Input::EffectDone(ticket, result));
+    }
+}
+
+/// No timeout can end a handler that blocks, and its object may have gone to another node.
+async fn hold_off_next_run(node: &Handle, id: &EffectId) -> Option<Infallible> {
+    let notice = RunNews::EXTENSION / 2;
+    sleep((latest_run(node, id)?.next_run_at - clock::instant()).saturating_sub(notice)).await;
+    loop {
+        let LatestRun { ticket, next_run_at } = latest_run(node, id)?;
+        if next_run_at <= clock::instant() + RunNews::EXTENSION {
+            report(node, ticket, Err(RunNews::StillRunning.into_failure()));
+        }
+        sleep(notice).await;
+    }
+}
+
+/// As after a panic, a blocked effect is kept, uses up no attempt, and its callback hears nothing.
+fn require_unblocked(node: &Handle, work: &EffectWork) -> Result<(), Failure> {
+    node.shared().blocks.find(work).map_or(Ok(()), |it| Err(Failure::Panicked(it.to_string())))
+}
+
+/// Waits for all that a run needs, and only then asks whether it is still wanted, and of which code.
+async fn clear_to_begin<'a>(
+    node: &'a Handle,
+    work: &EffectWork,
+    key: &str,
+) -> Result<(AppOf<'a>, Secrets), Failure> {
+    if let Some(release) = node.app_of(&work.object).release() {
         release.tenant.cpu.until_turn_of_effect().await;
     }
-    app.check_effect(&app.gaps(), &name, &args)?;
     // As after a panic, the effect is then kept, and uses up no attempt.
-    let secrets = (admin::secrets::of_tenant(&node, ticket.object.tenant()).await)
+    let secrets = (admin::secrets::of_tenant(node, work.object.tenant()).await)
         .map_err(|problem| Failure::Panicked(format!("cannot read the secrets: {problem}")))?;
+
+    require_unblocked(node, work)?;
+    let app = node.app_of(&work.object);
+    app.check_effect(&app.gaps(), &work.name, &work.args)?;
+    let may_last_until = clock::instant() + app.effect_timeout(&work.name);
+    match latest_run(node, &(work.object.clone(), key.into())) {
+        Some(latest) if may_last_until <= latest.next_run_at => Ok((app, secrets)),
+        _ => Err(RunNews::TooLate.into_failure()),
+    }
+}
+
+async fn attempt(
+    node: Handle,
+    work: Arc<EffectWork>,
+    effect: EffectRun,
+    begins: oneshot::Sender<()>,
+) -> Result<Bytes, Failure> {
+    let EffectRun { name, key, args, is_awaited, trace, ticket, .. } = effect;
+    let (app, secrets) = clear_to_begin(&node, &work, &key).await?;
+    _ = begins.send(());
     let attempt = (secrets.clone().around(app.attempt_effect(&name, key, args, is_awaited)))
         .instrument(trace.map_or_else(Span::none, |trace| trace.span()));
     let source = || format!("{}/{} effect({name})", ticket.object.class(), ticket.object.id());
@@ -107,7 +172,7 @@ async fn in_time<T>(
 mod tests {
     use std::future::pending;
 
-    use tokio::time::{advance, sleep};
+    use tokio::time::advance;
 
     use super::*;
 

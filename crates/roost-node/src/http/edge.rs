@@ -59,16 +59,13 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     if is_another_builds {
         return Err(call::old_build("no route matches"));
     }
-    if app.release().is_some_and(|it| it.tenant.cpu.is_used_up()) {
-        let detail = "the tenant's app has used up its share of this node's CPU time";
-        return Err(Problem::new(429, "over_quota", detail));
-    }
+    require_quota(app.release())?;
     let asker = identity.as_ref().map(|it| it.caller.clone());
     // The router words the refusal, for which it needs no body.
     let is_admitted = app.route_admits(method, path, asker.as_ref());
     let routes = &node.shared().tenant.routes;
     let route = app.route_name(method, path).filter(|_| is_admitted).unwrap_or("");
-    let pool = routes.pool(route, str::to_owned);
+    let pool = routes.pool(tenant, route, str::to_owned);
     if is_admitted && !method.is_safe() {
         exchange.account().admit_write()?;
     }
@@ -106,6 +103,12 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     };
     let handler = secrets.around(app.serve(request, asker, Arc::new(objects)));
     let handler = Running::oversee(app.release().map(|it| (it.clone(), route.into())), handler);
+    let (own_node, own_work, release) = (node.clone(), Arc::clone(&work), app.release().cloned());
+    let handler = async move {
+        // It may have waited for a thread since these were last checked.
+        call::require_unblocked(&own_node, &*own_work).and(require_quota(release.as_ref()))?;
+        Ok::<_, Problem>(handler.await)
+    };
     let handler = Witnessed::new(Arc::clone(&work), handler);
     let run = pool.spawn(handler.instrument(trace.map_or_else(Span::none, |it| it.span())));
     // The inner timeout frees the handler's memory, and goes on if the client leaves. The outer one
@@ -122,7 +125,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         }
     };
     let mut response = match handled {
-        Ok(Ok(Ok(Ok(response)))) => response,
+        Ok(Ok(Ok(Ok(response)))) => response?,
         Ok(Ok(Ok(Err(Unfinished::NeverBegan)))) => {
             return Err(Problem::new(503, "unavailable", "this route's threads are all taken"));
         }
@@ -152,6 +155,14 @@ fn note_arrival(node: &Handle, place: &Place, request: &mut http::Request<Bytes>
     request.extensions_mut().insert(arrival);
     if let Some(Ok(host)) = request.uri().authority().map(|it| it.as_str().parse()) {
         request.headers_mut().insert(HOST, host);
+    }
+}
+
+fn require_quota(release: Option<&Arc<Running>>) -> Result<(), Problem> {
+    let detail = "the tenant's app has used up its share of this node's CPU time";
+    match release.is_some_and(|it| it.tenant.cpu.is_used_up()) {
+        true => Err(Problem::new(429, "over_quota", detail)),
+        false => Ok(()),
     }
 }
 

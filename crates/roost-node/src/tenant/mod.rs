@@ -1,5 +1,5 @@
 //! Runs a tenant's async code, effects and edge handlers, away from the node's own threads. Each
-//! effect and each route has a `pool` of threads, so code that blocks holds up no other handler.
+//! effect and each route of each tenant has a `pool` of threads, so code that blocks holds up no other handler.
 
 mod own_task;
 mod pool;
@@ -11,6 +11,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use roost_core::ids::ObjectKey;
 use roost_core::owner::EffectTicket;
+use roost_core::time::Instant;
 use tokio::runtime;
 
 use self::pool::Pool;
@@ -22,17 +23,31 @@ use crate::process::descriptors::Descriptors;
 pub struct Tenant {
     pub effects: Handlers,
     pub routes: Handlers,
-    /// By object and key, each with the ticket under which its result will be reported.
     /// By tenant, each as of that many changes.
     pub secrets: Mutex<HashMap<String, (u64, roost_sdk::Secrets)>>,
-    pub effects_running: Mutex<HashMap<(ObjectKey, String), EffectTicket>>,
+    /// By object and key.
+    pub effects_running: Mutex<HashMap<(ObjectKey, String), LatestRun>>,
+}
+
+/// The last run of an effect that the core has asked for. The one that is under way stands for it.
+#[derive(Clone)]
+pub struct LatestRun {
+    pub ticket: EffectTicket,
+    pub next_run_at: Instant,
 }
 
 /// Those of one kind. Nothing is started before its first use, since many nodes never need it.
 #[derive(Default)]
 pub struct Handlers {
     runtime: OnceLock<runtime::Handle>,
-    pools: Mutex<HashMap<String, Arc<Pool>>>,
+    by_name: Mutex<HashMap<String, Namesakes>>,
+}
+
+/// All tenants' handlers of one name.
+struct Namesakes {
+    runtime: runtime::Handle,
+    /// By tenant.
+    pools: HashMap<String, Arc<Pool>>,
 }
 
 impl Handlers {
@@ -43,26 +58,49 @@ impl Handlers {
 
     /// `name` must be from the app's code, since a pool is kept for each. `block_name` turns it into
     /// the name that a block has.
-    pub fn pool(&self, name: &str, block_name: fn(&str) -> String) -> Arc<Pool> {
-        let mut pools = self.pools.lock();
-        if !pools.contains_key(name) {
-            let has_room = pools.len() < Descriptors::of_process().runtimes;
+    pub fn pool(&self, tenant: &str, name: &str, block_name: fn(&str) -> String) -> Arc<Pool> {
+        let mut by_name = self.by_name.lock();
+        if let Some(pool) = by_name.get(name).and_then(|it| it.pools.get(tenant)) {
+            return Arc::clone(pool);
+        }
+        let has_room = by_name.len() < Descriptors::of_process().runtimes;
+        let Namesakes { runtime, pools } = by_name.entry(name.into()).or_insert_with(|| {
             let own = has_room.then(|| start_runtime(Some(&block_name(name))).ok()).flatten();
             let runtime = own.unwrap_or_else(|| self.runtime().clone());
-            pools.insert(name.into(), Pool::new(name, runtime));
-        }
-        Arc::clone(&pools[name])
+            Namesakes { runtime, pools: HashMap::default() }
+        });
+        Arc::clone(pools.entry(tenant.into()).or_insert(Pool::new(name, runtime.clone())))
     }
 }
 
 impl Tenant {
-    /// Each effect and route that has run, and how many of its threads are stuck.
+    /// Each name of an effect or a route that has run, and how many of its threads are stuck.
     pub fn stuck_threads(&self) -> Vec<(String, usize)> {
+        let count = |it: &Namesakes| it.pools.values().map(|pool| pool.stuck_threads()).sum();
         let mut stuck = Vec::new();
         for handlers in [&self.effects, &self.routes] {
-            let pools = handlers.pools.lock();
-            stuck.extend(pools.iter().map(|(name, pool)| (name.clone(), pool.stuck_threads())));
+            stuck
+                .extend(handlers.by_name.lock().iter().map(|(name, it)| (name.clone(), count(it))));
         }
         stuck
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+    use std::time::Duration;
+
+    use super::pool::MAX_THREADS;
+    use super::*;
+
+    #[tokio::test]
+    async fn a_tenant_whose_threads_all_block_holds_up_no_namesake_of_another() {
+        let (routes, barrier) = (Handlers::default(), Arc::new(Barrier::new(MAX_THREADS + 1)));
+        let pool = |tenant| routes.pool(tenant, "POST /login", str::to_owned);
+        let block = |barrier: Arc<Barrier>| pool("acme").spawn(async move { barrier.wait() });
+        let _blocked = Vec::from_iter((0..MAX_THREADS).map(|_| block(Arc::clone(&barrier))));
+        assert_eq!(pool("bolt").spawn(async {}).output(Duration::from_mins(1)).await, Ok(()));
+        barrier.wait();
     }
 }

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::own_task::OwnTask;
 use crate::process::side_thread;
 
-const MAX_THREADS: usize = 16;
+pub(super) const MAX_THREADS: usize = 16;
 /// A thread that has been in one poll for this long is blocked.
 const BLOCKED_AFTER: Duration = Duration::from_millis(20);
 /// After this long it is reported.

@@ -8,14 +8,16 @@ use roost_sdk::edge::{self, Route};
 use roost_sdk::serde_json::json;
 use roost_sdk::{App, Cell, Class, Effect, Outcome, State, Turn, class, data};
 
-use crate::cluster::{Cluster, eventually};
+use crate::cluster::{Cluster, SITES, eventually};
 use crate::slow_handlers::FOR_EVER_MS;
 
 const THREADS: usize = 16;
+const EMBOSSING: &str = "the embosser begins";
 const ORDERING: &str = "the order blocks";
 
 pub fn add_to(app: App) -> App {
     let app = app.with_effect(|_key, Emboss { until }| async move {
+        tracing::info!("{EMBOSSING}");
         while !Path::new(&until).exists() {
             sleep(Duration::from_millis(50));
         }
@@ -132,4 +134,48 @@ async fn a_keyed_order_that_gets_no_thread_may_have_applied_before() {
     );
     assert_eq!([plain.refusal(), repeat.refusal()], [(503, "unavailable"); 2]);
     assert_eq!([&plain.json["outcome"], &repeat.json["outcome"]], ["not_applied", "unknown"]);
+}
+
+#[tokio::test]
+async fn an_effect_that_blocks_past_its_timeout_is_not_run_again_where_its_object_has_gone() {
+    // A new leader rightly begins effects again, so a trial in which a stall causes one shows nothing.
+    for _ in 0..5 {
+        let cluster = Cluster::start().await;
+        let client = cluster.client(0);
+        let changes_of_leader =
+            || (0..SITES.len()).map(|it| cluster.log(it).matches("stepping down").count()).sum();
+        let (changes_before, release): (usize, _) =
+            (changes_of_leader(), cluster.folder(0).join("release"));
+        let emboss = async |id, until: &Path| {
+            let path = format!("/v1/objects/embosser/{id}/emboss?roost-key=k");
+            let send =
+                || client.send("POST", &path, json!({"copies": 1, "until": until}).to_string());
+            eventually("it is ordered", async || send().await.status == 200).await;
+        };
+        emboss("p@a", &release).await;
+        eventually("it begins", async || {
+            (0..SITES.len()).any(|it| cluster.log(it).contains(EMBOSSING))
+        })
+        .await;
+        let order =
+            || client.send("PUT", "/v1/placement/embosser/p@a", r#"{"site":"c","pin":true}"#);
+        eventually("it has moved", async || order().await.status == 200).await;
+        emboss("q@a", &cluster.folder(0).join("never")).await;
+        eventually("a later one has outlasted its timeout twice", async || {
+            let report = client.get("/v1/admin/objects/embosser/q@a").await.json;
+            report["result"]["effects"][0]["runs"].as_u64() >= Some(3)
+        })
+        .await;
+        let has_run_again = cluster.log(2).contains(EMBOSSING);
+        if changes_of_leader() == changes_before {
+            assert!(!has_run_again);
+            std::fs::create_dir(&release).unwrap();
+            let heard = || client.get("/v1/objects/embosser/p@a/succeeded");
+            return eventually("it fails", async || heard().await.json["result"] == json!([false]))
+                .await;
+        } else if !has_run_again {
+            return;
+        }
+    }
+    panic!("no trial had one leader throughout");
 }

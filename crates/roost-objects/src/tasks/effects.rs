@@ -21,6 +21,7 @@ use super::Tasks;
 use super::effect_queue::EFFECT_TIMEOUT;
 use super::failed::FailedWork;
 use super::queue::Task;
+use super::run_news::RunNews;
 use crate::gates::HeldOutput;
 use crate::messages::EffectTicket;
 use crate::object::Object;
@@ -157,6 +158,7 @@ impl Tasks<'_, '_> {
             key,
             args,
             is_awaited: then.is_some(),
+            next_run_at: self.txn.cx.now.instant + wait,
             trace: trace.map(Box::new),
         };
         self.output.hold(index, HeldOutput::Effect(run));
@@ -172,10 +174,32 @@ impl Tasks<'_, '_> {
         let Some(record) = record.filter(|record| record.key == ticket.key) else { return };
         let _span = record.trace.filter(|_| result.is_err()).map(|it| it.span().entered());
         let result = result.map_err(Failure::within_limits);
+        let news = RunNews::in_result(&result);
         match result {
             Ok(_) => self.end_effect(object, ticket.id, record, result),
             Err(_) if ticket.run != record.runs => {} // A later run has begun, and may yet succeed.
+            Err(_) if let Some(news) = news => self.on_run_news(object, &ticket, record, news),
             Err(failure) => self.on_effect_failure(object, ticket.id, record, failure),
+        }
+    }
+
+    fn on_run_news(
+        &mut self,
+        object: &mut Object,
+        ticket: &EffectTicket,
+        mut record: EffectRecord,
+        news: RunNews,
+    ) {
+        let wait = match news {
+            RunNews::TooLate => Duration::ZERO,
+            // A node keeps its own runs of one effect apart.
+            RunNews::StillRunning if ticket.shard == self.txn.shard => return,
+            RunNews::StillRunning => RunNews::EXTENSION,
+        };
+        // News may come after its run's result, if the object has moved twice.
+        if !record.is_exhausted() {
+            self.unschedule(object, record.task);
+            self.plan_next_run(object, ticket.id, &mut record, wait);
         }
     }
 

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use roost_raft::RollCall;
 use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::request::{Delivery, Location, Reply, ReplyTo, Verdict};
+use roost_types::time::Instant;
 use roost_types::trace::TraceId;
 use roost_types::wire::broadcast::Broadcast;
 use roost_types::wire::objects::{EntryStamp, OwnerMessage};
@@ -116,5 +117,7 @@ pub struct EffectRun {
     pub args: Bytes,
     /// Whether a callback will read its output.
     pub is_awaited: bool,
+    /// From then on any owner may run it again, and tell the callback that it has failed for good.
+    pub next_run_at: Instant,
     pub trace: Option<Box<TraceId>>,
 }

@@ -11,6 +11,7 @@ mod loose_ends;
 mod parity;
 mod rust_seats;
 mod spans;
+mod stopped_work;
 mod support;
 mod tail;
 mod tenant_limits;

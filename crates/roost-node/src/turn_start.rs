@@ -1,0 +1,52 @@
+//! The one place where a method's handler begins. A turn may have waited long for a thread or for its
+//! tenant's quota, so what could have stopped it meanwhile is checked here.
+
+use std::sync::Arc;
+
+use roost_core::turn::{FinishedTurn, Handler, OpenTurn};
+use roost_sdk::runtime::{Completion, Failure};
+
+use crate::blocks::MethodCall;
+use crate::in_cluster::InCluster;
+use crate::{Handle, crash};
+
+pub enum HandlerEnd {
+    Ran(Result<Completion, Failure>),
+    Blocked(String),
+    /// A deploy has changed its tenant's app since the turn was prepared.
+    Outdated,
+}
+
+impl HandlerEnd {
+    pub fn end(self, turn: OpenTurn) -> FinishedTurn {
+        match self {
+            Self::Ran(result) => turn.finish(result),
+            Self::Blocked(why) => turn.block(why),
+            Self::Outdated => turn.give_back(),
+        }
+    }
+}
+
+pub fn run_after_wait(node: &Handle, handler: Arc<Handler>) -> HandlerEnd {
+    let served = || node.shared().releases.deploy_of(handler.object().tenant());
+    match handler.release() {
+        Some(release) if release.deploy < served() => HandlerEnd::Outdated,
+        _ => run_handler(node, handler),
+    }
+}
+
+/// Takes the handler, so that its view of the object is dropped before its changes are made.
+pub fn run_handler(node: &Handle, handler: Arc<Handler>) -> HandlerEnd {
+    let work = MethodCall(handler.object(), handler.call(), handler.caller());
+    if node.shared().blocks.has_any() {
+        let inner = || reason_to_block(node, &MethodCall(work.0, &handler.inner_call()?, work.2));
+        if let Some(why) = reason_to_block(node, &work).or_else(inner) {
+            return HandlerEnd::Blocked(why);
+        }
+    }
+    HandlerEnd::Ran(crash::during(&work, || handler.run(&InCluster(node))))
+}
+
+pub fn reason_to_block(node: &Handle, work: &MethodCall<'_>) -> Option<String> {
+    node.shared().blocks.find(work).map(|block| block.to_string())
+}
