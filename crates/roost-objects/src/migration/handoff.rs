@@ -17,7 +17,9 @@ use crate::directory::{announce, announce_retirement, unlist_resident};
 use crate::messages::{ChannelRecord, Handoff, MigrationChunk, MoveReason, TransferId};
 use crate::object::{Life, Object, disarm, receipts};
 use crate::placement::{Evidence, Hysteresis};
-use crate::rows::{Floor, HEADER_ROW, Header, HeaderRow, PAST_MOVES_ROW, PatchExt, RowsExt};
+use crate::rows::{
+    Floor, HEADER_ROW, Header, HeaderRow, LAST_WRITE_ROW, PAST_MOVES_ROW, PatchExt, RowsExt,
+};
 
 /// For this long, a gateway with a stale cache is forwarded without a trip to the registrar.
 const POINTER_LIFETIME: Duration = Duration::from_secs(60);
@@ -130,7 +132,7 @@ impl Migrations<'_, '_> {
         object: &mut Object,
         destination: Destination,
         transfer: Option<TransferId>,
-        chunk: MigrationChunk,
+        mut chunk: MigrationChunk,
     ) {
         let Destination { shard, reason, pinned, confined_to } = destination;
         self.txn.cx.counters.moves += u64::from(reason != MoveReason::Birth);
@@ -143,6 +145,12 @@ impl Migrations<'_, '_> {
         // The target may have joined since the last restore, and so lack its floor.
         let version = object.header.version.max(self.txn.version_floor());
         let header = Header { version, move_number, pinned, confined_to, ..object.header.clone() };
+        // Another version would make the row void, and a deployed object would then never expire.
+        if object.may_expire()
+            && let Some(row) = object.last_write.row_to_save(&header)
+        {
+            chunk.patch = chunk.patch.with(LAST_WRITE_ROW.into(), row);
+        }
         let horizon = self.attempts.horizon();
         let handoff =
             Handoff { object: object.key.clone(), header, transfer, chunk, horizon, reason };

@@ -220,6 +220,11 @@ impl Object {
         self.header.placed || self.header.importing
     }
 
+    /// Whether its last write must be kept on record.
+    pub fn may_expire(&self) -> bool {
+        self.header.schema.is_some() && self.expire_after.or(self.last_write.span).is_some()
+    }
+
     pub fn expires_at(&self) -> Option<Timestamp> {
         let LastWrite { at, span: writers, .. } = self.last_write;
         let written = self.header.convergence.cluster_time(at);

@@ -56,16 +56,13 @@ pub fn save_with(
     assert!(object.life == Life::Here, "{:?} was written after it left", object.key);
     let was_reserved = end_reservation(txn, object);
     alarms.arm(txn, object);
-    let may_expire = object.expire_after.or(object.last_write.span).is_some();
+    let may_expire = object.may_expire();
     txn.write_with(&object.space, |rows| {
         write(rows);
         if was_reserved {
             rows.set(RESERVATION_ROW, None);
         }
-        if may_expire
-            && object.header.schema.is_some()
-            && let Some(row) = object.last_write.row_to_save(&object.header)
-        {
+        if may_expire && let Some(row) = object.last_write.row_to_save(&object.header) {
             rows.put(LAST_WRITE_ROW, row);
         }
         rows.put(HEADER_ROW, &object.header.row());

@@ -1,4 +1,5 @@
-//! What happens to an object on a node that has yet to load its code.
+//! What happens to an object of a deployed class as it moves, above all to a node
+//! that has yet to load its code.
 
 use std::sync::Arc;
 
@@ -123,5 +124,19 @@ fn an_object_that_arrives_before_its_code_still_expires() {
             assert_eq!(read(&mut sim, gateway, &basket, "get", json!({})), count);
         }
         sim.finish();
+    }
+}
+
+#[test]
+fn an_object_that_moves_after_a_restore_of_others_still_expires() {
+    let (mut sim, basket) = (Sim::new(Seed(1)), object_key("basket", "ann@nyc1"));
+    load_everywhere(&mut sim, &release::<Expiring>(1));
+    let (gateway, without_it) = (sim.node("nyc1"), sim.export());
+    write(&mut sim, gateway, &basket, "fill", json!({}));
+    sim.import(&without_it);
+    move_to_lon1(&mut sim, &basket);
+    for (wait, count) in [(10, 1), (11, 0)] {
+        sim.run_for(secs(wait));
+        assert_eq!(read(&mut sim, gateway, &basket, "get", json!({})), count);
     }
 }
