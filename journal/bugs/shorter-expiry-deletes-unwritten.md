@@ -17,7 +17,7 @@ A rollback of a longer span did the same.
 | **Record in the app each span that a deploy cuts short, with the time** | Chosen |
 
 **Fix.** The node that records a deploy compares it with the releases that run, so it also sees those that 0.3.0 deployed. It adds the spans that end, with the cluster's time and any trial's share.
-An object gets the longest that ended after its last write.
+An object gets the longest that ended after its last write. Exports carry the list, and a whole import records it before any object.
 
 **Cost.** The charter has a new format. Until `roost finish-upgrade`, a deploy that adds or shortens a span is refused, unless a node of 0.3.0 takes it. Spans that 0.3.0 cut short are not known.
 

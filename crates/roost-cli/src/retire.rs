@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use roost_client::Target;
-use roost_node::config::{AppChange, ConfigChange};
+use roost_node::config::{AppChange, ClusterConfig, ConfigChange, DEFAULT_TENANT};
 
 use crate::apps::{Tenant, changes};
 use crate::output;
@@ -32,13 +32,26 @@ pub async fn run(Args { target, name, tenant }: Args) -> Result<()> {
             }
             _ => ConfigChange::Retire(name.clone()),
         };
-        // A slip of the pen must not retire a part of the compiled-in class of that name.
-        let class = name.split('.').next().unwrap_or_default();
-        ensure!(
-            remote.config.apps.get(&tenant).is_none_or(|it| !it.names.is_own(class)),
-            "no release of `{tenant}` has had {name:?}. For the compiled-in `{class}`, name another --tenant"
-        );
+        require_compiled_in_is_meant(&remote.config, &tenant, &name)?;
         remote.propose(change).await?;
     }
     output::print(&format_args!("Builds may now leave out {name}. Nothing stored was removed.\n"))
+}
+
+/// What is compiled in is retired for every tenant, which a slip of the pen must not do.
+fn require_compiled_in_is_meant(config: &ClusterConfig, tenant: &str, name: &str) -> Result<()> {
+    let class = name.split('.').next().unwrap_or_default();
+    let is_hidden_from = |tenant| {
+        config.apps.get(tenant).is_some_and(|it| it.owns(class) || it.shapes.clone().retire(name))
+    };
+    let unknown = format!("no release of `{tenant}` has had {name:?}");
+    ensure!(
+        !is_hidden_from(tenant),
+        "{unknown}. For the compiled-in `{class}`, name another --tenant"
+    );
+    ensure!(
+        tenant == DEFAULT_TENANT || is_hidden_from(DEFAULT_TENANT),
+        "{unknown}. To retire what is compiled in, for every tenant, leave out --tenant"
+    );
+    Ok(())
 }

@@ -1,12 +1,15 @@
 //! Lets a tenant's app have the names of compiled-in classes. [`ClassNames`](roost_node::config::ClassNames) has the rule.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 
 use anyhow::{Context, Result, bail, ensure};
 use roost_client::Method;
 use roost_core::owner::backup::Filter;
 use roost_node::admin::catalog::Name;
-use roost_node::config::{AppChange, Claim, ClusterConfig, ConfigChange};
+use roost_node::admin::claims::CLAIM_LASTS;
+use roost_node::config::{AppChange, Claim, ClusterConfig, ConfigChange, TenantApp};
+use tokio::time::timeout;
 
 use super::changes;
 use crate::objects::{Batch, Catalog};
@@ -18,12 +21,12 @@ const IN_USE: &str = "/v1/admin/in-use";
 pub fn contested<'a>(
     config: &ClusterConfig,
     tenant: &str,
-    classes: impl Iterator<Item = &'a str>,
+    classes: impl Iterator<Item = &'a String>,
 ) -> Vec<String> {
-    let may_take = |class| config.apps.get(tenant).is_some_and(|it| it.names.may_take(class));
+    let may_take = |class| config.apps.get(tenant).is_some_and(|it| it.may_take(class));
     classes
-        .filter(|it| config.shapes.class(it).is_some() && !may_take(it))
-        .map(Into::into)
+        .filter(|it| config.shapes.stored_class(it).is_some() && !may_take(it))
+        .cloned()
         .collect()
 }
 
@@ -36,26 +39,58 @@ pub fn suppose_taken(config: &mut ClusterConfig, tenant: &str, classes: &[String
     Ok(())
 }
 
-/// If it fails, the tenant keeps the compiled-in classes.
-pub async fn take(remote: &mut Remote, tenant: &str, classes: &[String]) -> Result<()> {
+/// Gets the names granted, for `make_use` to record a change that has them. If either fails, the tenant
+/// keeps the compiled-in classes.
+pub async fn take(
+    remote: &mut Remote,
+    tenant: &str,
+    classes: &[String],
+    make_use: impl AsyncFnOnce(&mut Remote) -> Result<()>,
+) -> Result<()> {
     if classes.is_empty() {
-        return Ok(());
+        return make_use(remote).await;
     }
-    let steps = async {
-        // This first look keeps a class that is in use from being closed even for a moment.
-        require_unused(remote, tenant, classes).await?;
-        changes::record(remote, tenant, step(&remote.config, tenant, classes, Some(Claim::Asked)))
-            .await?;
-        let verdict = async {
+    // This first look keeps a class from being closed even for a moment, if that could lead nowhere.
+    check(remote, tenant, classes).await?;
+    let taken = async {
+        obtain_grant(remote, tenant, classes).await.with_context(|| rule_for(classes))?;
+        make_use(remote).await
+    };
+    let taken = taken.await;
+    if taken.is_err()
+        && let Err(why) = give_up(remote, tenant, classes).await
+    {
+        eprintln!("The nodes will open the compiled-in classes again, since this cannot: {why:#}");
+    }
+    taken
+}
+
+async fn obtain_grant(remote: &mut Remote, tenant: &str, classes: &[String]) -> Result<()> {
+    let claim =
+        |after, claim| AppChange::Claim { after, classes: classes.into(), claim: Some(claim) };
+    changes::record(remote, tenant, step(&remote.config, tenant, classes, Some(Claim::Asked)))
+        .await?;
+    let mut after = remote.config.apps[tenant].deploy;
+    {
+        let mut verdict = pin!(async {
             require_every_node(remote, tenant).await?;
             require_unused(remote, tenant, classes).await
-        };
-        let verdict = verdict.await;
-        let claim = verdict.is_ok().then_some(Claim::Granted);
-        changes::make(remote, tenant, step(&remote.config, tenant, classes, claim)).await?;
-        verdict
-    };
-    steps.await.with_context(|| rule_for(classes))
+        });
+        loop {
+            if let Ok(verdict) = timeout(CLAIM_LASTS / 2, &mut verdict).await {
+                break verdict?;
+            }
+            let again = claim(after, Claim::Asked);
+            after = super::ask::<TenantApp>(remote, tenant, "change", &again).await?.deploy;
+        }
+    }
+    changes::record(remote, tenant, claim(after, Claim::Granted)).await
+}
+
+async fn give_up(remote: &mut Remote, tenant: &str, classes: &[String]) -> Result<()> {
+    // Another change of the app may be what went wrong.
+    remote.config = remote.agreed_config().await?;
+    changes::make(remote, tenant, step(&remote.config, tenant, classes, None)).await.map(drop)
 }
 
 /// Fails if [`take`] would now, and changes nothing.
@@ -78,7 +113,7 @@ fn rule_for(classes: &[String]) -> String {
 /// For a tenant that has never had an object, and to which compiled-in classes are closed. Its deployers
 /// can then use any of their names.
 pub async fn take_all_for_new(remote: &mut Remote, tenant: &str) -> Result<()> {
-    let classes = contested(&remote.config, tenant, remote.config.shapes.class_names());
+    let classes = contested(&remote.config, tenant, remote.config.shapes.all_class_names());
     changes::record(remote, tenant, step(&remote.config, tenant, &classes, Some(Claim::Asked)))
         .await?;
     require_every_node(remote, tenant).await?;
@@ -89,7 +124,7 @@ pub async fn take_all_for_new(remote: &mut Remote, tenant: &str) -> Result<()> {
 /// Fails if objects that compiled-in code has written would not be run by it.
 pub fn require_compiled_in(config: &ClusterConfig, tenant: &str, class: &str) -> Result<()> {
     ensure!(
-        config.apps.get(tenant).is_none_or(|it| !it.names.is_own(class)),
+        config.apps.get(tenant).is_none_or(|it| !it.owns(class)),
         "its `{class}` of the tenant `{tenant}` is the compiled-in class, and here that tenant's app has the name"
     );
     ensure!(

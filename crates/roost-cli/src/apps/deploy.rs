@@ -6,6 +6,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use roost_client::Target;
 
+use super::rollout::RolledOut;
 use super::{Files, Rollout, Tenant};
 use crate::output;
 use crate::remote::Remote;
@@ -88,7 +89,8 @@ async fn roll_out(remote: &mut Remote, rollout: Rollout<'_>, began: Instant) -> 
     if !absent.is_empty() {
         told += &format!("\nThese will load it when they can: {}", remote.names(absent));
     }
-    if let Some(lacks) = done.lacks(remote, tenant) {
+    let of_live = RolledOut::live_lacks(remote, tenant).await;
+    for lacks in done.lacks(remote, tenant).into_iter().chain(of_live) {
         told += &format!("\n{lacks}");
     }
     Ok(told)

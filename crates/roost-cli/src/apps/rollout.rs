@@ -34,15 +34,28 @@ pub struct RolledOut {
 impl RolledOut {
     /// What the tenant's other releases have brought and this one lacks. Nothing else tells of it until work waits.
     pub fn lacks(&self, remote: &Remote, tenant: &str) -> Option<String> {
-        let missing = remote.config.apps.get(tenant)?.shapes.gaps_of(&self.description).missing();
-        (!missing.is_empty()).then(|| {
-            format!(
-                "It lacks what other releases have: {}. Work for those, and writes to rows with such a \
-                 member, wait for a release that has them or for `roost retire`.",
-                missing.join(", ")
-            )
-        })
+        lacks_of("It", &self.description, remote.config.apps.get(tenant)?)
     }
+
+    /// The same of the live release, beside one on trial.
+    pub async fn live_lacks(remote: &Remote, tenant: &str) -> Option<String> {
+        let app = remote.config.apps.get(tenant).filter(|it| it.trial.is_some())?;
+        match super::ask(remote, tenant, "load", &app.live).await {
+            Ok(LoadState::Loaded(live)) => lacks_of("The live release", &live, app),
+            _ => Some("`roost status` names what the live release lacks.".into()),
+        }
+    }
+}
+
+fn lacks_of(subject: &str, release: &Description, app: &TenantApp) -> Option<String> {
+    let missing = app.shapes.gaps_of(release).missing_with_work();
+    (!missing.is_empty()).then(|| {
+        format!(
+            "{subject} lacks what other releases have: {}. Work for those, and writes to rows with such \
+             a member, wait for a release that has them. `roost retire` lets a member or an argument go.",
+            missing.join(", ")
+        )
+    })
 }
 
 impl Rollout<'_> {
@@ -67,11 +80,12 @@ impl Rollout<'_> {
         let (description, ready) =
             load_everywhere(remote, tenant, &self.bundle).await.context(UNCHANGED)?;
         let (contested, _) = self.suppose(&remote.config, &description).context(UNCHANGED)?;
-        class_names::take(remote, tenant, &contested).await.context("it was not deployed")?;
-
-        let change = self.change(&remote.config, &description).context(UNCHANGED)?;
-        let unknown = "it may or may not have been deployed: `roost releases` tells";
-        changes::record(remote, tenant, change).await.context(unknown)?;
+        let record = async |remote: &mut Remote| {
+            let change = self.change(&remote.config, &description).context(UNCHANGED)?;
+            let unknown = "it may or may not have been deployed: `roost releases` tells";
+            changes::record(remote, tenant, change).await.context(unknown)
+        };
+        class_names::take(remote, tenant, &contested, record).await?;
         Ok(RolledOut { absent: changes::nodes_behind(remote, tenant, ready).await, description })
     }
 
@@ -82,7 +96,7 @@ impl Rollout<'_> {
         description: &Description,
     ) -> Result<(Vec<String>, ClusterConfig)> {
         let (tenant, classes) = (self.tenant, description.manifest.classes.keys());
-        let contested = class_names::contested(config, tenant, classes.map(String::as_str));
+        let contested = class_names::contested(config, tenant, classes);
         let mut supposed = config.clone();
         class_names::suppose_taken(&mut supposed, tenant, &contested)?;
         let change = self.change(&supposed, description)?;
@@ -116,6 +130,7 @@ async fn load_everywhere(
 ) -> Result<(Description, Vec<NodeId>)> {
     let (mut loading, began) = (Vec::from_iter(remote.config.nodes()), Instant::now());
     let (mut described, mut ready, mut absence, count) = (None, Vec::new(), None, loading.len());
+    let (mut silent, mut has_asked_again) = (Vec::new(), false);
     while !loading.is_empty() && began.elapsed() < LOADS_WITHIN {
         let asked = std::mem::take(&mut loading);
         for (node, state) in
@@ -132,8 +147,15 @@ async fn load_everywhere(
                     bail!("the release does not load on {name}: {why}")
                 }
                 Ok(LoadState::Failed(why)) => absence = Some(format!("{name}: {why}")),
-                Err(why) => absence = Some(format!("{name}: {why}")),
+                Err(why) => {
+                    absence = Some(format!("{name}: {why}"));
+                    silent.push(node);
+                }
             }
+        }
+        // A node that is well closes all its connections once, after a pause or a jump of its clock.
+        if loading.is_empty() && 2 * ready.len() <= count && !has_asked_again {
+            (loading, has_asked_again) = (std::mem::take(&mut silent), true);
         }
     }
     let absence = absence.unwrap_or_else(|| format!("the others take over {LOADS_WITHIN:?}"));

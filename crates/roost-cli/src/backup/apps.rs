@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail};
 use roost_core::owner::backup::Filter;
-use roost_node::config::{AppChange, Bundle, ClassNames, ClusterConfig, ConfigChange};
+use roost_node::config::{AppChange, Bundle, ClassNames, ClusterConfig, ConfigChange, PastSpans};
 use roost_sdk::shape::ShapeRecord;
 use serde::{Deserialize, Serialize};
 
 use super::put_back::Options;
-use crate::apps::{Files, Rollout, class_names};
+use crate::apps::{Files, Rollout, changes, class_names};
 use crate::remote::Remote;
 
 /// By tenant.
@@ -20,19 +20,25 @@ pub struct ExportedApp {
     pub shapes: ShapeRecord,
     /// Of the live release. A file of one class has none.
     files: Option<Files>,
-    /// It has those of retired classes too, whose objects stay.
+    /// Only 0.3.0 reads this.
     names: ClassNames,
+    #[serde(default, skip_serializing_if = "PastSpans::is_empty")]
+    past_spans: PastSpans,
 }
 
 impl ExportedApp {
     pub fn has_class(&self, class: &str) -> bool {
-        self.names.is_own(class)
+        self.shapes.stored_class(class).is_some()
     }
 
     /// Whether the cluster has had its classes, and has a release if it has one.
     pub fn is_in(&self, config: &ClusterConfig, tenant: &str) -> bool {
-        let has_had = |class| config.apps.get(tenant).is_some_and(|it| it.names.is_own(class));
-        self.shapes.class_names().all(has_had) && self.release_for(config, tenant).is_none()
+        let has_had = |class: &String| config.apps.get(tenant).is_some_and(|it| it.owns(class));
+        self.shapes.all_class_names().all(has_had) && self.release_for(config, tenant).is_none()
+    }
+
+    fn spans_change(&self) -> Option<AppChange> {
+        (!self.past_spans.is_empty()).then(|| AppChange::ImportSpans(self.past_spans.clone()))
     }
 
     /// `None` if the tenant has a release, which it then keeps.
@@ -69,7 +75,8 @@ pub async fn gather(
             }
             (None, None) => {}
         }
-        apps.insert(tenant.clone(), ExportedApp { shapes, files, names: app.names.clone() });
+        let (names, past_spans) = (app.names.clone(), app.past_spans.clone());
+        apps.insert(tenant.clone(), ExportedApp { shapes, files, names, past_spans });
     }
     Ok(apps)
 }
@@ -116,6 +123,9 @@ pub async fn restore(remote: &mut Remote, apps: &ExportedApps, options: &Options
             eprintln!("Deployed the release {id} for `{tenant}`.");
         }
         admit(remote, tenant, app.shapes.clone(), options).await?;
+        if let Some(change) = app.spans_change().filter(|_| !options.dry_run) {
+            changes::make(remote, tenant, change).await?;
+        }
         if let Some(lacks) = deployed.and_then(|it| it.lacks(remote, tenant)) {
             eprintln!("{lacks}");
         }
@@ -136,6 +146,9 @@ async fn rehearse<'a>(
         let rollout = rollout.insert(Rollout { tenant, bundle, percent: 100, is_rollback: false });
         supposed = rollout.rehearse(remote).await?;
     }
+    if let Some(change) = app.spans_change() {
+        supposed.with_proposal(&ConfigChange::App { tenant: tenant.into(), change })?;
+    }
     shapes_change(remote, supposed, tenant, app.shapes.clone()).await?;
     Ok(rollout)
 }
@@ -147,11 +160,10 @@ pub async fn admit(
     shapes: ShapeRecord,
     options: &Options,
 ) -> Result<()> {
-    let contested = class_names::contested(&remote.config, tenant, shapes.class_names());
+    let contested = class_names::contested(&remote.config, tenant, shapes.all_class_names());
     let change = shapes_change(remote, remote.config.clone(), tenant, shapes).await?;
     let Some(change) = change.filter(|_| !options.dry_run) else { return Ok(()) };
-    class_names::take(remote, tenant, &contested).await?;
-    remote.propose(change).await
+    class_names::take(remote, tenant, &contested, async |it| it.propose(change).await).await
 }
 
 /// The change that adds the shapes to `config`, unless it has them. Fails if that would be refused.
@@ -169,11 +181,11 @@ async fn shapes_change(
     if with_the_file == ours {
         return Ok(None);
     }
-    let contested = class_names::contested(&config, tenant, shapes.class_names());
+    let contested = class_names::contested(&config, tenant, shapes.all_class_names());
     class_names::check(remote, tenant, &contested).await?;
     class_names::suppose_taken(&mut config, tenant, &contested)?;
     let change = AppChange::Import(shapes.into());
     let change = ConfigChange::App { tenant: tenant.into(), change };
-    config.apply(change.clone())?;
+    config.with_proposal(&change)?;
     Ok(Some(change))
 }

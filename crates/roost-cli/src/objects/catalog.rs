@@ -160,7 +160,7 @@ async fn leaders(remote: &Remote, outage: &Outage) -> Result<BTreeMap<ShardId, (
 
 /// A misspelt name must not pass for an empty class, least of all in a backup.
 pub async fn check_filter(remote: &Remote, filter: &Filter) -> Result<()> {
-    let is_deployed = |class| remote.config.apps.values().any(|it| it.names.is_own(class));
+    let is_deployed = |class| remote.config.apps.values().any(|it| it.owns(class));
     if let Some(class) = filter.class.as_deref().filter(|class| !is_deployed(class)) {
         // The gateway knows the classes, so it need not reach this id's registrar.
         match remote.client_without_retries()?.object(class, "any").inspect::<IgnoredAny>().await {

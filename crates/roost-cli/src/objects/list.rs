@@ -96,7 +96,8 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// All that the tenant can have objects of.
 fn classes_of(remote: &Remote, tenant: &str) -> BTreeSet<String> {
-    let deployed = remote.config.apps.get(tenant).into_iter().flat_map(|app| app.names.own());
+    let deployed =
+        remote.config.apps.get(tenant).into_iter().flat_map(|app| app.shapes.all_class_names());
     remote.config.shapes.all_class_names().chain(deployed).cloned().collect()
 }
 

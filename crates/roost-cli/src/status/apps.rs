@@ -1,6 +1,6 @@
 //! The deployed apps whose work waits, and what to do about each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use roost_node::releases::AppTrouble;
 
@@ -23,6 +23,30 @@ pub fn troubles(remote: &Remote, survey: &Survey) -> Vec<String> {
              release that has it, or `roost retire --tenant {tenant}` what is gone for good.",
             members.join(", ")
         ),
+    });
+    let claims = remote.config.apps.iter().flat_map(|(tenant, app)| {
+        app.closed_by_claims().map(move |class| {
+            format!(
+                "A deploy for `{tenant}` is asking for the name `{class}`, so calls of the compiled-in class \
+                 wait. If that command has ended, the nodes soon give its claim up."
+            )
+        })
+    });
+    advice.chain(claims).map(|it| printable(&it)).collect()
+}
+
+/// It is no trouble in itself, since there may be no work for what is lacking.
+pub fn lacks(survey: &Survey) -> Vec<String> {
+    let mut lacks: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+    for (tenant, parts) in survey.answers().flat_map(|(_, report)| &report.app_lacks) {
+        lacks.entry(tenant).or_default().extend(parts.iter().map(String::as_str));
+    }
+    let advice = lacks.into_iter().map(|(tenant, parts)| {
+        format!(
+            "A release that `{tenant}` runs lacks what others have: {}. Any work for those waits for a \
+             release that has them. `roost retire --tenant {tenant}` what is gone for good.",
+            Vec::from_iter(parts).join(", ")
+        )
     });
     advice.map(|it| printable(&it)).collect()
 }

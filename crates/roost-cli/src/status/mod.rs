@@ -118,6 +118,7 @@ impl Status {
                 .chain(shared_machines.iter().map(|names| advice_on_sharing(names)))
                 .chain(advice_on_time(survey))
                 .chain(advice_on_disks(&nodes, is_safe))
+                .chain(apps::lacks(survey))
                 .chain(general_advice(remote, survey, &nodes))
                 .collect(),
             nodes,

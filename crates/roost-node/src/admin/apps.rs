@@ -111,6 +111,8 @@ async fn change(node: &Handle, tenant: &str, change: AppChange) -> Result<Tenant
         if let (AppChange::Deploy(deploy), Some(app)) = (&mut change, config.apps.get(tenant)) {
             let succession = Succession::of(node, tenant, app, deploy).await?;
             deploy.ends = succession.spans_cut_short(config.map.wire_7_in_force());
+            let fits = beside(move || succession.check_keys()).await;
+            fits.map_err(|why| Problem::new(422, "bad_amendment", why))?;
         }
         let change = ConfigChange::App { tenant: tenant.into(), change };
         match ledger::propose(node, config.change_count(), change).await {

@@ -9,6 +9,7 @@ pub mod apps;
 pub mod backup;
 mod blocks;
 pub mod catalog;
+pub mod claims;
 pub mod confinements;
 mod console;
 pub mod cuts;
@@ -92,6 +93,7 @@ pub(crate) fn with_system_classes(app: App) -> App {
 pub(crate) fn start(node: &Handle) {
     tokio::spawn(upkeep::enlist(node.clone()));
     tokio::spawn(deploys::follow_deploys(node.clone()));
+    tokio::spawn(claims::end_abandoned(node.clone()));
     tokio::spawn(secrets::keep_ready(node.clone()));
     tokio::spawn(shipping::start_when_needed(node.clone()));
     tokio::spawn(ids::answer_peers(node.clone()));

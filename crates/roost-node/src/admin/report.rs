@@ -1,6 +1,6 @@
 //! What a node says of itself and of its cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use roost_core::shard::Status;
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,9 @@ pub struct NodeReport {
     /// By tenant.
     #[serde(default)]
     pub app_troubles: BTreeMap<String, AppTrouble>,
+    /// By tenant: what a release that it runs lacks of its others.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub app_lacks: BTreeMap<String, BTreeSet<String>>,
     /// `None` from a release that knows nothing of blocks.
     pub blocks: Option<BlockList>,
     /// What `/healthz` says.
@@ -61,7 +64,8 @@ impl NodeReport {
         let (config, build) = (node.folder().config(), &node.shared().build);
         let (config_version, build_lacks) =
             (config.config_version(), build.gaps(&config).missing());
-        let app_troubles = node.shared().releases.troubles();
+        let releases = &node.shared().releases;
+        let (app_troubles, app_lacks) = (releases.troubles(), releases.lacks());
         node.with_node(|core| {
             let has_handed_over =
                 core.shards().leads_nothing() && core.router().may_stop(crate::clock::instant());
@@ -75,6 +79,7 @@ impl NodeReport {
                 build: build.name.clone(),
                 build_lacks,
                 app_troubles,
+                app_lacks,
                 blocks: Some(node.shared().blocks.list()),
                 healthy: shards.healthy(cx) && build.is_admitted(),
                 serving: shards.anchored_serve(cx),

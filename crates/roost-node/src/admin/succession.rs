@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use roost_sdk::App;
 use roost_sdk::runtime::Classes;
+use roost_sdk::shape::Misfit;
 
 use super::{release_files, release_loading};
 use crate::client::Problem;
@@ -47,11 +48,20 @@ impl Succession {
         })
     }
 
+    fn running(&self) -> impl Iterator<Item = &Arc<App>> {
+        [&self.live].into_iter().chain(self.trial.iter().map(|it| &it.1))
+    }
+
+    pub fn check_keys(&self) -> Result<(), Misfit> {
+        let next = self.next.description();
+        self.running().try_for_each(|it| it.description().check_keys_of(&next))
+    }
+
     /// The present spans of each class of which some object is about to get a shorter one. A class
     /// that is dropped may come back with any span, so that counts too if `with_dropped`.
     pub fn spans_cut_short(&self, with_dropped: bool) -> PastSpans {
-        let running = [&self.live].into_iter().chain(self.trial.iter().map(|it| &it.1));
-        let classes = BTreeSet::from_iter(running.flat_map(|it| it.classes()).map(|it| it.name));
+        let classes =
+            BTreeSet::from_iter(self.running().flat_map(|it| it.classes()).map(|it| it.name));
         let mut ended = PastSpans::default();
         for class in classes {
             let span_in = |app: &App| Some(app.class(class)?.expire_after.unwrap_or(Duration::MAX));

@@ -111,13 +111,10 @@ impl Build {
         if self.start == Start::SameBuild && record.has(manifest) {
             return Some(Ok(()));
         }
-        if let taken @ [_, ..] = &config.classes_taken_from(&self.description)[..] {
-            return Some(Err(Misfit(taken.to_vec())));
-        }
-        let mut with_it = record.clone();
-        let fits =
-            with_it.deploy(&self.description).and_then(|()| record.check_rise(&self.description));
-        let is_recorded = with_it == *record && (is_current || self.start != Start::OtherBuild);
+        let with_it = config.shapes_with(&self.description);
+        let is_recorded =
+            with_it.as_ref() == Ok(record) && (is_current || self.start != Start::OtherBuild);
+        let fits = with_it.and_then(|_| record.check_rise(&self.description));
         Some(fits).filter(|fits| is_recorded || fits.is_err())
     }
 

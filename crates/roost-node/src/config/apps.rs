@@ -156,13 +156,6 @@ impl TenantApp {
         ensure!(*after == self.deploy, OVERTAKEN);
         ensure!((1..=100).contains(percent), "a share is 1% to 100%");
         if let Some(description) = description {
-            for (name, class) in description.manifest.classes.iter().filter(|_| *percent < 100) {
-                ensure!(
-                    self.shapes.class(name).is_none_or(|it| it.schema >= class.schema),
-                    "it raises the schema of `{name}`, and objects that have migrated cannot go \
-                     back: deploy it without --share"
-                );
-            }
             self.shapes.deploy(description)?;
         }
         self.past_spans.extend(ends);
@@ -191,7 +184,7 @@ impl ClusterConfig {
 
     /// Whether the tenant's objects of that class are for compiled-in code, if there is any.
     pub fn is_compiled_in(&self, tenant: &str, class: &str) -> bool {
-        self.apps.get(tenant).is_none_or(|it| it.names.is_compiled_in(class))
+        self.apps.get(tenant).is_none_or(|it| it.is_compiled_in(class))
     }
 
     pub fn may_use_compiled_in(&self, tenant: &str) -> bool {
@@ -203,8 +196,14 @@ impl ClusterConfig {
         self.require_tenant(tenant)?;
         let mut app = self.apps.get(tenant).cloned().unwrap_or_default();
         app.apply(change)?;
+        let may_have_0_3 = !self.map.wire_7_in_force();
         for class in app.shapes.class_names() {
-            app.names.take(class, self.shapes.class(class).is_some())?;
+            app.names.take(class, may_have_0_3 && self.shapes.class(class).is_some())?;
+        }
+        if let AppChange::Deploy(deploy) = change
+            && let Some(build) = deploy.description.as_ref().filter(|_| !may_have_0_3)
+        {
+            app.shapes.put_arguments_back_in_use(build);
         }
         self.replace_app(tenant, app);
         Ok(())
@@ -226,12 +225,15 @@ impl ClusterConfig {
 
     /// A sentence for each new class of the build that has a deployed one's name. A node that had yet to
     /// hear of that deploy would run it on the tenant's objects.
-    pub fn classes_taken_from(&self, build: &Description) -> Vec<String> {
+    pub(super) fn classes_taken_from(&self, build: &Description) -> Vec<String> {
         let taken = |name: &String| {
             let (tenant, _) = self.apps.iter().find(|(_, it)| it.shapes.class(name).is_some())?;
             Some(format!("the tenant `{tenant}` has deployed a class `{name}`: use another name"))
         };
-        let new = build.manifest.classes.keys().filter(|it| self.shapes.class(it).is_none());
+        // A node of 0.3.0 takes a retired class for a new one, and could not apply such a build.
+        let find =
+            if self.map.wire_7_in_force() { ShapeRecord::stored_class } else { ShapeRecord::class };
+        let new = build.manifest.classes.keys().filter(|it| find(&self.shapes, it).is_none());
         new.filter_map(taken).collect()
     }
 }

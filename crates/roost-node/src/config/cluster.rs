@@ -445,11 +445,7 @@ impl ClusterConfig {
             }
             ConfigChange::RemoveTenant(name) => self.remove_tenant(name)?,
             ConfigChange::RecordBuild(manifest) => self.shapes.admit(manifest)?,
-            ConfigChange::RecordDeploy(build) => {
-                let taken = self.classes_taken_from(build);
-                ensure!(taken.is_empty(), Misfit(taken));
-                self.shapes.deploy(build)?;
-            }
+            ConfigChange::RecordDeploy(build) => self.shapes = self.shapes_with(build)?,
             ConfigChange::App { tenant, change } => self.change_app(tenant, change)?,
             ConfigChange::RecordRunning(build) => self.shapes.add_running(build),
             ConfigChange::RecordImport(shapes) => self.shapes.import(shapes)?,
@@ -466,6 +462,19 @@ impl ClusterConfig {
         }
         self.changes.push(change);
         Ok(())
+    }
+
+    /// The record of the compiled-in classes, once a node has changed to the build.
+    pub fn shapes_with(&self, build: &Description) -> Result<ShapeRecord, Misfit> {
+        let (taken, mut shapes) = (self.classes_taken_from(build), self.shapes.clone());
+        if !taken.is_empty() {
+            return Err(Misfit(taken));
+        }
+        shapes.deploy(build)?;
+        if self.map.wire_7_in_force() {
+            shapes.put_arguments_back_in_use(build);
+        }
+        Ok(shapes)
     }
 
     fn add_token_key(&mut self, key: &TokenKey) -> Result<()> {

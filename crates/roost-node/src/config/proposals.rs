@@ -5,7 +5,8 @@
 
 use anyhow::{Result, ensure};
 
-use super::{AppChange, ClusterConfig, ConfigChange};
+use super::class_names::belongs_to_nodes;
+use super::{AppChange, ClusterConfig, ConfigChange, TenantApp};
 
 impl ClusterConfig {
     /// The configuration as a new change would leave it. Fails if the cluster must not record it.
@@ -14,13 +15,15 @@ impl ClusterConfig {
         next.apply(change.clone())?;
         match change {
             ConfigChange::RecordDeploy(build) => self.shapes.check_rise(build)?,
-            ConfigChange::App { tenant, change } => self.check_app_change(tenant, change)?,
+            ConfigChange::App { tenant, change } => {
+                self.check_app_change(tenant, change, &next.apps[tenant])?
+            }
             _ => {}
         }
         Ok(next)
     }
 
-    fn check_app_change(&self, tenant: &str, change: &AppChange) -> Result<()> {
+    fn check_app_change(&self, tenant: &str, change: &AppChange, next: &TenantApp) -> Result<()> {
         let has_spans = match change {
             AppChange::Deploy(deploy) => !deploy.ends.is_empty(),
             other => matches!(other, AppChange::ImportSpans(_)),
@@ -29,8 +32,22 @@ impl ClusterConfig {
             !has_spans || self.map.wire_7_in_force(),
             "a first or a shorter `expireAfter` must wait for `roost finish-upgrade`"
         );
-        if let (Some(app), AppChange::Deploy(deploy)) = (self.apps.get(tenant), change) {
-            deploy.description.iter().try_for_each(|it| app.shapes.check_rise(it))?;
+        let app = self.apps.get(tenant);
+        for class in next.shapes.all_class_names() {
+            let is_free = self.shapes.stored_class(class).is_none();
+            ensure!(is_free || app.is_some_and(|it| it.may_take(class)), belongs_to_nodes(class));
+        }
+        if let (Some(app), AppChange::Deploy(deploy)) = (app, change)
+            && let Some(build) = &deploy.description
+        {
+            for (name, class) in build.manifest.classes.iter().filter(|_| deploy.percent < 100) {
+                ensure!(
+                    app.shapes.stored_class(name).is_none_or(|it| it.schema >= class.schema),
+                    "it raises the schema of `{name}`, and objects that have migrated cannot go \
+                     back: deploy it without --share"
+                );
+            }
+            app.shapes.check_rise(build)?;
         }
         Ok(())
     }

@@ -36,8 +36,13 @@ pub fn object_key(
         }
     };
     if !exists {
-        let names = config.apps.get(tenant).map(|it| &it.names);
-        if is_compiled && names.is_some_and(|it| it.is_closed && !it.is_own(class)) {
+        let app = config.apps.get(tenant);
+        if app.is_some_and(|it| it.closed_by_claims().any(|it| it == class)) {
+            let detail =
+                format!("a deploy is asking for the name `{class}`, and may yet be refused");
+            return Err(Problem::new(503, "unavailable", detail));
+        }
+        if is_compiled && app.is_some_and(|it| it.names.is_closed && !it.owns(class)) {
             let detail = format!(
                 "the class `{class}` is compiled in, and such classes are closed to this tenant: \
                  `roost tenant set {tenant} --compiled-in yes` opens them"

@@ -12,7 +12,7 @@ mod loader;
 mod running;
 mod serving;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -171,6 +171,17 @@ impl Releases {
             );
         }
         troubles
+    }
+
+    /// By tenant: all that the live release or the one on trial lacks of the others.
+    pub fn lacks(&self) -> BTreeMap<String, BTreeSet<String>> {
+        let mut lacks = BTreeMap::<_, BTreeSet<_>>::new();
+        for (tenant, app) in &self.serving.load().apps {
+            for part in app.running().flat_map(|it| it.gaps.missing_with_work()) {
+                lacks.entry(tenant.clone()).or_default().insert(part);
+            }
+        }
+        lacks
     }
 
     fn choose(&self, tenant: &str, class: &str, id: &str) -> Option<(DeployNumber, Arc<Running>)> {

@@ -7,7 +7,7 @@ use roost_sdk::App;
 use roost_sdk::runtime::{Classes, DeployNumber};
 
 use super::{Running, Tenant};
-use crate::config::{Bundle, ClassNames, ClusterConfig, Share, TenantApp};
+use crate::config::{Bundle, ClusterConfig, Share, TenantApp};
 
 #[derive(Default)]
 pub struct Serving {
@@ -22,7 +22,7 @@ pub struct Serving {
 pub struct ServedApp {
     /// The app's last change, or none if a release of it is not loaded. It then runs neither.
     pub deploy: DeployNumber,
-    names: ClassNames,
+    agreed: Arc<TenantApp>,
     pub live: Option<Arc<Running>>,
     trial: Option<(Arc<Running>, Share)>,
 }
@@ -49,9 +49,9 @@ impl Serving {
     /// `None` if the object is for compiled-in code.
     pub fn choose(&self, tenant: &str, class: &str, id: &str) -> Option<&Arc<Running>> {
         let app = self.apps.get(tenant)?;
-        match app.names.is_own(class) {
+        match app.agreed.owns(class) {
             true => app.choose(class, id).or(Some(&self.nothing)),
-            false => (!app.names.is_compiled_in(class)).then_some(&self.nothing),
+            false => (!app.agreed.is_compiled_in(class)).then_some(&self.nothing),
         }
     }
 }
@@ -63,7 +63,7 @@ impl ServedApp {
         let mut all = all.into_iter().flatten();
         let (live, trial) =
             (all.next(), all.next().zip(agreed.trial.as_ref().map(|it| it.share())));
-        Self { deploy, names: agreed.names.clone(), live, trial }
+        Self { deploy, agreed: agreed.clone().into(), live, trial }
     }
 
     /// The one on trial comes last.

@@ -53,7 +53,9 @@ fn field_type(field: &'static Field) -> FieldType {
         Layout::Table(key) => guest::table_layout(&key.key_layout().expect("it was validated")),
         Layout::List => guest::LIST_LAYOUT.into(),
     };
-    FieldType::declared(&field.name, layout, &field.value)
+    let key_texts =
+        if let Layout::Table(key) = &field.layout { key.key_texts() } else { Vec::new() };
+    FieldType { key_texts, ..FieldType::declared(&field.name, layout, &field.value) }
 }
 
 fn method_definition(program: &Arc<Program>, class: Class, place: usize) -> MethodDefinition {

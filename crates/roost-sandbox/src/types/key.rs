@@ -1,6 +1,7 @@
 //! Table keys. Each part is encoded by the Rust type of the same shape, so both languages sort and
 //! store keys alike.
 
+use roost_sdk::shape::KeyText;
 use roost_sdk::{Key, KeyRef};
 use wasmtime::{Result, bail};
 
@@ -18,6 +19,16 @@ impl Type {
             }
             _ => bail!("a table's key is an integer, a string, an enum or a tuple of those"),
         })
+    }
+
+    /// Of the key's parts that are text, in their order.
+    pub fn key_texts(&self) -> Vec<KeyText> {
+        match self {
+            Self::String { .. } => vec![KeyText::Any],
+            Self::Enum { words } => vec![KeyText::OneOf(words.iter().cloned().collect())],
+            Self::Tuple { items } => items.iter().flat_map(Self::key_texts).collect(),
+            _ => Vec::new(),
+        }
     }
 
     /// `key` has been checked against this type, though a tuple may lack its last parts.

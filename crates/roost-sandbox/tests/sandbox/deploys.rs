@@ -173,6 +173,34 @@ async fn a_rollback_names_the_members_for_which_writes_now_wait() {
 }
 
 #[tokio::test]
+async fn a_trial_and_its_rollback_name_the_arguments_effects_and_hooks_that_work_may_wait_for() {
+    let with = |arguments: &str, parts: &str| {
+        let lapse = format!(
+            r#"lapse = write({{ allow: "internal", args: {{ {arguments} }} }}, () => {{}});"#
+        );
+        meter(1).replace("count = ", &format!("{lapse} {parts} count = "))
+    };
+    let presence = r#"left = write({ allow: "internal" }, () => {}); join = write({ onLeave: this.left }, () => {});"#;
+    let newer = with("note: t.optional(t.string())", presence)
+        .replace("{ app,", "{ app, effect,")
+        .replace("{ classes", r#"{ effects: [effect({ name: "mail" }, async () => {})], classes"#);
+    let paths = ["meter.lapse().note", "meter.left()", "meter.~presence()", "effect(mail)"];
+    let names_all = |told: String| assert!(paths.iter().all(|it| told.contains(it)), "{told}");
+
+    let cluster = Cluster::start(&[]).await;
+    cluster.deploy(&with("", ""), &[]).await.unwrap();
+    names_all(cluster.deploy(&newer, &["--share", "50%"]).await.unwrap());
+    names_all(cluster.run(&["status"]).await.unwrap());
+    names_all(cluster.run(&["rollback"]).await.unwrap());
+    names_all(cluster.run(&["status"]).await.unwrap());
+    for path in paths.into_iter().chain(["meter.join()"]) {
+        cluster.run(&["retire", path]).await.unwrap();
+    }
+    assert!(!cluster.run(&["status"]).await.unwrap().contains("lacks"));
+    cluster.stop().await;
+}
+
+#[tokio::test]
 async fn files_that_no_rollback_can_reach_are_removed_after_an_hour() {
     let cluster = Cluster::start(&[]).await;
     let (client, mut hashes) = (&cluster.client, Vec::new());

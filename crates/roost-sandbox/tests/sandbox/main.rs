@@ -1,6 +1,7 @@
 //! These need the engine and the bundler, which come from npm. `scripts/test-sandbox` installs them
 //! and runs the tests, so a plain `cargo test` leaves them out.
 
+mod class_names;
 mod cluster;
 mod containment;
 mod deployment;

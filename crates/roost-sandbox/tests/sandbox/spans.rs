@@ -43,8 +43,15 @@ async fn a_shorter_span_leaves_an_object_what_it_was_given_since_its_last_write(
     cluster.run(&["rollback"]).await.unwrap();
     fill(&cluster, "late").await;
 
-    cluster.skip_two_hours().await;
-    until("the late one has had its hour", async || !is_full(&cluster, "late").await).await;
-    assert!(is_full(&cluster, "early").await, "it had been given a day");
-    cluster.stop().await;
+    let restored = Cluster::start(&[]).await;
+    let file = restored.path("export").display().to_string();
+    cluster.run(&["export", &file]).await.unwrap();
+    restored.run(&["import", &file]).await.unwrap();
+
+    for (cluster, which) in [(cluster, "first"), (restored, "restored")] {
+        cluster.skip_two_hours().await;
+        until("the late one has had its hour", async || !is_full(&cluster, "late").await).await;
+        assert!(is_full(&cluster, "early").await, "the {which} cluster forgot its day");
+        cluster.stop().await;
+    }
 }

@@ -11,7 +11,7 @@ use crate::deployment::{AppFolder, Cluster, outcome, until};
 use crate::tenants::{get, status};
 
 /// A counter under the given class name, whose answers name the edition.
-fn tally(class: &str, edition: u64) -> String {
+pub fn tally(class: &str, edition: u64) -> String {
     format!(
         r#"
         import {{ app, cell, read, t, write }} from "roost-sdk";
@@ -31,7 +31,7 @@ fn tally(class: &str, edition: u64) -> String {
     )
 }
 
-async fn add(client: &Client, class: &str, id: &str) -> (u64, u64) {
+pub async fn add(client: &Client, class: &str, id: &str) -> (u64, u64) {
     client.object(class, id).call("add", &()).await.unwrap().result
 }
 

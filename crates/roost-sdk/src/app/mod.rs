@@ -145,7 +145,10 @@ impl App {
     pub fn description(&self) -> Description {
         let mut build = Description::new(self.manifest());
         for (info, class) in &self.classes {
-            class.fields.iter().for_each(|it| build.add_field(info.name, it.name, &it.views));
+            class
+                .fields
+                .iter()
+                .for_each(|it| build.add_field(info.name, it.name, &it.views, &it.key_texts));
             class
                 .methods
                 .iter()
@@ -335,6 +338,27 @@ fn check_call(
     lacking.map_or(Ok(()), |path| Err(waiting_for(&path, caller)))
 }
 
+/// A method refuses an unknown argument before it does anything, so it can be run again without that.
+#[inline(always)]
+fn run_method(
+    class: &str,
+    method: &MethodDefinition,
+    invocation: &Invocation<'_>,
+    draft: &Rc<Draft>,
+) -> Result<EncodedResult, Failure> {
+    let ended = (method.run)(invocation, draft);
+    let is_declared = |name: &str| (method.arguments)().iter().any(|it| it.name == name);
+    if matches!(ended, Err(Failure::BadArguments(_)))
+        && is_work(invocation.caller)
+        && let Some(call) =
+            draft.guard.gaps().without_spent_arguments(class, invocation.call, is_declared)
+    {
+        let rows = Arc::clone(&invocation.rows);
+        return (method.run)(&Invocation { call: &call, rows, ..*invocation }, draft);
+    }
+    ended
+}
+
 fn run_special(
     (name, class): (&'static str, &ClassDefinition),
     method: &MethodDefinition,
@@ -343,7 +367,7 @@ fn run_special(
     gaps: &Gaps,
 ) -> Result<EncodedResult, Failure> {
     let run_to = |ending| {
-        let result = (method.run)(invocation, draft)?;
+        let result = run_method(name, method, invocation, draft)?;
         Ok(if result.ending == Ending::Result {
             EncodedResult { ending, ..result }
         } else {
@@ -366,7 +390,7 @@ fn run_special(
             let hook = hook.ok_or(Failure::NoSuchMethod)?;
             let invocation = Invocation { call, rows: Arc::clone(&invocation.rows), ..*invocation };
             check_call(name, hook, &invocation, gaps)?;
-            (hook.run)(&invocation, draft).map(|_| hook.kind)
+            run_method(name, hook, &invocation, draft).map(|_| hook.kind)
         }),
     }
 }
@@ -393,7 +417,7 @@ fn run_turn(
         _ => {}
     }
     let EncodedResult { json: result, ending } = match method.kind {
-        MethodKind::Plain => (method.run)(invocation, &draft)?,
+        MethodKind::Plain => run_method(name, method, invocation, &draft)?,
         _ => run_special((name, class), method, invocation, &draft, gaps)?,
     };
     let changes = draft.take_changes();

@@ -8,7 +8,7 @@ use crate::runtime::{Call, Failure};
 
 pub struct Carried {
     /// Of the argument. An effect has none.
-    pub(super) name: &'static str,
+    pub(crate) name: &'static str,
     /// It is the `Ok` of the argument.
     is_outcome: bool,
     pub(super) views: Views,

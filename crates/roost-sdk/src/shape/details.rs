@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::facts::{Facts, Lack, Rule};
 use super::returns::read_note;
-use super::{Carried, Manifest, Views, digest, is_inside};
+use super::{Carried, KeyText, Manifest, Misfit, Views, digest, is_inside};
 
 /// All that a cluster is told of a build.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,9 +42,11 @@ impl Description {
         Self { manifest, details: Details { rows, work: BTreeMap::new() } }
     }
 
-    pub(crate) fn add_field(&mut self, class: &str, field: &str, views: &Views) {
+    pub(crate) fn add_field(&mut self, class: &str, field: &str, views: &Views, key: &[KeyText]) {
         let (_, facts) = self.details.rows.get_mut(class).expect("the manifest has every class");
-        facts.add(&format!("{class}.{field}"), views);
+        let path = format!("{class}.{field}");
+        facts.add(&path, views);
+        facts.add_key(&path, key);
     }
 
     pub(crate) fn add_method(&mut self, class: &str, method: &str, arguments: &[Carried]) {
@@ -64,9 +66,27 @@ impl Description {
         digest(self)
     }
 
+    /// Fails if `next` may not follow this build for the sake of its tables' keys. A record shows that too,
+    /// but not of a build that 0.3.0 took in.
+    pub fn check_keys_of(&self, next: &Self) -> Result<(), Misfit> {
+        let rows = self.details.rows.iter();
+        let rows = rows.map(|(class, (schema, it))| (class.clone(), (*schema, it.of_keys())));
+        let (keys, retired) =
+            (Details { rows: rows.collect(), work: BTreeMap::new() }, BTreeSet::new());
+        let mut problems = keys.objections_to(&next.details, &retired);
+        problems.extend(keys.objections_to_rise(&next.details, &retired));
+        if problems.is_empty() { Ok(()) } else { Err(Misfit(problems)) }
+    }
+
     /// The path of each method and effect.
     pub(super) fn work_paths(&self) -> impl Iterator<Item = &String> {
         self.details.work.keys()
+    }
+
+    pub(super) fn argument_paths(&self) -> BTreeSet<String> {
+        let mut paths = self.details.argument_paths();
+        paths.extend(super::arguments::paths_in(&self.manifest.classes));
+        paths
     }
 
     pub(super) fn member_paths(&self) -> BTreeSet<String> {
@@ -86,6 +106,16 @@ impl Details {
 
     fn member_paths(&self) -> BTreeSet<String> {
         self.all_facts().flat_map(Facts::members).map(|(path, ..)| path).collect()
+    }
+
+    /// But for those that may be any JSON, which have no facts.
+    fn argument_paths(&self) -> BTreeSet<String> {
+        let mut paths = BTreeSet::new();
+        for (method, facts) in self.work.iter().filter(|(path, _)| path.ends_with("()")) {
+            let names = facts.paths().filter_map(|it| it.strip_prefix(method)?.split('.').nth(1));
+            paths.extend(names.map(|name| format!("{method}.{name}")));
+        }
+        paths
     }
 
     /// The classes that both have at one schema, with the facts of each side.
@@ -128,6 +158,14 @@ impl Details {
             add(recorded.objections_to(built, Rule::MisreadsNone, retired), advice);
         }
         problems
+    }
+
+    fn objections_to_rise(&self, built: &Self, retired: &BTreeSet<String>) -> Vec<String> {
+        let risen = built.rows.iter().filter_map(|(class, (schema, built))| {
+            let (_, recorded) = self.rows.get(class).filter(|(stored, _)| stored < schema)?;
+            Some(recorded.objections_to_rise(built, retired))
+        });
+        risen.flatten().collect()
     }
 
     fn extend(&mut self, other: &Self) {
@@ -200,11 +238,7 @@ impl DetailRecord {
         build: &Description,
         retired: &BTreeSet<String>,
     ) -> Vec<String> {
-        let risen = build.details.rows.iter().filter_map(|(class, (schema, built))| {
-            let (_, recorded) = self.all.rows.get(class).filter(|(stored, _)| stored < schema)?;
-            Some(recorded.objections_to_rise(built, retired))
-        });
-        risen.flatten().collect()
+        self.all.objections_to_rise(&build.details, retired)
     }
 
     pub fn add(&mut self, build: &Description) {
@@ -284,6 +318,15 @@ impl DetailRecord {
             fields.extend(names.map(|field| (class, field.into())));
         }
         fields
+    }
+
+    /// The path of each method and effect.
+    pub fn work_paths(&self) -> impl Iterator<Item = &String> {
+        self.all.work.keys()
+    }
+
+    pub fn argument_paths(&self) -> BTreeSet<String> {
+        self.all.argument_paths()
     }
 
     pub fn member_paths(&self) -> BTreeSet<String> {

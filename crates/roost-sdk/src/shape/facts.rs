@@ -8,12 +8,15 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Member, Shape, Views, is_long_array};
+use super::{KeyText, Member, Shape, Views, is_long_array};
 
 /// By path, as `roost retire` names it, and then by the variants and collections on the way.
 /// Clones share them, since a node copies its whole configuration at each change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Facts(Arc<BTreeMap<String, BTreeMap<String, Spot>>>);
+
+/// Starts the way to a part of a table's key.
+const KEY_WAY: &str = "key ";
 
 type Spot = BTreeSet<Fact>;
 
@@ -37,7 +40,8 @@ enum Fact {
     MayOmit(String),
     /// The member's null may mean something other than its absence.
     NullCounts(String),
-    /// With any member but these, it would be read as another variant of an untagged enum.
+    /// With any member but these, it would be read as another variant of an untagged enum. In a key,
+    /// any word but these cannot be read.
     TakesOnly(BTreeSet<String>),
 }
 
@@ -116,6 +120,24 @@ impl Facts {
         let sight =
             Sight { read: views.shape(), written: Some(&views.written), is_in_untagged: false };
         self.add_at(path, "", sight);
+    }
+
+    pub fn add_key(&mut self, path: &str, texts: &[KeyText]) {
+        for (nth, text) in texts.iter().enumerate() {
+            let mut spot = Spot::from([Fact::Declared(text.to_string())]);
+            if let KeyText::OneOf(words) = text {
+                spot.insert(Fact::TakesOnly(words.clone()));
+            }
+            self.extend_spot(path, &format!("{KEY_WAY}{nth}"), spot);
+        }
+    }
+
+    pub fn of_keys(&self) -> Self {
+        let mut keys = Self::default();
+        for (path, way, spot) in self.spots().filter(|(_, way, _)| way.starts_with(KEY_WAY)) {
+            keys.extend_spot(path, way, spot.clone());
+        }
+        keys
     }
 
     fn add_at(&mut self, path: &str, way: &str, mut sight: Sight) {
@@ -231,13 +253,27 @@ impl Facts {
     pub fn objections_to_rise(&self, built: &Self, retired: &BTreeSet<String>) -> BTreeSet<String> {
         let optional = self.lacking(built).filter(|(_, is_required)| !is_required);
         let gone = optional.map(|(lack, _)| lack.path).filter(|path| !retired.contains(path));
-        gone.map(|path| {
+        let members = gone.map(|path| {
             format!(
                 "it raises the schema without `{path}`, which rows may hold and a rewrite would \
                  drop: keep it, or run `roost retire {path}` first"
             )
-        })
-        .collect()
+        });
+        let narrowed = self.shared_with(built).filter(|((_, way), was, is)| {
+            let is_narrower = |is| words(was).is_none_or(|was| !was.is_subset(is));
+            way.starts_with(KEY_WAY) && words(is).is_some_and(is_narrower)
+        });
+        let keys = narrowed.map(|((path, _), ..)| {
+            format!(
+                "`{path}` may have keys that not even its migration could read: keep them all, or add \
+                 a field of another name and migrate the rows"
+            )
+        });
+        members.chain(keys).collect()
+    }
+
+    pub fn paths(&self) -> impl Iterator<Item = &String> {
+        self.0.keys()
     }
 
     /// The paths at which some build has hidden its members.
@@ -281,6 +317,10 @@ impl Facts {
 
 fn members(spot: &Spot) -> impl Iterator<Item = &String> {
     spot.iter().filter_map(|fact| if let Fact::Member(name) = fact { Some(name) } else { None })
+}
+
+fn words(spot: &Spot) -> Option<&BTreeSet<String>> {
+    spot.iter().find_map(|fact| if let Fact::TakesOnly(words) = fact { Some(words) } else { None })
 }
 
 fn facts_of_struct(members: &BTreeMap<String, Member>, sight: Sight) -> Vec<Fact> {

@@ -14,7 +14,7 @@ use super::details::method_path;
 use super::facts::Lack;
 use super::place::{Place, without};
 use super::returns::Returns;
-use super::{Shape, Stray, Views, is_inside};
+use super::{Shape, Stray, Views, is_inside, text};
 use crate::runtime::{Call, Failure};
 
 /// Bounds what [`Gaps::missing`] says of members that only a row has shown.
@@ -26,7 +26,10 @@ pub struct Gaps {
     /// Whether nodes may still run Roost's last release, or go back to it.
     pub is_upgrading: bool,
     pub(super) missing: Vec<String>,
+    pub(super) missing_work: BTreeSet<String>,
     pub(super) retired: BTreeSet<String>,
+    /// The paths of those that this build lacks.
+    pub(super) retired_arguments: BTreeSet<String>,
     pub(crate) returns: Returns,
     /// The paths of the members that are in use, and that this build lacks.
     lacking: BTreeSet<String>,
@@ -67,6 +70,11 @@ impl Gaps {
     pub fn missing(&self) -> Vec<String> {
         let unrecorded = Vec::from_iter(self.unrecorded().iter().map(|it| format!("member {it}")));
         [&self.missing[..], &unrecorded].concat()
+    }
+
+    /// Those, and the path of each other method, argument and effect for which any build may have left work.
+    pub fn missing_with_work(&self) -> Vec<String> {
+        self.missing().into_iter().chain(self.missing_work.iter().cloned()).collect()
     }
 
     /// The paths of those that are members, for which writes may wait.
@@ -153,6 +161,24 @@ impl Gaps {
         }
     }
 
+    /// Waiting work without the arguments that its method lacks, if they are null or retired. `None` if it
+    /// has no such argument.
+    pub(crate) fn without_spent_arguments(
+        &self,
+        class: &str,
+        call: &Call,
+        is_declared: impl Fn(&str) -> bool,
+    ) -> Option<Call> {
+        let method = method_path(class, &call.method);
+        let is_retired = |name| self.retired_arguments.contains(&format!("{method}.{name}"));
+        let given = text::members(str::from_utf8(&call.args).ok()?)?;
+        let (spent, rest): (Vec<_>, Vec<_>) = (given.iter()).partition(|(name, value)| {
+            !is_declared(name) && (*value == "null" || is_retired(name))
+        });
+        let args = text::object(rest.into_iter().map(|(name, it)| (name.clone(), (*it).into())));
+        (!spent.is_empty()).then(|| Call { method: call.method.clone(), args: args.into() })
+    }
+
     /// The retired members of the class's rows.
     pub(crate) fn retired_in(&self, class: &str) -> Option<&Names> {
         self.retired_stored.get(class)
@@ -187,12 +213,9 @@ impl Gaps {
     pub(super) fn add_arguments(&mut self, method: String, newer: NewerArguments) {
         for name in &newer.added {
             let path = format!("{method}.{name}");
-            if !self.retired.contains(&path) {
-                let lack =
-                    Lack { path, name: name.clone(), way: String::new(), null_counts: false };
-                self.arguments.add(&lack);
-                self.carried.entry(method.clone()).or_default().add(&lack);
-            }
+            let lack = Lack { path, name: name.clone(), way: String::new(), null_counts: false };
+            self.arguments.add(&lack);
+            self.carried.entry(method.clone()).or_default().add(&lack);
         }
         if newer.may_have_other_types || !newer.added.is_empty() {
             self.newer_arguments.insert(method, newer);

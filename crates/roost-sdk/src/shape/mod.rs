@@ -8,6 +8,7 @@
 //! the [`Manifest`] of a given program, since its digest is how a cluster knows the build. Whatever
 //! else is learned of a type goes in the description's details.
 
+mod arguments;
 mod carried;
 mod compare;
 mod declared;
@@ -16,6 +17,7 @@ mod details;
 mod facts;
 mod foreign_retirements;
 mod gaps;
+mod keys;
 mod manifest_era;
 mod place;
 mod record;
@@ -35,6 +37,7 @@ pub use self::declared::Declared;
 pub use self::details::Description;
 pub use self::gaps::Gaps;
 pub(crate) use self::gaps::Names;
+pub use self::keys::KeyText;
 pub(crate) use self::place::{Place, without_denied};
 pub use self::record::{Misfit, ShapeRecord};
 pub(crate) use self::schema::shape_of;

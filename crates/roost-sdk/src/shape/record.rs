@@ -65,6 +65,11 @@ impl ShapeRecord {
         self.classes.get(name).filter(|_| !self.retired.contains(name))
     }
 
+    /// Even a retired one, whose objects stay.
+    pub fn stored_class(&self, name: &str) -> Option<&ClassShape> {
+        self.classes.get(name)
+    }
+
     /// But for the retired ones.
     pub fn class_names(&self) -> impl Iterator<Item = &str> {
         self.classes.keys().filter(|it| !self.retired.contains(*it)).map(String::as_str)
@@ -305,6 +310,7 @@ impl ShapeRecord {
             gaps.inherited_work.extend(work.cloned());
         }
 
+        self.compare_work(build, &mut gaps);
         let classes = self.classes_lacking_from(&build.manifest);
         gaps.missing.extend(classes.map(|name| format!("class {name}")));
         for (name, ours) in &build.manifest.classes {
@@ -334,13 +340,16 @@ impl ShapeRecord {
         for (method, names) in &newest.methods {
             let Some(our_names) = ours.methods.get(method) else {
                 gaps.missing.push(format!("method {method} of {class}"));
+                gaps.missing_work.remove(&method_path(class, method));
                 continue;
             };
             let path = method_path(class, method);
             let has_changed = self.details.as_ref().is_some_and(|it| it.has_changed(&path, build));
+            let mut names = names.clone();
+            names.retain(|name| !gaps.retired_arguments.contains(&format!("{path}.{name}")));
             let newer = NewerArguments {
-                names: names.clone(),
-                added: names - our_names,
+                added: &names - our_names,
+                names,
                 may_have_other_types: is_behind || has_changed,
             };
             gaps.add_arguments(path, newer);

@@ -13,23 +13,26 @@ use super::{Draft, Key, KeyRef, value};
 use crate::call::{lasting, with_scratch};
 use crate::limits;
 use crate::shape::describe::{Described, Stored};
-use crate::shape::{Declared, FieldShape, Views, shape_of};
+use crate::shape::{Declared, FieldShape, KeyText, Views, shape_of};
 
 /// What `#[derive(State)]` finds out about a field.
 pub struct FieldType {
     pub name: &'static str,
     pub shape: FieldShape,
     pub views: Views,
+    /// Of a table whose key is declared at run time.
+    pub key_texts: Vec<KeyText>,
 }
 
 impl FieldType {
     pub fn of<F: Stored<Value: Described>>(name: &'static str) -> Self {
         let shape = FieldShape { layout: F::layout(), value: shape_of::<F::Value>() };
-        Self { name, shape, views: Views::of::<F::Value>() }
+        Self { name, shape, views: Views::of::<F::Value>(), key_texts: Vec::new() }
     }
 
     pub fn declared(name: &'static str, layout: String, value: &'static dyn Declared) -> Self {
-        Self { name, shape: FieldShape { layout, value: value.shape() }, views: value.views() }
+        let shape = FieldShape { layout, value: value.shape() };
+        Self { name, shape, views: value.views(), key_texts: Vec::new() }
     }
 }
 

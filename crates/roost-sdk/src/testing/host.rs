@@ -124,6 +124,7 @@ impl Host {
         if app.description() != self.app.description() {
             self.shapes.check_rise(&app.description())?;
             self.shapes.deploy(&app.description())?;
+            self.shapes.put_arguments_back_in_use(&app.description());
         }
         self.app = Arc::new(app);
         self.resume_waiting_work();

@@ -32,7 +32,7 @@ pub async fn import(args: &Args) -> Result<()> {
     let (mut remote, mut prepared) = (super::connect(&args.target).await?, Vec::new());
     let options = crate::backup::apps::retire_in(&mut apps, &args.options);
     for (name, object) in objects {
-        let app = apps.get(&name.tenant).filter(|it| it.shapes.class(&name.class).is_some());
+        let app = apps.get(&name.tenant).filter(|it| it.has_class(&name.class));
         let shapes = app.map(|it| it.shapes.clone()).or_else(|| shapes.clone());
         let source = Source { object, time: began.clone(), shapes, is_deployed: app.is_some() };
         prepared.push((PutBack::prepare(&mut remote, &name, source, &options).await?, name));
