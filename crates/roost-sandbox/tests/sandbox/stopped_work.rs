@@ -93,8 +93,11 @@ async fn a_turn_that_has_waited_for_its_quota_heeds_a_block() {
     let cluster = with_a_waiting_callback().await;
     cluster.run(&["block", "job.paid"]).await.unwrap();
     lift_quota(&cluster).await;
-    assert_eq!(stage(&cluster).await, "ready");
-    until("it is kept", async || is_work_blocked(&cluster).await).await;
+    until("it is kept", async || {
+        assert_eq!(stage(&cluster).await, "ready");
+        is_work_blocked(&cluster).await
+    })
+    .await;
     cluster.stop().await;
 }
 
@@ -103,6 +106,7 @@ async fn and_runs_the_release_of_the_moment() {
     let cluster = with_a_waiting_callback().await;
     cluster.deploy(&jobs(2), &[]).await.unwrap();
     lift_quota(&cluster).await;
+    until("it has run", async || stage(&cluster).await != "ready").await;
     assert_eq!(stage(&cluster).await, "paid by 2");
     cluster.stop().await;
 }
