@@ -7,6 +7,7 @@ use http::{Method, Request};
 use roost_sdk::runtime::DeployNumber;
 use tokio::time::timeout;
 
+use super::allowances::{self, MAX_CHANGE_BYTES};
 use super::succession::Succession;
 use super::{ledger, release_files, releases, require_addressee, secrets};
 use crate::client::{Methods, Problem, Response, json, parse};
@@ -17,8 +18,6 @@ use crate::releases::console::{LogPage, LogQuery};
 use crate::{Handle, clock};
 
 const PREFIX: &str = "/v1/admin/apps/";
-/// Every node keeps every change.
-const MAX_CHANGE_BYTES: usize = 1 << 20;
 /// A command takes a node that is silent for much longer to be down.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
@@ -55,7 +54,10 @@ pub(crate) async fn serve_deployer(
         (_, Some((_, "change"))) if is_for_admins(&parse(request.body())?) => {
             forbidden("this change needs an admin token")
         }
-        (_, Some(parts)) => serve(node, parts, request).await,
+        (_, Some(parts @ (_, action))) => {
+            allowances::charge(node, own, action, request.body()).await?;
+            serve(node, parts, request).await
+        }
     }
 }
 

@@ -5,6 +5,7 @@
 
 pub mod activity;
 mod after_crash;
+mod allowances;
 pub mod apps;
 pub mod backup;
 mod blocks;
@@ -86,6 +87,7 @@ pub(crate) fn with_system_classes(app: App) -> App {
     app.with_class::<ledger::Ledger>()
         .with_class::<release_files::StoredFile>()
         .with_class::<release_files::FileList>()
+        .with_class::<allowances::Allowance>()
         .with_class::<secrets::Vault>()
 }
 

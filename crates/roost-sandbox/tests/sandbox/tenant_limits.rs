@@ -213,3 +213,37 @@ async fn a_release_that_one_node_cannot_load_holds_up_no_other_tenant_there() {
     until("the app has loaded", async || !is_in_trouble().await).await;
     cluster.stop().await;
 }
+
+#[tokio::test]
+async fn a_deployer_past_its_allowance_is_refused_and_no_admin_or_other_tenant_is() {
+    let source = tally("sign", 1);
+    let (cluster, app) = (Cluster::start_production("").await, AppFolder::with(&source));
+    let claims = |tenant| ["deployer", "ci", "--tenant", tenant];
+    let deploy = async |tenant| {
+        let deployer = cluster.target_of(&claims(tenant)).await;
+        outcome(&mut cluster.command_of(&deployer, &["deploy", app.path()])).await
+    };
+    for tenant in ["acme", "bolt"] {
+        cluster.run(&["tenant", "set", tenant]).await.unwrap();
+    }
+
+    let client = cluster.client_of(&claims("acme"), Protocol::Auto).await;
+    let is_spent = async |bytes: usize| {
+        let change = json!({"retire": "x".repeat(bytes)});
+        let sent = client.request::<Value>(Method::PUT, "/v1/admin/apps/acme/change", &change);
+        sent.await.unwrap_err().refusal() == Some("allowance_spent")
+    };
+    let mut counted = 0;
+    for bytes in [900 << 10, 64 << 10, 1] {
+        while !is_spent(bytes).await {
+            counted += bytes.max(4 << 10);
+            assert!(counted <= 4 << 20, "{counted} bytes of changes were let through");
+        }
+    }
+    let refusal = deploy("acme").await.unwrap_err();
+    assert!(refusal.contains("4 MiB of changes in an hour"), "{refusal}");
+
+    deploy("bolt").await.unwrap();
+    cluster.deploy(&source, &["--tenant", "acme"]).await.unwrap();
+    cluster.stop().await;
+}
