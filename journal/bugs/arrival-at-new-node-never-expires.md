@@ -1,6 +1,6 @@
 # An object that arrived before its code never expired
 
-Found by the model tester of metros.
+Found by the model tester of metros. Another model tester met it by importing a class before its app was deployed.
 
 **How it showed.** While a site was added, 6 to 20 of about 170 objects with `expireAfter(5000)` were never deleted.
 

@@ -149,9 +149,11 @@ impl TokenSigner {
 
     /// A JWT.
     pub fn mint(&self, role: Role, tenant: &str, subject: &str, life: Duration) -> Result<String> {
-        let expiry = SystemTime::UNIX_EPOCH.elapsed()?.saturating_add(life).as_secs();
+        let now = SystemTime::UNIX_EPOCH.elapsed()?;
+        let (issued, expiry) = (now.as_secs_f64(), now.saturating_add(life).as_secs());
         let header = json!({"alg": "EdDSA", "typ": "JWT", "kid": self.public_key().id});
-        let claims = json!({"sub": subject, "tenant": tenant, "role": role, "exp": expiry});
+        let claims =
+            json!({"sub": subject, "tenant": tenant, "role": role, "iat": issued, "exp": expiry});
         let signed =
             [header, claims].map(|part| URL_SAFE_NO_PAD.encode(part.to_string())).join(".");
         let signature = URL_SAFE_NO_PAD.encode(self.0.sign(signed.as_bytes())?);

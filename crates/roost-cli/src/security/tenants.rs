@@ -1,9 +1,11 @@
 //! `roost tenant`: separate namespaces of objects, each with its own tokens and quota.
 
 use std::num::NonZeroU32;
+use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use clap::builder::BoolishValueParser;
+use roost_core::time::Timestamp;
 use roost_node::config::{ConfigChange, Quota};
 
 use super::withdrawal::withdraw;
@@ -86,6 +88,11 @@ async fn set(remote: &mut Remote, name: &str, quota: Quota, asked: Option<bool>)
         // Nodes of the last release serve every tenant.
         false => asked.filter(|is_open| !is_open),
     };
+    if config.would_revive_tokens(name) {
+        // Tokens are dated by the operator's clock too, and not by the cluster's.
+        let before = Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed()?;
+        remote.propose(ConfigChange::VoidTokens { tenant: name.into(), before }).await?;
+    }
     remote.propose(ConfigChange::SetTenant { name: name.into(), quota, compiled_in }).await?;
     match compiled_in {
         Some(false) if is_new => {

@@ -126,6 +126,20 @@ async fn the_operator_moves_and_inspects_the_objects_of_any_tenant() {
 }
 
 #[tokio::test]
+async fn a_tenant_that_is_added_again_admits_only_new_tokens() {
+    let cluster = Cluster::production().await;
+    let add_and_mint = async || {
+        cluster.roost(&["tenant", "set", "rival", "--compiled-in", "yes"]).await.ok();
+        cluster.token(&["server", "shop", "--tenant", "rival"]).await
+    };
+    let old = add_and_mint().await;
+    cluster.roost(&["tenant", "remove", "rival"]).await.ok();
+    let new = add_and_mint().await;
+    assert!(get(&cluster, Some(&new)).await.is_ok());
+    assert_eq!(get(&cluster, Some(&old)).await, Err(401));
+}
+
+#[tokio::test]
 async fn a_removal_fails_until_every_node_has_heard_of_it() {
     let mut cluster = Cluster::production().await;
     let keys = cluster.roost(&["key", "list"]).await.ok();

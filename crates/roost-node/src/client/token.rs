@@ -45,12 +45,19 @@ pub struct Grant {
 struct SigningKey {
     key: TokenKey,
     changes: usize,
+    /// When it signed the token, if that says.
+    issued: Option<Timestamp>,
 }
 
 impl SigningKey {
     /// Its id is not enough, since another key may have taken that.
     fn is_trusted_by(&self, config: &ClusterConfig) -> bool {
         config.change_count() == self.changes || config.token_keys.contains(&self.key)
+    }
+
+    /// A tenant's own keys go with it, so their tokens need no such check.
+    fn signed_before_return_of(&self, tenant: &str, config: &ClusterConfig) -> bool {
+        self.key.tenant.is_none() && self.issued < config.tokens_void_before.get(tenant).copied()
     }
 }
 
@@ -60,6 +67,9 @@ struct Claims {
     /// In seconds, which may have a fraction.
     exp: f64,
     nbf: Option<f64>,
+    /// Some issuers write it as text, and their tokens are good all the same.
+    #[serde(default)]
+    iat: serde_json::Value,
     tenant: Option<String>,
     #[serde(default)]
     role: Role,
@@ -98,6 +108,8 @@ impl Grant {
             Err(bad_token("its key has been withdrawn"))
         } else if !config.tenants.contains_key(&self.identity.tenant) {
             Err(Problem::new(403, "no_such_tenant", "the token's tenant does not exist"))
+        } else if signed_by.signed_before_return_of(&self.identity.tenant, config) {
+            Err(bad_token("it is from before its tenant was added again"))
         } else {
             Ok(())
         }
@@ -160,7 +172,8 @@ fn verify(config: &ClusterConfig, token: &str, now: Timestamp) -> Result<Grant, 
     signatures::install_provider();
     let validation = validation(config, key, algorithm);
     let claims = jsonwebtoken::decode::<Claims>(token, &public_key, &validation);
-    let Claims { sub, exp, nbf, tenant, role } = claims.map_err(|why| explain(key, &why))?.claims;
+    let Claims { sub, exp, nbf, iat, tenant, role } =
+        claims.map_err(|why| explain(key, &why))?.claims;
     if nbf.is_some_and(|nbf| timestamp(nbf) > now + EARLY_BY) {
         return Err(bad_token("its `nbf` has not come"));
     }
@@ -177,10 +190,13 @@ fn verify(config: &ClusterConfig, token: &str, now: Timestamp) -> Result<Grant, 
         ));
     }
     let caller = if role == Role::User { Caller::User(sub) } else { Caller::Server(sub) };
+    let issued = iat.as_f64().map(timestamp);
     Ok(Grant {
         identity: Arc::new(Identity { tenant, caller, is_admin, is_deployer }),
         expires: timestamp(exp),
-        signed_by: Some(SigningKey { key: key.clone(), changes: config.change_count() }.into()),
+        signed_by: Some(
+            SigningKey { key: key.clone(), changes: config.change_count(), issued }.into(),
+        ),
     })
 }
 

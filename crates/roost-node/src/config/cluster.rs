@@ -16,6 +16,7 @@ use roost_core::cluster::{ClusterMap, Landmarks, MapChange, NodeState, Waiver};
 use roost_core::codec::OLDEST_WIRE_VERSION;
 use roost_core::ids::{NodeId, ShardId, SiteId};
 use roost_core::owner::backup::FileId;
+use roost_core::time::Timestamp;
 use roost_sdk::shape::{Description, Manifest, Misfit, ShapeRecord};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -52,6 +53,9 @@ pub struct ClusterConfig {
     pub authorities: Vec<String>,
     pub token_keys: Vec<TokenKey>,
     pub tenants: BTreeMap<String, Quota>,
+    /// By tenant: when it was added again. Its tokens must be newer, unless its own key has signed them.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub tokens_void_before: BTreeMap<String, Timestamp>,
     /// What the builds of the app have stored.
     #[serde(default)]
     pub shapes: ShapeRecord,
@@ -168,6 +172,11 @@ pub enum ConfigChange {
     },
     /// From wire version 6 on.
     Backup(BackupChange),
+    /// Before a removed tenant is added again. From wire version 7 on.
+    VoidTokens {
+        tenant: String,
+        before: Timestamp,
+    },
 }
 
 /// Tells configurations of one cluster apart.
@@ -213,6 +222,7 @@ impl ClusterConfig {
             authorities: Vec::new(),
             token_keys: Vec::new(),
             tenants: BTreeMap::from([(DEFAULT_TENANT.to_owned(), Quota::default())]),
+            tokens_void_before: BTreeMap::new(),
             shapes: ShapeRecord::default(),
             apps: BTreeMap::new(),
             changes: Vec::new(),
@@ -444,6 +454,14 @@ impl ClusterConfig {
                 compiled_in.inspect(|&is_open| self.open_compiled_in(name, is_open));
             }
             ConfigChange::RemoveTenant(name) => self.remove_tenant(name)?,
+            ConfigChange::VoidTokens { tenant, before } => {
+                ensure!(
+                    self.map.wire_7_in_force(),
+                    "to add a removed tenant again, run `roost finish-upgrade` first"
+                );
+                let known = self.tokens_void_before.entry(tenant.clone()).or_default();
+                *known = (*before).max(*known);
+            }
             ConfigChange::RecordBuild(manifest) => self.shapes.admit(manifest)?,
             ConfigChange::RecordDeploy(build) => self.shapes = self.shapes_with(build)?,
             ConfigChange::App { tenant, change } => self.change_app(tenant, change)?,
@@ -578,6 +596,20 @@ mod tests {
         assert!(receiver.knows(&news));
         receiver.learn(&news).unwrap();
         assert_eq!(receiver, sender);
+    }
+
+    #[test]
+    fn a_removed_tenants_quota_is_still_known() {
+        let mut config = founding();
+        for percent in [50, 2] {
+            let quota = Quota { cpu_percent: NonZeroU32::new(percent), ..Quota::default() };
+            config
+                .apply(ConfigChange::SetTenant { name: "acme".into(), quota, compiled_in: None })
+                .unwrap();
+        }
+        config.apply(ConfigChange::RemoveTenant("acme".into())).unwrap();
+        assert_eq!(config.cpu_percent_of("acme"), NonZeroU32::new(2));
+        assert_eq!(config.cpu_percent_of(DEFAULT_TENANT), None);
     }
 
     #[test]

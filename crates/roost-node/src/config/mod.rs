@@ -17,6 +17,7 @@ mod old_shapes;
 mod past_spans;
 mod proposals;
 mod proxies;
+mod removed_tenants;
 mod settings;
 mod share;
 mod threads;

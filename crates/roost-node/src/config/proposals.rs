@@ -18,6 +18,10 @@ impl ClusterConfig {
             ConfigChange::App { tenant, change } => {
                 self.check_app_change(tenant, change, &next.apps[tenant])?
             }
+            ConfigChange::SetTenant { name, .. } => ensure!(
+                !self.would_revive_tokens(name),
+                "`{name}` was removed, and its old tokens would work again: use this release's `roost tenant set`"
+            ),
             _ => {}
         }
         Ok(next)

@@ -86,8 +86,7 @@ impl Releases {
     pub fn switch(&self, config: &ClusterConfig) -> bool {
         self.loader.note_upgrade(config);
         for name in config.apps.keys() {
-            // A tenant that is removed keeps its last quota, since its timers go on.
-            config.tenants.get(name).inspect(|it| self.tenant(name).cpu.set(it.cpu_percent));
+            self.tenant(name).cpu.set(config.cpu_percent_of(name));
         }
         let old = self.serving.load_full();
         let new = old.next(config, |it| self.loader.loaded(it), |it| self.tenant(it));

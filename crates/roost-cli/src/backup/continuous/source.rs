@@ -143,8 +143,8 @@ pub async fn check_class_names(
 ) -> Result<()> {
     let mut taken = Vec::new();
     for (tenant, app) in &config.apps {
-        let is_taken = |class: &&str| app.names.is_own(class) && is_wanted(tenant, class);
-        taken.extend(config.shapes.class_names().filter(is_taken).map(|class| (tenant, class)));
+        let is_taken = |class: &&String| app.owns(class) && is_wanted(tenant, class);
+        taken.extend(config.shapes.all_class_names().filter(is_taken).map(|class| (tenant, class)));
     }
     if taken.is_empty() {
         return Ok(());
@@ -152,7 +152,7 @@ pub async fn check_class_names(
     let earlier = config_of(&reader.charter_before(at).await?)?;
     for (tenant, class) in taken {
         ensure!(
-            earlier.apps.get(tenant).is_some_and(|app| app.names.is_own(class)),
+            earlier.apps.get(tenant).is_some_and(|app| app.owns(class)),
             "the app of `{tenant}` took the name `{class}` within seconds of {at}, so the backup cannot \
              tell which class its objects were of. Choose a time 15 s earlier or later"
         );

@@ -1,0 +1,28 @@
+//! What outlasts a tenant's removal: its quota, since its timers go on, and the refusal of its tokens.
+
+use std::num::NonZeroU32;
+
+use super::{ClusterConfig, ConfigChange};
+
+impl ClusterConfig {
+    /// A tenant that has been removed keeps its last.
+    pub fn cpu_percent_of(&self, tenant: &str) -> Option<NonZeroU32> {
+        let last = || {
+            self.changes_after(0).iter().rev().find_map(|change| match change {
+                ConfigChange::SetTenant { name, quota, .. } if name == tenant => Some(quota),
+                _ => None,
+            })
+        };
+        self.tenants.get(tenant).or_else(last)?.cpu_percent
+    }
+
+    /// Whether to add the tenant now would make the tokens from before its removal good again.
+    pub fn would_revive_tokens(&self, name: &str) -> bool {
+        let last = self.changes_after(0).iter().rev().find_map(|change| match change {
+            ConfigChange::RemoveTenant(tenant) if tenant == name => Some(true),
+            ConfigChange::VoidTokens { tenant, .. } if tenant == name => Some(false),
+            _ => None,
+        });
+        last == Some(true) && !self.tenants.contains_key(name)
+    }
+}
