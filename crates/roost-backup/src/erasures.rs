@@ -35,6 +35,17 @@ impl Erasure {
 }
 
 impl Archive {
+    /// Both must be under one key, which the ids' pseudonyms come from.
+    pub async fn copy_erasures_of(&self, other: &Self) -> Result<()> {
+        let own = self.store.all_under(ERASED).await?;
+        for name in other.store.all_under(ERASED).await? {
+            if own.binary_search(&name).is_err() {
+                self.write(name, &()).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// By pseudonym.
     pub(crate) async fn erasures(&self) -> Result<BTreeMap<String, Erasure>> {
         let parse = |name: &str| {

@@ -3,13 +3,11 @@
 //! Each store is an archive of some shards, with the charters that those name. A shard's leader needs
 //! no other to ship. A reader takes them all as one, and finds the rest from any of them.
 
-use std::collections::BTreeSet;
-
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{Archive, BadFile};
-use crate::names::{ERASED, STORES};
+use crate::names::STORES;
 use crate::store::Address;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -60,16 +58,11 @@ impl Archive {
         if links.len() == 1 {
             return Ok(());
         }
-        let mut erasures = BTreeSet::new();
         for (own, archive) in stores {
             links.sort_by_key(|link| link.address != own.address);
             archive.write(STORES.into(), &links).await?;
-            erasures.extend(archive.store.all_under(ERASED).await?);
-        }
-        for (_, archive) in stores {
-            let own = archive.store.all_under(ERASED).await?;
-            for name in erasures.iter().filter(|name| own.binary_search(name).is_err()) {
-                archive.write(name.clone(), &()).await?;
+            for (_, other) in stores {
+                archive.copy_erasures_of(other).await?;
             }
         }
         Ok(())

@@ -56,7 +56,8 @@ impl Cut {
         }
     }
 
-    /// False if the cut may not be one state, or may lack a shard. Each try is given more time.
+    /// False if the cut may not be one state, may lack a shard, or may have data of a later release than
+    /// the file would. Each try is given more time.
     async fn make(&mut self, target: &Target, earlier_tries: u32) -> Result<bool> {
         let (known, factor) = (self.shards.ids(), 1 << earlier_tries.min(5));
         if !self.make_behind_barriers(LONGEST_BARRIER.min(FIRST_BARRIER * factor)).await? {
@@ -69,7 +70,10 @@ impl Cut {
             false => Outage::connect(target.clone()).await?.0.config,
         };
         let mut joined = config.map.shard_ids().filter(|&shard| config.is_in_use(shard));
-        Ok(config.map.sites.len() == self.shards.remote.config.map.sites.len()
+        let before = &self.shards.remote.config;
+        Ok(config.map.sites.len() == before.map.sites.len()
+            && config.apps == before.apps
+            && config.shapes_in_use() == before.shapes_in_use()
             && self.shards.ids() == known
             && joined.all(|shard| known.contains(&shard) || missing.shards.contains(&shard)))
     }

@@ -42,8 +42,7 @@ impl<W: Write> RecordWriter for PlainWriter<W> {
         self.objects += u64::from(page.last && page.schema.is_some());
         let app = self.header.apps.get(tenant).filter(|app| app.has_class(class));
         let shapes = app.map(|app| &app.shapes).or(self.header.shapes.as_ref());
-        let shape =
-            shapes.and_then(|it| it.class(class)).filter(|it| Some(it.schema) == page.schema);
+        let shape = shapes.and_then(|it| it.class(class));
         let own = page.rows.into_iter().filter(|(row, _)| row.starts_with(DATA_PREFIX));
         let rows = Vec::from_iter(own.map(|(row, value)| (row.slice(DATA_PREFIX.len()..), value)));
         let (version, mut text) = (page.version, Vec::new());

@@ -152,7 +152,8 @@ impl PutBack {
                 "{NOTHING_CHANGED}: {problem}. First pin or confine the id here, with `roost move`"
             )
         })?;
-        shapes.iter_mut().for_each(|shapes| shapes.keep_only_class(&name.class));
+        let brings_timers = options.timers == Some(Timers::Then) && inventory.timers() > 0;
+        shapes.iter_mut().for_each(|shapes| keep_what_returns(shapes, &name.class, brings_timers));
         let admitted = match shapes {
             Some(shapes) if is_deployed => apps::admit(remote, &name.tenant, shapes, options).await,
             shapes => shapes::admit(remote, shapes, options).await,
@@ -180,6 +181,16 @@ impl PutBack {
         }
         println!("{name} has its data of {time}, at version {version}.");
         Ok(())
+    }
+}
+
+/// Only a timer holds a method's arguments. Their old shapes would otherwise undo each retirement of a
+/// method since, for all of the class's objects.
+fn keep_what_returns(shapes: &mut ShapeRecord, class: &str, brings_timers: bool) {
+    shapes.keep_only_class(class);
+    let methods = shapes.class(class).filter(|_| !brings_timers).map(|it| it.methods.clone());
+    for method in methods.unwrap_or_default().keys() {
+        shapes.retire(&format!("{class}.{method}()"));
     }
 }
 

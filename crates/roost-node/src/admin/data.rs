@@ -39,19 +39,13 @@ pub(super) async fn read(node: &Handle, object: (ShardId, Name)) -> Result<Respo
 /// The start of what `roost get` prints. It is text, since a browser would round long numbers.
 pub(super) async fn show(node: &Handle, object: (ShardId, Name)) -> Result<Response, Problem> {
     let (config, Name { tenant, class, .. }) = (node.folder().config(), object.1.clone());
-    with_data(
-        node,
-        object,
-        MAX_BYTES_SHOWN,
-        move |ObjectData { version, schema, rows }, is_whole| {
-            let (shapes, _) = config.shapes_of(&tenant, &class);
-            let class = shapes.class(&class).filter(|class| Some(class.schema) == schema);
-            let text =
-                Fields::of(&rows, class).and_then(|it| Ok(serde_json::to_string_pretty(&it)?));
-            let text = text.map_err(|why| Problem::new(500, "bad_data", why))?;
-            Ok(json(&serde_json::json!({"version": version, "text": text, "is_whole": is_whole})))
-        },
-    )
+    with_data(node, object, MAX_BYTES_SHOWN, move |ObjectData { version, rows, .. }, is_whole| {
+        let (shapes, _) = config.shapes_of(&tenant, &class);
+        let class = shapes.class(&class);
+        let text = Fields::of(&rows, class).and_then(|it| Ok(serde_json::to_string_pretty(&it)?));
+        let text = text.map_err(|why| Problem::new(500, "bad_data", why))?;
+        Ok(json(&serde_json::json!({"version": version, "text": text, "is_whole": is_whole})))
+    })
     .await
 }
 

@@ -16,7 +16,8 @@ struct Field<'a> {
 }
 
 impl<'a> Fields<'a> {
-    /// The rows are in order. With no `class`, keys are shown in hex.
+    /// The rows are in order. With no `class`, keys are shown in hex. It may be of a later schema than
+    /// the rows, since no field's layout ever changes.
     pub fn of(rows: &'a [(Bytes, Bytes)], class: Option<&'a ClassShape>) -> Result<Self> {
         let mut fields = Vec::<(_, Field<'_>)>::new();
         for (row, json) in rows {

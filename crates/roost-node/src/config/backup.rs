@@ -83,9 +83,13 @@ impl ClusterConfig {
 
     /// Even if that backup has been stopped since.
     pub fn last_plan_for(&self, store: &Address) -> Option<&BackupPlan> {
-        self.changes_after(0).iter().rev().find_map(|change| match change {
+        self.plans_from_last().find(|plan| plan.store == *store)
+    }
+
+    pub fn plans_from_last(&self) -> impl Iterator<Item = &BackupPlan> {
+        self.changes_after(0).iter().rev().filter_map(|change| match change {
             ConfigChange::Backup(BackupChange::Start(plan) | BackupChange::Revise(plan)) => {
-                Some(plan).filter(|plan| plan.store == *store)
+                Some(plan)
             }
             _ => None,
         })

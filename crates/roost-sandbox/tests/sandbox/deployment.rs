@@ -183,7 +183,11 @@ impl Cluster {
     }
 
     pub fn kill(&self, node: usize) {
-        signal(self.nodes[node].process.as_ref().unwrap().pid, Signal::KILL);
+        self.send_signal(node, Signal::KILL);
+    }
+
+    pub fn send_signal(&self, node: usize, sent: Signal) {
+        signal(self.nodes[node].process.as_ref().unwrap().pid, sent);
     }
 
     pub fn restart(&mut self, node: usize) {
@@ -229,6 +233,6 @@ fn reserve_two_ports(held: &mut Vec<TcpSocket>) -> SocketAddr {
     }
 }
 
-fn signal(pid: u32, signal: Signal) {
+pub fn signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
 }

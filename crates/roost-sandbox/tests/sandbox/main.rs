@@ -7,6 +7,7 @@ mod containment;
 mod deployment;
 mod deploys;
 mod effects;
+mod exports;
 mod imports;
 mod loose_ends;
 mod parity;

@@ -153,8 +153,32 @@ async fn claim_all(remote: &Remote, plan: &BackupPlan, keys: &Keys) -> Result<Ba
         accesses.push(access.for_nodes());
     }
     let (key, access) = (keys.key(remote.dir())?, accesses.remove(0));
+    carry_erasures_back(remote, plan, &stores[0].1, keys).await;
     Archive::link(&stores).await?;
     Ok(BackupKeys { key, access, others: accesses })
+}
+
+/// A store that is taken up again has the past of any id that was erased while others were in use. One
+/// of those that is gone for good must not keep the backup from starting.
+async fn carry_erasures_back(remote: &Remote, plan: &BackupPlan, to: &Archive, keys: &Keys) {
+    if remote.config.last_plan_for(&plan.store).is_none() {
+        return;
+    }
+    let stores = remote.config.plans_from_last().map(|it| &it.store);
+    let mut since = Vec::from_iter(stores.take_while(|&it| *it != plan.store));
+    since.dedup();
+    for store in since {
+        let copy = async {
+            let other = Store::open(store, &keys.access(store, None))?;
+            to.copy_erasures_of(&Archive::open(other, keys.key(remote.dir())?).await?).await
+        };
+        if let Err(why) = copy.await {
+            eprintln!(
+                "Warning: cannot copy the erasures of {store}: {why:#}. Erase again each id that you \
+                 erased while that store was in use."
+            );
+        }
+    }
 }
 
 /// Fails unless this command and every node that answers can use the store.
@@ -260,5 +284,9 @@ async fn erase(remote: &Remote, object: &ObjectArgs) -> Result<()> {
     let erasure = Erasure { through, version: found.version };
     reader.erase(&object.key()?, erasure, cluster_time(remote).await?).await?;
     println!("No command will read from {store} anything that {name} has had so far.");
+    let earlier = remote.config.plans_from_last().filter(|it| it.store != store);
+    for other in BTreeSet::from_iter(earlier.map(|it| it.store.to_string())) {
+        eprintln!("If you still keep {other}, run this with `--from` that store too.");
+    }
     Ok(())
 }

@@ -40,11 +40,11 @@ pub async fn run(Args { target, object, at }: Args) -> Result<()> {
         remote.config.require_tenant(&name.tenant)?;
         (present_data(&remote, &name).await?, remote.config, "now".to_owned())
     };
-    let Some(ObjectData { version, schema: Some(schema), rows }) = data else {
+    let Some(ObjectData { version, schema: Some(_), rows }) = data else {
         bail!("{name} has no data {when}");
     };
     let (shapes, _) = config.shapes_of(&name.tenant, &name.class);
-    let class = shapes.class(&name.class).filter(|class| class.schema == schema);
+    let class = shapes.class(&name.class);
     print_json(&Fields::of(&rows, class)?)?;
     eprintln!("That is {name} {when}, at version {version}.");
     Ok(())

@@ -123,3 +123,34 @@ async fn a_dropped_store_is_passed_over_in_silence_only_once_it_has_been_removed
     fs::rename(&dropped, disk.path().join("removed")).unwrap();
     assert!(!remarks().await.contains(&dropped));
 }
+
+#[tokio::test]
+async fn an_id_stays_erased_when_the_backup_returns_to_an_earlier_store() {
+    let (cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let [main, spare] = ["main", "spare"].map(|it| disk.path().join(it).display().to_string());
+    let client = cluster.client("nyc1-0");
+    cluster.roost(&["backup", "start", &main]).await.ok();
+    put(&client, "zoe", 1).await;
+    let then = moment().await;
+    until_backed_up(&cluster, &then).await;
+    cluster.roost(&["backup", "start", &spare]).await.ok();
+    client.object("register", "zoe").delete().await.unwrap();
+    cluster.roost(&["backup", "erase", "register", "zoe"]).await.ok();
+    cluster.roost(&["backup", "start", &main]).await.ok();
+    let error = cluster.roost(&["get", "register", "zoe", "--at", &then]).await.error();
+    assert!(error.contains("erased"), "{error}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_live_export_lacks_the_stored_answers_of_an_erased_id() {
+    let (cluster, store) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    cluster.roost(&["backup", "start", store.path().to_str().unwrap()]).await.ok();
+    let client = cluster.client("nyc1-0");
+    let log = client.object("log", "erased-id");
+    log.call_once::<u64>("key", "append", &serde_json::json!({"value": 1})).await.unwrap();
+    log.delete().await.unwrap();
+    cluster.roost(&["backup", "erase", "log", "erased-id"]).await.ok();
+    let export = cluster.roost(&["export", "-"]).await.ok();
+    assert!(!export.contains("erased-id"), "KNOWN BUG: only the store knows of an erasure");
+}

@@ -1,0 +1,113 @@
+//! Exports and restores of an app whose releases change.
+
+use std::time::Duration;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::deployment::{Cluster, roost, signal};
+
+/// `members` go into its method's argument, and `more` into the class.
+fn account(members: &str, more: &str) -> String {
+    format!(
+        r#"
+        import {{ app, list, migration, t, write }} from "roost-sdk";
+        const Payment = t.object({{ cents: t.int(), {members} }});
+        class Account {{
+          payments = list(t.int());
+          pay = write({{ args: {{ it: Payment }} }}, ({{ it }}) => {{ this.payments.push(it.cents); }});
+          {more}
+        }}
+        export default app({{ classes: {{ account: Account }} }});
+        "#
+    )
+}
+
+const SECOND_SCHEMA: &str = "second = migration({ schema: 2 }, () => {});";
+
+async fn pay(cluster: &Cluster, id: &str, payment: Value) {
+    cluster.client.object("account", id).call::<()>("pay", &json!({"it": payment})).await.unwrap();
+}
+
+fn lines_of(text: &str) -> Vec<Value> {
+    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+#[tokio::test]
+async fn an_export_has_no_data_of_a_later_release_than_its_own() {
+    let cluster = Cluster::start(&[]).await;
+    let id = format!("zoe@{}", cluster.nodes[0].site);
+    cluster.deploy(&account("", ""), &[]).await.unwrap();
+    pay(&cluster, &id, json!({"cents": 1})).await;
+    // A silent node holds the export up for 3 s before it reads the configuration, and 3 s after.
+    cluster.send_signal(4, Signal::STOP);
+    let file = cluster.path("export").display().to_string();
+    let mut export = roost();
+    export.args(["export", &file, "--url", &cluster.nodes[0].url]).kill_on_drop(true);
+    let mut export = export.spawn().unwrap();
+    tokio::time::sleep(Duration::from_millis(4500)).await;
+    signal(export.id().unwrap(), Signal::STOP);
+    cluster.send_signal(4, Signal::CONT);
+    cluster.deploy(&account("", SECOND_SCHEMA), &[]).await.unwrap();
+    pay(&cluster, &id, json!({"cents": 2})).await;
+    signal(export.id().unwrap(), Signal::CONT);
+    // Its calls may have timed out while it was paused.
+    if !export.wait().await.unwrap().success() {
+        cluster.run(&["export", &file]).await.unwrap();
+    }
+    let lines = lines_of(&std::fs::read_to_string(file).unwrap());
+    let [header, record, _] = &lines[..] else { panic!("it has one object") };
+    let shape = &header["apps"]["default"]["shapes"]["classes"]["account"];
+    assert!(record["schema"].as_u64().unwrap() <= shape["schema"].as_u64().unwrap());
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn a_plain_export_has_just_the_items_of_a_list_that_awaits_a_migration() {
+    let cluster = Cluster::start(&[]).await;
+    cluster.deploy(&account("", ""), &[]).await.unwrap();
+    pay(&cluster, "zoe", json!({"cents": 100})).await;
+    cluster.deploy(&account("", SECOND_SCHEMA), &[]).await.unwrap();
+    let lines = lines_of(&cluster.run(&["export", "--plain", "-"]).await.unwrap());
+    assert_eq!(Vec::from_iter(lines.iter().map(|it| &it["value"])), [100]);
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn a_method_stays_retired_when_an_object_gets_its_data_from_before() {
+    let cluster = Cluster::start(&[]).await;
+    let (file, noted) =
+        (cluster.path("export").display().to_string(), json!({"cents": 1, "note": ""}));
+    cluster.deploy(&account("note: t.optional(t.string())", ""), &[]).await.unwrap();
+    pay(&cluster, "zoe", noted.clone()).await;
+    cluster.run(&["export", &file]).await.unwrap();
+    cluster.run(&["retire", "account.pay()"]).await.unwrap();
+    cluster.deploy(&account("", ""), &[]).await.unwrap();
+    cluster.run(&["import", &file, "--only", "account/zoe", "--replace"]).await.unwrap();
+    pay(&cluster, "ann", noted).await;
+    cluster.stop().await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_an_export_from_the_store_lacks_the_many_timers_of_an_erased_object() {
+    const REMIND: &str = "ring = write({}, () => {}); remind = write({}, (_, turn) => {
+        for (let day = 1; day <= 365; day++) turn.setTimer(`${day}`, Date.now() + day * 864e5, this.ring);
+    });";
+
+    let cluster = Cluster::start(&[]).await;
+    let store = cluster.path("store").display().to_string();
+    cluster.deploy(&account("", REMIND), &[]).await.unwrap();
+    cluster.run(&["backup", "start", &store]).await.unwrap();
+    let erased = cluster.client.object("account", "erased-id");
+    erased.call::<()>("remind", &()).await.unwrap();
+    erased.delete().await.unwrap();
+    cluster.run(&["backup", "erase", "account", "erased-id"]).await.unwrap();
+    cluster.run(&["backup", "stop"]).await.unwrap();
+    let export = cluster.run(&["export", "-", "--from", &store, "--at", "latest"]).await.unwrap();
+    cluster.stop().await;
+    assert!(
+        !export.contains("erased-id"),
+        "KNOWN BUG: a delete leaves timers' tasks until they are due"
+    );
+}
