@@ -106,7 +106,7 @@ impl ClusterConfig {
 
     /// Those that have the tenant's class, and whether they are of a deployed app.
     pub fn shapes_of(&self, tenant: &str, class: &str) -> (ShapeRecord, bool) {
-        let app = self.apps.get(tenant).filter(|app| app.names.is_own(class));
+        let app = self.apps.get(tenant).filter(|app| app.owns(class));
         (app.map_or_else(|| self.shapes_in_use(), |app| app.shapes.clone()), app.is_some())
     }
 

@@ -51,10 +51,6 @@ impl TenantApp {
 }
 
 impl ClassNames {
-    pub fn is_own(&self, class: &str) -> bool {
-        self.known_to_0_3.contains(class)
-    }
-
     fn is_granted(&self, class: &str) -> bool {
         self.claims.get(class) == Some(&Claim::Granted)
     }
