@@ -141,14 +141,16 @@ test("a route calls objects with its caller's rights, and passes their problems 
   };
   const ann = world.user("ann");
   assert.deepEqual(await hold(ann, '{"seat": 7}'), [201, "ann"]);
-  assert.deepEqual(await hold(ann, '{"seat": 7}'), [409, "taken not_applied"]);
-  assert.deepEqual(await hold(ann, '{"seat": "7"}'), [422, "bad_arguments not_applied"]);
-  assert.deepEqual(await hold(ann, "{"), [400, "bad_json not_applied"]);
-  assert.deepEqual(await hold(world, '{"seat": 8}'), [403, "no_buyer not_applied"]);
+  // A final error of a POST leaves it in doubt, since an earlier send may have written under the same key.
+  assert.deepEqual(await hold(ann, '{"seat": 7}'), [409, "taken unknown"]);
+  assert.deepEqual(await hold(ann, '{"seat": "7"}'), [422, "bad_arguments unknown"]);
+  assert.deepEqual(await hold(ann, "{"), [400, "bad_json unknown"]);
+  assert.deepEqual(await hold(world, '{"seat": 8}'), [403, "no_buyer unknown"]);
   assert.deepEqual(await hold(ann, '{"seat": 8}', "?crash"), [500, "handler_failed unknown"]);
   assert.equal(await world.object("hall", "the gala").holder({ seat: 8 }), "ann");
 
-  assert.equal((await ann.request("/news")).status, 403);
+  const refused = await ann.request("/news");
+  assert.deepEqual([refused.status, (await refused.json()).outcome], [403, "not_applied"]);
   const trusted = await ann.request("/news", { headers: { "X-Trusted": "yes" } });
   assert.equal(trusted.headers.get("content-type"), "application/json");
   assert.deepEqual(await trusted.json(), [[], []]);
