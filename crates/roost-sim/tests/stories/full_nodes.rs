@@ -98,15 +98,16 @@ fn a_node_that_fills_gives_objects_to_its_neighbours_and_they_stay_there() {
     assert!(p99 < ms(25) && moves < 10, "{p99:?} with {moves} moves");
 }
 
-/// An overload is never even: at each moment some node is fuller than the others.
+/// An overload is never even: at each moment some node has more room than the others.
 #[test]
 fn nodes_that_are_full_by_turns_do_not_pass_large_objects_round() {
     let mut metro = Metro::with_logs(7, &["nyc1", "nyc2", "nyc3", "nyc4", "nyc5"], 900_000);
     metro.write(secs(3), 4000);
     let (all, mut moves) = (metro.objects.clone(), 0);
     for turn in 0..5 {
-        metro.objects = all.iter().skip(turn).step_by(5).cloned().collect();
-        moves += metro.write(secs(3), 2500).1;
+        let of_four_sites = all.iter().enumerate().filter(|(nth, _)| (nth + turn) % 5 < 4);
+        metro.objects = of_four_sites.map(|(_, log)| log.clone()).collect();
+        moves += metro.write(secs(3), 7500).1;
     }
     metro.objects = all;
     moves += metro.write(secs(5), 4000).1;
