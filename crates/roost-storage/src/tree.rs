@@ -322,10 +322,11 @@ impl Tree {
                 }
             };
             if let Some(empty) = empty.filter(|_| removed >= worth_noting) {
-                self.empty_spans.note(match &found {
+                let empty = match &found {
                     Some((key, _)) => empty.short_of(key, direction),
                     None => empty,
-                });
+                };
+                self.empty_spans.note(empty, removed);
             }
             found
         }))

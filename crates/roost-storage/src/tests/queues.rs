@@ -71,6 +71,22 @@ fn nor_does_draining_one_whose_first_row_stays() {
     }
 }
 
+#[test]
+fn nor_does_draining_many_queues_of_one_object_in_turn() {
+    const QUEUES: usize = 20;
+    for direction in DIRECTIONS {
+        let (mut rig, store) = stored_queue();
+        for first in (0..ROWS).step_by(ROWS / QUEUES).cycle().take(ROWS) {
+            let (start, end) = (key(first), key(first + ROWS / QUEUES));
+            let queue = (Bound::Included(&start[..]), Bound::Excluded(&end[..]));
+            let mut rows = rig.storage.latest(SHARD, &SPACE).scan(queue, direction, 1);
+            rig.install(Patch::default().remove(rows.remove(0).0));
+        }
+        let read = store.1.load(Ordering::Relaxed);
+        assert!(read < 10 * ROWS, "{read} rows were read");
+    }
+}
+
 /// Every row by strides, and the most that the store gave for one of them.
 fn read_in_strides(rig: &Rig, store: &CountingStore) -> (Vec<(Bytes, Bytes)>, usize) {
     let (mut all, mut after, mut most) = (Vec::new(), None::<Bytes>, 0);
