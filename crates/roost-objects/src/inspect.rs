@@ -94,6 +94,9 @@ pub struct Inspection {
     pub move_progress: Option<MoveProgress>,
     /// Why its latest move was given up, if it was.
     pub move_given_up: Option<String>,
+    /// For so long, copies from before it was confined or last moved may still be outside its sites.
+    #[serde(default)]
+    pub exposed_for_ms: u64,
     /// The last few, oldest first.
     pub moves: Vec<MoveReport>,
     /// A continuous backup has by this stamp all that was committed before the inspection.
@@ -179,6 +182,8 @@ impl Owner<'_> {
         let names = |sites: &[SiteId]| sites.iter().map(|&site| self.site_name(site)).collect();
         let size = |(row, value): &(Bytes, Bytes)| row.len() - DATA_PREFIX.len() + value.len();
         let transfer = self.state.migrations.transfer(&object.key);
+        let exposed_for =
+            self.state.migrations.exposures.time_left(self.txn.cx.now.instant, &object.key, header);
         let past_moves: Vec<PastMove> = space.read(PAST_MOVES_ROW).unwrap_or_default();
         let mut demand = BTreeMap::new();
         for (site, count) in object.demand.history().sources().filter(|&(_, count)| count >= 0.5) {
@@ -219,6 +224,7 @@ impl Owner<'_> {
                 .lock()
                 .abort_reason(&object.key)
                 .map(|why| why.to_string()),
+            exposed_for_ms: exposed_for.as_millis() as u64,
             moves: past_moves.into_iter().map(|past_move| self.move_report(past_move)).collect(),
             backup_stamp: self.txn.outputs.stamp(),
         }

@@ -104,7 +104,7 @@ impl LeaderState {
             channels: Channels::load(log),
             stray_slots: StraySlots::default(),
             tasks: TaskState::load(log, now.instant),
-            migrations: MigrationState::default(),
+            migrations: MigrationState::new(now.instant),
             cuts: Cuts::load(log, now.instant),
             results_in_handover: Vec::new(),
             last_wall: now.wall,
@@ -256,6 +256,7 @@ impl<'t> Owner<'t> {
         Migrations {
             state,
             budget: &self.node.budget,
+            log_ages: &self.node.log_ages,
             txn: &mut self.txn,
             alarms,
             attempts,

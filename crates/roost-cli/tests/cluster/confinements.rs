@@ -10,6 +10,17 @@ use crate::harness::{Cluster, DEADLINE, ROOST, get, put, until};
 
 const LONDON: &str = "lon1,lon2,lon3,lon4,lon5";
 
+#[tokio::test]
+async fn confining_an_object_with_data_returns_only_once_no_copy_can_be_outside() {
+    let cluster = Cluster::dev().await;
+    put(&cluster.client("nyc1-0"), "private", 1).await;
+    cluster.roost(&["move", "register", "private", "--confine", LONDON]).await.ok();
+    let inspection = cluster.roost(&["inspect", "register", "private", "--json"]).await.json();
+    // Only a new leader, which cannot know, begins the count again.
+    let has_new_leader = cluster.names().iter().any(|it| cluster.log(it).contains("stepping down"));
+    assert!(inspection["exposed_for_ms"] == 0 || has_new_leader, "{inspection}");
+}
+
 /// An object is confined to five sites, and one of those is removed.
 #[tokio::test]
 async fn a_removal_ends_or_names_the_confined_object_that_holds_it_up() {

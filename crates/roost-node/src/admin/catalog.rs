@@ -132,7 +132,7 @@ pub(super) async fn summarize(node: &Handle, names: Vec<Name>) -> Result<Vec<Sum
     Ok(summaries?.into_iter().flatten().collect())
 }
 
-pub(super) async fn inspect(node: &Handle, object: ObjectKey) -> Result<Inspection, Problem> {
+pub(crate) async fn inspect(node: &Handle, object: ObjectKey) -> Result<Inspection, Problem> {
     let (json, _) =
         Problem::check(node.request(super::own_request(object, Operation::Inspect)).await)?;
     serde_json::from_slice(&json).map_err(|why| Problem::new(500, "bad_inspection", why))

@@ -19,6 +19,7 @@ mod http2;
 mod intake;
 mod listing;
 mod objects;
+mod placing;
 mod query_headers;
 pub mod renewal;
 mod route_work;

@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 use super::call::{self, Ended};
 use super::routes::Exchange;
 use super::upload::MAX_BODY_BYTES;
-use super::{access, events, stamps, watching};
+use super::{access, events, placing, stamps, watching};
 use crate::Handle;
 use crate::client::token::Grant;
 use crate::client::{Problem, Response, call_log, content, parse, response, write_success};
@@ -99,7 +99,10 @@ pub async fn place(exchange: &mut Exchange) -> Result<Response, Problem> {
     let named = |name: String| site_named(&exchange.node, &name);
     let site = site.map(named).transpose()?;
     let confine = confine.map(|names| names.into_iter().map(named).collect()).transpose()?;
-    send(exchange, &grant, object, Operation::Place(Placement { site, pin, confine }))?.await
+    let order =
+        request_of(exchange, &grant, object, Operation::Place(Placement { site, pin, confine }))?;
+    let ended = Box::pin(placing::carry_out(&exchange.node, &exchange.place, order)).await?;
+    Ok(reply(&exchange.node, ended))
 }
 
 pub async fn inspect(exchange: &mut Exchange) -> Result<Response, Problem> {
@@ -171,13 +174,13 @@ fn no_such_site(name: &str) -> Problem {
     Problem::new(422, "no_such_site", format!("there is no site {name:.64?}"))
 }
 
-fn send<'a>(
-    exchange: &'a mut Exchange,
+fn request_of(
+    exchange: &Exchange,
     grant: &Grant,
     object: ObjectKey,
     operation: Operation,
-) -> Result<impl Future<Output = Result<Response, Problem>> + use<'a>, Problem> {
-    let Exchange { node, place, head, .. } = &*exchange;
+) -> Result<Request, Problem> {
+    let Exchange { node, place, head, .. } = exchange;
     let key = text(&head.headers, &KEY)?.map(String::from);
     let key = call::idempotency_key(key, number(&head.headers, &SEQUENCE)?)?;
     let birth_site =
@@ -186,14 +189,23 @@ fn send<'a>(
     if wrote {
         exchange.account().admit_write()?;
     }
-    let min_version = if wrote { Version(0) } else { min_version(&head.headers)? };
     let trace = call_log::trace_in(&head.headers).map(Box::new);
     let sent = wrote.then(|| {
         stamps::sent(node, place, &grant.identity, stamps::stamp_in(&head.headers)?, key.is_some())
     });
-    let request =
-        Request { object, operation, caller, key, birth_site, trace, sent: sent.transpose()? };
-    let sent = call::send(node, Some(place), request)?;
+    Ok(Request { object, operation, caller, key, birth_site, trace, sent: sent.transpose()? })
+}
+
+fn send<'a>(
+    exchange: &'a mut Exchange,
+    grant: &Grant,
+    object: ObjectKey,
+    operation: Operation,
+) -> Result<impl Future<Output = Result<Response, Problem>> + use<'a>, Problem> {
+    let min_version =
+        if operation.writes() { Version(0) } else { min_version(&exchange.head.headers)? };
+    let request = request_of(exchange, grant, object, operation)?;
+    let sent = call::send(&exchange.node, Some(&exchange.place), request)?;
     // Freed while it is in the cache, its memory serves the next request. After the wait it is not.
     (exchange.head.headers, exchange.head.uri) = Default::default();
     let node = &exchange.node;

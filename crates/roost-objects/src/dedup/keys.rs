@@ -316,6 +316,21 @@ pub fn record_log_age(txn: &mut Txn<'_>, log_ages: &Mutex<LogAges>) {
     }
 }
 
+/// How old some entry after `index` is known to be, up to a key's least lifetime.
+fn age_after(txn: &Txn<'_>, log_ages: &Mutex<LogAges>, index: LogIndex) -> Duration {
+    if txn.read(&OLD_THROUGH, b"") > Some(index) {
+        return MIN_LIFETIME;
+    }
+    MIN_LIFETIME.saturating_sub(log_ages.lock().wait(txn.shard, index, txn.cx.now.instant))
+}
+
+/// For an object that is about to leave. Otherwise one that keeps moving would never drop a key.
+pub fn note_ages_of_keys(txn: &Txn<'_>, log_ages: &Mutex<LogAges>, object: &mut Object) {
+    if txn.cx.map.wire_7_in_force() {
+        object.header.keys.on_departure(|index| age_after(txn, log_ages, index));
+    }
+}
+
 /// Drops the generation that has expired, or takes a step towards that.
 pub fn expire_keys(txn: &mut Txn<'_>, log_ages: &Mutex<LogAges>, object: &mut Object) {
     let now = txn.cx.now;
@@ -323,8 +338,9 @@ pub fn expire_keys(txn: &mut Txn<'_>, log_ages: &Mutex<LogAges>, object: &mut Ob
     assert!(expires <= now.wall, "the keys of {:?} were to be dropped early", object.key);
     // The time of day may have jumped since the keys were stamped.
     let committed = object.header.keys.committed_before(id).expect("it was just found");
-    let unsure = log_ages.lock().wait(txn.shard, committed, now.instant);
-    if !unsure.is_zero() && txn.read(&OLD_THROUGH, b"") <= Some(committed) {
+    let age = object.header.keys.age_at_arrival(id) + age_after(txn, log_ages, committed);
+    let unsure = MIN_LIFETIME.saturating_sub(age);
+    if !unsure.is_zero() {
         object.legacy_keys_read = None;
         return object.header.keys.postpone(id, now.wall + unsure + MARGIN);
     }

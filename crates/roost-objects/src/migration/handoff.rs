@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::confinement::{count_confinement, set_confinement};
 use super::{Destination, Migrations};
+use crate::dedup::note_ages_of_keys;
 use crate::directory::{announce, announce_retirement, unlist_resident};
 use crate::messages::{ChannelRecord, Handoff, MigrationChunk, MoveReason, TransferId};
 use crate::object::{Life, Object, disarm, receipts};
@@ -137,6 +138,7 @@ impl Migrations<'_, '_> {
         let Destination { shard, reason, pinned, confined_to } = destination;
         self.txn.cx.counters.moves += u64::from(reason != MoveReason::Birth);
         disarm(self.txn, object);
+        note_ages_of_keys(self.txn, self.log_ages, object);
         if !object.header.convergence.is_over(self.txn.cx.now.wall) {
             // The next owner runs it on from here.
             object.header.time = object.time(self.txn.cx.now.wall);
@@ -228,6 +230,7 @@ impl Migrations<'_, '_> {
             header.set_up_from = None; // Its users have come, so the setting up is over.
         }
         count_confinement(self.txn, &header.confined_to, 1);
+        self.state.exposures.begin(self.txn.cx.now.instant, &key, &header);
         let mut patch = Patch::default();
         if reason != MoveReason::Birth {
             let mut past_moves: Vec<PastMove> =

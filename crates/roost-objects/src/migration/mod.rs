@@ -10,6 +10,7 @@ mod bookmark;
 mod budget;
 mod claim;
 mod confinement;
+mod exposure;
 mod handoff;
 mod newborns;
 mod pages;
@@ -32,6 +33,7 @@ pub use self::birth::BirthHints;
 pub use self::budget::MigrationBudget;
 pub use self::claim::{Claim, ClaimPlaced, NO_PLACE, has_room};
 pub use self::confinement::{BACKED_UP_ELSEWHERE, publish_confinement, set_confinement};
+use self::exposure::Exposures;
 pub use self::handoff::PastMove;
 use self::handoff::RecentMisses;
 pub use self::newborns::NewbornStep;
@@ -40,7 +42,7 @@ pub use self::place::shard_in;
 use self::precopy::Transfer;
 pub use self::times::site_on_time;
 use crate::channel::Channels;
-use crate::dedup::Attempts;
+use crate::dedup::{Attempts, LogAges};
 use crate::gates::OutputGate;
 use crate::messages::MoveReason;
 use crate::object::{Alarms, Object, save};
@@ -63,16 +65,21 @@ impl Destination {
     }
 }
 
-/// What a leader keeps in memory of the objects that are leaving its shard.
-#[derive(Default)]
+/// What a leader keeps in memory of the objects that are leaving its shard, or have just come.
 pub struct MigrationState {
     /// Each has a row among [`TRANSFERS`].
     transfers: BTreeMap<ObjectKey, Transfer>,
     misses: RecentMisses,
     newborns: Newborns,
+    pub exposures: Exposures,
 }
 
 impl MigrationState {
+    pub fn new(now: Instant) -> Self {
+        let (transfers, misses, newborns) = Default::default();
+        Self { transfers, misses, newborns, exposures: Exposures::new(now) }
+    }
+
     pub fn transfer(&self, key: &ObjectKey) -> Option<&Transfer> {
         self.transfers.get(key)
     }
@@ -119,6 +126,7 @@ impl MigrationState {
 pub struct Migrations<'a, 't> {
     pub state: &'a mut MigrationState,
     pub budget: &'a Mutex<MigrationBudget>,
+    pub log_ages: &'a Mutex<LogAges>,
     pub txn: &'a mut Txn<'t>,
     pub alarms: &'a mut Alarms,
     pub attempts: &'a mut Attempts,

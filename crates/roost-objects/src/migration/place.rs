@@ -214,7 +214,13 @@ impl Migrations<'_, '_> {
             if names_site {
                 object.header.hysteresis = Hysteresis::after_order(self.txn.cx.now.wall);
             }
+            let before = &object.header.confined_to;
+            let narrows = before.is_empty()
+                || before.iter().any(|site| !destination.confined_to.contains(site));
             set_confinement(self.txn, object, destination.confined_to);
+            if narrows {
+                self.state.exposures.begin(self.txn.cx.now.instant, &object.key, &object.header);
+            }
             return Some(Ok(()));
         }
         self.save(object, Patch::default());

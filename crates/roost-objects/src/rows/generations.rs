@@ -60,6 +60,9 @@ struct KeyGeneration {
     /// What its shard had committed when its last key came. Any later entry is younger than its
     /// keys.
     committed: LogIndex,
+    /// How old its keys were then at least, by the monotonic clocks of the shards that they came from.
+    #[serde(skip)]
+    aged: Duration,
 }
 
 impl KeyGeneration {
@@ -90,6 +93,10 @@ impl Generations {
         self.0.iter().find(|it| it.id == id).map(|it| it.committed)
     }
 
+    pub fn age_at_arrival(&self, id: GenerationId) -> Duration {
+        self.0.iter().find(|it| it.id == id).map_or(Duration::ZERO, |it| it.aged)
+    }
+
     pub fn first_to_expire(&self) -> Option<(GenerationId, Timestamp)> {
         self.0.iter().map(|it| (it.id, it.expires)).min_by_key(|&(_, expires)| expires)
     }
@@ -106,14 +113,15 @@ impl Generations {
         let fits = |it: &KeyGeneration| (expires..=limit).contains(&it.limit);
         let position = self.0.iter().position(fits).unwrap_or_else(|| {
             if self.0.len() < MAX_GENERATIONS || self.0.iter().all(KeyGeneration::is_closed) {
-                self.0.push(KeyGeneration { id: self.unused_id(), expires, limit, committed });
+                let (id, aged) = (self.unused_id(), Duration::ZERO);
+                self.0.push(KeyGeneration { id, expires, limit, committed, aged });
             }
             self.0.len() - 1
         });
         let generation = &mut self.0[position];
         assert_ne!(generation.id, GenerationId::LEGACY, "legacy keys are the oldest generation");
         generation.expires = generation.expires.max(expires);
-        generation.committed = committed;
+        (generation.committed, generation.aged) = (committed, Duration::ZERO);
         generation.id
     }
 
@@ -129,7 +137,9 @@ impl Generations {
 
     /// Takes a key into a generation that lasts long enough for it already.
     pub fn readmit(&mut self, id: GenerationId, committed: LogIndex) {
-        self.0.iter_mut().filter(|it| it.id == id).for_each(|it| it.committed = committed);
+        for it in self.0.iter_mut().filter(|it| it.id == id) {
+            (it.committed, it.aged) = (committed, Duration::ZERO);
+        }
     }
 
     /// Keeps the generation until `at`, or longer.
@@ -137,10 +147,18 @@ impl Generations {
         self.0.iter_mut().filter(|it| it.id == id).for_each(|it| it.expires = it.expires.max(at));
     }
 
+    /// For keys that leave their shard. `age_after` is how old some entry after an index is known to be.
+    pub fn on_departure(&mut self, age_after: impl Fn(LogIndex) -> Duration) {
+        for it in &mut self.0 {
+            it.aged = MIN_LIFETIME.min(it.aged + age_after(it.committed));
+        }
+    }
+
     /// For keys from another shard, whose log says nothing of their age here.
     pub fn on_arrival(&mut self, now: Timestamp, committed: LogIndex) {
         for it in &mut self.0 {
-            (it.expires, it.committed) = (it.expires.max(now + MIN_LIFETIME), committed);
+            let least = now + MIN_LIFETIME.saturating_sub(it.aged);
+            (it.expires, it.committed) = (it.expires.max(least), committed);
         }
     }
 
@@ -162,24 +180,37 @@ enum Stored<G> {
     None,
     Legacy(Timestamp),
     Generations(G),
+    /// With the age of each. From wire version 7 on.
+    Aged(G, Vec<Duration>),
 }
 
 impl Serialize for Generations {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let stored = if self.is_empty() { Stored::None } else { Stored::Generations(&self.0) };
+        let stored = if self.is_empty() {
+            Stored::None
+        } else if self.0.iter().all(|it| it.aged.is_zero()) {
+            Stored::Generations(&self.0)
+        } else {
+            Stored::Aged(&self.0, self.0.iter().map(|it| it.aged).collect())
+        };
         stored.serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Generations {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Ok(Self(match Stored::deserialize(deserializer)? {
+        Ok(Self(match Stored::<Vec<_>>::deserialize(deserializer)? {
             Stored::None => Vec::new(),
             Stored::Legacy(expires) => {
-                let (limit, committed) = Default::default();
-                vec![KeyGeneration { id: GenerationId::LEGACY, expires, limit, committed }]
+                let (limit, committed, aged) = Default::default();
+                vec![KeyGeneration { id: GenerationId::LEGACY, expires, limit, committed, aged }]
             }
             Stored::Generations(generations) => generations,
+            Stored::Aged(generations, ages) => generations
+                .into_iter()
+                .zip(ages)
+                .map(|(it, aged)| KeyGeneration { aged, ..it })
+                .collect(),
         }))
     }
 }
@@ -226,6 +257,22 @@ mod tests {
             assert!(generations.expiry_of(id) >= Some(now + SHORT));
         }
         assert_eq!(generations.0.len(), MAX_GENERATIONS);
+    }
+
+    #[test]
+    fn ages_add_up_over_moves_and_a_new_key_is_as_young_as_it_is() {
+        let (mut generations, stay) = (Generations::default(), Duration::from_mins(4));
+        let id = generations.admit(START, SHORT, LogIndex(0));
+        for _ in 0..2 {
+            generations.on_departure(|_| stay);
+            generations = codec::decode(&codec::encode(&generations)).unwrap();
+            generations.on_arrival(START, LogIndex(0));
+        }
+        assert_eq!(generations.age_at_arrival(id), 2 * stay);
+        let mut readmitted = generations.clone();
+        readmitted.readmit(id, LogIndex(0));
+        assert_eq!(generations.admit(START, SHORT, LogIndex(0)), id);
+        assert!([generations, readmitted].iter().all(|it| it.age_at_arrival(id).is_zero()));
     }
 
     #[test]

@@ -4,7 +4,7 @@ use roost_sim::diarist::Note;
 use roost_sim::{Sim, Task, diarist_key, object_key, secs};
 use serde_json::json;
 
-use crate::known_bugs::confinements::{CARD, stores_the_card};
+use crate::confinements::{CARD, stores_the_card};
 use crate::known_bugs::setup::{
     cluster, crash_all_in, id_registered_in, nodes_in, pin, put_off_checkpoints,
 };

@@ -12,6 +12,7 @@ mod busy_shards;
 mod clean_stops;
 mod clock_storms;
 mod cold_objects;
+mod confinements;
 mod continuous_backups;
 mod cut_links;
 mod decoders;

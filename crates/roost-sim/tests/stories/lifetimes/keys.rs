@@ -62,6 +62,21 @@ fn a_busy_object_honours_each_key_for_its_lifetime_and_keeps_none_for_three() {
 }
 
 #[test]
+fn a_key_lasts_its_lifetime_and_then_goes_though_its_object_keeps_moving() {
+    let (mut sim, log) = one_metro();
+    let first = append(&mut sim, &log, "first");
+    for (moves, site) in (1..=7).zip(["nyc2", "nyc3"].iter().cycle()) {
+        sim.run_for(secs(220));
+        let order = sim.begin_move(sim.node("nyc1"), &log, sim.site(site));
+        sim.wait_for(order);
+        if moves <= 4 {
+            assert_eq!(append(&mut sim, &log, "first"), first);
+        }
+    }
+    assert_ne!(append(&mut sim, &log, "first"), first);
+}
+
+#[test]
 fn keys_of_every_generation_follow_a_move_and_a_restore() {
     let (mut sim, log) = one_metro();
     append(&mut sim, &log, "first");

@@ -1,7 +1,8 @@
-//! Data of confined objects that is kept outside their sites.
+//! No data of a confined object is outside its sites once its owner says so, which an order waits for.
 
 use std::iter::successors;
 use std::ops::Bound;
+use std::time::Duration;
 
 use roost_core::ids::NodeId;
 use roost_core::request::{Operation, Placement};
@@ -9,8 +10,8 @@ use roost_sdk::runtime::{Direction, Rows};
 use roost_sim::{Class, Object, Sim, plain_request, secs};
 use serde_json::json;
 
-use super::setup::{cluster, id_registered_in, nodes_in, register_in};
-use crate::raw::{confine_to_nyc, write};
+use crate::known_bugs::setup::{cluster, id_registered_in, nodes_in, register_in};
+use crate::raw::{confine_to_nyc, inspect, write};
 use crate::snapshots::{stats, warm};
 
 pub const CARD: &str = "4242-4242-4242-4242";
@@ -27,24 +28,28 @@ pub fn stores_the_card(sim: &Sim, id: NodeId) -> bool {
     })
 }
 
+/// As a node does before it answers the order.
+fn wait_while_exposed(sim: &mut Sim, object: &Object) {
+    let exposed_for = Duration::from_millis(inspect(sim, &object.key).exposed_for_ms);
+    sim.run_for(exposed_for);
+}
+
 // The object is confined just after its first write, which ran at its registrar abroad.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_confined_objects_first_write_is_not_kept_at_its_registrar() {
+fn a_confined_objects_first_write_is_not_kept_at_its_registrar() {
     let mut sim = cluster(&[5, 5], 1);
     let register = Object::new(Class::Register, &id_registered_in(&sim, "register", "lon"));
     let (gateway, london) = (sim.node("nyc1"), nodes_in(&sim, "lon"));
     write(&mut sim, gateway, &register.key, "put", json!({"value": CARD}));
     confine_to_nyc(&mut sim, &register.key);
-    sim.run_for(secs(2));
+    wait_while_exposed(&mut sim, &register);
     let keeps = london.iter().any(|&id| stores_the_card(&sim, id));
-    assert!(!keeps, "KNOWN BUG: London still stores the value");
+    assert!(!keeps, "London still stores the value");
 }
 
 // A node abroad has a snapshot copy, and is cut off when the object is confined.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_no_snapshot_copy_is_outside_a_confinement_once_its_order_has_returned() {
+fn no_snapshot_copy_is_outside_a_confinement_once_its_order_has_returned() {
     let mut sim = cluster(&[5, 5], 1);
     let (register, reader) = (register_in(&mut sim, "nyc1"), sim.node("lon3"));
     warm(&mut sim, &[reader], &register);
@@ -56,6 +61,20 @@ fn known_bug_no_snapshot_copy_is_outside_a_confinement_once_its_order_has_return
         let response = sim.request(sim.node("nyc1"), plain_request(&register.key, order.clone()));
         response.unwrap().answer.map(drop).map_err(|error| format!("{error:?}"))
     });
-    sim.run_for(secs(1));
-    assert!(stats(&sim, reader).whole_copies == 0, "KNOWN BUG: London still has a copy");
+    wait_while_exposed(&mut sim, &register);
+    assert!(stats(&sim, reader).whole_copies == 0, "London still has a copy");
+}
+
+#[test]
+fn a_new_leader_does_not_forget_that_an_object_is_exposed_and_an_empty_one_never_is() {
+    let mut sim = cluster(&[5, 5], 1);
+    let (register, empty) = (register_in(&mut sim, "nyc1"), Object::new(Class::Register, "e@nyc1"));
+    sim.run_for(secs(20));
+    for object in [&register, &empty] {
+        confine_to_nyc(&mut sim, &object.key);
+    }
+    sim.crash(sim.node("nyc1"));
+    sim.run_for(secs(2));
+    assert!(inspect(&mut sim, &register.key).exposed_for_ms > 15_000);
+    assert_eq!(inspect(&mut sim, &empty.key).exposed_for_ms, 0);
 }

@@ -1,0 +1,120 @@
+//! Sees a placement through, which may take far longer than the core keeps any one request.
+
+use std::time::Duration;
+
+use roost_core::owner::Inspection;
+use roost_core::request::{Operation, Outcome, Placement, Request, SendTime};
+use tokio::time::{sleep, timeout};
+
+use super::call::{self, Ended};
+use crate::admin::catalog;
+use crate::client::{Place, Problem};
+use crate::{Handle, clock};
+
+/// With the order's own four seconds, an owner that is lost is still reported within five.
+const INSPECTION_PATIENCE: Duration = Duration::from_millis(900);
+
+/// What an inspection shows of an order.
+#[derive(Clone, Copy, Default)]
+struct OrderState {
+    /// `None` unless a move is under way.
+    copied_bytes: Option<u64>,
+    is_given_up: bool,
+    exposed_for: Duration,
+}
+
+impl From<Inspection> for OrderState {
+    fn from(it: Inspection) -> Self {
+        Self {
+            copied_bytes: it.move_progress.map(|progress| progress.copied_bytes),
+            is_given_up: it.move_given_up.is_some(),
+            exposed_for: Duration::from_millis(it.exposed_for_ms),
+        }
+    }
+}
+
+/// Succeeds once the object is in place, and no copy of it is left outside a confinement that it names.
+pub async fn carry_out(node: &Handle, place: &Place, order: Request) -> Result<Ended, Problem> {
+    let _busy = place.busy();
+    let look = || async {
+        let inspection = catalog::inspect(node, order.object.clone());
+        timeout(INSPECTION_PATIENCE, inspection).await.ok()?.ok().map(OrderState::from)
+    };
+    let repeat =
+        |sent| call::send(node, Some(place), Request { sent: Some(sent), ..order.clone() });
+    let first = call::send(node, Some(place), order.clone())?.await;
+    let ended = repeat_while_moving(first, repeat, look).await?;
+    if ended.result.is_ok() && shuts_out_a_site(node, &order.operation) {
+        sleep(look().await.ok_or_else(still_exposed)?.exposed_for).await;
+    }
+    Ok(ended)
+}
+
+async fn repeat_while_moving<R, L>(
+    mut ended: Ended,
+    mut repeat: impl FnMut(SendTime) -> Result<R, Problem>,
+    mut look: impl FnMut() -> L,
+) -> Result<Ended, Problem>
+where
+    R: Future<Output = Ended>,
+    L: Future<Output = Option<OrderState>>,
+{
+    let (mut furthest_bytes, mut may_have_arrived) = (0, true);
+    while ended.result.as_ref().is_err_and(|problem| problem.code == "unavailable") {
+        // Taken before the move is seen, so that a node which is then paused cannot repeat it late.
+        let sent = SendTime::After(clock::now());
+        let goes_on = look().await.is_some_and(|state| match state.copied_bytes {
+            Some(bytes) => bytes > std::mem::replace(&mut furthest_bytes, bytes),
+            None => !state.is_given_up && std::mem::take(&mut may_have_arrived),
+        });
+        if !goes_on {
+            break;
+        }
+        // Whatever becomes of a repeat, the first order's move may yet end.
+        let in_doubt = |problem: Problem| problem.with_outcome(Outcome::Unknown);
+        ended = repeat(sent).map_err(in_doubt)?.await;
+        ended.result = ended.result.map_err(in_doubt);
+    }
+    Ok(ended)
+}
+
+fn shuts_out_a_site(node: &Handle, order: &Operation) -> bool {
+    matches!(order, Operation::Place(Placement { confine: Some(sites), .. })
+        if !sites.is_empty() && node.map().site_ids().any(|site| !sites.contains(&site)))
+}
+
+fn still_exposed() -> Problem {
+    let detail = "the object is confined, but older copies may still be outside; repeat the order";
+    Problem::new(503, "unavailable", detail).with_outcome(Outcome::Unknown)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+
+    use super::*;
+
+    fn ended(has_arrived: bool) -> Ended {
+        let result = has_arrived.then(Default::default).ok_or(Problem::new(503, "unavailable", ""));
+        let (owner, timing, took) = Default::default();
+        Ended { result, owner, timing, took }
+    }
+
+    /// Whether an order succeeds whose move has copied so much after each try, and then arrives.
+    async fn succeeds(copied: &[Option<u64>]) -> bool {
+        let (mut states, mut repeats) = (copied.iter(), 1..);
+        let state = |&copied_bytes| OrderState { copied_bytes, ..OrderState::default() };
+        let repeat = |_| Ok(ready(ended(repeats.next() == Some(copied.len()))));
+        let last = repeat_while_moving(ended(false), repeat, || ready(states.next().map(state)));
+        last.await.is_ok_and(|it| it.result.is_ok())
+    }
+
+    #[tokio::test]
+    async fn an_order_is_repeated_for_as_long_as_its_move_advances() {
+        assert!(succeeds(&[Some(1), Some(2), Some(3)]).await);
+        assert!(succeeds(&[Some(1), None]).await, "it arrived just after a try had ended");
+        assert!(!succeeds(&[Some(1), Some(1), Some(2)]).await);
+        assert!(!succeeds(&[None, None]).await);
+        assert!(!succeeds(&[]).await, "its owner cannot be reached");
+    }
+}
