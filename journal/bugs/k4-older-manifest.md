@@ -11,6 +11,8 @@ anything. That also left one path for damage, where the node had a second one th
 
 **Test.** `tables_that_an_older_manifest_lacks_are_set_aside_with_the_rest`.
 
-**What is left.** If no frame follows the gap, the folder is an older copy like any other, and its unlisted tables are deleted.
+**With no frame after the gap,** the folder looked like any older copy, and its unlisted tables were still deleted. A start now reads their summaries. If one covers records beyond the log's end, it keeps those tables in `set-aside-tables-N/`.
+We did not call that damage. A checkpoint may cover records that are not yet synced, so a crash can leave the same, and the rest of the folder is a copy that its shards may need.
+No command merges such tables back. The test is `unlisted_tables_are_kept_if_the_log_no_longer_has_their_writes`.
 
-**Cost.** None.
+**Cost.** A start reads the log once more for each unlisted summary that is newer than the store's own.

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use roost_types::codec;
 
+use super::checkpoint::Summary;
+use super::wal::Wal;
 use super::{Checkpoint, LogSegment, OpenReads, ReadTask, RecordSeq, StoreView};
 
 /// What a node finds on its disk at start. All of it must be durable.
@@ -15,6 +18,19 @@ pub struct Disk {
     pub segments: Vec<LogSegment>,
     /// About how much log, or memory for changed rows, makes a checkpoint due.
     pub checkpoint_bytes: usize,
+}
+
+impl Disk {
+    /// Whether the checkpoint with this summary has records that neither the store nor the log has.
+    pub fn lacks_records_of(&self, summary: &Bytes) -> Result<bool, Damage> {
+        let Ok(Summary { log: other, .. }) = codec::decode(summary) else { return Ok(false) };
+        let start = Summary::read(&self.store)?.map(|own| own.log);
+        if start.is_some_and(|own| other.after <= own.after) {
+            return Ok(false);
+        }
+        let (log, _) = Wal::open(self.segments.clone(), start, other.tag)?;
+        Ok(log.synced() < other.after)
+    }
 }
 
 /// The disk cannot be trusted.

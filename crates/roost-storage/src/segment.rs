@@ -3,6 +3,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -13,9 +14,10 @@ const PART_BYTES: usize = if cfg!(test) { 1000 } else { 1 << 20 };
 
 type ReadRange = dyn Fn(Range<usize>) -> io::Result<Bytes> + Send + Sync;
 
+#[derive(Clone)]
 pub struct LogSegment {
     length: usize,
-    read: Box<ReadRange>,
+    read: Arc<ReadRange>,
 }
 
 impl LogSegment {
@@ -24,7 +26,7 @@ impl LogSegment {
         length: usize,
         read: impl Fn(Range<usize>) -> io::Result<Bytes> + Send + Sync + 'static,
     ) -> Self {
-        Self { length, read: Box::new(read) }
+        Self { length, read: Arc::new(read) }
     }
 
     /// All of it, for tests.

@@ -184,8 +184,7 @@ impl Folder {
         let names = [LOG, STORE, CONDEMNED];
         // The first part of an interrupted move clashes with nothing, and is joined by the rest.
         if names.iter().any(|name| self.path.join(name).exists() && aside.join(name).exists()) {
-            let mut numbered = (1..u32::MAX).map(|n| self.path.join(format!("{SET_ASIDE}-{n}")));
-            fs::rename(&aside, numbered.find(|it| !it.exists()).expect("a number is free"))?;
+            fs::rename(&aside, self.numbered(SET_ASIDE))?;
         }
         fs::create_dir_all(&aside)?;
         for name in names {
@@ -196,6 +195,18 @@ impl Folder {
             }
         }
         Ok(())
+    }
+
+    /// A new folder that counts as set aside, for tables alone.
+    pub(super) fn make_place_for_tables(&self) -> io::Result<PathBuf> {
+        let place = self.numbered(&format!("{SET_ASIDE}-tables"));
+        fs::create_dir(&place)?;
+        self.handle.sync_all().map(|()| place)
+    }
+
+    fn numbered(&self, name: &str) -> PathBuf {
+        let mut numbered = (1..u32::MAX).map(|n| self.path.join(format!("{name}-{n}")));
+        numbered.find(|it| !it.exists()).expect("a number is free")
     }
 
     /// Files are opened by name. If the folder was swapped for another, they would land in that.

@@ -130,9 +130,17 @@ fn load<T>(
             Store::read(&folder.store(), move |cause| on_failure.fail("read the store", cause))?;
         let checkpoint_bytes = DiskSpace::of(&folder.store())?.checkpoint_bytes() as usize;
         let (view, reads) = (store.view(), store.reads());
-        let replayed = replay(Disk { store: view, reads, segments: contents, checkpoint_bytes })
-            .map_err(|damage| io::Error::new(io::ErrorKind::InvalidData, damage))?;
+        let disk = Disk { store: view, reads, segments: contents, checkpoint_bytes };
+        let has_unlisted_writes = store.has_unlisted_writes(&disk)?;
+        let replayed =
+            replay(disk).map_err(|damage| io::Error::new(io::ErrorKind::InvalidData, damage))?;
 
+        // The rest is an older copy, and so of use. A crash while the log lagged leaves the same.
+        if has_unlisted_writes {
+            let aside = folder.make_place_for_tables()?;
+            tracing::error!(kept_in = %aside.display(), "tables are newer than the manifest and the log");
+            store.link_unlisted(&aside)?;
+        }
         // Unlisted tables go first, since they may be all that fills the disk.
         store.delete_unlisted()?;
         folder.mark_format(claim.format)?;

@@ -29,7 +29,7 @@ use std::sync::Arc;
 use super::folder::sync_folder;
 use super::space::DiskSpace;
 use fastrand::Rng;
-use roost_core::storage::{Change, Headway, OpenReads, Span, StoreView};
+use roost_core::storage::{Change, Disk, Headway, OpenReads, Span, StoreView};
 
 use self::manifest::Manifest;
 use self::policy::{MAX_RUNS, Room};
@@ -122,6 +122,18 @@ impl Store {
 
     pub(super) fn delete_unlisted(&self) -> io::Result<()> {
         self.tables.delete_unlisted()
+    }
+
+    /// Whether unlisted tables hold a checkpoint that the rest of the `disk` cannot make again, as they do
+    /// beside an older manifest.
+    pub(super) fn has_unlisted_writes(&self, disk: &Disk) -> io::Result<bool> {
+        // Damage is for the replay to report.
+        let is_lost = |summary| disk.lacks_records_of(&summary).unwrap_or(true);
+        Ok(self.tables.unlisted_summaries()?.any(is_lost))
+    }
+
+    pub(super) fn link_unlisted(&self, folder: &Path) -> io::Result<()> {
+        self.tables.link_unlisted(folder)
     }
 
     /// Gives a store that is new, or of an earlier format, its manifest.

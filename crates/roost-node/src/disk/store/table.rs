@@ -233,8 +233,29 @@ impl Tables {
 
     /// They are what a crash left, and may be all that fills the disk.
     pub fn delete_unlisted(&self) -> io::Result<()> {
-        let mut unlisted = self.file_ids()?.into_iter().filter(|id| !self.open.contains_key(id));
-        unlisted.try_for_each(|id| fs::remove_file(self.path(id)))
+        self.unlisted()?.try_for_each(|id| fs::remove_file(self.path(id)))
+    }
+
+    /// Gives them second names in a folder of the same file system.
+    pub fn link_unlisted(&self, folder: &Path) -> io::Result<()> {
+        let link = |id: TableId| fs::hard_link(self.path(id), folder.join(id.to_string()));
+        self.unlisted()?.try_for_each(link)?;
+        sync_folder(folder)
+    }
+
+    /// A table that a crash has torn has none.
+    pub fn unlisted_summaries(&self) -> io::Result<impl Iterator<Item = Bytes>> {
+        let probe = Probe::new(CHECKPOINT_KEY);
+        Ok(self.unlisted()?.filter_map(move |id| {
+            let found = self.read(id).and_then(|file| file.get(probe.key, SeqNo::MAX, probe.hash));
+            // An open file would keep its space when it is deleted.
+            self.descriptors.remove_for_table(&(TREE, id).into());
+            Some(Bytes::copy_from_slice(&found.ok()??.value))
+        }))
+    }
+
+    fn unlisted(&self) -> io::Result<impl Iterator<Item = TableId>> {
+        Ok(self.file_ids()?.into_iter().filter(|id| !self.open.contains_key(id)))
     }
 
     fn file_ids(&self) -> io::Result<Vec<TableId>> {

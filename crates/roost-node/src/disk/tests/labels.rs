@@ -5,7 +5,8 @@ use std::path::Path;
 
 use bytes::Bytes;
 use roost_core::ids::NodeId;
-use roost_core::storage::{Checkpoint, Damage, Disk, DiskTask};
+use roost_core::storage::{Checkpoint, Damage, Disk, DiskTask, Storage};
+use roost_core::time::Instant;
 use tempfile::{TempDir, tempdir};
 
 use super::{append, claim, condemn, contents, found, is_founded, open};
@@ -162,6 +163,34 @@ fn tables_that_an_older_manifest_lacks_are_set_aside_with_the_rest() {
         |disk: Disk| if is_founded(&disk) { Err(Damage("a gap".into())) } else { Ok(()) };
     disk::open(folder.path(), &claim(), drop, find_gap).unwrap();
     assert!(contents(&folder.path().join("set-aside/store")).values().eq(before.values()));
+}
+
+/// The tables that a start sets aside, once a checkpoint of one record has lost its manifest.
+fn tables_kept_after_losing_a_manifest(is_in_log: bool) -> usize {
+    let (folder, random) = (tempdir().unwrap(), &mut fastrand::Rng::with_seed(1));
+    found(folder.path(), Bytes::new()).unwrap();
+    let store = folder.path().join("store");
+    let older = fs::read(store.join("manifest")).unwrap();
+    let (mut disks, disk) = open(folder.path(), drop).unwrap();
+    let (storage, _) = Storage::open(random, disk).unwrap();
+    storage.log(&"a write");
+    storage.checkpoint(Instant(0), random, Bytes::new);
+    if is_in_log {
+        storage.flush(Instant(0));
+    }
+    storage.drain_tasks().for_each(|task| disks.submit(task));
+    drop((disks, storage));
+    fs::write(store.join("manifest"), older).unwrap();
+    fs::write(store.join("tables/9"), "torn").unwrap();
+
+    assert!(is_founded(&open(folder.path(), drop).unwrap().1));
+    assert_eq!(fs::read_dir(store.join("tables")).unwrap().count(), 1);
+    fs::read_dir(folder.path().join("set-aside-tables-1")).map_or(0, Iterator::count)
+}
+
+#[test]
+fn unlisted_tables_are_kept_if_the_log_no_longer_has_their_writes() {
+    assert_eq!([true, false].map(tables_kept_after_losing_a_manifest), [0, 2]);
 }
 
 #[test]
