@@ -34,9 +34,15 @@ pub(super) const SHRINK_BYTES: u64 = 2 << 20;
 /// `EX_IOERR` of sysexits.h.
 const FAILED_DISK_EXIT_CODE: i32 = 74;
 
-/// The last release reads only format 4, and can return until the upgrade is finished.
+/// An earlier release reads no newer format than its own, and can return until the upgrade is finished.
 pub(super) fn format_for(map: &ClusterMap) -> u16 {
-    if map.wire_6_in_force() { DISK_FORMAT } else { 4 }
+    if map.wire_7_in_force() {
+        DISK_FORMAT
+    } else if map.wire_6_in_force() {
+        5
+    } else {
+        4
+    }
 }
 
 /// Why a data folder cannot be used. It has not been changed.

@@ -73,9 +73,9 @@ impl Log {
         self.ring = Ring::new().inspect_err(say_ring_is_refused).ok();
     }
 
-    pub fn mark_upgraded(&mut self) {
+    pub fn mark_upgraded(&mut self, format: u16) {
         self.must_queue = true;
-        self.thread.send(LogTask::MarkUpgraded);
+        self.thread.send(LogTask::MarkUpgraded { format });
     }
 
     pub fn append(&mut self, append: Append) {

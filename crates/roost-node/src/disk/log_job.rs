@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use roost_core::codec::DISK_FORMAT;
 use roost_core::storage::{Append, DiskEvent, Room};
 
 use super::folder::Folder;
@@ -22,7 +21,9 @@ pub(super) enum LogTask {
     Grow(usize),
     /// A frame that the event loop wrote has failed. To condemn the data takes a write.
     Fail(io::Error),
-    MarkUpgraded,
+    MarkUpgraded {
+        format: u16,
+    },
     Measure,
 }
 
@@ -78,8 +79,8 @@ impl Job for LogJob {
                 grown.unwrap_or_else(cannot_sync);
             }
             LogTask::Fail(cause) => cannot_sync(cause),
-            LogTask::MarkUpgraded => {
-                let marked = folder.check_in_place().and_then(|()| folder.mark_format(DISK_FORMAT));
+            LogTask::MarkUpgraded { format } => {
+                let marked = folder.check_in_place().and_then(|()| folder.mark_format(format));
                 marked.unwrap_or_else(|cause| folder.fail("mark the new format", cause));
             }
             LogTask::Measure => self.measure(),

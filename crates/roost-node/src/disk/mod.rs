@@ -31,7 +31,6 @@ use std::task::Context;
 
 use bytes::Bytes;
 use roost_core::cluster::ClusterMap;
-use roost_core::codec::DISK_FORMAT;
 use roost_core::ids::ShardId;
 use roost_core::storage::{Checkpoint, Damage, Disk, DiskEvent, DiskTask, ReadTask};
 
@@ -202,8 +201,8 @@ impl Disks {
     /// the folder gets its new format ahead of any record that needs it.
     pub fn follow(&mut self, map: &ClusterMap) {
         if self.format < folder::format_for(map) {
-            self.format = DISK_FORMAT;
-            self.log.mark_upgraded();
+            self.format = folder::format_for(map);
+            self.log.mark_upgraded(self.format);
         }
     }
 

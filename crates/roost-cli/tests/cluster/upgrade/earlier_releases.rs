@@ -93,7 +93,7 @@ pub async fn finish_upgrade(cluster: &Cluster, from: &Release) {
     assert_eq!(formats(cluster), everywhere(from.disk_format, from.config_format));
     let finished = cluster.roost(&["finish-upgrade"]).await.ok();
     assert!(finished.contains("Wire version 7 is in force"));
-    let is_marked = async || (formats(cluster) == everywhere(5, 5)).then_some(());
+    let is_marked = async || (formats(cluster) == everywhere(6, 5)).then_some(());
     until("every node has the new formats", is_marked).await;
 }
 

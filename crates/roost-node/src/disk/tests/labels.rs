@@ -90,9 +90,9 @@ fn the_format_rises_only_once_the_upgrade_is_finished() {
     let format = || fs::read_to_string(folder.path().join("format")).unwrap();
     assert_eq!(format(), "roost disk format 4\n", "the last release can still open it");
     assert!(is_founded(&open(folder.path(), drop).unwrap().1));
-    assert_eq!(format(), "roost disk format 5\n");
+    assert_eq!(format(), "roost disk format 6\n");
     drop(disk::open(folder.path(), &before_upgrade(), drop, Ok).unwrap());
-    assert_eq!(format(), "roost disk format 5\n", "an old configuration does not lower it");
+    assert_eq!(format(), "roost disk format 6\n", "an old configuration does not lower it");
 }
 
 #[test]
