@@ -4,7 +4,7 @@ Found by a model tester of the fix for [unreadable replies](unreadable-reply-com
 
 - **How it showed.** A method that returned `Terms<'static>`, or an alias of `&'static str`, failed with "implementation of `Deserialize` is not general enough".
 - **Cause.** The macro let method resolution say whether a result could be read back. That ignores lifetimes, so it chose the check for a type that borrows, whose bound then failed. The macro avoided this only where it saw a `&`.
-- **Fix.** Replies are no longer read back, and the older bug is open again. That one only makes work wait.
+- **Fix.** That check was undone. The older bug was later fixed in a way that asks nothing of a result's type.
 - **Weighed.** Looking for lifetimes as well would miss an alias, since a macro sees only names.
 - **Test.** `a_result_may_borrow_with_no_reference_in_its_signature`.
-- **Cost.** The older bug.
+- **Cost.** 0.3.0 has the older bug.

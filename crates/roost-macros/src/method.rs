@@ -221,6 +221,7 @@ impl Method {
         });
         let returned = quote!(state(draft).#ident(#turn #(arguments.#names),*) #refuse);
         let (is_callback, undo_check) = (self.awaited().is_some(), self.undo_check());
+        let note_awaited = self.awaited().map(|kind| quote!(glue::note_awaited::<#kind>();));
         let encoded = match self.as_answer() {
             Some(answer) => quote!(#answer::encode(#returned, invocation.caller, #is_callback)),
             None => quote!(glue::encode_result(invocation.caller, &#returned)),
@@ -230,6 +231,7 @@ impl Method {
 
             #alias_check
             #undo_check
+            #note_awaited
 
             #[derive(::roost_sdk::serde::Deserialize)]
             #[serde(crate = "::roost_sdk::serde", deny_unknown_fields)]

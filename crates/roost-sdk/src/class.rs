@@ -15,7 +15,7 @@ use crate::call::to_json_within;
 use crate::runtime::{Access, Ending, Invocation, MethodKind};
 use crate::shape::Carried;
 use crate::state::{Draft, FieldType};
-use crate::{Caller, Failure, limits, lossless, outcome};
+use crate::{Caller, Failure, awaited, limits, lossless, outcome};
 
 /// A struct of cells, tables and lists. Derive it.
 pub trait State: Sized {
@@ -269,6 +269,7 @@ pub(crate) fn encode_reply(result: &impl Serialize) -> Result<EncodedResult, Str
     if lossless::check_outcome(result)? {
         json = result_json(&outcome::exact(result));
     }
+    awaited::check(result, &json).map_err(|why| why.to_string())?;
     Ok(EncodedResult { json, ending: Ending::Result })
 }
 

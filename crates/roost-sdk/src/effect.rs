@@ -11,6 +11,7 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use serde::Serialize;
 
+use crate::awaited::{self, Misreading};
 use crate::call::to_json;
 use crate::limits::{DEFAULT_EFFECT_TIMEOUT, EFFECT_TIMEOUT, RESULT_BYTES};
 use crate::shape::describe::Described;
@@ -93,7 +94,11 @@ pub fn encode_output(output: &impl Serialize, is_awaited: bool) -> Result<Bytes,
     // This uses up no attempt: the work is done, so its callback must not hear that it failed.
     lossless::check_outcome(output).map_err(Failure::Panicked)?;
     match to_json(&outcome::exact(output)) {
-        json if json.len() <= RESULT_BYTES => Ok(json),
+        json if json.len() <= RESULT_BYTES => match awaited::check(output, &json) {
+            Err(loss @ Misreading::Lossy(_)) => Err(Failure::Panicked(loss.to_string())),
+            // It is kept and listed with its callback, so the work need not be done again.
+            Ok(()) | Err(Misreading::Unreadable(_)) => Ok(json),
+        },
         _ => Err(Failure::effect_failed(format!(
             "an effect may return at most {RESULT_BYTES} bytes"
         ))),

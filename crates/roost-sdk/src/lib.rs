@@ -6,6 +6,7 @@
 
 mod answer;
 mod app;
+mod awaited;
 mod call;
 mod class;
 #[doc(hidden)]
@@ -60,6 +61,7 @@ pub use {http, schemars, serde, serde_json};
 #[doc(hidden)]
 pub mod glue {
     pub use crate::answer::{NamedAnswer, Started};
+    pub use crate::awaited::note_awaited;
     pub use crate::call::Members;
     pub use crate::class::{
         Audience, ClassDefinition, DEFAULT_KEY_LIFETIME, MethodDefinition, NoResult, Parameter,

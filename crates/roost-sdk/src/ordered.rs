@@ -14,14 +14,29 @@ use std::sync::LazyLock;
 use serde::ser::{self, Serialize, Serializer};
 use serde_json::{Value, json};
 
-/// As a value, it sorts its tables at any depth. So it does as a serializer, for all that it is given.
+/// Sorts the value's randomly ordered tables, at any depth.
 pub struct Ordered<T>(pub T);
 
+impl<T: Serialize> Serialize for Ordered<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Sorting::<_, false>(&self.0).serialize(serializer)
+    }
+}
+
+/// Also sorts heaps, and tables with no random seed. It is for comparing values, and is never stored.
+pub fn comparable<T: Serialize + ?Sized>(value: &T) -> impl Serialize {
+    Sorting::<_, true>(value)
+}
+
+/// A value, a serializer, or a container that is being written. `ALL` is for [`comparable`].
+struct Sorting<T, const ALL: bool>(T);
+
 /// To serde a set is a list, so only its type's name says that its order means nothing.
-fn is_in_random_order<T>() -> bool {
+fn must_be_sorted<T>(even_if_fixed: bool) -> bool {
     let name = type_name::<T>().trim_start_matches('&');
     let Some((path, parameters)) = name.split_once('<') else { return false };
     let usual_count = match path.rsplit("::").next() {
+        Some("HashSet" | "HashMap" | "BinaryHeap") if even_if_fixed => return true,
         Some("HashSet") => 1,
         Some("HashMap") => 2,
         _ => return false,
@@ -37,12 +52,12 @@ fn is_in_random_order<T>() -> bool {
 
 /// A value with no JSON form fails when it is written.
 fn rank(value: &impl Serialize) -> Vec<u8> {
-    serde_json::to_vec(&Ordered(value)).unwrap_or_default()
+    serde_json::to_vec(value).unwrap_or_default()
 }
 
-impl<T: Serialize> Serialize for Ordered<T> {
+impl<T: Serialize, const ALL: bool> Serialize for Sorting<T, ALL> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.0.serialize(Ordered(serializer))
+        self.0.serialize(Sorting::<_, ALL>(serializer))
     }
 }
 
@@ -60,23 +75,23 @@ macro_rules! leaves {
 macro_rules! wrappers {
     ($($method:ident($($name:ident: $kind:ty),*)),*) => {$(
         fn $method<T: Serialize + ?Sized>(self, $($name: $kind,)* it: &T) -> Result<S::Ok, S::Error> {
-            self.0.$method($($name,)* &Ordered(it))
+            self.0.$method($($name,)* &Sorting::<_, ALL>(it))
         }
     )*};
 }
 
 macro_rules! containers {
     ($($method:ident($($name:ident: $kind:ty),*) -> $state:ident;)*) => {$(
-        type $state = Ordered<S::$state>;
+        type $state = Sorting<S::$state, ALL>;
 
         #[inline]
         fn $method(self $(, $name: $kind)*) -> Result<Self::$state, S::Error> {
-            self.0.$method($($name),*).map(Ordered)
+            self.0.$method($($name),*).map(Sorting::<_, ALL>)
         }
     )*};
 }
 
-impl<S: Serializer> Serializer for Ordered<S> {
+impl<S: Serializer, const ALL: bool> Serializer for Sorting<S, ALL> {
     type Ok = S::Ok;
     type Error = S::Error;
 
@@ -100,7 +115,7 @@ impl<S: Serializer> Serializer for Ordered<S> {
         serialize_struct_variant(name: Name, index: u32, variant: Name, length: usize) -> SerializeStructVariant;
     }
 
-    type SerializeMap = OrderedMap<S::SerializeMap>;
+    type SerializeMap = OrderedMap<S::SerializeMap, ALL>;
 
     fn serialize_map(self, length: Option<usize>) -> Result<Self::SerializeMap, S::Error> {
         Ok(OrderedMap { map: self.0.serialize_map(length)?, unsorted: Vec::new() })
@@ -111,12 +126,12 @@ impl<S: Serializer> Serializer for Ordered<S> {
     }
 
     fn collect_seq<I: IntoIterator<Item: Serialize>>(self, items: I) -> Result<S::Ok, S::Error> {
-        let items = items.into_iter().map(Ordered);
-        if !is_in_random_order::<I>() {
+        let items = items.into_iter().map(Sorting::<_, ALL>);
+        if !must_be_sorted::<I>(ALL) {
             return self.0.collect_seq(items);
         }
         let mut items = Vec::from_iter(items);
-        items.sort_by_cached_key(|Ordered(item)| rank(item));
+        items.sort_by_cached_key(rank);
         self.0.collect_seq(items)
     }
 
@@ -124,12 +139,12 @@ impl<S: Serializer> Serializer for Ordered<S> {
         self,
         entries: I,
     ) -> Result<S::Ok, S::Error> {
-        let entries = entries.into_iter().map(|(key, value)| (key, Ordered(value)));
-        if !is_in_random_order::<I>() {
+        let entries = entries.into_iter().map(|(key, value)| (key, Sorting::<_, ALL>(value)));
+        if !must_be_sorted::<I>(ALL) {
             return self.0.collect_map(entries);
         }
         let mut entries = Vec::from_iter(entries);
-        entries.sort_by_cached_key(|(key, _)| rank(key));
+        entries.sort_by_cached_key(|(key, _)| rank(&Sorting::<_, ALL>(key)));
         self.0.collect_map(entries)
     }
 }
@@ -138,13 +153,13 @@ impl<S: Serializer> Serializer for Ordered<S> {
 static VALUES_KEEP_ORDER: LazyLock<bool> =
     LazyLock::new(|| json!({"b": 0, "a": 0}).to_string().starts_with(r#"{"b""#));
 
-pub struct OrderedMap<M> {
+struct OrderedMap<M, const ALL: bool> {
     map: M,
     /// The members of a [`Value`], which wait here until the last has come.
     unsorted: Vec<(Value, Value)>,
 }
 
-impl<M: ser::SerializeMap> OrderedMap<M> {
+impl<M: ser::SerializeMap, const ALL: bool> OrderedMap<M, ALL> {
     fn write_unsorted(&mut self) -> Result<(), M::Error> {
         self.unsorted.sort_by(|one, other| one.0.as_str().cmp(&other.0.as_str()));
         self.unsorted.drain(..).try_for_each(|(name, mut value)| {
@@ -154,7 +169,7 @@ impl<M: ser::SerializeMap> OrderedMap<M> {
     }
 }
 
-impl<M: ser::SerializeMap> ser::SerializeMap for OrderedMap<M> {
+impl<M: ser::SerializeMap, const ALL: bool> ser::SerializeMap for OrderedMap<M, ALL> {
     type Ok = M::Ok;
     type Error = M::Error;
 
@@ -174,11 +189,11 @@ impl<M: ser::SerializeMap> ser::SerializeMap for OrderedMap<M> {
 
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), M::Error> {
         self.write_unsorted()?;
-        self.map.serialize_key(&Ordered(key))
+        self.map.serialize_key(&Sorting::<_, ALL>(key))
     }
 
     fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), M::Error> {
-        self.map.serialize_value(&Ordered(value))
+        self.map.serialize_value(&Sorting::<_, ALL>(value))
     }
 
     fn end(mut self) -> Result<M::Ok, M::Error> {
@@ -189,12 +204,12 @@ impl<M: ser::SerializeMap> ser::SerializeMap for OrderedMap<M> {
 
 macro_rules! parts {
     ($($state:ident: $($method:ident($($name:ident)?)),*;)*) => {$(
-        impl<S: ser::$state> ser::$state for Ordered<S> {
+        impl<S: ser::$state, const ALL: bool> ser::$state for Sorting<S, ALL> {
             type Ok = S::Ok;
             type Error = S::Error;
 
             $(fn $method<T: Serialize + ?Sized>(&mut self, $($name: Name,)? part: &T) -> Result<(), S::Error> {
-                self.0.$method($($name,)? &Ordered(part))
+                self.0.$method($($name,)? &Sorting::<_, ALL>(part))
             })*
 
             #[inline]

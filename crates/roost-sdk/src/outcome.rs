@@ -46,7 +46,7 @@ where
     read(Box::<RawValue>::deserialize(arguments)?.get()).map_err(de::Error::custom)
 }
 
-fn read<T: Serialize + DeserializeOwned>(json: &str) -> Result<T, Error> {
+pub(crate) fn read<T: Serialize + DeserializeOwned>(json: &str) -> Result<T, Error> {
     let count = |json: &str| json.matches(SOME).count();
     let (sent, plain) = (count(json), || serde_json::from_str(json));
     if sent == 0 {

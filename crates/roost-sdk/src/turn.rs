@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::answer::Started;
-use crate::call::to_argument;
+use crate::call::{to_argument, to_readable_json};
 use crate::limits::{self, InvalidId};
 use crate::runtime::{self, Address, Callback, Event, Invocation, Message, Timer};
 use crate::state::Draft;
@@ -138,7 +138,7 @@ impl<'a, C> Turn<'a, C> {
         event: &T,
     ) {
         let topic = topic.untyped.method;
-        self.draft.push_event(Event { json: to_argument(&topic, event), topic });
+        self.draft.push_event(Event { json: to_readable_json(&topic, event, None), topic });
     }
 
     /// Has the call run again shortly, for one that waits for something other than a callback of its

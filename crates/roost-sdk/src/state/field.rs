@@ -156,18 +156,14 @@ impl Field {
 
     pub(super) fn encode<V: Serialize + DeserializeOwned>(&self, value: &V) -> Bytes {
         lasting(|json| {
-            if let Err(why) = value::encode(value, json).and_then(|()| self.check_variants(json)) {
+            let checked = value::encode(value, json).and_then(|read_back| {
+                read_back
+                    .map_or(Ok(()), |it| self.views.check_variants(self.name, (value, json), &it))
+            });
+            if let Err(why) = checked {
                 panic!("`{}` was given a value that could not be read back: {why}", self.name);
             }
         })
-    }
-
-    fn check_variants(&self, json: &[u8]) -> Result<(), String> {
-        let strays = self.views.may_confuse_variants.then(|| self.views.strays_in(json)).flatten();
-        match strays.iter().flatten().find(|it| !it.is_null) {
-            Some(lost) => Err(format!("`{}{}` would be lost", self.name, lost.path)),
-            None => Ok(()),
-        }
     }
 
     pub(super) fn decode<V: Serialize + DeserializeOwned>(

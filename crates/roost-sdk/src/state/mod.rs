@@ -25,4 +25,4 @@ pub use list::{LIST_LAYOUT, List};
 pub use page::{ListEntry, ListPage};
 pub use scan::Scan;
 pub use table::{Table, table_layout};
-pub(crate) use value::parse;
+pub(crate) use value::{is_plain, parse};

@@ -10,21 +10,23 @@ use serde::de::DeserializeOwned;
 use crate::lossless;
 use crate::shape::{Shape, without_denied};
 
-/// Appends the value to `json`, or says why it could not be read back.
+/// Appends the value to `json`, or says why it could not be read back. Returns what was read back,
+/// unless the value is [plain](is_plain).
 pub fn encode<V: Serialize + DeserializeOwned>(
     value: &V,
     json: &mut Vec<u8>,
-) -> Result<(), String> {
+) -> Result<Option<V>, String> {
     if type_name::<V>() == type_name::<String>() && write_unescaped(value, json) {
-        return Ok(());
+        return Ok(None);
     }
     let options_of_null = lossless::check(value, 0).map_err(|loss| loss.to_string())?;
     serde_json::to_writer(&mut *json, value).map_err(|error| error.to_string())?;
     if is_plain::<V>() {
-        return Ok(());
+        return Ok(None);
     }
     let read_back: V = parse(json).map_err(|error| error.to_string())?;
-    lossless::check_read_back(&read_back, options_of_null).map_err(|loss| loss.to_string())
+    lossless::check_read_back(&read_back, options_of_null).map_err(|loss| loss.to_string())?;
+    Ok(Some(read_back))
 }
 
 /// Appends a string unless it needs escaping, which `serde_json` would check a byte at a time.

@@ -23,4 +23,5 @@ mod shapes;
 mod tables;
 mod turns;
 mod unreadable_values;
+mod untagged_enums;
 mod waiting_work;

@@ -196,23 +196,21 @@ fn a_result_may_borrow_with_no_reference_in_its_signature() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_an_argument_that_would_be_read_as_another_variant_undoes_its_turn() {
+fn an_argument_that_would_be_read_as_another_variant_undoes_its_turn() {
     for way in ["timer", "message", "effect"] {
         let world = world();
         let passed = world.call("a", Till::CALL.pass(way, Some(2)));
-        assert!(passed.is_err(), "KNOWN BUG: it is acknowledged, and kept: {:?}", world.failed());
+        assert!(passed.is_err(), "it is acknowledged, and kept: {:?}", world.failed());
     }
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_reply_that_its_type_would_not_read_back_undoes_its_turn() {
+fn a_reply_that_its_type_would_not_read_back_undoes_its_turn() {
     for way in ["sale", "offer"] {
         let world = world();
         world.call("a", Till::CALL.pass(way, Some(2))).unwrap();
         let (replies, heard) = world.call("a", Till::CALL.state()).unwrap();
-        assert!(replies == 0 && heard.contains("unfit_reply"), "KNOWN BUG: {way} is committed");
+        assert!(replies == 0 && heard.contains("unfit_reply"), "{way} is committed");
     }
 }
 

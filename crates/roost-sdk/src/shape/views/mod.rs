@@ -1,5 +1,11 @@
 //! What the running build knows of one of its own types: what it reads, and what it writes.
 
+mod variants;
+
+use std::any::TypeId;
+use std::collections::BTreeMap;
+use std::sync::{PoisonError, RwLock};
+
 use serde::Serialize;
 use serde_json::Value;
 
@@ -36,6 +42,19 @@ impl Views {
             TypeSchema::written_by::<T>(),
             Box::new(keeps),
         )
+    }
+
+    /// Makes each type's views only once.
+    pub(crate) fn cached<T: Described + 'static>() -> &'static Self {
+        static MADE: RwLock<BTreeMap<TypeId, &Views>> = RwLock::new(BTreeMap::new());
+
+        let id = TypeId::of::<T>();
+        let known = MADE.read().unwrap_or_else(PoisonError::into_inner).get(&id).copied();
+        known.unwrap_or_else(|| {
+            let views = Box::new(Self::of::<T>());
+            let mut made = MADE.write().unwrap_or_else(PoisonError::into_inner);
+            made.entry(id).or_insert_with(|| Box::leak(views))
+        })
     }
 
     pub(super) fn new(
