@@ -139,6 +139,9 @@ impl Owners {
                     let mut places = self.shared.effects.lock();
                     state.tasks.waiting_effects.abandon(&mut places, cx.now.instant);
                     places.note_first_wait(shard, None);
+                    for ticket in state.output.effects_after(committed) {
+                        places.free(&(ticket.object.clone(), ticket.id), ticket.run);
+                    }
                     drop(places);
                     self.shared.budget.lock().recount_transfers(shard, 0);
                     let leader = shards.leader_hint(shard);

@@ -15,7 +15,7 @@ use roost_types::request::{Delivery, Location, Reply, ReplyTo, Timing, Verdict};
 use roost_types::time::Instant;
 use roost_types::wire::raft::Condition;
 
-use crate::messages::{Epoch, OwnerMessage, OwnerPayload};
+use crate::messages::{EffectTicket, Epoch, OwnerMessage, OwnerPayload};
 use crate::txn::{EffectRun, OwnerOutputs};
 
 const RECENT_FORECASTS: usize = 16;
@@ -272,6 +272,14 @@ impl OutputGate {
                 HeldOutput::Message(..) | HeldOutput::Located(..) | HeldOutput::Effect(_) => {}
             }
         }
+    }
+
+    /// The runs that would never begin if the gate were closed at `committed`.
+    pub fn effects_after(&self, committed: LogIndex) -> impl Iterator<Item = &EffectTicket> {
+        self.held.iter().filter_map(move |(index, held)| match held {
+            HeldOutput::Effect(run) if *index > committed => Some(&run.ticket),
+            _ => None,
+        })
     }
 }
 

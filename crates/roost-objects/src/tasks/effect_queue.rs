@@ -179,7 +179,7 @@ impl EffectPlaces {
         }
     }
 
-    /// Frees the places of runs that were never committed, or that the driver has dropped.
+    /// Frees the places of runs that the driver has dropped.
     pub fn free_lapsed(&mut self, now: Instant) {
         if self.first_lapse.is_some_and(|at| at <= now) {
             for (_, place) in self.taken.extract_if(|_, place| place.lapses <= now) {

@@ -8,6 +8,7 @@ mod delays;
 mod keeping;
 mod newer_schema;
 mod restores;
+mod results;
 
 use roost_core::ids::ObjectKey;
 use roost_core::owner::{FailedOrder, FailedPage, FailedReport};
