@@ -21,7 +21,7 @@ The alternatives were weighed on paper, and not built.
 | What the sender hears | Nothing until the message ends | The failure, with the message kept too | The checkout would refund, and a retry would then sell the seats |
 | How a fix is noticed | A new owner tries again at once | Comparing builds' names | A fix may change nothing that a name covers, and a new build always means a restart |
 | An effect whose callback heard `effect_failed` | Ended, without its arguments | Kept for a retry | The callback has acted on the failure. It would also keep a card |
-| A callback that fails on a deleted object | Ends if it refuses. Otherwise it waits for a new owner or an operator | Dropped with the object | A deleted checkout still owes a refund, and a bad build must not lose it |
+| A callback that fails on a deleted object | Is kept. At first a refusal ended it, which [lost work](bugs/empty-objects-callback-vanishes.md) | Dropped with the object | A deleted checkout still owes a refund, and a bad build must not lose it |
 
 The price is that a message whose input always panics holds up its pair of objects until somebody discards it. Hence the alert.
 

@@ -15,4 +15,4 @@ the tenant's changes.
 
 **Test.** `work_that_waits_for_a_newer_schema_is_listed` in `roost-sim`.
 
-**Still open.** `known_bug_all_work_that_waits_for_a_newer_schema_is_listed` shows that a ninth timer is not listed. No test shows the effects.
+**Later.** The ninth task, and effects, were [listed by another fix](rollback-lists-eight-tasks.md).

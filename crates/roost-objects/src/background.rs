@@ -31,6 +31,10 @@ impl Owner<'_> {
         while let Some(key) = self.tasks().next_rested() {
             self.with_object(&key, |_, object| object.is_resting = false);
         }
+        while let Some(key) = self.tasks().next_listing() {
+            self.with_object(&key, |owner, object| owner.tasks().list_work_for_newer_build(object))
+                .unwrap_or_else(|| self.tasks().end_listing(&key));
+        }
         for key in self.tasks().next_failing_objects() {
             let saved = self.with_object(&key, |owner, object| {
                 owner.tasks().begin_review(object);

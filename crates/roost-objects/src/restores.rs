@@ -66,9 +66,12 @@ impl Owner<'_> {
         if object.header.schema.is_some() || object.header.importing {
             return true;
         }
-        let dropped = (0..CANCELLED_TIMERS_DROPPED_AT_ONCE)
-            .take_while(|_| self.tasks().drop_first_if_cancelled(object))
-            .count();
+        let mut dropped = 0;
+        while dropped < CANCELLED_TIMERS_DROPPED_AT_ONCE
+            && let Some(count) = self.tasks().drop_first_if_cancelled(object)
+        {
+            dropped += count;
+        }
         if dropped > 0 {
             self.save(object, Patch::default());
         }

@@ -16,7 +16,7 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 const MAX_BACKOFF: Duration = Duration::from_secs(600);
 const MAX_ERROR_BYTES: usize = 1024;
 
-/// When work is due that only a new owner or an operator starts again.
+/// When work is due that only an operator starts again.
 pub const NEVER: Timestamp = Timestamp(u64::MAX);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,7 +38,8 @@ pub enum Cause {
     Crashed,
     /// The handler of a timer, a callback or an effect returned an error.
     Errored,
-    /// An effect has used up its attempts, and has no callback to tell.
+    /// An effect has used up its attempts, and has no callback to tell. Or a callback has returned an
+    /// error on an object that stores nothing.
     Exhausted,
 }
 
@@ -55,7 +56,7 @@ impl Cause {
         }
     }
 
-    /// Whether the work keeps its object from expiring. An exhausted effect outlasts that.
+    /// Whether the work keeps its object from expiring. Exhausted work outlasts that.
     pub fn defers_expiry(self) -> bool {
         self != Self::Exhausted
     }
@@ -89,12 +90,15 @@ impl History {
     }
 
     /// When to try again, or `None` if the last failure was the last try. `exists` says whether its
-    /// object has any state.
-    pub fn next_try(&self, kind: Kind, exists: bool, now: Timestamp) -> Option<Timestamp> {
+    /// object has any state. This may find the work exhausted.
+    pub fn next_try(&mut self, kind: Kind, exists: bool, now: Timestamp) -> Option<Timestamp> {
         match (kind, self.cause) {
             (Kind::Message, Cause::Errored) | (_, Cause::Exhausted) => None,
-            // An empty object has no state for time to change, so the same build would fail again.
-            (Kind::Callback, cause) if !exists => cause.blames_the_build().then_some(NEVER),
+            // It may have refused because its object was deleted, and must not then act on the next of that id.
+            (Kind::Callback, Cause::Errored) if !exists => {
+                self.cause = Cause::Exhausted;
+                Some(NEVER)
+            }
             // The tries under a bad build must not slow the work down once that is fixed.
             (_, Cause::Errored) => Some(now + backoff(self.errors)),
             _ => Some(now + backoff(self.tries)),

@@ -75,7 +75,11 @@ impl Tasks<'_, '_> {
     fn list_failed(&self, object: &Object, after: u64) -> FailedPage {
         let records = self.failed_after(object, after, PAGE_RECORDS);
         let more_after = records.get(PAGE_RECORDS - 1).map(|&(id, _)| id);
-        let work = records.into_iter().map(|(id, work)| FailedReport::new(id, work)).collect();
+        let is_live = |id| {
+            self.task(object, id).is_none_or(|(task, _)| !self.is_cancelled(object, id, &task))
+        };
+        let live = records.into_iter().filter(|(_, it)| it.kind != Kind::Timer || is_live(it.task));
+        let work = live.map(|(id, work)| FailedReport::new(id, work)).collect();
         FailedPage { work, more_after }
     }
 

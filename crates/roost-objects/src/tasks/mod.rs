@@ -6,6 +6,7 @@
 mod addressing;
 mod backlog;
 mod blocked;
+mod cancelled;
 mod effect_queue;
 mod effects;
 mod failed;
@@ -31,6 +32,7 @@ use roost_types::time::Instant;
 
 use self::addressing::Addressing;
 pub use self::addressing::MailRoom;
+use self::cancelled::TimerSweeps;
 use self::effect_queue::EffectQueue;
 pub use self::effect_queue::{
     EFFECT_BACKLOG, EFFECT_TIMEOUT, EFFECTS_AT_ONCE, EffectLoad, EffectPlaces,
@@ -42,6 +44,7 @@ pub use self::failed_index::{FailedCounts, objects_with_failed_work};
 pub use self::failed_orders::{FailedPage, FailedReport};
 use self::held_mail::MailReview;
 pub use self::mail::unsent_prefix;
+use self::newer_schema::WorkListings;
 pub use self::queue::{DueTask, Task, decode_task};
 use self::resting::TimerRests;
 pub use self::run_news::RunNews;
@@ -60,6 +63,8 @@ pub struct TaskState {
     held_mail: MailReview,
     pub swamped: Swamped,
     rests: TimerRests,
+    sweeps: TimerSweeps,
+    listings: WorkListings,
 }
 
 impl TaskState {
@@ -71,6 +76,8 @@ impl TaskState {
             held_mail: MailReview::due(now),
             swamped: Swamped::default(),
             rests: TimerRests::default(),
+            sweeps: TimerSweeps::default(),
+            listings: WorkListings::default(),
         }
     }
 
@@ -89,6 +96,7 @@ impl TaskState {
             self.failed.wake_at(),
             self.addressing.search_at(),
             self.rests.wake_at(),
+            self.listings.wake_at(),
         ];
         reviews.into_iter().flatten().min()
     }

@@ -14,15 +14,13 @@ use roost_types::trace::{self, TraceId};
 use serde::{Deserialize, Serialize};
 
 use super::Tasks;
+use super::cancelled::SWEEP;
 use super::failed::FailedWork;
 use crate::object::{Object, Precedence};
 use crate::rows::{
     AnswerPromise, Lineage, PatchExt, PromiseId, REPLACEMENT, REPLACEMENT_ROW, RowsExt, TASK,
     TIMER, TaskId, decode, row,
 };
-
-/// Removing this many takes a delete about one slice of background work.
-const TIMERS_REMOVED_AT_ONCE: usize = 128;
 
 /// A task that runs this late may have been brought on by clocks that jumped.
 const SUSPICIOUSLY_LATE: Duration = Duration::from_secs(60);
@@ -48,7 +46,7 @@ pub enum Task {
     Effect {
         id: u64,
     },
-    /// Tries failed work again under a new owner, from the id after this on.
+    /// Tries failed work again under a new owner, from the id after this on. But see [`SWEEP`].
     ReviewFailed {
         after: u64,
     },
@@ -220,38 +218,6 @@ impl Tasks<'_, '_> {
         }
     }
 
-    /// Takes bounded time. Past the first few, timers only lose their names, and their tasks are
-    /// dropped as they come due.
-    pub fn cancel_all_timers(&mut self, object: &mut Object) {
-        let timers = self.txn.space(&object.space).under(TIMER, None, TIMERS_REMOVED_AT_ONCE);
-        if !timers.is_empty() {
-            self.txn.write(&object.space, Patch::clearing(TIMER));
-        }
-        timers.iter().for_each(|(_, id)| self.unschedule(object, decode(id)));
-    }
-
-    /// Drops the task if it is a timer that has lost its name, which another may have by now. Says
-    /// whether it did.
-    pub(super) fn drop_if_cancelled(
-        &mut self,
-        object: &mut Object,
-        id: TaskId,
-        task: &Task,
-    ) -> bool {
-        let is_cancelled = matches!(task, Task::Own { timer: Some(name), .. }
-            if self.txn.read(&object.space, &timer_row(name)) != Some(id));
-        if is_cancelled {
-            self.unschedule(object, id);
-        }
-        is_cancelled
-    }
-
-    /// Does [`Self::drop_if_cancelled`] to the object's first task, before it is due.
-    pub fn drop_first_if_cancelled(&mut self, object: &mut Object) -> bool {
-        let first = object.header.next_task.and_then(|id| Some((id, self.task(object, id)?)));
-        first.is_some_and(|(id, (task, _))| self.drop_if_cancelled(object, id, &task))
-    }
-
     /// Does that [`Task::DropStagedRows`], whether it is due or not.
     pub fn drop_staged_rows(&mut self, object: &mut Object, id: TaskId) {
         self.unschedule(object, id);
@@ -291,7 +257,10 @@ impl Tasks<'_, '_> {
             }
             Task::ReviewFailed { after } => {
                 self.unschedule(object, id);
-                self.review_failed(object, *after);
+                match *after {
+                    SWEEP => self.sweep_cancelled_timers(object, id),
+                    after => self.review_failed(object, after),
+                }
                 self.save(object, Patch::default());
                 return None;
             }
@@ -346,7 +315,7 @@ impl Tasks<'_, '_> {
         task: &mut Task,
         failure: &Failure,
     ) -> Option<TaskId> {
-        let history = self.history_after(object, id.serial, failure);
+        let mut history = self.history_after(object, id.serial, failure);
         let (kind, call, from) = match task {
             Task::Own { timer, call, failures, last_failure } => {
                 self.txn.cx.counters.timer_failures += 1;

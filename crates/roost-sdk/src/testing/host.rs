@@ -348,7 +348,7 @@ impl Host {
                 Some((number, history, is_seen)) => (number, Some(history), is_seen),
                 None => (self.kept.next_number(), None, false),
             };
-            let history = History::after(history, failure, self.now);
+            let mut history = History::after(history, failure, self.now);
             if let Some(due) = history.next_try(work.kind(), self.exists(&object), self.now) {
                 self.kept.all.insert(number, Kept { object, work, history, due, is_seen });
                 return;

@@ -223,14 +223,15 @@ fn an_effect_with_no_callback_and_no_attempts_left_waits_for_a_retry() {
 }
 
 #[test]
-fn on_a_deleted_object_a_callback_that_refuses_ends_and_one_that_panics_waits() {
+fn on_an_empty_object_a_callback_that_refuses_is_kept_and_one_that_panics_is_tried_again() {
     let world = World::new(app());
     for panics in [false, true] {
         world.call("ann", Clerk::CALL.mail_and_quit(panics)).unwrap();
         world.take_effect::<Mail>().unwrap().succeed(());
     }
     world.advance(Duration::from_hours(1));
-    assert_eq!(only_failed(&world, Kind::Callback, Cause::Crashed).tries, 1);
+    let kept = Vec::from_iter(world.failed().iter().map(|it| (it.cause, it.tries > 1)));
+    assert_eq!(kept, [(Cause::Exhausted, false), (Cause::Crashed, true)]);
 }
 
 #[test]

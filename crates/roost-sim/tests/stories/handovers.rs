@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use roost_sim::{Sim, Task, diarist_key, ms};
+use roost_core::ids::NodeId;
+use roost_sim::diarist::Note;
+use roost_sim::{Hazards, Sim, Task, diarist_key, ms, secs};
 use serde_json::json;
 
 use crate::known_bugs::setup::{cluster, pin};
@@ -46,4 +48,30 @@ fn a_drained_node_hands_over_a_shard_that_keeps_getting_messages() {
 #[test]
 fn a_drained_node_hands_over_a_shard_on_slow_disks_whose_effects_keep_ending() {
     drain_beside(ms(250), "nyc1", &Task::Charge);
+}
+
+/// Effects end before, during and after the change of leader. Their timeout is 10 s.
+#[test]
+fn the_next_leader_gets_the_outputs_of_the_last_ones_effects() {
+    let stall = |sim: &mut Sim, leader: NodeId| {
+        sim.pause(leader);
+        sim.run_for(ms(1500));
+        sim.resume(leader);
+    };
+    for depose in [Sim::drain, stall] {
+        let mut sim = cluster(&[5], 1);
+        let leader = sim.node("nyc1");
+        sim.set_hazards(Hazards { effect_time: Some(ms(50)), ..Hazards::default() });
+        for _ in 0..100 {
+            sim.begin_task(leader, HALL, Task::Charge);
+            sim.run_for(ms(1));
+        }
+        sim.run_for(ms(20));
+        depose(&mut sim, leader);
+        sim.run_for(secs(2));
+        let diary = sim.diary(sim.node("nyc2"), HALL).unwrap();
+        assert_eq!(diary.iter().filter(|it| matches!(it, Note::Settled { .. })).count(), 100);
+        sim.undrain(leader);
+        sim.finish();
+    }
 }

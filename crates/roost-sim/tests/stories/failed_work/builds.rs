@@ -113,7 +113,7 @@ book!(BookThatPanicsAtTwo, enter(note: Option<String>), panics_at: Some(2));
 
 #[data]
 pub struct Mail {
-    token: u64,
+    pub token: u64,
 }
 
 impl Effect for Mail {

@@ -154,23 +154,13 @@ fn an_effect_that_the_build_lacks_or_panics_in_uses_up_no_attempt() {
 }
 
 #[test]
-fn a_callback_that_refuses_ends_with_its_deleted_object() {
+fn a_callback_that_panics_on_an_empty_object_is_tried_again_with_backoff() {
     let mut sim = cluster_of(good());
-    tell(&mut sim, &ann(), "hire", json!({}));
-    tell(&mut sim, &ann(), "mail_and_quit", json!({"panics": false}));
-    sim.run_for(secs(30));
-    assert_eq!(sim.owner(&ann()), None);
-}
-
-#[test]
-fn a_callback_that_panics_on_its_deleted_object_is_not_tried_again_by_the_same_owner() {
-    let mut sim = cluster_of(good());
-    tell(&mut sim, &ann(), "hire", json!({}));
     tell(&mut sim, &ann(), "mail_and_quit", json!({"panics": true}));
-    sim.run_for(secs(30));
-    assert_eq!(sim.total(|counters| counters.handler_panics), 1);
+    sim.run_for(secs(15));
+    assert_eq!(sim.total(|counters| counters.handler_panics), 7);
 
     tell(&mut sim, &ann(), "hire", json!({}));
-    deploy(&mut sim, good());
+    sim.run_for(secs(15));
     assert_eq!(heard(&mut sim), json!(["ok"]));
 }

@@ -1,6 +1,6 @@
 //! Failed work is bounded, goes wherever its object does, and obeys an operator.
 
-use roost_core::owner::FailedOrder::{Discard, Retry, Show};
+use roost_core::owner::FailedOrder::{Discard, List, Retry, Show};
 use roost_core::request::{Operation, Placement, Problem};
 use roost_sdk::failed::{Cause, Kind};
 use roost_sim::{Hazards, Seed, Sim, metros, object_key, plain_request, secs};
@@ -123,20 +123,42 @@ fn a_timer_that_panics_keeps_its_object_from_expiring_until_it_runs_or_is_discar
     }
 }
 
-/// Returns the number of the book's timer too, which has backed off for minutes.
+/// Returns the number of the book's timer too, which has backed off for minutes. The delete has only
+/// been sent, so what is sent next comes before the timer's task is dropped.
 fn cluster_with_failed_timer_of_deleted_book() -> (Sim, u64) {
     let mut sim = cluster_of(with_book::<BookThatPanicsAtTwo>());
     tell(&mut sim, &book(), "fill_agenda", json!({}));
     tell(&mut sim, &book(), "enter_after", json!({"number": 2, "after_ms": 1000}));
     sim.run_for(secs(135));
     let (number, gateway) = (only_failed(&mut sim, &book()).number, sim.node("nyc4"));
-    answer(&mut sim, gateway, plain_request(&book(), Operation::Delete)).result.unwrap();
+    sim.begin_request(gateway, plain_request(&book(), Operation::Delete));
     (sim, number)
+}
+
+#[test]
+fn a_delete_leaves_none_of_many_timers_listed_or_stored() {
+    let (mut sim, _) = cluster_with_failed_timer_of_deleted_book();
+    let page = order(&mut sim, &book(), List { after: 0 }).unwrap();
+    assert_eq!(page["work"], json!([]));
+    sim.run_for(secs(30));
+    assert_eq!((count_failed(&sim), sim.owner(&book())), (0, None));
+}
+
+#[test]
+fn a_new_leader_goes_on_dropping_the_timers_of_a_deleted_object() {
+    let mut sim = cluster_of(good());
+    tell(&mut sim, &book(), "fill_agenda", json!({}));
+    let owner = sim.owner(&book()).unwrap();
+    answer(&mut sim, owner, plain_request(&book(), Operation::Delete)).result.unwrap();
+    sim.crash(owner);
+    sim.run_for(secs(30));
+    assert_eq!(sim.owner(&book()), None);
 }
 
 #[test]
 fn a_deploy_revives_no_failed_timer_of_a_deleted_object() {
     let (mut sim, _) = cluster_with_failed_timer_of_deleted_book();
+    assert_eq!(numbers(&mut sim), json!([]));
     deploy(&mut sim, good());
     assert_eq!((numbers(&mut sim), count_failed(&sim)), (json!([]), 0));
 }
@@ -146,7 +168,8 @@ fn an_order_for_a_deleted_timer_spares_the_next_of_its_name() {
     for what in [Retry, Discard] {
         let (mut sim, number) = cluster_with_failed_timer_of_deleted_book();
         let gateway = sim.node("nyc4");
-        write(&mut sim, gateway, &book(), "enter_after", json!({"number": 1, "after_ms": 1000}));
+        let timer = json!({"number": 1, "after_ms": 1000});
+        sim.begin_request(gateway, write_request(&book(), "enter_after", timer));
         order(&mut sim, &book(), what(number)).unwrap();
         sim.run_for(secs(3));
         assert_eq!((numbers(&mut sim), count_failed(&sim)), (json!([1]), 0));
@@ -155,13 +178,27 @@ fn an_order_for_a_deleted_timer_spares_the_next_of_its_name() {
 
 #[test]
 fn a_deleted_object_retires_once_its_failed_callback_is_discarded() {
+    for panics in [false, true] {
+        let mut sim = cluster_of(good());
+        tell(&mut sim, &ann(), "mail_and_quit", json!({"panics": panics}));
+        let callback = only_failed(&mut sim, &ann());
+        assert_eq!((callback.kind, callback.next_try.is_some()), (Kind::Callback, panics));
+        order(&mut sim, &ann(), Discard(callback.number)).unwrap();
+        sim.run_for(secs(30));
+        assert_eq!(sim.owner(&ann()), None);
+    }
+}
+
+#[test]
+fn a_callback_that_refuses_on_an_empty_object_runs_again_only_when_told() {
     let mut sim = cluster_of(good());
-    tell(&mut sim, &ann(), "mail_and_quit", json!({"panics": true}));
+    tell(&mut sim, &ann(), "mail_and_quit", json!({"panics": false}));
+    tell(&mut sim, &ann(), "hire", json!({}));
+    deploy(&mut sim, good());
     let callback = only_failed(&mut sim, &ann());
-    assert_eq!((callback.kind, callback.next_try), (Kind::Callback, None));
-    order(&mut sim, &ann(), Discard(callback.number)).unwrap();
-    sim.run_for(secs(30));
-    assert_eq!(sim.owner(&ann()), None);
+    assert_eq!((callback.cause, callback.tries, heard(&mut sim)), (Cause::Exhausted, 1, json!([])));
+    order(&mut sim, &ann(), Retry(callback.number)).unwrap();
+    assert_eq!((heard(&mut sim), count_failed(&sim)), (json!(["ok"]), 0));
 }
 
 #[test]

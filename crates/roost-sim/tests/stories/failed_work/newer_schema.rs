@@ -3,10 +3,12 @@
 use roost_core::ids::ObjectKey;
 use roost_core::owner::{FailedOrder, FailedPage, FailedReport};
 use roost_core::request::Operation;
+use roost_sdk::failed::Kind;
 use roost_sdk::{App, Cell, Class, State, Turn, class};
-use roost_sim::{Sim, ms, object_key, plain_request, secs};
+use roost_sim::{Hazards, Sim, ms, object_key, plain_request, secs};
 use serde_json::json;
 
+use crate::failed_work::builds::Mail;
 use crate::failed_work::{cluster_of, deploy};
 use crate::raw::{answer, inspect, write};
 
@@ -31,6 +33,15 @@ macro_rules! payout {
                 for nth in 0..timers {
                     turn.set_timer(&format!("pay{nth}"), turn.now() + secs(60), Self::CALL.pay());
                 }
+            }
+
+            pub fn plan_late(&mut self, turn: &mut Turn<Self>) {
+                turn.set_timer("late", turn.now() + secs(240), Self::CALL.pay());
+            }
+
+            pub fn mail(&mut self, turn: &mut Turn<Self>) {
+                self.is_paid.set(&true);
+                turn.run(Mail { token: 1 });
             }
 
             pub fn send_credits(&mut self, turn: &mut Turn<Self>, to: String) {
@@ -109,20 +120,35 @@ fn a_message_is_no_longer_listed_once_it_waits_behind_one_that_crashed() {
     assert!(work.len() == 1 && work[0].from.is_some(), "{work:?}");
 }
 
-// Nine timers come due after a rollback.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_all_work_that_waits_for_a_newer_schema_is_listed() {
-    let listed_of = |timers: usize| {
-        let mut sim = cluster_of(App::new().with_class::<NewerPayout>());
-        let (payout, gateway) = (object_key("payout", "ann@nyc1"), sim.node("nyc4"));
-        write(&mut sim, gateway, &payout, "plan_many", json!({"timers": timers}));
-        deploy(&mut sim, App::new().with_class::<Payout>());
-        sim.run_for(secs(120));
-        assert_eq!(inspect(&mut sim, &payout).timers.len(), timers, "the timers wait");
-        listed(&mut sim, &payout).len()
-    };
-    assert_eq!(listed_of(8), 8);
-    let count = listed_of(9);
-    assert!(count == 9, "KNOWN BUG: {count} of 9 late timers are listed");
+fn all_work_that_waits_for_a_newer_schema_is_listed_as_it_comes_due() {
+    let mut sim = cluster_of(App::new().with_class::<NewerPayout>());
+    let (payout, gateway) = (object_key("payout", "ann@nyc1"), sim.node("nyc4"));
+    write(&mut sim, gateway, &payout, "plan_many", json!({"timers": 200}));
+    write(&mut sim, gateway, &payout, "plan_late", json!({}));
+    deploy(&mut sim, App::new().with_class::<Payout>());
+    sim.run_for(secs(120));
+    assert_eq!(listed(&mut sim, &payout).len(), 200);
+    sim.run_for(secs(120));
+    assert_eq!(listed(&mut sim, &payout).len(), 201);
+
+    deploy(&mut sim, App::new().with_class::<NewerPayout>());
+    assert!(listed(&mut sim, &payout).is_empty());
+}
+
+#[test]
+fn so_is_an_effect() {
+    let mut sim = cluster_of(App::new().with_class::<NewerPayout>());
+    let (payout, gateway) = (object_key("payout", "ann@nyc1"), sim.node("nyc4"));
+    sim.set_hazards(Hazards { effect_time: Some(secs(1)), ..Hazards::default() });
+    write(&mut sim, gateway, &payout, "mail", json!({}));
+    sim.install(App::new().with_class::<Payout>());
+    sim.nodes().for_each(|id| sim.restart(id));
+    sim.run_for(secs(30));
+    let work = listed(&mut sim, &payout);
+    assert!(work.len() == 1 && work[0].kind == Kind::Effect, "{work:?}");
+
+    deploy(&mut sim, App::new().with_class::<NewerPayout>());
+    sim.run_for(secs(30));
+    assert!(listed(&mut sim, &payout).is_empty());
 }
