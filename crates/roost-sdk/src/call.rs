@@ -1,20 +1,14 @@
 //! Calls as values, checked by the compiler against the method that they name.
 
 use std::cell::RefCell;
-use std::error::Error;
 use std::io;
 use std::marker::PhantomData;
 
 use bytes::Bytes;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 
-use crate::ordered::Ordered;
+use crate::Failure;
 use crate::runtime::{self, Callback};
-use crate::shape::Views;
-use crate::shape::describe::Described;
-use crate::state::is_plain;
-use crate::{Failure, lossless};
 
 /// A call of a method of `C` that returns `R`. [`Class::CALL`](crate::Class::CALL) builds it.
 #[must_use = "a call does nothing until it is sent or scheduled"]
@@ -71,11 +65,6 @@ impl Members {
         self.with_json(name, &to_json(value))
     }
 
-    /// For a value that JSON might change.
-    pub fn with_checked<T: Described + 'static>(self, name: &str, value: &T) -> Self {
-        self.with_json(name, &to_argument(name, value))
-    }
-
     pub(crate) fn with_json(mut self, name: &str, json: &[u8]) -> Self {
         if !self.0.is_empty() {
             self.0.push(b',');
@@ -89,29 +78,6 @@ impl Members {
     pub(crate) fn close(self) -> Bytes {
         [b"{", &self.0[..], b"}"].concat().into()
     }
-}
-
-/// An argument of a timer, a message or an effect is stored too, and must be read as it was meant.
-pub(crate) fn to_argument<T: Described + 'static>(name: &str, value: &T) -> Bytes {
-    to_readable_json(name, value, (!is_plain::<T>()).then(Views::cached::<T>))
-}
-
-/// Panics unless the value reads back. Only with `views` are its untagged enums checked too.
-pub(crate) fn to_readable_json<T: Serialize + DeserializeOwned>(
-    name: &str,
-    value: &T,
-    views: Option<&Views>,
-) -> Bytes {
-    let encode = || -> Result<Bytes, Box<dyn Error>> {
-        let options_of_null = lossless::check(value, 1)?;
-        let json = to_json(&Ordered(value));
-        let read_back: T = serde_json::from_slice(&json)?;
-        lossless::check_read_back(&read_back, options_of_null)?;
-        views.map_or(Ok(()), |it| it.check_variants(name, (value, &json), &read_back))?;
-        Ok(json)
-    };
-    let lost = |loss| panic!("`{name}` was given a value that could not be read back: {loss}");
-    encode().unwrap_or_else(lost)
 }
 
 pub fn to_json(value: &(impl Serialize + ?Sized)) -> Bytes {

@@ -6,6 +6,7 @@
 
 mod answer;
 mod app;
+mod argument;
 mod awaited;
 mod call;
 mod class;

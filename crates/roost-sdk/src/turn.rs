@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::answer::Started;
-use crate::call::{to_argument, to_readable_json};
+use crate::argument::{to_argument, to_readable_json};
 use crate::limits::{self, InvalidId};
 use crate::runtime::{self, Address, Callback, Event, Invocation, Message, Timer};
 use crate::state::Draft;

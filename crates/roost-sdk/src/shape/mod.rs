@@ -25,6 +25,7 @@ mod returns;
 mod schema;
 mod strays;
 pub(crate) mod text;
+mod variants;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet};

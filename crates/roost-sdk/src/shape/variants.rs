@@ -7,10 +7,9 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use super::Views;
+use super::{Shape, Views, member_named, text};
 use crate::decimal::Decimal;
 use crate::ordered::comparable;
-use crate::shape::{Shape, member_named, text};
 
 impl Views {
     /// Says what `value`, which was written as `json`, has lost in `read_back`. `name` is for the error.
@@ -28,7 +27,7 @@ impl Views {
         }
         let given = serde_json::to_string(&comparable(value)).map_err(|it| it.to_string())?;
         let kept = serde_json::to_string(&comparable(read_back)).map_err(|it| it.to_string())?;
-        match Readers::of(&self.read, vec![&self.read], false).find_change(&given, &kept) {
+        match Readers::of(self.shape(), vec![self.shape()], false).find_change(&given, &kept) {
             Some(path) => Err(format!("an untagged enum would change `{name}{path}`")),
             None => Ok(()),
         }

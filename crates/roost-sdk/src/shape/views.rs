@@ -1,7 +1,5 @@
 //! What the running build knows of one of its own types: what it reads, and what it writes.
 
-mod variants;
-
 use std::any::TypeId;
 use std::collections::BTreeMap;
 use std::sync::{PoisonError, RwLock};
