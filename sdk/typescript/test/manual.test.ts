@@ -5,6 +5,8 @@ import { execFileSync } from "node:child_process";
 import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { dirname, join, resolve } from "node:path";
 import { test } from "node:test";
+import { effect, t } from "roost-sdk";
+import { World } from "roost-sdk/testing";
 import { folder } from "./support.js";
 
 for (const page of ["transfers", "chat"]) {
@@ -34,3 +36,24 @@ for (const page of ["transfers", "chat"]) {
     );
   });
 }
+
+test("the guide's sale refunds a charge that got no answer, however many tries that takes", async () => {
+  const text = readFileSync("../../docs/guide/typescript-apps.md", "utf8");
+  const source = join(folder, "sale.ts");
+  writeFileSync(
+    source,
+    `${/^```ts src\/sale.ts\n(.*?)^```/ms.exec(text)?.[1]}
+    import { app } from "roost-sdk";
+    export default app({ classes: { sale: Sale, basket: Basket }, effects: [pay, refund] });`,
+  );
+  const named = (name: string) =>
+    effect({ name, args: { reference: t.string() }, returns: t.boolean() }, async () => true);
+  await using world = await World.create(source);
+  await Reflect.get(world.object("sale", "order-1"), "buy")({ buyer: "ann", seat: 7 });
+  await (await world.takeEffect(named("pay")))?.giveUp();
+  await (await world.takeEffect(named("refund")))?.giveUp();
+  const refund = await world.takeEffect(named("refund"));
+  assert.deepEqual(refund?.args, { reference: "order-1" });
+  await refund.succeed(true);
+  assert.equal(await world.takeEffect(named("refund")), undefined);
+});
