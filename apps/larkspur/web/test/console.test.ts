@@ -21,7 +21,7 @@ async function pin(id: string, site: string): Promise<void> {
 }
 
 test("a hot object shows by its name, as text, and is seen to move", async (t) => {
-  const id = "<b>hat</b>";
+  const id = `<b>hat</b>${"0".repeat(60)}`;
   await pin(id, "nyc2");
   const cart = through(1).object("cart", id);
   let isLoading = true;
@@ -39,6 +39,9 @@ test("a hot object shows by its name, as text, and is seen to move", async (t) =
   const page = await open(0);
   await page.getByText("10 of 10 nodes are up.").waitFor();
   await page.getByRole("row", { name: `cart/${id} nyc2` }).waitFor();
+  const isCut = () =>
+    Array.from(document.querySelectorAll("td")).some((it) => it.scrollWidth > it.clientWidth + 1);
+  assert.ok(!(await page.evaluate(isCut)));
   const mark = page.locator("#map-objects g");
   const before = await mark.boundingBox();
 
@@ -64,6 +67,37 @@ test("an object's data shows as text, with its numbers whole", async () => {
     assert.equal(await page.locator("b").count(), 0);
     await page.getByRole("button", { name: "Close" }).click();
   }
+});
+
+async function showData(page: Page, kind: string, id: string): Promise<void> {
+  await page.getByLabel("Class").fill(kind);
+  await page.getByLabel("Id", { exact: true }).fill(id);
+  await page.getByRole("button", { name: "Show data" }).click();
+}
+
+test("a misspelt class is not called an object with no data", async () => {
+  const page = await open(0);
+  await page.getByText("10 of 10 nodes are up.").waitFor();
+  await showData(page, "regster", "far");
+  await page.getByText("The tenant has no such class.").waitFor();
+  await page.close();
+});
+
+test("an object's data shows though only one node can reach it", async () => {
+  await through(-2).object("register", "reached").call("put", { value: "within reach" });
+  const page = await open(0);
+  await page.route("**/v1/admin/put-back", (route) =>
+    route
+      .request()
+      .url()
+      .startsWith(`${urlOf(-2)}/`)
+      ? route.continue()
+      : route.abort(),
+  );
+  await page.getByText("10 of 10 nodes are up.").waitFor();
+  await showData(page, "register", "reached");
+  await page.getByText("within reach").waitFor();
+  await page.close();
 });
 
 test("the page asks for a token when the node does, and sends it from then on", async () => {
@@ -92,4 +126,10 @@ test("the map shows a site go down, even the one that served the page", async ()
   process.kill(cluster.nodes.at(-1)?.pid as number, "SIGKILL");
   await page.getByRole("img", { name: "lon5 is down" }).waitFor();
   await page.getByText("9 of 10 nodes are up. Down: lon5-0.").waitFor();
+});
+
+test("with three of a metro's nodes dead, the page says that shards have stopped", async () => {
+  const page = await open(0);
+  for (const { pid } of cluster.nodes.slice(-4, -1)) process.kill(pid, "SIGKILL");
+  await page.getByText(/Shards that have stopped: \d+\./).waitFor();
 });

@@ -1,4 +1,4 @@
-// The client on a cluster from `roost init`, with HTTPS and a tenant's own sign-in key.
+// The client and the console on a cluster from `roost init`, with HTTPS and a tenant's own sign-in key.
 
 import { execFileSync, spawn, spawnSync } from "node:child_process";
 import { generateKeyPairSync, randomInt } from "node:crypto";
@@ -10,6 +10,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { BINARY } from "./binary.js";
+import { browser } from "./browser.js";
 
 const SITES = ["a", "b", "c", "d", "e"];
 
@@ -64,4 +65,25 @@ test("a signed-in user calls and watches over HTTPS, and nobody else does", asyn
     SIGN_IN_KEY: privateKey.export({ format: "pem", type: "pkcs8" }).toString(),
   };
   execFileSync(process.execPath, ["build/secure-visit.js"], { env, timeout: 90_000 });
+
+  await context.test("the console opens with an admin token, and no other", async () => {
+    // The browser does not know the cluster's own authority.
+    const page = await browser.newPage({ ignoreHTTPSErrors: true });
+    await page.goto(`${env.ROOST_URL}/console`);
+    await page.getByText("An admin token is needed.").waitFor();
+    for (const [token, verdict] of [
+      [env.ROOST_TOKEN, "That token is not a live admin token."],
+      [roost("token", "admin", "olga"), "5 of 5 nodes are up."],
+    ] as const) {
+      await page.getByLabel("Admin token").fill(token);
+      await page.getByRole("button", { name: "Open" }).click();
+      await page.getByText(verdict).waitFor();
+    }
+    await page.getByLabel("Class").fill("register");
+    await page.getByLabel("Id", { exact: true }).fill("none");
+    await page.getByLabel("Tenant").fill("larkspur");
+    await page.getByRole("button", { name: "Show data" }).click();
+    await page.getByText("It has no data.").waitFor();
+    await page.close();
+  });
 });

@@ -49,6 +49,10 @@ pub(super) async fn show(node: &Handle, object: (ShardId, Name)) -> Result<Respo
     .await
 }
 
+pub(super) fn has_class(node: &Handle, Name { tenant, class, .. }: &Name) -> bool {
+    node.folder().config().shapes_of(tenant, class).0.class(class).is_some()
+}
+
 /// `answer` gets the rows up to about `max_bytes`, and whether those are all.
 async fn with_data(
     node: &Handle,

@@ -169,6 +169,9 @@ pub(crate) async fn serve(
         "/v1/admin/data/text" if methods.take(Method::POST) => {
             data::show(node, parse(body)?).await?
         }
+        "/v1/admin/has-class" if methods.take(Method::POST) => {
+            json(&data::has_class(node, &parse(body)?))
+        }
         "/v1/admin/import" if methods.take(Method::PUT) => {
             json(&backup::import(node, parse(body)?).await)
         }

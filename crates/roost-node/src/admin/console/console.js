@@ -34,6 +34,7 @@ let moves = [];
 let latestReadings = [];
 /** Between regions that serve, each named by one site. @type {{from: string, to: string}[]} */
 let cuts = [];
+let stoppedShards = 0;
 
 /** @param {string} id */
 const element = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
@@ -109,10 +110,35 @@ async function findCuts(readings) {
   return (await Promise.all(answers)).flat();
 }
 
+/**
+ * Those that no member which answers says can commit. A node's report is large, so it is asked for
+ * only in a cluster that has some trouble.
+ * @param {Reading[]} readings
+ */
+async function countStoppedShards(readings) {
+  if (healthOf(readings) === "up") return 0;
+  /** @type {{shard: number, serving: boolean, awaits_anchor: boolean}[][]} */
+  const lists = await Promise.all(
+    readings.map(async ({ url, activity }) => {
+      const reply = activity && (await ask(`${url}/v1/admin/node`));
+      return (reply?.ok && (await reply.json().catch(() => null))?.status.shards) || [];
+    }),
+  );
+  const members = lists.flat().filter((member) => !member.awaits_anchor);
+  const stopped = new Set(members.map(({ shard }) => shard));
+  for (const { shard, serving } of members) if (serving) stopped.delete(shard);
+  return stopped.size;
+}
+
 /** Apart from the rounds, since a cut takes seconds to show. */
-async function watchCuts() {
+async function watchOutages() {
   for (;;) {
-    if (!document.hidden) cuts = await findCuts(latestReadings);
+    if (!document.hidden) {
+      [cuts, stoppedShards] = await Promise.all([
+        findCuts(latestReadings),
+        countStoppedShards(latestReadings),
+      ]);
+    }
     await sleep(REACH_PAUSE_MS);
   }
 }
@@ -161,9 +187,12 @@ function showTotals(readings) {
   const ways = cuts.map(({ from, to }) => `${from} to ${to}`);
   const troubles =
     listing("Down", down) + listing("Not healthy", unwell) + listing("Calls fail from", ways);
+  const stopped = stoppedShards
+    ? ` Shards that have stopped: ${figure(stoppedShards)}. \`roost status\` says why.`
+    : "";
   announce(
-    health === "up" && cuts.length ? "degraded" : health,
-    `${up} of ${readings.length} nodes are up.${troubles}${hint}`,
+    stopped ? "down" : health === "up" && cuts.length ? "degraded" : health,
+    `${up} of ${readings.length} nodes are up.${troubles}${stopped}${hint}`,
   );
   for (const rate of /** @type {const} */ (["turns", "writes", "moves", "shed"])) {
     element(rate).textContent = figure(total(readings, rate));
@@ -248,7 +277,7 @@ element("look-up").onsubmit = (event) => {
 
 /** @type {Cluster | null} */
 let cluster = null;
-void watchCuts();
+void watchOutages();
 for (let round = 0; ; round++) {
   // With the last listing the page carries on, even if its own node is the one that died.
   if (!cluster || round % ROUNDS_PER_LISTING === 0) cluster = (await describeCluster()) ?? cluster;

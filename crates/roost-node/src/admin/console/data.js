@@ -8,6 +8,9 @@
 /** @param {string} id */
 const element = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 
+/** Any one of them may be cut off from the object. */
+const NODES_ASKED = 12;
+
 /** Counts the look-ups, so that a slow answer does not appear under a later name. */
 let latest = 0;
 
@@ -22,8 +25,20 @@ async function bodyOf(reply) {
 /** @param {Name} name @param {{name: string, url: string}[]} nodes @param {Ask} ask */
 async function read(name, nodes, ask) {
   const inspection = { method: "PUT", body: JSON.stringify({ name, order: "inspect" }) };
-  const found = await bodyOf(await ask(`${nodes[0]?.url ?? ""}/v1/admin/put-back`, inspection));
-  if (!found.exists) return ["It has no data.", ""];
+  const stride = Math.ceil(nodes.length / NODES_ASKED);
+  const asked = nodes.filter((_, index) => index % stride === 0).map(({ url }) => url);
+  const answers = (asked.length ? asked : [""]).map(async (url) => ({
+    url,
+    found: await bodyOf(await ask(`${url}/v1/admin/put-back`, inspection)),
+  }));
+  const { url, found } = await Promise.any(answers).catch(({ errors }) =>
+    Promise.reject(errors[0]),
+  );
+  if (!found.exists) {
+    const question = { method: "POST", body: JSON.stringify(name) };
+    const hasClass = await bodyOf(await ask(`${url}/v1/admin/has-class`, question));
+    return [hasClass ? "It has no data." : "The tenant has no such class.", ""];
+  }
   const owner = nodes.find((node) => node.name === found.owner)?.url ?? "";
   const request = { method: "POST", body: JSON.stringify([found.shard, name]) };
   const data = await bodyOf(await ask(`${owner}/v1/admin/data/text`, request));
