@@ -23,3 +23,8 @@ name, which Rust does not promise to keep, so a test pins it. One old chain in 2
 **Cost.** A key has 96 bits that vary, not 128. An effect's arguments are parsed once more, and tables are sorted. Neither was measured.
 
 **Tests.** `an_effect_with_equal_arguments_keeps_its_key_after_a_restore` has a flattened map and a set, so it fails without either part. Unit tests pin the old bytes and keys.
+
+**A later attempt, which failed.** One turn's equal messages were numbered in the order of their arguments, not of their sending. That mended the story with a `HashSet`. But it changed 20 keys of 20 for a handler that sends in a steady order,
+with a random id in each message, which follows the manual and works today. One run cannot show whether the order or the arguments will be the same next time, so the change was undone.
+`effects_keep_their_keys_though_the_messages_that_led_to_them_carry_random_ids` now guards that. Counting equal effects at the receiver would serve both, but needs a row for each effect that outlasts deletes, and was not built.
+The list from a hash table has a `known_bug_` story beside it.

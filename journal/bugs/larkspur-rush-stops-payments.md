@@ -27,8 +27,19 @@ would add a message or an effect, and says so. [The journal of the effect queue]
 Larkspur's backlog was gone 35 s after the rush.
 
 In another run on real processes, 24,000 checkouts came in 13 s. The node took 12,979, refused the rest, and `roost status` called it `overloaded`. Then the bank
-was out for 8 s, and the node was killed. 28 s later 10,786 orders were sold, 2,193 were refunded and none was open. Why so many were refunded was not traced. Four nodes
-then ran 1,024 charges each, which may have slowed the test's bank past Larkspur's 3 s.
+was out for 8 s, and the node was killed. 28 s later 10,786 orders were sold, 2,193 were refunded and none was open.
+
+The first guess was that the kill had slowed the bank. That run cannot be repeated, so its shape was played in the simulator, with 9,000 orders and a bank that takes 2.5 s:
+
+| Fault | Refunded |
+|---|---|
+| The kill alone | 0 |
+| An outage of 8 s in which requests fail after 5 ms, with or without the kill | 6,952 |
+| The same after 200 ms, with the kill | 6,952 |
+| The same after 2.5 s or 3 s, with the kill | 0 |
+
+So the outage is enough, and the kill adds nothing. A charge's four attempts are 1.75 s of backoff apart in all, and quick failures free their places, so the backlog runs through its attempts too.
+Each such order is refunded, as promised. It loses a sale, and no money.
 
 ## Tests
 

@@ -65,6 +65,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "KNOWN BUG")]
+    fn known_bug_a_restore_passes_the_blind_step_of_an_earlier_one() {
+        let first = floor(0, MONDAY, MONDAY - HOUR).unwrap();
+        let second = floor(0, MONDAY, MONDAY + 2 * HOUR).unwrap();
+        assert!(second > first, "KNOWN BUG: versions fall from {first} to {second}");
+    }
+
+    #[test]
     fn two_imports_in_one_millisecond_take_no_blind_step() {
         let (exported, now) = (Timestamp(MONDAY), Timestamp(MONDAY + HOUR));
         let first = floor_for_restore(Version(0), exported, now).unwrap();
