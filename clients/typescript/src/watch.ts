@@ -116,18 +116,20 @@ export class Watch {
       }
 
       let hadContact = false;
-      let hadAnswer = false;
+      let lastVersion: number | undefined;
       const onAnswer = (answer: Answer) => {
         failures = 0;
-        if (needsSocket && !hadAnswer) this.#status.prove(new Moment());
-        hadAnswer = true;
+        if (needsSocket && lastVersion === undefined) this.#status.prove(new Moment());
+        // A node repeats a version on one socket only if the answer differs, if only in its order.
+        if (answer.version === lastVersion && lastVersion === this.#version) this.#text = undefined;
+        lastVersion = answer.version;
         this.#offer(answer, true);
       };
       const onContact = (contact: Contact, at: Moment) => {
         hadContact = true;
         this.#stopPolling();
         if (contact === "late") this.#status.raise("unfed");
-        else if (needsSocket && !hadAnswer) return;
+        else if (needsSocket && lastVersion === undefined) return;
         // An open socket does not show that it has brought what was missed.
         else if (contact === "prompt" || !this.#status.has("unfed")) this.#status.prove(at);
       };

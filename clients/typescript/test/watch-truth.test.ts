@@ -111,6 +111,16 @@ test("a visitor whose join is aborted is not told that they are present", LIMIT,
   await assert.rejects(joining, { name: "AbortError" });
 });
 
+test("a watch takes a new order that its socket brings for the same version", LIMIT, async (t) => {
+  const gateway = await watchedGateway(t, answer([1, 2], 5));
+  const { versions } = follow(t, logAt(gateway));
+  const watch = await gateway.watch(0);
+  watch.send({ result: [1, 2], version: 5 });
+  watch.send({ result: [2, 1], version: 5 });
+  await delivered(watch);
+  assert.deepEqual(versions, [5, 5]);
+});
+
 test("a watch yields nothing behind its client's write, and asks the owner", LIMIT, async (t) => {
   const gateway = await watchedGateway(t, snapshotsApart(answer(null, 1), answer(null, 5)));
   const log = logAt(gateway);

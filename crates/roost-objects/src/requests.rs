@@ -175,6 +175,8 @@ impl Owner<'_> {
     ) {
         let ending = result.as_ref().map_or(&Ending::Result, |it| &it.ending);
         let (is_postponed, delivery) = (matches!(ending, Ending::Postponed), &mut serving.delivery);
+        // An earlier try would have left no record of its events, here or at another owner.
+        let may_have_broadcast = matches!(ending, Ending::Transient) && delivery.has_open_try;
         match ending {
             // A node of wire version 5 would take a placeholder for the answer, and knows no events.
             Ending::Later | Ending::Listening if !self.txn.cx.map.wire_6_in_force() => {
@@ -192,6 +194,7 @@ impl Owner<'_> {
             _ => {}
         }
         let (result, changes) = match result {
+            Ok(Completion { result, .. }) if may_have_broadcast => (Ok(result), Changes::default()),
             Ok(Completion { result, changes, .. }) => (Ok(result), changes),
             Err(failure) => (Err(failure), Changes::default()),
         };

@@ -328,7 +328,10 @@ impl Owner<'_> {
     ) -> Option<Applied> {
         let (fills, was_empty) = (changes.fills(), object.header.schema.is_none());
         let Changes { delete, rows, timers, messages, effects, events, answered_by } = changes;
-        events.iter().for_each(|event| self.state.broadcasts.add(&object.key, event));
+        for event in &events {
+            let deploy = object.code.release().map(|it| it.deploy).unwrap_or_default();
+            self.state.broadcasts.add(&object.key, deploy, event);
+        }
         let edits = !was_empty && (delete || !rows.is_empty() || !timers.is_empty());
         let sends = !messages.is_empty() || !effects.is_empty();
         rise_to_floor(&self.txn, object);

@@ -85,7 +85,9 @@ pub trait Classes: Send + Sync {
 }
 
 /// Orders a cluster's deploys. A rollback is a deploy too, so it has a higher number.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct DeployNumber(pub u64);
 
 impl DeployNumber {

@@ -10,7 +10,7 @@ use roost_core::io::{ClientId, Watch};
 use roost_core::request::Answer;
 use roost_core::time::Instant;
 use roost_core::watch::{WatchInput, WatchOutput, settled_until};
-use roost_sdk::runtime::Caller;
+use roost_sdk::runtime::{Caller, Failure};
 
 use crate::dice::{ms, us};
 use crate::flaws::Build;
@@ -23,6 +23,7 @@ pub struct Watching {
     latest: Option<(Version, Outcome)>,
     current_until: Option<Instant>,
     is_settled: bool,
+    may_fail: bool,
 }
 
 impl Sim {
@@ -34,13 +35,25 @@ impl Sim {
         if self.is_up(gateway) {
             self.watches.insert(
                 client,
-                Watching { gateway, ask, latest: None, current_until: None, is_settled: false },
+                Watching {
+                    gateway,
+                    ask,
+                    latest: None,
+                    current_until: None,
+                    is_settled: false,
+                    may_fail: false,
+                },
             );
             let caller = Caller::Server(String::new());
             let watch = Watch { object: object.key.clone(), call, caller };
             self.deliver(gateway, Arrival::Watch(WatchInput::Watch(client, watch).into()));
         }
         client
+    }
+
+    /// A handler's failure otherwise fails the run. This watch then shows nothing instead.
+    pub fn allow_failures(&mut self, client: ClientId) {
+        self.watches.get_mut(&client).expect("it is live").may_fail = true;
     }
 
     pub fn unwatch(&mut self, client: ClientId) {
@@ -167,6 +180,9 @@ impl Sim {
 
     fn on_update(&mut self, client: ClientId, answer: &Answer) {
         let Some(watching) = self.watches.get_mut(&client) else { return };
+        if watching.may_fail && matches!(answer.result, Err(Failure::Panicked(_))) {
+            return watching.latest = None;
+        }
         let (ask, outcome) = (watching.ask.clone(), watching.ask.outcome_of(answer));
         let before = watching.latest.replace((answer.version, outcome.clone()));
         let is_news = |(version, told): (Version, Outcome)| {

@@ -104,10 +104,14 @@ impl Follower {
         let (shared, url) = (&self.client.0, &gateway.endpoint.url);
         let proofs = feed.proofs();
         let answers = async {
+            let mut last_version = None;
             loop {
                 let answer = feed.next(&gateway.endpoint).await;
                 match version_of(&answer) {
-                    Some(version) => self.mailbox.on_fed(version, answer),
+                    Some(version) => {
+                        let repeats = last_version.replace(version) == Some(version);
+                        self.mailbox.on_fed(version, answer, repeats);
+                    }
                     None => {
                         return answer.err().unwrap_or_else(|| {
                             Error::BadReply("an update has no version".to_owned())

@@ -63,7 +63,7 @@ impl Attendance {
         }
     }
 
-    /// While it is stalled, the object may take the visitor to have left.
+    /// While it is stalled, the object may take the visitor to have left, or has turned them away.
     pub fn status(&self) -> StatusReceiver {
         self.0.status()
     }

@@ -44,11 +44,14 @@ struct Contents {
     behind_since: Option<Instant>,
     is_long_behind: bool,
     losses: u64,
+    /// Of the answer at `highest`.
+    is_error: bool,
+    stalls_on_errors: bool,
 }
 
 impl Contents {
     fn put(&mut self, version: u64, answer: Answer, digest: Option<u64>) {
-        (self.highest, self.digest) = (Some(version), digest);
+        (self.highest, self.digest, self.is_error) = (Some(version), digest, answer.is_err());
         self.newest = Some((version, answer));
     }
 
@@ -58,7 +61,12 @@ impl Contents {
 
     fn status(&self) -> WatchStatus {
         let is_unproved = self.feed == WatchStatus::Current && !self.is_proved();
-        if is_unproved || self.is_long_behind { WatchStatus::Stalled } else { self.feed }
+        let is_turned_away = self.is_error && self.stalls_on_errors;
+        if is_unproved || is_turned_away || self.is_long_behind {
+            WatchStatus::Stalled
+        } else {
+            self.feed
+        }
     }
 }
 
@@ -101,12 +109,18 @@ impl Mailbox {
         self.filled.notified().await;
     }
 
-    /// After a deploy, a feed may bring another answer for the same version.
-    pub fn on_fed(&self, version: u64, answer: Answer) {
+    /// For a visitor or a listener, who has what they came for only while the answer is no error.
+    pub fn stall_on_errors(&self) {
+        self.change(|contents| contents.stalls_on_errors = true);
+    }
+
+    /// After a deploy, a feed may bring another answer for the same version. If one connection
+    /// `repeats` a version, its node knows that the answer differs, if only in its order.
+    pub fn on_fed(&self, version: u64, answer: Answer, repeats: bool) {
         let digest = digest_of(&answer);
         self.fill(|contents| {
             if contents.highest < Some(version)
-                || contents.highest == Some(version) && contents.digest != digest
+                || contents.highest == Some(version) && (repeats || contents.digest != digest)
             {
                 contents.put(version, answer, digest);
             }

@@ -45,6 +45,7 @@ impl<R: DeserializeOwned> Watch<R> {
 
     pub(super) fn without_versions(mut self) -> Self {
         self.has_versions = false;
+        self.follower.mailbox.stall_on_errors();
         self.follower.lacks_floor.store(false, Relaxed);
         self
     }

@@ -15,6 +15,7 @@ use crate::moment::Moment;
 use crate::{Error, Problem};
 
 const MAX_SILENCE: Duration = PROVE_EVERY.saturating_mul(3);
+const STALLED: &[u8] = b": stalled";
 
 pub(crate) struct Events {
     response: Response,
@@ -41,13 +42,18 @@ impl Events {
             return Err(Error::stalled());
         }
         let heartbeats = Heartbeats::new(asked_at);
-        Ok(Self {
+        let mut events = Self {
             response,
             parser: Parser::default(),
             heard: Instant::now(),
             heartbeats,
             last: LastBody::default(),
-        })
+        };
+        // A proxy may drop the header, and a stream that opens stalled must count as a failed attempt.
+        while STALLED.starts_with(&events.parser.unread) {
+            events.read_more(gateway).await?;
+        }
+        if events.parser.unread.starts_with(STALLED) { Err(Error::stalled()) } else { Ok(events) }
     }
 
     pub fn proofs(&self) -> Proofs {
@@ -86,22 +92,27 @@ impl Events {
                     return Err(problem.map_or_else(Error::bad_reply, Error::from));
                 }
                 None if self.parser.is_stalled => return Err(Error::stalled()),
-                None => {}
+                None => self.read_more(endpoint).await?,
             }
-            let silence = async {
-                sleep_until(self.heard + MAX_SILENCE).await;
-                // Its bytes may be queued behind a long answer.
-                endpoint.trickle.until_dry_for(MAX_SILENCE).await;
-            };
-            let chunk = tokio::select! {
-                biased;
-                chunk = self.response.chunk(gateway) => chunk?,
-                () = silence => return Err(Error::lost(gateway, "the stream has fallen silent")),
-            };
-            let chunk = chunk.ok_or_else(|| Error::lost(gateway, "the stream ended"))?;
-            self.heard = Instant::now();
-            self.parser.unread.extend_from_slice(&chunk);
         }
+    }
+
+    async fn read_more(&mut self, endpoint: &Endpoint) -> Result<(), Error> {
+        let gateway = &endpoint.url;
+        let silence = async {
+            sleep_until(self.heard + MAX_SILENCE).await;
+            // Its bytes may be queued behind a long answer.
+            endpoint.trickle.until_dry_for(MAX_SILENCE).await;
+        };
+        let chunk = tokio::select! {
+            biased;
+            chunk = self.response.chunk(gateway) => chunk?,
+            () = silence => return Err(Error::lost(gateway, "the stream has fallen silent")),
+        };
+        let chunk = chunk.ok_or_else(|| Error::lost(gateway, "the stream ended"))?;
+        self.heard = Instant::now();
+        self.parser.unread.extend_from_slice(&chunk);
+        Ok(())
     }
 }
 
@@ -148,7 +159,7 @@ impl Parser {
                     _ => Kind::Problem,
                 };
             }
-            self.is_stalled |= line == b": stalled";
+            self.is_stalled |= line == STALLED;
             let complete = line.is_empty() && !self.event.data.is_empty();
             self.unread.advance(end + 1);
             if complete {

@@ -3,11 +3,11 @@
 use std::time::{Duration, SystemTime};
 
 use roost_client::WatchStatus::{self, Current, Stalled, Starting};
-use roost_client::{Protocol, Watch, stop_wall_clock_at};
+use roost_client::{Client, Protocol, Watch, stop_wall_clock_at};
 use tokio::time::{Instant, timeout};
 
 use crate::live::{Live, PROTOCOLS, at_last};
-use crate::scripted::{drive_the_clock, write};
+use crate::scripted::{ENDLESS, Gateway, drive_the_clock, write};
 use crate::watch_truth::{next_version, watch_of};
 
 pub async fn until_it_is(watch: &Watch<()>, status: WatchStatus) {
@@ -97,4 +97,18 @@ async fn a_task_that_awaits_the_status_hears_of_a_sleep() {
     assert_eq!(next_version(&mut watch).await, 1);
     let stalled = timeout(Duration::from_millis(200), until_it_is(&watch, Stalled));
     tokio::join!(biased; stalled, async { sleep_for_an_hour() }).0.unwrap();
+}
+
+async fn gateway_that_streams(events: &str) -> Gateway {
+    Gateway::start(vec![(ENDLESS, events.to_owned())]).await
+}
+
+#[tokio::test]
+async fn a_watch_passes_over_all_streams_that_open_stalled_though_no_header_says_so() {
+    let mut urls = Vec::new();
+    for events in [": stalled\n\n", ": stalled\n\n", "data: {\"result\":null,\"version\":7}\n\n"] {
+        urls.push(gateway_that_streams(events).await.url);
+    }
+    let mut watch = watch_of(&Client::builder(urls).build().unwrap());
+    assert_eq!(next_version(&mut watch).await, 7);
 }

@@ -216,7 +216,13 @@ impl Audience {
                     true => watcher.currency.prove(copy.proof.fresh_until()),
                     false => watcher.fall_behind(now),
                 }
-                if !watcher.is_past(copy.version) && matches!(watcher.state, WatchState::Idle) {
+                let is_pausing = watcher.shows_failure()
+                    && watcher.has(copy.version)
+                    && !watcher.is_retry_due(now);
+                if !is_pausing
+                    && !watcher.is_past(copy.version)
+                    && matches!(watcher.state, WatchState::Idle)
+                {
                     watcher.state = WatchState::InLine;
                     parts.lines.push((watcher.watch.object.clone(), method), client);
                 }
@@ -224,7 +230,9 @@ impl Audience {
             None if watcher.has(self.polled_version) => {
                 // An owner that names no process is asked only as proofs run out.
                 let is_due = self.polled_process.is_some() || watcher.currency.needs_proof(now);
-                if is_due && !watcher.is_vouched_for_by(self.polled_process) {
+                if is_due && !watcher.is_vouched_for_by(self.polled_process)
+                    || watcher.is_retry_due(now)
+                {
                     self.poll(&mut parts.polls, watcher, Purpose::Answer);
                 }
             }
@@ -287,8 +295,10 @@ impl Audience {
                         watcher.took = took;
                         watcher.currency.prove(fresh_until);
                         // The watch that asks for all hears one version several times a second.
-                        if !(watcher.has(answer.version) && watcher.is_vouched_for_by(process)) {
-                            watcher.send(&mut parts.out, answer, AnswerSource::Owner(process));
+                        let is_known =
+                            watcher.has(answer.version) && watcher.is_vouched_for_by(process);
+                        if !is_known || watcher.shows_failure() {
+                            watcher.send(now, &mut parts.out, answer, AnswerSource::Owner(process));
                         }
                     }
                     None => watcher.currency.doubt(now),

@@ -231,12 +231,12 @@ impl Watches {
         let was_polled = watcher.sent.is_some_and(|it| it.source != AnswerSource::ThisNode);
         watcher.took = now - run.since;
         watcher.currency.prove(run.fresh_until);
-        let is_news = watcher.send(&mut parts.out, answer, AnswerSource::ThisNode);
+        let is_news = watcher.send(now, &mut parts.out, answer, AnswerSource::ThisNode);
         if audience.state_number != run.state_number || watcher.is_past(run.version) {
             return audience.check(now, parts, run.client);
         }
-        // Nothing would end the stall of a watch that is settled.
-        if !watcher.currency.is_stalled(now) {
+        // Nothing would end the stall or the failure of a watch that is settled.
+        if !watcher.currency.is_stalled(now) && !watcher.shows_failure() {
             // Its clients keep the owner's answer, which another build may have put in another order.
             let reads =
                 if was_polled && !is_news { ReadSet::everything() } else { run.rows.take_reads() };

@@ -2,16 +2,21 @@
 
 use std::time::Duration;
 
-use roost_sdk::runtime::{Classes, DeployNumber, Release};
+use roost_sdk::runtime::{Classes, DeployNumber, Failure, Release};
 use roost_types::Code;
 use roost_types::ids::Version;
 use roost_types::request::{Answer, ProcessId};
-use roost_types::time::Instant;
+use roost_types::time::{Instant, backoff};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::WatchOutput;
 use super::currency::Currency;
 use super::reads::ReadSet;
 use crate::io::{ClientId, ServedCopy, Watch};
+
+/// A method that has failed runs again after a pause, which doubles between these.
+const FIRST_RETRY_AFTER: Duration = Duration::from_millis(100);
+const LAST_RETRY_AFTER: Duration = Duration::from_secs(3);
 
 pub struct Watcher {
     pub client: ClientId,
@@ -29,6 +34,9 @@ pub struct Watcher {
     pub is_polling: bool,
     /// Of its last poll.
     pub has_failed: bool,
+    /// While its answer is a handler's failure: how many have come in a row, and when to run it again.
+    /// That may be due to a limit on time or memory, so it says nothing of the next run on the same rows.
+    retry: Option<(u32, Instant)>,
     /// How long its method last ran.
     pub took: Duration,
 }
@@ -71,6 +79,7 @@ impl Watcher {
             state: WatchState::Idle,
             is_polling: false,
             has_failed: false,
+            retry: None,
             took: Duration::ZERO,
         };
         watcher.find_method(classes);
@@ -113,9 +122,18 @@ impl Watcher {
         })
     }
 
+    pub fn shows_failure(&self) -> bool {
+        self.retry.is_some()
+    }
+
+    pub fn is_retry_due(&self, now: Instant) -> bool {
+        self.retry.is_some_and(|(_, at)| at <= now)
+    }
+
     /// Returns whether the answer was news: of a later version, or another for the same one.
     pub fn send(
         &mut self,
+        now: Instant,
         out: &mut Vec<WatchOutput>,
         answer: Answer,
         source: AnswerSource,
@@ -123,7 +141,16 @@ impl Watcher {
         if self.is_past(answer.version) {
             return false;
         }
-        let (version, digest) = (answer.version, answer.digest());
+        let failures = self.retry.map_or(0, |(failures, _)| failures);
+        let retry_at = now + backoff(FIRST_RETRY_AFTER, failures, LAST_RETRY_AFTER);
+        let has_failed = matches!(answer.result, Err(Failure::Panicked(_)));
+        self.retry = has_failed.then_some((failures.saturating_add(1), retry_at));
+        let digest = match &answer.result {
+            // Only compiled-in code has hash maps, whose order means nothing.
+            Ok(json) if self.release.is_some() => xxh3_64(json),
+            _ => answer.digest(),
+        };
+        let version = answer.version;
         let before = self.sent.replace(SentAnswer { version, digest, source });
         let is_news = before.is_none_or(|it| (it.version, it.digest) != (version, digest));
         if is_news {

@@ -295,7 +295,7 @@ impl Driver {
                     }
                 }
                 Output::Served(served) => watches.push(WatchInput::Served(served)),
-                Output::Broadcast(batch) => self.node.shared().watches.topics.deliver(batch),
+                Output::Broadcast(batch) => self.node.shared().watches.topics.deliver(*batch),
                 Output::RunEffect(effect) => effects::run_effect(&self.node, effect),
             }
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use roost_core::ids::{ObjectKey, Version};
 use roost_core::io::Watch;
-use roost_sdk::runtime::{Call, Caller, Classes, MethodKind};
+use roost_sdk::runtime::{Call, Caller, Classes, DeployNumber, MethodKind};
 use roost_sdk::{Failure, glue};
 use serde::Deserialize;
 
@@ -57,7 +57,8 @@ impl Watching {
             MethodKind::Topic => {
                 // So all its listeners have one feed.
                 glue::parse::<NoArguments>(&std::mem::replace(&mut watch.call.args, "{}".into()))?;
-                Watcher::listening(watches, node, connection, watch)
+                let since = deploy_of(node, &watch.object);
+                Watcher::listening(watches, node, connection, watch, since)
             }
             MethodKind::Join { .. } => {
                 watch.caller = grant.identity.caller.clone();
@@ -65,7 +66,7 @@ impl Watching {
             }
             _ => Watcher::new(watches, connection, watch),
         };
-        let first = tokio::time::timeout(STARTS_WITHIN, watcher.next()).await;
+        let first = tokio::time::timeout(STARTS_WITHIN, watcher.first()).await;
         match &first {
             Ok(News::Update(update)) if let Some(problem) = update.fault() => {
                 return Err(problem.clone());
@@ -128,6 +129,13 @@ impl Watching {
         let news = self.watcher.catch_up();
         self.check_right().map(|()| Look { news, is_report: false })
     }
+}
+
+/// The last that changed the object's code. No deploy changes a compiled-in class.
+fn deploy_of(node: &Handle, object: &ObjectKey) -> DeployNumber {
+    let releases = &node.shared().releases;
+    let release = releases.release_of(object.tenant(), object.class(), object.id());
+    release.map_or(DeployNumber::NONE, |_| releases.deploy_of(object.tenant()))
 }
 
 fn kind_of(node: &Handle, object: &ObjectKey, method: &str) -> MethodKind {

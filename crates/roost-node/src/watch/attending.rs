@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use super::feed::Feed;
 use super::gateway::Gateway;
+use super::newcomers::Newcomers;
 use crate::clock;
 use crate::process::random::random;
 
@@ -147,12 +148,14 @@ impl<Node: Gateway> Visit<'_, Node> {
         loop {
             let terms = changes.borrow().terms();
             self.under = Some(terms.name);
+            let (newcomers, arrived) = (&self.feed.newcomers, self.feed.newcomers.arrived());
             let entered = self.call(&Step::enter(terms, self.number, &self.feed.watch.call)).await;
             self.feed.show(entered.clone().map(|_| Bytes::from_static(b"null")));
             let Ok(since) = entered else {
                 self.under = None;
                 self.feed.prove_until(clock::instant() + CURRENT_FOR);
-                sleep(RENEW_AFTER).await;
+                newcomers.admit(arrived);
+                newcomers.pause(arrived, RENEW_AFTER).await;
                 continue;
             };
             update(&self.lease, terms.name, |state| state.since = state.since.max(since));
@@ -164,6 +167,7 @@ impl<Node: Gateway> Visit<'_, Node> {
                 }
                 current_until = Some(state.renewed_at + CURRENT_FOR);
                 self.feed.prove_until(state.renewed_at + CURRENT_FOR);
+                newcomers.admit(Newcomers::ALL);
                 changes.changed().await.expect("the visit holds the lease");
             }
             // It stalls unless it enters again soon.

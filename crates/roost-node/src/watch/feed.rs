@@ -2,9 +2,9 @@
 //!
 //! Only another answer wakes them. A new version of the same one is there for those who look.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::{Arc, LazyLock};
 use std::task::Waker;
 use std::time::Duration;
 
@@ -22,6 +22,7 @@ use tokio::sync::Notify;
 use super::differences::{Differences, step_between};
 use super::fan_out::{Parked, Seat};
 use super::memory::Latest;
+use super::newcomers::Newcomers;
 use super::{Source, Update, Watches};
 use crate::clock;
 
@@ -35,6 +36,8 @@ pub struct Feed {
     pub watch: Arc<Watch>,
     /// Tells its task, if it has one, that the last watcher has gone.
     pub ended: Notify,
+    /// Only a feed with a task has any.
+    pub newcomers: LazyLock<Newcomers>,
     pub progress: Arc<Progress>,
     pub status: Mutex<Status>,
 }
@@ -84,6 +87,7 @@ impl Feed {
             source,
             watch,
             ended: Notify::new(),
+            newcomers: LazyLock::default(),
             progress,
             status: Mutex::default(),
         }

@@ -4,6 +4,8 @@
 //! and its beats as any watchers do, and one that is slower than that only misses events.
 
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +15,9 @@ use parking_lot::Mutex;
 use roost_core::ids::{ObjectKey, ShardId, Term};
 use roost_core::io::{Broadcast, LISTENING_LASTS, Watch};
 use roost_core::request::{Operation, Request};
+use roost_sdk::runtime::DeployNumber;
 use tokio::sync::mpsc::{self, Sender};
+use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, sleep};
 
 use super::feed::Feed;
@@ -22,70 +26,89 @@ use crate::clock;
 
 /// Events are missed for up to this long once a new owner has followed one that died.
 const RENEW_AFTER: Duration = Duration::from_millis(1500);
-const WAITING_BATCHES: usize = 64;
+const WAITING_BATCHES: usize = 256;
+const LOOK_FOR_DEPLOY_EVERY: Duration = Duration::from_millis(10);
 
 /// Events before the latest batch are kept within both.
 const KEPT_FOR: Duration = Duration::from_secs(1);
 const KEPT_BYTES: usize = 32 << 10;
 
-/// The task of each topic that is listened to here.
+/// The tasks of each topic that is listened to here: one for each deploy under which listeners came.
 #[derive(Default)]
-pub struct Topics(Mutex<HashMap<TopicName, Sender<Box<Broadcast>>>>);
+pub struct Topics(Mutex<HashMap<TopicName, Vec<Sender<Broadcast>>>>);
 
 type TopicName = (ObjectKey, String);
 
 impl Topics {
-    pub fn deliver(&self, mut batch: Box<Broadcast>) {
+    pub fn deliver(&self, mut batch: Broadcast) {
         let name = (batch.object.clone(), std::mem::take(&mut batch.topic));
-        if let Some(task) = self.0.lock().get(&name) {
-            _ = task.try_send(batch);
+        for task in self.0.lock().get(&name).into_iter().flatten() {
+            _ = task.try_send(batch.clone());
         }
     }
 }
 
-/// Returns the task, which runs for as long as the feed has watchers.
-pub fn listen(node: impl Gateway, feed: Arc<Feed>) -> impl Future<Output = ()> {
+/// Returns the task, which runs for as long as the feed has watchers. It passes on no event from the
+/// code of a deploy before `since`.
+pub fn listen(
+    node: impl Gateway,
+    feed: Arc<Feed>,
+    since: DeployNumber,
+) -> impl Future<Output = ()> {
     let name = (feed.watch.object.clone(), feed.watch.call.method.clone());
     let (sender, batches) = mpsc::channel(WAITING_BATCHES);
-    feed.watches.topics.0.lock().insert(name.clone(), sender);
+    feed.watches.topics.0.lock().entry(name.clone()).or_default().push(sender);
     async move {
-        relay(&node, &feed, batches).await;
-        // A later feed of the topic may have taken its place.
-        let topics = &mut *feed.watches.topics.0.lock();
-        if topics.get(&name).is_some_and(Sender::is_closed) {
-            topics.remove(&name);
+        tokio::select! {
+            () = feed.ended.notified() => {}
+            never = relay(&node, &feed, since, batches) => match never {},
+        }
+        if let Entry::Occupied(mut tasks) = feed.watches.topics.0.lock().entry(name) {
+            tasks.get_mut().retain(|task| !task.is_closed());
+            if tasks.get().is_empty() {
+                tasks.remove();
+            }
         }
     }
 }
 
-async fn relay(node: &impl Gateway, feed: &Arc<Feed>, mut batches: mpsc::Receiver<Box<Broadcast>>) {
-    let renew_after = async |pause| {
-        sleep(pause).await;
+async fn relay(
+    node: &impl Gateway,
+    feed: &Arc<Feed>,
+    since: DeployNumber,
+    mut batches: mpsc::Receiver<Broadcast>,
+) -> Infallible {
+    let renew_after = async |served, pause| {
+        feed.newcomers.pause(served, pause).await;
         let Watch { object, call, caller } = Watch::clone(&feed.watch);
-        let asked_at = clock::instant();
+        let (arrived, asked_at) = (feed.newcomers.arrived(), clock::instant());
         let response = node.request(Request::new(object, Operation::Read(call), caller)).await;
-        response.answer.is_ok_and(|answer| answer.result.is_ok()).then_some(asked_at)
+        (arrived, response.answer.is_ok_and(|answer| answer.result.is_ok()).then_some(asked_at))
     };
-    let mut renewal = Box::pin(renew_after(Duration::ZERO));
+    let mut renewal = Box::pin(renew_after(0, Duration::ZERO));
     let mut recent = RecentEvents::default();
     loop {
         tokio::select! {
-            () = feed.ended.notified() => return,
-            renewed_at = &mut renewal => {
+            biased;
+            // A renewal's answer follows the batches that left before it, and must not pass them here.
+            Some(batch) = unconstrained(batches.recv()) => {
+                // That deploy may have taken a listener's right away.
+                while node.latest_deploy() < batch.deploy {
+                    sleep(LOOK_FOR_DEPLOY_EVERY).await;
+                }
+                if batch.events.is_empty() {
+                    renewal.set(renew_after(0, Duration::ZERO));
+                } else if batch.deploy >= since && recent.add(Instant::now(), batch) {
+                    feed.show(Ok(recent.to_json()));
+                }
+            }
+            (arrived, renewed_at) = &mut renewal => {
                 if let Some(renewed_at) = renewed_at {
                     feed.show(Ok(recent.to_json()));
                     feed.prove_until(renewed_at + LISTENING_LASTS);
+                    feed.newcomers.admit(arrived);
                 }
-                renewal.set(renew_after(RENEW_AFTER));
-            }
-            Some(batch) = batches.recv() => {
-                if batch.events.is_empty() {
-                    renewal.set(renew_after(Duration::ZERO));
-                } else if batch.deploy <= node.latest_deploy()
-                    && recent.add(Instant::now(), *batch)
-                {
-                    feed.show(Ok(recent.to_json()));
-                }
+                renewal.set(renew_after(arrived, RENEW_AFTER));
             }
         }
     }
@@ -139,10 +162,34 @@ impl RecentEvents {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+    use roost_core::request::{Answer, Response};
     use roost_sdk::Events;
+    use roost_sdk::runtime::{Call, Caller};
     use serde_json::Value;
 
     use super::*;
+    use crate::client::threads::ClientThreads;
+    use crate::watch::{News, Watcher, Watches};
+
+    /// It has loaded this deploy, and every renewal through it succeeds.
+    #[derive(Clone, Default)]
+    struct NodeAt(Arc<Mutex<DeployNumber>>);
+
+    impl Gateway for NodeAt {
+        async fn request(&self, _: Request) -> Response {
+            let answer = Ok(Answer { result: Ok(Bytes::new()), version: Default::default() });
+            Response { answer, owner: None, read_by: None, timing: Default::default() }
+        }
+
+        fn latest_deploy(&self) -> DeployNumber {
+            *self.0.lock()
+        }
+
+        fn is_stopping(&self) -> bool {
+            false
+        }
+    }
 
     fn batch(shard: u32, number: u64, event: &str) -> Broadcast {
         Broadcast {
@@ -157,6 +204,26 @@ mod tests {
 
     fn shown(recent: &RecentEvents) -> Events<Value> {
         serde_json::from_slice(&recent.to_json()).unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_batch_waits_for_the_deploy_that_made_it() {
+        let watches = Watches::new(Arc::default(), Arc::new(ClientThreads::start(0).unwrap()));
+        let (watches, node) = (Arc::new(watches), NodeAt::default());
+        watches.pulse.pass_on(clock::instant() + Duration::from_hours(1));
+        let early = Broadcast { deploy: DeployNumber(1), ..batch(0, 1, "7") };
+        let call = Call { method: String::new(), args: "{}".into() };
+        let topic = Watch { object: early.object.clone(), call, caller: Caller::Itself };
+        let mut listener = Watcher::listening(&watches, &node, 0, topic, DeployNumber::NONE);
+        listener.first().await;
+
+        watches.topics.deliver(early);
+        sleep(Duration::from_secs(1)).await;
+        assert!(listener.next().now_or_never().is_none());
+        *node.0.lock() = DeployNumber(1);
+        sleep(Duration::from_secs(1)).await;
+        let Some(News::Update(update)) = listener.catch_up() else { panic!("the batch was lost") };
+        assert!(update.result().is_ok_and(|json| json.ends_with(b"[7]}")));
     }
 
     #[test]

@@ -22,6 +22,7 @@ mod gateway;
 mod listening;
 mod mailbox;
 mod memory;
+mod newcomers;
 mod pulse;
 mod update;
 mod watcher;
@@ -34,6 +35,7 @@ use parking_lot::Mutex;
 use roost_core::ids::ObjectKey;
 use roost_core::io::{ClientId, Watch};
 use roost_core::watch::{WatchInput, WatchOutput};
+use roost_sdk::runtime::DeployNumber;
 use roost_sdk::shape::Gaps;
 
 use self::beats::Beats;
@@ -55,7 +57,8 @@ use crate::inbox::{Event, Inbox};
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Source {
     Core,
-    Topic,
+    /// With the deploy that gave its listeners their right. They hear nothing that earlier code said.
+    Topic(DeployNumber),
     Visit,
 }
 
@@ -178,7 +181,7 @@ impl Watches {
         self.memory.release(feed.status.lock().latest.take());
         match feed.source {
             Source::Core => self.mailbox.push(WatchInput::Unwatch(feed.id)),
-            Source::Topic | Source::Visit => feed.ended.notify_one(),
+            Source::Topic(_) | Source::Visit => feed.ended.notify_one(),
         }
     }
 }

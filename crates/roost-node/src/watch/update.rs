@@ -8,6 +8,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use roost_core::ids::Version;
 use roost_core::request::Answer;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::client::{Place, Problem, SMALL_BODY_BYTES, write_success};
 
@@ -38,7 +39,9 @@ struct Loan(Arc<Update>, u64);
 
 impl Update {
     pub fn new(answer: Answer) -> Self {
-        let (version, digest) = (answer.version, answer.digest());
+        // The core has already dropped an answer whose new order means nothing.
+        let digest = answer.result.as_ref().map_or_else(|_| answer.digest(), |json| xxh3_64(json));
+        let version = answer.version;
         let result = Problem::check_answer(answer).map(|(result, _)| result);
         Self::encode(result.as_deref(), version, digest)
     }

@@ -3,19 +3,21 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use roost_client::{Client, Listener, Placement, Protocol};
-use roost_sdk::{App, Class, Events, List, ListPage, Refusal, State, Turn, class};
+use roost_client::{Attendance, Client, Listener, Placement, Protocol, WatchStatus};
+use roost_sdk::{App, Cell, Class, Events, List, ListPage, Refusal, State, Turn, class};
 use rustix::process::Signal;
 use serde_json::json;
 use tokio::time::timeout;
 
 use crate::cluster::{Cluster, eventually};
+use crate::links::set_faults;
 use crate::streams;
 use crate::tokens::{bearing, production};
 
 #[derive(State)]
 struct Room {
     log: List<String>,
+    takes_guests: Cell<bool>,
 }
 
 #[derive(Debug, thiserror::Error, Refusal)]
@@ -39,15 +41,22 @@ impl Room {
         Events::default()
     }
 
-    /// It writes, since a transient method would broadcast again if its gateway repeated it.
     pub fn say(&mut self, turn: &mut Turn<Self>) {
         turn.broadcast(Self::CALL.numbers(), &(self.log.push(&String::new()) + 1));
+    }
+
+    pub fn open(&mut self) {
+        self.takes_guests.set(&true);
     }
 
     #[roost(user = user, on_leave = left)]
     pub fn join(&mut self, user: String) -> Result<(), No> {
         self.log.push(&format!("+{user}"));
-        if user == "eve" { Err(No::Banned) } else { Ok(()) }
+        if user == "eve" || user == "guest" && !self.takes_guests.get() {
+            Err(No::Banned)
+        } else {
+            Ok(())
+        }
     }
 
     #[roost(internal)]
@@ -230,4 +239,46 @@ async fn a_user_needs_each_methods_right_and_cannot_make_a_gateways_calls() {
     assert_eq!(ann.get("/v1/objects/room/r/join?user=ann").await.status, 405);
     assert_eq!(ann.send("POST", "/v1/objects/room/r/join", r#"{"user":"ann"}"#).await.status, 422);
     assert_eq!(ann.send("POST", "/v1/objects/room/r/~presence", "{}").await.status, 404);
+}
+
+async fn open_and_attend_as_guest(client: &Client) -> Attendance {
+    let room = client.object("room", "r@a");
+    room.call::<()>("open", &()).await.unwrap();
+    room.attend("join", &json!({"user": "guest"})).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_join_gets_no_refusal_from_before_it_was_asked_for() {
+    let cluster = Cluster::start().await;
+    let client = through(&cluster, &[1], Protocol::Auto);
+    let room = client.object("room", "r@a");
+    let mut other_tab = room.watch::<()>("join", &json!({"user": "guest"})).unwrap();
+    assert_eq!(other_tab.next().await.unwrap_err().refusal(), Some("banned"));
+    drop(open_and_attend_as_guest(&client).await);
+}
+
+#[tokio::test]
+async fn a_visitor_who_is_refused_on_joining_again_is_not_current() {
+    let cluster = Cluster::start().await;
+    let client = through(&cluster, &[1], Protocol::Auto);
+    let guest = open_and_attend_as_guest(&client).await;
+    client.object("room", "r@a").delete().await.unwrap();
+    eventually("it is stalled", async || *guest.status().borrow() == WatchStatus::Stalled).await;
+    assert_eq!(guest.until_refused().await.refusal(), Some("banned"));
+}
+
+#[tokio::test]
+async fn a_new_listener_at_a_far_node_hears_nothing_that_it_may_have_heard_at_a_near_one() {
+    let cluster = Cluster::start().await;
+    let [near, far] = [0, 4].map(|node| through(&cluster, &[node], Protocol::Auto));
+    let listen =
+        async |client: &Client| client.object("room", "r@a").listen("numbers").await.unwrap();
+    add(&near, 1, 1).await;
+    let (mut listeners, _stays) = ([(listen(&near).await, 0)], listen(&far).await);
+    let links = ["a", "b", "c", "d"].map(|site| [site, "e"]);
+    set_faults(&cluster, 0..5, json!({"slow": {"links": links, "rtt_ms": 400}})).await;
+    let mut said = 0;
+    say_until_heard(&near, &mut listeners, &mut said).await;
+    listeners[0].0 = listen(&far).await;
+    say_until_heard(&near, &mut listeners, &mut said).await;
 }

@@ -40,10 +40,18 @@ pub struct Broadcasts {
 struct Topic {
     /// Until when each listens.
     nodes: BTreeMap<NodeId, Instant>,
-    /// Each with the entry that it waits for, once a flush has found that.
-    events: VecDeque<(Option<LogIndex>, Bytes)>,
+    events: VecDeque<WaitingEvent>,
     bytes: usize,
     next_batch_at: Instant,
+    /// Its object has left. The listeners hear that after the last of its events.
+    owes_farewell: bool,
+}
+
+struct WaitingEvent {
+    /// The entry that must be durable first, once a flush has found that.
+    awaits: Option<LogIndex>,
+    deploy: DeployNumber,
+    json: Bytes,
 }
 
 impl Broadcasts {
@@ -51,12 +59,13 @@ impl Broadcasts {
         self.topics.entry(name).or_default().nodes.insert(node, now + LISTENING_LASTS);
     }
 
-    pub fn add(&mut self, object: &ObjectKey, Event { topic, json }: &Event) {
+    /// `deploy` is that of the code that made the event.
+    pub fn add(&mut self, object: &ObjectKey, deploy: DeployNumber, Event { topic, json }: &Event) {
         let (name, bytes) = ((object.clone(), topic.clone()), json.len() + OVERHEAD_BYTES);
         let topic = self.topics.get_mut(&name).filter(|it| it.bytes + bytes <= BROADCAST_BYTES);
         let Some(topic) = topic else { return };
         topic.bytes += bytes;
-        topic.events.push_back((None, json.clone()));
+        topic.events.push_back(WaitingEvent { awaits: None, deploy, json: json.clone() });
         self.busy.insert(name);
     }
 
@@ -76,23 +85,33 @@ impl Broadcasts {
             topics.retain(|_, topic| topic.nodes.values().any(|&until| now < until));
         }
         busy.retain(|name| {
-            let Some(topic) = topics.get_mut(name) else { return false };
-            let mut new = topic.events.iter_mut().rev().take_while(|it| it.0.is_none()).peekable();
+            let Some(topic) = topics.get_mut(name).filter(|it| !it.events.is_empty()) else {
+                return false;
+            };
+            let mut new =
+                topic.events.iter_mut().rev().take_while(|it| it.awaits.is_none()).peekable();
             let seen =
                 new.peek().map(|_| txn.last_write_about(&name.0).max(txn.deploys().used_from()));
-            new.for_each(|(awaits, _)| *awaits = seen);
-            let durable = topic.events.partition_point(|(awaits, _)| *awaits <= Some(committed));
+            new.for_each(|event| event.awaits = seen);
+            let (leader, deploy) = ((txn.shard, txn.log().term()), topic.events[0].deploy);
+            let is_next = |it: &WaitingEvent| it.awaits <= Some(committed) && it.deploy == deploy;
+            let durable = topic.events.partition_point(is_next);
             if durable > 0 && now < topic.next_batch_at {
                 *wake_at = earliest(*wake_at, topic.next_batch_at);
             } else if durable > 0 {
                 *batches += 1;
                 let batch = Broadcast {
-                    deploy: txn.cx.classes.latest_deploy(),
+                    deploy,
                     number: *batches,
-                    events: topic.events.drain(..durable).map(|(_, json)| json).collect(),
-                    ..farewell(name, (txn.shard, txn.log().term()))
+                    events: topic.events.drain(..durable).map(|event| event.json).collect(),
+                    ..farewell(name, leader)
                 };
                 topic.send(txn.outputs, now, &batch);
+                if !topic.events.is_empty() {
+                    *wake_at = earliest(*wake_at, topic.next_batch_at);
+                } else if std::mem::take(&mut topic.owes_farewell) {
+                    topic.send(txn.outputs, now, &farewell(name, leader));
+                }
             }
             !topic.events.is_empty()
         });
@@ -107,8 +126,12 @@ impl Broadcasts {
         let (now, leader) = (txn.cx.now.instant, (txn.shard, txn.log().term()));
         let names = self.topics.range((object.clone(), String::new())..).map(|(name, _)| name);
         for name in Vec::from_iter(names.take_while(|name| name.0 == *object).cloned()) {
-            let mut topic = self.topics.remove(&name).expect("it has just been found");
-            topic.send(txn.outputs, now, &farewell(&name, leader));
+            let topic = self.topics.get_mut(&name).expect("it has just been found");
+            topic.owes_farewell = !topic.events.is_empty();
+            if !topic.owes_farewell {
+                topic.send(txn.outputs, now, &farewell(&name, leader));
+                self.topics.remove(&name);
+            }
         }
     }
 

@@ -18,3 +18,4 @@ mod support;
 mod tail;
 mod tenant_limits;
 mod tenants;
+mod watched_deploys;

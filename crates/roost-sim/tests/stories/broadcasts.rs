@@ -89,3 +89,22 @@ fn nobody_listens_until_the_upgrade_is_finished() {
     let refused = sim.request(sim.node("nyc2"), plain_request(&chat(), topic)).unwrap().answer;
     assert_eq!(refused.unwrap_err().0, Problem::OldBuild);
 }
+
+#[test]
+fn an_event_that_waits_as_its_object_leaves_goes_ahead_of_the_word_to_ask_again() {
+    let (mut sim, owner, listener) = cluster();
+    sim.begin_request(owner, write_request(&chat(), "post", json!({"user": "ann", "text": "!"})));
+    sim.begin_request(owner, types("ann"));
+    sim.begin_move(owner, &chat(), sim.site("nyc3"));
+    assert_eq!(batches(&mut sim), [(listener, 1), (listener, 0)]);
+}
+
+#[test]
+fn a_transient_call_that_its_gateway_tries_again_is_heard_once() {
+    let (mut sim, _, listener) = cluster();
+    // The turn ends only after the gateway has sent another try.
+    sim.slow_down("types", ms(1200));
+    answer(&mut sim, listener, types("ann")).result.unwrap();
+    sim.run_for(secs(2));
+    assert_eq!(batches(&mut sim).iter().map(|(_, events)| events).sum::<usize>(), 1);
+}

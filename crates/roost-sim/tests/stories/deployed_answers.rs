@@ -120,6 +120,49 @@ fn a_watch_of_a_hash_map_gets_each_version_once() {
     }
 }
 
+mod unsteady {
+    use super::*;
+
+    thread_local! {
+        /// Stands for a limit on time, which a run may or may not meet.
+        pub static IS_FAILING: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+    }
+
+    #[derive(State)]
+    pub struct Register {
+        value: Cell<Json>,
+    }
+
+    #[class]
+    impl Register {
+        pub fn get(&self) -> Json {
+            assert!(!IS_FAILING.get(), "it ran out of time");
+            self.value.get()
+        }
+    }
+}
+
+#[test]
+fn a_watch_whose_method_failed_by_chance_gets_its_answer_though_nothing_changes() {
+    for is_confined in [false, true] {
+        let (mut sim, register, _) = cluster_with_register();
+        if is_confined {
+            confine_to_nyc(&mut sim, &register.key);
+        }
+        for metro in ["lon", "nyc"] {
+            install(&mut sim, App::new().with_class::<unsteady::Register>(), metro);
+        }
+        unsteady::IS_FAILING.set(true);
+        let watch = sim.watch(sim.node("lon3"), &register, Call::Get);
+        sim.allow_failures(watch);
+        sim.run_for(secs(20));
+        assert_eq!(sim.watched(watch), None);
+        assert!(sim.watch_runs(sim.node("lon3")) < 15 && !sim.is_stalled(watch));
+        unsteady::IS_FAILING.set(false);
+        assert!(sim.run_until(secs(4), |sim| sim.watched(watch) == holds(1)), "{is_confined}");
+    }
+}
+
 #[test]
 fn an_old_owner_keeps_no_refusal_of_a_method_that_the_new_build_opens_to_users() {
     let (mut sim, register, _) = cluster_with_register();

@@ -15,7 +15,8 @@ pub const LISTENING_LASTS: Duration = Duration::from_secs(5);
 pub struct Broadcast {
     pub object: ObjectKey,
     pub topic: String,
-    /// The latest that the owner knows of. It may have taken a listener's right away.
+    /// Of the code that made the events, which says who may hear them. An owner of 0.3 gives the latest
+    /// that it knows of.
     pub deploy: DeployNumber,
     pub leader: (ShardId, Term),
     /// Rises under each leader, which shows a repeat or a latecomer.

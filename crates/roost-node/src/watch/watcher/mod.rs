@@ -8,6 +8,7 @@ use std::time::Duration;
 use roost_core::ids::Version;
 use roost_core::io::Watch;
 use roost_core::watch::WatchInput;
+use roost_sdk::runtime::DeployNumber;
 use tokio::time::Instant;
 
 use super::attending::attend;
@@ -87,9 +88,10 @@ impl Watcher {
         node: &impl Gateway,
         connection: u64,
         topic: Watch,
+        since: DeployNumber,
     ) -> Self {
-        let fill = |feed| drop(tokio::spawn(listen(node.clone(), feed)));
-        Self::at(watches.join(Source::Topic, topic, fill), connection)
+        let fill = |feed| drop(tokio::spawn(listen(node.clone(), feed, since)));
+        Self::at(watches.join(Source::Topic(since), topic, fill), connection)
     }
 
     pub fn attending(
@@ -117,6 +119,14 @@ impl Watcher {
 
     pub fn watch(&self) -> &Watch {
         &self.feed.watch
+    }
+
+    /// As [`Self::next`], for a watcher that has just come.
+    pub async fn first(&mut self) -> News {
+        if self.feed.source != Source::Core {
+            self.feed.newcomers.arrive_and_wait().await;
+        }
+        self.next().await
     }
 
     /// The latest update, once that is another answer. Or word that a stall has begun or ended.
