@@ -55,7 +55,7 @@ pub(super) struct LeaderState {
     pub tasks: TaskState,
     pub migrations: MigrationState,
     pub cuts: Cuts,
-    /// Effects' results, kept in case the handover fails. A later leader runs the effects again.
+    /// Effects' results that wait for the next entry, or for a handover to fail. A later leader runs the effects again.
     pub results_in_handover: Vec<(EffectTicket, Result<Bytes, Failure>)>,
     /// As last seen, to notice that it has been set back.
     last_wall: Timestamp,
@@ -365,11 +365,7 @@ impl<'t> Owner<'t> {
     pub fn flush(&mut self) {
         self.state.cuts.review(&mut self.txn);
         self.review_barrier();
-        if !self.txn.log().is_handing_over() {
-            for (ticket, result) in std::mem::take(&mut self.state.results_in_handover) {
-                self.on_effect_done(ticket, result);
-            }
-        }
+        self.admit_waiting_results();
         self.state.channels.audit.flush(&mut self.txn, self.state.cuts.epoch());
         self.state.log_full = !self.txn.log().has_room();
         if !self.state.log_full {

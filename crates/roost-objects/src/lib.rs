@@ -187,7 +187,7 @@ impl Owners {
         result: Result<Bytes, Failure>,
     ) {
         if let Some(mut owner) = self.owner(cx, shards, ticket.shard) {
-            owner.on_effect_done(ticket, result);
+            owner.admit_result(ticket, result);
         }
     }
 
@@ -242,9 +242,10 @@ impl Owners {
             let mut in_turn = after.chain(&self.leaders);
             let (&shard, _) = in_turn.find(|(_, (_, state))| state.has_turns(queue, cx.now))?;
             *last_served = shard;
-            if let Some(turn) =
-                self.owner(cx, shards, shard).and_then(|mut owner| owner.next_turn(queue))
-            {
+            let Some(mut owner) = self.owner(cx, shards, shard) else { continue };
+            // Otherwise turns could fill every entry before them.
+            owner.admit_waiting_results();
+            if let Some(turn) = owner.next_turn(queue) {
                 return Some(turn);
             }
         }
