@@ -138,6 +138,11 @@ impl Diarist {
         turn.set_timer("vanish", turn.now() + Duration::from_millis(after_ms), Self::CALL.vanish());
     }
 
+    /// Sees the time, as only a writing method can, and stores nothing.
+    pub fn now(&mut self, turn: &mut Turn<Self>) -> u64 {
+        turn.now().0
+    }
+
     /// Sets a timer that panics whenever it rings before `until`.
     pub fn stumble(&mut self, turn: &mut Turn<Self>, until: Timestamp) {
         turn.set_timer("stumble", turn.now(), Self::CALL.get_up(until));

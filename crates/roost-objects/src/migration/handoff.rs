@@ -139,10 +139,8 @@ impl Migrations<'_, '_> {
         self.txn.cx.counters.moves += u64::from(reason != MoveReason::Birth);
         disarm(self.txn, object);
         note_ages_of_keys(self.txn, self.log_ages, object);
-        if !object.header.convergence.is_over(self.txn.cx.now.wall) {
-            // The next owner runs it on from here.
-            object.header.time = object.time(self.txn.cx.now.wall);
-        }
+        // The next owner runs it on from here, even if its own time is earlier.
+        object.header.time = object.time(self.txn.cx.now.wall);
         let move_number = object.header.move_number.next();
         // The target may have joined since the last restore, and so lack its floor.
         let version = object.header.version.max(self.txn.version_floor());

@@ -85,6 +85,7 @@ mod routing;
 mod seeds;
 mod shard_threads;
 mod shortcuts;
+mod shown_times;
 mod slow_disks;
 mod slowed_writers;
 mod snapshots;
