@@ -1,6 +1,6 @@
 # After a recovery that lost writes, an id had two owners
 
-**Fixed,** but for a case that no design can prevent. `docs/internals/replication.md` has the rule.
+**Fixed,** but for two open cases: [a metro that is cut off](#waiting-for-every-answer), and [an object that moved twice](#two-more-that-random-stories-found). `docs/internals/replication.md` has the rule.
 
 **Who found it.** A model tester, on real processes with two metros.
 
@@ -43,8 +43,62 @@ The last is 1.4 MB for each node, which grows with the number of shards. Those r
   `roost recover` cannot lead here, since it refuses while three other nodes are silent. If it sends such an object to a shard that has the twin, that shard keeps its own, stores the other and raises the alert.
 - **Lost writes that no other shard has heard of** leave no trace but on an absent node, which says so when it returns.
 
-One more could be closed, by a term in every message between shards: a lost record that is still in the network when its receiver answers the audit. Its acknowledgement stops the sender, unless the sender has reused the number within that round trip.
-The packet would have to outlast the swap of three disks and the recovery.
+## A message that outlasts the recovery
 
-**Tests.** `lost_writes.rs` among the stories, and the last two of `recover_without.rs` on real processes. `run_rewind` gives a metro five old disks under random traffic, and passed 200 seeds.
+The audit counts only what has arrived. A lost departure that came just after it gave an id two owners, once its sender had used the number again. Writing that story showed two more of the kind.
+A lost acknowledgement made the other shard drop an object's only copy. And a record that had come before its predecessor waited in the receiver's memory, which takes no slow packet at all. That one was found by reading, and has no story.
+
+| Option | Verdict |
+|---|---|
+| The sender's term in every message | My first plan, and wrong. Five old disks use terms again, so a lost term can equal or exceed the new one. |
+| The sender draws a name for its new life | A late question from the lost life would put the old name back, and shut the new one out for good. |
+| The receiver counts the audits that it has answered | Right, unless the receiver goes back too. |
+| **The receiver draws a password with each answer, and tells it to whoever bears a wrong one** | Built. A late question only draws another. A leader uses only a password that it has committed, which one that was left out cannot do. |
+
+Questions bear a random id in place of the term, for the same reason. Passwords begin with the first audit under wire version 7, so a cluster lacks this fix and the next until `finish-upgrade`.
+
+Records, chunks and their acknowledgements are wrapped with the password. Hints of where an object is are not, since a wrong one costs only a hop. Each wrapped message costs about 14 bytes, two row reads and one more copy at each end, which was not timed.
+Each pair of shards that has had an audit keeps two rows at each end. The wrapper holds bytes and not a payload, so that no type on the wire contains itself.
+
+## Two more that random stories found
+
+To test the passwords I ran `run_rewind` on 400 seeds, and on 950 with three packets in ten held back. The late packets found nothing, with the passwords or without, so that variant was not kept. But seven seeds failed for other reasons.
+
+**An object arrived without its rows (fixed).** Chunks go beside the channel, so no audit counts them. A target whose old disks had the invitation and not the chunks passed its audit, and then served an empty object at its true version.
+A source now says how many chunks it relies on, before it departs or resumes. A target that has fewer stops and acknowledges nothing, so the current disks can still make it whole.
+To abort every move at an audit would miss one that has just departed, and would end long moves at every power cut.
+
+**An object moved within the metro and then left it (open).** Its second shard is found out. Its first is not, since only the second and the registrar knew of that move. It takes a registrar in the same metro, so not a plain id in a cluster with wide shards. By reasoning:
+
+| Option | Why it was not built |
+|---|---|
+| A shard that has gone back stops all whose audits it answered | After a power cut everywhere, one metro's old disks would stop the cluster for good. |
+| It stops those with the same five members | They surely have three bad disks too, but in a metro of six sites it misses some. If three shared members were enough, a shard that is whole could be stopped for good. |
+| Each departure within a metro also sends a record to a far shard | It narrows the gap to the time that this takes, while that shard is in reach. It adds far traffic to births, and stops shards whose objects never left. |
+| An object carries the numbers of its past moves, and each holder answers audits with them | It is exact, and is the one to build. But it adds a row to every birth and move, and rows for each pair of shards that any resident has passed between. |
+
+## Waiting for every answer
+
+A model tester sold a seat twice on real processes: a hall left London, and London came back cut off, from five older copies of `data/`. That is open.
+
+**The attempt.** We took away the limit of 1 s, so that a shard serves only once every other has answered, and ran all 879 stories. The known bug's story then had no second owner. But six stories that lose no entry failed, among them:
+
+- `a_new_leader_sends_healthy_mail_ahead_of_that_for_a_lost_region`: New York restarts while London is down, and must serve.
+- `a_process_that_missed_a_jump_back_frees_no_seat_after_the_other_machines_reboot`: the same, with two metros.
+- `it_recovers_if_that_member_restarts`: a shard must serve after `roost recover`, beside others that cannot.
+- `a_write_that_a_stand_in_helped_to_commit_survives_two_more_losses`.
+
+We read those stories, and did not trace their failures. One shard with no leader, anywhere, would stop every recovery. And `roost recover` could not end the wait, since it refuses while three other nodes are silent. So it was not kept.
+
+**Left to try,** the likeliest first:
+
+| Idea | What it takes | What it leaves |
+|---|---|---|
+| Wait with no limit only if a member knows that its data is old | A count beside `charter.json` that rises with each start and now and then, and its copy in the log. A member whose log is behind it says so with its vote, until it has been confirmed without a recovery. | Whole folders or machines that are restored, and the last moments before the count rose. It would pass the tester's script, and change no power cut. |
+| Always wait, and give the operator an order that ends the wait | That order, and a step for it in each story above. | Nothing, but each power cut beside a dead metro needs an operator. |
+| Wait only for one wide shard, with which a shard notes each new partner before it sends it an object | A far commit before such a move, and a way to drop old partners. | A cut-off metro still waits. |
+
+## Tests
+
+`lost_writes.rs` among the stories, and the last two of `recover_without.rs` on real processes. `run_rewind` gives a metro five old disks under random traffic, and passed 200 seeds.
 In the tester's script `roost recover` now refuses, and once the two absent nodes start, all 40 shards serve and the export is whole.

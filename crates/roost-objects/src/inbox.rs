@@ -6,9 +6,10 @@ use roost_types::bugs::Bug;
 use roost_types::cluster::Slot;
 use roost_types::ids::{ChannelSeq, ShardId};
 use roost_types::request::Via;
+use roost_types::wire::objects::AuditId;
 
 use super::backup::Barred;
-use super::channel::has_received;
+use super::channel::{has_received, passwords};
 use super::directory::{list_resident, on_located, on_retire, on_slot, on_unused_slots};
 use super::gates::HeldOutput;
 use super::leader::{LeaderState, Lookup, Owner};
@@ -27,17 +28,36 @@ impl Owner<'_> {
             self.state.cuts.enter_epoch(&mut self.txn, epoch);
         }
         let (txn, LeaderState { channels, output, cuts, .. }) = (&mut self.txn, &mut *self.state);
+        let Ok((password, body)) = body.split_password() else { return };
         match body {
             OwnerPayload::Audit(term) => {
                 let (index, counts) = channels.counts_for_audit(txn, from);
                 output.hold(index, HeldOutput::Message(from, OwnerPayload::Audited(term, counts)));
-                channels.audit.on_question(txn, (from, term), cuts.epoch());
+                channels.audit.on_question(txn, (from, AuditId(term.0)), cuts.epoch());
             }
             OwnerPayload::Audited(term, counts) if term == txn.log().term() => {
                 channels.audit.on_answer(txn, from, counts)
             }
             OwnerPayload::Audited(..) => {}
+            OwnerPayload::AuditForPassword(id) => {
+                if channels.audit.on_question(txn, (from, id), cuts.epoch()) {
+                    passwords::renew(txn, from);
+                }
+                let (index, counts) = channels.counts_for_audit(txn, from);
+                let given = passwords::expected_from(txn, from);
+                let answer = OwnerPayload::AuditedWithPassword(id, counts, given);
+                output.hold(index, HeldOutput::Message(from, passwords::attach(txn, from, answer)));
+            }
+            OwnerPayload::AuditedWithPassword(id, counts, given) => {
+                channels.audit.on_answer_with_password(txn, (from, password), (id, counts, given))
+            }
             _ if channels.audit.bars(from) => {}
+            OwnerPayload::Expected(given) => passwords::learn(txn, from, given),
+            OwnerPayload::Bearing { .. } => {} // No shard wraps a payload twice.
+            _ if body.needs_password() && password != passwords::expected_from(txn, from) => {
+                let news = OwnerPayload::Expected(passwords::expected_from(txn, from));
+                output.hold(txn.last_write(&CHANNELS), HeldOutput::Message(from, news));
+            }
             OwnerPayload::Records { first, records } => self.on_records(from, first, records),
             OwnerPayload::Received(seq) => channels.on_received(txn, from, seq),
             OwnerPayload::Chunk { object, transfer, number, pass, chunk } => {
@@ -66,8 +86,12 @@ impl Owner<'_> {
         while let Some((via, record)) = self.state.channels.next_record(&mut self.txn, &mut inbound)
         {
             self.on_record(via, record);
+            if self.state.channels.audit.bars(peer) {
+                return; // This shard has gone back, and the peer must keep its records.
+            }
         }
-        let acknowledgement = HeldOutput::Message(peer, OwnerPayload::Received(inbound.last));
+        let received = passwords::attach(&self.txn, peer, OwnerPayload::Received(inbound.last));
+        let acknowledgement = HeldOutput::Message(peer, received);
         self.state.output.hold(self.txn.last_write(&CHANNELS), acknowledgement);
         if inbound.last > before {
             let ready = self.state.input.take_early(|via| has_received(&self.txn, via));
@@ -87,6 +111,11 @@ impl Owner<'_> {
             }
             ChannelRecord::Resume { object, transfer } => {
                 self.migrations().on_resume(via, &object, transfer)
+            }
+            ChannelRecord::Copied(object, chunks) => {
+                if self.migrations().has_forgotten(&object, chunks) {
+                    self.state.channels.audit.on_forgotten_record(&mut self.txn, via.from);
+                }
             }
             ChannelRecord::Arrive(handoff) => self.on_handoff(via, *handoff),
             ChannelRecord::Located { object, location } => {

@@ -15,11 +15,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roost_raft::{Leader, Withheld};
-use roost_types::ids::{ChannelSeq, LogIndex, ShardId, Term};
+use roost_types::ids::{ChannelSeq, LogIndex, ShardId};
 use roost_types::time::Instant;
-use roost_types::wire::objects::ChannelCounts;
+use roost_types::wire::objects::{AuditId, ChannelCounts, Password};
 
 use super::numbers::{last_received_from, last_sent_to, numbers_under, peer_row};
+use super::passwords;
 use crate::messages::{Epoch, OwnerMessage, OwnerPayload};
 use crate::rows::{CHANNELS, RowsExt};
 use crate::txn::Txn;
@@ -36,14 +37,15 @@ const WITNESS_ROW: Bytes = Bytes::from_static(b"x");
 
 #[derive(Default)]
 pub struct ChannelAudit {
+    id: AuditId,
     /// As stored under [`UNANSWERED`].
     unanswered: BTreeMap<ShardId, ChannelSeq>,
     /// These have answered, and their rows go in these entries. If a record left sooner, the next
     /// leader could take it for one that was forgotten.
     answered: BTreeMap<ShardId, LogIndex>,
     ask_at: Instant,
-    /// Those that have been asked in return, each in this term of its own.
-    askers: BTreeMap<ShardId, Term>,
+    /// Those that have asked this leader, each with its last audit.
+    askers: BTreeMap<ShardId, AuditId>,
     /// The entry that began the audit. Once the shard has served, a new leader begins no other.
     begun_in: LogIndex,
     waits_until: Option<Instant>,
@@ -69,6 +71,9 @@ impl ChannelAudit {
             }
             self.waits_until = Some(txn.cx.now.instant + PATIENCE);
         }
+        if !self.unanswered.is_empty() {
+            self.id = AuditId(txn.cx.random.u64(..));
+        }
         self.decide_service(txn);
     }
 
@@ -77,6 +82,24 @@ impl ChannelAudit {
         self.witness.is_some()
             || self.unanswered.contains_key(&peer)
             || self.answered.contains_key(&peer)
+    }
+
+    /// `borne` is the password that the answer itself bore.
+    pub fn on_answer_with_password(
+        &mut self,
+        txn: &mut Txn<'_>,
+        (peer, borne): (ShardId, Password),
+        (id, theirs, given): (AuditId, ChannelCounts, Password),
+    ) {
+        if id != self.id || !self.unanswered.contains_key(&peer) {
+            return;
+        }
+        passwords::learn(txn, peer, given);
+        if borne != passwords::expected_from(txn, peer) && !self.askers.contains_key(&peer) {
+            // This shard may have gone back to a password from before the peer's own recovery.
+            passwords::renew(txn, peer);
+        }
+        self.on_answer(txn, peer, theirs);
     }
 
     pub fn on_answer(&mut self, txn: &mut Txn<'_>, peer: ShardId, theirs: ChannelCounts) {
@@ -95,10 +118,18 @@ impl ChannelAudit {
     }
 
     /// A shard that asks has just recovered, and has probably missed this one's question.
-    pub fn on_question(&mut self, txn: &mut Txn<'_>, (peer, term): (ShardId, Term), epoch: Epoch) {
-        if self.unanswered.contains_key(&peer) && self.askers.insert(peer, term) != Some(term) {
-            ask(txn, peer, epoch);
+    /// Returns whether its own is new.
+    pub fn on_question(
+        &mut self,
+        txn: &mut Txn<'_>,
+        (peer, id): (ShardId, AuditId),
+        epoch: Epoch,
+    ) -> bool {
+        let is_new = self.askers.insert(peer, id) != Some(id);
+        if is_new && self.unanswered.contains_key(&peer) {
+            self.ask(txn, peer, epoch);
         }
+        is_new
     }
 
     pub fn flush(&mut self, txn: &mut Txn<'_>, epoch: Epoch) {
@@ -108,7 +139,7 @@ impl ChannelAudit {
             self.ask_at = now + ASK_EVERY;
             let map = &txn.cx.map;
             self.unanswered.retain(|&peer, _| !map.has_shard(peer) || map.is_live(peer));
-            self.unanswered.keys().for_each(|&peer| ask(txn, peer, epoch));
+            self.unanswered.keys().for_each(|&peer| self.ask(txn, peer, epoch));
         }
         self.waits_until.take_if(|at| *at <= now || self.unanswered.is_empty());
         self.decide_service(txn);
@@ -130,9 +161,12 @@ impl ChannelAudit {
             _ => Some(Withheld::ForAudit),
         });
     }
-}
 
-fn ask(txn: &mut Txn<'_>, peer: ShardId, epoch: Epoch) {
-    let body = OwnerPayload::Audit(txn.log().term());
-    txn.outputs.tell_leader(peer, OwnerMessage { from: txn.shard, epoch, body });
+    fn ask(&self, txn: &mut Txn<'_>, peer: ShardId, epoch: Epoch) {
+        let body = match txn.cx.map.wire_7_in_force() {
+            true => OwnerPayload::AuditForPassword(self.id),
+            false => OwnerPayload::Audit(txn.log().term()),
+        };
+        txn.outputs.tell_leader(peer, OwnerMessage { from: txn.shard, epoch, body });
+    }
 }

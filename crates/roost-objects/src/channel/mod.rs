@@ -7,6 +7,7 @@
 
 mod audit;
 mod numbers;
+pub mod passwords;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -118,7 +119,13 @@ impl Channels {
 
     /// For the audit of `peer`. They may be told once the entry has committed, which shows that this
     /// leader had not been deposed.
-    pub fn counts_for_audit(&self, txn: &mut Txn<'_>, peer: ShardId) -> (LogIndex, ChannelCounts) {
+    pub fn counts_for_audit(
+        &mut self,
+        txn: &mut Txn<'_>,
+        peer: ShardId,
+    ) -> (LogIndex, ChannelCounts) {
+        // These are not counted, and the peer may have forgotten them.
+        while self.take_ahead(peer, ChannelSeq(u64::MAX)).is_some() {}
         let (sent, received) = (last_sent_to(txn, peer), last_received_from(txn, peer));
         let kept = self.outbound.get(&peer).map_or(0, |outbound| outbound.window.items().len());
         let counts =
@@ -186,6 +193,7 @@ impl Channels {
                 outbound.timeouts += 1;
             }
             while let Some(body) = outbound.next_message(committed) {
+                let body = passwords::attach(txn, peer, body);
                 let message = OwnerMessage { from: txn.shard, epoch, body };
                 txn.outputs.tell_leader(peer, message);
             }
@@ -205,7 +213,7 @@ impl Channels {
 
     pub fn on_received(&mut self, txn: &mut Txn<'_>, peer: ShardId, through: ChannelSeq) {
         if through > last_sent_to(txn, peer) && txn.cx.map.wire_6_in_force() {
-            // A forgotten record was still on its way when the peer answered the audit.
+            // A forgotten record outlasted an audit that set no password.
             return self.audit.on_forgotten_record(txn, peer);
         }
         let now = txn.cx.now.instant;

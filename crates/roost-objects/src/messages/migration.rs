@@ -48,3 +48,11 @@ pub struct SlotTransfer {
     pub entries: Vec<(Bytes, Bytes)>,
     pub horizon: Timestamp,
 }
+
+/// How many chunks the target has said that it has committed. They go beside the channel, so an audit
+/// does not show that it has forgotten some.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct StoredChunks {
+    pub transfer: TransferId,
+    pub count: u32,
+}

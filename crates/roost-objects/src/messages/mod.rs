@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::mail::{EffectTicket, Mail, MailContents, MailItem, MailSender};
 pub use self::migration::{
-    Attempt, ChunkAck, Handoff, Invitation, MigrationChunk, MoveReason, SlotTransfer, TransferId,
+    Attempt, ChunkAck, Handoff, Invitation, MigrationChunk, MoveReason, SlotTransfer, StoredChunks,
+    TransferId,
 };
 use crate::placement::Tally;
 use crate::rows::{FileId, Floor};
@@ -74,4 +75,6 @@ pub enum ChannelRecord {
         floor: Floor,
         horizon: Timestamp,
     },
+    /// What the `Arrive` or `Resume` that follows relies on. From wire version 7 on.
+    Copied(ObjectKey, StoredChunks),
 }

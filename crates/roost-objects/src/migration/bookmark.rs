@@ -7,6 +7,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use roost_sdk::runtime::Rows;
+use roost_types::codec;
 use roost_types::ids::{LogIndex, ObjectKey, ShardId, SiteId};
 use serde::{Deserialize, Serialize};
 
@@ -44,7 +46,7 @@ impl Migrations<'_, '_> {
         (transfer.bookmarked, transfer.bookmark_at) = (Some(mark.written), now + BOOKMARK_EVERY);
         let Destination { pinned, confined_to, .. } = transfer.destination.clone();
         let bookmark = Bookmark { mark, pinned, confined_to, copied_bytes: transfer.copied_bytes };
-        self.txn.put(&BOOKMARKS, key.as_bytes().clone(), &bookmark);
+        self.txn.put(&BOOKMARKS, key.as_bytes().clone(), &(bookmark, transfer.stored_chunks()));
     }
 
     /// Has the members keep the log that the bookmarks need.
@@ -66,13 +68,17 @@ impl Migrations<'_, '_> {
     }
 
     fn resume_transfer(&mut self, key: &ObjectKey, shard: ShardId, old: TransferId) -> Option<()> {
-        let Bookmark { mark, pinned, confined_to, copied_bytes } =
-            self.txn.read(&BOOKMARKS, key.as_bytes())?;
+        let row = self.txn.space(&BOOKMARKS).get(key.as_bytes())?;
+        let Bookmark { mark, pinned, confined_to, copied_bytes } = decode(&row);
         let phase =
             mark.start.map_or(Phase::Attempts { after: None }, |start| Phase::Rows { start });
         let reader = ChunkReader::new(phase);
         let missed = self.txn.log().changes_after(mark.written, &key.into())?;
 
+        // Release 0.3.0 stores the bookmark alone, and ignores what follows it.
+        if let Ok((Bookmark { .. }, chunks)) = codec::decode(&row) {
+            self.rely_on(key, shard, chunks);
+        }
         let via = self.channels.send_record(
             self.txn,
             shard,

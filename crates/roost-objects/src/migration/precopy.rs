@@ -17,9 +17,11 @@ use roost_types::time::Instant;
 use super::bookmark::{BOOKMARK_EVERY, ResumePoint};
 use super::reader::{ChunkReader, Phase};
 use super::{Destination, Migrations};
+use crate::channel::passwords;
 use crate::gates::HeldOutput;
 use crate::messages::{
-    ChannelRecord, ChunkAck, Invitation, MigrationChunk, MoveReason, OwnerPayload, TransferId,
+    ChannelRecord, ChunkAck, Invitation, MigrationChunk, MoveReason, OwnerPayload, StoredChunks,
+    TransferId,
 };
 use crate::object::Object;
 use crate::rows::{BOOKMARKS, TRANSFERS};
@@ -79,6 +81,7 @@ pub struct Transfer {
     reader: ChunkReader,
     copier: Copier<NumberedChunk>,
     chunks_read: u32,
+    chunks_stored: u32,
     /// What the target has committed, and the last mark among that which is in no bookmark.
     pub copied_bytes: u64,
     pub(super) stored_mark: Option<ResumePoint>,
@@ -101,6 +104,10 @@ impl Transfer {
 
     pub fn is_slowing(&self) -> bool {
         self.is_slowing
+    }
+
+    pub(super) fn stored_chunks(&self) -> StoredChunks {
+        StoredChunks { transfer: self.id, count: self.chunks_stored }
     }
 
     /// Until its first bookmark, a transfer keeps the log for the mark that will be in it.
@@ -175,6 +182,7 @@ impl Migrations<'_, '_> {
             is_rationed: false,
             reader,
             chunks_read: 0,
+            chunks_stored: 0,
             copied_bytes: 0,
             stored_mark: None,
             bookmarked: None,
@@ -252,6 +260,7 @@ impl Migrations<'_, '_> {
             }
             is_stored
         });
+        transfer.chunks_stored = transfer.chunks_stored.max(count);
         transfer.copied_bytes += taken as u64;
         transfer.backpressure.on_taken(now, taken);
         if let Some(pass) = missed {
@@ -304,9 +313,20 @@ impl Migrations<'_, '_> {
         let remainder = changes(self.txn.state, &object.key).take_all();
         self.close_transfer(&object.key);
         self.budget.lock().note_outcome(&object.key, None);
+        self.rely_on(&object.key, transfer.destination.shard, transfer.stored_chunks());
         let orders = self.orders_met_at(&transfer.destination, transfer.orders);
         self.depart(object, transfer.destination, Some(transfer.id), remainder);
         orders
+    }
+
+    pub(super) fn rely_on(&mut self, key: &ObjectKey, target: ShardId, chunks: StoredChunks) {
+        if self.txn.cx.map.wire_7_in_force() {
+            self.channels.send_record(
+                self.txn,
+                target,
+                &ChannelRecord::Copied(key.clone(), chunks),
+            );
+        }
     }
 
     /// There is always a first chunk, even if empty, since its answer is the target's consent.
@@ -346,7 +366,8 @@ impl Migrations<'_, '_> {
             }
             let object = key.clone();
             let body = OwnerPayload::Chunk { object, transfer: *id, number, pass, chunk };
-            self.output.hold(self.txn.last_write(&space), HeldOutput::Message(target, body));
+            let chunk = HeldOutput::Message(target, passwords::attach(self.txn, target, body));
+            self.output.hold(self.txn.last_write(&space), chunk);
         };
         transfer.charged_bytes = changes(self.txn.state, key).bytes();
         awaits_pages.then_some(now + AWAIT_PAGES_EVERY)

@@ -11,8 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use super::Migrations;
 use super::confinement::{count_confinement, lies_within};
+use crate::channel::passwords;
 use crate::gates::HeldOutput;
-use crate::messages::{ChunkAck, Handoff, Invitation, MigrationChunk, OwnerPayload, TransferId};
+use crate::messages::{
+    ChunkAck, Handoff, Invitation, MigrationChunk, OwnerPayload, StoredChunks, TransferId,
+};
 use crate::rows::{HEADER_ROW, Header, HeaderRow, PatchExt, Presence, STAGING_ROW};
 
 #[derive(Serialize, Deserialize)]
@@ -66,7 +69,8 @@ impl Migrations<'_, '_> {
             None => ChunkAck::Refused,
         };
         let body = OwnerPayload::Progress { object: key, transfer, progress };
-        self.output.hold(self.txn.last_write(&space), HeldOutput::Message(from, body));
+        let progress = HeldOutput::Message(from, passwords::attach(self.txn, from, body));
+        self.output.hold(self.txn.last_write(&space), progress);
     }
 
     /// A new leader of the source goes on from the rows that are here, under the id of this record.
@@ -85,6 +89,11 @@ impl Migrations<'_, '_> {
         if self.staging(key).is_some_and(|staging| staging.transfer == transfer) {
             self.discard_staged_copy(key);
         }
+    }
+
+    pub fn has_forgotten(&self, key: &ObjectKey, chunks: StoredChunks) -> bool {
+        self.staging(key)
+            .is_some_and(|it| it.transfer == chunks.transfer && it.stored < chunks.count)
     }
 
     /// Whether the rows that were copied ahead of the object are here, if any were.

@@ -3,7 +3,7 @@
 
 use roost_core::ids::{NodeId, ShardId};
 use roost_core::storage::MemoryDisk;
-use roost_sim::{Ask, Call, Class, Object, Seed, Sim, metros, ms, secs};
+use roost_sim::{Ask, Call, Class, Object, Packet, Seed, Sim, metros, ms, secs};
 
 use crate::{get, holds, put};
 
@@ -54,6 +54,17 @@ impl Past {
             self.sim.roll_back_disk(*id, disk.clone());
             self.sim.start(*id);
         }
+    }
+
+    /// Returns what London then sends to New York for 100 ms, none of which arrives.
+    fn copy_disks_and_hold_up_packets(&mut self) -> Vec<Packet> {
+        let london = self.london();
+        let Self { sim, disks, .. } = self;
+        disks.iter_mut().for_each(|(id, disk)| *disk = sim.copy_disk(*id));
+        sim.cut_one_way(&london, &sim.others(&london));
+        let mut packets = sim.tap(|sim| sim.run_for(ms(100)));
+        packets.retain(|it| london.contains(&it.from) && !london.contains(&it.to));
+        packets
     }
 
     fn rewind_london(&mut self) {
@@ -168,6 +179,94 @@ fn a_healthy_shard_keeps_serving_an_object_whose_twin_arrives() {
     sim.heal();
     sim.run_for(secs(5));
     assert_eq!(past.gone_back(), [source]);
+}
+
+/// The packets that hand the register over are held up. London forgets that it sent them, recovers,
+/// and gives their record's number to a new one.
+#[test]
+fn a_departure_that_outlasts_the_recovery_of_its_sender_makes_no_second_owner() {
+    let mut past = Past::with_register_in("lon1", 7);
+    let london = past.london();
+    let Past { sim, register, .. } = &mut past;
+    let new_york = sim.others(&london);
+    sim.begin_move(london[0], &register.key, sim.site("nyc1"));
+    // New York's word that it has all the rows is then on its way.
+    sim.run_for(ms(130));
+    let held_up = past.copy_disks_and_hold_up_packets();
+    assert_eq!(past.sim.owner(&past.register.key), None);
+
+    past.rewind_london();
+    let Past { sim, register, .. } = &mut past;
+    sim.heal();
+    assert!(sim.run_until(secs(5), |sim| sim.owner(&register.key).is_some()));
+    held_up.into_iter().for_each(|packet| sim.replay(packet));
+    sim.run_for(secs(2));
+    put(sim, london[0], register, 2);
+    assert_eq!(get(sim, new_york[0], register), holds(2));
+    assert_eq!(past.gone_back(), []);
+}
+
+/// The same the other way round: London forgets an arrival whose acknowledgement is held up.
+#[test]
+fn an_acknowledgement_that_outlasts_the_recovery_of_its_sender_loses_no_object() {
+    let mut past = Past::with_register_in("nyc1", 7);
+    let london = past.london();
+    let Past { sim, register, .. } = &mut past;
+    let new_york = sim.others(&london);
+    sim.begin_move(new_york[0], &register.key, sim.site("lon1"));
+    assert!(sim.run_until(secs(1), |sim| sim.owner(&register.key).is_none()));
+    let held_up = past.copy_disks_and_hold_up_packets();
+    assert_eq!(past.sim.owner(&past.register.key), Some(london[0]));
+
+    past.rewind_london();
+    let Past { sim, register, .. } = &mut past;
+    sim.heal();
+    assert!(sim.run_until(secs(5), |sim| sim.health().is_ok()));
+    sim.cut_one_way(&new_york, &london);
+    held_up.into_iter().for_each(|packet| sim.replay(packet));
+    sim.run_for(ms(100));
+    assert_eq!(sim.owner(&register.key), None, "it was sent again too soon for this story");
+    sim.heal();
+    sim.run_for(secs(2));
+    assert_eq!(get(sim, new_york[0], register), holds(1));
+}
+
+/// London's old disks have the invitation, and not the rows that it has said it has.
+#[test]
+fn a_shard_that_has_forgotten_copied_rows_stops_and_takes_the_object_once_it_has_them_again() {
+    let mut past = Past::with_register_in("nyc1", 7);
+    let Past { sim, register, disks } = &mut past;
+    let gateway = sim.node("nyc1");
+    sim.begin_move(gateway, &register.key, sim.site("lon1"));
+    sim.run_for(ms(100));
+    disks.iter_mut().for_each(|(id, disk)| *disk = sim.copy_disk(*id));
+    assert!(sim.run_until(secs(1), |sim| sim.owner(&register.key).is_none()));
+    let current = Vec::from_iter(disks.iter().map(|&(id, _)| (id, sim.copy_disk(id))));
+
+    past.rewind_london();
+    past.sim.run_for(secs(5));
+    assert_eq!(get(&mut past.sim, gateway, &past.register), None);
+    assert_eq!(past.gone_back().len(), 1);
+
+    past.disks = current;
+    past.rewind_london();
+    past.sim.run_for(secs(5));
+    assert_eq!(get(&mut past.sim, gateway, &past.register), holds(1));
+    assert_eq!(past.gone_back(), []);
+}
+
+/// Only shards of London knew of the first move, and all of them have forgotten it.
+#[test]
+#[should_panic(expected = "at once")]
+fn known_bug_a_metro_with_five_old_disks_serves_no_object_that_moved_within_it_and_then_left() {
+    let mut past = Past::with_register_in("lon1", 7);
+    past.move_register_and_write("lon2", 2);
+    let Past { sim, disks, .. } = &mut past;
+    disks.iter_mut().for_each(|(id, disk)| *disk = sim.copy_disk(*id));
+    past.move_register_and_write("lon3", 3);
+    past.move_register_and_write("nyc1", 4);
+    past.rewind_london();
+    past.sim.run_for(secs(5));
 }
 
 /// London is just what it would be after a power cut at the time of its disks, when it has to serve.

@@ -24,7 +24,9 @@ pub struct OwnerMessage {
 impl OwnerMessage {
     pub fn priority(&self) -> Priority {
         match self.body {
-            OwnerPayload::Chunk { .. } => Priority::Bulk,
+            OwnerPayload::Chunk { .. } | OwnerPayload::Bearing { is_chunk: true, .. } => {
+                Priority::Bulk
+            }
             OwnerPayload::Records { .. }
             | OwnerPayload::Received(_)
             | OwnerPayload::Progress { .. }
@@ -32,6 +34,10 @@ impl OwnerMessage {
             | OwnerPayload::Swamped { .. }
             | OwnerPayload::Audit(_)
             | OwnerPayload::Audited(..)
+            | OwnerPayload::AuditForPassword(_)
+            | OwnerPayload::AuditedWithPassword(..)
+            | OwnerPayload::Bearing { .. }
+            | OwnerPayload::Expected(_)
             | OwnerPayload::Has { .. } => Priority::Request,
         }
     }
@@ -78,7 +84,54 @@ pub enum OwnerPayload {
     /// channels. From wire version 6 on.
     Audit(Term),
     Audited(Term, ChannelCounts),
+    /// Takes the place of `Audit`. This and the next three are from wire version 7 on.
+    AuditForPassword(AuditId),
+    AuditedWithPassword(AuditId, ChannelCounts, Password),
+    /// Another payload, encoded, and the password that it bears.
+    Bearing {
+        password: Password,
+        is_chunk: bool,
+        payload: Bytes,
+    },
+    /// A message was dropped, since it did not bear this.
+    Expected(Password),
 }
+
+impl OwnerPayload {
+    #[must_use]
+    pub fn bearing(self, password: Password) -> Self {
+        if password == Password::default() {
+            return self;
+        }
+        let is_chunk = matches!(self, Self::Chunk { .. });
+        Self::Bearing { password, is_chunk, payload: codec::encode(&self) }
+    }
+
+    /// Undoes [`Self::bearing`].
+    pub fn split_password(self) -> Result<(Password, Self), codec::DecodeError> {
+        match self {
+            Self::Bearing { password, payload, .. } => Ok((password, codec::decode(&payload)?)),
+            plain => Ok((Password::default(), plain)),
+        }
+    }
+
+    /// Whether it would do harm if it came from entries that its sender has lost.
+    pub fn needs_password(&self) -> bool {
+        matches!(
+            self,
+            Self::Records { .. } | Self::Received(_) | Self::Chunk { .. } | Self::Progress { .. }
+        )
+    }
+}
+
+/// Drawn at random by each leader that makes an audit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditId(pub u64);
+
+/// Tells what a shard has sent since its last audit from what it sent before. It is no secret, and is
+/// zero until the first audit under wire version 7.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Password(pub u64);
 
 /// One shard's count of the records between it and another.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
