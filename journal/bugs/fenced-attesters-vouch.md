@@ -25,3 +25,13 @@ We kept the fix: the outage has a safe way out, and `roost drain` refuses that r
 **Tests.** `fenced_attesters_do_not_confirm_a_whole_old_folder` and `fenced_attesters_do_not_confirm_old_data`.
 
 What is left is shown by `known_bug_fenced_attesters_do_not_confirm_two_whole_old_folders`.
+
+## Waiting for the fifth member
+
+A model tester showed that case on real processes. Only the fifth member, which is down, knows of the fence.
+
+**The attempt.** With only two vouchers, we made a member wait until all four others have answered. Seven of the 12 stories of clean stops and restarts then failed, `a_dead_site_and_two_clean_restarts_do_not_stop_a_shard` among them.
+A shard whose five members all answer can recover anyway, so that rule leaves clean stops no use. It was not kept, and we did not run the known bug's test under it.
+
+**Left to try.** In a larger cluster, have two vouchers be seconded by a node outside the shard as well, since every node hears of a fence. That leaves a cluster of five, and makes a cut-off metro with a dead site wait.
+Or let `roost recover --without` take the place of clean stops beside a dead member, which deletes the mechanism and makes such a restart need an operator.

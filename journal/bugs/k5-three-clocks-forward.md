@@ -36,3 +36,19 @@ so with all of those heard it settled at once. It now asks those that are joinin
 
 Seed 7710001132 stopped every node 34 ms after the founding, before any log had a time, and started them with clocks 66 hours fast. They went by those, as the manual says that a new cluster does.
 The simulator allowed only a day. It now excuses three wrong clocks by any amount, but only until some node has first led a shard.
+
+## Believing wall clocks for less
+
+**The attempt.** We let wall clocks alone prove an outage of a minute, not a day, and ran the 110 stories of time and lifetimes. The hold in the known bug's story was then kept. The stories of a metro that follows another's jump, and of
+[a shard that carries one](spanning-shard-carries-a-jump.md), no longer showed their bugs either. Like 14 others that failed, they need a metro to reboot into a jump first.
+
+But three stories of the promise itself failed: `right_clocks_measure_a_power_cut_everywhere_of_up_to_a_day`, `two_clocks_that_are_behind_the_logs_have_no_say_however_few_members_return` and `an_outage_rings_no_timer_that_was_due_after_the_expiry`.
+Every real power cut of a whole cluster would leave the time late until `roost accept-time`, and that would cut short the holds taken meanwhile. It trades a rare loss for a common wrong answer, so it was not kept.
+
+**Left to try:**
+
+| Idea | What stands in its way |
+|---|---|
+| Serve nothing after such an outage until the operator has confirmed its length | It is right in both runs. But no cluster would return from a power cut unattended, which those three stories require. |
+| Put off an expiry that falls due within an unmeasured outage, by that outage | A shard already stores where the time leapt to, and would store where from, and whether any clock ran. It saves objects and keys, not holds. And an object would be readable after its span, [which was a bug too](outage-revives-expired-object.md). |
+| Hide such an object at once, and erase it only after as long again | It can be undone by an accepted jump back. A new write to the id must then choose between the two. |

@@ -32,3 +32,11 @@ A pause that outlasts the followers' promises, which are 0.9 s at most, elects a
 | Call the roll only if no peer has been heard lately | The clock that measures "lately" is the one that stood still. |
 | Call it only for the first turn after a wait for input | A pause can fall inside a batch. And a calm node waits before every turn, so it would pay in full. |
 | Once the pause shows, hold back the time of the objects that were just written | Their older holds become late by as much, and the client has been told an expiry that is early all the same. |
+
+## Left to try
+
+Neither has been built.
+
+- **Let a request's stamp show the pause.** A call from another node bears that node's time. If it is over half a second ahead, the leader calls the roll before the turn. That costs nothing in plain use, and leaves only calls that came in at the paused node itself, as the known bug's does.
+- **Let an object run behind, as it can run ahead.** One that was written while the time was late would run a tenth fast until it has caught up, so a hold would lose a tenth of its length at most, and not the whole jump.
+  One rule would then cover pauses, slow clocks after a power cut and accepted jumps. It takes the moment at which the time became late, a new kind of header row that moves with its object, and a simulator that judges spans and not dates. The object's older holds become late.
