@@ -38,6 +38,11 @@ By reasoning, three members that are all much slower than their leaders can ther
 Collapsed stores had six to eight unfinished merges, since any four new runs went ahead of the one that had begun. They now go ahead only if they are under a third of what it has left.
 The tester also noted that cleaning waits for merges. We left that: merges drop dead rows too, and on a tight disk cleaning goes first.
 
+## Afterwards
+
+With the tester's script, each node now reads 2 GB in all, and no write fails. We also killed five nodes of 0.3.0 in that checkpoint, once they had read 37 to 100 GB.
+The new build served from their folders after 4 s, with the same counts, and no write failed in the next two minutes.
+
 **Cost.** A lookup in a table with a row of over 16 KiB copies its key and takes a lock. We did not time it.
 
 **Tests.** `disk/store/tests/reads.rs`, `merges_that_fall_behind_are_finished_and_not_overtaken_again_and_again`, `nodes_whose_checkpoints_all_take_minutes_go_on_serving` and `the_one_node_whose_checkpoint_crawls_gives_up_the_lead_and_stands_aside_once_it_is_outrun`.
