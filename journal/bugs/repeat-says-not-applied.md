@@ -8,6 +8,18 @@
 
 **Fix.** The list is gone. Under a key, every error that does not come from the object is `unknown`. I first meant to except requests that cannot be read, since no send of those can have applied. But a proxy can cut a repeat's body short.
 
-**Cost.** A first try that is forbidden or malformed now says `unknown` too, where `not_applied` was true. The clients do not turn that back, since a proxy may have repeated even their first try.
+**The first answer.** A keyed call that today's code would not run as a write now asks the owner what its key holds, by the new operation `Recall`. That covers a method that has become read-only, a user's arguments that no longer pass, and a server's method that is gone.
+
+| Option | Verdict |
+|---|---|
+| Send every keyed call as a write | It needs no new wire. But reads would be logged, and a program that gives a read and a write one key would get `key_reused` |
+| Leave the key on the read | One trip. But a missing method has no read, and an owner whose code differs could run it |
+| **Read, and then recall** | Built. In that order, a try that applied before the read is found |
+
+An empty record does not stop a try that is still on its way, and a rollback could let that apply. So a read's refusal under a session's key is sent again as a write, which records it. Under any other key it is `unknown`.
+Until `finish-upgrade` there is no `Recall`, so a method that has become a read and succeeds gives today's answer.
+
+**Cost.** A call of a read-only method that bears a key takes two trips to the owner. A first try that is forbidden or malformed now says `unknown` too, where `not_applied` was true. The clients do not turn that back, since a proxy may have repeated even their first try.
 
 **Tests.** `outcomes` in `roost-node` has the table of errors, over HTTP/1.1, HTTP/2, sockets and routes.
+`repeats` in `roost-sandbox` has the table of changes to a method.

@@ -47,9 +47,14 @@ export class RoostError extends Error {
     this.version = problem.version;
   }
 
-  /** Whether the method itself said no, as opposed to the request failing. */
+  /**
+   * Whether the method itself said no, as opposed to the request failing. If it had first postponed
+   * the call with changes, those stand, and the outcome is `unknown`.
+   */
   get refused(): boolean {
-    return this.status === REFUSED && this.outcome === "not_applied";
+    return (
+      this.status === REFUSED && (this.outcome === "not_applied" || this.version !== undefined)
+    );
   }
 }
 

@@ -153,6 +153,12 @@ pub struct LocalAnswer {
 
 impl From<LocalAnswer> for Response {
     fn from(LocalAnswer { answer, origin, timing }: LocalAnswer) -> Self {
-        Self { answer: Ok(answer), owner: origin.owner, read_by: None, timing }
+        Self {
+            answer: Ok(answer),
+            failed_after_changes: false,
+            owner: origin.owner,
+            read_by: None,
+            timing,
+        }
     }
 }

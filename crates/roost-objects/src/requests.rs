@@ -36,6 +36,8 @@ pub struct Serving {
     pub reads_version: Option<Version>,
     /// Of the code that runs it.
     deploy: DeployNumber,
+    /// An earlier run of it was postponed with changes.
+    has_changed: bool,
 }
 
 impl Owner<'_> {
@@ -45,8 +47,15 @@ impl Owner<'_> {
         let (key, began) = (KeyRow::of(&delivery.request), self.txn.cx.now.instant);
         self.tell_if_behind(delivery.reply_to.gateway, Some(began - arrived));
         let deploy = object.code.release().map_or(DeployNumber::NONE, |it| it.deploy);
-        let mut serving =
-            Box::new(Serving { delivery, key, arrived, began, reads_version: None, deploy });
+        let mut serving = Box::new(Serving {
+            delivery,
+            key,
+            arrived,
+            began,
+            reads_version: None,
+            deploy,
+            has_changed: false,
+        });
         self.lift_if_empty(object);
         let rows = self.txn.space(&object.space);
         if let Some(verdict) = self.verdict_on_repeat(object, &rows, &mut serving) {
@@ -80,6 +89,9 @@ impl Owner<'_> {
         let request = &serving.delivery.request;
         match &request.operation {
             Operation::Inspect => self.conclude(object, &serving, Ok(self.inspect(object)), None),
+            Operation::Recall(_) => {
+                self.conclude(object, &serving, Err(Failure::NoSuchMethod), None)
+            }
             operation if operation.backup_rows().is_some() && !self.may_grow(object) => {
                 self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::DiskFull));
             }
@@ -137,18 +149,28 @@ impl Owner<'_> {
         serving: &mut Serving,
     ) -> Option<Verdict> {
         let request = &serving.delivery.request;
+        let finished = |earlier: Option<Answer>| {
+            serving.has_changed = earlier.as_ref().is_some_and(Answer::is_unfinished);
+            earlier.filter(|_| !serving.has_changed)
+        };
         let earlier = match (&mut serving.key, serving.delivery.attempt) {
+            (Some(key), _) if matches!(request.operation, Operation::Recall(_)) => {
+                // A key that was used for another call has no answer to this one.
+                Ok(recall_key(rows, object, request, key).unwrap_or_default())
+            }
             _ if !request.operation.writes() => return None,
             (Some(_), _) if Bug::ForgottenKeys.is_planted() => return None,
             (None, _) if Bug::ForgottenAttempts.is_planted() => return None,
-            (Some(key), attempt) => match (recall_key(rows, object, request, key), attempt) {
-                (Ok(None), Some(AttemptId { stamp, .. })) => {
-                    self.state.attempts.check_age(stamp, self.txn.cx.now.wall).map(|()| None)
+            (Some(key), attempt) => {
+                match (recall_key(rows, object, request, key).map(finished), attempt) {
+                    (Ok(None), Some(AttemptId { stamp, .. })) => {
+                        self.state.attempts.check_age(stamp, self.txn.cx.now.wall).map(|()| None)
+                    }
+                    (recalled, _) => recalled.map_err(Verdict::Declined),
                 }
-                (recalled, _) => recalled.map_err(Verdict::Declined),
-            },
+            }
             (None, Some(attempt)) => {
-                self.state.attempts.recall(&object.key, attempt, self.txn.cx.now.wall)
+                self.state.attempts.recall(&object.key, attempt, self.txn.cx.now.wall).map(finished)
             }
             (None, None) => return None,
         };
@@ -227,7 +249,7 @@ impl Owner<'_> {
         let start = ChainStart::New(serving.delivery.request.trace.as_deref());
         let applied = self.apply(object, changes, time, start);
         match applied.as_ref().and_then(|it| it.promise) {
-            None if is_postponed => self.postpone(object, &serving.delivery, applied),
+            None if is_postponed => self.postpone(object, serving, applied),
             None => self.conclude(object, serving, result, applied),
             Some(id) => {
                 let promise = match &serving.key {
@@ -242,7 +264,8 @@ impl Owner<'_> {
 
     /// Records no answer, so the gateway's next try runs the call anew. A try that has changed
     /// something stays open there, so that the client is never told that nothing was applied.
-    fn postpone(&mut self, object: &mut Object, delivery: &Delivery, applied: Option<Applied>) {
+    fn postpone(&mut self, object: &mut Object, serving: &Serving, applied: Option<Applied>) {
+        let delivery = &serving.delivery;
         let mut verdict =
             Verdict::Postponed { shard: self.txn.shard, has_changed: applied.is_some() };
         if !self.txn.cx.map.wire_6_in_force() {
@@ -250,7 +273,9 @@ impl Owner<'_> {
         }
         let Some(applied) = applied else { return self.decline(delivery.reply_to, verdict) };
         let hints = self.birth_hints(object, delivery);
-        self.save_with(object, |rows| applied.write(rows));
+        let answer = Answer::unfinished(object.header.version);
+        let is_recorded = delivery.request.operation.writes() && self.txn.cx.map.wire_7_in_force();
+        self.save_request(object, serving, &applied, is_recorded.then_some(&answer));
         if applied.filled {
             self.migrations().go_to_birth_site(object, hints);
         }
@@ -286,28 +311,20 @@ impl Owner<'_> {
     ) {
         let delivery = &serving.delivery;
         let request = &delivery.request;
-        let answer =
-            Answer { result, version: serving.reads_version.unwrap_or(object.header.version) };
+        let version = serving.reads_version.unwrap_or(object.header.version);
+        let answer = match result {
+            Err(failure) if serving.has_changed => Answer::failed_after_changes(&failure, version),
+            result => Answer { result, version },
+        };
         let may_repeat = request.key.is_some() || delivery.has_open_try;
         let recorded = request.operation.writes() && (applied.is_some() || may_repeat);
         let logged = recorded || applied.is_some();
         let hints = self.birth_hints(object, delivery);
         // What a write has just emptied is left to retire.
         let reserves = (applied.is_none() || hints.is_first) && is_use(&request.operation, &answer);
-        let (applied @ Applied { filled, .. }, mut filed) = (applied.unwrap_or_default(), None);
-        if recorded {
-            object.header.time = object.time(self.txn.cx.now.wall);
-            if let Some(key) = &serving.key {
-                filed = Some(file_key(&self.txn, object, request, key));
-            } else if let Some(attempt) = delivery.attempt {
-                self.state.attempts.record(&mut self.txn, object, attempt, &answer);
-            }
-        }
+        let applied @ Applied { filled, .. } = applied.unwrap_or_default();
         if logged {
-            self.save_with(object, |rows| {
-                applied.write(rows);
-                filed.into_iter().for_each(|key| key.write(rows, &answer));
-            });
+            self.save_request(object, serving, &applied, recorded.then_some(&answer));
         }
         let origin = self.txn.origin(delivery);
         if filled {
@@ -333,6 +350,29 @@ impl Owner<'_> {
             _ => Verdict::Answered { answer, recorded, location },
         };
         self.reply(object, serving, verdict, logged);
+    }
+
+    /// Saves the changes, and any answer against the request's key or attempt.
+    fn save_request(
+        &mut self,
+        object: &mut Object,
+        serving: &Serving,
+        applied: &Applied,
+        answer: Option<&Answer>,
+    ) {
+        let mut filed = None;
+        if let Some(answer) = answer {
+            object.header.time = object.time(self.txn.cx.now.wall);
+            if let Some(key) = &serving.key {
+                filed = Some((file_key(&self.txn, object, &serving.delivery.request, key), answer));
+            } else if let Some(attempt) = serving.delivery.attempt {
+                self.state.attempts.record(&mut self.txn, object, attempt, answer);
+            }
+        }
+        self.save_with(object, |rows| {
+            applied.write(rows);
+            filed.into_iter().for_each(|(key, answer)| key.write(rows, answer));
+        });
     }
 
     fn reply(&mut self, object: &Object, serving: &Serving, verdict: Verdict, logged: bool) {

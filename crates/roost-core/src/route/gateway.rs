@@ -158,11 +158,18 @@ impl Gateway {
         let leaderless = leaderless.filter(|&shard| dispatcher.is_lost(shard));
         match pending.on_verdict((reply.try_id - id) as u32, reply.verdict) {
             Next::Answer(answer, location) => {
+                let (answer, failed_after_changes) = answer.split_changes();
                 let owner = location.and_then(|at| dispatcher.leading_site(cx, shards, at.shard));
                 self.respond(
                     out,
                     pending,
-                    Response { answer: Ok(answer), owner, read_by, timing: reply.timing },
+                    Response {
+                        answer: Ok(answer),
+                        failed_after_changes,
+                        owner,
+                        read_by,
+                        timing: reply.timing,
+                    },
                 );
             }
             Next::Fail(problem) => self.fail(out, pending, problem),

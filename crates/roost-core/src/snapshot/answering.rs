@@ -310,7 +310,7 @@ fn respond(
 /// A copy may name an owner in a site that this node's map does not have yet.
 fn response(cx: &Context, answer: Answer, origin: Origin, timing: Timing) -> Response {
     let owner = origin.owner.filter(|&site| cx.map.has_site(site));
-    Response { answer: Ok(answer), owner, read_by: None, timing }
+    Response { answer: Ok(answer), failed_after_changes: false, owner, read_by: None, timing }
 }
 
 /// For a read whose handler did not begin, or did not finish.

@@ -160,6 +160,9 @@ impl Problem {
     /// The result and version of a response from the core, if it is a success.
     pub fn check(response: request::Response) -> Result<(Bytes, Version), Self> {
         match response.answer {
+            Ok(answer) if response.failed_after_changes => {
+                Self::check_answer(answer).map_err(|it| it.with_outcome(Outcome::Unknown))
+            }
             Ok(answer) => Self::check_answer(answer),
             Err((problem, outcome)) => Err(Self::from(problem).with_outcome(outcome)),
         }

@@ -10,6 +10,7 @@ use roost_sdk::limits::IDEMPOTENCY_KEY_BYTES;
 use roost_sdk::runtime::{Access, Call, Caller, Classes, Failure};
 
 use super::intake::PORTION_BYTES;
+use super::repeats;
 use crate::blocks::{MethodCall, Work};
 use crate::client::admission::RetryAfter;
 use crate::client::call_log::CallName;
@@ -119,6 +120,21 @@ pub fn authorize(
     })
 }
 
+/// Makes the checks that depend on the app's code, and says whether the call goes as a read.
+pub fn admit(
+    node: &Handle,
+    object: &ObjectKey,
+    call: &Call,
+    caller: &Caller,
+    is_keyed: bool,
+) -> Result<bool, Problem> {
+    let read_only = is_read_only(node, object, &call.method);
+    match read_only.and_then(|it| authorize(node, object, call, caller).map(|()| it)) {
+        Err(problem) if is_keyed && repeats::may_recall_past(node, &problem, caller) => Ok(true),
+        checked => checked,
+    }
+}
+
 pub fn require_unblocked(node: &Handle, work: &impl Work) -> Result<(), Problem> {
     node.shared().blocks.find(work).map_or(Ok(()), |_| Err(request::Problem::Blocked.into()))
 }
@@ -179,12 +195,30 @@ pub fn mint_id(node: &Handle) -> String {
 }
 
 /// Sends the request, unless the node is too busy. `from` is its client's connection.
-///
-/// The future keeps little of an untraced request, since a node holds one for each call in flight.
 pub fn send(
     node: &Handle,
     from: Option<&Place>,
     mut request: Request,
+) -> Result<impl Future<Output = Ended> + use<>, Problem> {
+    if from.is_some() && request.has_shared_key() {
+        // Its token bears the name of trusted calls.
+        let asker = request.caller.clone();
+        request.scope_key_to(Some(&asker));
+    }
+    let is_keyed_read = request.key.is_some() && !request.operation.writes();
+    Ok(match request.operation.call().filter(|_| is_keyed_read).cloned() {
+        Some(call) => {
+            repeats::send(node.clone(), from.cloned(), request, call).boxed().left_future()
+        }
+        None => send_as_it_is(node, from, request)?.right_future(),
+    })
+}
+
+/// The future keeps little of an untraced request, since a node holds one for each call in flight.
+pub(super) fn send_as_it_is(
+    node: &Handle,
+    from: Option<&Place>,
+    request: Request,
 ) -> Result<impl Future<Output = Ended> + use<>, Problem> {
     let shared = node.shared();
     let kind = match request.operation {
@@ -193,14 +227,6 @@ pub fn send(
         Operation::Write(_) | Operation::Delete => Some(Kind::Write),
         _ => None,
     };
-    if !request.operation.writes() {
-        request.key = None;
-    }
-    if from.is_some() && request.has_shared_key() {
-        // Its token bears the name of trusted calls.
-        let asker = request.caller.clone();
-        request.scope_key_to(Some(&asker));
-    }
     refuse_if_blocked(node, &request)?;
     let started = clock::instant();
     let Clients { calls, admission, .. } = &shared.clients;

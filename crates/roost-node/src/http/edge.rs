@@ -195,8 +195,8 @@ impl TenantObjects {
         self.grant.iter().try_for_each(|grant| grant.check_not_withdrawn(&config))?;
         let ObjectCall { to, call, caller, idempotency_key, snapshot } = asked;
         let object = call::object_key(&self.node, &self.tenant, &to.class, &to.id)?;
-        let read_only = call::is_read_only(&self.node, &object, &call.method)?;
-        call::authorize(&self.node, &object, &call, &caller)?;
+        let read_only =
+            call::admit(&self.node, &object, &call, &caller, idempotency_key.is_some())?;
         if !read_only && !self.has_written.load(Relaxed) {
             self.account.admit_write()?;
             self.has_written.store(true, Relaxed);

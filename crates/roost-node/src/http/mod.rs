@@ -22,6 +22,7 @@ mod objects;
 mod placing;
 mod query_headers;
 pub mod renewal;
+mod repeats;
 mod route_work;
 mod routes;
 mod server;

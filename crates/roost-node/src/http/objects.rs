@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 use super::call::{self, Ended};
 use super::routes::Exchange;
 use super::upload::MAX_BODY_BYTES;
-use super::{access, events, placing, stamps, watching};
+use super::{access, events, placing, repeats, stamps, watching};
 use crate::Handle;
 use crate::client::token::Grant;
 use crate::client::{Problem, Response, call_log, content, parse, response, write_success};
@@ -46,12 +46,25 @@ pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
     };
     let is_watch = matches!(exchange.head.method, Method::GET | Method::QUERY)
         && events::are_wanted(&exchange.head.headers);
-    let read_only = call::is_read_only(&exchange.node, &object, &method)?
-        || is_watch && watching::is_join(&exchange.node, &object, &method);
+    if matches!(exchange.head.method, Method::GET | Method::HEAD | Method::QUERY) {
+        // No send of it can have written.
+        exchange.head.headers.remove(&KEY).and_then(|_| exchange.head.headers.remove(&SEQUENCE));
+    }
+    let (is_keyed, caller) = (exchange.head.headers.contains_key(&KEY), &grant.identity.caller);
+    let known = match call::is_read_only(&exchange.node, &object, &method) {
+        Err(problem) if is_keyed && repeats::may_recall_past(&exchange.node, &problem, caller) => {
+            None
+        }
+        read_only => Some(read_only?),
+    };
+    let read_only =
+        known.unwrap_or(true) || is_watch && watching::is_join(&exchange.node, &object, &method);
     let args = match exchange.head.method {
         ref verb if verb == Method::POST || verb == Method::QUERY && read_only => {
-            let (class, id, caller) = (object.class(), object.id(), &grant.identity.caller);
-            exchange.node.app_of(&object).authorize_unread(class, id, &method, caller)?;
+            if known.is_some() {
+                let (class, id) = (object.class(), object.id());
+                exchange.node.app_of(&object).authorize_unread(class, id, &method, caller)?;
+            }
             exchange.may_overdraw = !read_only;
             arguments(exchange.body(MAX_BODY_BYTES).await?)?
         }
@@ -68,7 +81,8 @@ pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
         _ => return Err(Problem::wrong_method("POST")),
     };
     let call = Call { method, args };
-    call::authorize(&exchange.node, &object, &call, &grant.identity.caller)?;
+    // A read stays one, even if a deploy has made its method write while the body came.
+    let read_only = call::admit(&exchange.node, &object, &call, caller, is_keyed)? || read_only;
 
     let headers = &exchange.head.headers;
     let min_version = min_version(headers)?;

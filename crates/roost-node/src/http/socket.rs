@@ -311,13 +311,13 @@ impl Session {
         self.check_token()?;
         access::charge(node, identity)?;
         let object = call::object_key(node, &identity.tenant, &command.class, &command.object)?;
-        let read_only = call::is_read_only(node, &object, &command.method)?;
         let args = match command.args {
             Some(args) => self.account.hold(Vec::from(args.get()))?,
             None => objects::NO_ARGUMENTS,
         };
         let call = Call { method: std::mem::take(&mut command.method), args };
-        call::authorize(node, &object, &call, &identity.caller)?;
+        let is_keyed = command.key.is_some() && matches!(command.op, Op::Call);
+        let read_only = call::admit(node, &object, &call, &identity.caller, is_keyed)?;
         Ok((object, call, read_only))
     }
 

@@ -179,7 +179,13 @@ mod tests {
     impl Gateway for NodeAt {
         async fn request(&self, _: Request) -> Response {
             let answer = Ok(Answer { result: Ok(Bytes::new()), version: Default::default() });
-            Response { answer, owner: None, read_by: None, timing: Default::default() }
+            Response {
+                answer,
+                failed_after_changes: false,
+                owner: None,
+                read_by: None,
+                timing: Default::default(),
+            }
         }
 
         fn latest_deploy(&self) -> DeployNumber {

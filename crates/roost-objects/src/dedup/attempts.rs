@@ -87,7 +87,8 @@ impl Attempts {
     ) -> Result<Option<Answer>, Verdict> {
         // A placeholder may be left from an earlier stay, and its answer forgotten elsewhere.
         let holds = |it: &&Answer| {
-            id.stamp > self.horizon || PromiseId::of_placeholder(&it.result).is_none()
+            id.stamp > self.horizon
+                || PromiseId::of_placeholder(&it.result).is_none() && !it.is_unfinished()
         };
         if let Some(answer) = self.answers.get(&(object.stable_hash(), id)).filter(holds) {
             return Ok(Some(answer.clone()));

@@ -126,7 +126,7 @@ fn recall(
                 GenerationId::LEGACY => decode::<KeyRecord<Timestamp>>(stored).expiring(()),
                 _ => decode(stored),
             };
-            let is_repeat = match request.operation.call() {
+            let is_repeat = match request.operation.named_call() {
                 Some(call) => is_fingerprint_of(fingerprint, call),
                 None => fingerprint == fingerprint_of(request),
             };

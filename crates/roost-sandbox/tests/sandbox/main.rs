@@ -11,6 +11,7 @@ mod exports;
 mod imports;
 mod loose_ends;
 mod parity;
+mod repeats;
 mod rust_seats;
 mod spans;
 mod stopped_work;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use roost_core::ids::ObjectKey;
-use roost_core::request::{Outcome, Request};
-use roost_sdk::{App, Cell, Class, Effect, State, Turn, class, data};
+use roost_core::request::{IdempotencyKey, Outcome, Request};
+use roost_sdk::{App, Cell, Class, Effect, Refusal, State, Turn, class, data};
 use roost_sim::{Hazards, Seed, Sim, ms, object_key, secs};
 use serde_json::json;
 
@@ -28,6 +28,12 @@ impl Effect for SlowCharge {
     type Output = ();
 }
 
+#[derive(Debug, thiserror::Error, Refusal)]
+enum No {
+    #[error("the bank said no")]
+    Declined,
+}
+
 #[class]
 impl Order {
     pub fn wait_once(&mut self, turn: &mut Turn<Self>) {
@@ -35,6 +41,12 @@ impl Order {
             self.has_asked.set(&true);
             turn.postpone();
         }
+    }
+
+    pub fn wait_and_refuse(&mut self, turn: &mut Turn<Self>) -> Result<(), No> {
+        let has_asked = self.has_asked.get();
+        self.wait_once(turn);
+        if has_asked { Err(No::Declined) } else { Ok(()) }
     }
 
     pub fn wait_for_ever(&mut self, turn: &mut Turn<Self>, notes_it: bool) {
@@ -82,6 +94,21 @@ fn a_call_that_runs_out_of_time_is_not_applied_only_if_it_changed_nothing() {
         assert_eq!(read(&mut sim, gateway, &order, "has_asked", json!({})), notes_it);
         assert_eq!(outcome, expected);
     }
+}
+
+#[test]
+fn a_refusal_does_not_deny_what_an_earlier_run_of_its_call_changed() {
+    let (mut sim, key) = (cluster(), IdempotencyKey { text: "k".into(), sequence: 0 });
+    let mut has_changed = |id, gateway, key| {
+        let call = write_request(&object_key("order", id), "wait_and_refuse", json!({}));
+        let response = sim.request(sim.node(gateway), Request { key, ..call }).unwrap();
+        assert_eq!(response.answer.unwrap().result.unwrap_err().refusal(), Some("declined"));
+        response.failed_after_changes
+    };
+    assert!(has_changed("a@nyc1", "nyc2", None));
+    assert!(!has_changed("a@nyc1", "nyc2", None), "this call was refused at once");
+    assert!(has_changed("b@nyc1", "nyc2", Some(key.clone())));
+    assert!(has_changed("b@nyc1", "lon1", Some(key)), "a repeat hears the same");
 }
 
 #[test]

@@ -15,7 +15,7 @@ impl Request {
     /// Whether its key is that of a trusted call, and has yet to be given a scope.
     pub fn has_shared_key(&self) -> bool {
         let is_trusted = matches!(&self.caller, Caller::Server(name) if name == TRUSTED_CALLER);
-        is_trusted && self.key.is_some() && self.operation.writes()
+        is_trusted && self.key.is_some()
     }
 
     /// Gives a shared key to whoever asked for the call. All who have no token are `None`.

@@ -3,6 +3,7 @@
 mod admin;
 mod age;
 mod key_scope;
+mod postponed;
 
 use std::borrow::Cow;
 use std::time::Duration;
@@ -92,6 +93,9 @@ pub enum Operation {
     Failed(FailedOrder),
     /// From wire version 6 on.
     Replace(Box<ReplacementStep>),
+    /// Runs nothing. Answered as the write of this call under the request's key was, or with
+    /// `NoSuchMethod`, which no key keeps, if there was none. From wire version 7 on.
+    Recall(Call),
 }
 
 impl Operation {
@@ -117,8 +121,13 @@ impl Operation {
     pub fn payload_bytes(&self) -> usize {
         match self.backup_rows() {
             Some(rows) => rows.iter().map(|(row, value)| row_cost(row, Some(value))).sum(),
-            None => self.call().map_or(0, |call| call.args.len()),
+            None => self.named_call().map_or(0, |call| call.args.len()),
         }
+    }
+
+    /// The call that it runs or recalls.
+    pub fn named_call(&self) -> Option<&Call> {
+        if let Self::Recall(call) = self { Some(call) } else { self.call() }
     }
 
     /// The method that it runs, if any.
@@ -232,6 +241,8 @@ pub enum Outcome {
 #[derive(Clone, Debug)]
 pub struct Response {
     pub answer: Result<Answer, (Problem, Outcome)>,
+    /// The answer is a failure, but an earlier run of the call was postponed, and its changes stand.
+    pub failed_after_changes: bool,
     pub owner: Option<SiteId>,
     /// Only an owner's answer to a snapshot read says this.
     pub read_by: Option<ProcessId>,
@@ -243,6 +254,7 @@ impl Response {
     pub fn failed(problem: Problem, outcome: Outcome) -> Self {
         Self {
             answer: Err((problem, outcome)),
+            failed_after_changes: false,
             owner: None,
             read_by: None,
             timing: Timing::default(),
