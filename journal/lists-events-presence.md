@@ -15,7 +15,7 @@ The position lives in the client, so no reconnect, move or failover can lose or 
 | Option | Why not |
 |---|---|
 | A cursor for each watcher in the node | Each would run the method and be encoded by itself, and the client would still need a position to reconnect with |
-| A row that gives the list an identity | Every push would check it, old lists lack it, and a restore brings the same one back. A hash of the last entry passed seemed enough. [It was not](bugs/follower-misses-replaced-list.md) |
+| A row that gives the list an identity | Every push would check it, old lists lack it, and a restore brings the same one back. A hash of the last entry passed seemed enough. It was not |
 
 ## Events
 
