@@ -13,13 +13,16 @@
   The room is 250 ms at first, and doubles with each run that gives no result. So a slow disk or a long queue cannot starve it.
 - A route is checked for blocks and for its quota once more as it gets its thread.
 
-**Ideas that we dropped.** None was built.
+**Ideas that we dropped.**
 
 | Idea | Why not |
 |---|---|
 | Ask whether the node still owns the object | It can lose the object a moment later. The deadline holds whoever owns it |
 | Drop a run that has waited 10 s, as the report suggested | One that begins after 9.9 s is still running when the next has failed for good |
-| Drop it silently | The next run could be 15 minutes away. This is what happens until `finish-upgrade`, since 0.3.0 would take the news for a failure |
+| Drop it silently | The next run could be 15 minutes away. |
+
+**A fix that failed.** 0.3.0 would take the news for a failure, so until `finish-upgrade` I did drop such runs silently, thinking them rare. A model tester of the fix timed 80 effects under a quota at 25 s, where 0.3.0 took 4.
+Until then a late run now begins, as it does in 0.3.0. Only the tester's script shows that.
 
 **A wrong guess in the test.** To see that a message was waiting, I waited for its sender to have no work. That comes only once the message has run, so the test failed with the fix too. It now uses a callback.
 

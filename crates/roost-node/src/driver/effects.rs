@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_core::ids::ObjectKey;
 use roost_core::io::{EffectRun, Input};
-use roost_core::owner::{EFFECT_TIMEOUT, EffectTicket, RunNews};
+use roost_core::owner::{EFFECT_TIMEOUT, RunNews};
 use roost_sdk::runtime::Classes;
 use roost_sdk::{Failure, Secrets};
 use tokio::sync::oneshot;
@@ -88,7 +88,7 @@ pub fn run_effect(node: &Handle, effect: EffectRun) {
         };
         let latest = node.shared().tenant.effects_running.lock().remove(&id);
         if let (Some(latest), Ok(result)) = (latest, ended) {
-            report(&node, latest.ticket, result);
+            node.input(Input::EffectDone(latest.ticket, result));
         }
     });
 }
@@ -97,20 +97,14 @@ fn latest_run(node: &Handle, id: &EffectId) -> Option<LatestRun> {
     node.shared().tenant.effects_running.lock().get(id).cloned()
 }
 
-fn report(node: &Handle, ticket: EffectTicket, result: Result<Bytes, Failure>) {
-    if RunNews::in_result(&result).is_none() || node.map().wire_7_in_force() {
-        node.input(Input::EffectDone(ticket, result));
-    }
-}
-
 /// No timeout can end a handler that blocks, and its object may have gone to another node.
 async fn hold_off_next_run(node: &Handle, id: &EffectId) -> Option<Infallible> {
     let notice = RunNews::EXTENSION / 2;
     sleep((latest_run(node, id)?.next_run_at - clock::instant()).saturating_sub(notice)).await;
     loop {
         let LatestRun { ticket, next_run_at } = latest_run(node, id)?;
-        if next_run_at <= clock::instant() + RunNews::EXTENSION {
-            report(node, ticket, Err(RunNews::StillRunning.into_failure()));
+        if next_run_at <= clock::instant() + RunNews::EXTENSION && node.map().wire_7_in_force() {
+            node.input(Input::EffectDone(ticket, Err(RunNews::StillRunning.into_failure())));
         }
         sleep(notice).await;
     }
@@ -140,6 +134,8 @@ async fn clear_to_begin<'a>(
     let may_last_until = clock::instant() + app.effect_timeout(&work.name);
     match latest_run(node, &(work.object.clone(), key.into())) {
         Some(latest) if may_last_until <= latest.next_run_at => Ok((app, secrets)),
+        // An owner of 0.3.0 could not be told, so the effect would wait for its whole timeout.
+        _ if !node.map().wire_7_in_force() => Ok((app, secrets)),
         _ => Err(RunNews::TooLate.into_failure()),
     }
 }
