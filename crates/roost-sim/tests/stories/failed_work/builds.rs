@@ -25,7 +25,7 @@ impl Clerk {
     /// Asks the book to enter each number.
     pub fn post(&mut self, turn: &mut Turn<Self>, book: String, numbers: Vec<u64>) {
         for number in numbers {
-            turn.ask(&book, Book::CALL.enter(number, None), Self::CALL.hear());
+            turn.ask(&book, Book::CALL.enter(number, Some("posted".into())), Self::CALL.hear());
         }
     }
 

@@ -30,7 +30,7 @@ fn a_failed_message_is_shown_with_its_sender_arguments_and_error() {
     let number = only_failed(&mut sim, &book()).number;
     let shown = order(&mut sim, &book(), Show(number)).unwrap();
     let facts = ["kind", "name", "from", "cause", "error", "arguments"].map(|it| &shown[it]);
-    let arguments = r#"{"number":2,"note":null}"#;
+    let arguments = r#"{"number":2,"note":"posted"}"#;
     assert_eq!(facts, ["message", "enter", "clerk/ann@nyc1", "crashed", "a bug", arguments]);
 }
 
