@@ -89,8 +89,7 @@ async fn a_method_stays_retired_when_an_object_gets_its_data_from_before() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_an_export_from_the_store_lacks_the_many_timers_of_an_erased_object() {
+async fn an_export_from_the_store_lacks_the_many_timers_of_an_erased_object() {
     const REMIND: &str = "ring = write({}, () => {}); remind = write({}, (_, turn) => {
         for (let day = 1; day <= 365; day++) turn.setTimer(`${day}`, Date.now() + day * 864e5, this.ring);
     });";
@@ -106,8 +105,5 @@ async fn known_bug_an_export_from_the_store_lacks_the_many_timers_of_an_erased_o
     cluster.run(&["backup", "stop"]).await.unwrap();
     let export = cluster.run(&["export", "-", "--from", &store, "--at", "latest"]).await.unwrap();
     cluster.stop().await;
-    assert!(
-        !export.contains("erased-id"),
-        "KNOWN BUG: a delete leaves timers' tasks until they are due"
-    );
+    assert!(!export.contains("erased-id"));
 }
