@@ -19,8 +19,8 @@ pub(crate) fn charters_of(entries: &[(Moment, Option<u64>)], present: u64) -> Ve
     for (position, &(time, _)) in entries.iter().enumerate().rev() {
         let earlier = &entries[..position];
         // The times of a stop are in the file of the entry that ends it, and have only what came before.
-        if earlier.last().is_some_and(|&(last, _)| time.since(last) > STOP)
-            && let Some(noted) = earlier.iter().rev().find_map(|&(_, note)| note)
+        if let Some(&(last, _)) = earlier.last().filter(|&&(last, _)| time.since(last) > STOP)
+            && let Some(noted) = recent_note(earlier, last)
         {
             (charter, later) = (noted, earlier.iter().rev().peekable());
         }
@@ -30,6 +30,12 @@ pub(crate) fn charters_of(entries: &[(Moment, Option<u64>)], present: u64) -> Ve
         charters[position] = charter.min(present);
     }
     charters
+}
+
+/// An older note says nothing of the charter that the last entries were made under.
+fn recent_note(entries: &[(Moment, Option<u64>)], last: Moment) -> Option<u64> {
+    let mut recent = entries.iter().rev().take_while(|&&(time, _)| last.since(time) <= STOP);
+    recent.find_map(|&(_, note)| note)
 }
 
 #[cfg(test)]
@@ -58,5 +64,11 @@ mod tests {
         let entries =
             [(0, Some(5)), (1000, None), (60_000, Some(9)), (60_001, None), (64_000, Some(9))];
         assert_eq!(charters(entries, 9), [5, 5, 5, 9, 9]);
+    }
+
+    #[test]
+    fn a_write_between_two_stops_takes_no_charter_from_before_the_first() {
+        let entries = [(0, Some(5)), (60_000, None), (60_001, None), (120_000, Some(9))];
+        assert_eq!(charters(entries, 9), [5, 5, 9, 9]);
     }
 }

@@ -34,11 +34,18 @@ impl Erasure {
     }
 }
 
+/// The names of a store's erasures, which say all that there is to them.
+pub struct ErasureFiles(Vec<String>);
+
 impl Archive {
-    /// Both must be under one key, which the ids' pseudonyms come from.
-    pub async fn copy_erasures_of(&self, other: &Self) -> Result<()> {
+    pub async fn list_erasures(&self) -> Result<ErasureFiles> {
+        self.store.all_under(ERASED).await.map(ErasureFiles)
+    }
+
+    /// They must be of a store under the same key, which the ids' pseudonyms come from.
+    pub async fn add_erasures(&self, ErasureFiles(names): ErasureFiles) -> Result<()> {
         let own = self.store.all_under(ERASED).await?;
-        for name in other.store.all_under(ERASED).await? {
+        for name in names {
             if own.binary_search(&name).is_err() {
                 self.write(name, &()).await?;
             }

@@ -37,7 +37,7 @@ pub use roost_core::wire::objects::EntryStamp as Stamp;
 
 pub use self::archive::{Archive, Charter};
 pub use self::cut::Cut;
-pub use self::erasures::Erasure;
+pub use self::erasures::{Erasure, ErasureFiles};
 pub use self::history::{History, PastVersion};
 pub use self::key::Key;
 pub use self::moment::{Moment, NoZone, RunMoment};

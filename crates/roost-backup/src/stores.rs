@@ -62,7 +62,7 @@ impl Archive {
             links.sort_by_key(|link| link.address != own.address);
             archive.write(STORES.into(), &links).await?;
             for (_, other) in stores {
-                archive.copy_erasures_of(other).await?;
+                archive.add_erasures(other.list_erasures().await?).await?;
             }
         }
         Ok(())

@@ -1,8 +1,9 @@
 //! The deployed apps in an export: what they have stored, and the code that reads it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Not;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use roost_core::owner::backup::Filter;
 use roost_node::config::{AppChange, Bundle, ClassNames, ClusterConfig, ConfigChange, PastSpans};
 use roost_sdk::shape::ShapeRecord;
@@ -24,6 +25,11 @@ pub struct ExportedApp {
     names: ClassNames,
     #[serde(default, skip_serializing_if = "PastSpans::is_empty")]
     past_spans: PastSpans,
+    /// It had a live release, which a partial export could not read.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    lacks_release: bool,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub is_of_removed_tenant: bool,
 }
 
 impl ExportedApp {
@@ -43,8 +49,12 @@ impl ExportedApp {
 
     /// `None` if the tenant has a release, which it then keeps.
     fn release_for(&self, config: &ClusterConfig, tenant: &str) -> Option<&Files> {
-        self.files.as_ref().filter(|_| config.apps.get(tenant).is_none_or(|it| it.live.is_none()))
+        self.files.as_ref().filter(|_| !has_release(config, tenant))
     }
+}
+
+fn has_release(config: &ClusterConfig, tenant: &str) -> bool {
+    config.apps.get(tenant).is_some_and(|it| it.live.is_some())
 }
 
 /// A partial export goes on without a release whose files are in the shards that it lacks.
@@ -60,7 +70,7 @@ pub async fn gather(
         if is_left_out || app.shapes == ShapeRecord::default() {
             continue;
         }
-        let (mut shapes, mut files) = (app.shapes.clone(), None);
+        let (mut shapes, mut files, mut lacks_release) = (app.shapes.clone(), None, false);
         match (&filter.class, &app.live) {
             (Some(class), _) => shapes.keep_only_class(class),
             (None, Some(live)) => {
@@ -68,7 +78,8 @@ pub async fn gather(
                 match download(live).await.with_context(failed) {
                     Ok(all) => files = Some(all),
                     Err(why) if is_partial => {
-                        eprintln!("{why:#}. Deploy it before you import this.")
+                        eprintln!("{why:#}. Deploy it before you import this.");
+                        lacks_release = true;
                     }
                     Err(why) => return Err(why),
                 }
@@ -76,7 +87,10 @@ pub async fn gather(
             (None, None) => {}
         }
         let (names, past_spans) = (app.names.clone(), app.past_spans.clone());
-        apps.insert(tenant.clone(), ExportedApp { shapes, files, names, past_spans });
+        let is_of_removed_tenant = config.require_tenant(tenant).is_err();
+        let app =
+            ExportedApp { shapes, files, names, past_spans, lacks_release, is_of_removed_tenant };
+        apps.insert(tenant.clone(), app);
     }
     Ok(apps)
 }
@@ -140,6 +154,10 @@ async fn rehearse<'a>(
     app: &ExportedApp,
 ) -> Result<Option<Rollout<'a>>> {
     Rollout::check_cluster(remote, tenant)?;
+    ensure!(
+        !app.lacks_release || has_release(&remote.config, tenant),
+        "its release was in the shards that the file lacks. Deploy it first"
+    );
     let (mut supposed, mut rollout) = (remote.config.clone(), None);
     if let Some(files) = app.release_for(&remote.config, tenant) {
         let bundle = files.upload(remote, tenant).await?;

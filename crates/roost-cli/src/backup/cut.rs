@@ -27,8 +27,8 @@ pub struct Cut {
 
 impl Cut {
     /// The cut has every write that was acknowledged before this call. If it `may_be_partial`, it is
-    /// of the shards that serve.
-    pub async fn take(target: &Target, may_be_partial: bool) -> Result<Self> {
+    /// of the shards that serve. If only one `tenant` is to be read, others may deploy meanwhile.
+    pub async fn take(target: &Target, may_be_partial: bool, tenant: Option<&str>) -> Result<Self> {
         let (began, mut tries) = (Instant::now(), 0);
         loop {
             let (remote, missing) = match may_be_partial {
@@ -41,7 +41,7 @@ impl Cut {
             // Two exports that begin at once must not share a cut, or one would release the other's.
             let epoch = Epoch(highest.0 + 1 + u64::from(u32::from_le_bytes(random_bytes()?)));
             let mut cut = Self { shards, epoch, time };
-            match cut.make(target, tries).await {
+            match cut.make(target, tenant, tries).await {
                 Ok(true) => return Ok(cut),
                 made => {
                     cut.release().await;
@@ -58,7 +58,12 @@ impl Cut {
 
     /// False if the cut may not be one state, may lack a shard, or may have data of a later release than
     /// the file would. Each try is given more time.
-    async fn make(&mut self, target: &Target, earlier_tries: u32) -> Result<bool> {
+    async fn make(
+        &mut self,
+        target: &Target,
+        tenant: Option<&str>,
+        earlier_tries: u32,
+    ) -> Result<bool> {
         let (known, factor) = (self.shards.ids(), 1 << earlier_tries.min(5));
         if !self.make_behind_barriers(LONGEST_BARRIER.min(FIRST_BARRIER * factor)).await? {
             return Ok(false);
@@ -71,8 +76,12 @@ impl Cut {
         };
         let mut joined = config.map.shard_ids().filter(|&shard| config.is_in_use(shard));
         let before = &self.shards.remote.config;
+        let has_same_apps = match tenant {
+            Some(tenant) => config.apps.get(tenant) == before.apps.get(tenant),
+            None => config.apps == before.apps,
+        };
         Ok(config.map.sites.len() == before.map.sites.len()
-            && config.apps == before.apps
+            && has_same_apps
             && config.shapes_in_use() == before.shapes_in_use()
             && self.shards.ids() == known
             && joined.all(|shard| known.contains(&shard) || missing.shards.contains(&shard)))

@@ -104,8 +104,9 @@ async fn write_to(
 
 async fn export(target: &Target, may_be_partial: bool, filter: Filter, sink: Sink) -> Result<()> {
     let (mut stop, progress) = (StopSignals::listen()?, Progress::new("Exported", None));
+    let take = Cut::take(target, may_be_partial, filter.tenant.as_deref());
     let cut = tokio::select! {
-        cut = Cut::take(target, may_be_partial) => cut.context("cannot cut the cluster")?,
+        cut = take => cut.context("cannot cut the cluster")?,
         () = stop.arrive() => bail!(INTERRUPTED),
     };
     let written = tokio::select! {

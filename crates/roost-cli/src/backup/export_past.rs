@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
-use roost_backup::{Cut, Moment, Reader};
+use roost_backup::{Cut, Moment, Reader, Unrestorable};
 use roost_core::cluster::ClusterMap;
 use roost_core::ids::ShardId;
 use roost_core::owner::backup::{Epoch, Filter};
@@ -107,10 +107,14 @@ async fn release(reader: &Reader, at: Moment, map: &ClusterMap, bundle: &Bundle)
             let data = data_in(reader.object(&file_key(hash), at, map).await?.pages);
             anyhow::Ok(data.and_then(|data| file_in_rows(hash, &data.rows)))
         };
-        // The charter may be some seconds later than the cut, and its release too. No file ever changes.
-        let contents = match read(at).await? {
-            Some(contents) => Some(contents),
-            None => read(reader.latest(at).await?.0).await?,
+        // The charter may be some seconds later than the cut, and its release too. Or the file's shard
+        // may have been lost before a partial cut. No file ever changes.
+        let contents = match read(at).await {
+            Ok(Some(contents)) => Some(contents),
+            Err(why) if !matches!(why.downcast_ref(), Some(Unrestorable::Ends(..))) => {
+                return Err(why);
+            }
+            _ => read(reader.latest(at).await?.0).await?,
         };
         let lacking = "it was deployed as the backup ended. Export as of ten seconds earlier";
         files.insert(name.clone(), contents.context(lacking)?);

@@ -116,20 +116,7 @@ async fn ship_to(node: &Handle, run: u32, plan: &BackupPlan, other: Option<usize
         }
         led
     };
-    let archive = loop {
-        while its_shards().is_empty() {
-            sleep(LOOK_FOR_SHARDS_EVERY).await;
-        }
-        match connect(node, plan, other).await {
-            Ok(archive) => break archive,
-            Err(why) => {
-                let note = |shard| backup_progress::note_log(shard, Some(format!("{why:#}")));
-                its_shards().into_iter().for_each(note);
-            }
-        }
-        sleep(RETRY_AFTER).await;
-    };
-    let destination = &Destination::new(node, run, (plan, other), archive);
+    let destination = &Destination::new(node, run, (plan, other));
     let (mut shipping, mut tasks) = (BTreeSet::<ShardId>::new(), FuturesUnordered::new());
     loop {
         for shard in its_shards().into_iter().filter(|&shard| shipping.insert(shard)) {

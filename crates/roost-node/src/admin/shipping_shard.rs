@@ -10,7 +10,7 @@ use roost_core::io::Input;
 use roost_core::owner::backup::{has_received_any, is_confined_away_from, stamp_of_view};
 use roost_core::runner::SharedRunner;
 use roost_core::shard::Leader;
-use tokio::sync::{Mutex, Notify, Semaphore};
+use tokio::sync::{Mutex, Notify, OnceCell, Semaphore};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::backup_progress as progress;
@@ -50,7 +50,8 @@ pub struct Destination<'a> {
     plan: &'a BackupPlan,
     /// Which of the plan's stores it is.
     other: Option<usize>,
-    archive: Archive,
+    /// The first shipment opens it, since shards must make their notes even while the store is away.
+    archive: OnceCell<Archive>,
     /// The last charter that was seen in the store, and when.
     charter: Mutex<Option<(u64, Instant)>>,
     one_base: Semaphore,
@@ -58,32 +59,33 @@ pub struct Destination<'a> {
 }
 
 impl<'a> Destination<'a> {
-    pub fn new(
-        node: &'a Handle,
-        run: u32,
-        (plan, other): (&'a BackupPlan, Option<usize>),
-        archive: Archive,
-    ) -> Self {
+    pub fn new(node: &'a Handle, run: u32, (plan, other): (&'a BackupPlan, Option<usize>)) -> Self {
         Self {
             node,
             run,
             plan,
             other,
-            archive,
+            archive: OnceCell::new(),
             charter: Mutex::default(),
             one_base: Semaphore::new(1),
             cut_noted_at: Cell::default(),
         }
     }
 
+    async fn archive(&self) -> Result<&Archive> {
+        let connect = || super::shipping::connect(self.node, self.plan, self.other);
+        self.archive.get_or_try_init(connect).await
+    }
+
     /// Makes sure that the store is still the backup's, and has the charter that the node has as this
     /// begins. Returns its number.
     async fn prepare(&self) -> Result<u64> {
         let config = self.node.folder().config();
-        self.archive.check().await?;
+        let archive = self.archive().await?;
+        archive.check().await?;
         let (number, mut kept) = (config.charter_number(), self.charter.lock().await);
         if kept.is_none_or(|(last, seen)| last != number || seen.elapsed() > REVIEW_EVERY) {
-            self.archive.keep_charter(&config.charter()).await?;
+            archive.keep_charter(&config.charter()).await?;
             *kept = Some((number, Instant::now()));
         }
         Ok(number)
@@ -92,19 +94,20 @@ impl<'a> Destination<'a> {
     /// A store lacks the charters that came and went while it was away. If it has none to make this one
     /// from, the present one must do.
     async fn keep_earlier_charter(&self, number: u64) -> Result<u64> {
-        let stored = self.archive.charter_up_to(number).await?;
+        let archive = self.archive().await?;
+        let stored = archive.charter_up_to(number).await?;
         if stored.as_ref().is_some_and(|it| it.number == number) {
             return Ok(number);
         }
         match stored.and_then(|it| self.node.folder().config().earlier_charter(number, &it)) {
-            Some(charter) => self.archive.keep_charter(&charter).await.map(|()| charter.number),
+            Some(charter) => archive.keep_charter(&charter).await.map(|()| charter.number),
             None => self.prepare().await,
         }
     }
 
     /// Takes a step in all the plan's stores as one. A shard may have sent to any of them before.
     async fn in_whole_backup(&self, step: impl AsyncFnOnce(Archive) -> Result<()>) -> Result<()> {
-        let mut all = self.archive.clone();
+        let mut all = self.archive().await?.clone();
         for other in self.plan.stores().filter(|&other| other != self.other) {
             let open =
                 timeout(LONGEST_TO_OPEN, super::shipping::connect(self.node, self.plan, other));
@@ -239,10 +242,11 @@ impl LedShard<'_> {
     }
 
     async fn ship_once(&self, shipper: &mut Shipper) -> Result<()> {
+        let archive = self.to.archive().await?;
         let tail = self.with_log(|log| shipper.take(log)).context(DEPOSED)?;
         let charter = self.to.prepare().await?;
         let keep_earlier = async |number| self.to.keep_earlier_charter(number).await;
-        let shipment = shipper.ship(&self.to.archive, &tail, charter, keep_earlier).await?;
+        let shipment = shipper.ship(archive, &tail, charter, keep_earlier).await?;
         if matches!(shipment, Shipment::Began { .. } | Shipment::Confined) {
             self.chain.update(|count| count + 1);
             self.is_restorable.set(false);
@@ -288,7 +292,7 @@ impl LedShard<'_> {
     }
 
     async fn review(&self, shipped: Stamp, pruned: &mut Option<Stamp>) -> Result<()> {
-        let (Destination { archive, plan, .. }, chain) = (self.to, self.chain.get());
+        let (archive, plan, chain) = (self.to.archive().await?, self.to.plan, self.chain.get());
         let found_whole = || {
             self.is_restorable.set(self.chain.get() == chain);
             self.note_progress();
@@ -337,6 +341,6 @@ impl LedShard<'_> {
             worked_until.set(clock::thread_time());
         };
         // The view keeps the node from freeing old rows. An upload that hangs times out, and so drops it.
-        self.to.archive.write_base(self.shard, view, charter, rest).await
+        self.to.archive().await?.write_base(self.shard, view, charter, rest).await
     }
 }

@@ -1,7 +1,9 @@
 //! Sees a placement through, which may take far longer than the core keeps any one request.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use roost_core::ids::ShardId;
 use roost_core::owner::Inspection;
 use roost_core::request::{Operation, Outcome, Placement, Request, SendTime};
 use tokio::time::{sleep, timeout};
@@ -15,8 +17,9 @@ use crate::{Handle, clock};
 const INSPECTION_PATIENCE: Duration = Duration::from_millis(900);
 
 /// What an inspection shows of an order.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct OrderState {
+    shard: ShardId,
     /// `None` unless a move is under way.
     copied_bytes: Option<u64>,
     is_given_up: bool,
@@ -26,6 +29,7 @@ struct OrderState {
 impl From<Inspection> for OrderState {
     fn from(it: Inspection) -> Self {
         Self {
+            shard: it.shard,
             copied_bytes: it.move_progress.map(|progress| progress.copied_bytes),
             is_given_up: it.move_given_up.is_some(),
             exposed_for: Duration::from_millis(it.exposed_for_ms),
@@ -59,13 +63,19 @@ where
     R: Future<Output = Ended>,
     L: Future<Output = Option<OrderState>>,
 {
-    let (mut furthest_bytes, mut may_have_arrived) = (0, true);
+    // Orders take turns, so this one may watch others' moves first. Each leaves from another shard.
+    let mut furthest_bytes = BTreeMap::<ShardId, u64>::new();
     while ended.result.as_ref().is_err_and(|problem| problem.code == "unavailable") {
         // Taken before the move is seen, so that a node which is then paused cannot repeat it late.
         let sent = SendTime::After(clock::now());
-        let goes_on = look().await.is_some_and(|state| match state.copied_bytes {
-            Some(bytes) => bytes > std::mem::replace(&mut furthest_bytes, bytes),
-            None => !state.is_given_up && std::mem::take(&mut may_have_arrived),
+        let goes_on = look().await.is_some_and(|state| {
+            let earlier = furthest_bytes.insert(state.shard, state.copied_bytes.unwrap_or(0));
+            match (state.copied_bytes, earlier) {
+                (Some(bytes), Some(earlier)) => bytes > earlier,
+                (Some(bytes), None) => bytes > 0 || furthest_bytes.len() > 1,
+                // It may just have arrived.
+                (None, earlier) => !state.is_given_up && earlier.is_none(),
+            }
         });
         if !goes_on {
             break;
@@ -100,10 +110,16 @@ mod tests {
         Ended { result, owner, timing, took }
     }
 
-    /// Whether an order succeeds whose move has copied so much after each try, and then arrives.
-    async fn succeeds(copied: &[Option<u64>]) -> bool {
+    /// Whether an order succeeds whose object is in that shard and has copied so much after each try, and
+    /// then arrives.
+    async fn succeeds(copied: &[(u32, Option<u64>)]) -> bool {
         let (mut states, mut repeats) = (copied.iter(), 1..);
-        let state = |&copied_bytes| OrderState { copied_bytes, ..OrderState::default() };
+        let state = |&(shard, copied_bytes)| OrderState {
+            shard: ShardId(shard),
+            copied_bytes,
+            is_given_up: false,
+            exposed_for: Duration::ZERO,
+        };
         let repeat = |_| Ok(ready(ended(repeats.next() == Some(copied.len()))));
         let last = repeat_while_moving(ended(false), repeat, || ready(states.next().map(state)));
         last.await.is_ok_and(|it| it.result.is_ok())
@@ -111,10 +127,19 @@ mod tests {
 
     #[tokio::test]
     async fn an_order_is_repeated_for_as_long_as_its_move_advances() {
-        assert!(succeeds(&[Some(1), Some(2), Some(3)]).await);
-        assert!(succeeds(&[Some(1), None]).await, "it arrived just after a try had ended");
-        assert!(!succeeds(&[Some(1), Some(1), Some(2)]).await);
-        assert!(!succeeds(&[None, None]).await);
+        assert!(succeeds(&[(0, Some(1)), (0, Some(2)), (0, Some(3))]).await);
+        assert!(
+            succeeds(&[(0, Some(1)), (1, None)]).await,
+            "it arrived just after a try had ended"
+        );
+        assert!(!succeeds(&[(0, Some(1)), (0, Some(1)), (0, Some(2))]).await);
+        assert!(!succeeds(&[(0, None), (0, None)]).await);
         assert!(!succeeds(&[]).await, "its owner cannot be reached");
+    }
+
+    #[tokio::test]
+    async fn an_order_that_has_waited_for_another_is_judged_by_its_own_move() {
+        assert!(succeeds(&[(0, Some(9)), (1, Some(0)), (1, Some(2))]).await);
+        assert!(succeeds(&[(0, Some(9)), (1, None), (1, Some(2)), (2, None)]).await);
     }
 }

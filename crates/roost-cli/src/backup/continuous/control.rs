@@ -24,6 +24,7 @@ use crate::status::Survey;
 const DEFAULT_KEEP: Duration = Duration::from_hours(30 * 24);
 const SHORTEST_KEEP: Duration = Duration::from_secs(10);
 const FIRST_BASES_PATIENCE: Duration = Duration::from_secs(30);
+const EARLIER_STORE_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Subcommand)]
 pub enum Action {
@@ -161,16 +162,22 @@ async fn claim_all(remote: &Remote, plan: &BackupPlan, keys: &Keys) -> Result<Ba
 /// A store that is taken up again has the past of any id that was erased while others were in use. One
 /// of those that is gone for good must not keep the backup from starting.
 async fn carry_erasures_back(remote: &Remote, plan: &BackupPlan, to: &Archive, keys: &Keys) {
-    if remote.config.last_plan_for(&plan.store).is_none() {
-        return;
-    }
-    let stores = remote.config.plans_from_last().map(|it| &it.store);
-    let mut since = Vec::from_iter(stores.take_while(|&it| *it != plan.store));
+    let plans_since_use = |store: &Address| {
+        let has_it = |it: &BackupPlan| it.stores().any(|other| it.address_of(other) == store);
+        remote.config.plans_from_last().position(has_it)
+    };
+    let missed = plan.stores().filter_map(|other| plans_since_use(plan.address_of(other))).max();
+    let plans = remote.config.plans_from_last().take(missed.unwrap_or(0));
+    let mut since = Vec::from_iter(plans.map(|it| &it.store));
     since.dedup();
     for store in since {
-        let copy = async {
+        let list = async {
             let other = Store::open(store, &keys.access(store, None))?;
-            to.copy_erasures_of(&Archive::open(other, keys.key(remote.dir())?).await?).await
+            Archive::open(other, keys.key(remote.dir())?).await?.list_erasures().await
+        };
+        let copy = async {
+            let listed = tokio::time::timeout(EARLIER_STORE_PATIENCE, list).await;
+            to.add_erasures(listed.ok().context("it does not answer")??).await
         };
         if let Err(why) = copy.await {
             eprintln!(

@@ -48,6 +48,10 @@ pub async fn import(args: &Args) -> Result<()> {
     let cut = filling.as_ref().map_or(header.cut_id(), |it| it.joint_id(header.cut_id()));
     let mut remote = super::connect(&args.target).await?;
     let file = identify(&remote.config, cut, &header, &contents, args.all_classes);
+    // Such an app is needed only to read the objects that its tenant has left behind.
+    header
+        .apps
+        .retain(|tenant, app| !app.is_of_removed_tenant || contents.tenants.contains(tenant));
     let options = &apps::retire_in(&mut header.apps, options);
     if remote.config.has_imported_all_of(file.id) {
         return finish_imported(&mut remote, header.apps, options).await;

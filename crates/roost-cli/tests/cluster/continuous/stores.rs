@@ -142,6 +142,39 @@ async fn an_id_stays_erased_when_the_backup_returns_to_an_earlier_store() {
 }
 
 #[tokio::test]
+async fn an_id_stays_erased_when_the_backup_returns_to_its_stores_in_other_roles() {
+    let (cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let [us, uk, spare] =
+        ["us", "uk", "spare"].map(|it| disk.path().join(it).display().to_string());
+    let client = cluster.client("nyc1-0");
+    cluster.roost(&["backup", "start", &us, "--also", &format!("nyc5={uk}")]).await.ok();
+    put(&client, "zoe", 1).await;
+    let then = moment().await;
+    until_backed_up(&cluster, &then).await;
+    cluster.roost(&["backup", "start", &spare]).await.ok();
+    client.object("register", "zoe").delete().await.unwrap();
+    cluster.roost(&["backup", "erase", "register", "zoe"]).await.ok();
+    cluster.roost(&["backup", "start", &uk, "--also", &format!("nyc1={us}")]).await.ok();
+    let error = cluster.roost(&["get", "register", "zoe", "--at", &then]).await.error();
+    assert!(error.contains("erased"), "{error}");
+}
+
+#[tokio::test]
+async fn the_backup_returns_to_an_earlier_store_from_one_that_hangs() {
+    let (cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let [main, spare] = ["main", "spare"].map(|it| disk.path().join(it).display().to_string());
+    cluster.roost(&["backup", "start", &main]).await.ok();
+    cluster.roost(&["backup", "start", &spare]).await.ok();
+    // A pipe that nobody writes to stands for a dead mount.
+    let pipe = disk.path().join("pipe");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RUSR).unwrap();
+    fs::rename(pipe, format!("{spare}/roost-backup.json")).unwrap();
+    let remarks = cluster.roost(&["backup", "start", &main]).await.remarks();
+    assert!(remarks.contains(&format!("cannot copy the erasures of {spare}")), "{remarks}");
+    until_backed_up(&cluster, &moment().await).await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "KNOWN BUG")]
 async fn known_bug_a_live_export_lacks_the_stored_answers_of_an_erased_id() {
     let (cluster, store) = (Cluster::production().await, tempfile::tempdir().unwrap());

@@ -232,6 +232,29 @@ async fn a_time_within_an_outage_has_its_own_configuration_and_a_restart_hides_n
 }
 
 #[tokio::test]
+async fn nodes_that_start_within_an_outage_give_each_time_its_own_configuration() {
+    let (mut cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let [store, away] = ["store", "away"].map(|it| disk.path().join(it).display().to_string());
+    cluster.roost(&["backup", "start", &store]).await.ok();
+    // By a later shipment, each shard's log says where its next leader is to go on.
+    until_backed_up(&cluster, &moment().await).await;
+    cluster.kill(&NYC).await;
+    fs::rename(&store, &away).unwrap();
+    cluster.start(&NYC);
+    cluster.until_healthy(&NYC).await;
+    cluster.roost(&["tenant", "set", "early"]).await.ok();
+    let meanwhile = moment().await;
+    // The manual says to go back this far.
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    cluster.roost(&["tenant", "set", "late"]).await.ok();
+
+    fs::rename(&away, &store).unwrap();
+    until_backed_up(&cluster, &moment().await).await;
+    assert!(has_tenant(&cluster, &store, &meanwhile, "early").await);
+    assert!(!has_tenant(&cluster, &store, &meanwhile, "late").await);
+}
+
+#[tokio::test]
 async fn a_cluster_whose_whole_folders_are_put_back_keeps_its_two_configurations_apart() {
     let (mut cluster, store) = (Cluster::production().await, tempfile::tempdir().unwrap());
     let store = store.path().to_str().unwrap();
