@@ -25,8 +25,9 @@ pub async fn run(args: Args) -> Result<()> {
         newest.push((node, report.wire.context("that release has no rolling upgrades")?.newest));
     }
     let common = newest.iter().map(|&(_, version)| version).min().context("there is no node")?;
-    if common > remote.config.map.wire_version {
-        remote.propose(ConfigChange::Map(MapChange::RaiseWireVersion(common))).await?;
+    // One at a time, so that the ledger shows under which version each earlier change was made.
+    for version in remote.config.map.wire_version + 1..=common {
+        remote.propose(ConfigChange::Map(MapChange::RaiseWireVersion(version))).await?;
     }
     // Fences from before 0.2.0 came without landmarks.
     let landmarks = Survey::take(&remote).await.landmarks();

@@ -114,17 +114,16 @@ pub fn assert_all_was_understood(cluster: &Cluster) {
 #[tokio::test]
 #[ignore = "needs an earlier release's binary, which scripts/test builds"]
 async fn the_last_release_works_beside_this_one_and_can_return_until_the_upgrade_is_finished() {
-    assert_eq!(roll_back_and_forth(&V0_3).await, Some(78));
+    roll_back_and_forth(&V0_3).await;
 }
 
 #[tokio::test]
 #[ignore = "needs an earlier release's binary, which scripts/test builds"]
 async fn so_does_0_2() {
-    assert_eq!(roll_back_and_forth(&V0_2).await, Some(1));
+    roll_back_and_forth(&V0_2).await;
 }
 
-/// Returns the status with which the release exits once the upgrade is finished.
-async fn roll_back_and_forth(release: &Release) -> Option<i32> {
+async fn roll_back_and_forth(release: &Release) {
     let mut cluster = founded_by(release).await;
     let (last, writers) = (cluster.binary.clone(), open_sale(&cluster).await);
 
@@ -150,7 +149,7 @@ async fn roll_back_and_forth(release: &Release) -> Option<i32> {
     cluster.kill(&["nyc5-0"]).await;
     cluster.binary = last;
     cluster.start(&["nyc5-0"]);
-    let status = cluster.exit_code("nyc5-0").await;
+    assert_eq!(cluster.exit_code("nyc5-0").await, Some(1));
     cluster.binary = ROOST.into();
     cluster.start(&["nyc5-0"]);
     cluster.until_healthy(&NYC).await;
@@ -162,7 +161,6 @@ async fn roll_back_and_forth(release: &Release) -> Option<i32> {
         restored.roost(&["import", &export]).await.ok();
         assert_sold(restored, 2).await;
     }
-    status
 }
 
 #[tokio::test]
