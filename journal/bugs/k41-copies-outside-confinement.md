@@ -24,3 +24,4 @@ Confining an id before its first write avoids all three.
 **Cost.** 18 s for each such order. The Rust client meanwhile tries up to four gateways.
 
 **Tests.** `stories/confinements.rs` shows that the time is enough. `confining_an_object_with_data_returns_only_once_no_copy_can_be_outside` shows that a real order waits for it.
+`known_bug_a_member_that_is_away_keeps_no_rows_of_an_object_that_has_been_confined` shows the second case that is left.

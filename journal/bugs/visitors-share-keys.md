@@ -22,3 +22,4 @@ The request's own header is checked too, since a handler that hashes it or adds 
 The test can also refuse a short random id that happens to read as words and numbers. We reckon that at a few Nano IDs in a million, and did not measure it.
 
 **Tests.** `visitors_get_no_write_under_a_key_that_two_of_them_might_choose`, on real nodes, and those of `visitor_keys.rs`.
+`known_bug_two_visitors_who_send_one_key_get_a_write_each` shows what is still open.

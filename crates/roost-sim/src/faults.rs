@@ -207,6 +207,11 @@ impl Sim {
         self.fault(id, "fault: network capped");
     }
 
+    /// Lets each link carry only so much. A packet arrives whole, and later ones wait behind it.
+    pub fn narrow_links(&mut self, bits_per_second: u32) {
+        self.network.bits_per_second = Some(bits_per_second);
+    }
+
     pub fn set_network_faults(&mut self, network_faults: NetworkFaults) {
         self.network.faults = network_faults;
     }
@@ -223,6 +228,7 @@ impl Sim {
 
     /// Ends every cut, slow link and cap.
     pub fn mend_links(&mut self) {
+        self.network.bits_per_second = None;
         tracing::debug!("links are mended");
         self.network.cuts.clear();
         self.network.bars_relays = false;

@@ -63,7 +63,7 @@ impl Sim {
             .iter_mut()
             .for_each(|tapped| tapped.push(Packet { from, to, bytes: packet.clone() }));
         let Self { network, now, map, dice, tally, .. } = self;
-        let arrivals = network.arrivals((from, to), *now, map, dice, tally);
+        let arrivals = network.arrivals((from, to), packet.len(), *now, map, dice, tally);
         // As on TCP, all copies of a packet reach the same process.
         let life = arrivals[1].map(|_| self.machines[to.0 as usize].life);
         for at in arrivals.into_iter().flatten() {

@@ -18,8 +18,14 @@ impl Sim {
         let neighbour = self.map.site(beside);
         let site = TopologySite { name: name.to_owned(), ..neighbour.place() };
         let rtt_micros = neighbour.rtt_micros.iter().map(|rtt| rtt + 1000).collect();
+        self.add_site_anywhere(site, rtt_micros)
+    }
+
+    /// The same, with these round trips to the sites that there are.
+    pub fn add_site_anywhere(&mut self, site: TopologySite, rtt_micros: Vec<u32>) -> SiteId {
+        let name = site.name.clone();
         self.change_map(&MapChange::AddSite { site, rtt_micros });
-        self.site(name)
+        self.site(&name)
     }
 
     /// Starts a new node. Nothing is routed to it until it is [enlisted](Self::enlist).

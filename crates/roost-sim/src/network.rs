@@ -61,6 +61,8 @@ pub struct Network {
     /// The one-way delay of each link that is slow.
     pub slow: Map<Link, Duration>,
     pub bottlenecks: Map<NodeId, Bottleneck>,
+    /// What each link carries in each direction, if that is limited.
+    pub bits_per_second: Option<u32>,
     /// Keeps the packets of a link in order, as TCP does.
     last_arrivals: Map<Link, Duration>,
 }
@@ -69,7 +71,7 @@ impl Network {
     /// Whether a packet may be lost, or be long on its way.
     pub fn is_troubled(&self) -> bool {
         let is_whole = self.cuts.is_empty() && self.slow.is_empty() && self.bottlenecks.is_empty();
-        !is_whole || self.faults.loss > 0.0
+        !is_whole || self.faults.loss > 0.0 || self.bits_per_second.is_some()
     }
 
     pub fn links_used(&self) -> usize {
@@ -80,6 +82,7 @@ impl Network {
     pub fn arrivals(
         &mut self,
         (from, to): Link,
+        bytes: usize,
         now: Duration,
         map: &ClusterMap,
         dice: &mut Dice,
@@ -106,7 +109,8 @@ impl Network {
             arrival += dice.span(us(200)..secs(2));
         } else {
             let last = self.last_arrivals.entry((from, to)).or_default();
-            arrival = arrival.max(*last);
+            let crossing = self.bits_per_second.map(|speed| secs(8 * bytes as u64) / speed);
+            arrival = arrival.max(*last) + crossing.unwrap_or_default();
             *last = arrival;
         }
         let echo = dice.chance(self.faults.duplication).then(|| {

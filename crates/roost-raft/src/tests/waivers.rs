@@ -135,3 +135,41 @@ fn it_keeps_them_even_if_it_has_been_replaced() {
     await_members(&mut rig, [0, 1, 2, 3, 5]);
     assert_keeps_its_fork(rig, lost);
 }
+
+/// Only `AWAY` and two nodes whose disks then go back have the last write.
+fn tells_of_a_lost_last_write(after_its_commit: fn(&mut Rig)) -> bool {
+    let mut rig = Rig::serving(5, 1, 1);
+    rig.write_for(ms(100));
+    rig.run_for(ms(100));
+    let old = [0, 1].map(|node| (node, rig.machine(node).disk.clone()));
+    [2, 3].into_iter().for_each(|node| rig.crash(node));
+    rig.acknowledged.clear();
+    rig.write();
+    rig.creep_until(ms(1000), |rig| !rig.acknowledged.is_empty());
+    let lost = *rig.acknowledged.last().unwrap();
+    after_its_commit(&mut rig);
+    rig.acknowledged.clear();
+
+    rig.isolate(AWAY);
+    restart_the_others(&mut rig);
+    old.into_iter().for_each(|(node, disk)| rig.restart_with(node, disk));
+    rig.run_for(ms(2000));
+    recover_without(&mut rig, &[AWAY]);
+    assert!(!rig.has_written(rig.leader().unwrap(), lost));
+    reconnect(&mut rig);
+    rig.run_until(ms(10_000), |rig| has_forked(rig, AWAY) || rig.is_well());
+    has_forked(&rig, AWAY)
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_node_tells_of_a_lost_write_whose_commit_it_had_not_noted() {
+    assert!(tells_of_a_lost_last_write(|rig| rig.run_for(ms(700))));
+    let tells = tells_of_a_lost_last_write(|rig| {
+        rig.isolate(AWAY);
+        rig.crash(AWAY);
+        rig.run_for(ms(10));
+        rig.start(AWAY);
+    });
+    assert!(tells, "KNOWN BUG: it drops the write's only copy as if that had never committed");
+}

@@ -14,14 +14,14 @@ use roost_sim::{
     run_seeds, secs,
 };
 
-fn put(sim: &mut Sim, value: impl std::fmt::Display) {
+pub fn put(sim: &mut Sim, value: impl std::fmt::Display) {
     let call = Call { method: "put".into(), args: format!(r#"{{"value":{value}}}"#).into() };
     let request = plain_request(&object_key("register", "r"), Operation::Write(call));
     let gateway = sim.any_gateway();
     sim.request(gateway, request).unwrap().answer.unwrap().result.unwrap();
 }
 
-fn value_at(sim: &Sim, backup: &ContinuousBackup, at: Moment) -> Result<Option<u64>, String> {
+pub fn value_at(sim: &Sim, backup: &ContinuousBackup, at: Moment) -> Result<Option<u64>, String> {
     let pages = backup.export(sim, at)?.objects.remove(&object_key("register", "r"));
     let mut rows = pages.into_iter().flatten().flat_map(|page| page.rows);
     let row = rows.find(|(row, _)| row.starts_with(DATA_PREFIX));
@@ -29,7 +29,7 @@ fn value_at(sim: &Sim, backup: &ContinuousBackup, at: Moment) -> Result<Option<u
 }
 
 /// With a time at which the register is 1.
-fn backed_up_cluster() -> (Sim, ContinuousBackup, Moment) {
+pub fn backed_up_cluster() -> (Sim, ContinuousBackup, Moment) {
     let (mut sim, mut backup) =
         (Sim::in_world(Seed(1), &metros(&[5]), 1), ContinuousBackup::default());
     put(&mut sim, 1);
@@ -37,7 +37,7 @@ fn backed_up_cluster() -> (Sim, ContinuousBackup, Moment) {
     (sim, backup, first)
 }
 
-fn ship_for(sim: &mut Sim, backup: &mut ContinuousBackup, span: Duration) {
+pub fn ship_for(sim: &mut Sim, backup: &mut ContinuousBackup, span: Duration) {
     for _ in 0..span.as_millis() / 500 {
         backup.step(sim, 1.0);
         sim.run_for(ms(500));

@@ -1,9 +1,16 @@
 //! Bugs that are still open. Each test asserts a promise that is broken today, and is expected to
 //! fail. When one is fixed, move its test among the others, and drop its line from the README.
 
+mod backups;
+mod confinements;
 mod full_disks;
+mod grown_clusters;
 mod hidden_pauses;
 mod loads;
+mod long_steps;
+mod lost_metros;
 mod outages;
 mod repairs;
 pub mod setup;
+mod slow_links;
+mod visitors;

@@ -16,6 +16,20 @@ pub fn cluster(sites: &[usize], nodes_per_site: u16) -> Sim {
     Sim::in_world(Seed(7), &metros(sites), nodes_per_site)
 }
 
+/// Five sites in each. New York is the most central, so it leads the wide shards.
+pub fn three_metros(nodes_per_site: u16) -> Sim {
+    let mut topology = metros(&[5, 5, 5]);
+    let metro_rtts_ms = [[0.0, 30.0, 70.0], [30.0, 0.0, 85.0], [70.0, 85.0, 0.0]];
+    for (from, row) in topology.rtt_ms.iter_mut().enumerate() {
+        for (to, rtt_ms) in row.iter_mut().enumerate().filter(|&(to, _)| to / 5 != from / 5) {
+            *rtt_ms = metro_rtts_ms[from / 5][to / 5];
+        }
+    }
+    let mut sim = Sim::wide(Seed(7), &topology, nodes_per_site, 0);
+    sim.wait_until_healthy();
+    sim
+}
+
 /// The nodes of a metro or a site.
 pub fn nodes_in(sim: &Sim, place: &str) -> Vec<NodeId> {
     sim.nodes().filter(|&id| sim.map().site_of(id).name.starts_with(place)).collect()

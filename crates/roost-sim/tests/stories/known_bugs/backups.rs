@@ -1,0 +1,167 @@
+//! Times to which a continuous backup cannot restore, though running members had every entry.
+
+use std::time::Duration;
+
+use roost_backup::Moment;
+use roost_core::ids::NodeId;
+use roost_sim::{ContinuousBackup, Sim, ms, object_key, secs};
+
+use super::setup::cluster;
+use crate::continuous_backups::{put, ship_for, value_at};
+
+/// A real store is up to 4 s behind.
+const BETWEEN_SHIPMENTS: Duration = secs(2);
+
+struct Bed {
+    sim: Sim,
+    backup: ContinuousBackup,
+}
+
+impl Bed {
+    /// One metro, with a register that holds 1.
+    fn new(sites: usize) -> Self {
+        let mut bed = Self { sim: cluster(&[sites], 1), backup: ContinuousBackup::default() };
+        put(&mut bed.sim, 1);
+        assert!(!bed.has_gap());
+        bed
+    }
+
+    fn owner(&self) -> NodeId {
+        self.sim.owner(&object_key("register", "r")).unwrap()
+    }
+
+    fn ships_until(&mut self, limit: Duration, done: impl Fn(&Sim) -> bool) -> bool {
+        (0..limit.as_secs() / BETWEEN_SHIPMENTS.as_secs()).any(|_| {
+            self.backup.step(&mut self.sim, 1.0);
+            self.sim.run_until(BETWEEN_SHIPMENTS, &done)
+        })
+    }
+
+    fn ship_for(&mut self, span: Duration) {
+        self.ships_until(span, |_| false);
+    }
+
+    fn catch_up(&mut self) {
+        self.backup.catch_up(&mut self.sim);
+        // A base that is ahead of its shard's log is a window by itself, until the next shipment.
+        ship_for(&mut self.sim, &mut self.backup, secs(4));
+    }
+
+    fn has_gap(&mut self) -> bool {
+        self.catch_up();
+        self.backup.windows().len() > 1
+    }
+
+    /// Nothing is shipped during `event`. Returns the register as of a time just before that.
+    fn restore_to_an_outage_with(&mut self, event: fn(&mut Self)) -> Result<Option<u64>, String> {
+        self.sim.run_for(secs(2));
+        let meanwhile = Moment::from(self.sim.true_time());
+        self.sim.run_for(secs(2));
+        event(self);
+        self.catch_up();
+        value_at(&self.sim, &self.backup, meanwhile)
+    }
+}
+
+/// The operator waits until the cluster is healthy, and then for `rest`.
+fn rolling_reboot_leaves_a_gap(rest: Duration) -> bool {
+    let mut bed = Bed::new(7);
+    for id in bed.sim.nodes().take(4) {
+        bed.sim.drain(id);
+        bed.ship_for(secs(2));
+        bed.sim.stop_cleanly(&[id]);
+        bed.ship_for(secs(14));
+        bed.sim.start(id);
+        assert!(bed.ships_until(secs(30), |sim| sim.health().is_ok()));
+        bed.ship_for(rest);
+    }
+    bed.has_gap()
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_rolling_reboot_leaves_no_gap() {
+    assert!(!rolling_reboot_leaves_a_gap(secs(20)));
+    let has_gap = rolling_reboot_leaves_a_gap(secs(0));
+    assert!(!has_gap, "KNOWN BUG: a drain hands over to a member that was just filled");
+}
+
+/// The old site is removed `rest` after the new one has become a member.
+fn replacing_a_site_leaves_a_gap(rest: Duration) -> bool {
+    let mut bed = Bed::new(5);
+    let old = bed.owner();
+    let site = bed.sim.add_site("nyc6", bed.sim.site_of(old));
+    for other in bed.sim.map().site_ids().filter(|&it| it != site).collect::<Vec<_>>() {
+        bed.sim.reroute(site, other, ms(1));
+    }
+    let new = bed.sim.add_node(site);
+    bed.ship_for(secs(16));
+    bed.sim.enlist(new);
+    assert_eq!(bed.backup.windows().len(), 1);
+    assert!(
+        bed.ships_until(secs(30), |sim| sim.members(&object_key("register", "r")).contains(&new)
+            && sim.health().is_ok())
+    );
+    bed.ship_for(rest);
+    bed.sim.drain(old);
+    bed.sim.retire(old);
+    bed.ship_for(secs(20));
+    assert!(bed.sim.try_remove(old));
+    bed.has_gap()
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_replacing_a_site_leaves_no_gap() {
+    assert!(!replacing_a_site_leaves_a_gap(secs(20)));
+    let has_gap = replacing_a_site_leaves_a_gap(secs(0));
+    assert!(!has_gap, "KNOWN BUG: a leaver hands over to a member that was just filled");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_member_that_is_elected_as_soon_as_it_is_filled_leaves_no_gap() {
+    let mut bed = Bed::new(5);
+    let owner = bed.owner();
+    put(&mut bed.sim, 2);
+    bed.sim.run_for(secs(1));
+    let unshipped = Moment::from(bed.sim.true_time());
+    for follower in bed.sim.others(&[owner]) {
+        bed.sim.destroy(follower);
+        bed.sim.start(follower);
+        bed.sim.wait_until_healthy();
+    }
+    bed.sim.crash(owner);
+    let last = bed.backup.catch_up(&mut bed.sim);
+    assert_eq!(value_at(&bed.sim, &bed.backup, last), Ok(Some(2)));
+    let restored = value_at(&bed.sim, &bed.backup, unshipped);
+    assert_eq!(restored.expect("KNOWN BUG: a copy brings no earlier log"), Some(2));
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_disk_that_is_emptied_while_the_store_is_away_leaves_no_gap() {
+    let mut bed = Bed::new(5);
+    assert_eq!(bed.restore_to_an_outage_with(|bed| bed.sim.run_for(secs(25))), Ok(Some(1)));
+    let restored = bed.restore_to_an_outage_with(|bed| {
+        let owner = bed.owner();
+        bed.sim.destroy(owner);
+        bed.sim.start(owner);
+        bed.sim.run_for(secs(25));
+    });
+    assert_eq!(restored.expect("KNOWN BUG: it leads again without the unshipped log"), Some(1));
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_node_that_joins_while_the_store_is_away_leaves_no_gap() {
+    let mut bed = Bed::new(5);
+    assert_eq!(bed.restore_to_an_outage_with(|bed| bed.sim.run_for(secs(15))), Ok(Some(1)));
+    let restored = bed.restore_to_an_outage_with(|bed| {
+        let new = bed.sim.add_node(bed.sim.site("nyc1"));
+        bed.sim.enlist(new);
+        bed.sim.run_for(secs(5));
+    });
+    assert_eq!(bed.backup.gaps, 0, "a shipper counts the gap, so it raises an alert");
+    assert_eq!(restored.expect("KNOWN BUG: its shards were in use before their bases"), Some(1));
+}

@@ -1,0 +1,81 @@
+//! A cluster that has grown needs other metros where one that was founded whole does not.
+
+use roost_sim::{Class, Object, Seed, Sim, metros, secs};
+
+use super::setup::{crash_all_in, nodes_in, takes_a_write_within, three_metros};
+use crate::{get, holds, put};
+
+/// Founded in New York alone.
+fn grown_to_three_metros() -> Sim {
+    let (mut sim, world) = (Sim::in_world(Seed(7), &metros(&[5]), 1), metros(&[5, 5, 5]));
+    for (place, rtts_ms) in world.sites.iter().zip(&world.rtt_ms).skip(5) {
+        let earlier = &rtts_ms[..sim.map().site_ids().count()];
+        let rtt_micros = earlier.iter().map(|it| (it * 1000.0) as u32).collect();
+        let site = sim.add_site_anywhere(place.clone(), rtt_micros);
+        let node = sim.add_node(site);
+        sim.enlist(node);
+    }
+    sim.run_for(secs(10));
+    sim.widen();
+    let mut moves = None;
+    while moves != Some(sim.total(|it| it.slot_moves)) {
+        moves = Some(sim.total(|it| it.slot_moves));
+        sim.run_for(secs(15));
+    }
+    sim
+}
+
+fn london_creates_its_ids_without_new_york(mut sim: Sim) -> bool {
+    let gateway = sim.node("lon1");
+    let register = |id: &str| Object::new(Class::Register, id);
+    put(&mut sim, gateway, &register("old@lon1"), 1);
+    sim.run_for(secs(5));
+    crash_all_in(&mut sim, "nyc");
+    sim.run_for(secs(5));
+    let mut serves = |id: &str| takes_a_write_within(&mut sim, secs(10), gateway, &register(id));
+    assert!(serves("old@lon1"));
+    assert!(serves("plain"));
+    (0..5).all(|number| serves(&format!("new{number}@lon1")))
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_an_added_site_creates_its_ids_while_the_founding_metro_is_down() {
+    assert!(london_creates_its_ids_without_new_york(three_metros(1)));
+    let creates = london_creates_its_ids_without_new_york(grown_to_three_metros());
+    assert!(creates, "KNOWN BUG: its slots stay with a founding site until they are used");
+}
+
+fn london_finds_its_idle_objects_when_cut_off_after(change: fn(&mut Sim)) -> bool {
+    let mut sim = three_metros(1);
+    let home = sim.node("lon1");
+    let idle =
+        Vec::from_iter((0..100).map(|it| Object::new(Class::Register, &format!("idle{it}"))));
+    idle.iter().for_each(|register| put(&mut sim, home, register, 1));
+    sim.run_for(secs(5));
+    change(&mut sim);
+    sim.run_for(secs(10));
+    // The nodes forget their hints, as they also do in a quarter of an hour.
+    let london = nodes_in(&sim, "lon");
+    sim.stop_cleanly(&london);
+    london.iter().for_each(|&id| sim.start(id));
+    sim.wait_until_healthy();
+    sim.run_for(secs(10));
+    sim.isolate(&london);
+    sim.run_for(secs(10));
+    assert!(idle.iter().all(|it| sim.owner(&it.key).is_some_and(|id| london.contains(&id))));
+    idle.iter()
+        .zip(london.into_iter().cycle())
+        .all(|(register, gateway)| get(&mut sim, gateway, register) == holds(1))
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_metro_that_is_cut_off_finds_its_idle_objects_though_it_has_gained_a_node() {
+    assert!(london_finds_its_idle_objects_when_cut_off_after(|_| {}));
+    let finds = london_finds_its_idle_objects_when_cut_off_after(|sim| {
+        let new = sim.add_node(sim.site("lon1"));
+        sim.enlist(new);
+    });
+    assert!(finds, "KNOWN BUG: a search looks only in the shard that the slot picks today");
+}
