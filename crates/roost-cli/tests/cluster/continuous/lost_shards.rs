@@ -55,3 +55,17 @@ async fn the_survivors_later_writes_are_restored_and_no_loss_passes_unaccepted()
     assert_eq!(get(&client, "lost@lon1").await, "before");
     assert_eq!(get(&client, "moving@nyc1").await, "before");
 }
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_partial_export_needs_only_the_store_that_survives() {
+    let (cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let [kept, lost] = ["kept", "lost"].map(|it| disk.path().join(it).display().to_string());
+    cluster.roost(&["backup", "start", &kept, "--also", &format!("nyc5={lost}")]).await.ok();
+    until_backed_up(&cluster, &moment().await).await;
+    std::fs::rename(lost, disk.path().join("gone")).unwrap();
+    let export = ["export", "-", "--from", &kept, "--at", "latest", "--partial"];
+    let failure = cluster.roost(&export).await.failure();
+    failure.iter().for_each(|why| assert!(why.contains("no usable base"), "{why}"));
+    assert!(failure.is_none(), "KNOWN BUG: only a shard whose log has ended counts as missing");
+}

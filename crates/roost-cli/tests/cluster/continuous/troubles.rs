@@ -289,4 +289,7 @@ async fn a_cluster_whose_whole_folders_are_put_back_keeps_its_two_configurations
     until_backed_up(&cluster, &moment().await).await;
     assert!(!has_tenant(&cluster, store, "latest", "lost").await);
     assert!(has_tenant(&cluster, store, &abandoned, "lost").await);
+    cluster.roost(&["tenant", "set", "kept"]).await.ok();
+    until_backed_up(&cluster, &moment().await).await;
+    assert!(has_tenant(&cluster, store, "latest", "kept").await);
 }
