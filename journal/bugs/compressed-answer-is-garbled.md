@@ -12,4 +12,4 @@ Another model tester saw `fetch` fail on 120 headers or a folded one, and call a
 
 **Cost.** Two more libraries. A route that only passes a compressed answer on now sends it uncompressed, and an app that decompressed answers itself must stop.
 
-**Tests.** `a_compressed_answer_is_decoded_within_the_limit_or_fails_its_fetch`, `an_answer_may_have_many_or_folded_headers_and_one_that_is_cut_says_so`.
+**Tests.** `a_compressed_answer_is_decoded_within_the_limit_or_left_as_it_came_and_refused_as_text`, `an_answer_may_have_many_or_folded_headers_and_one_that_is_cut_says_so`.

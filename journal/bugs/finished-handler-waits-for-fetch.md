@@ -7,7 +7,7 @@ Found by a model tester, whose part was TypeScript apps.
 **Cause.** The host held the result until all of the run's requests had ended, within the attempt's own timeout.
 
 **Fix.** The result goes at once, and the fetches move to a task that ends within 30 s. An app keeps 1,024 on a node. Past that the oldest is dropped with a line in the log, which no test covers.
-A route still waits for its calls of objects, which have a deadline, so that its client can read what they wrote.
+A [failure](failed-effect-charges-afterwards.md) still waits for them. A route still waits for its calls of objects, which have a deadline, so that its client can read what they wrote.
 
 Two model testers had also read that work which nobody awaits can fail unseen. The log now has each rejection that is unhandled when a handler returns, each such call that fails, and a warning if a route returns before its calls.
 We thought of running the code that awaits those calls. But a polling loop that had lost a race would then hold the answer back again.

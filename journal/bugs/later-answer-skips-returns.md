@@ -6,7 +6,7 @@ Found by a model tester, whose part was TypeScript apps.
 
 **Cause.** Only the callback's `returns` was applied. Its turn did not know which method it answered for.
 
-**Fix.** Where the two types differ, the method's name travels among the callback's stored arguments, through any chain of callbacks. The answer is then given to the sandbox and taken again as each method's type.
+**Fix.** Where the two types differ, the method's name [and type](deploy-strands-answering-callback.md) travel among the callback's stored arguments, through any chain of callbacks. The answer is then given to the sandbox and taken again as each method's type.
 Going by JSON would not do: there an absent value is null, which no default fills in. Deployed apps get the fix.
 
 | Other option | Against it |

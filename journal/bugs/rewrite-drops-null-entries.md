@@ -21,6 +21,13 @@ Reading the code for the law showed one more breach. An optional member named `c
 | Keep every `undefined` as null in `t.json()` | Every result with no `returns` would gain members |
 | Mark the objects that the host gave | A copy or a filter would lose the mark |
 
-**Cost.** Code that wrote `{ limit: undefined }` to get that default now stores null. Taking a member that is undefined makes one more call into the engine, which we did not time.
+**Cost.** Apps that are deployed already change with the node's binary, before `finish-upgrade`, so during a roll the result depends on the node. A second model tester showed the first two of these on an app of 0.3.0:
+
+- `{ limit: undefined }` stores null where it stored the default. That includes `{ limit }`, where `limit` is an optional argument that the caller left out.
+- `{ ...holds, A1: undefined }` keeps the entry of a `t.record(t.optional(…))`, as null, where it removed it. So `Object.keys` counts a released seat.
+- In `t.json()`, an undefined member is kept as null if the run was given a null under the same name.
+
+The host cannot tell these from a value that is handed back. Such code must leave the member out, or `delete` it, before the upgrade.
+Taking a member that is undefined makes one more call into the engine, which we did not time.
 
 **Tests.** `round-trip.test.ts` makes 200 types from eight seeds, and sends six values of each through a cell, a table, a list, arguments, a message and a callback. Each seed fails on 0.3.0's binary.

@@ -41,7 +41,7 @@ pub struct Exports {
     pub settle: Value,
     pub result: Value,
     /// One for each of the description's names.
-    atoms: Vec<Atom>,
+    pub atoms: Vec<Atom>,
 }
 
 impl Program {

@@ -1,70 +1,119 @@
 //! The methods on whose behalf a callback answers. Its answer is taken as each one's `returns` in turn,
 //! just as if that had returned it. So a member that the called method leaves out reaches no client.
 //!
-//! Their names travel among the callback's arguments. A method whose type is the callback's own, or any
-//! JSON, would change nothing, so most callbacks carry none.
+//! Their names and types travel among the callback's arguments, since a deploy may change a method while
+//! its call waits. A method whose type is the callback's own, or any JSON, would change nothing, so most
+//! callbacks carry none.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::sync::Mutex;
 
 use roost_sdk::Failure;
 use roost_sdk::guest::to_json;
 use roost_sdk::runtime::Callback;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::Map;
 use wasmtime::Result;
 
 use crate::description::Method;
 use crate::program::Program;
-use crate::types::{Data, Mismatch, Type};
+use crate::types::{Bounds, Data, Mismatch, Type};
 use crate::vm::Js;
 
 /// The called method is first.
 #[derive(Clone, Default)]
-pub struct Answered(Vec<&'static Method>);
+pub struct Answered(Vec<Waiting>);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Waiting {
+    method: String,
+    /// Its type when it ran, as JSON text. That adds no depth to the arguments.
+    returns: String,
+}
 
 /// A callback's stored arguments.
 #[derive(Serialize)]
 struct Context<'a> {
     #[serde(flatten)]
     args: &'a Data,
-    #[serde(rename = "roost:answers", skip_serializing_if = "Vec::is_empty")]
-    answers: Vec<&'a str>,
+    #[serde(rename = "roost:answers", skip_serializing_if = "<[_]>::is_empty")]
+    answers: &'a [Waiting],
 }
 
 impl Answered {
-    /// Takes them out of a call's arguments. One that a deploy has since removed is passed over.
+    /// Takes them out of a call's arguments.
     pub fn take_from(
         given: &mut Map<String, serde_json::Value>,
-        program: &Program,
         called: &Method,
     ) -> Result<Self, Failure> {
-        let names = called.outcome.as_ref().and_then(|_| given.remove("roost:answers"));
-        let names: Vec<String> = (names.map_or(Ok(Vec::new()), serde_json::from_value))
-            .map_err(|error| Failure::BadArguments(error.to_string()))?;
-        let methods = &program.description.methods;
-        let find = |name| methods.iter().find(|it| it.class == called.class && it.name == name);
-        Ok(Self(names.into_iter().filter_map(find).collect()))
+        let waiting = called.outcome.as_ref().and_then(|_| given.remove("roost:answers"));
+        let waiting = waiting.map_or(Ok(Vec::new()), serde_json::from_value);
+        waiting.map(Self).map_err(|error| Failure::BadArguments(error.to_string()))
     }
 
     /// Those for which `callback` will answer, once `running` has named it.
-    pub fn passed_on(&self, running: &'static Method, callback: &Method) -> Self {
-        let mut methods = self.0.clone();
+    pub fn passed_on(&self, running: &Method, callback: &Method) -> Self {
+        let mut waiting = self.0.clone();
         let may_differ = running.returns != Type::Json && running.returns != callback.returns;
         // Callbacks may name each other in a circle.
-        if may_differ && methods.iter().all(|it| it.name != running.name) {
-            methods.push(running);
+        if may_differ && waiting.iter().all(|it| it.method != running.name) {
+            let returns = serde_json::to_string(&running.returns).expect("it was read from JSON");
+            waiting.push(Waiting { method: running.name.clone(), returns });
         }
-        Self(methods)
+        Self(waiting)
     }
 
     pub fn callback(&self, callback: &Method, args: &Data) -> Callback {
-        let answers = self.0.iter().map(|it| it.name.as_str()).collect();
-        Callback { method: callback.name.clone(), context: to_json(&Context { args, answers }) }
+        let context = to_json(&Context { args, answers: &self.0 });
+        Callback { method: callback.name.clone(), context }
     }
 
-    pub fn conform(&self, js: &mut Js, program: &Program, answer: Data) -> Result<Data> {
-        self.0.iter().rev().try_fold(answer, |answer, method| {
-            let answer = program.give(js, &answer)?;
-            let taken = program.take_result(js, &method.returns, answer);
-            Mismatch::explain(taken, || format!("as the answer of `{}`", method.name))
-        })
+    /// A method's type is the one that it ran with. If the answer does not fit that, a deploy may have
+    /// changed the method and the callback together, so its present type will do too.
+    pub fn conform(
+        &self,
+        js: &mut Js,
+        program: &Program,
+        class: &str,
+        mut answer: Data,
+    ) -> Result<Data> {
+        let (methods, present_atoms) = (&program.description.methods, &program.exports.atoms);
+        let mut atoms = Cow::from(present_atoms);
+        for Waiting { method, returns } in self.0.iter().rev() {
+            let given = answer.give(js, &atoms)?;
+            let StoredType { returns, names } = StoredType::read(returns)?;
+            atoms = names.iter().map(|name| js.atom(name)).collect::<Result<_>>()?;
+            let mut taken = returns.take(js, &atoms, given, Bounds::Ignored);
+            if taken.as_ref().is_err_and(|error| error.is::<Mismatch>())
+                && let Some(present) =
+                    methods.iter().find(|it| it.class == class && it.name == *method)
+            {
+                atoms = present_atoms.into();
+                taken = program.take_result(js, &present.returns, given);
+            }
+            answer = Mismatch::explain(taken, || format!("as the answer of `{method}`"))?;
+        }
+        Ok(answer)
+    }
+}
+
+struct StoredType {
+    returns: Type,
+    names: Vec<String>,
+}
+
+impl StoredType {
+    /// Each is kept once for the life of the process, as the description that it came from is.
+    fn read(json: &str) -> Result<&'static Self> {
+        static KNOWN: Mutex<BTreeMap<String, &StoredType>> = Mutex::new(BTreeMap::new());
+
+        let mut known = KNOWN.lock().expect("nothing panics while it is held");
+        if let Some(stored) = known.get(json) {
+            return Ok(stored);
+        }
+        let mut read = Self { returns: serde_json::from_str(json)?, names: Vec::new() };
+        read.returns.list_names(&mut read.names);
+        Ok(known.entry(json.into()).or_insert(Box::leak(Box::new(read))))
     }
 }

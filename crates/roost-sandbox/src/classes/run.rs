@@ -39,7 +39,7 @@ pub fn method(
 ) -> Result<EncodedResult, Failure> {
     let (method, exports) = (&program.description.methods[place], &program.exports);
     let mut given: Map<_, _> = glue::parse(&invocation.call.args)?;
-    let answered = Answered::take_from(&mut given, program, method)?;
+    let answered = Answered::take_from(&mut given, method)?;
     let outcome = method.outcome.as_ref().map(|it| read_outcome(it, given.remove(OUTCOME)));
     let unreadable = |error| Failure::BadArguments(format!("in `{OUTCOME}`: {error}"));
     let outcome = outcome.transpose().map_err(unreadable)?;
@@ -85,7 +85,7 @@ pub fn method(
             return Ok(Ending::Refused(refusal));
         }
         let taken = program.take_result(js, &method.returns, result);
-        match taken.and_then(|result| answered.conform(js, program, result)) {
+        match taken.and_then(|result| answered.conform(js, program, class.name, result)) {
             Err(error) if error.is::<Mismatch>() => Ok(Ending::Unfit(format!("{error:#}"))),
             taken => taken.map(Ending::Returned),
         }

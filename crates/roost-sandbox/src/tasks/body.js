@@ -1,7 +1,10 @@
-// Gives the SDK's `Request` and `Response` the property `body`, so that one can be passed on. The host
-// runs this after each bundle, since those that are deployed already need it too.
+// Gives the SDK's `Request` and `Response` the property `body`, so that one can be passed on, and keeps
+// compressed bytes from being read as text.
+// The host runs this after each bundle, since those that are deployed already need it too.
 
 (() => {
+  const { Response } = globalThis;
+
   // The SDK takes any bytes for a body. For code that reads a stream, these are its only chunk.
   class WholeBody extends Uint8Array {
     async *[Symbol.asyncIterator]() {
@@ -34,4 +37,16 @@
       Object.defineProperty(this, "body", plain);
     },
   });
+
+  // `fetch` takes this header from every answer that it can decode, and only its answers have a URL.
+  const codings = /\b(gzip|deflate|br|zstd)\b/i;
+  const { text } = Response.prototype;
+  Object.getPrototypeOf(Response.prototype).text = async function () {
+    const isFetched = this instanceof Response && this.url !== "" && this[content].length > 0;
+    const coding = isFetched && this.headers.get("content-encoding");
+    if (coding && codings.test(coding)) {
+      throw new TypeError(`cannot decode the answer's ${coding}: it is partial, broken or too large`);
+    }
+    return text.call(this);
+  };
 })();

@@ -3,14 +3,13 @@
 use std::io::Read;
 
 use bytes::Bytes;
-use flate2::read::{MultiGzDecoder, ZlibDecoder};
-use http::Response;
+use flate2::read::{DeflateDecoder, MultiGzDecoder, ZlibDecoder};
 use http::header::{CONTENT_ENCODING, CONTENT_LENGTH};
+use http::{Response, StatusCode};
 use roost_sdk::limits::RESULT_BYTES;
-use wasmtime::error::Context;
-use wasmtime::{Result, ensure};
 
 const MAX_CODINGS: usize = 3;
+const ZLIB_METHOD: u8 = 8;
 const BROTLI_BUFFER_BYTES: usize = 4096;
 /// HTTP allows zstd a window of 8 MiB.
 const ZSTD_WINDOW_LOG: u32 = 23;
@@ -24,22 +23,25 @@ enum Coding {
     Zstd,
 }
 
-/// The headers then describe the decoded body, so a route can pass both on. An answer with a coding
-/// that is not known is left as it is.
-pub fn decode(mut response: Response<Bytes>) -> Result<Response<Bytes>> {
+/// The headers then describe the decoded body, so a route can pass both on. An answer that cannot be
+/// decoded is left as it came: its status still counts, and a route can still pass it on. `body.js`
+/// refuses to read it as text.
+pub fn decode(mut response: Response<Bytes>) -> Response<Bytes> {
     let lines = response.headers().get_all(CONTENT_ENCODING).into_iter();
     let names = lines.flat_map(|line| line.as_bytes().split(|&byte| byte == b','));
     let codings = names.map(Coding::named).collect::<Option<Vec<_>>>().unwrap_or_default();
-    if codings.is_empty() || response.body().is_empty() {
-        return Ok(response);
+    // A range counts the encoded bytes.
+    let is_whole = response.status() != StatusCode::PARTIAL_CONTENT && !response.body().is_empty();
+    let undo = |body: Bytes, coding: Coding| coding.undo(&body);
+    if is_whole
+        && (1..=MAX_CODINGS).contains(&codings.len())
+        && let Some(body) = codings.into_iter().try_rfold(response.body().clone(), undo)
+    {
+        *response.body_mut() = body;
+        response.headers_mut().remove(CONTENT_ENCODING);
+        response.headers_mut().remove(CONTENT_LENGTH);
     }
-    ensure!(codings.len() <= MAX_CODINGS, "an answer has at most {MAX_CODINGS} codings");
-    for coding in codings.into_iter().rev() {
-        *response.body_mut() = coding.undo(response.body()).context("cannot decode the answer")?;
-    }
-    response.headers_mut().remove(CONTENT_ENCODING);
-    response.headers_mut().remove(CONTENT_LENGTH);
-    Ok(response)
+    response
 }
 
 impl Coding {
@@ -54,23 +56,26 @@ impl Coding {
         })
     }
 
-    fn undo(self, body: &[u8]) -> Result<Bytes> {
+    fn undo(self, body: &[u8]) -> Option<Bytes> {
         let decoder: Box<dyn Read> = match self {
             Self::Identity => Box::new(body),
             Self::Gzip => Box::new(MultiGzDecoder::new(body)),
-            Self::Deflate => Box::new(ZlibDecoder::new(body)),
+            Self::Deflate if body.first()? & 0x0f == ZLIB_METHOD => {
+                Box::new(ZlibDecoder::new(body))
+            }
+            // Some servers leave zlib's wrapper out.
+            Self::Deflate => Box::new(DeflateDecoder::new(body)),
             Self::Brotli => {
                 Box::new(brotli_decompressor::Decompressor::new(body, BROTLI_BUFFER_BYTES))
             }
             Self::Zstd => {
-                let mut decoder = zstd::Decoder::new(body)?;
-                decoder.window_log_max(ZSTD_WINDOW_LOG)?;
+                let mut decoder = zstd::Decoder::new(body).ok()?;
+                decoder.window_log_max(ZSTD_WINDOW_LOG).ok()?;
                 Box::new(decoder)
             }
         };
         let mut decoded = Vec::new();
-        decoder.take(RESULT_BYTES as u64 + 1).read_to_end(&mut decoded)?;
-        ensure!(decoded.len() <= RESULT_BYTES, "it has over {} MiB", RESULT_BYTES >> 20);
-        Ok(decoded.into())
+        decoder.take(RESULT_BYTES as u64 + 1).read_to_end(&mut decoded).ok()?;
+        (decoded.len() <= RESULT_BYTES).then(|| decoded.into())
     }
 }

@@ -37,7 +37,7 @@ async fn attempt(
     let effect = &program.description.effects[place];
     let args = effect.args.parse(&args).map_err(|it| Failure::BadArguments(it.to_string()))?;
     let start = (program.exports.effects[place], vec![args, Data::Text(key)]);
-    let ended = runner.run(None, start, |js, results| {
+    let ended = runner.run(None, effect.timeout(), start, |js, results| {
         let output = js.item(results, 0)?;
         if is_awaited { program.take_result(js, &effect.returns, output) } else { Ok(Data::Null) }
     });

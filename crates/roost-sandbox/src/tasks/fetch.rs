@@ -75,7 +75,7 @@ pub fn fetch(js: &mut Js, [head, body, ..]: Arguments) -> Result<Value> {
         let is_listed = hosts.iter().any(|it| it.eq_ignore_ascii_case(host));
         ensure!(is_listed, "the app's `hosts` do not list `{host}`");
         let response = fetcher.fetch(request).await.map_err(wasmtime::Error::from_boxed)?;
-        let response = coding::decode(response)?;
+        let response = coding::decode(response);
         let (status, headers) = (response.status(), Headers::json_of(response.headers()));
         let head = json!({"status": status.as_u16(), "statusText": status.canonical_reason(), "headers": headers});
         Ok(vec![Data::Absent, Data::of(head)?, Data::Bytes(response.into_body())])

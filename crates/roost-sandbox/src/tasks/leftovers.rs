@@ -2,14 +2,17 @@
 //! whether or not their promises are awaited. None of them changes the handler's result.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::sync::Mutex;
+use std::task::Poll;
 use std::time::Duration;
 
-use futures_util::StreamExt;
+use futures_util::future::join;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use roost_sdk::console::{self, Level};
 use tokio::task::AbortHandle;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use super::operations::{Operations, Results};
 use crate::program::without_secrets;
@@ -29,11 +32,23 @@ pub struct Leftovers {
 impl Leftovers {
     /// Waits for the calls of objects, so that the route's client can read what they wrote. Each has
     /// a deadline of its own. Another server may never answer, so fetches go on in the background.
-    pub async fn finish(&self, operations: Operations) {
+    ///
+    /// But a failure waits for them. Whoever hears of it may try again or free a seat, and no charge
+    /// may be sent after that.
+    pub async fn finish(&self, operations: Operations, has_failed: bool, time_left: Duration) {
         let (fetches, calls) = operations.into_requests();
-        if !fetches.is_empty() {
-            self.keep_fetching(fetches);
+        let end = Instant::now() + time_left.min(FETCHES_END_WITHIN);
+        if has_failed && !fetches.is_empty() {
+            join(fetch_until(end, fetches), Self::finish_calls(calls)).await;
+            return;
         }
+        if !fetches.is_empty() {
+            self.keep_fetching(end, fetches);
+        }
+        Self::finish_calls(calls).await;
+    }
+
+    async fn finish_calls(calls: Vec<Results>) {
         if !calls.is_empty() {
             let line = "the route ended before its calls did, so no code that awaits them will run";
             console::log(Level::Warn, line);
@@ -48,10 +63,9 @@ impl Leftovers {
         }
     }
 
-    fn keep_fetching(&self, fetches: Vec<Results>) {
+    fn keep_fetching(&self, end: Instant, fetches: Vec<Results>) {
         let count = fetches.len();
-        let all = FuturesUnordered::from_iter(fetches).count();
-        let task = tokio::spawn(timeout(FETCHES_END_WITHIN, all));
+        let task = tokio::spawn(fetch_until(end, fetches));
         let mut fetching = self.fetching.lock().expect("nothing panics while it is held");
         fetching.retain(|(task, _)| !task.is_finished());
         let mut total = count + fetching.iter().map(|(_, count)| count).sum::<usize>();
@@ -66,4 +80,16 @@ impl Leftovers {
         }
         fetching.push_back((task.abort_handle(), count));
     }
+}
+
+async fn fetch_until(end: Instant, fetches: Vec<Results>) {
+    let mut all = FuturesUnordered::from_iter(fetches).count().map(drop);
+    // A timeout polls its future first, so after a pause of the process that would send once more.
+    let in_time =
+        poll_fn(
+            |context| {
+                if Instant::now() < end { all.poll_unpin(context) } else { Poll::Ready(()) }
+            },
+        );
+    timeout_at(end, in_time).await.ok();
 }

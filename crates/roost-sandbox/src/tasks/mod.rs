@@ -70,14 +70,16 @@ struct Runner {
 
 impl Runner {
     /// Calls `start`, and settles the operations that it waits for until it has ended. `finish` reads
-    /// the array of its results.
+    /// the array of its results. No fetch that it leaves behind outlasts `limit`, counted from now.
     async fn run<T>(
         &self,
         edge: Option<Arc<Edge>>,
+        limit: Duration,
         start: (Value, Vec<Data>),
         finish: impl Fn(&mut Js, Value) -> Result<T>,
     ) -> Result<T, Fault> {
         let Self { program, fetch, leftovers } = self;
+        let began = tokio::time::Instant::now();
         let (mut memory, mut operations) = (Suspended::default(), Operations::default());
         let (mut function, mut arguments) = start;
         let ended = loop {
@@ -105,7 +107,7 @@ impl Runner {
             arguments = operations.next().await.ok_or_else(never)?;
             function = program.exports.settle;
         };
-        leftovers.finish(operations).await;
+        leftovers.finish(operations, ended.is_err(), limit.saturating_sub(began.elapsed())).await;
         ended
     }
 

@@ -2,6 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::time::Duration;
 
 use http::StatusCode;
 use http::header::HOST;
@@ -49,7 +50,8 @@ async fn serve(runner: Runner, place: usize, edge: Edge) -> Result<Response, Pro
     let head = Data::of(request_head(&edge)).expect("it has only strings");
     let bytes = Data::Bytes(edge.request().body().clone());
     let start = (program.exports.routes[place], vec![head, bytes, body]);
-    runner.run(Some(Arc::new(edge)), start, read_answer).await.unwrap_or_else(|fault| {
+    let ended = runner.run(Some(Arc::new(edge)), Duration::MAX, start, read_answer).await;
+    ended.unwrap_or_else(|fault| {
         log_if_fault(&Failure::Panicked(program.report(&fault)));
         Err(Problem::handler_failed("the handler failed; `roost tail` shows why"))
     })

@@ -24,6 +24,8 @@ pub(super) trait Source: Sized {
     type Value;
     type Object;
 
+    const OPTIONAL_NULL: Data;
+
     fn open(&mut self, value: Self::Value) -> Result<Seen<Self>>;
     fn member(&mut self, object: &mut Self::Object, name: &Name) -> Result<Seen<Self>>;
     /// What the object's `toJSON` gives, or else the object.
@@ -115,7 +117,8 @@ impl<S: Source> Checker<S> {
             (_, seen) => seen,
         };
         Ok(match (expected, seen) {
-            (Type::Optional { .. }, Seen::Missing | Seen::Undefined | Seen::Null) => Data::Absent,
+            (Type::Optional { .. }, Seen::Missing) => Data::Absent,
+            (Type::Optional { .. }, Seen::Undefined | Seen::Null) => S::OPTIONAL_NULL,
             (Type::Optional { value }, seen) => self.check_seen(value, seen)?,
             (Type::WithDefault { value, fallback }, seen) if seen.is_gap_in(value) => {
                 value.check_value(fallback.clone(), Bounds::Ignored)?

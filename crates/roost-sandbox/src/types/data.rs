@@ -11,7 +11,7 @@ use super::{Bounds, Name, Type};
 pub enum Data {
     /// An optional value that is left out: null in JSON, and undefined in JavaScript.
     Absent,
-    /// The same, where to leave it out would mean a default. So an object has it, as undefined.
+    /// The same, where to leave it out may mean a default. So an object has it, as undefined.
     Cleared,
     Null,
     Bool(bool),

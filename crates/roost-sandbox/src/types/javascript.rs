@@ -146,6 +146,9 @@ impl Source for Reader<'_, '_> {
     type Value = Value;
     type Object = Value;
 
+    /// A callback's answer is taken again as another type, which may have a default here.
+    const OPTIONAL_NULL: Data = Data::Cleared;
+
     fn open(&mut self, value: Value) -> Result<Seen<Self>> {
         self.js.burn_fuel()?;
         Ok(match value.tag() {

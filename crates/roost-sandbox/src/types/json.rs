@@ -38,6 +38,9 @@ impl Source for Json {
     type Value = Value;
     type Object = Map<String, Value>;
 
+    /// A member that was left out is written as null too.
+    const OPTIONAL_NULL: Data = Data::Absent;
+
     fn open(&mut self, value: Value) -> Result<Seen<Self>> {
         Ok(match value {
             Value::Null => Seen::Null,

@@ -15,7 +15,7 @@ mod schema;
 
 use std::fmt;
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use wasmtime::{Result, ensure};
 
 pub use self::check::{Bounds, Mismatch};
@@ -24,8 +24,8 @@ pub use self::data::Data;
 /// The largest integer that a JavaScript number tells from its neighbours.
 const MAX_SAFE_INTEGER: i64 = (1 << 53) - 1;
 
-/// `sdk/typescript/src/types.ts` writes these.
-#[derive(Debug, PartialEq, Deserialize)]
+/// `sdk/typescript/src/types.ts` writes these. Callbacks that are to answer store them too.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Type {
     Boolean,
@@ -75,20 +75,20 @@ pub enum Type {
     },
 }
 
-#[derive(Debug, PartialEq, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Member {
     pub name: Name,
     pub value: Type,
 }
 
-#[derive(Debug, PartialEq, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Variant {
     name: String,
     members: Vec<Member>,
 }
 
 /// A member's name. The engine interns each once, when the bundle is loaded.
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Name {
     pub text: String,
@@ -125,7 +125,7 @@ impl Name {
 }
 
 /// The Rust integer whose stored shape and key encoding an integer has.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Width {
     U8,

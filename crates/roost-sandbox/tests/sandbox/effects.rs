@@ -3,10 +3,11 @@
 use std::convert::Infallible;
 use std::io::Read;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use flate2::Compression;
-use flate2::read::{GzEncoder, ZlibEncoder};
+use flate2::read::{DeflateEncoder, GzEncoder, ZlibEncoder};
 use futures_util::future::{BoxFuture, join_all};
 use http::{Request, Response};
 use http_body_util::{BodyExt, Full};
@@ -18,7 +19,7 @@ use roost_sdk::{App, EffectError, Failure, Outcome, console};
 use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::deployment::DEADLINE;
 use crate::support::{load, load_with};
@@ -170,6 +171,41 @@ async fn a_result_does_not_wait_for_a_fetch_that_nobody_awaits_and_that_is_still
     assert_eq!(&line, b"GET /statistics");
 }
 
+/// Takes 5 s to accept a connection, and counts the requests that have waited for that.
+#[derive(Default)]
+struct SlowBank(Arc<Mutex<u32>>);
+
+impl Fetch for SlowBank {
+    fn fetch(&self, _: Request<Bytes>) -> BoxFuture<'static, Result<Response<Bytes>, EffectError>> {
+        let charges = self.0.clone();
+        Box::pin(async move {
+            sleep(Duration::from_secs(5)).await;
+            *charges.lock().unwrap() += 1;
+            Ok(Response::default())
+        })
+    }
+}
+
+/// With the charges at the attempt's end, and a minute later.
+async fn run_with_slow_bank(effect: &str) -> (Outcome<Value>, [u32; 2]) {
+    let bank = Arc::new(SlowBank::default());
+    let outcome = run(&load_with("outside", bank.clone()), effect, json!({})).await;
+    let at_end = *bank.0.lock().unwrap();
+    sleep(Duration::from_secs(60)).await;
+    (outcome, [at_end, *bank.0.lock().unwrap()])
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_attempt_sends_nothing_after_it_has_failed() {
+    let (outcome, charges) = run_with_slow_bank("abandon").await;
+    assert_eq!((outcome.unwrap_err().refusal(), charges), (Some("effect_failed"), [1, 1]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_attempt_that_has_returned_sends_nothing_after_its_timeout() {
+    assert_eq!(run_with_slow_bank("giveUp").await, (Ok(json!("not paid")), [0, 0]));
+}
+
 #[tokio::test]
 async fn a_rejection_is_logged_only_if_nothing_has_handled_it_by_the_end() {
     assert_eq!(run(&load("outside"), "rejections", json!({})).await, Ok(json!("done")));
@@ -193,7 +229,7 @@ impl Fetch for Encoded {
 }
 
 #[tokio::test]
-async fn a_compressed_answer_is_decoded_within_the_limit_or_fails_its_fetch() {
+async fn a_compressed_answer_is_decoded_within_the_limit_or_left_as_it_came_and_refused_as_text() {
     fn all_of(mut reader: impl Read) -> Vec<u8> {
         let mut bytes = Vec::new();
         reader.read_to_end(&mut bytes).map(|_| bytes).unwrap()
@@ -205,22 +241,26 @@ async fn a_compressed_answer_is_decoded_within_the_limit_or_fails_its_fetch() {
         *server.0.lock().unwrap() = (coding, body);
         run(&app, "page", json!({})).await
     };
+    let assert_left_as_it_came = async |coding, body: Vec<u8>| {
+        let error = page(coding, body.clone()).await.expect_err(coding).to_string();
+        assert_eq!(run(&app, "relay", json!({})).await, Ok(json!([coding, body.len()])));
+        assert!(error.starts_with("TypeError: cannot decode"), "{error}");
+    };
     let brotli = b"\x8b\x01\x80\x73\x65\x61\x74\x03";
     for (coding, body) in [
         ("GZIP", gzip(b"seat")),
         ("deflate", all_of(ZlibEncoder::new(&b"seat"[..], Compression::fast()))),
+        ("deflate", all_of(DeflateEncoder::new(&b"seat"[..], Compression::fast()))),
         ("br", brotli.to_vec()),
         ("zstd", zstd::encode_all(&b"seat"[..], 0).unwrap()),
         ("br, gzip", gzip(brotli)),
     ] {
         let cut = body[..body.len() / 2].to_vec();
         assert_eq!(page(coding, body).await, Ok(json!([null, "seat"])), "{coding}");
-        let error = page(coding, cut).await.expect_err(coding).to_string();
-        assert!(error.starts_with("TypeError: fetch failed: cannot decode"), "{error}");
+        assert_left_as_it_came(coding, cut).await;
     }
     assert_eq!(page("utf-8", b"seat".into()).await, Ok(json!(["utf-8", "seat"])));
-    let error = page("gzip", gzip(&vec![0; 9 << 20])).await.unwrap_err().to_string();
-    assert!(error.contains("over 8 MiB"), "{error}");
+    assert_left_as_it_came("gzip", gzip(&vec![0; 9 << 20])).await;
 }
 
 #[tokio::test]

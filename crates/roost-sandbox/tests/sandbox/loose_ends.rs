@@ -7,18 +7,26 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use roost_sandbox::NoFetch;
-use roost_sdk::runtime::{Call, Classes, Effect, Invocation};
+use roost_sdk::runtime::{Call, Classes, Completion, Effect, Invocation};
 use roost_sdk::testing::World;
 use roost_sdk::{App, Caller, Timestamp, console, limits};
 use serde_json::Value;
 
 use crate::support::{bundle, load, sandbox};
 
-fn effects_of(app: &App, class: &str, method: &str) -> Vec<Effect> {
-    let (call, caller) = (&Call { method: method.into(), args: Bytes::new() }, &Caller::Itself);
+fn invoke(app: &App, class: &str, call: &Call) -> Completion {
+    let caller = &Caller::Itself;
     let (time, rows) = (Timestamp(1), Arc::new(BTreeMap::<Bytes, Bytes>::new()));
     let turn = Invocation { class, id: "a", call, caller, time, version: 0, schema: None, rows };
-    app.invoke(turn).unwrap().changes.effects
+    app.invoke(turn).unwrap()
+}
+
+fn effects_of(app: &App, class: &str, method: &str) -> Vec<Effect> {
+    invoke(app, class, &Call { method: method.into(), args: Bytes::new() }).changes.effects
+}
+
+fn success_of(effects: &[Effect]) -> Call {
+    effects[0].then.as_ref().unwrap().call(Ok(b"true"))
 }
 
 #[test]
@@ -55,6 +63,24 @@ fn a_callback_names_the_method_that_it_answers_only_once_the_upgrade_is_finished
     let context = |class, method| effects_of(&app, class, method).remove(0).then.unwrap().context;
     assert_eq!(context("desk", "reserve"), "{}");
     is_upgrading.store(false, Relaxed);
-    assert_eq!(context("desk", "reserve"), r#"{"roost:answers":["reserve"]}"#);
+    let stored: Value = serde_json::from_slice(&context("desk", "reserve")).unwrap();
+    let answers = stored["roost:answers"].as_array().unwrap();
+    assert_eq!(Vec::from_iter(answers.iter().map(|it| &it["method"])), ["reserve"]);
     assert_eq!(context("till", "charge"), "{}");
+}
+
+#[test]
+fn a_deploy_that_changes_a_methods_result_strands_no_callback_that_answers_for_it() {
+    let (old, new) = (load("answers"), load("changed-answers"));
+    let checked = success_of(&effects_of(&old, "desk", "reserve"));
+    let issued = success_of(&invoke(&old, "desk", &checked).changes.effects);
+    assert_eq!(invoke(&new, "widened", &issued).result, r#"{"seat":"A1","fee":250}"#);
+    assert_eq!(invoke(&new, "renamed", &issued).result, r#"{"place":"A1"}"#);
+}
+
+#[test]
+fn a_methods_default_fills_what_its_callback_left_out_and_not_a_null() {
+    let app = load("answers");
+    let checked = success_of(&effects_of(&app, "plan", "upgrade"));
+    assert_eq!(invoke(&app, "plan", &checked).result, r#"{"seats":null,"guests":4}"#);
 }

@@ -45,12 +45,25 @@ class Desk {
   );
 }
 
+const optional = t.optional(t.int());
+const orFour = t.withDefault(optional, 4);
+
+class Plan {
+  checked = callback(
+    { outcome: t.boolean(), returns: t.object({ seats: optional, guests: optional }) },
+    () => ({ seats: null }),
+  );
+  upgrade = write({ returns: t.object({ seats: orFour, guests: orFour }) }, (_, turn) =>
+    turn.run(pay, {}, this.checked),
+  );
+}
+
 const charge = route({ method: "POST", path: "/charges" }, async (request, edge) =>
   Response.json(await edge.object(Till, await request.text()).charge()),
 );
 
 export default app({
-  classes: { till: Till, order: Order, desk: Desk },
+  classes: { till: Till, order: Order, desk: Desk, plan: Plan },
   routes: [charge],
   effects: [pay],
 });

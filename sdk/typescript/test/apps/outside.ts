@@ -28,6 +28,21 @@ const effects = [
     return "paid";
   }),
 
+  effect({ name: "abandon", ...plain }, async () => {
+    const log = sleep(0).then(() => Promise.reject(new Error("the log is down")));
+    return (await Promise.all([fetch("http://127.0.0.1/charges"), log])).length;
+  }),
+
+  effect({ name: "giveUp", timeoutMs: 2000, ...plain }, async () => {
+    await Promise.race([fetch("http://127.0.0.1/charges"), sleep(500)]);
+    return "not paid";
+  }),
+
+  effect({ name: "relay", ...plain }, async () => {
+    const response = await fetch("http://127.0.0.1/");
+    return [response.headers.get("content-encoding"), (await response.arrayBuffer()).byteLength];
+  }),
+
   effect({ name: "follow", ...withPort }, async ({ port }) => {
     return (await fetch(`http://127.0.0.1:${port}/`, { redirect: "follow" })).status;
   }),
