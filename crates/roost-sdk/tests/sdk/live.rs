@@ -97,6 +97,20 @@ fn a_page_is_bounded_in_entries_and_bytes_and_its_marks_join_it_to_the_last() {
     }
 }
 
+/// A mark is a hash of its entry alone, and a follower compares only the last one that it has passed.
+#[test]
+#[should_panic = "a follower would miss that the list was replaced"]
+fn known_bug_an_equal_entry_of_a_new_list_has_another_mark() {
+    let world = world();
+    let marks = ["old", "new"].map(|first| {
+        world.delete::<Room>("r");
+        [first, "same"].iter().for_each(|text| world.call("r", Room::CALL.note(text)).unwrap());
+        world.call("r", Room::CALL.page(Some(2))).unwrap().previous
+    });
+    assert!(!marks.contains(&0), "each page follows an entry");
+    assert_ne!(marks[0], marks[1], "a follower would miss that the list was replaced");
+}
+
 #[test]
 fn only_turns_that_commit_broadcast_and_only_to_those_with_the_right() {
     let world = world();
