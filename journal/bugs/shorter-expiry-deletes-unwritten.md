@@ -19,6 +19,6 @@ A rollback of a longer span did the same.
 **Fix.** The node that records a deploy compares it with the releases that run, so it also sees those that 0.3.0 deployed. It adds the spans that end, with the cluster's time and any trial's share.
 An object gets the longest that ended after its last write. Exports carry the list, and a whole import records it before any object.
 
-**Cost.** The charter has a new format. Until `roost finish-upgrade`, a deploy that adds or shortens a span is refused, unless a node of 0.3.0 takes it. Spans that 0.3.0 cut short are not known.
+**Cost.** The charter has a new format. Until `roost finish-upgrade`, a new release that adds or shortens a span is refused, unless a node of 0.3.0 takes it. [A rollback is not](rollback-refused-during-upgrade.md). Spans that 0.3.0 cut short are not known.
 
 **Tests.** `a_shorter_span_leaves_an_object_what_it_was_given_since_its_last_write`, and those of `past_spans.rs`.

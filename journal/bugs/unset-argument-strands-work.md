@@ -6,7 +6,7 @@ Found by the model tester of releases.
 
 **Cause.** An absent argument is stored as null. Methods of both languages refuse any unknown argument, and never looked at what was retired.
 
-**Fix.** Work that a method refuses is run again without the unknown arguments that are null or retired. A release that has the argument ends its retirement, once wire version 7 is in force.
+**Fix.** Work that a method refuses is run again without the unknown arguments that are null or retired. A release that has the argument [ends its retirement](stale-retirement-drops-argument.md).
 
 A deploy, a trial, a rollback and `roost status` list the arguments, internal methods and effects that a release lacks. That includes `onLeave` and `~presence`, whose removal gave no warning.
 The list does not make a cluster unhealthy, since there may be no such work.

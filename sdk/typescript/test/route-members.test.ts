@@ -28,6 +28,9 @@ const shop = ({ member = "", argument = "" }) =>
       post("/hall/picked", undefined, async (edge, request) => hall(edge).put({ ticket: { seat: (await request.json()).seat } })),
       post("/hall/json", t.json(), (edge) => hall(edge).put({ ticket: edge.body })),
       post("/hall/record", t.record(t.json()), (edge) => hall(edge).put({ ticket: edge.body })),
+      post("/hall/texts", t.record(t.string()), (edge) => hall(edge).put({ ticket: { ...edge.body, seat: 1 } })),
+      post("/hall/listed", fan, (edge) => hall(edge).put({ ticket: { ...edge.body, seat: 1 } })),
+      post("/hall/listed-result", t.object({}), async (edge) => hall(edge).put({ ticket: { ...(await club(edge).typed()), seat: 1 } })),
       post("/hall/declared", ticket, (edge) => hall(edge).put({ ticket: edge.body })),
       post("/hall/result", t.json(), async (edge) => hall(edge).put({ ticket: await club(edge).untyped() })),
       post("/club/raw", undefined, async (edge, request) => club(edge).join({ fan: await request.json() })),
@@ -67,6 +70,14 @@ for (const [what, newer] of [
       assert.equal(await post(world, `/hall/${way}`, { seat: 1, email: null }), "ok", way);
     }
     assert.equal(await post(world, "/hall/result", {}), "old_build");
+  });
+
+  test(`a route that lacks ${what} does not trim it from a value whose own type kept it`, async () => {
+    await using world = await rolledBack();
+    for (const way of ["texts", "listed"]) {
+      assert.equal(await post(world, `/hall/${way}`, { email: "a" }), "old_build", way);
+    }
+    assert.equal(await post(world, "/hall/listed-result", {}), "old_build");
   });
 
   test(`${what} that a route lacks stops none that has its own of that name`, async () => {

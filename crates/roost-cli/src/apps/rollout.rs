@@ -40,9 +40,9 @@ impl RolledOut {
     /// The same of the live release, beside one on trial.
     pub async fn live_lacks(remote: &Remote, tenant: &str) -> Option<String> {
         let app = remote.config.apps.get(tenant).filter(|it| it.trial.is_some())?;
-        match super::ask(remote, tenant, "load", &app.live).await {
-            Ok(LoadState::Loaded(live)) => lacks_of("The live release", &live, app),
-            _ => Some("`roost status` names what the live release lacks.".into()),
+        match Rollout::describe_live(remote, tenant, app).await {
+            Some(live) => lacks_of("The live release", &live, app),
+            None => Some("`roost status` names what the live release lacks.".into()),
         }
     }
 }
@@ -63,6 +63,18 @@ impl Rollout<'_> {
     pub fn check_cluster(remote: &Remote, tenant: &str) -> Result<()> {
         ensure!(remote.config.map.wire_6_in_force(), "run `roost finish-upgrade` first");
         remote.config.require_tenant(tenant)
+    }
+
+    /// `None` if there is no live release, or the node that is asked has not loaded it.
+    pub async fn describe_live(
+        remote: &Remote,
+        tenant: &str,
+        app: &TenantApp,
+    ) -> Option<Description> {
+        match super::ask(remote, tenant, "load", app.live.as_ref()?).await {
+            Ok(LoadState::Loaded(live)) => Some(*live),
+            _ => None,
+        }
     }
 
     /// Makes the checks of [`Self::carry_out`], and returns the configuration that it would leave.
@@ -115,7 +127,10 @@ impl Rollout<'_> {
                 Deploy { after, bundle, description, percent, is_rollback, ends }.into(),
             )
         };
-        let described = change(Some(description.clone()));
+        // With its keys, a release would be another build to 0.3.0 and to the records that it made.
+        let keyless = description.without_keys();
+        let is_of_0_3 = !config.map.wire_7_in_force() || shapes.has_details_of(&keyless);
+        let described = change(Some(if is_of_0_3 { keyless } else { description.clone() }));
         let proposal = ConfigChange::App { tenant: tenant.into(), change: described.clone() };
         let with_it = config.with_proposal(&proposal)?;
         Ok(if with_it.apps[tenant].shapes == shapes { change(None) } else { described })

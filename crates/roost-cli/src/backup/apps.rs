@@ -189,13 +189,20 @@ async fn shapes_change(
     remote: &Remote,
     mut config: ClusterConfig,
     tenant: &str,
-    shapes: ShapeRecord,
+    mut shapes: ShapeRecord,
 ) -> Result<Option<ConfigChange>> {
+    if let Some(app) = config.apps.get(tenant)
+        && let Some(live) = Rollout::describe_live(remote, tenant, app).await
+    {
+        shapes.recognize(&live);
+    }
     let ours = config.apps.get(tenant).map(|it| it.shapes.clone()).unwrap_or_default();
     let mut with_the_file = ours.clone();
     if let Err(misfit) = with_the_file.import(&shapes) {
         bail!("{misfit}. To retire what only the file has, import it with `--retire NAME`");
     }
+    // The file's keys leave no trace in a record of a higher schema, so no node may get to see them.
+    ours.check_keys_of(&shapes)?;
     if with_the_file == ours {
         return Ok(None);
     }

@@ -9,7 +9,8 @@ use serde_json::json;
 
 use super::ledger::SYSTEM_TENANT;
 use crate::Handle;
-use crate::client::Problem;
+use crate::client::{Problem, parse};
+use crate::config::AppChange;
 
 /// Every node keeps every change.
 pub const MAX_CHANGE_BYTES: usize = 1 << 20;
@@ -23,6 +24,9 @@ struct Limit {
 }
 
 const CHANGES: Limit = Limit { what: "changes", mib: 4, least_bytes: 4 << 10 };
+/// A secret is charged as a change before it is stored, and the news of it must then get through. One
+/// period of this can overlap two of those.
+const NEWS_OF_SECRETS: Limit = Limit { what: "secrets", mib: 2 * CHANGES.mib, ..CHANGES };
 const FILES: Limit = Limit { what: "files", mib: 1024, least_bytes: 256 << 10 };
 
 /// Its fields and its methods' arguments are stored and sent by name, so they keep their names.
@@ -70,6 +74,8 @@ pub async fn charge(node: &Handle, tenant: &str, action: &str, body: &[u8]) -> R
     let (Limit { what, mib, least_bytes }, bytes) = match action {
         // A node of 0.3.0 lacks the class.
         _ if !node.map().wire_7_in_force() => return Ok(()),
+        "secret" => (CHANGES, 0),
+        "change" if matches!(parse(body)?, AppChange::NewSecrets { .. }) => (NEWS_OF_SECRETS, 0),
         // A larger one is refused for its size, which no wait would mend.
         "change" if body.len() <= MAX_CHANGE_BYTES => (CHANGES, body.len()),
         // The body is in base64.

@@ -112,9 +112,15 @@ async fn change(node: &Handle, tenant: &str, change: AppChange) -> Result<Tenant
         let mut change = change.clone();
         if let (AppChange::Deploy(deploy), Some(app)) = (&mut change, config.apps.get(tenant)) {
             let succession = Succession::of(node, tenant, app, deploy).await?;
-            deploy.ends = succession.spans_cut_short(config.map.wire_7_in_force());
-            let fits = beside(move || succession.check_keys()).await;
-            fits.map_err(|why| Problem::new(422, "bad_amendment", why))?;
+            // The way back from a faulty release must stay as open as it is on 0.3.0.
+            let (is_new, records_spans) = (!app.has_admitted(deploy), config.map.wire_7_in_force());
+            if is_new || records_spans {
+                deploy.ends = succession.spans_cut_short(records_spans);
+            }
+            if is_new {
+                let fits = beside(move || succession.check_keys()).await;
+                fits.map_err(|why| Problem::new(422, "bad_amendment", why))?;
+            }
         }
         let change = ConfigChange::App { tenant: tenant.into(), change };
         match ledger::propose(node, config.change_count(), change).await {

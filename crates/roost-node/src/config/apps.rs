@@ -133,6 +133,12 @@ impl TenantApp {
         self.running().chain(&self.earlier).flat_map(|bundle| bundle.0.values())
     }
 
+    /// Whether the deploy brings no new release: it rolls back, or ends, widens or narrows a trial.
+    pub fn has_admitted(&self, deploy: &Deploy) -> bool {
+        self.running().any(|it| *it == deploy.bundle)
+            || deploy.is_rollback && self.earlier.contains(&deploy.bundle)
+    }
+
     fn apply(&mut self, change: &AppChange) -> Result<()> {
         match change {
             AppChange::Deploy(deploy) => self.take_in(deploy)?,
@@ -200,10 +206,10 @@ impl ClusterConfig {
         for class in app.shapes.class_names() {
             app.names.take(class, may_have_0_3 && self.shapes.class(class).is_some())?;
         }
-        if let AppChange::Deploy(deploy) = change
-            && let Some(build) = deploy.description.as_ref().filter(|_| !may_have_0_3)
+        if let AppChange::Retire(name) = change
+            && !may_have_0_3
         {
-            app.shapes.put_arguments_back_in_use(build);
+            app.shapes.let_work_drop(name);
         }
         self.replace_app(tenant, app);
         Ok(())

@@ -473,10 +473,15 @@ impl ClusterConfig {
             ),
             ConfigChange::Backup(change) => self.check_backup_change(change)?,
             ConfigChange::EndImport { .. } => {}
-            ConfigChange::Retire(name) => ensure!(
-                self.shapes.retire(name),
-                "no build has had a class, field, member, method or effect named {name:?}"
-            ),
+            ConfigChange::Retire(name) => {
+                ensure!(
+                    self.shapes.retire(name),
+                    "no build has had a class, field, member, method or effect named {name:?}"
+                );
+                if self.map.wire_7_in_force() {
+                    self.shapes.let_work_drop(name);
+                }
+            }
         }
         self.changes.push(change);
         Ok(())
@@ -489,9 +494,6 @@ impl ClusterConfig {
             return Err(Misfit(taken));
         }
         shapes.deploy(build)?;
-        if self.map.wire_7_in_force() {
-            shapes.put_arguments_back_in_use(build);
-        }
         Ok(shapes)
     }
 

@@ -135,11 +135,12 @@ pub fn call(js: &mut Js, [method, id, args, options, ..]: Arguments) -> Result<V
     let to = Address { class: method.class.clone(), id: text(js, id, "an id")? };
     let call = scope.program.take_call(js, method, args)?;
     let options: CallOptions = scope.program.take(js, Type::ANY, options, "object")?.read_as()?;
-    let mut operations = scope.operations.borrow_mut();
-    operations
-        .count_sent(to.id.len() + call.args.len() + options.key.as_ref().map_or(0, String::len))?;
+    let sent = to.id.len() + call.args.len() + options.key.as_ref().map_or(0, String::len);
+    scope.operations.borrow_mut().count_sent(sent)?;
 
-    let mut call = scope.edge()?.call_untyped::<Json>(to, call).returning(&method.returns);
+    let given = || scope.program.take(js, Type::ANY, args, "object").ok()?.read_as().ok();
+    let call = scope.edge()?.call_untyped::<Json>(to, call);
+    let mut call = call.returning(&method.returns).trimmed_from(given);
     if options.trusted == Some(true) {
         call = call.trusted();
     }
@@ -149,7 +150,7 @@ pub fn call(js: &mut Js, [method, id, args, options, ..]: Arguments) -> Result<V
     if let Some(key) = options.key {
         call = call.key(key);
     }
-    operations.start_call(async move {
+    scope.operations.borrow_mut().start_call(async move {
         let read = |json: Json| {
             method.returns.parse(&guest::to_json(&json)).map_err(Problem::handler_failed)
         };

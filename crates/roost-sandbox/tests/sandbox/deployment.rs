@@ -89,6 +89,23 @@ impl Cluster {
 
     /// With tokens and TLS. `settings` go at the top of each `node.toml`. Its `client` is an admin's.
     pub async fn start_production(settings: &str) -> Self {
+        Self::found(settings, |_| {}).await
+    }
+
+    /// The same, as it is after every node has left 0.3.0 and before `roost finish-upgrade`.
+    pub async fn start_upgrading() -> Self {
+        Self::found("", |folder| {
+            let own = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+            for path in own.map(|it| it.join("charter.json")).filter(|it| it.exists()) {
+                let mut charter: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+                charter["map"]["wire_version"] = 6.into();
+                fs::write(path, charter.to_string()).unwrap();
+            }
+        })
+        .await
+    }
+
+    async fn found(settings: &str, prepare: impl FnOnce(&Path)) -> Self {
         let (folder, lists) = (TempDir::new().unwrap(), TempDir::new().unwrap());
         let (world, mut _ports) = (fs::read(FIVE_SITES).unwrap(), Vec::new());
         let world: Value = serde_json::from_slice(&world).unwrap();
@@ -102,6 +119,7 @@ impl Cluster {
             outcome(roost().args(line).arg("--dir").arg(folder.path())).await.unwrap()
         };
         run(&["init", "--topology", FIVE_SITES, "--nodes", list.to_str().unwrap()]).await;
+        prepare(folder.path());
 
         let token = run(&["token", "admin", "test"]).await;
         let found = target_with(folder.path(), &token).discover().await.unwrap();

@@ -19,4 +19,5 @@ mod support;
 mod tail;
 mod tenant_limits;
 mod tenants;
+mod upgrades;
 mod watched_deploys;

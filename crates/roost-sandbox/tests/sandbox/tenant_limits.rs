@@ -242,6 +242,12 @@ async fn a_deployer_past_its_allowance_is_refused_and_no_admin_or_other_tenant_i
     }
     let refusal = deploy("acme").await.unwrap_err();
     assert!(refusal.contains("4 MiB of changes in an hour"), "{refusal}");
+    let secret = json!({"name": "KEY", "value": "new"});
+    let set = client.request::<Value>(Method::PUT, "/v1/admin/apps/acme/secret", &secret).await;
+    assert_eq!(set.unwrap_err().refusal(), Some("allowance_spent"));
+    // The last secret that was let through must still reach every node.
+    let news = json!({"new_secrets": {"nonce": 1}});
+    client.request::<Value>(Method::PUT, "/v1/admin/apps/acme/change", &news).await.unwrap();
 
     deploy("bolt").await.unwrap();
     cluster.deploy(&source, &["--tenant", "acme"]).await.unwrap();

@@ -7,8 +7,11 @@ use std::collections::BTreeSet;
 use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
+use serde_json::Value;
 
-use super::{ObjectCall, Problem, lacking};
+use super::lacking::{self, Kept};
+use super::{ObjectCall, Problem};
+use crate::runtime::Call;
 use crate::shape::Gaps;
 
 pub struct WriteGuard(Mutex<Inputs>);
@@ -19,6 +22,8 @@ struct Inputs {
     untyped_body: Bytes,
     /// The names of lacking members that the handler was given as JSON of any kind.
     untyped: BTreeSet<String>,
+    /// Those that it was given by a type which has a member of that name.
+    listed: BTreeSet<String>,
     /// Why the handler makes no more writes.
     barred: Option<String>,
 }
@@ -32,9 +37,33 @@ impl WriteGuard {
         self.inputs().untyped_body.clear();
     }
 
-    pub fn add_untyped(&self, names: BTreeSet<String>) {
-        if !names.is_empty() {
-            self.inputs().untyped.extend(names);
+    pub fn add(&self, Kept { listed, untyped }: Kept) {
+        if !listed.is_empty() || !untyped.is_empty() {
+            let mut inputs = self.inputs();
+            inputs.listed.extend(listed);
+            inputs.untyped.extend(untyped);
+        }
+    }
+
+    /// Bars writes if a listed member was among the arguments as `given`, and the call's own types
+    /// have dropped it. Arguments that cannot be read as JSON count as having had it.
+    pub fn check_trimmed(
+        &self,
+        (class, call): (&str, &Call),
+        given: impl FnOnce() -> Option<Value>,
+        gaps: &Gaps,
+    ) {
+        let Some(lacks) = gaps.carried_by(class, &call.method) else { return };
+        let names = Vec::from_iter(self.inputs().listed.iter().filter(|it| lacks.has(it)).cloned());
+        if names.is_empty() {
+            return;
+        }
+        let both = given().zip(serde_json::from_slice::<Value>(&call.args).ok());
+        let is_trimmed = |name: &&String| {
+            both.as_ref().is_none_or(|(given, sent)| lacking::was_trimmed(name, given, sent))
+        };
+        if let Some(path) = names.iter().find(is_trimmed).and_then(|it| lacks.path_of(it)) {
+            self.bar(Gaps::failure_at(path));
         }
     }
 

@@ -18,7 +18,15 @@ const MAX_BYTES_READ: usize = 4 << 20;
 pub struct Sighting<'a> {
     /// The path of a member that the type would drop.
     pub dropped: Option<&'a str>,
-    /// The names of those in a part that the type lets be any JSON.
+    pub kept: Kept,
+}
+
+/// The names of the lacking members that a type lets through to the handler.
+#[derive(Default)]
+pub struct Kept {
+    /// The type has a member of that name.
+    pub listed: BTreeSet<String>,
+    /// It takes members of any name there.
     pub untyped: BTreeSet<String>,
 }
 
@@ -54,10 +62,13 @@ impl<'a> Sighting<'a> {
                 for (name, member) in members {
                     match gaps.lacking_input(name, member) {
                         Some(path) if !place.surely_reads(name) => self.dropped = Some(path),
-                        Some(_) if place.may_be_anything(name) => {
-                            self.untyped.insert(name.clone());
+                        Some(_) if place.lists_its_members() => {
+                            self.kept.listed.insert(name.clone());
                         }
-                        _ => {}
+                        Some(_) => {
+                            self.kept.untyped.insert(name.clone());
+                        }
+                        None => {}
                     }
                     self.add(gaps, member, &place.member(name));
                 }
@@ -70,6 +81,20 @@ impl<'a> Sighting<'a> {
 /// In a body that the handler may read in any way. Returns the member's path.
 pub fn find_in_untyped<'a>(names: &'a Names, body: &[u8]) -> Option<&'a str> {
     names.find(body, &Shape::Unknown)
+}
+
+/// Whether `given` has a member of that name, at any depth, where `sent` has none.
+pub fn was_trimmed(name: &str, given: &Value, sent: &Value) -> bool {
+    match given {
+        Value::Array(items) => {
+            items.iter().enumerate().any(|(nth, it)| was_trimmed(name, it, &sent[nth]))
+        }
+        Value::Object(members) => {
+            members.contains_key(name) && sent.get(name).is_none()
+                || members.iter().any(|(key, it)| was_trimmed(name, it, &sent[key]))
+        }
+        _ => false,
+    }
 }
 
 /// Returns the member's path.

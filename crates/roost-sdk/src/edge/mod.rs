@@ -152,7 +152,7 @@ impl Edge {
         if let Some(path) = seen.dropped {
             return Err(Problem::old_build(Gaps::failure_at(path)));
         }
-        self.guard.add_untyped(seen.untyped);
+        self.guard.add(seen.kept);
         self.guard.on_body_typed();
         serde_json::from_slice(self.request.body()).map_err(|error| {
             if error.is_data() {
@@ -249,6 +249,13 @@ impl<R> EdgeCall<R> {
     pub fn returning(self, declared: &'static dyn Declared) -> Self {
         Self { declared: Some(declared), ..self }
     }
+
+    /// For a caller that has left out what the arguments' types lack. `given` reads them as they were.
+    #[doc(hidden)]
+    pub fn trimmed_from(self, given: impl FnOnce() -> Option<serde_json::Value>) -> Self {
+        self.guard.check_trimmed((&self.to.class, &self.call), given, &self.objects.gaps());
+        self
+    }
 }
 
 impl<R: DeserializeOwned> IntoFuture for EdgeCall<R> {
@@ -280,7 +287,7 @@ impl<R: DeserializeOwned> IntoFuture for EdgeCall<R> {
             }
             let (result, gaps) = (objects.call(call).await?, objects.gaps());
             let seen = lacking::search::<R>(&gaps, &result, declared);
-            guard.add_untyped(seen.untyped);
+            guard.add(seen.kept);
             if let Some(path) = seen.dropped {
                 guard.bar(Gaps::failure_at(path));
             } else if result.ends_with(PARTIAL_MARK) {

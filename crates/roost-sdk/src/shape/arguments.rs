@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::details::method_path;
+use super::details::{DetailRecord, method_path};
 use super::{ClassShape, Description, Gaps, ShapeRecord, is_inside};
 
 /// The path of each argument of the methods that a client can call.
@@ -17,20 +17,26 @@ pub(super) fn paths_in(classes: &BTreeMap<String, ClassShape>) -> Vec<String> {
 }
 
 impl ShapeRecord {
-    /// Ends the retirement of each argument of a build that has just been [deployed](Self::deploy). That
-    /// leaves this out, since it must give what it gives on a node of 0.3.0.
-    pub fn put_arguments_back_in_use(&mut self, build: &Description) {
-        self.retired = &self.retired - &build.argument_paths();
+    /// Lets work run without what has just been [retired](Self::retire), if that is a whole argument.
+    /// No node may run 0.3.0 any more, since that would not end this when the argument came back.
+    pub fn let_work_drop(&mut self, path: &str) {
+        if self.argument_paths().contains(path) {
+            self.retired_arguments.insert(path.into());
+        }
+    }
+
+    fn argument_paths(&self) -> BTreeSet<String> {
+        let described = self.details.iter().flat_map(DetailRecord::argument_paths);
+        described.chain(paths_in(&self.classes)).collect()
     }
 
     pub(super) fn compare_work(&self, build: &Description, gaps: &mut Gaps) {
         let Some(details) = &self.details else { return };
         let ours = BTreeSet::from_iter(build.work_paths());
-        let mut arguments = details.argument_paths();
-        arguments.extend(paths_in(&self.classes));
-        let (retired, in_use): (BTreeSet<_>, _) = (&arguments - &build.argument_paths())
+        let (retired, in_use): (BTreeSet<_>, _) = (&self.argument_paths()
+            - &build.argument_paths())
             .into_iter()
-            .partition(|it| self.retired.contains(it));
+            .partition(|it| self.retired_arguments.contains(it));
         gaps.retired_arguments = retired;
 
         // What is inside a class or a method that the build lacks needs no mention of its own.

@@ -66,13 +66,17 @@ impl Description {
         digest(self)
     }
 
+    /// The build as 0.3.0 describes it, and so as a record of that release knows it.
+    pub fn without_keys(&self) -> Self {
+        let mut build = self.clone();
+        build.details.rows.values_mut().for_each(|(_, facts)| *facts = facts.without_keys());
+        build
+    }
+
     /// Fails if `next` may not follow this build for the sake of its tables' keys. A record shows that too,
     /// but not of a build that 0.3.0 took in.
     pub fn check_keys_of(&self, next: &Self) -> Result<(), Misfit> {
-        let rows = self.details.rows.iter();
-        let rows = rows.map(|(class, (schema, it))| (class.clone(), (*schema, it.of_keys())));
-        let (keys, retired) =
-            (Details { rows: rows.collect(), work: BTreeMap::new() }, BTreeSet::new());
+        let (keys, retired) = (self.details.of_keys(), BTreeSet::new());
         let mut problems = keys.objections_to(&next.details, &retired);
         problems.extend(keys.objections_to_rise(&next.details, &retired));
         if problems.is_empty() { Ok(()) } else { Err(Misfit(problems)) }
@@ -100,6 +104,12 @@ impl Description {
 }
 
 impl Details {
+    fn of_keys(&self) -> Self {
+        let rows = self.rows.iter();
+        let rows = rows.map(|(class, (schema, it))| (class.clone(), (*schema, it.of_keys())));
+        Self { rows: rows.collect(), work: BTreeMap::new() }
+    }
+
     fn all_facts(&self) -> impl Iterator<Item = &Facts> {
         self.rows.values().map(|(_, facts)| facts).chain(self.work.values())
     }
@@ -239,6 +249,17 @@ impl DetailRecord {
         retired: &BTreeSet<String>,
     ) -> Vec<String> {
         self.all.objections_to_rise(&build.details, retired)
+    }
+
+    /// A sentence for each table whose keys a higher schema in `later` could not read.
+    pub fn keys_lost_in(&self, later: &Self) -> Vec<String> {
+        self.all.of_keys().objections_to_rise(&later.all, &BTreeSet::new())
+    }
+
+    pub fn recognize(&mut self, build: &Description) {
+        if self.has(&build.without_keys()) {
+            self.builds.insert(build.digest());
+        }
     }
 
     pub fn add(&mut self, build: &Description) {

@@ -133,11 +133,19 @@ impl Facts {
     }
 
     pub fn of_keys(&self) -> Self {
-        let mut keys = Self::default();
-        for (path, way, spot) in self.spots().filter(|(_, way, _)| way.starts_with(KEY_WAY)) {
-            keys.extend_spot(path, way, spot.clone());
+        self.on_ways(|way| way.starts_with(KEY_WAY))
+    }
+
+    pub fn without_keys(&self) -> Self {
+        self.on_ways(|way| !way.starts_with(KEY_WAY))
+    }
+
+    fn on_ways(&self, is_kept: impl Fn(&str) -> bool) -> Self {
+        let mut kept = Self::default();
+        for (path, way, spot) in self.spots().filter(|(_, way, _)| is_kept(way)) {
+            kept.extend_spot(path, way, spot.clone());
         }
-        keys
+        kept
     }
 
     fn add_at(&mut self, path: &str, way: &str, mut sight: Sight) {

@@ -71,10 +71,9 @@ impl<'a> Place<'a> {
             && self.candidates.iter().all(|it| reads(it, name) == Some(true))
     }
 
-    /// Whether the shape lets the member be there without saying what it is.
-    pub fn may_be_anything(&self, name: &str) -> bool {
-        let is_listed = self.candidates.iter().all(|it| matches!(it, Shape::Struct(_)));
-        !is_listed && self.member(name).candidates.contains(&&Shape::Any)
+    /// Whether the shape names each member that it reads, as a map does not.
+    pub fn lists_its_members(&self) -> bool {
+        self.candidates.iter().all(|it| matches!(it, Shape::Struct(_)))
     }
 
     fn surely_lacks(&self, name: &str) -> bool {

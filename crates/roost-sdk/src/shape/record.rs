@@ -28,6 +28,10 @@ pub struct ShapeRecord {
     /// The classes, fields and members that builds may leave out. Their shapes stay, since their
     /// data does. Also the notes of those that are back in use: see [`Returns`].
     pub(super) retired: BTreeSet<String>,
+    /// The arguments that waiting work may run without. `retired` cannot say that, since it keeps
+    /// one that is in use again. An import brings none, as it may be in use here.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(super) retired_arguments: BTreeSet<String>,
     /// Those of the newest build.
     #[serde(default)]
     routes: BTreeSet<String>,
@@ -127,6 +131,19 @@ impl ShapeRecord {
         if problems.is_empty() { Ok(()) } else { Err(Misfit(problems)) }
     }
 
+    /// Fails if a higher schema here could not read the keys of an export's tables. As with
+    /// [`Self::check_rise`], [`Self::import`] must still take that in.
+    pub fn check_keys_of(&self, exported: &Self) -> Result<(), Misfit> {
+        let both = exported.details.as_ref().zip(self.details.as_ref());
+        let problems = both.map_or(vec![], |(theirs, ours)| theirs.keys_lost_in(ours));
+        if problems.is_empty() { Ok(()) } else { Err(Misfit(problems)) }
+    }
+
+    /// For the record of an export. If 0.3.0 took the build in, it is now known by its keys too.
+    pub fn recognize(&mut self, build: &Description) {
+        self.details.iter_mut().for_each(|details| details.recognize(build));
+    }
+
     /// Takes in the details of a build that was admitted by its manifest alone. It is serving, so
     /// it is too late to refuse it, but later builds are held to it. What it has is in use, though
     /// it may be retired: manifests alone never bring a part back.
@@ -160,6 +177,7 @@ impl ShapeRecord {
         let shared = build.member_ways().filter(|(path, _)| self.retired.contains(path));
         let notes = Vec::from_iter(shared.map(|(path, way)| returns::note(&path, way)));
         self.retired.extend(notes);
+        self.retired_arguments = &self.retired_arguments - &build.argument_paths();
 
         let details = self.details.get_or_insert_default();
         let mut is_back = |path: &str| details.forgotten.remove(path) || is_new;

@@ -124,7 +124,6 @@ impl Host {
         if app.description() != self.app.description() {
             self.shapes.check_rise(&app.description())?;
             self.shapes.deploy(&app.description())?;
-            self.shapes.put_arguments_back_in_use(&app.description());
         }
         self.app = Arc::new(app);
         self.resume_waiting_work();
@@ -134,6 +133,7 @@ impl Host {
     /// Returns whether any build has had such a thing.
     pub fn retire(&mut self, path: &str) -> bool {
         let exists = self.shapes.retire(path);
+        self.shapes.let_work_drop(path);
         self.resume_waiting_work();
         exists
     }

@@ -1,0 +1,150 @@
+//! Deploys, rollbacks and imports of apps whose history began before an upgrade, or in another cluster.
+
+use roost_client::Method;
+use serde_json::{Value, json};
+
+use crate::deployment::Cluster;
+
+fn hall(members: &str) -> String {
+    format!(
+        r#"
+        import {{ app, expireAfter, migration, read, t, table, write }} from "roost-sdk";
+        class Hall {{ {members} get = read({{}}, () => 1); }}
+        export default app({{ classes: {{ hall: Hall }} }});
+        "#
+    )
+}
+
+async fn export(cluster: &Cluster) -> String {
+    let file = cluster.path("export").display().to_string();
+    cluster.run(&["export", &file]).await.unwrap();
+    file
+}
+
+async fn app_of(cluster: &Cluster) -> Value {
+    let charter = cluster.client.request::<Value>(Method::GET, "/v1/admin/charter/agreed", &());
+    charter.await.unwrap()["apps"]["default"].take()
+}
+
+#[tokio::test]
+async fn an_argument_that_came_back_is_waited_for_after_an_upgrade_and_after_an_import() {
+    const ARGUMENT: &str = "hall.lapse().refund";
+    let [without, with] = ["", "refund: t.optional(t.int())"].map(|args| {
+        hall(&format!(
+            r#"sold = table(t.int(), t.int()); sell = write({{}}, () => this.sold.set(1, 1));
+            lapse = write({{ args: {{ {args} }}, allow: "internal" }}, () => {{}});"#
+        ))
+    });
+    let cluster = Cluster::start_upgrading().await;
+    let is_waited_for = async || cluster.deploy(&without, &[]).await.unwrap().contains(ARGUMENT);
+    cluster.deploy(&with, &[]).await.unwrap();
+    cluster.run(&["retire", ARGUMENT]).await.unwrap();
+    cluster.deploy(&with, &[]).await.unwrap();
+    cluster.run(&["finish-upgrade"]).await.unwrap();
+    assert!(is_waited_for().await, "a retirement from before the upgrade still counts");
+
+    cluster.run(&["retire", ARGUMENT]).await.unwrap();
+    assert!(!is_waited_for().await);
+    cluster.client.object("hall", "h").call::<Value>("sell", &()).await.unwrap();
+    let (file, restored) = (export(&cluster).await, Cluster::start(&[]).await);
+    restored.deploy(&with, &[]).await.unwrap();
+    restored.run(&["import", &file]).await.unwrap();
+    let said = restored.deploy(&without, &[]).await.unwrap();
+    assert!(said.contains(ARGUMENT), "the file's retirement counts here: {said}");
+    restored.stop().await;
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn a_longer_span_can_be_rolled_back_before_the_upgrade_is_finished() {
+    let [short, long] = [1, 2].map(|days| hall(&format!("life = expireAfter({days} * 86400000);")));
+    let cluster = Cluster::start_upgrading().await;
+    cluster.deploy(&short, &[]).await.unwrap();
+    let live = app_of(&cluster).await["live"].take();
+    for share in ["1%", "100%"] {
+        cluster.deploy(&long, &["--share", "50%"]).await.unwrap();
+        cluster.deploy(&long, &["--share", share]).await.unwrap();
+        cluster.run(&["rollback"]).await.unwrap();
+        let app = app_of(&cluster).await;
+        assert_eq!((&app["live"], &app["trial"]), (&live, &Value::Null));
+    }
+    cluster.stop().await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_span_that_is_rolled_back_during_the_upgrade_is_recorded() {
+    let cluster = Cluster::start_upgrading().await;
+    for days in [1, 2] {
+        cluster
+            .deploy(&hall(&format!("life = expireAfter({days} * 86400000);")), &[])
+            .await
+            .unwrap();
+    }
+    cluster.run(&["rollback"]).await.unwrap();
+    cluster.run(&["finish-upgrade"]).await.unwrap();
+    let spans = app_of(&cluster).await["past_spans"].take();
+    cluster.stop().await;
+    assert!(!spans.is_null(), "KNOWN BUG: objects with no write under the longer span lose it");
+}
+
+#[tokio::test]
+async fn an_admitted_trial_with_other_words_in_a_key_can_be_promoted_and_rolled_back() {
+    let [few, more, other] = ["", ", 'vip'", ", 'box'"]
+        .map(|word| hall(&format!("sold = table(t.enum('floor'{word}), t.int());")));
+    let cluster = Cluster::start_upgrading().await;
+    // No release that runs has the table when the word is added, so nothing compares the two.
+    for source in [&few, &hall(""), &more] {
+        cluster.deploy(source, &[]).await.unwrap();
+    }
+    let app = app_of(&cluster).await;
+    let trial = json!({"deploy": {
+        "after": app["deploy"], "bundle": app["earlier"][0], "percent": 5, "is_rollback": true,
+    }});
+    let path = "/v1/admin/apps/default/change";
+    cluster.client.request::<Value>(Method::PUT, path, &trial).await.unwrap();
+
+    let refusal = cluster.deploy(&other, &[]).await.unwrap_err();
+    assert!(refusal.contains("in its keys"), "{refusal}");
+    cluster.deploy(&few, &[]).await.unwrap();
+    cluster.run(&["rollback"]).await.unwrap();
+    assert_eq!(app_of(&cluster).await["live"], app["live"]);
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn an_export_that_knows_its_release_without_its_keys_is_imported() {
+    let [whole, any] = ["int", "number"].map(|price| {
+        hall(&format!(
+            "prices = table(t.string(), t.number());
+            put = write({{ args: {{ price: t.{price}() }} }}, (it) => this.prices.set('a', it.price));"
+        ))
+    });
+    let cluster = Cluster::start_upgrading().await;
+    cluster.deploy(&whole, &[]).await.unwrap();
+    cluster.client.object("hall", "h").call::<Value>("put", &json!({"price": 5})).await.unwrap();
+    cluster.run(&["retire", "hall.put()"]).await.unwrap();
+    cluster.deploy(&any, &[]).await.unwrap();
+    cluster.run(&["finish-upgrade"]).await.unwrap();
+    cluster.run(&["rollback"]).await.unwrap();
+    let app = app_of(&cluster).await;
+    assert!(!app.to_string().contains("in its keys"), "0.3.0 would not know these builds: {app}");
+
+    let (file, restored) = (export(&cluster).await, Cluster::start(&[]).await);
+    restored.run(&["import", &file]).await.unwrap();
+    restored.stop().await;
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn an_import_is_refused_if_a_higher_schema_could_not_read_its_keys() {
+    let (first, second) = (Cluster::start(&[]).await, Cluster::start(&[]).await);
+    let more = "sold = table(t.enum('floor', 'vip'), t.int());";
+    first.deploy(&hall(more), &[]).await.unwrap();
+    let fewer = "up = migration({ schema: 2 }, () => {}); sold = table(t.enum('floor'), t.int());";
+    second.deploy(&hall(fewer), &[]).await.unwrap();
+    let refusal = second.run(&["import", &export(&first).await]).await.unwrap_err();
+    assert!(refusal.contains("`hall.sold` may have keys"), "{refusal}");
+    first.stop().await;
+    second.stop().await;
+}
