@@ -1,5 +1,7 @@
 # A restored shop guessed whether an order had been paid for
 
+**Open. The fix below is 8a0e244d, and [was undone](#why-it-was-undone).**
+
 These were known issues. The model tester of the project's history showed each on real processes.
 
 | How it showed | Cause |
@@ -25,3 +27,17 @@ just what a true successor sees, and would refund every sale since the export. E
 
 **Tests.** `a_checkout_is_held_after_each_restore_if_the_payment_server_cannot_list_its_charges`, `an_order_in_a_restored_shop_leaves_its_namesake_in_another_shop_alone`, `an_audit_names_the_sold_seats_whose_charge_was_refunded`,
 and `a_checkout_that_is_sent_to_three_clusters_in_turn_is_paid_for_once` on real processes.
+
+## Why it was undone
+
+A model tester of the fix showed these on real processes. 0.3.0 has none of them.
+
+| What | Cause, by reading | To try |
+|---|---|---|
+| No node of 0.3.0 could be upgraded, and no earlier export imported | `Held` joined `Stage`, which is a cell's type, though it was never stored | Give `status` a type of its own |
+| A held order that was exported and restored ended as `refunded`, and its charge stood | `weigh_history` ends a restored order's search | Keep it held |
+| A listing with `refunded: null` failed audits | The member was a `bool` | Make it optional |
+| A second audit named a paid seat as unpaid | `start` did not clear `unpaid` | Clear it |
+
+By the code, a once-restored shop whose bank cannot list charges would also have stopped selling at `finish-upgrade`. And the restore tests had come to need an operator where they had needed none.
+The first is easy to mend, but the second loses money as rarely as the old bug does, and the stop is worse. So the fix waits until all are mended. The tests of a lost order's charge and of a list in a hash table's order went with it.

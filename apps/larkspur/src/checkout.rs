@@ -13,21 +13,17 @@
 //!
 //! The card travels with the order only as far as the charge, and is never part of the state.
 
-mod doubts;
-
 use std::time::Duration;
 
 use roost_sdk::limits::{RESTORE_GAP, is_valid_id};
 use roost_sdk::{Caller, Cell, Class, Outcome, Refusal, State, Turn, class, data, owner_of};
 
-use self::doubts::ChargeSearch;
-pub use self::doubts::Doubt;
 use crate::audit::audit_order;
 use crate::cart::{Cart, Delivery};
-use crate::payments::{Charge, ChargePage, Refund, Verdict};
+use crate::payments::{Charge, Refund, Verdict};
 use crate::queue::{Place, Queue};
 use crate::seatmap::ledger::PaymentLedger;
-use crate::seatmap::{Payment, PaymentHistory, SeatMap, Seats, fits_one_lock, label};
+use crate::seatmap::{Payment, SeatMap, Seats, fits_one_lock, label};
 
 pub const SEAT_PRICE_CENTS: u64 = 4_500;
 const MAX_PAYMENT_TIME: Duration = Duration::from_mins(2);
@@ -38,8 +34,6 @@ pub struct Checkout {
     stage: Cell<Option<Stage>>,
     /// What the turn that started the order said. An id may have been restored before that.
     restored_from: Cell<Option<u64>>,
-    /// Why the order is held, if it is. Its stored stage is then `Reserving`.
-    doubt: Cell<Option<Doubt>>,
 }
 
 #[data]
@@ -79,10 +73,6 @@ struct Order {
 #[data]
 #[serde(tag = "stage", rename_all = "snake_case")]
 pub enum Stage {
-    /// It may have been paid for before a restore, and takes no money until that is settled.
-    Held {
-        reason: Doubt,
-    },
     Reserving,
     Paying,
     Sold,
@@ -111,7 +101,7 @@ enum Step {
 impl Stage {
     fn step(&self) -> Step {
         match self {
-            Self::Held { .. } | Self::Reserving => Step::Reserving,
+            Self::Reserving => Step::Reserving,
             Self::Paying => Step::Paying,
             Self::Refunding { .. } => Step::Refunding,
             Self::Sold | Self::Failed { .. } | Self::Refunded { .. } => Step::Ended,
@@ -203,18 +193,15 @@ impl Checkout {
         if let Some(file) = turn.restored_from() {
             self.restored_from.set(&Some(file));
         }
-        if order.may_have_paid_before(turn) && turn.is_upgraded_to_0_4() {
-            ChargeSearch::of(order).begin(turn);
-        } else {
-            order.ask_queue(turn);
-        }
+        let position = Queue::CALL.position(&order.buyer);
+        turn.ask(&order.sale, position, Self::CALL.on_place(order.clone()));
         Ok(())
     }
 
     /// Null until the order is started. Watch it to follow the purchase.
     #[roost(owner)]
     pub fn status(&self) -> Option<Stage> {
-        self.doubt.get().map(|reason| Stage::Held { reason }).or_else(|| self.stage.get())
+        self.stage.get()
     }
 
     /// Removes the card that release 0.1.0 kept with an order that has ended.
@@ -227,64 +214,12 @@ impl Checkout {
     }
 
     #[roost(internal)]
-    fn on_history(
-        &mut self,
-        turn: &mut Turn<Self>,
-        search: ChargeSearch,
-        outcome: Outcome<PaymentHistory>,
-    ) {
-        self.weigh_history(turn, search, outcome);
-    }
-
-    #[roost(internal)]
-    fn on_listed(
-        &mut self,
-        turn: &mut Turn<Self>,
-        search: ChargeSearch,
-        outcome: Outcome<ChargePage>,
-    ) {
-        self.weigh_page(turn, search, outcome);
-    }
-
-    #[roost(internal)]
-    fn on_strange_charges(
-        &mut self,
-        turn: &mut Turn<Self>,
-        search: ChargeSearch,
-        next: Option<String>,
-        outcome: Outcome<Vec<String>>,
-    ) {
-        self.weigh_strange_charges(turn, search, next, outcome);
-    }
-
-    /// Keeps the search of a held `checkout` for it, until its next try.
-    #[roost(internal)]
-    fn keep_search(
-        &mut self,
-        turn: &mut Turn<Self>,
-        checkout: String,
-        search: ChargeSearch,
-        wait: Duration,
-    ) {
-        turn.set_timer("return", turn.now() + wait, Self::CALL.return_search(&checkout, search));
-    }
-
-    #[roost(internal)]
-    fn return_search(&mut self, turn: &mut Turn<Self>, checkout: String, search: ChargeSearch) {
-        turn.send(&checkout, Self::CALL.search_again(search));
-    }
-
-    #[roost(internal)]
-    fn search_again(&mut self, turn: &mut Turn<Self>, search: ChargeSearch) {
-        search.begin(turn);
-    }
-
-    #[roost(internal)]
     fn on_place(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<Option<Place>>) {
         if self.is_past(&order, Step::Reserving) {
             return;
         }
-        if order.may_have_paid_before(turn) && turn.is_upgraded_to_0_3() {
+        // Every version in a restored cluster is this high, and the old one may have had this order.
+        if order.card.is_some() && turn.version() >= RESTORE_GAP && turn.is_upgraded_to_0_3() {
             audit_order(
                 turn,
                 &label::of_order(turn.tenant(), &order.sale, turn.id(), &order.seats),
@@ -535,16 +470,6 @@ fn file_of(turn: &Turn<Checkout>) -> u64 {
 impl Order {
     fn without_card(self) -> Self {
         Self { had_card: self.had_card || self.card.is_some(), card: None, ..self }
-    }
-
-    /// Every version in a restored cluster is this high, and an earlier one may have had this order.
-    fn may_have_paid_before(&self, turn: &Turn<Checkout>) -> bool {
-        self.card.is_some() && turn.version() >= RESTORE_GAP
-    }
-
-    fn ask_queue(&self, turn: &mut Turn<Checkout>) {
-        let position = Queue::CALL.position(&self.buyer);
-        turn.ask(&self.sale, position, Checkout::CALL.on_place(self.clone()));
     }
 
     fn charged_as(&self) -> &String {

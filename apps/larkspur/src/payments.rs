@@ -5,9 +5,6 @@
 //!
 //! A charge goes out under its effect's key, so its approval is never one that another order got.
 
-#[cfg(test)]
-mod tests;
-
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -20,8 +17,6 @@ use roost_sdk::http::header::CONTENT_TYPE;
 use roost_sdk::http::request::Builder;
 use roost_sdk::http::{Request, StatusCode};
 use roost_sdk::{App, Effect, EffectError, data, serde_json};
-use rustls::crypto::CryptoProvider;
-use rustls::{ClientConfig, RootCertStore};
 
 /// The environment variable that holds the payment server's base URL.
 pub const URL_SETTING: &str = "LARKSPUR_PAYMENT_URL";
@@ -90,9 +85,6 @@ pub enum ChargePage {
 pub struct ListedCharge {
     pub reference: String,
     pub label: Option<String>,
-    /// A server need not say so.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub refunded: bool,
 }
 
 impl Effect for ListCharges {
@@ -102,12 +94,10 @@ impl Effect for ListCharges {
     type Output = ChargePage;
 }
 
-type HttpsClient = Client<HttpsConnector<HttpDialer>, String>;
-
 pub(crate) struct PaymentServer {
     url: Option<String>,
     /// Made on first use, so that a node that takes no payments keeps no root certificates.
-    client: OnceLock<HttpsClient>,
+    client: OnceLock<Client<HttpsConnector<HttpDialer>, String>>,
 }
 
 impl PaymentServer {
@@ -186,29 +176,23 @@ impl PaymentServer {
         Ok(format!("{base}/{path}"))
     }
 
-    fn client(&self) -> &HttpsClient {
-        let public = || RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.into() };
-        self.client.get_or_init(|| client_that_trusts(public()))
+    fn client(&self) -> &Client<HttpsConnector<HttpDialer>, String> {
+        self.client.get_or_init(|| {
+            #[allow(
+                deprecated,
+                reason = "ring has no post-quantum key exchange, but builds anywhere"
+            )]
+            let provider = rustls::crypto::ring::default_provider();
+            let tls = HttpsConnectorBuilder::new()
+                .with_provider_and_webpki_roots(provider)
+                .expect("ring supports the default TLS versions");
+            let dialer = HttpDialer { patience: TIMEOUT, keep_alive: None };
+            // On a reused connection, a second answer to one charge would pass for the next one's.
+            Client::builder(TokioExecutor::new())
+                .pool_max_idle_per_host(0)
+                .build(tls.https_or_http().enable_http1().wrap_connector(dialer))
+        })
     }
-}
-
-#[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
-fn cryptography() -> Arc<CryptoProvider> {
-    rustls::crypto::ring::default_provider().into()
-}
-
-fn client_that_trusts(authorities: RootCertStore) -> HttpsClient {
-    let config = ClientConfig::builder_with_provider(cryptography())
-        .with_safe_default_protocol_versions()
-        .expect("ring supports the default TLS versions")
-        .with_root_certificates(authorities)
-        .with_no_client_auth();
-    let tls = HttpsConnectorBuilder::new().with_tls_config(config);
-    let dialer = HttpDialer { patience: TIMEOUT, keep_alive: None };
-    // On a reused connection, a second answer to one charge would pass for the next one's.
-    Client::builder(TokioExecutor::new())
-        .pool_max_idle_per_host(0)
-        .build(tls.https_or_http().enable_http1().wrap_connector(dialer))
 }
 
 fn read_page(json: &[u8], after: Option<String>) -> ChargePage {

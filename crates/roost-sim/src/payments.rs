@@ -42,10 +42,6 @@ impl Sim {
 }
 
 impl Payments {
-    pub fn can_list(&self) -> bool {
-        !self.cannot_list
-    }
-
     /// How many charges the orders with this id have had.
     pub fn charges(&self, order: &str) -> usize {
         self.references(order).count()
@@ -71,7 +67,6 @@ impl Payments {
             .map(|(reference, label)| ListedCharge {
                 reference: reference.clone(),
                 label: Some(label.clone()),
-                refunded: self.refunded.contains(reference),
             })
             .take(PAGE_CHARGES)
             .collect();

@@ -7,9 +7,6 @@
 //! That holds only for a hall which this cluster has. Any other may have been made after the export,
 //! but may as well be another shop's, or have yet to be imported. A refund cannot be taken back, so
 //! the operator must name such a sale.
-//!
-//! Another cluster may also have refunded a charge whose seats are sold here. Those are only reported,
-//! since their buyer has tickets, and may have been paid back as a favour.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,7 +14,7 @@ use std::time::Duration;
 use roost_sdk::{Cell, Class, Outcome, State, Table, Turn, class, data};
 
 use super::references::name_of;
-use super::{SeatMap, Seats, label};
+use super::{SeatMap, label};
 use crate::page::DEFAULT_PAGE;
 use crate::payments::{ChargePage, ListCharges, ListedCharge, Refund};
 
@@ -36,15 +33,6 @@ pub struct PaymentAudit {
     lost_sales: Cell<BTreeSet<String>>,
     /// The other sales that have unrecorded charges of a hall which is not here.
     unknown_sales: Cell<BTreeSet<String>>,
-    /// By the reference of the refunded charge.
-    unpaid: Table<String, UnpaidSeats>,
-}
-
-/// Seats that are sold, though their charge has been refunded.
-#[data]
-pub struct UnpaidSeats {
-    pub sale: String,
-    pub seats: Seats,
 }
 
 #[data]
@@ -79,8 +67,6 @@ pub enum AuditStage {
     Unsure {
         sales: BTreeSet<String>,
     },
-    /// Every lost charge has been refunded, but so has the charge of some sold seats. See `unpaid`.
-    Unpaid,
     /// The payment server did not list its charges.
     Failed {
         error: String,
@@ -110,9 +96,8 @@ impl PaymentAudit {
         Some(match progress.error {
             _ if !progress.has_ended() => AuditStage::Running,
             Some(error) => AuditStage::Failed { error },
-            None if !sales.is_empty() => AuditStage::Unsure { sales },
-            None if self.unpaid.iter().next().is_some() => AuditStage::Unpaid,
-            None => AuditStage::Done,
+            None if sales.is_empty() => AuditStage::Done,
+            None => AuditStage::Unsure { sales },
         })
     }
 
@@ -120,29 +105,6 @@ impl PaymentAudit {
     pub fn refunded(&self, from: Option<String>, limit: Option<usize>) -> Vec<String> {
         let references = self.refunded.range(from.unwrap_or_default()..).map(|(it, ())| it);
         references.take(limit.unwrap_or(DEFAULT_PAGE)).collect()
-    }
-
-    /// The sold seats whose charge it found refunded, by its reference. It is paged as `refunded` is.
-    pub fn unpaid(
-        &self,
-        from: Option<String>,
-        limit: Option<usize>,
-    ) -> BTreeMap<String, UnpaidSeats> {
-        self.unpaid.range(from.unwrap_or_default()..).take(limit.unwrap_or(DEFAULT_PAGE)).collect()
-    }
-
-    #[roost(internal)]
-    fn on_bought(
-        &mut self,
-        turn: &mut Turn<Self>,
-        sale: String,
-        outcome: Outcome<BTreeMap<String, Seats>>,
-    ) {
-        let Ok(bought) = outcome else { return self.note_unknown(turn, sale) };
-        for (reference, seats) in bought {
-            self.unpaid.insert(&reference, &UnpaidSeats { sale: sale.clone(), seats });
-        }
-        self.on_answer(turn, 0);
     }
 
     #[roost(internal)]
@@ -164,9 +126,7 @@ impl PaymentAudit {
         (progress.listing, progress.error) = match outcome {
             Ok(ChargePage::Listed { charges, next }) => {
                 let lost_sales = self.lost_sales.get();
-                // Until the upgrade is finished no order can be held, and it would pay twice.
-                let takes_any_hall = progress.is_for_one_order && !turn.is_upgraded_to_0_4();
-                let is_ours = |sale: &str| takes_any_hall || lost_sales.contains(sale);
+                let is_ours = |sale: &str| progress.is_for_one_order || lost_sales.contains(sale);
                 progress.awaited += ask_halls(turn, &listing.next.label_prefix, charges, is_ours);
                 (listing.after_page(turn, next), None)
             }
@@ -271,7 +231,7 @@ impl Listing {
     }
 }
 
-/// Returns how many questions it has asked.
+/// Returns how many halls it has asked.
 fn ask_halls(
     turn: &mut Turn<PaymentAudit>,
     prefix: &str,
@@ -279,27 +239,20 @@ fn ask_halls(
     is_ours: impl Fn(&str) -> bool,
 ) -> u64 {
     let mut by_hall = BTreeMap::<_, Vec<String>>::new();
-    let mut refunds = BTreeMap::<_, Vec<String>>::new();
-    for ListedCharge { reference, label, refunded } in charges {
+    for ListedCharge { reference, label } in charges {
         // A server that ignores the prefix must not get another shop's charges refunded.
         if let Some(label) = label.filter(|label| label.starts_with(prefix))
             && let Some(sale) = label::sale_in(&label)
         {
-            if refunded && turn.is_upgraded_to_0_4() {
-                refunds.entry(sale.clone()).or_default().push(reference.clone());
-            }
             let hall = (!is_ours(&sale)).then(|| label::hall_in(&label));
             by_hall.entry((sale, hall)).or_default().push(reference);
         }
     }
-    let questions = (by_hall.len() + refunds.len()) as u64;
-    for (sale, references) in refunds {
-        turn.ask(&sale, SeatMap::CALL.bought_with(references), PaymentAudit::CALL.on_bought(&sale));
-    }
+    let halls = by_hall.len() as u64;
     for ((sale, hall), references) in by_hall {
         turn.send(&sale, SeatMap::CALL.find_lost(turn.id(), references, hall));
     }
-    questions
+    halls
 }
 
 fn refund(turn: &mut Turn<PaymentAudit>, reference: &str) {

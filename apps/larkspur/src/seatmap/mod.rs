@@ -17,10 +17,9 @@ mod references;
 mod roll;
 mod view;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use roost_sdk::limits::RESTORE_GAP;
 use roost_sdk::{
     Caller, Cell, Class, Outcome, Refusal, State, Table, Timestamp, Turn, class, data,
 };
@@ -29,9 +28,8 @@ pub(crate) use self::claim::fits_one_lock;
 use self::claim::{Claim, held_by, locked_by};
 use self::lapses::Lapse;
 use self::ledger::PaymentLedger;
-pub(crate) use self::references::name_of;
-pub use self::references::{Payment, PaymentHistory};
-use self::references::{present_life, reference};
+pub use self::references::Payment;
+use self::references::{name_of, present_life};
 use self::roll::{Heard, Page, new_serial};
 pub use self::view::{BuyersView, OwnSeat};
 use crate::page::DEFAULT_PAGE;
@@ -73,11 +71,6 @@ pub struct SeatMap {
     issued: Table<String, ()>,
     /// The life in which each paying order got its lock. Locks of release 0.2 are not here.
     lock_lives: Table<String, u64>,
-    /// The seats that each payment has bought, by the hash of its reference. Sales of release 0.3
-    /// are not here.
-    paid: Table<String, Seats>,
-    /// The life in which an operator last called `resume_payments`.
-    settled_life: Cell<Option<u64>>,
 }
 
 #[data]
@@ -251,33 +244,6 @@ impl SeatMap {
         sold.take(limit.unwrap_or(DEFAULT_PAGE)).collect()
     }
 
-    /// Lets the orders that are `held` after a restore go on, and all later ones until the next
-    /// restore. First refund whatever this sale has charged and lost.
-    pub fn resume_payments(&mut self, turn: &mut Turn<Self>) {
-        self.settled_life.set(&Some(present_life(turn)));
-    }
-
-    #[roost(internal)]
-    pub fn payment_history(&mut self, turn: &mut Turn<Self>) -> PaymentHistory {
-        let hall = self.hall.get().map(|_| self.name.get());
-        // An import of other objects raises every version, but not the serial of an older hall.
-        let has_stayed =
-            hall.is_some() && turn.restored_from().is_none() && self.serial.get() < RESTORE_GAP;
-        if has_stayed || self.settled_life.get() == Some(present_life(turn)) {
-            PaymentHistory::Known
-        } else {
-            PaymentHistory::InDoubt { hall }
-        }
-    }
-
-    /// The seats that are sold on each of these payments, if any are.
-    #[roost(internal)]
-    pub fn bought_with(&self, references: Vec<String>) -> BTreeMap<String, Seats> {
-        let bought =
-            |reference| self.paid.get(&name_of(&reference)).map(|seats| (reference, seats));
-        references.into_iter().filter_map(bought).collect()
-    }
-
     /// Hands the buyer's holds to an order for the time that its payment may take.
     #[roost(internal)]
     pub fn lock(
@@ -360,11 +326,7 @@ impl SeatMap {
         buyer: String,
         seats: Seats,
     ) -> Result<()> {
-        let life = self.take_life_of_lock(&order);
-        let is_restored = life.is_some_and(|it| it != present_life(turn));
-        if let Some(life) = life.filter(|_| turn.is_upgraded_to_0_4()) {
-            self.record_sale(life, view::checkout_of(&order), &seats);
-        }
+        let is_restored = self.take_life_of_lock(&order).is_some_and(|it| it != present_life(turn));
         self.change(turn, &seats, Some(Claim::Sold { buyer }), |seat, claim| {
             locked_by(&order)(seat, claim.filter(|_| !is_restored))
         })
@@ -432,14 +394,6 @@ impl SeatMap {
 
     fn take_life_of_lock(&mut self, order: &String) -> Option<u64> {
         self.lock_lives.get(order).inspect(|_| self.lock_lives.remove(order))
-    }
-
-    /// The order still has its lock, so its payment is the latest for its id and seats.
-    fn record_sale(&mut self, life: u64, id: &str, seats: &Seats) {
-        if let Some(uses) = self.payments.get(&name_of(&(id, seats))) {
-            let payment = reference(&self.name.get(), life, id, seats, uses - 1);
-            self.paid.insert(&name_of(&payment), seats);
-        }
     }
 
     fn next_payment(&self, turn: &Turn<Self>, id: &String, seats: &Seats) -> Payment {

@@ -25,14 +25,6 @@ pub struct Payment {
     pub label: Option<String>,
 }
 
-#[data]
-pub enum PaymentHistory {
-    /// No restore has touched the hall, or an operator has settled its charges since the last.
-    Known,
-    /// `hall` is its name, or `None` if there is no hall.
-    InDoubt { hall: Option<String> },
-}
-
 impl Payment {
     /// For an order whose id has paid for these seats `uses` times. Those are accounted for, and
     /// any that an earlier life of the hall made beyond them is lost.
@@ -43,7 +35,9 @@ impl Payment {
         seats: &Seats,
         uses: u64,
     ) -> Self {
-        let reference = |life, uses| reference(hall, life, order, seats, uses);
+        let reference = |life: u64, uses: u64| {
+            format!("{order}/pay-{}", name_of(&(hall, life, order, seats, uses)))
+        };
         let present = present_life(turn);
         let earlier = turn.lives().into_iter().filter(|&life| life != present);
         let lost = |life| (uses..uses + USES_UNDONE).map(move |uses| reference(life, uses));
@@ -53,10 +47,6 @@ impl Payment {
             label: None,
         }
     }
-}
-
-pub fn reference(hall: &str, life: u64, order: &str, seats: &Seats, uses: u64) -> String {
-    format!("{order}/pay-{}", name_of(&(hall, life, order, seats, uses)))
 }
 
 pub fn present_life(turn: &Turn<SeatMap>) -> u64 {

@@ -24,7 +24,6 @@ fn list(world: &World, charges: &[(&str, &str)], next: Option<&str>) -> Option<S
     let listed = |&(reference, label): &(&str, &str)| ListedCharge {
         reference: reference.into(),
         label: Some(label.into()),
-        refunded: false,
     };
     let request = world.take_effect::<ListCharges>().unwrap();
     let after = request.args.after.clone();

@@ -159,9 +159,7 @@ impl PaymentServer {
             Some(*reference) > query.get("after") && label.starts_with(&query["label_prefix"])
         });
         found.map_or(json!({"charges": []}), |(reference, label)| {
-            let refunded = books.refunds.contains(reference);
-            let charge = json!({"reference": reference, "label": label, "refunded": refunded});
-            json!({"charges": [charge], "next": reference})
+            json!({"charges": [{"reference": reference, "label": label}], "next": reference})
         })
     }
 
