@@ -171,6 +171,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [large-moves](large-moves.md) | Pacing a move by its rows, and reading its pages on another thread |
 | [sustained-load](sustained-load.md) | A busy node draws no object, and checkpoints are larger: what only a run of minutes showed |
 | [an-hour-at-peak](an-hour-at-peak.md) | Busy nodes ration their moves: a collapse after half an hour, and what ended it |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | The fixes since 0.3.0, timed in turn with it |
 | [watches-carry-proofs](watches-carry-proofs.md) | A watch is current only until its proof ends, so any late thread stalls it |
 | [separate-machines](separate-machines.md) | Second copies get a budget: a congestion collapse, and what else only 240 real machines showed |
 | [layers](layers.md) | The core becomes six crates that keep their own outputs, with one home for messages; what that cost |

@@ -23,3 +23,6 @@ Until `finish-upgrade` there is no `Recall`, so a method that has become a read 
 
 **Tests.** `outcomes` in `roost-node` has the table of errors, over HTTP/1.1, HTTP/2, sockets and routes.
 `repeats` in `roost-sandbox` has the table of changes to a method.
+
+**What a model tester of the fix found.** `Recall` gave out the mark of a postponed call as its result, with a 200. That is mended, and the story is `a_call_that_never_finished_has_no_answer_to_recall`.
+A client of one's own that gives a refused read a sequence number can no longer use that number again.

@@ -38,6 +38,8 @@ pub struct Serving {
     deploy: DeployNumber,
     /// An earlier run of it was postponed with changes.
     has_changed: bool,
+    /// It only asks for events, which like a watch draws the object nowhere.
+    is_listening: bool,
 }
 
 impl Owner<'_> {
@@ -55,6 +57,7 @@ impl Owner<'_> {
             reads_version: None,
             deploy,
             has_changed: false,
+            is_listening: false,
         });
         self.lift_if_empty(object);
         let rows = self.txn.space(&object.space);
@@ -149,14 +152,14 @@ impl Owner<'_> {
         serving: &mut Serving,
     ) -> Option<Verdict> {
         let request = &serving.delivery.request;
-        let finished = |earlier: Option<Answer>| {
+        let mut finished = |earlier: Option<Answer>| {
             serving.has_changed = earlier.as_ref().is_some_and(Answer::is_unfinished);
             earlier.filter(|_| !serving.has_changed)
         };
         let earlier = match (&mut serving.key, serving.delivery.attempt) {
             (Some(key), _) if matches!(request.operation, Operation::Recall(_)) => {
                 // A key that was used for another call has no answer to this one.
-                Ok(recall_key(rows, object, request, key).unwrap_or_default())
+                Ok(finished(recall_key(rows, object, request, key).unwrap_or_default()))
             }
             _ if !request.operation.writes() => return None,
             (Some(_), _) if Bug::ForgottenKeys.is_planted() => return None,
@@ -207,6 +210,7 @@ impl Owner<'_> {
             Ending::Listening if let Some(call) = delivery.request.operation.call() => {
                 let (now, topic) =
                     (self.txn.cx.now.instant, (object.key.clone(), call.method.clone()));
+                serving.is_listening = true;
                 self.state.broadcasts.listen(now, topic, delivery.reply_to.gateway);
             }
             // No other try could store anything either, so its key needs no record.
@@ -333,7 +337,7 @@ impl Owner<'_> {
             self.migrations().reserve(object, hints, logged);
         }
         if let (false, Some(origin), Operation::Read(_) | Operation::Write(_)) =
-            (filled, origin, &request.operation)
+            (filled || serving.is_listening, origin, &request.operation)
         {
             self.migrations().follow_demand(object, origin, delivery);
             self.migrations().return_to_lane(object);

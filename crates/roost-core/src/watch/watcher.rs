@@ -16,7 +16,7 @@ use crate::io::{ClientId, ServedCopy, Watch};
 
 /// A method that has failed runs again after a pause, which doubles between these.
 const FIRST_RETRY_AFTER: Duration = Duration::from_millis(100);
-const LAST_RETRY_AFTER: Duration = Duration::from_secs(3);
+const LAST_RETRY_AFTER: Duration = Duration::from_mins(10);
 
 pub struct Watcher {
     pub client: ClientId,

@@ -91,7 +91,8 @@ impl Ledger {
     }
 
     pub fn keep(&mut self, entry: Entry) {
-        self.last.set(&Some(entry));
+        // With `arbitrary_precision`, serde reads no fraction in an untagged enum, so none is stored.
+        self.last.set(&Some(Entry { next: Vec::new(), ..entry }));
     }
 
     pub fn give(&self, case: String) -> Entry {

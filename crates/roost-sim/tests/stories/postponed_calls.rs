@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use roost_core::ids::ObjectKey;
-use roost_core::request::{IdempotencyKey, Outcome, Request};
+use roost_core::request::{IdempotencyKey, Operation, Outcome, Request};
 use roost_sdk::{App, Cell, Class, Effect, Refusal, State, Turn, class, data};
 use roost_sim::{Hazards, Seed, Sim, ms, object_key, secs};
 use serde_json::json;
@@ -109,6 +109,17 @@ fn a_refusal_does_not_deny_what_an_earlier_run_of_its_call_changed() {
     assert!(!has_changed("a@nyc1", "nyc2", None), "this call was refused at once");
     assert!(has_changed("b@nyc1", "nyc2", Some(key.clone())));
     assert!(has_changed("b@nyc1", "lon1", Some(key)), "a repeat hears the same");
+}
+
+#[test]
+fn a_call_that_never_finished_has_no_answer_to_recall() {
+    let (mut sim, key) = (cluster(), Some(IdempotencyKey { text: "k".into(), sequence: 0 }));
+    let order = object_key("order", "a@nyc1");
+    let call = Request { key, ..write_request(&order, "wait_for_ever", json!({"notes_it": true})) };
+    let operation = Operation::Recall(call.operation.call().unwrap().clone());
+    sim.request(sim.node("nyc2"), call.clone()).unwrap().answer.unwrap_err();
+    let recalled = sim.request(sim.node("nyc2"), Request { operation, ..call }).unwrap();
+    assert_eq!(recalled.answer.unwrap().result, Err(roost_sdk::Failure::NoSuchMethod));
 }
 
 #[test]
