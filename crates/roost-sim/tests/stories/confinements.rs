@@ -31,6 +31,7 @@ pub fn stores_the_card(sim: &Sim, id: NodeId) -> bool {
 /// As a node does before it answers the order.
 fn wait_while_exposed(sim: &mut Sim, object: &Object) {
     let exposed_for = Duration::from_millis(inspect(sim, &object.key).exposed_for_ms);
+    assert!(exposed_for <= secs(18), "it is longer than the manual says");
     sim.run_for(exposed_for);
 }
 
