@@ -16,7 +16,9 @@ use crate::io::{ClientId, ServedCopy, Watch};
 
 /// A method that has failed runs again after a pause, which doubles between these.
 const FIRST_RETRY_AFTER: Duration = Duration::from_millis(100);
-const LAST_RETRY_AFTER: Duration = Duration::from_mins(10);
+const LAST_RETRY_AFTER: Duration = Duration::from_secs(3);
+/// For a costly method it goes on to this many times its run, which counts against the tenant's quota.
+const LAST_RETRY_AFTER_RUNS: u32 = 1000;
 
 pub struct Watcher {
     pub client: ClientId,
@@ -142,7 +144,8 @@ impl Watcher {
             return false;
         }
         let failures = self.retry.map_or(0, |(failures, _)| failures);
-        let retry_at = now + backoff(FIRST_RETRY_AFTER, failures, LAST_RETRY_AFTER);
+        let longest = LAST_RETRY_AFTER.max(self.took * LAST_RETRY_AFTER_RUNS);
+        let retry_at = now + backoff(FIRST_RETRY_AFTER, failures, longest);
         let has_failed = matches!(answer.result, Err(Failure::Panicked(_)));
         self.retry = has_failed.then_some((failures.saturating_add(1), retry_at));
         let digest = match &answer.result {
