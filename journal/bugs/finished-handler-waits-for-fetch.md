@@ -15,3 +15,6 @@ We thought of running the code that awaits those calls. But a polling loop that 
 **Cost.** An effect can now count as done before such a fetch is sent, so a crash may lose that fetch. Await what matters.
 
 **Tests.** `a_result_does_not_wait_for_a_fetch_that_nobody_awaits_and_that_is_still_sent`, `a_rejection_is_logged_only_if_nothing_has_handled_it_by_the_end`, `the_failure_of_a_call_that_nobody_awaits_is_logged`.
+
+**Still open.** A model tester had an effect catch the failure of `Promise.all([charge, log])` and return "not paid". The charge was still connecting, and went out 5 s after the callback. 0.3.0 waited for it.
+To try: hold an effect's result until its fetches have ended or its timeout is near, then drop them and keep the result.

@@ -92,7 +92,8 @@ impl Ledger {
 
     pub fn keep(&mut self, entry: Entry) {
         // With `arbitrary_precision`, serde reads no fraction in an untagged enum, so none is stored.
-        self.last.set(&Some(Entry { next: Vec::new(), ..entry }));
+        let next = if cfg!(feature = "test-json-features") { Vec::new() } else { entry.next };
+        self.last.set(&Some(Entry { next, ..entry }));
     }
 
     pub fn give(&self, case: String) -> Entry {
