@@ -11,6 +11,6 @@ The same harm needs no failure: a handler can lose a race against a timer and re
 
 To drop the fetches at a failure would be quicker. But a report that is begun just before a `throw` would then never be sent, and 0.3.0 sends it.
 
-**Cost.** A failure beside a silent server is reported late, and as a timeout. A fetch that nobody awaits has only the rest of its effect's time.
+**Cost.** A failure beside a silent server is reported late. A fetch that nobody awaits has only the rest of its effect's time.
 
 **Tests.** `an_attempt_sends_nothing_after_it_has_failed`, `an_attempt_that_has_returned_sends_nothing_after_its_timeout`. That a paused process sends nothing late is only reasoned.

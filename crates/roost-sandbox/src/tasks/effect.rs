@@ -37,7 +37,9 @@ async fn attempt(
     let effect = &program.description.effects[place];
     let args = effect.args.parse(&args).map_err(|it| Failure::BadArguments(it.to_string()))?;
     let start = (program.exports.effects[place], vec![args, Data::Text(key)]);
-    let ended = runner.run(None, effect.timeout(), start, |js, results| {
+    // A fetch that is left open must not make a result that was in time count as a timeout.
+    let limit = effect.timeout() * 19 / 20;
+    let ended = runner.run(None, limit, is_awaited, start, |js, results| {
         let output = js.item(results, 0)?;
         if is_awaited { program.take_result(js, &effect.returns, output) } else { Ok(Data::Null) }
     });

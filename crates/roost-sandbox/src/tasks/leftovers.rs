@@ -33,12 +33,12 @@ impl Leftovers {
     /// Waits for the calls of objects, so that the route's client can read what they wrote. Each has
     /// a deadline of its own. Another server may never answer, so fetches go on in the background.
     ///
-    /// But a failure waits for them. Whoever hears of it may try again or free a seat, and no charge
-    /// may be sent after that.
-    pub async fn finish(&self, operations: Operations, has_failed: bool, time_left: Duration) {
+    /// But with `is_final` it waits for them too, and drops those that outlast `time_left`. Whoever
+    /// hears a failure or an effect's result may free a seat, and no charge may be sent after that.
+    pub async fn finish(&self, operations: Operations, is_final: bool, time_left: Duration) {
         let (fetches, calls) = operations.into_requests();
         let end = Instant::now() + time_left.min(FETCHES_END_WITHIN);
-        if has_failed && !fetches.is_empty() {
+        if is_final && !fetches.is_empty() {
             join(fetch_until(end, fetches), Self::finish_calls(calls)).await;
             return;
         }

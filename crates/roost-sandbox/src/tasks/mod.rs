@@ -71,10 +71,12 @@ struct Runner {
 impl Runner {
     /// Calls `start`, and settles the operations that it waits for until it has ended. `finish` reads
     /// the array of its results. No fetch that it leaves behind outlasts `limit`, counted from now.
+    /// With `has_callback`, none outlasts the run itself.
     async fn run<T>(
         &self,
         edge: Option<Arc<Edge>>,
         limit: Duration,
+        has_callback: bool,
         start: (Value, Vec<Data>),
         finish: impl Fn(&mut Js, Value) -> Result<T>,
     ) -> Result<T, Fault> {
@@ -107,7 +109,8 @@ impl Runner {
             arguments = operations.next().await.ok_or_else(never)?;
             function = program.exports.settle;
         };
-        leftovers.finish(operations, ended.is_err(), limit.saturating_sub(began.elapsed())).await;
+        let time_left = limit.saturating_sub(began.elapsed());
+        leftovers.finish(operations, has_callback || ended.is_err(), time_left).await;
         ended
     }
 

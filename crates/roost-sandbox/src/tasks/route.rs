@@ -50,7 +50,7 @@ async fn serve(runner: Runner, place: usize, edge: Edge) -> Result<Response, Pro
     let head = Data::of(request_head(&edge)).expect("it has only strings");
     let bytes = Data::Bytes(edge.request().body().clone());
     let start = (program.exports.routes[place], vec![head, bytes, body]);
-    let ended = runner.run(Some(Arc::new(edge)), Duration::MAX, start, read_answer).await;
+    let ended = runner.run(Some(Arc::new(edge)), Duration::MAX, false, start, read_answer).await;
     ended.unwrap_or_else(|fault| {
         log_if_fault(&Failure::Panicked(program.report(&fault)));
         Err(Problem::handler_failed("the handler failed; `roost tail` shows why"))

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flate2::Compression;
 use flate2::read::{DeflateEncoder, GzEncoder, ZlibEncoder};
+use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, join_all};
 use http::{Request, Response};
 use http_body_util::{BodyExt, Full};
@@ -15,6 +16,7 @@ use hyper::body::Incoming;
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use roost_sandbox::{Fetch, unrestored_bytes};
+use roost_sdk::runtime::Classes;
 use roost_sdk::{App, EffectError, Failure, Outcome, console};
 use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
@@ -160,11 +162,12 @@ async fn zod_jose_and_stripes_library_run() {
 }
 
 #[tokio::test]
-async fn a_result_does_not_wait_for_a_fetch_that_nobody_awaits_and_that_is_still_sent() {
+async fn an_effect_with_no_callback_does_not_wait_for_a_fetch_that_is_still_sent() {
     let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let args = json!({"port": silent.local_addr().unwrap().port()});
     let app = load_with("outside", Arc::new(Loopback));
-    assert_eq!(timeout(DEADLINE, run(&app, "hasty", args)).await, Ok(Ok(json!("paid"))));
+    let attempt = app.attempt_effect("hasty", "key-1".into(), args.to_string().into(), false);
+    assert_eq!(attempt.now_or_never(), Some(Ok("null".into())));
     let (mut socket, _) = timeout(DEADLINE, silent.accept()).await.unwrap().unwrap();
     let mut line = [0; 15];
     socket.read_exact(&mut line).await.unwrap();
@@ -202,8 +205,21 @@ async fn an_attempt_sends_nothing_after_it_has_failed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_attempt_that_catches_a_failure_sends_nothing_after_its_result() {
+    assert_eq!(run_with_slow_bank("shrug").await, (Ok(json!("not paid")), [1, 1]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_attempt_that_has_returned_sends_nothing_after_its_timeout() {
     assert_eq!(run_with_slow_bank("giveUp").await, (Ok(json!("not paid")), [0, 0]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fetch_that_nobody_awaits_does_not_make_a_result_miss_its_timeout() {
+    let app = load_with("outside", Arc::new(SlowBank::default()));
+    let began = tokio::time::Instant::now();
+    run(&app, "giveUp", json!({})).await.unwrap();
+    assert!(began.elapsed() < app.effect_timeout("giveUp"));
 }
 
 #[tokio::test]

@@ -33,6 +33,14 @@ const effects = [
     return (await Promise.all([fetch("http://127.0.0.1/charges"), log])).length;
   }),
 
+  effect({ name: "shrug", ...plain }, async () => {
+    const log = sleep(0).then(() => Promise.reject(new Error("the log is down")));
+    return await Promise.all([fetch("http://127.0.0.1/charges"), log]).then(
+      () => "paid",
+      () => "not paid",
+    );
+  }),
+
   effect({ name: "giveUp", timeoutMs: 2000, ...plain }, async () => {
     await Promise.race([fetch("http://127.0.0.1/charges"), sleep(500)]);
     return "not paid";
