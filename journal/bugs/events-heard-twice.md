@@ -6,8 +6,7 @@ Two model testers found one way each: one who repeated the known bugs, and one o
 
 With round trips of 800 ms, a gateway sent a second try by itself, and each event came twice. A transient call leaves no record, so nothing stopped the second.
 
-**Fix.** A transient try broadcasts nothing if its gateway says that an earlier one may still run. Remembering tries at the owner was rejected, since a failover or a move forgets them.
-**Cost.** If the first try was lost with its owner, so are the call's events.
+**Fix.** At first a try broadcast nothing if an earlier one might still run. That [lost events](transient-call-loses-its-event.md), so the owner now remembers which calls have broadcast.
 **Test.** The story `a_transient_call_that_its_gateway_tries_again_is_heard_once`.
 
 ## A move to a gateway that is further behind
@@ -16,5 +15,6 @@ A listener's gateway was killed, and the next had slow links. It heard `97 98 95
 
 **Fix.** A new listener starts only once the owner has answered a renewal that was asked for after it came. That answer follows the earlier batches. This mends clients of 0.3 too, which numbers in each result would not.
 **Cost.** Starting to listen always takes a round trip to the owner. Those who come together share one.
-**What is left.** By reasoning, a batch that is lost and sent again, or that takes a slower path than the answer, could still come after it.
+**A late batch.** By reasoning, one that is sent again, takes a slower path or comes from the last owner could still arrive after that answer. So the answer names the owner's last batch, and a node that lets new listeners start drops any from before it.
+Its other listeners then miss that batch, as they do when a later one overtakes it. `a_new_listener_gets_no_late_batch_that_was_sent_before_it_came` shows the rule. No run of real processes has shown the case.
 **Test.** `a_new_listener_at_a_far_node_hears_nothing_that_it_may_have_heard_at_a_near_one`.

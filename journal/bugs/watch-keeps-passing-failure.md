@@ -9,6 +9,6 @@ Found by a model tester of streams.
 **Fix.** A watch whose handler has failed does not settle. It runs or polls again after a pause that doubles from 0.1 s to 3 s.
 A review suggested a new kind of failure for exhausted resources. That would change the wire, and a panic can be by chance too.
 
-**Cost.** A method that always fails runs every 3 s, or [less often if it is costly](fixes-to-watches-cost-too-much.md), and at each version, for as long as it is watched. One who starts to watch during a pause still gets the last run's failure.
+**Cost.** A method that always fails runs every 3 s, or [less often if its tenant has many](fixes-to-watches-cost-too-much.md), and at each version, for as long as it is watched. One who starts to watch during a pause still gets the last run's failure.
 
 **Test.** The story `a_watch_whose_method_failed_by_chance_gets_its_answer_though_nothing_changes`.

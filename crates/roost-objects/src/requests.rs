@@ -11,6 +11,7 @@ use roost_types::request::{
     Answer, AttemptId, Delivery, Operation, Problem, ProcessId, Timing, Verdict,
 };
 use roost_types::time::{Instant, Timestamp};
+use roost_types::wire::broadcast::is_renewer;
 
 use super::backup::is_bare_claim;
 use super::dedup::{KeyRow, file_key, recall_key};
@@ -196,12 +197,23 @@ impl Owner<'_> {
         object: &mut Object,
         serving: &mut Serving,
         time: Timestamp,
-        result: Result<Completion, Failure>,
+        mut result: Result<Completion, Failure>,
     ) {
+        let (delivery, broadcasts) = (&mut serving.delivery, &mut self.state.broadcasts);
+        match &mut result {
+            Ok(Completion { ending: Ending::Transient, changes, .. }) => {
+                broadcasts.keep_unsent(self.txn.cx.now, delivery, &mut changes.events);
+            }
+            Ok(Completion { ending: Ending::Listening, result, .. })
+                if is_renewer(&delivery.request.caller) =>
+            {
+                let last = broadcasts.last_batch((self.txn.shard, self.state.term));
+                *result = serde_json::to_vec(&last).expect("it is plain data").into();
+            }
+            _ => {}
+        }
         let ending = result.as_ref().map_or(&Ending::Result, |it| &it.ending);
-        let (is_postponed, delivery) = (matches!(ending, Ending::Postponed), &mut serving.delivery);
-        // An earlier try would have left no record of its events, here or at another owner.
-        let may_have_broadcast = matches!(ending, Ending::Transient) && delivery.has_open_try;
+        let is_postponed = matches!(ending, Ending::Postponed);
         match ending {
             // A node of wire version 5 would take a placeholder for the answer, and knows no events.
             Ending::Later | Ending::Listening if !self.txn.cx.map.wire_6_in_force() => {
@@ -220,7 +232,6 @@ impl Owner<'_> {
             _ => {}
         }
         let (result, changes) = match result {
-            Ok(Completion { result, .. }) if may_have_broadcast => (Ok(result), Changes::default()),
             Ok(Completion { result, changes, .. }) => (Ok(result), changes),
             Err(failure) => (Err(failure), Changes::default()),
         };
@@ -336,8 +347,9 @@ impl Owner<'_> {
         } else if reserves && object.header.schema.is_none() {
             self.migrations().reserve(object, hints, logged);
         }
+        let is_idle = serving.is_listening || is_renewer(&request.caller);
         if let (false, Some(origin), Operation::Read(_) | Operation::Write(_)) =
-            (filled || serving.is_listening, origin, &request.operation)
+            (filled || is_idle, origin, &request.operation)
         {
             self.migrations().follow_demand(object, origin, delivery);
             self.migrations().return_to_lane(object);

@@ -15,7 +15,7 @@ use roost_types::collections::Map;
 use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::request::{
     AttemptId, Delivery, Location, Operation, Problem, Reply, ReplyTo, Request, Response, SendTime,
-    Verdict, is_long_pause,
+    TRY_BITS, Verdict, is_long_pause,
 };
 use roost_types::time::{Era, Instant, Now, Timestamp, backoff};
 use roost_types::wire::{Address, Message};
@@ -23,7 +23,7 @@ use roost_types::wire::{Address, Message};
 use super::dispatcher::Dispatcher;
 use super::lanes::goes_by;
 use super::locations::Locations;
-use super::pending::{Next, PendingRequest, Stage, TRY_BITS};
+use super::pending::{Next, PendingRequest, Stage};
 use super::rechecks::Rechecks;
 use super::request_table::RequestTable;
 use super::throttle::Throttles;

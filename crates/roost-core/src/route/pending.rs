@@ -9,14 +9,11 @@ use std::time::Duration;
 use roost_types::ids::{NodeId, ShardId};
 use roost_types::request::{
     Answer, AttemptId, Delivery, Location, Operation, Outcome, Problem, ReplyTo, Request, SendTime,
-    Verdict,
+    TRY_BITS, Verdict,
 };
 use roost_types::time::{Instant, Timestamp};
 
 use crate::io::ClientId;
-
-/// A request's tries are numbered within it by this many low bits.
-pub(super) const TRY_BITS: u32 = 6;
 
 /// The age that a write is given if its client does not stamp it. It may have waited through a pause
 /// that was too short to notice, and then for almost as long again.

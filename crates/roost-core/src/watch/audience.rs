@@ -19,6 +19,7 @@ use super::lines::WatchLines;
 use super::polls::{LaneId, Poll, Polls, Purpose};
 use super::readers::RowReaders;
 use super::reads::ReadSet;
+use super::retries::WatchRetries;
 use super::watcher::{AnswerSource, WatchState, Watcher};
 use crate::io::{ClientId, Input, Served, ServedCopy};
 use crate::snapshot::FRESH_FOR;
@@ -30,6 +31,7 @@ pub struct WatchParts {
     pub watchers: Map<ClientId, Box<Watcher>>,
     pub lines: WatchLines,
     pub polls: Polls,
+    pub retries: WatchRetries,
     pub out: Vec<WatchOutput>,
     /// The last [`Audience::state_number`] that was given out.
     states: u64,
@@ -218,7 +220,7 @@ impl Audience {
                 }
                 let is_pausing = watcher.shows_failure()
                     && watcher.has(copy.version)
-                    && !watcher.is_retry_due(now);
+                    && !watcher.is_retry_due(&parts.retries);
                 if !is_pausing
                     && !watcher.is_past(copy.version)
                     && matches!(watcher.state, WatchState::Idle)
@@ -231,7 +233,7 @@ impl Audience {
                 // An owner that names no process is asked only as proofs run out.
                 let is_due = self.polled_process.is_some() || watcher.currency.needs_proof(now);
                 if is_due && !watcher.is_vouched_for_by(self.polled_process)
-                    || watcher.is_retry_due(now)
+                    || watcher.is_retry_due(&parts.retries)
                 {
                     self.poll(&mut parts.polls, watcher, Purpose::Answer);
                 }
@@ -298,7 +300,8 @@ impl Audience {
                         let is_known =
                             watcher.has(answer.version) && watcher.is_vouched_for_by(process);
                         if !is_known || watcher.shows_failure() {
-                            watcher.send(now, &mut parts.out, answer, AnswerSource::Owner(process));
+                            let source = AnswerSource::Owner(process);
+                            watcher.send(now, &mut parts.out, &mut parts.retries, answer, source);
                         }
                     }
                     None => watcher.currency.doubt(now),

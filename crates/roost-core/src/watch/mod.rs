@@ -24,6 +24,7 @@ mod lines;
 mod polls;
 mod readers;
 mod reads;
+mod retries;
 mod watcher;
 
 use std::sync::Arc;
@@ -117,6 +118,7 @@ impl Watches {
                 let Some(watcher) = parts.watchers.remove(&client) else { return };
                 let audience = audiences.get_mut(&watcher.watch.object).expect("it is in one");
                 audience.remove(&watcher);
+                parts.retries.remove(client);
                 if audience.is_empty() {
                     audiences.remove(&watcher.watch.object);
                     parts.tell_node(Input::Unfollow(watcher.watch.object));
@@ -164,6 +166,10 @@ impl Watches {
     }
 
     pub fn next_turn(&mut self, now: Now) -> Option<Turn> {
+        while let Some(client) = self.parts.retries.next(now.instant) {
+            let audience = &self.audiences[&self.parts.watchers[&client].watch.object];
+            audience.check(now.instant, &mut self.parts, client);
+        }
         let WatchParts { watchers, lines, .. } = &mut self.parts;
         lines.start(|line, client| {
             let watcher = watchers.get_mut(&client)?;
@@ -231,7 +237,8 @@ impl Watches {
         let was_polled = watcher.sent.is_some_and(|it| it.source != AnswerSource::ThisNode);
         watcher.took = now - run.since;
         watcher.currency.prove(run.fresh_until);
-        let is_news = watcher.send(now, &mut parts.out, answer, AnswerSource::ThisNode);
+        let is_news =
+            watcher.send(now, &mut parts.out, &mut parts.retries, answer, AnswerSource::ThisNode);
         if audience.state_number != run.state_number || watcher.is_past(run.version) {
             return audience.check(now, parts, run.client);
         }

@@ -12,13 +12,12 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::WatchOutput;
 use super::currency::Currency;
 use super::reads::ReadSet;
+use super::retries::WatchRetries;
 use crate::io::{ClientId, ServedCopy, Watch};
 
 /// A method that has failed runs again after a pause, which doubles between these.
 const FIRST_RETRY_AFTER: Duration = Duration::from_millis(100);
 const LAST_RETRY_AFTER: Duration = Duration::from_secs(3);
-/// For a costly method it goes on to this many times its run, which counts against the tenant's quota.
-const LAST_RETRY_AFTER_RUNS: u32 = 1000;
 
 pub struct Watcher {
     pub client: ClientId,
@@ -36,9 +35,9 @@ pub struct Watcher {
     pub is_polling: bool,
     /// Of its last poll.
     pub has_failed: bool,
-    /// While its answer is a handler's failure: how many have come in a row, and when to run it again.
-    /// That may be due to a limit on time or memory, so it says nothing of the next run on the same rows.
-    retry: Option<(u32, Instant)>,
+    /// How often its handler has failed in a row. That may be due to a limit on time or memory, so it
+    /// says nothing of the next run on the same rows.
+    failures: u32,
     /// How long its method last ran.
     pub took: Duration,
 }
@@ -81,7 +80,7 @@ impl Watcher {
             state: WatchState::Idle,
             is_polling: false,
             has_failed: false,
-            retry: None,
+            failures: 0,
             took: Duration::ZERO,
         };
         watcher.find_method(classes);
@@ -125,11 +124,11 @@ impl Watcher {
     }
 
     pub fn shows_failure(&self) -> bool {
-        self.retry.is_some()
+        self.failures > 0
     }
 
-    pub fn is_retry_due(&self, now: Instant) -> bool {
-        self.retry.is_some_and(|(_, at)| at <= now)
+    pub fn is_retry_due(&self, retries: &WatchRetries) -> bool {
+        self.shows_failure() && !retries.is_waiting(self.client)
     }
 
     /// Returns whether the answer was news: of a later version, or another for the same one.
@@ -137,17 +136,14 @@ impl Watcher {
         &mut self,
         now: Instant,
         out: &mut Vec<WatchOutput>,
+        retries: &mut WatchRetries,
         answer: Answer,
         source: AnswerSource,
     ) -> bool {
         if self.is_past(answer.version) {
             return false;
         }
-        let failures = self.retry.map_or(0, |(failures, _)| failures);
-        let longest = LAST_RETRY_AFTER.max(self.took * LAST_RETRY_AFTER_RUNS);
-        let retry_at = now + backoff(FIRST_RETRY_AFTER, failures, longest);
-        let has_failed = matches!(answer.result, Err(Failure::Panicked(_)));
-        self.retry = has_failed.then_some((failures.saturating_add(1), retry_at));
+        self.plan_retry(now, retries, &answer);
         let digest = match &answer.result {
             // Only compiled-in code has hash maps, whose order means nothing.
             Ok(json) if self.release.is_some() => xxh3_64(json),
@@ -160,6 +156,23 @@ impl Watcher {
             out.push(WatchOutput::Update(self.client, answer));
         }
         is_news
+    }
+
+    fn plan_retry(&mut self, now: Instant, retries: &mut WatchRetries, answer: &Answer) {
+        let (client, tenant) = (self.client, self.watch.object.tenant());
+        let has_failed = matches!(answer.result, Err(Failure::Panicked(_)));
+        // A failure at a newer version keeps its place in line.
+        if has_failed && !retries.is_waiting(client) {
+            let pause = backoff(FIRST_RETRY_AFTER, self.failures, LAST_RETRY_AFTER);
+            retries.add(client, tenant, now + pause, self.took);
+            self.failures = self.failures.saturating_add(1);
+        } else if !has_failed && self.shows_failure() {
+            if self.is_retry_due(retries) {
+                retries.on_recovery(now, tenant);
+            }
+            retries.remove(client);
+            self.failures = 0;
+        }
     }
 
     /// A first answer is not late for being of a newer version than none.

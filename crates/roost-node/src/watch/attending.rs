@@ -13,8 +13,9 @@ use parking_lot::Mutex;
 use roost_core::ids::ObjectKey;
 use roost_core::request::{IdempotencyKey, Operation, Request};
 use roost_core::time::Instant;
+use roost_core::wire::broadcast::renewer;
+use roost_sdk::Outcome;
 use roost_sdk::presence::{Lease, Step};
-use roost_sdk::{Caller, Outcome};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -24,14 +25,18 @@ use super::newcomers::Newcomers;
 use crate::clock;
 use crate::process::random::random;
 
-/// It outlasts one renewal that is lost to a failover.
 const LEASE_LASTS: Duration = Duration::from_secs(15);
-const RENEW_AFTER: Duration = Duration::from_secs(5);
-/// A visit is current for this long after its lease was renewed, so it stalls well before a lapse.
-const CURRENT_FOR: Duration = LEASE_LASTS.saturating_sub(RENEW_AFTER);
+const RENEW_AFTER: Duration = Duration::from_secs(2);
+/// A visit is current for this long after its lease was renewed. As with a watch, that covers a
+/// failover, and it stalls within 5 s.
+const CURRENT_FOR: Duration = Duration::from_millis(4750);
+/// A visitor who was refused is not present, so there is nothing to stall for.
+const REFUSED_FOR: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// A client that connects again within this time has never left.
 const LINGER: Duration = Duration::from_secs(1);
+/// A client gives up a stalled visit to join through another node, which may take until an outage ends.
+const LINGER_IF_STALLED: Duration = Duration::from_secs(10);
 const LONGEST_EXIT: Duration = Duration::from_secs(30);
 
 /// The objects that are visited through this node.
@@ -95,8 +100,7 @@ async fn renew(node: impl Gateway, all: Arc<Leases>, object: ObjectKey, lease: W
         let Some(lease) = lease.upgrade() else { break };
         let (terms, asked_at) = (lease.borrow().terms(), clock::instant());
         let renewal = Operation::Write(Step::Renew(terms).call());
-        let since =
-            ask(&node, Request::new(object.clone(), renewal, Caller::Server(String::new()))).await;
+        let since = ask(&node, Request::new(object.clone(), renewal, renewer())).await;
         update(&lease, terms.name, |state| {
             if let Some(Ok(since)) = since {
                 (state.since, renewed_at) = (state.since.max(since), asked_at);
@@ -124,7 +128,8 @@ pub async fn attend(node: impl Gateway, feed: Arc<Feed>) {
         () = feed.ended.notified() => {}
         never = visit.stay() => match never {},
     }
-    sleep(LINGER).await;
+    let is_stalled = visit.lease.borrow().renewed_at + CURRENT_FOR <= clock::instant();
+    sleep(if is_stalled { LINGER_IF_STALLED } else { LINGER }).await;
     // The clients of a node that stops will connect elsewhere before its lease lapses.
     if !node.is_stopping() {
         visit.exit().await;
@@ -153,26 +158,21 @@ impl<Node: Gateway> Visit<'_, Node> {
             self.feed.show(entered.clone().map(|_| Bytes::from_static(b"null")));
             let Ok(since) = entered else {
                 self.under = None;
-                self.feed.prove_until(clock::instant() + CURRENT_FOR);
+                self.feed.prove_until(clock::instant() + REFUSED_FOR + CURRENT_FOR);
                 newcomers.admit(arrived);
-                newcomers.pause(arrived, RENEW_AFTER).await;
+                newcomers.pause(arrived, REFUSED_FOR).await;
                 continue;
             };
             update(&self.lease, terms.name, |state| state.since = state.since.max(since));
-            let mut current_until = None;
             loop {
                 let state = *changes.borrow_and_update();
                 if (state.name, state.since) != (terms.name, since) {
                     break;
                 }
-                current_until = Some(state.renewed_at + CURRENT_FOR);
                 self.feed.prove_until(state.renewed_at + CURRENT_FOR);
                 newcomers.admit(Newcomers::ALL);
                 changes.changed().await.expect("the visit holds the lease");
             }
-            // It stalls unless it enters again soon.
-            current_until
-                .inspect(|&end| self.feed.prove_until(end.min(clock::instant() + RENEW_AFTER)));
         }
     }
 

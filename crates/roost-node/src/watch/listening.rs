@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use roost_core::ids::{ObjectKey, ShardId, Term};
 use roost_core::io::{Broadcast, LISTENING_LASTS, Watch};
 use roost_core::request::{Operation, Request};
+use roost_core::wire::broadcast::{LastBatch, renewer};
 use roost_sdk::runtime::DeployNumber;
 use tokio::sync::mpsc::{self, Sender};
 use tokio::task::coop::unconstrained;
@@ -80,13 +81,13 @@ async fn relay(
 ) -> Infallible {
     let renew_after = async |served, pause| {
         feed.newcomers.pause(served, pause).await;
-        let Watch { object, call, caller } = Watch::clone(&feed.watch);
+        let Watch { object, call, .. } = Watch::clone(&feed.watch);
         let (arrived, asked_at) = (feed.newcomers.arrived(), clock::instant());
-        let response = node.request(Request::new(object, Operation::Read(call), caller)).await;
-        (arrived, response.answer.is_ok_and(|answer| answer.result.is_ok()).then_some(asked_at))
+        let response = node.request(Request::new(object, Operation::Read(call), renewer())).await;
+        (arrived, asked_at, response.answer.ok().and_then(|answer| answer.result.ok()))
     };
     let mut renewal = Box::pin(renew_after(0, Duration::ZERO));
-    let mut recent = RecentEvents::default();
+    let (mut recent, mut admitted) = (RecentEvents::default(), 0);
     loop {
         tokio::select! {
             biased;
@@ -102,10 +103,12 @@ async fn relay(
                     feed.show(Ok(recent.to_json()));
                 }
             }
-            (arrived, renewed_at) = &mut renewal => {
-                if let Some(renewed_at) = renewed_at {
+            (arrived, asked_at, answer) = &mut renewal => {
+                if let Some(answer) = answer {
+                    let has_newcomers = std::mem::replace(&mut admitted, arrived) < arrived;
+                    recent.on_renewal(serde_json::from_slice(&answer).ok(), has_newcomers);
                     feed.show(Ok(recent.to_json()));
-                    feed.prove_until(renewed_at + LISTENING_LASTS);
+                    feed.prove_until(asked_at + LISTENING_LASTS);
                     feed.newcomers.admit(arrived);
                 }
                 renewal.set(renew_after(arrived, RENEW_AFTER));
@@ -123,20 +126,42 @@ struct RecentEvents {
     bytes: usize,
     /// The last batch from each shard that has owned the object.
     last_batches: HashMap<ShardId, (Term, u64)>,
+    /// Until the next renewal, the shard that has just let new listeners start. They may have heard
+    /// what an earlier owner sent.
+    only_from: Option<ShardId>,
 }
 
 impl Default for RecentEvents {
     fn default() -> Self {
         let (events, last_batches) = Default::default();
-        Self { stream: fastrand::u32(1..), count: 0, events, bytes: 0, last_batches }
+        Self {
+            stream: fastrand::u32(1..),
+            count: 0,
+            events,
+            bytes: 0,
+            last_batches,
+            only_from: None,
+        }
     }
 }
 
 impl RecentEvents {
+    /// A new listener may have heard at another node any batch that was sent before it came. So those
+    /// that the owner's answer has overtaken are dropped.
+    fn on_renewal(&mut self, last: Option<LastBatch>, has_newcomers: bool) {
+        self.only_from = last.filter(|_| has_newcomers).map(|it| it.leader.0);
+        if let Some(LastBatch { leader: (shard, term), number }) = last {
+            let known = self.last_batches.entry(shard).or_default();
+            *known = (term, if has_newcomers { number } else { 0 }).max(*known);
+        }
+    }
+
     /// Returns false for a batch that is a repeat, or has been overtaken.
     fn add(&mut self, now: Instant, batch: Broadcast) -> bool {
         let Broadcast { leader: (shard, term), number, events, .. } = batch;
-        if self.last_batches.get(&shard) >= Some(&(term, number)) {
+        if self.only_from.is_some_and(|it| it != shard)
+            || self.last_batches.get(&shard) >= Some(&(term, number))
+        {
             return false;
         }
         self.last_batches.insert(shard, (term, number));
@@ -239,6 +264,19 @@ mod tests {
             recent.add(now, batch(shard, number, &number.to_string()));
         }
         assert_eq!(shown(&recent).events, [7, 9, 2]);
+    }
+
+    #[test]
+    fn a_new_listener_gets_no_late_batch_that_was_sent_before_it_came() {
+        let (mut recent, now) = (RecentEvents::default(), Instant::now());
+        let last = |shard, number| Some(LastBatch { leader: (ShardId(shard), Term(1)), number });
+        recent.on_renewal(last(0, 4), false);
+        assert!(recent.add(now, batch(0, 4, "4")));
+        recent.on_renewal(last(1, 8), true);
+        assert!(!recent.add(now, batch(0, 5, "5")) && !recent.add(now, batch(1, 8, "8")));
+        assert!(recent.add(now, batch(1, 9, "9")));
+        recent.on_renewal(last(0, 5), false);
+        assert!(recent.add(now, batch(0, 6, "6")));
     }
 
     #[test]

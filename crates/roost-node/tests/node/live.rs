@@ -282,3 +282,16 @@ async fn a_new_listener_at_a_far_node_hears_nothing_that_it_may_have_heard_at_a_
     listeners[0].0 = listen(&far).await;
     say_until_heard(&near, &mut listeners, &mut said).await;
 }
+
+#[tokio::test]
+async fn an_attendance_is_not_current_once_its_gateway_has_been_cut_off_for_five_seconds() {
+    let cluster = Cluster::start().await;
+    let watcher = cluster.client(4).with("accept", "text/event-stream");
+    let open = async || watcher.open("GET", "/v1/objects/room/r@a/join?user=bob", "".into()).await;
+    let first_tab = open().await;
+    assert_eq!(first_tab.status(), 200);
+    (0..4).for_each(|node| cluster.signal(node, Signal::STOP));
+    // The promise is of a time, and a busy machine only adds to it.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert!(open().await.headers().get("roost-watch").is_some_and(|it| it == "stalled"));
+}

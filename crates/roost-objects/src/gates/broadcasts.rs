@@ -10,9 +10,11 @@ use bytes::Bytes;
 use roost_sdk::limits::BROADCAST_BYTES;
 use roost_sdk::runtime::{DeployNumber, Event};
 use roost_types::ids::{LogIndex, NodeId, ObjectKey, ShardId, Term};
-use roost_types::time::{Instant, earliest};
-use roost_types::wire::broadcast::{Broadcast, LISTENING_LASTS};
+use roost_types::request::Delivery;
+use roost_types::time::{Instant, Now, earliest};
+use roost_types::wire::broadcast::{Broadcast, LISTENING_LASTS, LastBatch};
 
+use super::transient_calls::TransientCalls;
 use crate::txn::{OwnerOutputs, Txn};
 
 /// The pause after a batch is the sum of the last two over its copies, and at least the first. So a
@@ -36,7 +38,6 @@ pub struct Broadcasts {
     swept: Instant,
 }
 
-#[derive(Default)]
 struct Topic {
     /// Until when each listens.
     nodes: BTreeMap<NodeId, Instant>,
@@ -45,6 +46,7 @@ struct Topic {
     next_batch_at: Instant,
     /// Its object has left. The listeners hear that after the last of its events.
     owes_farewell: bool,
+    calls: TransientCalls,
 }
 
 struct WaitingEvent {
@@ -56,7 +58,26 @@ struct WaitingEvent {
 
 impl Broadcasts {
     pub fn listen(&mut self, now: Instant, name: TopicName, node: NodeId) {
-        self.topics.entry(name).or_default().nodes.insert(node, now + LISTENING_LASTS);
+        let topic = self.topics.entry(name).or_insert_with(|| Topic::new(now));
+        topic.nodes.insert(node, now + LISTENING_LASTS);
+    }
+
+    pub fn last_batch(&self, leader: (ShardId, Term)) -> LastBatch {
+        LastBatch { leader, number: self.batches }
+    }
+
+    /// Those events of a transient call that no other try of it can have broadcast.
+    pub fn keep_unsent(&mut self, now: Now, delivery: &Delivery, events: &mut Box<[Event]>) {
+        let name = |event: &Event| (delivery.request.object.clone(), event.topic.clone());
+        let is_unsent = |event: &Event| {
+            let topic = self.topics.get(&name(event));
+            topic.is_some_and(|it| !it.calls.may_have_broadcast(now, delivery))
+        };
+        *events = std::mem::take(events).into_iter().filter(is_unsent).collect();
+        for event in events {
+            let topic = self.topics.get_mut(&name(event)).expect("it has just been found");
+            topic.calls.remember(now.instant, delivery);
+        }
     }
 
     /// `deploy` is that of the code that made the event.
@@ -109,8 +130,10 @@ impl Broadcasts {
                 topic.send(txn.outputs, now, &batch);
                 if !topic.events.is_empty() {
                     *wake_at = earliest(*wake_at, topic.next_batch_at);
-                } else if std::mem::take(&mut topic.owes_farewell) {
+                } else if topic.owes_farewell {
                     topic.send(txn.outputs, now, &farewell(name, leader));
+                    topics.remove(name);
+                    return false;
                 }
             }
             !topic.events.is_empty()
@@ -127,6 +150,7 @@ impl Broadcasts {
         let names = self.topics.range((object.clone(), String::new())..).map(|(name, _)| name);
         for name in Vec::from_iter(names.take_while(|name| name.0 == *object).cloned()) {
             let topic = self.topics.get_mut(&name).expect("it has just been found");
+            topic.calls = TransientCalls::new(now);
             topic.owes_farewell = !topic.events.is_empty();
             if !topic.owes_farewell {
                 topic.send(txn.outputs, now, &farewell(&name, leader));
@@ -143,6 +167,11 @@ impl Broadcasts {
 }
 
 impl Topic {
+    fn new(now: Instant) -> Self {
+        let (nodes, events, bytes, next_batch_at, owes_farewell) = Default::default();
+        Self { nodes, events, bytes, next_batch_at, owes_farewell, calls: TransientCalls::new(now) }
+    }
+
     fn send(&mut self, out: &mut OwnerOutputs, now: Instant, batch: &Broadcast) {
         self.nodes.retain(|_, until| now < *until);
         self.nodes.keys().for_each(|&node| out.broadcast(node, batch.clone()));

@@ -8,6 +8,7 @@ mod lag;
 mod large_bodies;
 mod output;
 mod promised;
+mod transient_calls;
 
 pub use self::broadcasts::Broadcasts;
 pub use self::fair_queue::{Excess, FairQueue, WaitingRequest};

@@ -2,6 +2,7 @@
 
 use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::request::{IdempotencyKey, Operation, Problem, Request};
+use roost_core::wire::broadcast::{LastBatch, renewer};
 use roost_sdk::runtime::Call;
 use roost_sim::{Seed, Sim, metros, ms, object_key, plain_request, secs};
 use serde_json::json;
@@ -107,4 +108,78 @@ fn a_transient_call_that_its_gateway_tries_again_is_heard_once() {
     answer(&mut sim, listener, types("ann")).result.unwrap();
     sim.run_for(secs(2));
     assert_eq!(batches(&mut sim).iter().map(|(_, events)| events).sum::<usize>(), 1);
+}
+
+fn events_heard(sim: &mut Sim) -> usize {
+    batches(sim).iter().map(|(_, events)| events).sum()
+}
+
+fn keep_listening(sim: &mut Sim, node: NodeId, seconds: u32) {
+    for _ in 0..seconds {
+        sim.run_for(secs(1));
+        listen(sim, node);
+    }
+}
+
+#[test]
+fn a_transient_call_is_heard_once_whether_its_first_try_or_the_answer_to_that_is_lost() {
+    for (loses_try, has_key) in [(true, true), (true, false), (false, true), (false, false)] {
+        let (mut sim, owner, _) = cluster();
+        keep_listening(&mut sim, owner, 8);
+        let gateway = [sim.node("lon2")];
+        let others = sim.others(&gateway);
+        match loses_try {
+            true => sim.cut_one_way(&gateway, &others),
+            false => sim.cut_one_way(&others, &gateway),
+        }
+        let call = Request { key: types("ann").key.filter(|_| has_key), ..types("ann") };
+        sim.begin_request(gateway[0], call);
+        keep_listening(&mut sim, owner, 2);
+        sim.mend_links();
+        keep_listening(&mut sim, owner, 3);
+        assert!(sim.poll_all().next().unwrap().1.unwrap().answer.is_ok());
+        assert_eq!(events_heard(&mut sim), 1, "{loses_try} {has_key}");
+    }
+}
+
+#[test]
+fn a_transient_call_that_is_tried_again_at_its_objects_next_owner_is_heard_once() {
+    let (mut sim, owner, listener) = cluster();
+    keep_listening(&mut sim, listener, 8);
+    let gateway = sim.node("lon2");
+    sim.cut_one_way(&sim.others(&[gateway]), &[gateway]);
+    sim.begin_request(gateway, types("ann"));
+    assert_eq!(events_heard(&mut sim), 1);
+    sim.begin_move(owner, &chat(), sim.site("nyc3"));
+    keep_listening(&mut sim, listener, 2);
+    sim.mend_links();
+    keep_listening(&mut sim, listener, 3);
+    assert!(sim.poll_all().all(|(_, response)| response.unwrap().answer.is_ok()));
+    assert_eq!(events_heard(&mut sim), 0);
+}
+
+#[test]
+fn a_stream_of_new_listeners_does_not_draw_an_object_from_its_writer() {
+    let (mut sim, chat) = (Sim::new(Seed(7)), object_key("chat", "c"));
+    let (writer, far) = (sim.node("nyc1"), sim.node("lon1"));
+    for nth in 0..1200 {
+        if nth % 20 == 0 {
+            write(&mut sim, writer, &chat, "post", json!({"user": "ann", "text": "hi"}));
+        }
+        let topic = Operation::Read(Call { method: "typing".into(), args: "{}".into() });
+        sim.begin_request(far, plain_request(&chat, topic));
+        sim.run_for(ms(50));
+    }
+    assert_eq!(sim.owner(&chat), Some(writer));
+}
+
+#[test]
+fn a_node_that_renews_its_listening_is_told_the_last_batch_that_was_sent() {
+    let (mut sim, owner, listener) = cluster();
+    answer(&mut sim, owner, types("ann"));
+    sim.run_for(ms(200));
+    let topic = Operation::Read(Call { method: "typing".into(), args: "{}".into() });
+    let json = answer(&mut sim, listener, Request::new(chat(), topic, renewer())).result.unwrap();
+    let (last, sent) = (serde_json::from_slice::<LastBatch>(&json).unwrap(), &sim.broadcasts[0].1);
+    assert_eq!((last.leader, last.number), (sent.leader, sent.number));
 }

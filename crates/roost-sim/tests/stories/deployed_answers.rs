@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use roost_core::request::{IdempotencyKey, Problem, Request};
 use roost_sdk::runtime::Caller;
 use roost_sdk::{App, Cell, Json, State, class};
-use roost_sim::{Call, Seed, Sim, metros, secs};
+use roost_sim::{Call, Seed, Sim, metros, ms, secs};
 use serde_json::json;
 
 use crate::raw::{answer, confine_to_nyc, write_request};
@@ -161,6 +161,27 @@ fn a_watch_whose_method_failed_by_chance_gets_its_answer_though_nothing_changes(
         unsteady::IS_FAILING.set(false);
         assert!(sim.run_until(secs(4), |sim| sim.watched(watch) == holds(1)), "{is_confined}");
     }
+}
+
+#[test]
+fn many_watches_that_run_out_of_time_are_retried_within_one_budget_and_all_recover() {
+    let (mut sim, register, _) = cluster_with_register();
+    for metro in ["lon", "nyc"] {
+        install(&mut sim, App::new().with_class::<unsteady::Register>(), metro);
+    }
+    let gateway = sim.node("lon3");
+    let first = sim.watch(gateway, &register, Call::Get);
+    sim.allow_failures(first);
+    sim.run_for(secs(5));
+    unsteady::IS_FAILING.set(true);
+    sim.slow_down("get", ms(35));
+    let watches = [(); 60].map(|()| sim.watch(gateway, &register, Call::Get));
+    watches.iter().for_each(|&watch| sim.allow_failures(watch));
+    sim.run_for(secs(30));
+    let runs = sim.watch_runs(gateway);
+    assert!((2..=70).contains(&runs), "{runs} runs");
+    unsteady::IS_FAILING.set(false);
+    assert!(sim.run_until(secs(30), |sim| watches.iter().all(|&it| sim.watched(it) == holds(1))));
 }
 
 #[test]

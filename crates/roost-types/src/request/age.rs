@@ -34,14 +34,21 @@ pub fn is_fresh(stamp: Timestamp, time: Timestamp) -> bool {
 }
 
 impl Delivery {
-    /// Whether its gateway stamped it close to `time`. Two nodes that both find it so have times that
-    /// are not foreign to each other. `None` for a read, and for a keyed write from wire version 5.
-    pub fn is_stamped_near(&self, time: Timestamp) -> Option<bool> {
+    /// When its gateway sent it, or for a write with no key the first of its open tries. `None` for a
+    /// read.
+    pub fn stamped_at(&self) -> Option<Timestamp> {
         let AttemptId { stamp, nonce } = self.attempt?;
         let (_, stamped) = Era::split(match self.request.key {
             Some(_) => (nonce != 0).then_some(Timestamp(nonce))?,
             None => stamp,
         });
+        Some(stamped)
+    }
+
+    /// Whether its gateway stamped it close to `time`. Two nodes that both find it so have times that
+    /// are not foreign to each other.
+    pub fn is_stamped_near(&self, time: Timestamp) -> Option<bool> {
+        let stamped = self.stamped_at()?;
         Some(stamped.since(time).max(time.since(stamped)) <= MAX_STEERING / 2)
     }
 }

@@ -322,6 +322,9 @@ pub struct ReplyTo {
     pub try_id: u64,
 }
 
+/// A request's tries are numbered within it by this many low bits of their ids.
+pub const TRY_BITS: u32 = 6;
+
 /// Lets an owner apply a write once, however many tries arrive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttemptId {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_sdk::runtime::DeployNumber;
+use roost_sdk::runtime::{Caller, DeployNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{ObjectKey, ShardId, Term};
@@ -23,4 +23,23 @@ pub struct Broadcast {
     pub number: u64,
     /// JSON. With none, the object has left this leader, and the node should read the method again.
     pub events: Vec<Bytes>,
+}
+
+const RENEWER: &str = "~renewer";
+
+/// As whom a node renews its listening, or the lease of its visitors.
+pub fn renewer() -> Caller {
+    Caller::Server(RENEWER.into())
+}
+
+pub fn is_renewer(caller: &Caller) -> bool {
+    matches!(caller, Caller::Server(name) if name == RENEWER)
+}
+
+/// Its JSON is what a topic's method answers to [`renewer`]. An owner of 0.3 gives the method's own
+/// result.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct LastBatch {
+    pub leader: (ShardId, Term),
+    pub number: u64,
 }
