@@ -26,7 +26,7 @@ An export is one cut, so a record is in the file exactly if its order is, or has
 | Option | Verdict |
 |---|---|
 | A restored cluster audits the whole shop by itself | Rejected. One rehearsal that reaches the real server, or an old cluster that still sells, and every sale since the export is refunded. The runtime also runs no turn at a restore. |
-| A repeated order lists its own charges before it pays | Rejected. A server that hangs up on `GET` would stop all sales. |
+| A repeated order lists its own charges before it pays | Rejected at first, since a server that hangs up on `GET` would stop all sales. It was [built later](bugs/restored-shop-guesses-at-charges.md), and stops only restored halls. |
 | Each order in a restored cluster has its own label audited beside it | Chosen, so the double charge needs no operator. It can touch only charges of the same id, sale and seats. |
 | An operator starts the audit of the whole tenant | Chosen for buyers who never return. It takes a time, which bounds the harm if both a hall and its ledger were left out. |
 

@@ -38,8 +38,12 @@ The first guess was that the kill had slowed the bank. That run cannot be repeat
 | The same after 200 ms, with the kill | 6,952 |
 | The same after 2.5 s or 3 s, with the kill | 0 |
 
-So the outage is enough, and the kill adds nothing. A charge's four attempts are 1.75 s of backoff apart in all, and quick failures free their places, so the backlog runs through its attempts too.
+So the outage is enough, and the kill adds nothing. A charge's four attempts were 1.75 s of backoff apart in all, and quick failures free their places, so the backlog runs through its attempts too.
 Each such order is refunded, as promised. It loses a sale, and no money.
+
+A charge now has seven attempts, which are 15.75 s apart in all. If none is answered, its buyer waits 37 s where they waited 14, which is still well within the lock's two minutes.
+Starting a second effect for as long as the lock lasts would outlast more, but it would have another key, and could charge again.
+`a_sale_outlasts_ten_seconds_in_which_the_bank_fails_each_request_at_once` shows it. The rush itself was not played again.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # A repeated checkout is charged twice if the file lacks its hall's life
 
-**Fixed by [audits](../payment-audits.md), if the payment server can list its charges.** The rest of this file is about one that cannot, and about charges with no label.
+**Fixed by [audits](../payment-audits.md), if the payment server can list its charges.** If it cannot, a restored hall now [holds its orders](restored-shop-guesses-at-charges.md). The rest of this file says why nothing less will do.
 It is what remains of [K12](k12-charged-twice.md), and d031bd6 does the same.
 
 **Trigger.** An order is charged, its cluster is lost, and it is sent again to one that is restored from a file that does not know the life that the hall paid in. That is so if:
@@ -37,10 +37,10 @@ It failed in plain use, with no restore: a hall was deleted and made again, and 
 A count of the id's halls could replace it, but must outlive every delete and be exported, and the cluster would have to know its predecessors for ids that no file has. That was not built.
 
 **Tests.** In `stories/repeated_effects.rs`: `a_checkout_is_paid_for_once_if_the_file_was_taken_before_a_restored_halls_first_write` and
-`a_repeated_checkout_is_paid_for_once_in_a_hall_of_an_earlier_release`. For what stays, `known_bug_so_it_is_though_the_payment_server_cannot_list_its_charges`.
+`a_repeated_checkout_is_paid_for_once_in_a_hall_of_an_earlier_release`. For what stays, `known_bug_a_hall_that_is_made_anew_charges_once_though_its_server_cannot_list`.
 
 ## A newer export after a successor has run
 
 A cluster that is restored from Monday's file rightly refunds Tuesday's sale. If Tuesday's file is restored after that, it shows the seat as sold. That file is older than the refund, so nothing in it can tell.
-Only the payment server knows, and an audit could list such seats. It could not mend them: `sold` is final, the buyer has the ticket, and to charge again or take the seat back is the shop's decision.
+Only the payment server knows, and an audit lists such seats. It cannot mend them: `sold` is final, the buyer has the ticket, and to charge again or take the seat back is the shop's decision.
 `known_bug_a_newer_export_that_follows_a_restore_has_no_seat_whose_charge_was_refunded` shows it.

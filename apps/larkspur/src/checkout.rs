@@ -13,17 +13,23 @@
 //!
 //! The card travels with the order only as far as the charge, and is never part of the state.
 
+mod doubts;
+mod stage;
+
 use std::time::Duration;
 
 use roost_sdk::limits::{RESTORE_GAP, is_valid_id};
 use roost_sdk::{Caller, Cell, Class, Outcome, Refusal, State, Turn, class, data, owner_of};
 
+use self::doubts::ChargeSearch;
+pub use self::stage::{Doubt, Reason, Stage};
+use self::stage::{Phase, Step};
 use crate::audit::audit_order;
 use crate::cart::{Cart, Delivery};
-use crate::payments::{Charge, Refund, Verdict};
+use crate::payments::{Charge, MarkedPage, Refund, Verdict};
 use crate::queue::{Place, Queue};
 use crate::seatmap::ledger::PaymentLedger;
-use crate::seatmap::{Payment, SeatMap, Seats, fits_one_lock, label};
+use crate::seatmap::{Payment, PaymentHistory, SeatMap, Seats, fits_one_lock, label};
 
 pub const SEAT_PRICE_CENTS: u64 = 4_500;
 const MAX_PAYMENT_TIME: Duration = Duration::from_mins(2);
@@ -31,9 +37,11 @@ const MAX_PAYMENT_TIME: Duration = Duration::from_mins(2);
 #[derive(State)]
 pub struct Checkout {
     order: Cell<Order>,
-    stage: Cell<Option<Stage>>,
+    stage: Cell<Option<Phase>>,
     /// What the turn that started the order said. An id may have been restored before that.
     restored_from: Cell<Option<u64>>,
+    /// Why the order is held, if it is. Its stored stage is then `Reserving`.
+    doubt: Cell<Option<Doubt>>,
 }
 
 #[data]
@@ -67,56 +75,6 @@ struct Order {
     /// What an audit finds its charge by.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     label: Option<String>,
-}
-
-/// How far an order has got. `sold`, `failed` and `refunded` are final.
-#[data]
-#[serde(tag = "stage", rename_all = "snake_case")]
-pub enum Stage {
-    Reserving,
-    Paying,
-    Sold,
-    /// Nothing was charged.
-    Failed {
-        reason: Reason,
-    },
-    Refunding {
-        reason: Reason,
-    },
-    /// Whatever was charged has been paid back.
-    Refunded {
-        reason: Reason,
-    },
-}
-
-/// The stages in the order in which they come.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
-enum Step {
-    Reserving,
-    Paying,
-    Refunding,
-    Ended,
-}
-
-impl Stage {
-    fn step(&self) -> Step {
-        match self {
-            Self::Reserving => Step::Reserving,
-            Self::Paying => Step::Paying,
-            Self::Refunding { .. } => Step::Refunding,
-            Self::Sold | Self::Failed { .. } | Self::Refunded { .. } => Step::Ended,
-        }
-    }
-}
-
-#[data]
-#[serde(rename_all = "snake_case")]
-pub enum Reason {
-    NotAdmitted,
-    NotHeld,
-    Declined,
-    PaymentUnanswered,
-    PaidTooLate,
 }
 
 #[derive(Debug, thiserror::Error, Refusal)]
@@ -189,19 +147,22 @@ impl Checkout {
             label: None,
         };
         self.order.set(&order.clone().without_card());
-        self.stage.set(&Some(Stage::Reserving));
+        self.stage.set(&Some(Phase::Reserving));
         if let Some(file) = turn.restored_from() {
             self.restored_from.set(&Some(file));
         }
-        let position = Queue::CALL.position(&order.buyer);
-        turn.ask(&order.sale, position, Self::CALL.on_place(order.clone()));
+        if order.may_have_paid_before(turn) && turn.is_upgraded_to_0_4() {
+            ChargeSearch::of(order).begin(turn);
+        } else {
+            order.ask_queue(turn);
+        }
         Ok(())
     }
 
     /// Null until the order is started. Watch it to follow the purchase.
     #[roost(owner)]
     pub fn status(&self) -> Option<Stage> {
-        self.stage.get()
+        self.stage.get().map(|phase| phase.shown(|| self.doubt.get()))
     }
 
     /// Removes the card that release 0.1.0 kept with an order that has ended.
@@ -214,12 +175,65 @@ impl Checkout {
     }
 
     #[roost(internal)]
+    fn on_history(
+        &mut self,
+        turn: &mut Turn<Self>,
+        search: ChargeSearch,
+        outcome: Outcome<PaymentHistory>,
+    ) {
+        self.weigh_history(turn, search, outcome);
+    }
+
+    #[roost(internal)]
+    fn on_listed(
+        &mut self,
+        turn: &mut Turn<Self>,
+        search: ChargeSearch,
+        outcome: Outcome<MarkedPage>,
+    ) {
+        self.weigh_page(turn, search, outcome);
+    }
+
+    #[roost(internal)]
+    fn on_strange_charges(
+        &mut self,
+        turn: &mut Turn<Self>,
+        search: ChargeSearch,
+        next: Option<String>,
+        outcome: Outcome<Vec<String>>,
+    ) {
+        self.weigh_strange_charges(turn, search, next, outcome);
+    }
+
+    /// Keeps the search of a held `checkout` for it, until its next try.
+    #[roost(internal)]
+    fn keep_search(
+        &mut self,
+        turn: &mut Turn<Self>,
+        checkout: String,
+        search: ChargeSearch,
+        wait: Duration,
+    ) {
+        turn.set_timer("return", turn.now() + wait, Self::CALL.return_search(&checkout, search));
+    }
+
+    #[roost(internal)]
+    fn return_search(&mut self, turn: &mut Turn<Self>, checkout: String, search: ChargeSearch) {
+        turn.delete();
+        turn.send(&checkout, Self::CALL.search_again(search));
+    }
+
+    #[roost(internal)]
+    fn search_again(&mut self, turn: &mut Turn<Self>, search: ChargeSearch) {
+        search.begin(turn);
+    }
+
+    #[roost(internal)]
     fn on_place(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<Option<Place>>) {
         if self.is_past(&order, Step::Reserving) {
             return;
         }
-        // Every version in a restored cluster is this high, and the old one may have had this order.
-        if order.card.is_some() && turn.version() >= RESTORE_GAP && turn.is_upgraded_to_0_3() {
+        if order.may_have_paid_before(turn) && turn.is_upgraded_to_0_3() {
             audit_order(
                 turn,
                 &label::of_order(turn.tenant(), &order.sale, turn.id(), &order.seats),
@@ -228,7 +242,7 @@ impl Checkout {
         let Ok(Some(Place { admitted: true, .. } | Place { admitting: true, .. })) = outcome else {
             return self.give_up(turn, order, Reason::NotAdmitted);
         };
-        if order.card.is_some() && self.is_restored(turn, &order, Stage::Reserving) {
+        if order.card.is_some() && self.is_restored(turn, &order, Phase::Reserving) {
             // The buyer keeps the hold, and may order again.
             return self.give_up(turn, order, Reason::NotHeld);
         }
@@ -249,7 +263,7 @@ impl Checkout {
             return;
         }
         match outcome {
-            Ok(()) => self.pay(turn, order, Stage::Reserving),
+            Ok(()) => self.pay(turn, order, Phase::Reserving),
             Err(_) => self.give_up(turn, order, Reason::NotHeld),
         }
     }
@@ -264,7 +278,7 @@ impl Checkout {
                 // A hall that gives no label may be of release 0.2, and not know a restored lock.
                 let restored_from = order.restored_from.filter(|_| label.is_some());
                 let order = Order { payment: Some(reference), lost, label, restored_from, ..order };
-                self.pay(turn, order, Stage::Reserving);
+                self.pay(turn, order, Phase::Reserving);
             }
             Err(_) => self.give_up(turn, order, Reason::NotHeld),
         }
@@ -280,7 +294,7 @@ impl Checkout {
             return self.refund(turn, &order.without_card(), Reason::PaymentUnanswered);
         }
         order.lost.pop();
-        self.pay(turn, order, Stage::Paying);
+        self.pay(turn, order, Phase::Paying);
     }
 
     #[roost(internal)]
@@ -323,14 +337,14 @@ impl Checkout {
         }
         let order = order.without_card();
         match outcome {
-            Ok(Verdict::Approved) if self.is_restored(turn, &order, Stage::Paying) => {
+            Ok(Verdict::Approved) if self.is_restored(turn, &order, Phase::Paying) => {
                 order.unlock(turn);
                 self.refund(turn, &order, Reason::PaidTooLate);
             }
             Ok(Verdict::Approved) => order.sell(turn),
             Ok(Verdict::Declined) => {
                 order.unlock(turn);
-                self.enter(&order, Stage::Failed { reason: Reason::Declined });
+                self.enter(&order, Phase::Failed { reason: Reason::Declined });
             }
             // An attempt that went unanswered may still have charged the card.
             Err(_) => {
@@ -351,10 +365,10 @@ impl Checkout {
             order.unlock(turn);
             return match order.had_card {
                 true => self.refund(turn, &order, Reason::PaidTooLate),
-                false => self.enter(&order, Stage::Failed { reason: Reason::NotHeld }),
+                false => self.enter(&order, Phase::Failed { reason: Reason::NotHeld }),
             };
         }
-        self.enter(&order, Stage::Sold);
+        self.enter(&order, Phase::Sold);
         if let Order { cart: Some(cart), sale, seats, reference, .. } = order {
             let order = turn.is_upgraded_to_0_3().then_some(reference);
             turn.send(&cart, Cart::CALL.purchased(Delivery { sale, seats, order }));
@@ -374,12 +388,12 @@ impl Checkout {
         if outcome.is_err() || order.lost.pop().is_some() {
             self.refund(turn, &order, reason);
         } else {
-            self.enter(&order, Stage::Refunded { reason });
+            self.enter(&order, Phase::Refunded { reason });
         }
     }
 
     /// Takes an order that has its lock to the charge, by way of a refund of each lost payment.
-    fn pay(&mut self, turn: &mut Turn<Self>, mut order: Order, stage: Stage) {
+    fn pay(&mut self, turn: &mut Turn<Self>, mut order: Order, stage: Phase) {
         let Some(card) = order.card.clone() else { return order.sell(turn) };
         if self.is_restored(turn, &order, stage) {
             // The old cluster may have been of the last release, which named no payments.
@@ -396,7 +410,7 @@ impl Checkout {
             let charge = Charge { reference, card, amount_cents, label };
             turn.run_then(charge, Self::CALL.on_charged(order.clone().without_card()));
         }
-        self.enter(&order, Stage::Paying);
+        self.enter(&order, Phase::Paying);
     }
 
     /// Ends an order that has got no lock. In a restored cluster, where every version is high, the
@@ -412,11 +426,11 @@ impl Checkout {
     }
 
     fn end_unpaid(&mut self, turn: &mut Turn<Self>, order: Order, reason: Reason) {
-        let is_restored = self.is_restored(turn, &order, Stage::Reserving);
+        let is_restored = self.is_restored(turn, &order, Phase::Reserving);
         if order.had_card && (is_restored || !order.lost.is_empty()) {
             self.refund(turn, &order, reason);
         } else {
-            self.enter(&order, Stage::Failed { reason });
+            self.enter(&order, Phase::Failed { reason });
         }
     }
 
@@ -424,14 +438,14 @@ impl Checkout {
     fn refund(&mut self, turn: &mut Turn<Self>, order: &Order, reason: Reason) {
         let refund = Refund { reference: order.lost.last().unwrap_or(order.charged_as()).clone() };
         turn.run_then(refund, Self::CALL.on_refunded(order.clone(), reason.clone()));
-        self.enter(order, Stage::Refunding { reason });
+        self.enter(order, Phase::Refunding { reason });
     }
 
     /// Whether this step, which belongs to `stage`, may come from a backup.
     ///
     /// A deleted order that only waits for an answer is in no file, and so sees no restore. Its lock
     /// is then from an earlier life of the hall, which sells nothing on it.
-    fn is_restored(&self, turn: &Turn<Self>, order: &Order, stage: Stage) -> bool {
+    fn is_restored(&self, turn: &Turn<Self>, order: &Order, stage: Phase) -> bool {
         if let Some(file) = order.restored_from {
             return file != file_of(turn);
         }
@@ -455,7 +469,7 @@ impl Checkout {
     }
 
     /// An order never leaves a final stage.
-    fn enter(&mut self, order: &Order, stage: Stage) {
+    fn enter(&mut self, order: &Order, stage: Phase) {
         if self.holds(order) && !self.is_past(order, Step::Refunding) {
             self.stage.set(&Some(stage));
             self.forget_card();
@@ -470,6 +484,16 @@ fn file_of(turn: &Turn<Checkout>) -> u64 {
 impl Order {
     fn without_card(self) -> Self {
         Self { had_card: self.had_card || self.card.is_some(), card: None, ..self }
+    }
+
+    /// Every version in a restored cluster is this high, and an earlier one may have had this order.
+    fn may_have_paid_before(&self, turn: &Turn<Checkout>) -> bool {
+        self.card.is_some() && turn.version() >= RESTORE_GAP
+    }
+
+    fn ask_queue(&self, turn: &mut Turn<Checkout>) {
+        let position = Queue::CALL.position(&self.buyer);
+        turn.ask(&self.sale, position, Checkout::CALL.on_place(self.clone()));
     }
 
     fn charged_as(&self) -> &String {

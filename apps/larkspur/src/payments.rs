@@ -5,6 +5,10 @@
 //!
 //! A charge goes out under its effect's key, so its approval is never one that another order got.
 
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -17,6 +21,8 @@ use roost_sdk::http::header::CONTENT_TYPE;
 use roost_sdk::http::request::Builder;
 use roost_sdk::http::{Request, StatusCode};
 use roost_sdk::{App, Effect, EffectError, data, serde_json};
+use rustls::crypto::CryptoProvider;
+use rustls::{ClientConfig, RootCertStore};
 
 /// The environment variable that holds the payment server's base URL.
 pub const URL_SETTING: &str = "LARKSPUR_PAYMENT_URL";
@@ -44,8 +50,8 @@ pub enum Verdict {
 
 impl Effect for Charge {
     const NAME: &'static str = "charge";
-    /// Few, because a buyer is waiting and their seats are off sale.
-    const MAX_ATTEMPTS: u32 = 4;
+    /// They outlast an outage of 15 s. More would keep a buyer waiting, and their seats off sale.
+    const MAX_ATTEMPTS: u32 = 7;
     type Output = Verdict;
 }
 
@@ -94,10 +100,36 @@ impl Effect for ListCharges {
     type Output = ChargePage;
 }
 
+/// The same request, for an answer that also says which charges are refunded. It is another effect
+/// because a node of release 0.3 would lack a new member of the first one's output.
+#[data]
+pub struct ListMarkedCharges(pub ListCharges);
+
+#[data]
+pub struct MarkedPage {
+    pub page: ChargePage,
+    /// The references of those that the server marks with `refunded: true`. It need not mark any.
+    pub refunded: BTreeSet<String>,
+}
+
+impl From<ChargePage> for MarkedPage {
+    fn from(page: ChargePage) -> Self {
+        Self { page, refunded: BTreeSet::new() }
+    }
+}
+
+impl Effect for ListMarkedCharges {
+    const NAME: &'static str = "list_marked_charges";
+    const MAX_ATTEMPTS: u32 = ListCharges::MAX_ATTEMPTS;
+    type Output = MarkedPage;
+}
+
+type HttpsClient = Client<HttpsConnector<HttpDialer>, String>;
+
 pub(crate) struct PaymentServer {
     url: Option<String>,
     /// Made on first use, so that a node that takes no payments keeps no root certificates.
-    client: OnceLock<Client<HttpsConnector<HttpDialer>, String>>,
+    client: OnceLock<HttpsClient>,
 }
 
 impl PaymentServer {
@@ -111,10 +143,14 @@ impl PaymentServer {
     }
 
     pub fn with_effects(self, app: App) -> App {
-        let [for_charges, for_refunds, for_lists] = std::array::repeat(Arc::new(self));
+        let [for_charges, for_refunds, for_lists, for_marks] = std::array::repeat(Arc::new(self));
         app.with_effect(move |key, charge| Arc::clone(&for_charges).charge(key, charge))
             .with_effect(move |key, refund| Arc::clone(&for_refunds).refund(key, refund))
-            .with_effect(move |_, query| Arc::clone(&for_lists).list(query))
+            .with_effect(move |_, ListMarkedCharges(query)| Arc::clone(&for_marks).list(query))
+            .with_effect(move |_, query| {
+                let listing = Arc::clone(&for_lists).list(query);
+                async { Ok(listing.await?.page) }
+            })
     }
 
     async fn charge(
@@ -137,8 +173,8 @@ impl PaymentServer {
         expect_ok(self.post(request, &key, serde_json::to_string(&refund)?).await?)
     }
 
-    /// No buyer waits for it, so it has all the time that any effect has.
-    async fn list(self: Arc<Self>, list: ListCharges) -> Result<ChargePage, EffectError> {
+    /// A page may be long, so it has all the time that any effect has.
+    async fn list(self: Arc<Self>, list: ListCharges) -> Result<MarkedPage, EffectError> {
         let query = form_urlencoded::Serializer::new(String::new())
             .append_pair("label_prefix", &list.label_prefix)
             .append_pair("since_ms", &list.since_ms.to_string())
@@ -152,7 +188,7 @@ impl PaymentServer {
             return if may_pass {
                 Err(error)
             } else {
-                Ok(ChargePage::Unsupported(error.to_string()))
+                Ok(ChargePage::Unsupported(error.to_string()).into())
             };
         }
         Ok(read_page(&Limited::new(body, PAGE_BYTES).collect().await?.to_bytes(), list.after))
@@ -176,41 +212,61 @@ impl PaymentServer {
         Ok(format!("{base}/{path}"))
     }
 
-    fn client(&self) -> &Client<HttpsConnector<HttpDialer>, String> {
-        self.client.get_or_init(|| {
-            #[allow(
-                deprecated,
-                reason = "ring has no post-quantum key exchange, but builds anywhere"
-            )]
-            let provider = rustls::crypto::ring::default_provider();
-            let tls = HttpsConnectorBuilder::new()
-                .with_provider_and_webpki_roots(provider)
-                .expect("ring supports the default TLS versions");
-            let dialer = HttpDialer { patience: TIMEOUT, keep_alive: None };
-            // On a reused connection, a second answer to one charge would pass for the next one's.
-            Client::builder(TokioExecutor::new())
-                .pool_max_idle_per_host(0)
-                .build(tls.https_or_http().enable_http1().wrap_connector(dialer))
-        })
+    fn client(&self) -> &HttpsClient {
+        let public = || RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.into() };
+        self.client.get_or_init(|| client_that_trusts(public()))
     }
 }
 
-fn read_page(json: &[u8], after: Option<String>) -> ChargePage {
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
+fn cryptography() -> Arc<CryptoProvider> {
+    rustls::crypto::ring::default_provider().into()
+}
+
+fn client_that_trusts(authorities: RootCertStore) -> HttpsClient {
+    let config = ClientConfig::builder_with_provider(cryptography())
+        .with_safe_default_protocol_versions()
+        .expect("ring supports the default TLS versions")
+        .with_root_certificates(authorities)
+        .with_no_client_auth();
+    let tls = HttpsConnectorBuilder::new().with_tls_config(config);
+    let dialer = HttpDialer { patience: TIMEOUT, keep_alive: None };
+    // On a reused connection, a second answer to one charge would pass for the next one's.
+    Client::builder(TokioExecutor::new())
+        .pool_max_idle_per_host(0)
+        .build(tls.https_or_http().enable_http1().wrap_connector(dialer))
+}
+
+fn read_page(json: &[u8], after: Option<String>) -> MarkedPage {
     #[data]
     struct Page {
-        charges: Vec<ListedCharge>,
+        charges: Vec<Line>,
         next: Option<String>,
+    }
+
+    #[data]
+    struct Line {
+        reference: String,
+        label: Option<String>,
+        /// A server may use the name for something else, such as an amount.
+        refunded: Option<serde_json::Value>,
     }
 
     let fault = match serde_json::from_slice(json) {
         Ok(Page { next, .. }) if next.is_some() && next == after => "it leads to itself".into(),
-        Ok(Page { charges, next }) if charges.len() <= PAGE_CHARGES => {
-            return ChargePage::Listed { charges, next: next.filter(|next| !next.is_empty()) };
+        Ok(Page { charges: lines, next }) if lines.len() <= PAGE_CHARGES => {
+            let marked = lines.iter().filter(|line| line.refunded == Some(true.into()));
+            let refunded = marked.map(|line| line.reference.clone()).collect();
+            let charge = |Line { reference, label, .. }| ListedCharge { reference, label };
+            let charges = lines.into_iter().map(charge).collect();
+            let page = ChargePage::Listed { charges, next: next.filter(|next| !next.is_empty()) };
+            return MarkedPage { page, refunded };
         }
         Ok(_) => format!("it has over {PAGE_CHARGES}"),
         Err(error) => error.to_string(),
     };
-    ChargePage::Unsupported(format!("the payment server's answer is no page of charges: {fault}"))
+    let why = format!("the payment server's answer is no page of charges: {fault}");
+    ChargePage::Unsupported(why).into()
 }
 
 fn expect_ok(status: StatusCode) -> Result<(), EffectError> {

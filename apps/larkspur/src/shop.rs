@@ -21,10 +21,10 @@ pub fn with_routes(mut app: App, takes_cards: bool) -> App {
         let file = move |_| ready(Ok(edge::respond(content_type, text)));
         app = app.with_route(Route::get(path).public(), file);
     }
-    let terms = Terms { takes_cards, seat_price_cents: SEAT_PRICE_CENTS };
     let opening = Route::post("/shop/sales/{sale}").body::<Opening>().returns::<Counts>();
-    app.with_route(Route::get("/shop/terms").public().returns::<Terms>(), move |_| {
-        ready(Ok(edge::json(&terms)))
+    app.with_route(Route::get("/shop/terms").public().returns::<Terms>(), move |edge: Edge| {
+        let (seat_price_cents, has_view) = (SEAT_PRICE_CENTS, edge.is_upgraded_to_0_4());
+        ready(Ok(edge::json(&Terms { takes_cards, seat_price_cents, has_view })))
     })
     .with_route(opening.doc("Puts a hall on sale. It may be repeated."), open_sale)
 }
@@ -33,6 +33,8 @@ pub fn with_routes(mut app: App, takes_cards: bool) -> App {
 struct Terms {
     takes_cards: bool,
     seat_price_cents: u64,
+    /// Whether every node has the hall's `view`, which those of release 0.3 lack.
+    has_view: bool,
 }
 
 #[data]

@@ -82,6 +82,11 @@ impl<'a, C> Turn<'a, C> {
         !self.draft.guard.gaps().is_upgrading
     }
 
+    /// False while a node may run Roost 0.3, or go back to it: until `roost finish-upgrade`.
+    pub fn is_upgraded_to_0_4(&self) -> bool {
+        !self.draft.guard.gaps().may_run_0_3
+    }
+
     /// Makes `call` once, no earlier than `at`. Replaces any timer of the same name.
     pub fn set_timer<R>(&mut self, name: &str, at: Timestamp, call: Call<C, R>) {
         self.draft.set_timer(name, Some(Timer { at, call: call.untyped }));

@@ -4,7 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use larkspur::payments::{Charge, ChargePage, ListCharges, ListedCharge, Refund, Verdict};
+use larkspur::payments::{
+    Charge, ChargePage, ListCharges, ListMarkedCharges, ListedCharge, MarkedPage, Refund, Verdict,
+};
 use roost_core::io::EffectRun;
 use roost_sdk::Effect;
 
@@ -42,6 +44,10 @@ impl Sim {
 }
 
 impl Payments {
+    pub fn can_list(&self) -> bool {
+        !self.cannot_list
+    }
+
     /// How many charges the orders with this id have had.
     pub fn charges(&self, order: &str) -> usize {
         self.references(order).count()
@@ -56,9 +62,9 @@ impl Payments {
         self.charged.range(format!("{order}/")..format!("{order}0"))
     }
 
-    fn list(&self, ListCharges { label_prefix, after, .. }: ListCharges) -> ChargePage {
+    fn list(&self, ListCharges { label_prefix, after, .. }: ListCharges) -> MarkedPage {
         if self.cannot_list {
-            return ChargePage::Unsupported("the payment server answered 404".into());
+            return ChargePage::Unsupported("the payment server answered 404".into()).into();
         }
         let charges: Vec<_> = (self.labels.iter())
             .filter(|(reference, label)| {
@@ -71,13 +77,15 @@ impl Payments {
             .take(PAGE_CHARGES)
             .collect();
         let next = charges.get(PAGE_CHARGES - 1).map(|last| last.reference.clone());
-        ChargePage::Listed { charges, next }
+        let references = charges.iter().map(|charge| charge.reference.clone());
+        let refunded = references.filter(|it| self.refunded.contains(it)).collect();
+        MarkedPage { page: ChargePage::Listed { charges, next }, refunded }
     }
 
     /// `None` if the effect is not one of Larkspur's.
     pub(crate) fn serve(&mut self, run: &EffectRun) -> Option<Bytes> {
         let EffectRun { name, key, args, .. } = run;
-        if name == ListCharges::NAME {
+        if name == ListMarkedCharges::NAME {
             let page = self.list(serde_json::from_slice(args).expect("a query"));
             return Some(serde_json::to_vec(&page).expect("it is plain data").into());
         }

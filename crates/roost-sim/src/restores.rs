@@ -101,9 +101,9 @@ fn check_order(sim: &mut Sim, order: &ObjectKey) -> &'static str {
     sim.eventually(secs(120), |sim| {
         stage = serde_json::from_value(read(sim, order, "status", &json!({}))).expect("a stage");
         match stage {
-            Some(Stage::Reserving | Stage::Paying | Stage::Refunding { .. }) => {
-                Err(format!("{id} is stuck at {stage:?}"))
-            }
+            Some(
+                Stage::Held { .. } | Stage::Reserving | Stage::Paying | Stage::Refunding { .. },
+            ) => Err(format!("{id} is stuck at {stage:?}")),
             _ => Ok(()),
         }
     });

@@ -7,6 +7,9 @@
 //! That holds only for a hall which this cluster has. Any other may have been made after the export,
 //! but may as well be another shop's, or have yet to be imported. A refund cannot be taken back, so
 //! the operator must name such a sale.
+//!
+//! Another cluster may also have refunded a charge whose seats are sold here. Those are only reported,
+//! since their buyer has tickets, and may have been paid back as a favour.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,9 +17,11 @@ use std::time::Duration;
 use roost_sdk::{Cell, Class, Outcome, State, Table, Turn, class, data};
 
 use super::references::name_of;
-use super::{SeatMap, label};
+use super::{SeatMap, Seats, label};
 use crate::page::DEFAULT_PAGE;
-use crate::payments::{ChargePage, ListCharges, ListedCharge, Refund};
+use crate::payments::{
+    ChargePage, ListCharges, ListMarkedCharges, ListedCharge, MarkedPage, Refund,
+};
 
 /// A charge that the old cluster sent as it stopped may reach the server after the first listing.
 const LIST_AGAIN_AFTER: Duration = Duration::from_mins(1);
@@ -33,6 +38,17 @@ pub struct PaymentAudit {
     lost_sales: Cell<BTreeSet<String>>,
     /// The other sales that have unrecorded charges of a hall which is not here.
     unknown_sales: Cell<BTreeSet<String>>,
+    /// By the round that found them, and the reference of the refunded charge.
+    unpaid: Table<(u64, String), UnpaidSeats>,
+    /// A new start begins another, since no turn could remove all that the last may have found.
+    round: Cell<u64>,
+}
+
+/// Seats that are sold, though their charge has been refunded.
+#[data]
+pub struct UnpaidSeats {
+    pub sale: String,
+    pub seats: Seats,
 }
 
 #[data]
@@ -67,6 +83,8 @@ pub enum AuditStage {
     Unsure {
         sales: BTreeSet<String>,
     },
+    /// Every lost charge has been refunded, but so has the charge of some sold seats. See `unpaid`.
+    Unpaid,
     /// The payment server did not list its charges.
     Failed {
         error: String,
@@ -87,6 +105,9 @@ impl PaymentAudit {
     ) {
         self.lost_sales.set(&lost_sales.unwrap_or_default());
         self.unknown_sales.take();
+        if self.has_unpaid() {
+            self.round.set(&(self.round.get() + 1));
+        }
         self.begin(turn, label::of_tenant(turn.tenant()), since_ms, false);
     }
 
@@ -96,8 +117,9 @@ impl PaymentAudit {
         Some(match progress.error {
             _ if !progress.has_ended() => AuditStage::Running,
             Some(error) => AuditStage::Failed { error },
-            None if sales.is_empty() => AuditStage::Done,
-            None => AuditStage::Unsure { sales },
+            None if !sales.is_empty() => AuditStage::Unsure { sales },
+            None if self.has_unpaid() => AuditStage::Unpaid,
+            None => AuditStage::Done,
         })
     }
 
@@ -107,6 +129,32 @@ impl PaymentAudit {
         references.take(limit.unwrap_or(DEFAULT_PAGE)).collect()
     }
 
+    /// The sold seats whose charge it found refunded, by its reference. It is paged as `refunded` is.
+    pub fn unpaid(
+        &self,
+        from: Option<String>,
+        limit: Option<usize>,
+    ) -> BTreeMap<String, UnpaidSeats> {
+        let round = self.round.get();
+        let found = self.unpaid.range((round, from.unwrap_or_default())..);
+        found.map(|((_, it), seats)| (it, seats)).take(limit.unwrap_or(DEFAULT_PAGE)).collect()
+    }
+
+    #[roost(internal)]
+    fn on_bought(
+        &mut self,
+        turn: &mut Turn<Self>,
+        sale: String,
+        outcome: Outcome<BTreeMap<String, Seats>>,
+    ) {
+        let Ok(bought) = outcome else { return self.note_unknown(turn, sale) };
+        for (reference, seats) in bought {
+            let unpaid = UnpaidSeats { sale: sale.clone(), seats };
+            self.unpaid.insert(&(self.round.get(), reference), &unpaid);
+        }
+        self.on_answer(turn, 0);
+    }
+
     #[roost(internal)]
     fn start_for_order(&mut self, turn: &mut Turn<Self>, label: String) {
         self.begin(turn, label, 0, true);
@@ -114,23 +162,34 @@ impl PaymentAudit {
 
     #[roost(internal)]
     fn list(&mut self, turn: &mut Turn<Self>) {
-        if let Some(Progress { listing: Some(listing), .. }) = self.progress.get() {
+        let Some(Progress { listing: Some(listing), .. }) = self.progress.get() else { return };
+        if turn.is_upgraded_to_0_4() {
+            turn.run_then(ListMarkedCharges(listing.next), Self::CALL.on_page(listing.serial));
+        } else {
             turn.run_then(listing.next, Self::CALL.on_listed(listing.serial));
         }
     }
 
     #[roost(internal)]
     fn on_listed(&mut self, turn: &mut Turn<Self>, serial: u64, outcome: Outcome<ChargePage>) {
+        self.on_page(turn, serial, outcome.map(MarkedPage::from));
+    }
+
+    #[roost(internal)]
+    fn on_page(&mut self, turn: &mut Turn<Self>, serial: u64, outcome: Outcome<MarkedPage>) {
         let Some(mut progress) = self.progress.get() else { return };
         let Some(listing) = progress.listing.take_if(|it| it.serial == serial) else { return };
         (progress.listing, progress.error) = match outcome {
-            Ok(ChargePage::Listed { charges, next }) => {
+            Ok(MarkedPage { page: ChargePage::Listed { charges, next }, refunded }) => {
                 let lost_sales = self.lost_sales.get();
-                let is_ours = |sale: &str| progress.is_for_one_order || lost_sales.contains(sale);
-                progress.awaited += ask_halls(turn, &listing.next.label_prefix, charges, is_ours);
+                // Until the upgrade is finished no order can be held, and it would pay twice.
+                let takes_any_hall = progress.is_for_one_order && !turn.is_upgraded_to_0_4();
+                let is_ours = |sale: &str| takes_any_hall || lost_sales.contains(sale);
+                let prefix = &listing.next.label_prefix;
+                progress.awaited += ask_halls(turn, prefix, charges, &refunded, is_ours);
                 (listing.after_page(turn, next), None)
             }
-            Ok(ChargePage::Unsupported(why)) => (None, Some(why)),
+            Ok(MarkedPage { page: ChargePage::Unsupported(why), .. }) => (None, Some(why)),
             Err(failure) => (listing.after_failure(turn), Some(failure.to_string())),
         };
         self.save(turn, progress);
@@ -163,6 +222,10 @@ impl PaymentAudit {
         }
         self.refunded.insert(&reference, &());
         self.on_answer(turn, 0);
+    }
+
+    fn has_unpaid(&self) -> bool {
+        !self.unpaid(None, Some(1)).is_empty()
     }
 
     fn begin(
@@ -231,28 +294,36 @@ impl Listing {
     }
 }
 
-/// Returns how many halls it has asked.
+/// Returns how many questions it has asked.
 fn ask_halls(
     turn: &mut Turn<PaymentAudit>,
     prefix: &str,
     charges: Vec<ListedCharge>,
+    refunded: &BTreeSet<String>,
     is_ours: impl Fn(&str) -> bool,
 ) -> u64 {
     let mut by_hall = BTreeMap::<_, Vec<String>>::new();
+    let mut refunds = BTreeMap::<_, Vec<String>>::new();
     for ListedCharge { reference, label } in charges {
         // A server that ignores the prefix must not get another shop's charges refunded.
         if let Some(label) = label.filter(|label| label.starts_with(prefix))
             && let Some(sale) = label::sale_in(&label)
         {
+            if refunded.contains(&reference) {
+                refunds.entry(sale.clone()).or_default().push(reference.clone());
+            }
             let hall = (!is_ours(&sale)).then(|| label::hall_in(&label));
             by_hall.entry((sale, hall)).or_default().push(reference);
         }
     }
-    let halls = by_hall.len() as u64;
+    let questions = (by_hall.len() + refunds.len()) as u64;
+    for (sale, references) in refunds {
+        turn.ask(&sale, SeatMap::CALL.bought_with(references), PaymentAudit::CALL.on_bought(&sale));
+    }
     for ((sale, hall), references) in by_hall {
         turn.send(&sale, SeatMap::CALL.find_lost(turn.id(), references, hall));
     }
-    halls
+    questions
 }
 
 fn refund(turn: &mut Turn<PaymentAudit>, reference: &str) {

@@ -9,6 +9,7 @@ mod chart;
 mod claim;
 mod front;
 mod guard;
+mod history;
 pub(crate) mod label;
 mod lapses;
 pub mod ledger;
@@ -17,7 +18,7 @@ mod references;
 mod roll;
 mod view;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use roost_sdk::{
@@ -26,10 +27,13 @@ use roost_sdk::{
 
 pub(crate) use self::claim::fits_one_lock;
 use self::claim::{Claim, held_by, locked_by};
+use self::history::KnownLife;
+pub use self::history::PaymentHistory;
 use self::lapses::Lapse;
 use self::ledger::PaymentLedger;
 pub use self::references::Payment;
-use self::references::{name_of, present_life};
+pub(crate) use self::references::name_of;
+use self::references::{present_life, reference};
 use self::roll::{Heard, Page, new_serial};
 pub use self::view::{BuyersView, OwnSeat};
 use crate::page::DEFAULT_PAGE;
@@ -71,6 +75,11 @@ pub struct SeatMap {
     issued: Table<String, ()>,
     /// The life in which each paying order got its lock. Locks of release 0.2 are not here.
     lock_lives: Table<String, u64>,
+    /// The seats that each payment has bought, by the hash of its reference. Sales of release 0.3
+    /// are not here.
+    paid: Table<String, Seats>,
+    /// `None` until the hall is made, or names a payment, after the upgrade from release 0.3.
+    known_life: Cell<Option<KnownLife>>,
 }
 
 #[data]
@@ -145,6 +154,7 @@ impl SeatMap {
         self.hall.set(&Some(Hall { seats, ..Hall::default() }));
         self.name.set(&turn.unique_name());
         self.serial.set(&new_serial(turn));
+        self.note_life(turn, false);
         Ok(())
     }
 
@@ -244,6 +254,25 @@ impl SeatMap {
         sold.take(limit.unwrap_or(DEFAULT_PAGE)).collect()
     }
 
+    /// Lets the orders that are `held` after a restore go on, and all later ones until the next
+    /// restore. First refund whatever this sale has charged and lost.
+    pub fn resume_payments(&mut self, turn: &mut Turn<Self>) {
+        self.note_life(turn, true);
+    }
+
+    #[roost(internal)]
+    pub fn payment_history(&mut self, turn: &mut Turn<Self>) -> PaymentHistory {
+        self.history(turn)
+    }
+
+    /// The seats that are sold on each of these payments, if any are.
+    #[roost(internal)]
+    pub fn bought_with(&self, references: Vec<String>) -> BTreeMap<String, Seats> {
+        let bought =
+            |reference| self.paid.get(&name_of(&reference)).map(|seats| (reference, seats));
+        references.into_iter().filter_map(bought).collect()
+    }
+
     /// Hands the buyer's holds to an order for the time that its payment may take.
     #[roost(internal)]
     pub fn lock(
@@ -269,6 +298,7 @@ impl SeatMap {
         seats: Seats,
         ttl: Duration,
     ) -> Result<Payment> {
+        self.note_life(turn, false);
         self.lock_lives.insert(&order, &present_life(turn));
         self.lock(turn, order, buyer, seats.clone(), ttl)?;
         let mut payment = self.next_payment(turn, &id, &seats);
@@ -326,7 +356,11 @@ impl SeatMap {
         buyer: String,
         seats: Seats,
     ) -> Result<()> {
-        let is_restored = self.take_life_of_lock(&order).is_some_and(|it| it != present_life(turn));
+        let life = self.take_life_of_lock(&order);
+        let is_restored = life.is_some_and(|it| it != present_life(turn));
+        if let Some(life) = life.filter(|_| turn.is_upgraded_to_0_4()) {
+            self.record_sale(life, view::checkout_of(&order), &seats);
+        }
         self.change(turn, &seats, Some(Claim::Sold { buyer }), |seat, claim| {
             locked_by(&order)(seat, claim.filter(|_| !is_restored))
         })
@@ -394,6 +428,14 @@ impl SeatMap {
 
     fn take_life_of_lock(&mut self, order: &String) -> Option<u64> {
         self.lock_lives.get(order).inspect(|_| self.lock_lives.remove(order))
+    }
+
+    /// The order still has its lock, so its payment is the latest for its id and seats.
+    fn record_sale(&mut self, life: u64, id: &str, seats: &Seats) {
+        if let Some(uses) = self.payments.get(&name_of(&(id, seats))) {
+            let payment = reference(&self.name.get(), life, id, seats, uses - 1);
+            self.paid.insert(&name_of(&payment), seats);
+        }
     }
 
     fn next_payment(&self, turn: &Turn<Self>, id: &String, seats: &Seats) -> Payment {

@@ -35,9 +35,7 @@ impl Payment {
         seats: &Seats,
         uses: u64,
     ) -> Self {
-        let reference = |life: u64, uses: u64| {
-            format!("{order}/pay-{}", name_of(&(hall, life, order, seats, uses)))
-        };
+        let reference = |life, uses| reference(hall, life, order, seats, uses);
         let present = present_life(turn);
         let earlier = turn.lives().into_iter().filter(|&life| life != present);
         let lost = |life| (uses..uses + USES_UNDONE).map(move |uses| reference(life, uses));
@@ -47,6 +45,10 @@ impl Payment {
             label: None,
         }
     }
+}
+
+pub fn reference(hall: &str, life: u64, order: &str, seats: &Seats, uses: u64) -> String {
+    format!("{order}/pay-{}", name_of(&(hall, life, order, seats, uses)))
 }
 
 pub fn present_life(turn: &Turn<SeatMap>) -> u64 {

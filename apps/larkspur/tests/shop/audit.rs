@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkspur::audit::{AuditStage, PaymentAudit};
-use larkspur::payments::{ChargePage, ListCharges, ListedCharge, Refund};
+use larkspur::payments::{ChargePage, ListMarkedCharges, ListedCharge, Refund};
 use roost_sdk::Class;
 use roost_sdk::testing::World;
 
@@ -25,12 +25,15 @@ fn list(world: &World, charges: &[(&str, &str)], next: Option<&str>) -> Option<S
         reference: reference.into(),
         label: Some(label.into()),
     };
-    let request = world.take_effect::<ListCharges>().unwrap();
-    let after = request.args.after.clone();
-    request.succeed(ChargePage::Listed {
-        charges: charges.iter().map(listed).collect(),
-        next: next.map(Into::into),
-    });
+    let request = world.take_effect::<ListMarkedCharges>().unwrap();
+    let after = request.args.0.after.clone();
+    request.succeed(
+        ChargePage::Listed {
+            charges: charges.iter().map(listed).collect(),
+            next: next.map(Into::into),
+        }
+        .into(),
+    );
     after
 }
 
@@ -38,7 +41,7 @@ fn list(world: &World, charges: &[(&str, &str)], next: Option<&str>) -> Option<S
 fn an_audit_follows_pages_outlasts_failures_and_finds_a_charge_that_arrives_late() {
     let world = auditing();
     list(&world, &[("early", OURS)], Some("page 2"));
-    world.take_effect::<ListCharges>().unwrap().give_up();
+    world.take_effect::<ListMarkedCharges>().unwrap().give_up();
     world.take_effect::<Refund>().unwrap().give_up();
     world.take_effect::<Refund>().unwrap().succeed(());
     world.advance(Duration::from_secs(1));
@@ -69,11 +72,14 @@ fn an_audit_refunds_nothing_that_it_did_not_ask_for() {
 #[test]
 fn an_audit_fails_if_the_server_cannot_list_or_never_answers() {
     let world = auditing();
-    world.take_effect::<ListCharges>().unwrap().succeed(ChargePage::Unsupported("404".into()));
+    world
+        .take_effect::<ListMarkedCharges>()
+        .unwrap()
+        .succeed(ChargePage::Unsupported("404".into()).into());
     assert_eq!(stage(&world), AuditStage::Failed { error: "404".into() });
 
     let world = auditing();
-    while let Some(request) = world.take_effect::<ListCharges>() {
+    while let Some(request) = world.take_effect::<ListMarkedCharges>() {
         request.give_up();
         world.advance(Duration::from_hours(24));
     }

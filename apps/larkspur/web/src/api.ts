@@ -51,6 +51,13 @@ export interface Api {
       refusal: "exists" | "no_such_seat" | "taken" | "not_held" | "too_many_seats" | "not_admitted";
       readOnly: false;
     };
+    /** Lets the orders that are `held` after a restore go on, and all later ones until the next restore. First refund whatever this sale has charged and lost. */
+    resume_payments: {
+      args: { [key: string]: never };
+      result: null;
+      refusal: never;
+      readOnly: false;
+    };
     /** One seat's state, and who has it. */
     seat: {
       args: { seat: number };
@@ -273,6 +280,13 @@ export interface Api {
       refusal: never;
       readOnly: true;
     };
+    /** The sold seats whose charge it found refunded, by its reference. It is paged as `refunded` is. */
+    unpaid: {
+      args: { from?: string | null; limit?: number | null };
+      result: { [key: string]: UnpaidSeats };
+      refusal: never;
+      readOnly: true;
+    };
   };
   /** Any JSON value, at first null. */
   register: {
@@ -350,11 +364,13 @@ export interface ApiRoutes {
   };
 }
 
-export type AuditStage = { stage: "running" } | { stage: "done" } | { sales: Array<string>; stage: "unsure" } | { error: string; stage: "failed" };
+export type AuditStage = { stage: "running" } | { stage: "done" } | { sales: Array<string>; stage: "unsure" } | { stage: "unpaid" } | { error: string; stage: "failed" };
 
 export type BuyersView = { chart: string; own: Array<OwnSeat> };
 
 export type Counts = { free: number; held: number; sold: number };
+
+export type Doubt = "charges_unlisted" | "charged_elsewhere";
 
 export type Opening = { admitted_per_second: number; seats: number };
 
@@ -378,12 +394,15 @@ export type SeatState = "free" | "held" | "sold";
 export type SoldSeat = { buyer: string; seat: number };
 
 /** How far an order has got. `sold`, `failed` and `refunded` are final. */
-export type Stage = { stage: "reserving" } | { stage: "paying" } | { stage: "sold" } | { reason: Reason; stage: "failed" } | { reason: Reason; stage: "refunding" } | { reason: Reason; stage: "refunded" };
+export type Stage = { reason: Doubt; stage: "held" } | { stage: "reserving" } | { stage: "paying" } | { stage: "sold" } | { reason: Reason; stage: "failed" } | { reason: Reason; stage: "refunding" } | { reason: Reason; stage: "refunded" };
 
-export type Terms = { seat_price_cents: number; takes_cards: boolean };
+export type Terms = { has_view: boolean; seat_price_cents: number; takes_cards: boolean };
 
 /** Seats that were paid for. The seat map has the lasting record. */
 export type Tickets = { sale: string; seats: Array<number> };
 
 /** Milliseconds since the Unix epoch. */
 export type Timestamp = number;
+
+/** Seats that are sold, though their charge has been refunded. */
+export type UnpaidSeats = { sale: string; seats: Array<number> };

@@ -56,7 +56,7 @@ export async function follow(visit: Visit, view: View, order: Order, isRepeat = 
     // A watch is never behind what this client has seen, so it cannot then miss the order's start.
     await checkout.read("status");
     for await (const { result: status } of checkout.watch("status", {}, warnBy("stale-order"))) {
-      if (status?.stage === "reserving" || status?.stage === "paying") {
+      if (status && ["held", "reserving", "paying"].includes(status.stage)) {
         say("notice", describe(status, order));
         continue;
       }
@@ -109,6 +109,8 @@ function describeEnd(status: Stage | null, order: Order, view: View, isRepeat: b
 
 function describe(status: Stage, order: Order): string {
   switch (status.stage) {
+    case "held":
+      return "Your order is on hold until the shop is sure that you have not paid for it already.";
     case "reserving":
       return "Reserving your seats…";
     case "paying":

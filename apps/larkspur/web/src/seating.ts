@@ -40,7 +40,7 @@ export class Seating {
     if (element("notice").textContent === TOO_EARLY) say("notice", "");
   }
 
-  watch(): Promise<never> {
+  watch(): Promise<void> {
     return this.#view.watch();
   }
 
@@ -149,7 +149,7 @@ export class Seating {
     else say("buy", wanted.length > 0 ? `Buy ${wanted.length} for ${total}` : "Choose a seat");
     element<HTMLButtonElement>("buy").disabled = this.#buying || wanted.length === 0;
     const left = Math.min(...view.holds.map(({ until }) => until)) - this.#visit.now();
-    say("countdown", view.holds.length > 0 ? `held for ${clock(left)}` : "");
+    say("countdown", Number.isFinite(left) ? `held for ${clock(left)}` : "");
   }
 }
 

@@ -4,12 +4,14 @@ import { type Answer, RoostError } from "roost-client";
 import type { BuyersView, OwnSeat } from "./api.js";
 import { type Look, SEAT_COUNT } from "./hall.js";
 import type { Order } from "./memory.js";
-import { element, sleep, warnBy } from "./page.js";
+import { assembleView } from "./older-hall.js";
+import { sleep, warnBy } from "./page.js";
 import type { Visit } from "./visit.js";
 
 export type Hold = Extract<OwnSeat, { state: "held" }>;
 
 const OTHERS_LOOKS: Record<string, Look> = { ".": "free", h: "held", s: "sold" };
+const WHOLE_HALL = { limit: SEAT_COUNT };
 const PAUSE_MS = 1_000;
 
 export class View {
@@ -52,17 +54,12 @@ export class View {
     return OTHERS_LOOKS[this.chart.charAt(seat)] ?? "unknown";
   }
 
-  async watch(): Promise<never> {
-    for (;;) {
-      try {
-        const answers = this.#hall.watch("view", this.#args, warnBy("stale-seats"));
-        for await (const answer of answers) this.#take(answer);
-      } catch (error) {
-        // During an upgrade, the page may have turned to a node of a release that has no `view`.
-        if (!(error instanceof RoostError && error.code === "no_such_method")) throw error;
-      }
-      element("stale-seats").hidden = false;
-      await sleep(PAUSE_MS);
+  async watch(): Promise<void> {
+    const options = warnBy("stale-seats");
+    if (this.#visit.terms.has_view) {
+      for await (const answer of this.#hall.watch("view", this.#args, options)) this.#take(answer);
+    } else {
+      for await (const _ of this.#hall.watch("chart", WHOLE_HALL, options)) await this.refresh();
     }
   }
 
@@ -70,7 +67,7 @@ export class View {
   async refresh(): Promise<void> {
     for (;;) {
       try {
-        return this.#take(await this.#hall.read("view", this.#args));
+        return this.#take(await this.#read());
       } catch (error) {
         if (!(error instanceof RoostError && error.retryable)) throw error;
       }
@@ -78,12 +75,17 @@ export class View {
     }
   }
 
+  async #read(): Promise<Answer<BuyersView>> {
+    if (this.#visit.terms.has_view) return this.#hall.read("view", this.#args);
+    return assembleView(this.#visit, await this.#hall.read("chart", WHOLE_HALL));
+  }
+
   get #hall() {
     return this.#visit.roost.object("seatmap", this.#visit.sale);
   }
 
   get #args() {
-    return { buyer: this.#visit.buyer, limit: SEAT_COUNT };
+    return { buyer: this.#visit.buyer, ...WHOLE_HALL };
   }
 
   #take({ result, version }: Answer<BuyersView>): void {

@@ -182,3 +182,27 @@ test("no seat is drawn as sold before the hall has answered", async (t) => {
   await page.reload();
   assert.equal(await page.getByLabel(/^A1, /).getAttribute("aria-label"), "A1, unknown");
 });
+
+test("while a node of release 0.3 may own the hall, the page sells with no call of `view`", async (t) => {
+  const page = await (await annAt(t, "upgrading"))(0);
+  await hold("upgrading", "bob", [2]);
+  const json = { takes_cards: true, seat_price_cents: 4500 };
+  await page.route("**/shop/terms", (route) => route.fulfill({ json }));
+  const sent: string[] = [];
+  const url = page.url();
+  await page.goto("about:blank");
+  page.on("request", (request) => sent.push(request.url()));
+  page.on("websocket", (socket) => socket.on("framesent", (it) => sent.push(String(it.payload))));
+  for (const seat of ["A1", "A2"]) {
+    await page.goto(url);
+    await page.getByText("You’re in").waitFor();
+    await button(page, `${seat}, free`).click();
+    await button(page, "Buy 1 for $45.00").click();
+    await page.getByText(`They’re yours: ${seat}`).waitFor();
+  }
+  assert.equal(await page.locator("#basket").textContent(), "A1A2");
+  assert.deepEqual(
+    sent.filter((text) => text.includes("view")),
+    [],
+  );
+});

@@ -32,6 +32,8 @@ pub struct App {
     /// By the name of each effect that has a handler.
     effect_types: BTreeMap<&'static str, Carried>,
     router: Router,
+    /// By class, the methods that the manifest leaves out.
+    unlisted: BTreeMap<&'static str, &'static [&'static str]>,
     /// Those of a build that is alone.
     no_gaps: Arc<Gaps>,
 }
@@ -69,6 +71,15 @@ impl App {
         let ClassDefinition { schema, expire_after, .. } = definition;
         let info = ClassInfo { name, schema, expire_after, methods: methods.collect() };
         self.classes.push((info, definition));
+        self
+    }
+
+    /// Keeps methods out of the manifest. It is for those that a release of Roost adds to its own
+    /// example, which every node of the last release would otherwise be unhealthy for lacking. Such a
+    /// node answers a call to one with `no_such_method`.
+    #[doc(hidden)]
+    pub fn with_unlisted_methods<C: Class>(mut self, methods: &'static [&'static str]) -> Self {
+        self.unlisted.insert(C::NAME, methods);
         self
     }
 
@@ -129,7 +140,9 @@ impl App {
     /// What this build stores, and what can be called.
     pub fn manifest(&self) -> Manifest {
         let classes = self.classes.iter().map(|(info, class)| {
-            let callable = class.methods.iter().filter_map(|method| {
+            let unlisted = self.unlisted.get(info.name).copied().unwrap_or_default();
+            let listed = class.methods.iter().filter(|method| !unlisted.contains(&method.name));
+            let callable = listed.filter_map(|method| {
                 let arguments = method.signature.as_ref()?.parameters.iter();
                 Some((method.name.into(), arguments.map(|it| it.name.into()).collect()))
             });

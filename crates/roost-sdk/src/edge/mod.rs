@@ -184,6 +184,11 @@ impl Edge {
         !self.objects.gaps().is_upgrading
     }
 
+    /// As [`Turn::is_upgraded_to_0_4`](crate::Turn::is_upgraded_to_0_4).
+    pub fn is_upgraded_to_0_4(&self) -> bool {
+        !self.objects.gaps().may_run_0_3
+    }
+
     pub fn mint_id(&self) -> String {
         self.objects.mint_id()
     }

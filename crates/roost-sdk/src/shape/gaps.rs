@@ -23,8 +23,10 @@ const MAX_UNRECORDED: usize = 16;
 /// The default is that of a build which lacks nothing.
 #[derive(Debug, Default)]
 pub struct Gaps {
-    /// Whether nodes may still run Roost's last release, or go back to it.
+    /// Whether nodes may still run Roost 0.2, or go back to it.
     pub is_upgrading: bool,
+    /// The same for Roost 0.3.
+    pub may_run_0_3: bool,
     pub(super) missing: Vec<String>,
     pub(super) missing_work: BTreeSet<String>,
     pub(super) retired: BTreeSet<String>,

@@ -114,7 +114,8 @@ fn every_order_is_refunded_once_a_slow_bank_returns_from_an_outage() {
     sim.set_hazards(Hazards { failed_effect: 1.0, ..Hazards::default() });
     let orders = 2 * EFFECTS_AT_ONCE;
     assert_eq!(rush(&mut sim, node, 0..orders), orders);
-    sim.run_for(secs(7));
+    // The outage ends 5.25 s after the last attempt of each charge.
+    sim.run_for(secs(21));
     sim.set_hazards(Hazards { effect_time: Some(BANK_TAKES), ..Hazards::default() });
 
     sim.run_for(secs(6));

@@ -7,7 +7,7 @@ use serde_json::json;
 use crate::raw::{answer, read, write};
 use crate::repeated_effects::{
     await_stage, check_out, check_out_too_slowly, hall, hold, open_sale, order, restore,
-    seats_and_charges,
+    resume_payments, seats_and_charges,
 };
 use crate::restart_in_turn;
 
@@ -54,6 +54,7 @@ fn an_order_is_sold_though_other_objects_are_imported_as_it_pays() {
         }
         let backup = sim.export();
         let mut sim = restore(sim, &backup);
+        resume_payments(&mut sim);
         delete_order(&mut sim);
         sim.run_for(secs(1200));
 

@@ -7,8 +7,8 @@ use serde_json::{Value, json};
 
 use crate::raw::{answer, read, write};
 use crate::repeated_effects::{
-    admit_and_hold, await_stage, check_out, hall, hold, open_sale, order, restore,
-    seats_and_charges,
+    admit_and_hold, assert_held, await_stage, check_out, hall, hold, open_sale, order, restore,
+    resume_payments, seats_and_charges,
 };
 
 fn sale_with_listing() -> Sim {
@@ -128,29 +128,82 @@ fn the_charges_of_a_hall_that_was_made_after_the_export_are_refunded_once_it_is_
 
 // Nothing tells it from an order that is sent again to a hall that was made after the export.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_an_order_in_a_restored_shop_leaves_its_namesake_in_another_shop_alone() {
+fn an_order_in_a_restored_shop_leaves_its_namesake_in_another_shop_alone() {
     let mut sim = second_shop();
     let own_file = sim.export();
     let mut sim = restore(sim, &own_file);
     admit_and_hold(&mut sim);
     sim.let_charges_be_listed(true);
-    buy(&mut sim);
-    let (_, standing) = seats_and_charges(&mut sim);
-    assert!(standing == 2, "KNOWN BUG: two shops have sold a seat, and {standing} charge stands");
+    check_out(&mut sim);
+    assert_held(&mut sim, "charged_elsewhere");
+    resume_payments(&mut sim);
+    sim.run_for(secs(120));
+    assert_eq!(seats_and_charges(&mut sim), (json!(1), 2));
 }
 
-// Nothing in Tuesday's file tells of the cluster that ran from Monday's.
+#[test]
+fn a_held_order_stays_held_across_a_restore_and_while_the_list_is_away() {
+    let mut sim = second_shop();
+    let own_file = sim.export();
+    let mut sim = restore(sim, &own_file);
+    check_out(&mut sim);
+    assert_held(&mut sim, "charged_elsewhere");
+    let with_order = sim.export();
+    let mut sim = restore(sim, &with_order);
+    assert_held(&mut sim, "charged_elsewhere");
+    sim.let_charges_be_listed(false);
+    assert_held(&mut sim, "charges_unlisted");
+
+    sim.let_charges_be_listed(true);
+    audit_with(&mut sim, "default", json!({"since_ms": 0, "lost_sales": ["gig"]}));
+    assert_eq!(seats_and_charges(&mut sim), (json!(0), 0));
+    let checkouts = sim.export().objects.into_keys().filter(|it| it.class() == "checkout");
+    assert_eq!(Vec::from_iter(checkouts), [order()]);
+}
+
+// To this cluster, a charge that a live original has taken since the export looks the same.
 #[test]
 #[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_newer_export_that_follows_a_restore_has_no_seat_whose_charge_was_refunded() {
+fn known_bug_a_buyer_who_never_returns_is_refunded_though_nobody_starts_an_audit() {
+    let mut sim = sale_with_listing();
+    let backup = sim.export();
+    buy(&mut sim);
+    let mut sim = restore(sim, &backup);
+    sim.run_for(secs(700));
+    let standing = sim.payments().standing_charges(order().id());
+    assert!(standing == 0, "KNOWN BUG: the charge of a lost order stands");
+}
+
+/// Nothing in Tuesday's file tells of the cluster that ran from Monday's, and refunded Ada.
+fn restored_from_a_newer_export() -> Sim {
     let mut sim = sale_with_listing();
     let monday = sim.export();
     buy(&mut sim);
     let tuesday = sim.export();
     let mut sim = restore(sim, &monday);
     assert_eq!(audit(&mut sim, "default"), 1);
-    let (seats, charges) = seats_and_charges(&mut restore(sim, &tuesday));
+    restore(sim, &tuesday)
+}
+
+#[test]
+fn an_audit_names_the_sold_seats_whose_charge_was_refunded() {
+    let mut sim = restored_from_a_newer_export();
+    let unpaid = (json!({"stage": "unpaid"}), 0);
+    assert_eq!(audit_with(&mut sim, "default", json!({"since_ms": 0})), unpaid);
+    let (gateway, audit) = (sim.node("nyc4"), object_key("payment_audit", "a"));
+    let charge = sim.payments().charged.first().unwrap().clone();
+    let seats = read(&mut sim, gateway, &audit, "unpaid", json!({}));
+    assert_eq!(seats, json!({charge: {"sale": "gig", "seats": [0]}}));
+
+    delete(&mut sim, &hall());
+    assert_eq!(audit_with(&mut sim, "default", json!({"since_ms": 0})).0["stage"], "done");
+    assert_eq!(read(&mut sim, gateway, &audit, "unpaid", json!({})), json!({}));
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_newer_export_that_follows_a_restore_has_no_seat_whose_charge_was_refunded() {
+    let (seats, charges) = seats_and_charges(&mut restored_from_a_newer_export());
     assert!(seats == charges, "KNOWN BUG: {seats} seat is sold, and {charges} charges stand");
 }
 

@@ -6,7 +6,7 @@ use roost_core::ids::ObjectKey;
 use roost_core::owner::backup::PageNumber;
 use roost_core::request::{IdempotencyKey, Operation, Request};
 use roost_sdk::{App, Class, Effect, State, Table, Turn, class, data};
-use roost_sim::{Backup, Hazards, Seed, Sim, metros, object_key, plain_request, secs};
+use roost_sim::{Backup, Hazards, Seed, Sim, metros, ms, object_key, plain_request, secs};
 use serde_json::{Value, json};
 
 use crate::raw::{answer, inspect, read, write, write_request};
@@ -63,6 +63,20 @@ pub fn await_stage(sim: &mut Sim, stages: &[&str]) {
     });
 }
 
+/// What an operator does after a restore, if the payment server cannot list its charges.
+pub fn resume_payments(sim: &mut Sim) {
+    write(sim, sim.node("nyc4"), &hall(), "resume_payments", json!({}));
+}
+
+/// The operator refunds nothing first, so each order has only its own refunds to rely on.
+fn restore_and_resume(old: Sim, backup: &Backup) -> Sim {
+    let mut sim = restore(old, backup);
+    if !sim.payments().can_list() {
+        resume_payments(&mut sim);
+    }
+    sim
+}
+
 pub fn restore(old: Sim, backup: &Backup) -> Sim {
     let mut sim = old.into_successor(&metros(&[5]), secs(5));
     sim.import(backup);
@@ -85,7 +99,7 @@ fn a_keyed_checkout_that_is_repeated_after_a_restore_is_paid_for_once() {
     check_out(&mut sim);
     await_stage(&mut sim, &["sold"]);
 
-    let mut sim = restore(sim, &backup);
+    let mut sim = restore_and_resume(sim, &backup);
     check_out(&mut sim);
     let (seats, charges) = seats_and_charges(&mut sim);
     assert!(seats == charges, "{seats} seats are sold, and {charges} charges stand");
@@ -108,8 +122,18 @@ fn a_restored_order_is_not_sold_on_a_charge_that_was_refunded() {
     sim.heal();
     await_stage(&mut sim, &["refunded"]);
 
-    let (seats, charges) = seats_and_charges(&mut restore(sim, &backup));
+    let (seats, charges) = seats_and_charges(&mut restore_and_resume(sim, &backup));
     assert!(seats == charges, "{seats} seats are sold, and {charges} charges stand");
+}
+
+#[test]
+fn a_sale_outlasts_ten_seconds_in_which_the_bank_fails_each_request_at_once() {
+    let mut sim = open_sale();
+    sim.set_hazards(Hazards { failed_effect: 1.0, effect_time: Some(ms(5)), ..Hazards::default() });
+    check_out(&mut sim);
+    sim.run_for(secs(10));
+    sim.heal();
+    assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
 }
 
 /// Checks out while the bank acts on each request, and its answer is lost.
@@ -127,7 +151,7 @@ fn a_repeated_checkout_pays_anew_if_the_old_cluster_refunded_it() {
     let backup = sim.export();
     check_out_and_be_refunded(&mut sim);
 
-    let mut sim = restore(sim, &backup);
+    let mut sim = restore_and_resume(sim, &backup);
     check_out(&mut sim);
     assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
 }
@@ -141,6 +165,7 @@ fn a_repeated_checkout_whose_hold_has_lapsed_gets_its_money_back() {
 
     let mut sim = sim.into_successor(&metros(&[5]), secs(700));
     sim.import(&backup);
+    resume_payments(&mut sim);
     check_out(&mut sim);
     assert_eq!(seats_and_charges(&mut sim), (json!(0), 0));
 }
@@ -159,7 +184,7 @@ fn a_checkout_that_is_repeated_after_each_of_two_restores_is_paid_for_once() {
     for _ in 0..2 {
         check_out(&mut sim);
         assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
-        sim = restore(sim, &backup);
+        sim = restore_and_resume(sim, &backup);
         hold_again(&mut sim);
         backup = sim.export();
     }
@@ -172,11 +197,11 @@ fn charges_after_two_restores(is_exported_again: bool, can_list: bool) -> usize 
     let mut sim = open_sale();
     sim.let_charges_be_listed(can_list);
     let first = sim.export();
-    let mut sim = restore(sim, &first);
+    let mut sim = restore_and_resume(sim, &first);
     let second = if is_exported_again { sim.export() } else { first };
     check_out(&mut sim);
     await_stage(&mut sim, &["sold"]);
-    let mut sim = restore(sim, &second);
+    let mut sim = restore_and_resume(sim, &second);
     check_out(&mut sim);
     seats_and_charges(&mut sim).1
 }
@@ -192,10 +217,86 @@ fn a_checkout_is_paid_for_once_if_one_file_is_restored_twice() {
 }
 
 #[test]
+fn a_checkout_is_held_after_each_restore_if_the_payment_server_cannot_list_its_charges() {
+    let mut sim = open_sale();
+    // The operator's word from before a restore must not count after it.
+    resume_payments(&mut sim);
+    let backup = sim.export();
+    for charges in 0..2 {
+        sim = restore(sim, &backup);
+        check_out(&mut sim);
+        assert_held(&mut sim, "charges_unlisted");
+        assert_eq!(sim.payments().charges(order().id()), charges);
+        if charges == 0 {
+            resume_payments(&mut sim);
+        } else {
+            sim.let_charges_be_listed(true);
+        }
+        assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
+    }
+}
+
+#[test]
+fn a_hall_that_release_0_3_restored_goes_on_selling_until_its_next_restore() {
+    let mut sim = open_sale();
+    let mut backup = sim.export();
+    for page in backup.objects.values_mut().flatten() {
+        page.rows.retain(|(row, _)| !row.starts_with(b"dknown_life\0"));
+    }
+    let mut sim = restore(sim, &backup);
+    check_out_too_slowly(&mut sim);
+    assert_eq!(sim.payments().charges(order().id()), 1);
+    let gateway = sim.node("nyc4");
+    answer(&mut sim, gateway, plain_request(&order(), Operation::Delete)).result.unwrap();
+
+    let backup = sim.export();
+    let mut sim = restore(sim, &backup);
+    check_out(&mut sim);
+    assert_held(&mut sim, "charges_unlisted");
+}
+
+/// The order is sold, and sent again to a restored cluster in which its hall is made anew.
+fn repeat_in_a_hall_that_the_export_lacks(can_list: bool) -> Sim {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+    let backup = sim.export();
+    admit_and_hold(&mut sim);
+    check_out(&mut sim);
+    await_stage(&mut sim, &["sold"]);
+
+    let mut sim = restore(sim, &backup);
+    admit_and_hold(&mut sim);
+    sim.let_charges_be_listed(can_list);
+    check_out(&mut sim);
+    sim
+}
+
+#[test]
 #[should_panic(expected = "KNOWN BUG")]
-fn known_bug_so_it_is_though_the_payment_server_cannot_list_its_charges() {
-    let standing = charges_after_two_restores(false, false);
-    assert!(standing == 1, "KNOWN BUG: {standing} charges stand");
+fn known_bug_a_hall_that_is_made_anew_charges_once_though_its_server_cannot_list() {
+    let (seats, charges) = seats_and_charges(&mut repeat_in_a_hall_that_the_export_lacks(false));
+    assert_eq!(seats, 1);
+    assert!(charges == 1, "KNOWN BUG: {charges} charges stand");
+}
+
+#[test]
+fn deleting_a_held_checkout_cancels_nothing() {
+    let mut sim = open_sale();
+    let backup = sim.export();
+    let mut sim = restore(sim, &backup);
+    check_out(&mut sim);
+    assert_held(&mut sim, "charges_unlisted");
+    let gateway = sim.node("nyc4");
+    answer(&mut sim, gateway, plain_request(&order(), Operation::Delete)).result.unwrap();
+    resume_payments(&mut sim);
+    sim.run_for(secs(60));
+    assert_eq!(read(&mut sim, gateway, &hall(), "counts", json!({}))["sold"], 1);
+}
+
+#[track_caller]
+pub fn assert_held(sim: &mut Sim, reason: &str) {
+    sim.run_for(secs(70));
+    let status = read(sim, sim.node("nyc4"), &order(), "status", json!({}));
+    assert_eq!(status, json!({"stage": "held", "reason": reason}));
 }
 
 /// Makes the file's halls like those of an earlier release.
@@ -220,7 +321,7 @@ fn a_repeated_checkout_is_paid_for_once_in_a_hall_of_an_earlier_release() {
     check_out(&mut sim);
     await_stage(&mut sim, &["sold"]);
 
-    let mut sim = restore(sim, &backup);
+    let mut sim = restore_and_resume(sim, &backup);
     check_out(&mut sim);
     assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
 }
@@ -243,29 +344,22 @@ fn a_refund_in_a_hall_undoes_no_sale_of_a_deleted_hall_with_its_id() {
 
 #[test]
 fn a_repeated_checkout_is_paid_for_once_if_its_hall_was_made_after_the_export() {
-    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
-    let backup = sim.export();
-    admit_and_hold(&mut sim);
-    check_out(&mut sim);
-    await_stage(&mut sim, &["sold"]);
-
-    let mut sim = restore(sim, &backup);
-    admit_and_hold(&mut sim);
-    sim.let_charges_be_listed(true);
-    check_out(&mut sim);
-    let (seats, charges) = seats_and_charges(&mut sim);
-    assert!(seats == charges, "{seats} seats are sold, and {charges} charges stand");
+    let mut sim = repeat_in_a_hall_that_the_export_lacks(true);
+    assert_held(&mut sim, "charged_elsewhere");
+    let (gateway, start) = (sim.node("nyc4"), json!({"since_ms": 0, "lost_sales": ["gig"]}));
+    write(&mut sim, gateway, &object_key("payment_audit", "a"), "start", start);
+    assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
 }
 
 #[test]
 fn an_export_of_a_restored_hall_does_not_sell_on_a_charge_that_was_refunded() {
     let mut sim = open_sale();
     let monday = sim.export();
-    let mut sim = restore(sim, &monday);
+    let mut sim = restore_and_resume(sim, &monday);
     let tuesday = sim.export();
     check_out_too_slowly(&mut sim);
 
-    let mut sim = restore(sim, &tuesday);
+    let mut sim = restore_and_resume(sim, &tuesday);
     check_out(&mut sim);
     assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
 }
@@ -287,7 +381,7 @@ fn imports_of_other_objects_do_not_hide_a_charge_from_a_later_restore() {
     check_out(&mut sim);
     await_stage(&mut sim, &["sold"]);
 
-    let mut sim = restore(sim, &backup);
+    let mut sim = restore_and_resume(sim, &backup);
     check_out(&mut sim);
     assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
 }
@@ -305,7 +399,7 @@ fn repeat_an_order_whose_id_was_used(tries: usize, can_list: bool) -> (Value, us
     check_out(&mut sim);
     await_stage(&mut sim, &["sold"]);
 
-    let mut sim = restore(sim, &backup);
+    let mut sim = restore_and_resume(sim, &backup);
     check_out(&mut sim);
     seats_and_charges(&mut sim)
 }
@@ -333,7 +427,7 @@ fn a_repeated_checkout_is_paid_for_once_however_many_other_seats_its_id_has_boug
     check_out(&mut sim);
     await_stage(&mut sim, &["sold"]);
 
-    let mut sim = restore(sim, &backup);
+    let mut sim = restore_and_resume(sim, &backup);
     check_out(&mut sim);
     // The five others were not sent again, so their charges stand.
     assert_eq!(seats_and_charges(&mut sim), (json!(1), 5 + 1));
@@ -351,7 +445,7 @@ fn orders_in_two_copies_of_a_hall_pay_under_references_of_their_own() {
     let mut sim = open_sale();
     let backup = sim.export();
     for copies in 1..=2 {
-        sim = restore(sim, &backup);
+        sim = restore_and_resume(sim, &backup);
         check_out(&mut sim);
         await_stage(&mut sim, &["sold"]);
         assert_eq!(sim.payments().charges(order().id()), copies);
@@ -369,6 +463,7 @@ fn orders_of_two_tenants_pay_under_references_of_their_own() {
         backup.objects.insert(of("south", &object), pages);
     }
     let mut sim = restore(sim, &backup);
+    sim.let_charges_be_listed(true);
     for order in [order(), of("south", &order())] {
         sim.expect_another_order(order.id());
         let (gateway, start) =
@@ -399,10 +494,10 @@ pub fn check_out_too_slowly(sim: &mut Sim) {
 fn a_checkout_is_not_sold_on_a_charge_that_an_earlier_restore_refunded() {
     let mut sim = open_sale();
     let backup = sim.export();
-    let mut sim = restore(sim, &backup);
+    let mut sim = restore_and_resume(sim, &backup);
     check_out_too_slowly(&mut sim);
 
-    let mut sim = restore(sim, &backup);
+    let mut sim = restore_and_resume(sim, &backup);
     check_out(&mut sim);
     let (seats, charges) = seats_and_charges(&mut sim);
     assert!(seats == charges, "{seats} seats are sold, and {charges} charges stand");
@@ -423,6 +518,17 @@ impl Effect for Bill {
     type Output = ();
 }
 
+#[data]
+pub struct ListedBill {
+    token: u64,
+    list: Vec<u64>,
+}
+
+impl Effect for ListedBill {
+    const NAME: &'static str = "listed_bill";
+    type Output = ();
+}
+
 #[derive(State)]
 struct Account {
     lines: Table<String, u64>,
@@ -437,6 +543,35 @@ impl Account {
 
     pub fn bill_each_in_a_minute(&mut self, turn: &mut Turn<Self>, lines: u64) {
         turn.set_timer("bill", turn.now() + secs(60), Self::CALL.send_each(lines));
+    }
+
+    pub fn bill_in_order_in_a_minute(&mut self, turn: &mut Turn<Self>, lines: u64) {
+        turn.set_timer("bill", turn.now() + secs(60), Self::CALL.send_in_order(lines));
+    }
+
+    pub fn bill_lists_in_a_minute(&mut self, turn: &mut Turn<Self>, lines: u64) {
+        turn.set_timer("bill", turn.now() + secs(60), Self::CALL.bill_lists(lines));
+    }
+
+    #[roost(internal)]
+    fn send_in_order(&mut self, turn: &mut Turn<Self>, lines: u64) {
+        for (line, any_id) in (0..).zip((0..lines).collect::<HashSet<_>>()) {
+            turn.send("books", Self::CALL.bill_with_id(any_id, line));
+        }
+    }
+
+    #[roost(internal)]
+    fn bill_with_id(&mut self, turn: &mut Turn<Self>, id: u64, token: u64) {
+        self.lines.insert(&id.to_string(), &token);
+        self.bill_one(turn, token);
+    }
+
+    #[roost(internal)]
+    fn bill_lists(&mut self, turn: &mut Turn<Self>, lines: u64) {
+        for token in 0..lines {
+            let list = (0..lines).collect::<HashSet<_>>().into_iter().collect();
+            turn.run(ListedBill { token, list });
+        }
     }
 
     #[roost(internal)]
@@ -488,26 +623,43 @@ fn an_effect_with_equal_arguments_keeps_its_key_after_a_restore() {
     assert!(old_key == new_key, "the bill ran under {old_key} and under {new_key}");
 }
 
-// A timer in the export walks a `HashSet`, and sends one object a message for each member.
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_effects_keep_their_keys_whatever_the_order_of_the_messages_that_led_to_them() {
+/// The method sets a timer that is in the export, and that leads to 20 bills of `biller`.
+fn keys_changed_by_a_restore(method: &str, biller: &str) -> usize {
     let keys_of_bills = |sim: &mut Sim| {
         sim.run_for(secs(65));
-        let bills = inspect(sim, &object_key("account", "books")).effects;
+        let bills = inspect(sim, &object_key("account", biller)).effects;
         assert_eq!(bills.len(), 20);
         bills.into_iter().map(|bill| bill.key).collect::<HashSet<_>>()
     };
     let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
     let (account, gateway) = (object_key("account", "ada"), sim.node("nyc4"));
     install_accounts(&mut sim);
-    write(&mut sim, gateway, &account, "bill_each_in_a_minute", json!({"lines": 20}));
+    write(&mut sim, gateway, &account, method, json!({"lines": 20}));
     let backup = sim.export();
     let old_keys = keys_of_bills(&mut sim);
 
     let mut sim = sim.into_successor(&metros(&[5]), secs(5));
     install_accounts(&mut sim);
     sim.import(&backup);
-    let changed = keys_of_bills(&mut sim).difference(&old_keys).count();
+    keys_of_bills(&mut sim).difference(&old_keys).count()
+}
+
+#[test]
+fn effects_keep_their_keys_though_the_messages_that_led_to_them_carry_random_ids() {
+    assert_eq!(keys_changed_by_a_restore("bill_in_order_in_a_minute", "books"), 0);
+}
+
+// The timer walks a `HashSet`, and sends one object a message for each member.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_effects_keep_their_keys_whatever_the_order_of_the_messages_that_led_to_them() {
+    let changed = keys_changed_by_a_restore("bill_each_in_a_minute", "books");
+    assert!(changed == 0, "KNOWN BUG: {changed} bills ran again under a new key");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_an_effect_keeps_its_key_though_its_list_was_collected_from_a_hash_table() {
+    let changed = keys_changed_by_a_restore("bill_lists_in_a_minute", "ada");
     assert!(changed == 0, "KNOWN BUG: {changed} bills ran again under a new key");
 }

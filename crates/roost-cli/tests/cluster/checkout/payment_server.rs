@@ -159,7 +159,9 @@ impl PaymentServer {
             Some(*reference) > query.get("after") && label.starts_with(&query["label_prefix"])
         });
         found.map_or(json!({"charges": []}), |(reference, label)| {
-            json!({"charges": [{"reference": reference, "label": label}], "next": reference})
+            let refunded = books.refunds.contains(reference);
+            let charge = json!({"reference": reference, "label": label, "refunded": refunded});
+            json!({"charges": [charge], "next": reference})
         })
     }
 

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::{StreamExt, stream};
-use larkspur::checkout::Stage;
+use larkspur::checkout::{Doubt, Stage};
 use roost_client::Client;
 use serde_json::{Value, json};
 
@@ -127,7 +127,11 @@ async fn a_checkout_that_is_sent_to_three_clusters_in_turn_is_paid_for_once() {
         let books = payments.books.lock().unwrap();
         Vec::from_iter(books.charges.keys().filter(|it| !books.refunds.contains(*it)).cloned())
     };
-    let buy = async |client: &Client, order: &str, seat: u64| {
+    let reaches = async |client: &Client, order: &str, wanted: Stage| {
+        let stage = async || read::<Stage>(client, "checkout", order, "status").await;
+        until("the order is at its stage", async || (stage().await == wanted).then_some(())).await;
+    };
+    let order = async |client: &Client, order: &str, seat: u64| {
         let buyer = roost_sdk::owner_of(order).unwrap();
         call(client, "queue", SALE, "join", json!({"buyer": buyer})).await;
         call(client, "queue", SALE, "admit", json!({"count": 1})).await;
@@ -135,8 +139,6 @@ async fn a_checkout_that_is_sent_to_three_clusters_in_turn_is_paid_for_once() {
         call(client, "seatmap", SALE, "hold", hold).await;
         let start = json!({"sale": SALE, "seats": [seat], "card": "visa"});
         call(client, "checkout", order, "start", start).await;
-        let stage = async || read::<Stage>(client, "checkout", order, "status").await;
-        until("the order is sold", async || (stage().await == Stage::Sold).then_some(())).await;
     };
     let file = tempfile::NamedTempFile::new().unwrap();
     for (nth, command) in ["export", "import", "import"].into_iter().enumerate() {
@@ -144,19 +146,20 @@ async fn a_checkout_that_is_sent_to_three_clusters_in_turn_is_paid_for_once() {
         cluster.roost(&[command, file.path().to_str().unwrap()]).await.ok();
         let (client, before) = (cluster.client("nyc1-0"), standing());
         call(&client, "seatmap", SALE, "create", json!({"seats": 2})).await;
-        buy(&client, ORDER, 0).await;
-        let latest = standing().into_iter().find(|it| !before.contains(it)).unwrap();
+        order(&client, ORDER, 0).await;
         if nth == 0 {
-            buy(&client, "never back~1", 1).await;
-        }
-        until("the earlier charge is refunded", async || (standing().len() == 2).then_some(()))
-            .await;
-        if nth == 2 {
+            order(&client, "never back~1", 1).await;
+            reaches(&client, "never back~1", Stage::Sold).await;
+        } else {
+            reaches(&client, ORDER, Stage::Held { reason: Doubt::ChargedElsewhere }).await;
+            assert_eq!(standing(), before);
             let start = json!({"since_ms": 0, "lost_sales": [SALE]});
             call(&client, "payment_audit", "a", "start", start).await;
-            let is_settled = async || (standing() == [&*latest]).then_some(());
-            until("the buyer who never came back is refunded", is_settled).await;
         }
+        reaches(&client, ORDER, Stage::Sold).await;
+        let is_settled = async || standing().iter().all(|it| !before.contains(it)).then_some(());
+        until("the earlier charges are refunded", is_settled).await;
+        assert_eq!(standing().len(), if nth == 0 { 2 } else { 1 });
     }
 }
 

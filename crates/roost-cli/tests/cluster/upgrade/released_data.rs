@@ -6,7 +6,9 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use roost_node::config::{Authority, CONFIG_FILE, ClusterConfig, FAULTS_FILE, NodeFolder};
+use roost_node::config::{
+    Authority, CONFIG_FILE, ClusterConfig, ConfigChange, FAULTS_FILE, NodeFolder,
+};
 use roost_sdk::App;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -191,4 +193,19 @@ async fn and_which_members_of_rows_and_of_waiting_work_to_retire() {
     assert_eq!(listed(retirements::noted::app()), [""; 0]);
     let paths = ["till.hidden.note", "till.ring().about.note", "till.shown.note"];
     assert_eq!(listed(retirements::bare::app()), paths);
+}
+
+// A node that lacks anything makes its cluster unhealthy, during the upgrade and after going back.
+#[test]
+fn the_shop_of_0_3_0_lacks_nothing_beside_todays_and_may_follow_it() {
+    let recorded = unpack("292d6b5f");
+    let config = ClusterConfig::load(&recorded.path().join(NYC[0]).join(CONFIG_FILE)).unwrap();
+    let released = config.changes_after(0).iter().find_map(|change| match change {
+        ConfigChange::RecordDeploy(build) => Some(build),
+        _ => None,
+    });
+    let released = released.expect("the cluster has recorded its build");
+    let mut shapes = config.shapes_with(&larkspur::app().description()).unwrap();
+    assert_eq!(shapes.gaps_of(released).missing(), [""; 0]);
+    assert_eq!(shapes.deploy(released), Ok(()));
 }

@@ -1,0 +1,136 @@
+//! Holds an order of a restored cluster while nobody can tell whether it has been paid for already.
+//!
+//! No file names the charges of a cluster that was restored from it, so only the payment server's
+//! list shows them. A charge of this very hall is then refunded by an audit. One of another hall
+//! with the same id may be a lost charge of this order, or another shop's good sale.
+//!
+//! Without a list, only a hall that was itself restored holds its orders. Otherwise a shop whose server
+//! cannot list would need an operator for every hall that it makes, for ever after an import.
+
+use std::time::Duration;
+
+use roost_sdk::{Class, Failure, Outcome, Turn, data};
+
+use super::{Checkout, Doubt, Order, Step};
+use crate::payments::{ChargePage, ListCharges, ListMarkedCharges, ListedCharge, MarkedPage};
+use crate::seatmap::ledger::PaymentLedger;
+use crate::seatmap::{PaymentHistory, SeatMap, label, name_of};
+
+/// The wait between searches doubles from a second, this many times.
+const MAX_DOUBLINGS: u32 = 4;
+
+/// An order's search for its earlier charges.
+#[data]
+pub(super) struct ChargeSearch {
+    order: Order,
+    /// The name of the order's hall, if there is a hall.
+    hall: Option<String>,
+    /// Whether there is a reason for doubt which only a list can remove.
+    needs_list: bool,
+    waits: u32,
+}
+
+impl ChargeSearch {
+    pub(super) fn of(order: Order) -> Self {
+        Self { order, hall: None, needs_list: false, waits: 0 }
+    }
+
+    pub(super) fn begin(self, turn: &mut Turn<Checkout>) {
+        let sale = self.order.sale.clone();
+        turn.ask(&sale, SeatMap::CALL.payment_history(), Checkout::CALL.on_history(self));
+    }
+
+    fn label(&self, turn: &Turn<Checkout>) -> String {
+        label::of_order(turn.tenant(), &self.order.sale, turn.id(), &self.order.seats)
+    }
+
+    fn list(self, turn: &mut Turn<Checkout>, after: Option<String>) {
+        let list = ListCharges { label_prefix: self.label(turn), since_ms: 0, after };
+        turn.run_then(ListMarkedCharges(list), Checkout::CALL.on_listed(self));
+    }
+}
+
+impl Checkout {
+    pub(super) fn weigh_history(
+        &mut self,
+        turn: &mut Turn<Self>,
+        search: ChargeSearch,
+        history: Outcome<PaymentHistory>,
+    ) {
+        match history {
+            Ok(PaymentHistory::Known) => self.end_search(turn, search),
+            Ok(PaymentHistory::InDoubt { hall, is_restored }) => {
+                let needs_list = search.needs_list || is_restored;
+                ChargeSearch { hall, needs_list, ..search }.list(turn, None);
+            }
+            // No hall can have the sale's id, so none has charged anything.
+            Err(Failure::BadArguments(_)) => self.end_search(turn, search),
+            Err(_) => self.hold(turn, search, Doubt::ChargesUnlisted),
+        }
+    }
+
+    pub(super) fn weigh_page(
+        &mut self,
+        turn: &mut Turn<Self>,
+        search: ChargeSearch,
+        page: Outcome<MarkedPage>,
+    ) {
+        let Ok(MarkedPage { page: ChargePage::Listed { charges, next }, refunded }) = page else {
+            return match search.needs_list {
+                true => self.hold(turn, search, Doubt::ChargesUnlisted),
+                false => self.end_search(turn, search),
+            };
+        };
+        let prefix = search.label(turn);
+        let own_hall = search.hall.as_ref().filter(|name| !name.is_empty());
+        let stands_elsewhere = |ListedCharge { reference, label }| {
+            let hall = label::hall_in(&label.filter(|label| label.starts_with(&prefix))?);
+            (!refunded.contains(&reference) && Some(&hall) != own_hall).then_some(reference)
+        };
+        let strange: Vec<_> = charges.into_iter().filter_map(stands_elsewhere).collect();
+        if strange.is_empty() {
+            return self.weigh_strange_charges(turn, search, next, Ok(strange));
+        }
+        // The ledger knows those of a hall that this shop has deleted.
+        let question = PaymentLedger::CALL.unrecorded(strange);
+        let sale = search.order.sale.clone();
+        turn.ask(&sale, question, Self::CALL.on_strange_charges(search, next));
+    }
+
+    pub(super) fn weigh_strange_charges(
+        &mut self,
+        turn: &mut Turn<Self>,
+        search: ChargeSearch,
+        next: Option<String>,
+        references: Outcome<Vec<String>>,
+    ) {
+        match references.map(|references| references.is_empty()) {
+            Ok(true) if next.is_some() => search.list(turn, next),
+            Ok(true) => self.end_search(turn, search),
+            Ok(false) => self.hold(turn, search, Doubt::ChargedElsewhere),
+            Err(_) => self.hold(turn, search, Doubt::ChargesUnlisted),
+        }
+    }
+
+    fn end_search(&mut self, turn: &mut Turn<Self>, ChargeSearch { order, .. }: ChargeSearch) {
+        if self.holds(&order) {
+            self.doubt.take();
+        }
+        order.ask_queue(turn);
+    }
+
+    fn hold(&mut self, turn: &mut Turn<Self>, mut search: ChargeSearch, doubt: Doubt) {
+        if self.is_past(&search.order, Step::Reserving) {
+            return;
+        }
+        if self.holds(&search.order) {
+            self.doubt.set(&Some(doubt));
+        }
+        let wait = Duration::from_secs(1 << search.waits);
+        search.needs_list = true;
+        search.waits = MAX_DOUBLINGS.min(search.waits + 1);
+        // Deleting the checkout would drop a timer of its own, and must cancel nothing.
+        let keeper = name_of(&search.order.reference);
+        turn.send(&keeper, Self::CALL.keep_search(turn.id(), search, wait));
+    }
+}
