@@ -33,3 +33,4 @@ A model tester broke three of these rules. [Scrapes](bugs/anonymous-non-reader-b
 and [an overdraft](bugs/write-answers-starve-tenants.md) counts against its caller alone.
 
 Later still, [overdrafts got shares of their own](bugs/crowds-overdraw-without-limit.md), and [those who hold little a reserve](bugs/greedy-few-fill-a-share.md).
+Among visitors, [whoever hoards is now closed](bugs/hoarding-visitor-shuts-out-others.md) after all.

@@ -18,5 +18,4 @@ again. Room for one page on every connection has no useful bound, at 100,000 con
 
 **Cost.** A node may hold 320 MiB and not 256, of which 48 MiB and not 16 in answers to visitors.
 
-**What is left.** A visitor who fills 32 MiB over 17 connections or more still shuts out those who share its address, as all do behind a proxy, and with five addresses
-everyone. Six greedy tenants fill the reserve too. Visitors' uploads still have one share.
+**What is left.** Six greedy tenants fill the reserve. A visitor with many connections could too, which was [fixed later](hoarding-visitor-shuts-out-others.md).

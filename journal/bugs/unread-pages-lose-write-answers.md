@@ -23,5 +23,5 @@ Now a visitor's overdraft stops only its own connection. Overdrafts have room of
 One answer may go past each, so that a write which is admitted alone never loses its answer.
 
 Refusing by address alone was dropped, since all behind a proxy have one. Never refusing on entry would bring back the bug above.
-What stays: a visitor who leaves 48 MiB unread, over many connections, stops the writes of its own address. Two such addresses stop all visitors' at that node.
+A visitor who left 48 MiB unread, over many connections, still stopped the writes of its own address. That was [fixed later](hoarding-visitor-shuts-out-others.md).
 The test is `a_visitor_who_leaves_the_answer_to_a_write_unread_stops_no_other_visitors_write`.

@@ -7,6 +7,7 @@
 //! closed, busy or not.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::os::fd::RawFd;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
@@ -26,6 +27,9 @@ use crate::process::descriptors::Descriptors;
 const FIRST_REQUEST_WITHIN: Duration = Duration::from_secs(10);
 const NEXT_REQUEST_WITHIN: Duration = Duration::from_secs(120);
 pub const TAKES_SOMETHING_WITHIN: Duration = Duration::from_secs(30);
+/// A connection that has not carried so many bytes within so long has stalled.
+const STEP_BYTES: usize = 16 << 10;
+const STEPS_WITHIN: Duration = Duration::from_secs(1);
 /// A full node closes up to this share of its connections at once, so it seldom has to search.
 const EVICTED_SHARE: usize = 32;
 const MAX_STREAMS: usize = 250_000;
@@ -68,6 +72,10 @@ struct Activity {
     offers: [Offers; 2],
     /// Its socket takes no more for now. The kernel then knows better whether the client reads.
     is_full: AtomicBool,
+    /// Both ways.
+    carried_bytes: AtomicUsize,
+    /// The [`Instant`] from which it has stalled.
+    stalls: AtomicU64,
 }
 
 #[derive(Clone, Copy)]
@@ -110,7 +118,7 @@ struct Held {
     open: Arc<Mutex<Open>>,
     scrapes: Budget,
     awake: Arc<Awake>,
-    address: OnceLock<IpAddr>,
+    peer: OnceLock<(IpAddr, RawFd)>,
     share_of_thread: OnceLock<ThreadShare>,
 }
 
@@ -165,14 +173,16 @@ impl Connections {
             is_late: false.into(),
             offers: Default::default(),
             is_full: false.into(),
+            carried_bytes: 0.into(),
+            stalls: 0.into(),
         });
         open.admitted += 1;
         let id = open.admitted;
         open.by_id.insert(id, Arc::clone(&activity));
         let (scrapes, awake) = (Budget::new(1), Arc::clone(&open.awake));
-        let (open, address, share_of_thread) =
+        let (open, peer, share_of_thread) =
             (Arc::clone(&self.open), OnceLock::new(), OnceLock::new());
-        let held = Held { id, activity, open, scrapes, awake, address, share_of_thread };
+        let held = Held { id, activity, open, scrapes, awake, peer, share_of_thread };
         Some(Place(Arc::new(held)))
     }
 
@@ -252,16 +262,22 @@ impl Place {
         let _ = self.0.share_of_thread.set(share_of_thread);
     }
 
-    pub fn set_address(&self, address: IpAddr) {
-        let _ = self.0.address.set(address.to_canonical());
+    pub fn set_peer(&self, address: IpAddr, socket: RawFd) {
+        let _ = self.0.peer.set((address.to_canonical(), socket));
+    }
+
+    /// The number may be another file's once the connection has closed.
+    pub fn socket(&self) -> Option<RawFd> {
+        self.0.peer.get().map(|it| it.1)
     }
 
     pub fn address(&self) -> IpAddr {
-        self.0.address.get().copied().unwrap_or(Ipv4Addr::UNSPECIFIED.into())
+        self.0.peer.get().map_or(Ipv4Addr::UNSPECIFIED.into(), |it| it.0)
     }
 
-    pub fn origin(&self) -> Origin {
-        let address = match self.address() {
+    /// For a request of `client`, which is another address than the connection's behind a proxy.
+    pub fn origin(&self, client: IpAddr) -> Origin {
+        let address = match client {
             IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
             address => address,
         };
@@ -304,6 +320,17 @@ impl Place {
 
     pub fn set_full(&self, is_full: bool) {
         self.0.activity.is_full.store(is_full, Relaxed);
+    }
+
+    pub fn note_traffic(&self, bytes: usize) {
+        let Activity { carried_bytes, stalls, .. } = &*self.0.activity;
+        if carried_bytes.fetch_add(bytes, Relaxed) % STEP_BYTES + bytes >= STEP_BYTES {
+            stalls.store((clock::instant() + STEPS_WITHIN).0, Relaxed);
+        }
+    }
+
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        Instant(self.0.activity.stalls.load(Relaxed)) <= now
     }
 
     pub fn is_late(&self) -> bool {

@@ -7,6 +7,7 @@
 //! The answer to a write is different, since the write has happened. It may overdraw, from room that
 //! serves nothing else, and the caller's next writes are refused on entry instead. Callers with no
 //! token are strangers to each other, so one's overdraft stops only its own connection's writes.
+//! When their shares are full, one who [hoards](super::hoards) makes way for one who does not.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -22,7 +23,9 @@ use roost_sdk::Caller;
 use super::Problem;
 use super::budget::attach;
 use super::connections::Origin;
+use super::hoards::{Hoard, Hoards, Visitor};
 use super::token::Identity;
+use crate::clock;
 
 /// A body up to this size is bounded well enough by the number of requests.
 pub const SMALL_BODY_BYTES: usize = 2048;
@@ -63,10 +66,29 @@ impl Default for Memory {
 
 #[derive(Default)]
 struct Usage {
-    /// No entry is zero.
-    by_holder: Mutex<HashMap<Holder, usize>>,
+    held: Mutex<Held>,
     /// All that is held, which spares most writes the lock.
     total: AtomicUsize,
+}
+
+#[derive(Default)]
+struct Held {
+    /// No entry is zero.
+    by_holder: HashMap<Holder, usize>,
+    hoards: Hoards<Holder>,
+}
+
+impl Usage {
+    fn uncount(&self, held: &mut Held, holders: impl IntoIterator<Item = Holder>, bytes: usize) {
+        for holder in holders {
+            let of_holder = held.by_holder.get_mut(&holder).expect("counted when it grew");
+            *of_holder -= bytes;
+            if *of_holder == 0 {
+                held.by_holder.remove(&holder);
+            }
+        }
+        self.total.fetch_sub(bytes, Relaxed);
+    }
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -109,6 +131,7 @@ pub struct Account {
     identity: Option<Arc<Identity>>,
     /// All that tells one such caller from another.
     origin: Option<Origin>,
+    visitor: Option<Box<Visitor>>,
 }
 
 /// Bytes that count against an account until this is dropped.
@@ -116,22 +139,29 @@ pub struct Charge {
     account: Account,
     purpose: Purpose,
     bytes: usize,
+    /// Its id while it waits for a visitor. If that one has made way, the bytes no longer count.
+    hoard: Option<u64>,
 }
 
 impl Memory {
     pub fn account(&self, identity: Option<&Arc<Identity>>) -> Account {
-        Account { memory: self.clone(), identity: identity.cloned(), origin: None }
+        Account { memory: self.clone(), identity: identity.cloned(), origin: None, visitor: None }
     }
 }
 
 impl Account {
-    pub fn coming_from(self, origin: Origin) -> Self {
+    pub fn of_visitor(self, visitor: Visitor) -> Self {
+        let origin = visitor.origin;
+        Self { visitor: Some(visitor.into()), ..self.coming_from(origin) }
+    }
+
+    fn coming_from(self, origin: Origin) -> Self {
         Self { origin: self.identity.is_none().then_some(origin), ..self }
     }
 
     /// An empty charge, to grow as bytes arrive.
     pub fn open_charge(&self) -> Charge {
-        Charge { account: self.clone(), purpose: Purpose::Upload, bytes: 0 }
+        Charge { account: self.clone(), purpose: Purpose::Upload, bytes: 0, hoard: None }
     }
 
     /// Counts a large request while it lasts, or refuses it.
@@ -140,7 +170,7 @@ impl Account {
         if body.len() <= SMALL_BODY_BYTES {
             return Ok(body);
         }
-        let charge = self.charge(body.len(), Purpose::Upload)?;
+        let charge = self.charge(body.len(), Purpose::Upload, false)?;
         Ok(attach(body, charge))
     }
 
@@ -154,9 +184,10 @@ impl Account {
         }
         let is_outsize = bytes > self.ordinary_shares()[0].1;
         let purpose = if is_outsize { Purpose::Outsize(bytes) } else { Purpose::Answer };
-        let charge = match self.charge(bytes, purpose) {
+        // Nobody makes way for the answer to a write while that can still overdraw.
+        let charge = match self.charge(bytes, purpose, !wrote) {
             Err(_) if wrote => self
-                .charge(bytes, Purpose::Overdraft(bytes))
+                .charge(bytes, Purpose::Overdraft(bytes), true)
                 .map_err(|it| it.with_outcome(Outcome::Unknown)),
             charge => charge,
         };
@@ -173,10 +204,31 @@ impl Account {
             Some(origin) => Holder::OverdraftOfConnection(origin.connection),
             None => Holder::OverdraftOf(self.identity.clone()),
         };
-        let used = usage.by_holder.lock();
-        let is_full = |(group, limit)| used.get(&group).is_some_and(|&held| held >= limit);
-        if used.contains_key(&own) || self.visitors_overdrafts().any(is_full) {
+        let mut held = usage.held.lock();
+        if held.by_holder.contains_key(&own) {
             return Err(no_room());
+        }
+        for (group, limit) in self.visitors_overdrafts() {
+            while held.by_holder.get(&group).is_some_and(|&bytes| bytes >= limit) {
+                self.make_room(&mut held, &group, (0, SMALL_BODY_BYTES))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Has another visitor make way. Its bodies are freed as soon as its connection's task runs.
+    fn make_room(
+        &self,
+        held: &mut Held,
+        full: &Holder,
+        body: (usize, usize),
+    ) -> Result<(), Problem> {
+        // Tenants fill these, and no visitor should pay for that.
+        let asker =
+            self.visitor.as_ref().filter(|_| !matches!(full, Holder::Node | Holder::Overdrafts));
+        let closed = asker.and_then(|it| held.hoards.close_one(full, it, body, clock::instant()));
+        for Hoard { shares, bytes, .. } in closed.ok_or_else(no_room)? {
+            self.memory.0.uncount(held, shares, bytes);
         }
         Ok(())
     }
@@ -191,9 +243,9 @@ impl Account {
         })
     }
 
-    fn charge(&self, bytes: usize, purpose: Purpose) -> Result<Charge, Problem> {
-        let mut charge = Charge { account: self.clone(), purpose, bytes: 0 };
-        charge.grow(bytes)?;
+    fn charge(&self, bytes: usize, purpose: Purpose, may_close: bool) -> Result<Charge, Problem> {
+        let mut charge = Charge { account: self.clone(), purpose, bytes: 0, hoard: None };
+        charge.add(bytes, may_close.then_some(bytes))?;
         Ok(charge)
     }
 
@@ -259,49 +311,84 @@ impl Account {
     }
 }
 
+/// The last of the shares that has no room for so many more bytes.
+fn full_share<'a>(
+    shares: &'a [(Holder, usize)],
+    used: &HashMap<Holder, usize>,
+    bytes: usize,
+) -> Option<&'a Holder> {
+    let held = |holder: &Holder| used.get(holder).copied().unwrap_or(0);
+    let is_light = |member: &Holder| match (member, held(member)) {
+        (Holder::Tenant(_), held) => held + bytes <= LITTLE_FOR_TENANT,
+        (Holder::Address(_), held) => held == 0 || held + bytes <= LITTLE_FOR_ADDRESS,
+        (Holder::Connection(_), held) => held == 0 || held + bytes <= LITTLE_FOR_CONNECTION,
+        _ => false,
+    };
+    let light = shares.iter().filter(|(member, _)| is_light(member)).count();
+    let reserve = |group: &Holder| match group {
+        Holder::Node if light > 0 => NODE_RESERVE_BYTES,
+        Holder::AnonymousAnswers => light * VISITOR_RESERVE_BYTES,
+        _ => 0,
+    };
+    let full =
+        shares.iter().rfind(|(holder, limit)| held(holder) + bytes > limit + reserve(holder));
+    full.map(|(holder, _)| holder)
+}
+
 impl Charge {
     pub fn grow(&mut self, bytes: usize) -> Result<(), Problem> {
+        self.add(bytes, None)
+    }
+
+    /// For part of a body of `size` bytes, for which a visitor who hoards makes way.
+    pub fn grow_towards(&mut self, bytes: usize, size: usize) -> Result<(), Problem> {
+        self.add(bytes, Some(size))
+    }
+
+    /// With no `size`, nobody makes way.
+    fn add(&mut self, bytes: usize, size: Option<usize>) -> Result<(), Problem> {
         let (usage, shares) = (&self.account.memory.0, self.account.shares(self.purpose));
-        let mut used = usage.by_holder.lock();
-        let held = |holder: &Holder| used.get(holder).copied().unwrap_or(0);
-        let is_light = |member: &Holder| match (member, held(member)) {
-            (Holder::Tenant(_), held) => held + bytes <= LITTLE_FOR_TENANT,
-            (Holder::Address(_), held) => held == 0 || held + bytes <= LITTLE_FOR_ADDRESS,
-            (Holder::Connection(_), held) => held == 0 || held + bytes <= LITTLE_FOR_CONNECTION,
-            _ => false,
-        };
-        let light = shares.iter().filter(|(member, _)| is_light(member)).count();
-        let reserve = |group: &Holder| match group {
-            Holder::Node if light > 0 => NODE_RESERVE_BYTES,
-            Holder::AnonymousAnswers => light * VISITOR_RESERVE_BYTES,
-            _ => 0,
-        };
-        if shares.iter().any(|(holder, limit)| held(holder) + bytes > limit + reserve(holder)) {
+        let mut held = usage.held.lock();
+        if self.hoard.is_some_and(|id| !held.hoards.has(id)) {
             return Err(no_room());
         }
-        if bytes > 0 {
-            shares.into_iter().for_each(|(holder, _)| *used.entry(holder).or_default() += bytes);
-            usage.total.fetch_add(bytes, Relaxed);
-            self.bytes += bytes;
+        while let Some(full) = full_share(&shares, &held.by_holder, bytes) {
+            self.account.make_room(&mut held, full, (self.bytes, size.ok_or_else(no_room)?))?;
         }
+        if bytes == 0 {
+            return Ok(());
+        }
+        usage.total.fetch_add(bytes, Relaxed);
+        self.bytes += bytes;
+        if let Some(visitor) = self.account.visitor.as_deref().cloned() {
+            self.hoard.and_then(|id| held.hoards.remove(id));
+            let shares = shares.iter().map(|(holder, _)| holder.clone()).collect();
+            self.hoard = Some(held.hoards.add(Hoard { visitor, shares, bytes: self.bytes }));
+        }
+        shares.into_iter().for_each(|(it, _)| *held.by_holder.entry(it).or_default() += bytes);
         Ok(())
     }
 
+    /// A whole request waits for the node and not for its visitor, so it makes way for nobody.
+    pub fn arrived(mut self) -> Self {
+        self.stop_hoarding();
+        self
+    }
+
+    fn stop_hoarding(&mut self) {
+        let held = &self.account.memory.0.held;
+        if self.hoard.take().is_some_and(|id| held.lock().hoards.remove(id).is_none()) {
+            self.bytes = 0;
+        }
+    }
+
     pub fn release(&mut self) {
+        self.stop_hoarding();
         let bytes = std::mem::take(&mut self.bytes);
-        if bytes == 0 {
-            return;
+        if bytes > 0 {
+            let (usage, shares) = (&self.account.memory.0, self.account.shares(self.purpose));
+            usage.uncount(&mut usage.held.lock(), shares.into_iter().map(|it| it.0), bytes);
         }
-        let (usage, shares) = (&self.account.memory.0, self.account.shares(self.purpose));
-        let mut used = usage.by_holder.lock();
-        for (holder, _) in shares {
-            let held = used.get_mut(&holder).expect("counted when it grew");
-            *held -= bytes;
-            if *held == 0 {
-                used.remove(&holder);
-            }
-        }
-        usage.total.fetch_sub(bytes, Relaxed);
     }
 }
 
@@ -358,7 +445,7 @@ mod tests {
         assert_eq!(taken, [16, 0, 16, 16, 16, 16, 16, 16, 16, 16, 0, 64, 0, 48]);
 
         drop(charges);
-        assert!(memory.0.by_holder.lock().is_empty());
+        assert!(memory.0.held.lock().by_holder.is_empty());
         assert_eq!(all_it_can_take(&server(&memory, "shop", "a")).bytes, 128 * MIB);
     }
 

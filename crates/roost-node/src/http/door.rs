@@ -5,6 +5,7 @@
 //! clients the wait is theirs, and comes before any request that could be refused as late.
 
 use std::io;
+use std::os::fd::AsRawFd;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -85,7 +86,7 @@ impl Door {
     fn admit(&self, socket: TcpStream) -> io::Result<()> {
         let Some(place) = self.node.shared().clients.connections.admit() else { return Ok(()) };
         socket.set_nodelay(true)?;
-        place.set_address(socket.peer_addr()?.ip());
+        place.set_peer(socket.peer_addr()?.ip(), socket.as_raw_fd());
         // The kernel drops a client that leaves its socket unread.
         set_tcp_user_timeout(&socket, TAKES_SOMETHING_WITHIN.as_millis() as u32)?;
         let (socket, number) = (socket.into_std()?, place.number() as usize);

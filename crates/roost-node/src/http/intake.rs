@@ -99,6 +99,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Intake<S> {
             self.place.set_late(false);
             ready!(Pin::new(&mut self.socket).poll_read(cx, buffer))?;
         }
+        self.place.note_traffic(room - buffer.remaining());
         self.handed_bytes += room - buffer.remaining();
         if self.handed_bytes >= PORTION_BYTES {
             (self.handed_bytes, self.pause) = (0, Some(tokio::spawn(async {})));
@@ -109,6 +110,13 @@ impl<S: AsyncRead + Unpin> AsyncRead for Intake<S> {
     }
 }
 
+impl<S> Intake<S> {
+    fn note_write(&self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        self.place.set_full(written.is_pending());
+        written.map(|it| it.inspect(|&bytes| self.place.note_traffic(bytes)))
+    }
+}
+
 impl<S: AsyncWrite + Unpin> AsyncWrite for Intake<S> {
     fn poll_write(
         mut self: Pin<&mut Self>,
@@ -116,8 +124,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Intake<S> {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.socket).poll_write(cx, bytes);
-        self.place.set_full(written.is_pending());
-        written
+        self.note_write(written)
     }
 
     fn poll_write_vectored(
@@ -126,8 +133,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Intake<S> {
         parts: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.socket).poll_write_vectored(cx, parts);
-        self.place.set_full(written.is_pending());
-        written
+        self.note_write(written)
     }
 
     fn is_write_vectored(&self) -> bool {

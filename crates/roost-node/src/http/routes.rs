@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use http::request::Parts;
-use http::{Method, Request, StatusCode};
+use http::{Method, Request, StatusCode, Version};
 use http_body_util::{Either, Full};
 use hyper::body::Body;
 use roost_sdk::edge::EarlierSends;
@@ -17,7 +17,8 @@ use super::{
 use crate::client::budget::attach;
 use crate::client::token::{Grant, Identity};
 use crate::client::{
-    Account, Methods, Place, Problem, Response, SMALL_BODY_BYTES, json, parse, reply, response,
+    Account, Methods, Place, Problem, Response, SMALL_BODY_BYTES, Visitor, json, parse, reply,
+    response,
 };
 use crate::faults::Faults;
 use crate::inbox::Event;
@@ -39,6 +40,8 @@ pub struct Exchange {
     pub may_overdraw: bool,
     /// Apart from `head`, which a handler may take.
     earlier_sends: EarlierSends,
+    /// Once a handler has taken the head of a request with no token.
+    visitor: Option<Box<Visitor>>,
 }
 
 impl Exchange {
@@ -63,7 +66,18 @@ impl Exchange {
     /// That of the anonymous, until a token has been checked.
     pub fn account(&self) -> Account {
         let identity = self.grant.as_ref().map(|it| &it.identity);
-        self.node.shared().clients.memory.account(identity).coming_from(self.place.origin())
+        let account = self.node.shared().clients.memory.account(identity);
+        if identity.is_some() { account } else { account.of_visitor(self.visitor()) }
+    }
+
+    pub fn visitor(&self) -> Visitor {
+        let (proxies, peer) = (&self.node.folder().settings.trusted_proxies, self.place.address());
+        let client = proxies.client_behind(peer, &self.head.headers);
+        self.visitor.as_deref().cloned().unwrap_or_else(|| Visitor {
+            origin: self.place.origin(client),
+            place: self.place.clone(),
+            shares_connection: client != peer && self.head.version == Version::HTTP_2,
+        })
     }
 
     /// Counts a large answer against the caller while it waits to be read.
@@ -87,6 +101,7 @@ impl Exchange {
 
     /// Takes the whole request, for a handler that knows nothing of connections.
     pub fn take_request(&mut self, body: Bytes) -> Request<Bytes> {
+        self.visitor = self.grant.is_none().then(|| self.visitor().into());
         let head = std::mem::replace(&mut self.head, Request::new(()).into_parts().0);
         Request::from_parts(head, body)
     }
@@ -142,8 +157,16 @@ pub fn respond(
         true => EarlierSends::of_call(&head.method, &head.headers),
         false => EarlierSends::of_route(&head.method, &head.headers),
     };
-    let mut exchange =
-        Exchange { node, place, head, upload, grant: None, may_overdraw, earlier_sends };
+    let mut exchange = Exchange {
+        node,
+        place,
+        head,
+        upload,
+        grant: None,
+        may_overdraw,
+        earlier_sends,
+        visitor: None,
+    };
     async move {
         let (origin, mut response) = match cors::check(&exchange.node, &exchange.head) {
             Ok(origin) => {

@@ -60,6 +60,7 @@ async fn collect(
     if body.size_hint().lower() > max_bytes as u64 {
         return Err(too_large());
     }
+    let size = body.size_hint().exact().map_or(max_bytes, |it| it as usize);
     // Memory is counted as it arrives, so promising a large body reserves nothing.
     let (mut bytes, mut charge) = (Vec::new(), None);
     while !body.is_end_stream()
@@ -71,12 +72,12 @@ async fn collect(
             return Err(too_large());
         }
         if bytes.len() + chunk.len() > SMALL_BODY_BYTES {
-            charge.get_or_insert_with(|| account.open_charge()).grow(chunk.len())?;
+            charge.get_or_insert_with(|| account.open_charge()).grow_towards(chunk.len(), size)?;
         }
         bytes.extend_from_slice(chunk);
     }
     Ok(match charge {
-        Some(charge) => attach(bytes, charge),
+        Some(charge) => attach(bytes, charge.arrived()),
         None => bytes.into(),
     })
 }

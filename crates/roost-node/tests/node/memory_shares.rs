@@ -156,15 +156,19 @@ async fn a_request_that_may_not_be_made_is_refused_before_its_body() {
 }
 
 #[tokio::test]
-async fn unfinished_uploads_with_no_token_shut_out_nobody_who_has_one() {
+async fn unfinished_uploads_with_no_token_shut_out_nobody() {
     let shop = Shop::open().await;
     let (anonymous, mut uploads) = (shop.cluster.client(0), Vec::new());
-    while anonymous.send("POST", "/weigh", vec![0; 2 << 20]).await.status == 200 {
+    for _ in 0..9 {
         let mut upload = shop.begin_upload("/weigh").await;
-        upload.write_all(&vec![0; (2 << 20) - 8]).await.unwrap();
-        upload.flush().await.unwrap();
+        // The node may close any of them to make room.
+        let _ = (upload.write_all(&vec![0; (2 << 20) - 8]).await, upload.flush().await);
         uploads.push(upload);
     }
+    let first_ended = select_all(uploads.iter_mut().map(|it| Box::pin(it.read_u8())));
+    let _ = timeout(PATIENCE, first_ended).await.expect("the share holds only eight");
+    assert_eq!(anonymous.metric("roost_responses_total{status=\"408\"}").await, 0.0);
+    assert_eq!(anonymous.send("POST", "/weigh", vec![0; 500_000]).await.status, 200);
     shop.assert_others_are_served().await;
     for path in ["/file", "/metrics", "/poster", "/atlas"] {
         assert_eq!(anonymous.get(path).await.status, 200, "{path}");
@@ -222,19 +226,28 @@ async fn hoard_on_many_connections(shop: &Shop, method: &str, path: &str) -> Vec
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_pages_left_unread_on_many_connections_stop_nobody_at_the_same_address() {
+async fn pages_left_unread_on_many_connections_stop_nobody_at_the_same_address() {
     let shop = Shop::open().await;
-    let connections = hoard_on_many_connections(&shop, "GET", "/poster").await.len();
-    assert!(connections == 40, "KNOWN BUG: connection {connections} was refused its first page");
+    let mut connections = hoard_on_many_connections(&shop, "GET", "/poster").await;
+    assert_eq!(connections.len(), 40, "the last was refused its first page");
+    assert_eq!(shop.cluster.client(0).get("/poster").await.status, 200);
+    let _ = timeout(PATIENCE, &mut connections[0].connection).await.expect("the node closes it");
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_nor_do_the_answers_to_writes() {
+async fn nor_do_the_answers_to_writes() {
     let shop = Shop::open().await;
-    let connections = hoard_on_many_connections(&shop, "POST", "/ticket").await.len();
-    assert!(connections == 40, "KNOWN BUG: connection {connections} was refused its first write");
+    let connections = hoard_on_many_connections(&shop, "POST", "/ticket").await;
+    assert_eq!(connections.len(), 40, "the last was refused its first write");
+    assert_eq!(shop.cluster.client(0).send("POST", "/ticket", "").await.status, 200);
+}
+
+#[tokio::test]
+async fn nor_does_a_page_that_is_larger_than_the_share() {
+    let shop = Shop::open().await;
+    let mut deaf = NonReader::connect(&shop).await;
+    assert_eq!(deaf.hoard("GET", "/atlas").await, 1);
+    assert_eq!(shop.cluster.client(0).get("/atlas").await.status, 200);
 }
 
 #[tokio::test]
