@@ -81,7 +81,7 @@ as the exact call, covers the object at the second, and covers the tenant's meth
 
 A model that tested this then showed that one user could still end a sale: two bad calls shut the hall for everyone, and three objects of their own the whole method.
 So a user's crashes now widen only that user's block, and just the first counts towards anyone else's. The price is that each of the first few users restarts up to four nodes.
-A server's calls cannot be told apart in that way, so two bad ones that it passes on still shut the method on that object.
+A server's calls cannot be told apart in that way, so two bad ones that it passes on still shut the method on that object, [though only for that server](bugs/two-crashes-block-everyone.md).
 
 A block that lapsed with time would crash a node each time. One that waited for an operator would make a fixed deploy look broken. So a crash blocks only the binary that had it, by its hash.
 The manifest's digest would not do, since a fix seldom changes a shape.

@@ -49,10 +49,11 @@ pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
         .build()?;
     let build = Arc::new(Build::open(&folder, &app)?);
     let blocks = Blocks::load(&folder, &build.name);
-    let crashes = Crashes::handle(&folder, &build.name, &blocks)?;
+    let mut crashes = Crashes::handle(&folder, &build.name, &blocks)?;
     if crashes.has_news {
         runtime.block_on(link::tell_neighbours(&folder, blocks.news()));
     }
+    crashes.last_client = None;
     let driver = {
         let _inside = runtime.enter();
         let releases = Arc::new(Releases::open(&folder, admin::with_system_classes(app)));

@@ -24,6 +24,9 @@ pub struct BlockList {
     orders: BTreeMap<u64, Scope>,
     crashes: BTreeMap<u64, Crash>,
     lifted: BTreeSet<u64>,
+    /// Who was behind a crash that names no caller, by its id, as a gateway has told.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    askers: BTreeMap<u64, u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -85,10 +88,26 @@ impl BlockList {
         self.crashes.values()
     }
 
+    /// Puts the crashes of this call down to `asker`, unless another has been named.
+    pub(crate) fn blame(&mut self, call: &Scope, asker: u64) {
+        for (&id, _) in self.crashes.iter().filter(|(_, crash)| crash.culprit == *call) {
+            self.askers.entry(id).or_insert(asker);
+        }
+    }
+
+    pub(crate) fn asker_of(&self, call: &Scope, build: &str) -> Option<u64> {
+        let is_it = |crash: &Crash| crash.culprit == *call && crash.build == build;
+        let named = self.askers.iter().find(|(id, _)| self.crashes.get(id).is_some_and(is_it));
+        named.map(|(_, &asker)| asker)
+    }
+
     pub fn merge(&mut self, other: Self) {
         self.orders.extend(other.orders);
         self.crashes.extend(other.crashes);
         self.lifted.extend(other.lifted);
+        for (id, asker) in other.askers {
+            self.askers.entry(id).and_modify(|it| *it = asker.min(*it)).or_insert(asker);
+        }
         self.prune();
     }
 
@@ -99,15 +118,22 @@ impl BlockList {
         for (_, id) in by_age.iter().rev().skip(MAX_CRASHES) {
             self.crashes.remove(id);
         }
+        self.askers.retain(|id, _| self.crashes.contains_key(id));
     }
 
     /// What a node that runs `build` refuses. No block is within another.
     pub fn in_force(&self, build: &str) -> Vec<Block> {
         let mut crashes = Vec::from_iter(self.crashes().filter(|crash| crash.build == build));
         crashes.sort_by_key(|crash| crash.at);
-        let reach = Reach::of(crashes.iter().map(|crash| &crash.culprit));
-        let automatic = crashes.iter().flat_map(|&crash| {
-            reach.scopes_for(&crash.culprit).map(move |scope| (scope, Some(crash)))
+        let blamed = Vec::from_iter(crashes.iter().map(|Crash { culprit, .. }| Scope {
+            user: culprit.user.or_else(|| self.asker_of(culprit, build)),
+            ..culprit.clone()
+        }));
+        let reach = Reach::of(blamed.iter());
+        let automatic = crashes.iter().zip(&blamed).flat_map(|(&crash, blamed)| {
+            // The node that runs such a call cannot tell its askers apart, so it refuses them all.
+            let as_it_ran = (*blamed != crash.culprit).then(|| crash.culprit.clone());
+            reach.scopes_for(blamed).chain(as_it_ran).map(move |scope| (scope, Some(crash)))
         });
         let ordered = self.orders.values().map(|scope| (scope.clone(), None));
         let all = BTreeMap::from_iter(automatic.chain(ordered));
@@ -184,9 +210,9 @@ mod tests {
             list.merge(new);
             blocked(&list, "bad")
         };
-        let (first, own) = (after_crash_by(1, "a", 1), "tree.depth by one user (tenant t)");
-        assert_eq!(first, [r#"one call of tree.depth on "a" by one user (tenant t)"#]);
-        assert_eq!(after_crash_by(1, "a", 2), [r#"tree.depth on "a" by one user (tenant t)"#]);
+        let (first, own) = (after_crash_by(1, "a", 1), "tree.depth by one caller (tenant t)");
+        assert_eq!(first, [r#"one call of tree.depth on "a" by one caller (tenant t)"#]);
+        assert_eq!(after_crash_by(1, "a", 2), [r#"tree.depth on "a" by one caller (tenant t)"#]);
         after_crash_by(1, "b", 1);
         assert_eq!(after_crash_by(1, "c", 1), [own]);
         assert_eq!(after_crash_by(2, "a", 1), [own, r#"one call of tree.depth on "a" (tenant t)"#]);

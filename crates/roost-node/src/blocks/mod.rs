@@ -17,7 +17,7 @@ use tokio::sync::watch;
 
 pub use self::list::{Block, BlockList, Crash, Fault};
 pub use self::work::Scope;
-pub(crate) use self::work::{MethodCall, Work};
+pub(crate) use self::work::{MethodCall, Work, digest_of_caller, digest_of_visitor};
 use crate::config::{NodeFolder, files};
 
 /// In the node's folder.
@@ -69,6 +69,23 @@ impl Blocks {
         }
         let covers = Scope::covering(work);
         self.state.borrow().in_force.iter().find(|block| covers(&block.scope)).cloned()
+    }
+
+    /// As [`Self::find`], for work that is given by its scope.
+    pub fn find_around(&self, work: impl FnOnce() -> Scope) -> Option<Block> {
+        let work = self.has_any().then(work)?;
+        self.state.borrow().in_force.iter().find(|block| block.scope.contains(&work)).cloned()
+    }
+
+    /// Waits for a crash of this call, which names no caller, and puts it down to `asker`.
+    pub async fn blame_when_crashed(&self, call: &Scope, asker: u64) {
+        let is_it = |crash: &Crash| crash.build == self.build && crash.culprit == *call;
+        let _ = self.state.subscribe().wait_for(|it| it.list.crashes().any(is_it)).await;
+        if self.state.borrow().list.asker_of(call, &self.build).is_none() {
+            let mut list = self.list();
+            list.blame(call, asker);
+            self.merge(list);
+        }
     }
 
     /// Returns once work just like this has crashed a node of this build.

@@ -2,6 +2,7 @@
 //!
 //! A block widens as crashes add up, or varied calls could restart nodes for ever. But one user must
 //! not shut a handler for others, so a user's crashes count only once beyond that user's own calls.
+//! Here a server, and a visitor's address, each count as a user too.
 
 use std::collections::BTreeSet;
 

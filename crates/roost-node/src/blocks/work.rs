@@ -1,12 +1,15 @@
 //! One run of the tenant's code, and the sets of such runs that a block can name.
 
 use std::fmt;
+use std::net::IpAddr;
+use std::os::fd::RawFd;
 
 use roost_core::ids::ObjectKey;
 use roost_core::turn::Turn;
+use roost_sdk::edge::TRUSTED_CALLER;
 use roost_sdk::runtime::{Call, Caller};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// A turn, an attempt of an effect, or a request to a route.
 ///
@@ -19,16 +22,32 @@ pub trait Work {
     fn id(&self) -> &str;
     fn digest_of_arguments(&self) -> u64;
 
-    fn caller(&self) -> Option<&Caller> {
+    /// `None` unless it is known who asked for the work.
+    fn digest_of_asker(&self) -> Option<u64> {
         None
     }
 
-    /// `None` unless a user asked for the work. A server's calls are made for many people.
-    fn digest_of_user(&self) -> Option<u64> {
-        match self.caller()? {
-            Caller::User(subject) => Some(xxh3_64(subject.as_bytes())),
-            _ => None,
+    /// The connection of a client that waits for it. That may have been closed since.
+    fn socket(&self) -> Option<RawFd> {
+        None
+    }
+}
+
+/// `None` for the names that stand for many callers: those of watches, copies and trusted calls.
+pub fn digest_of_caller(caller: &Caller) -> Option<u64> {
+    match caller {
+        Caller::User(subject) => Some(xxh3_64(subject.as_bytes())),
+        Caller::Server(subject) if !subject.is_empty() && subject != TRUSTED_CALLER => {
+            Some(xxh3_64_with_seed(subject.as_bytes(), 1))
         }
+        _ => None,
+    }
+}
+
+pub fn digest_of_visitor(address: IpAddr) -> u64 {
+    match address {
+        IpAddr::V4(address) => xxh3_64_with_seed(&address.octets(), 2),
+        IpAddr::V6(address) => xxh3_64_with_seed(&address.octets(), 2),
     }
 }
 
@@ -57,8 +76,8 @@ impl Work for MethodCall<'_> {
         xxh3_64(&self.1.args)
     }
 
-    fn caller(&self) -> Option<&Caller> {
-        Some(self.2)
+    fn digest_of_asker(&self) -> Option<u64> {
+        digest_of_caller(self.2)
     }
 }
 
@@ -70,11 +89,22 @@ pub struct Scope {
     pub id: Option<String>,
     /// Their digest.
     pub arguments: Option<u64>,
-    /// The digest of the subject of a user's token.
+    /// The digest of a token's subject, or of a visitor's address.
     pub user: Option<u64>,
 }
 
 impl Scope {
+    /// Just this work.
+    pub(crate) fn of(work: &impl Work) -> Self {
+        Self {
+            handler: work.handler().concat(),
+            tenant: Some(work.tenant().into()),
+            id: Some(work.id().into()),
+            arguments: Some(work.digest_of_arguments()),
+            user: work.digest_of_asker(),
+        }
+    }
+
     /// Whether all of `other` is within this scope.
     pub fn contains(&self, other: &Self) -> bool {
         self.handler == other.handler
@@ -92,7 +122,7 @@ impl Scope {
             rest == Some("")
                 && scope.tenant.as_ref().is_none_or(|it| it == tenant)
                 && scope.id.as_ref().is_none_or(|it| it == id)
-                && scope.user.is_none_or(|it| Some(it) == work.digest_of_user())
+                && scope.user.is_none_or(|it| Some(it) == work.digest_of_asker())
                 && scope.arguments.is_none_or(|it| it == work.digest_of_arguments())
         }
     }
@@ -106,7 +136,7 @@ impl fmt::Display for Scope {
         f.write_str(&self.handler)?;
         self.id.iter().try_for_each(|id| write!(f, " on {id:?}"))?;
         if self.user.is_some() {
-            f.write_str(" by one user")?;
+            f.write_str(" by one caller")?;
         }
         self.tenant.iter().try_for_each(|tenant| write!(f, " (tenant {tenant})"))
     }

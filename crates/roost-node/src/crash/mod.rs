@@ -10,6 +10,7 @@
 //! Any thread of the standard library's may run tenant's code, provided that it does so in [`during`].
 
 mod allocator;
+mod kept_client;
 mod note;
 mod restart;
 mod signals;
@@ -17,6 +18,7 @@ mod witness;
 
 use std::fs::File;
 use std::io::Read;
+use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixDatagram;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -25,6 +27,7 @@ use anyhow::{Context, Result};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 pub use self::allocator::StackChecked;
+use self::kept_client::KeptClient;
 use self::restart::Restart;
 use self::signals::CrashHandler;
 pub use self::signals::{PULSE, catch_crash_signals};
@@ -43,6 +46,8 @@ pub struct Crashes {
     notes: UnixDatagram,
     /// The last run ended in a crash of which its peers may not have heard.
     pub has_news: bool,
+    /// The connection whose request caused that crash. It is to be closed once they have.
+    pub last_client: Option<OwnedFd>,
 }
 
 /// How a running node hears of the crashes that it can outlive.
@@ -65,17 +70,19 @@ impl Crashes {
         }
         let (to_node, notes) = UnixDatagram::pair()?;
         [&to_node, &notes].into_iter().try_for_each(|end| end.set_nonblocking(true))?;
+        let (last_client, kept_client) = (KeptClient::inherit(), KeptClient::reserve()?);
         let handler = CrashHandler {
             node: folder.settings.name.clone(),
             build: build.to_owned(),
             process: std::process::id(),
             notes: file,
             to_node,
-            restart: Restart::prepare(),
+            restart: Restart::prepare(kept_client.variable()),
+            kept_client,
             pulses: 0.into(),
             is_told_to_stop: Arc::default(),
         };
-        Ok(Self { handler: handler.install(), notes, has_news })
+        Ok(Self { handler: handler.install(), notes, has_news, last_client })
     }
 
     /// The node must be listening for SIGTERM and SIGINT already.

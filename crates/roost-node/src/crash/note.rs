@@ -37,7 +37,7 @@ impl Note<'_> {
         let nanos = nanos.format(at.as_nanos() as u64);
         let arguments = arguments.format(work.digest_of_arguments());
         let mut user = itoa::Buffer::new();
-        let user = work.digest_of_user().map_or("", |digest| user.format(digest));
+        let user = work.digest_of_asker().map_or("", |digest| user.format(digest));
         let (tenant, id, [first, second, third]) = (work.tenant(), work.id(), work.handler());
         // The line begins with its break, so that a torn note spoils no later one.
         let pieces = [

@@ -18,9 +18,11 @@ pub struct Restart {
 }
 
 impl Restart {
-    pub fn prepare() -> Self {
+    /// The fresh run also gets this variable.
+    pub fn prepare((name, value): (OsString, OsString)) -> Self {
         restore_name();
-        let variables = env::vars_os().map(|(name, value)| [name, value].join("=".as_ref()));
+        let variables = env::vars_os().filter(|it| it.0 != name).chain([(name.clone(), value)]);
+        let variables = variables.map(|(name, value)| [name, value].join("=".as_ref()));
         Self { arguments: c_strings(env::args_os()), environment: c_strings(variables) }
     }
 

@@ -19,6 +19,7 @@ use std::{mem, process, ptr, thread};
 
 use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGTRAP, siginfo_t};
 
+use super::kept_client::KeptClient;
 use super::note::Note;
 use super::restart::Restart;
 use super::witness;
@@ -49,6 +50,7 @@ pub struct CrashHandler {
     /// For the node that is still running.
     pub to_node: UnixDatagram,
     pub restart: Restart,
+    pub kept_client: KeptClient,
     /// Rises at each [`PULSE`], from the first crash on.
     pub pulses: AtomicU64,
     /// A node that an operator stops must not come back.
@@ -102,6 +104,7 @@ impl CrashHandler {
         }
         // With no note, the next start would only crash again.
         if is_noted && !self.is_told_to_stop.load(SeqCst) {
+            work.socket().inspect(|&socket| self.kept_client.keep(socket));
             self.restart.now();
         }
     }

@@ -22,10 +22,12 @@ use roost_sdk::shape::Gaps;
 use tokio::time::timeout;
 use tracing::{Instrument, Span};
 
+use super::on_behalf::OnBehalf;
 use super::route_work::RouteWork;
 use super::routes::Exchange;
 use super::upload::MAX_BODY_BYTES;
 use super::{access, call, objects, stamps};
+use crate::blocks::{digest_of_caller, digest_of_visitor};
 use crate::client::token::Grant;
 use crate::client::{Account, Place, Problem, Response, call_log};
 use crate::config::DEFAULT_TENANT;
@@ -81,7 +83,12 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let is_head = exchange.head.method == Method::HEAD;
     let mut request = exchange.take_request(body);
     note_arrival(&node, &exchange.place, &mut request);
-    let work = Arc::new(RouteWork::new(route, tenant, asker.clone(), &request));
+    let digest_of_asker = match &asker {
+        Some(caller) => digest_of_caller(caller),
+        None => Some(digest_of_visitor(exchange.visitor().origin.address)),
+    };
+    let work =
+        Arc::new(RouteWork::new(route, tenant, digest_of_asker, exchange.place.socket(), &request));
     call::require_unblocked(&node, &*work)?;
     let secrets = match is_admitted {
         true => admin::secrets::of_tenant(&node, tenant).await.map_err(|_| no_secrets())?,
@@ -95,6 +102,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         grant,
         tenant: tenant.into(),
         asker: asker.clone(),
+        digest_of_asker,
         trace,
         has_session,
         seen: Arc::default(),
@@ -179,6 +187,7 @@ struct TenantObjects {
     tenant: String,
     /// The caller of the route, whatever rights its handler calls with.
     asker: Option<Caller>,
+    digest_of_asker: Option<u64>,
     trace: Option<TraceId>,
     /// The client has named a least version, and not of which object. Only owners are sure to have it.
     has_session: bool,
@@ -211,15 +220,32 @@ impl TenantObjects {
         request.scope_key_to(self.asker.as_ref());
         Ok(request)
     }
+
+    /// `None` if the request names its asker, or if it will be refused whoever has asked.
+    fn on_behalf(&self, request: &Request) -> Result<Option<OnBehalf>, Problem> {
+        let is_trusted = self.asker.as_ref() != Some(&request.caller);
+        let Some(call) = request.operation.call().filter(|_| is_trusted) else { return Ok(None) };
+        match OnBehalf::begin(&self.node, &request.object, call, self.digest_of_asker) {
+            Err(block) if block.scope.user.is_some() => {
+                let blocked = Problem::from(request::Problem::Blocked);
+                Err(if request.key.is_some() { blocked.for_keyed_write() } else { blocked })
+            }
+            begun => Ok(begun.ok()),
+        }
+    }
 }
 
 impl Objects for TenantObjects {
     fn call(&self, asked: ObjectCall) -> BoxFuture<'static, Result<Bytes, edge::Problem>> {
         let (node, seen, request) = (self.node.clone(), self.seen.clone(), self.request(asked));
+        let request = request.and_then(|it| Ok((self.on_behalf(&it)?, it)));
         Box::pin(async move {
-            let request = request?;
+            let (on_behalf, request) = request?;
             let object = request.object.clone();
-            let result = call::send(&node, None, request)?.await.result;
+            let result = async { call::send(&node, None, request)?.await.result }.await;
+            if !result.as_ref().is_err_and(|problem| problem.status >= 500) {
+                on_behalf.into_iter().for_each(OnBehalf::answered);
+            }
             let version = result.as_ref().map_or_else(|problem| problem.version, |it| Some(it.1));
             let mut seen = seen.lock();
             let latest = seen.entry(object).or_default();

@@ -19,6 +19,7 @@ mod http2;
 mod intake;
 mod listing;
 mod objects;
+mod on_behalf;
 mod placing;
 mod query_headers;
 pub mod renewal;

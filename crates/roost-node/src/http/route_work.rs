@@ -1,8 +1,9 @@
 //! A request to one of the tenant's routes, as a crash or a block names it.
 
+use std::os::fd::RawFd;
+
 use bytes::Bytes;
 use http::{Request, Uri};
-use roost_sdk::Caller;
 use roost_sdk::limits::ID_BYTES;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -11,7 +12,8 @@ use crate::blocks::Work;
 pub struct RouteWork {
     route: String,
     tenant: String,
-    caller: Option<Caller>,
+    asker: Option<u64>,
+    socket: Option<RawFd>,
     uri: Uri,
     body: Bytes,
 }
@@ -20,11 +22,12 @@ impl RouteWork {
     pub fn new(
         route: &str,
         tenant: &str,
-        caller: Option<Caller>,
+        asker: Option<u64>,
+        socket: Option<RawFd>,
         request: &Request<Bytes>,
     ) -> Self {
         let (uri, body) = (request.uri().clone(), request.body().clone());
-        Self { route: route.into(), tenant: tenant.into(), caller, uri, body }
+        Self { route: route.into(), tenant: tenant.into(), asker, socket, uri, body }
     }
 }
 
@@ -43,8 +46,12 @@ impl Work for RouteWork {
         &path[..path.floor_char_boundary(ID_BYTES)]
     }
 
-    fn caller(&self) -> Option<&Caller> {
-        self.caller.as_ref()
+    fn digest_of_asker(&self) -> Option<u64> {
+        self.asker
+    }
+
+    fn socket(&self) -> Option<RawFd> {
+        self.socket
     }
 
     fn digest_of_arguments(&self) -> u64 {

@@ -14,9 +14,10 @@ use roost_sdk::{Failure, glue};
 use serde::Deserialize;
 
 use super::access::WatchPermit;
-use super::call::{old_build, require_unblocked};
+use super::call::old_build;
+use super::on_behalf::OnBehalf;
 use crate::Handle;
-use crate::blocks::MethodCall;
+use crate::blocks::digest_of_caller;
 use crate::client::token::Grant;
 use crate::client::{Place, Problem};
 use crate::watch::{Look, News, Watcher};
@@ -45,10 +46,11 @@ impl Watching {
         call: Call,
         seen: Option<Version>,
     ) -> Result<Self, Problem> {
-        // Retryable, so that a watch which reconnects during a block outlasts it.
-        require_unblocked(node, &MethodCall(&object, &call, &grant.identity.caller))
-            .map_err(|blocked| Problem::new(503, blocked.code, blocked.detail))?;
         let permit = WatchPermit::take(node, &grant.identity)?;
+        // Retryable, so that a watch which reconnects during a block outlasts it.
+        let asked = OnBehalf::begin(node, &object, &call, digest_of_caller(&grant.identity.caller))
+            .map_err(|_| Problem::from(roost_core::request::Problem::Blocked))
+            .map_err(|blocked| Problem::new(503, blocked.code, blocked.detail))?;
         // The caller has been authorised, and a read-only method never sees who it was.
         let caller = Caller::Server(String::new());
         let (kind, connection) = (kind_of(node, &object, &call.method), place.number());
@@ -72,7 +74,8 @@ impl Watching {
                 return Err(problem.clone());
             }
             Ok(News::Stalled) if watcher.lacks_room() => return Err(Problem::overloaded()),
-            Ok(_) => {}
+            Ok(News::Stalled) => {}
+            Ok(_) => asked.answered(),
             Err(_) => watcher.assume_stalled(),
         }
         // Events and visits have no versions.

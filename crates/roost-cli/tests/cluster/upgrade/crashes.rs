@@ -2,17 +2,20 @@
 //! Nothing here starts a node that has ended.
 
 use std::alloc::{GlobalAlloc, Layout, System};
+use std::collections::BTreeSet;
 use std::hint::black_box;
 use std::path::Path;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use roost_client::{Client, Error, Method, WatchStatus};
+use roost_client::{Client, Error, Method, Target, WatchStatus};
 use roost_node::StackChecked;
 use roost_sdk::edge::{self, Edge, Route};
 use roost_sdk::{App, Caller, Cell, Class, Effect, Outcome, State, Turn, class, data};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpSocket};
 
 use super::{founded_with, restart_with, start, start_from};
 use crate::harness::{Cluster, DEADLINE, NYC, Writers, call, read, until};
@@ -111,6 +114,7 @@ impl Effect for Spring {
 
 #[class]
 impl Trap {
+    #[roost(users)]
     pub fn look(&self, how: String) {
         misbehave(&how);
     }
@@ -166,6 +170,14 @@ pub fn app() -> App {
         })
         .with_route(Route::get("/spawn"), async |_| {
             tokio::task::spawn_blocking(|| misbehave("abort")).await.unwrap();
+            Ok(edge::json(&()))
+        })
+        .with_route(Route::get("/spring/{how}").public(), async |edge: Edge| {
+            let call = edge.call("hot@nyc1", Trap::CALL.spring(edge.parameter("how")));
+            Ok(edge::json(&call.trusted().await?))
+        })
+        .with_route(Route::get("/open").public(), async |edge: Edge| {
+            misbehave(edge.request().uri().query().unwrap_or_default());
             Ok(edge::json(&()))
         })
         .with_route(Route::get("/trap/{how}"), async |edge: Edge| {
@@ -375,6 +387,77 @@ async fn one_users_crashes_shut_no_object_method_or_route_for_others() {
 }
 
 #[tokio::test]
+async fn nor_do_one_servers() {
+    let cluster = founded_with("crashing").await;
+    let token = cluster.token(&["server", "batch"]).await;
+    let unlucky = cluster.builder("nyc5-0").token(token).build().unwrap();
+    for how in ["abort1", "abort2", ""] {
+        assert_blocked(spring(&unlucky, "hot@nyc1", how).await);
+    }
+    assert_eq!(spring(&cluster.client("nyc5-0"), "hot@nyc1", "").await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn nor_do_one_users_watches() {
+    let cluster = founded_with("crashing").await;
+    let (token, other) = (cluster.token(&["user", "eve"]).await, cluster.roaming_client("nyc5-0"));
+    let unlucky = cluster.builder("nyc5-0").token(token).build().unwrap();
+    spring(&other, "hot@nyc1", "").await.unwrap();
+    for (how, count) in [("abort1", 1), ("abort2", 2)] {
+        let trap = unlucky.object("trap", "hot@nyc1");
+        let mut watch = trap.watch::<()>("look", &json!({"how": how})).unwrap();
+        let has_crashed = async || {
+            let saved = std::fs::read(cluster.dir().join("nyc5-0/blocks.json")).ok()?;
+            let saved = serde_json::from_slice::<Value>(&saved).unwrap();
+            let crashes = saved["crashes"].as_object()?.values();
+            let calls = BTreeSet::from_iter(crashes.map(|it| it["culprit"]["arguments"].as_u64()));
+            (calls.len() == count).then_some(())
+        };
+        tokio::select! {
+            () = until("the watch has crashed", has_crashed) => {}
+            Ok(answer) = watch.next() => panic!("{answer:?}"),
+        }
+    }
+    let (trap, sound) = (other.object("trap", "hot@nyc1"), json!({"how": ""}));
+    until("another caller is served", async || trap.read::<()>("look", &sound).await.ok()).await;
+    assert_blocked(unlucky.object("trap", "hot@nyc1").read::<()>("look", &sound).await);
+}
+
+/// A client with no token, whose connections a relay makes from this address on loopback.
+async fn visitor_from(cluster: &Cluster, host: u8) -> Client {
+    let node = cluster.node("nyc5-0").url.trim_start_matches("https://").parse().unwrap();
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("https://{}", relay.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = relay.accept().await {
+            tokio::spawn(async move {
+                let socket = TcpSocket::new_v4()?;
+                socket.bind(([127, 0, 0, host], 0).into())?;
+                copy_bidirectional(&mut near, &mut socket.connect(node).await?).await
+            });
+        }
+    });
+    let target = Target { token: None, ..cluster.target.clone() };
+    target.client([&url]).patience(DEADLINE).build().unwrap()
+}
+
+#[tokio::test]
+async fn nor_do_one_visitors_in_a_trusted_call_or_in_a_route() {
+    let cluster = founded_with("crashing").await;
+    spring(&cluster.client("nyc5-0"), "hot@nyc1", "").await.unwrap();
+    let (unlucky, other) = (visitor_from(&cluster, 2).await, visitor_from(&cluster, 3).await);
+    for path in ["/spring/", "/open?"] {
+        let get = async |client: &Client, how| {
+            client.request::<Value>(Method::GET, &format!("{path}{how}"), &()).await
+        };
+        for how in ["abort1", "abort2", "none"] {
+            assert_blocked(get(&unlucky, how).await);
+        }
+        get(&other, "none").await.expect(path);
+    }
+}
+
+#[tokio::test]
 #[should_panic(expected = "KNOWN BUG")]
 async fn known_bug_bad_calls_that_a_server_passes_on_shut_no_object_for_others() {
     let cluster = founded_with("crashing").await;
@@ -385,22 +468,20 @@ async fn known_bug_bad_calls_that_a_server_passes_on_shut_no_object_for_others()
     spring(&server, "hot@nyc1", "").await.expect("KNOWN BUG: a sound call is blocked");
 }
 
-/// The client sees its connection close before the restarted node has told its peers.
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_a_client_that_tries_each_gateway_with_a_bad_address_restarts_only_the_first() {
-    // The client wins that race unless it stalls. The test ends at its first win.
-    for _ in 0..20 {
+async fn a_client_that_tries_each_gateway_with_a_bad_address_restarts_only_the_first() {
+    // If its connection closed at once, the client would outrun the news unless it stalled.
+    for path in ["/trap/segfault", "/trap/exit", "/trap/segfault"] {
         let cluster = founded_with("crashing").await;
         let clients = NYC.map(|name| cluster.strict_client(name));
-        let (started, path) = (start_times(&cluster).await, "/trap/segfault");
+        let started = start_times(&cluster).await;
         for client in &clients {
             client.request::<()>(Method::GET, "/trap/none", &()).await.unwrap();
         }
         clients[0].request::<()>(Method::GET, path, &()).await.unwrap_err();
         for client in &clients[1..] {
             let error = client.request::<()>(Method::GET, path, &()).await.unwrap_err();
-            assert!(error.problem().is_some(), "KNOWN BUG: a second node has restarted: {error}");
+            assert!(error.problem().is_some(), "a second node has restarted: {error}");
         }
         until("it has restarted", async || (start_times(&cluster).await != started).then_some(()))
             .await;
