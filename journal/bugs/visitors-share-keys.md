@@ -21,5 +21,13 @@ The request's own header is checked too, since a handler that hashes it or adds 
 **What stays.** No test tells a random id from a constant that looks like one, or from the hash of a counter that a page has made.
 The test can also refuse a short random id that happens to read as words and numbers. We reckon that at a few Nano IDs in a million, and did not measure it.
 
+**A second look.** Another model tried to refute the argument, by reasoning, and could not.
+
+- It holds for two requests that are the same bytes. One rule must either apply an honest retry twice or give the second visitor the first's answer.
+- To refuse a repeat from another address would do neither. But the phone that changed networks would never learn what it bought, and two visitors behind one address would still share.
+- Requests that are not the same bytes need no fix where the difference reaches the call: other arguments get `key_reused`, and no answer. Where it does not, as with a cookie, the handler can put it in the key.
+
+So a visitor's key is a secret, like a token, and two who hold one are one caller. The other half of that known issue, [a route that ignores its key](repeated-put-applies-twice.md), did have a fix.
+
 **Tests.** `visitors_get_no_write_under_a_key_that_two_of_them_might_choose`, on real nodes, and those of `visitor_keys.rs`.
 `known_bug_two_visitors_who_send_one_key_get_a_write_each` shows what is still open.

@@ -16,6 +16,7 @@ mod greeted;
 mod handshakes;
 mod health;
 mod http2;
+mod implied_keys;
 mod intake;
 mod listing;
 mod objects;

@@ -3,4 +3,3 @@
 
 mod copies;
 mod messages;
-mod routes;
