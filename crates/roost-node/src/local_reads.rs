@@ -32,7 +32,7 @@ use crate::in_cluster::InCluster;
 use crate::process::side_thread::{self, exit_on_panic};
 use crate::slow_reads::SlowReads;
 use crate::turns::{SLOW, WATCHDOG_TICK};
-use crate::{Handle, clock, crash};
+use crate::{Handle, clock, turn_start};
 
 /// The rest of a batch goes to the core after this, so that costly reads cannot keep the thread from
 /// its sockets.
@@ -307,8 +307,9 @@ fn answer(
             return None;
         }
         let started = clock::instant();
-        let result =
-            crash::during(&work, || deployed.unwrap_or(&InCluster(node)).invoke(invocation));
+        let result = turn_start::run_method(node, &work, || {
+            deployed.unwrap_or(&InCluster(node)).invoke(invocation)
+        });
         Some((result, clock::instant() - started))
     })
 }

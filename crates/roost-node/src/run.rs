@@ -68,7 +68,7 @@ fn log_panic(panic: &PanicHookInfo<'_>) {
     let backtrace = Backtrace::capture();
     let backtrace = (backtrace.status() == BacktraceStatus::Captured).then(|| display(backtrace));
     let (at, why) = (panic.location().map(display), panic.payload_as_str());
-    let why = why.map(|why| Secrets::current().unwrap_or_default().hide_in(why.into()));
+    let why = why.map(|why| Secrets::hide_current_in(why.into()));
     tracing::error!(at, why, backtrace, "a panic");
 }
 

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use roost_core::turn::{FinishedTurn, Handler, OpenTurn};
+use roost_sdk::Secrets;
 use roost_sdk::runtime::{Completion, Failure};
 
 use crate::blocks::MethodCall;
@@ -44,7 +45,23 @@ pub fn run_handler(node: &Handle, handler: Arc<Handler>) -> HandlerEnd {
             return HandlerEnd::Blocked(why);
         }
     }
-    HandlerEnd::Ran(crash::during(&work, || handler.run(&InCluster(node))))
+    HandlerEnd::Ran(run_method(node, &work, || handler.run(&InCluster(node))))
+}
+
+/// If it crashes, `work` is blamed. Its tenant's secrets are hidden in its lines and in its panic.
+pub fn run_method(
+    node: &Handle,
+    work: &MethodCall<'_>,
+    method: impl FnOnce() -> Result<Completion, Failure>,
+) -> Result<Completion, Failure> {
+    let hidden = node.shared().tenant.secrets.to_hide(&node.folder().glance(), work.0.tenant());
+    let Some(hidden) = hidden else {
+        return crash::during(work, method);
+    };
+    hidden.during(|| match crash::during(work, method) {
+        Err(Failure::Panicked(why)) => Err(Failure::Panicked(Secrets::hide_current_in(why))),
+        ended => ended,
+    })
 }
 
 pub fn reason_to_block(node: &Handle, work: &MethodCall<'_>) -> Option<String> {

@@ -105,7 +105,7 @@ fn report(source_map: &SourceMap, Fault { message, stack, .. }: &Fault) -> Strin
 
 /// For any text of the app's that is logged or stored.
 pub fn without_secrets(text: String) -> String {
-    Secrets::current().unwrap_or_default().hide_in(text)
+    Secrets::hide_current_in(text)
 }
 
 fn read_exports(js: &mut Js) -> Result<(&'static Description, Exports)> {

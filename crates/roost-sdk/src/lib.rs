@@ -53,7 +53,7 @@ pub use json::Json;
 pub use opaque::Opaque;
 pub use roost_macros::{Refusal, State, class, data};
 pub use runtime::{Caller, Failure, Timestamp};
-pub use secrets::{NoSecret, Secrets, secret};
+pub use secrets::{Hidden as HiddenSecrets, NoSecret, Secrets, secret};
 pub use state::{Cell, Key, KeyRef, List, ListEntry, ListPage, Table};
 pub use turn::Turn;
 pub use {http, schemars, serde, serde_json};

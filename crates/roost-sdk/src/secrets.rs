@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::thread::LocalKey;
 
 use crate::Failure;
 
@@ -15,6 +16,8 @@ const SHORTEST_HIDDEN: usize = 4;
 thread_local! {
     /// Those of the handler that this thread is running.
     static CURRENT: RefCell<Option<Secrets>> = const { RefCell::new(None) };
+    /// Those of the method that it is running, which cannot read them but may have been passed one.
+    static HIDDEN: RefCell<Option<Hidden>> = const { RefCell::new(None) };
 }
 
 /// The value that `roost secret set` has given the name, for the tenant whose handler is running.
@@ -40,6 +43,37 @@ pub enum NoSecret {
 #[derive(Clone, Default)]
 pub struct Secrets(Arc<BTreeMap<String, String>>);
 
+/// What a host hides in all that a method logs.
+#[doc(hidden)]
+pub enum Hidden {
+    Known(Secrets),
+    /// Any text might hold one.
+    Unknown,
+}
+
+impl Hidden {
+    pub fn during<T>(self, work: impl FnOnce() -> T) -> T {
+        with_value(&HIDDEN, self, work)
+    }
+}
+
+fn with_value<V, T>(
+    slot: &'static LocalKey<RefCell<Option<V>>>,
+    value: V,
+    work: impl FnOnce() -> T,
+) -> T {
+    struct PutBack<V: 'static>(&'static LocalKey<RefCell<Option<V>>>, Option<V>);
+
+    impl<V> Drop for PutBack<V> {
+        fn drop(&mut self) {
+            self.0.set(self.1.take());
+        }
+    }
+
+    let _outer = PutBack(slot, slot.replace(Some(value)));
+    work()
+}
+
 impl From<BTreeMap<String, String>> for Secrets {
     fn from(values: BTreeMap<String, String>) -> Self {
         Self(values.into())
@@ -53,16 +87,18 @@ impl Secrets {
     }
 
     pub fn during<T>(&self, work: impl FnOnce() -> T) -> T {
-        struct PutBack(Option<Secrets>);
+        with_value(&CURRENT, self.clone(), work)
+    }
 
-        impl Drop for PutBack {
-            fn drop(&mut self) {
-                CURRENT.set(self.0.take());
-            }
-        }
-
-        let _outer = PutBack(CURRENT.replace(Some(self.clone())));
-        work()
+    /// Hides those of the handler or the method that this thread is running.
+    #[doc(hidden)]
+    pub fn hide_current_in(text: String) -> String {
+        let text = Self::current().unwrap_or_default().hide_in(text);
+        HIDDEN.with_borrow(|hidden| match hidden {
+            None => text,
+            Some(Hidden::Known(secrets)) => secrets.hide_in(text),
+            Some(Hidden::Unknown) => "[left out until this node has read the app's secrets]".into(),
+        })
     }
 
     pub async fn around<F: Future>(self, handler: F) -> F::Output {

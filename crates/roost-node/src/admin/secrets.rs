@@ -17,6 +17,7 @@ use serde_json::{Value, json};
 use super::ledger::SYSTEM_TENANT;
 use crate::Handle;
 use crate::client::Problem;
+use crate::tenant::KnownSecrets;
 
 const MAX_SECRETS: usize = 128;
 const MAX_NAME_BYTES: usize = 64;
@@ -82,19 +83,14 @@ pub(super) async fn names(node: &Handle, tenant: &str) -> Result<Vec<String>, Pr
 
 /// It waits for the cluster only just after a start or a change.
 pub(crate) async fn of_tenant(node: &Handle, tenant: &str) -> Result<Secrets, Problem> {
-    let changes = node.folder().glance().apps.get(tenant).map_or(0, |it| it.secret_changes);
-    if changes == 0 {
-        return Ok(Secrets::default());
-    }
+    let changes = KnownSecrets::changes_in(&node.folder().glance(), tenant);
+    let Some(changes) = changes else { return Ok(Secrets::default()) };
     let known = &node.shared().tenant.secrets;
-    if let Some((_, secrets)) = known.lock().get(tenant).filter(|(as_of, _)| *as_of >= changes) {
-        return Ok(secrets.clone());
+    if let Some(secrets) = known.get(tenant, changes) {
+        return Ok(secrets);
     }
     let secrets = Secrets::from(read(node, tenant).await?);
-    let mut known = known.lock();
-    if known.get(tenant).is_none_or(|(as_of, _)| *as_of < changes) {
-        known.insert(tenant.into(), (changes, secrets.clone()));
-    }
+    known.keep(tenant, changes, &secrets);
     Ok(secrets)
 }
 

@@ -1,6 +1,7 @@
 //! Runs a tenant's async code, effects and edge handlers, away from the node's own threads. Each
 //! effect and each route of each tenant has a `pool` of threads, so code that blocks holds up no other handler.
 
+mod known_secrets;
 mod own_task;
 mod pool;
 mod spawned;
@@ -14,6 +15,7 @@ use roost_core::owner::EffectTicket;
 use roost_core::time::Instant;
 use tokio::runtime;
 
+pub use self::known_secrets::KnownSecrets;
 use self::pool::Pool;
 pub use self::pool::Unfinished;
 use self::spawned::start_runtime;
@@ -23,8 +25,7 @@ use crate::process::descriptors::Descriptors;
 pub struct Tenant {
     pub effects: Handlers,
     pub routes: Handlers,
-    /// By tenant, each as of that many changes.
-    pub secrets: Mutex<HashMap<String, (u64, roost_sdk::Secrets)>>,
+    pub secrets: KnownSecrets,
     /// By object and key.
     pub effects_running: Mutex<HashMap<(ObjectKey, String), LatestRun>>,
 }

@@ -70,3 +70,41 @@ async fn tail_shows_one_tenants_lines_from_every_node_and_says_what_a_flood_has_
     assert_eq!(cluster.run(&["tail", "--no-follow", "--tenant", "acme"]).await.unwrap(), "");
     cluster.stop().await;
 }
+
+#[tokio::test]
+async fn a_secret_that_a_route_passes_to_a_method_is_hidden_in_its_lines_and_its_failure() {
+    const PASSER: &str = r#"
+        import { app, read, route, secret, t, write } from "roost-sdk";
+        const args = { key: t.string() };
+        class Till {
+          look = read({ args }, ({ key }) => console.log("looking with", key));
+          pay = write({ args }, ({ key }) => { throw new Error(`${key} was refused`); });
+          peek = read({}, () => secret("KEY"));
+        }
+        const pass = route({ method: "GET", path: "/pass" }, async (_, edge) => {
+          await edge.object(Till, "a").look({ key: secret("KEY") });
+          return Response.json(await edge.object(Till, "a").pay({ key: secret("KEY") }));
+        });
+        export default app({ classes: { till: Till }, routes: [pass] });
+    "#;
+    let cluster = Cluster::start(&[]).await;
+    cluster.deploy(PASSER, &[]).await.unwrap();
+    cluster.set_secret("default", "KEY", "sk_live").await;
+    // The owner is one of them, and has read the secret by the time that it has run the route.
+    for node in &cluster.nodes {
+        let client = Target::default().client([&node.url]).build().unwrap();
+        client.request::<Value>(Method::GET, "/pass", &()).await.unwrap_err();
+    }
+    let of_nodes = || {
+        let log = |name| fs::read_to_string(cluster.path(name).join("node.log")).unwrap();
+        String::from_iter(cluster.nodes.iter().map(|it| log(&it.name)))
+    };
+    until("the failure is logged", async || of_nodes().contains("was refused")).await;
+    let tail = cluster.run(&["tail", "--no-follow", "--since", "1h"]).await.unwrap();
+    for log in [tail, of_nodes()] {
+        assert!(!log.contains("sk_live"), "{log}");
+        assert!(log.contains("looking with [KEY]") && log.contains("[KEY] was refused"), "{log}");
+    }
+    cluster.client.object("till", "a").read::<Value>("peek", &()).await.unwrap_err();
+    cluster.stop().await;
+}
