@@ -50,7 +50,9 @@ pub async fn run(args: Args) -> Result<()> {
     let node = NodeId(remote.config.map.nodes.len() as u32);
     let absent = absent_nodes(&remote).await;
     let nonce = u32::from_le_bytes(random_bytes()?);
-    remote.propose(ConfigChange::AddNode { site, absent, addresses, nonce }).await?;
+    remote
+        .propose(ConfigChange::AddNode { site, absent: absent.clone(), addresses, nonce })
+        .await?;
     super::update_listing(&remote).await?;
 
     let (name, identity) = (remote.name(node), authority.issue(&remote.config, node)?);
@@ -60,7 +62,7 @@ pub async fn run(args: Args) -> Result<()> {
         println!("Added {name}. Start it with: roost node --dir {}", folder.display());
         return Ok(());
     }
-    let (token, invitation) = JoinToken::seal(&remote.config, node, identity)?;
+    let (token, invitation) = JoinToken::seal(&remote.config, node, identity, &absent)?;
     let () = remote.client()?.request(Method::PUT, "/v1/admin/invitations", &invitation).await?;
     let minutes = INVITATION_LIFE.as_secs() / 60;
     eprintln!("Added {name}. Its join token works once, within {minutes} minutes. On its machine:");

@@ -1,5 +1,5 @@
 //! Shutting nodes out for good, or leaving them out of one recovery, once it is certain that every
-//! shard can go on without them.
+//! shard that this changes can go on without them.
 //!
 //! The check is made while the nodes that it counts on hold this command's [`FencePlan`]. So no
 //! other fence can come between the check and the act. It needs no shard to serve.
@@ -25,6 +25,8 @@ const CHANNELS: &str = "/v1/admin/channels";
 pub enum Caution<'a> {
     /// For every shard but these, in which the nodes are known to have no part.
     Checked(&'a [ShardId]),
+    /// For the shards that a waiver for these nodes would name.
+    Waiving(&'a [NodeId]),
     Forced,
 }
 
@@ -64,7 +66,7 @@ pub async fn waive(remote: &mut Remote, nodes: &[NodeId]) -> Result<Option<Waive
         }
         Ok(waiver)
     };
-    go_on_without(remote, nodes, Caution::Checked(&[]), grant).await.map_err(|error| match error
+    go_on_without(remote, nodes, Caution::Waiving(nodes), grant).await.map_err(|error| match error
         .downcast_ref::<Refusal>(
     ) {
         Some(Refusal(why)) => anyhow!("nothing was changed: {why}"),
@@ -98,8 +100,14 @@ fn check(
     nodes: &[NodeId],
     caution: Caution<'_>,
 ) -> Result<()> {
-    let Caution::Checked(unconcerned) = caution else { return Ok(()) };
-    match FenceCheck::of(&config.map, survey).but_for(unconcerned).objection(nodes) {
+    let check = FenceCheck::of(&config.map, survey);
+    let objection = match caution {
+        Caution::Checked(unconcerned) => check.but_for(unconcerned).objection(nodes),
+        Caution::Waiving(named) => (survey.waiver_for(&config.map, named))
+            .and_then(|waiver| check.objection_to_waiver(&waiver, nodes)),
+        Caution::Forced => None,
+    };
+    match objection {
         Some(why) => bail!(Refusal(why)),
         None => Ok(()),
     }
@@ -162,8 +170,13 @@ impl Fence<'_> {
         let check = FenceCheck::of(map, survey);
         let concerned =
             survey.shards.iter().filter(|(_, it)| fenced.iter().any(|&node| it.needs(node)));
-        let recovering =
-            Vec::from_iter(concerned.map(|it| *it.0).filter(|&it| check.must_recover(it)));
+        let recovering = match self.caution {
+            Caution::Waiving(named) => {
+                let waiver = survey.waiver_for(map, named);
+                Vec::from_iter(waiver.into_iter().flat_map(|it| it.shards.into_keys()))
+            }
+            _ => Vec::from_iter(concerned.map(|it| *it.0).filter(|&it| check.must_recover(it))),
+        };
         if recovering.is_empty()
             || !map.wire_6_in_force()
             || matches!(self.caution, Caution::Forced)

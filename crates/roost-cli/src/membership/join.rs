@@ -15,6 +15,7 @@ use futures_util::future::join_all;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use ring::digest::{SHA256, digest};
 use roost_client::{Client, Method};
+use roost_core::cluster::ClusterMap;
 use roost_core::codec;
 use roost_core::ids::NodeId;
 use roost_node::admin::{Invitation, Welcome};
@@ -73,7 +74,7 @@ async fn client_of_running(urls: &[String], trusted: &Path) -> Result<Client> {
             Some(error) => failure = error.into(),
         }
     }
-    ensure!(!running.is_empty(), failure.context("no neighbour of the node answers"));
+    ensure!(!running.is_empty(), failure.context("none of the nodes that the token names answers"));
     Ok(builder(&running).build()?)
 }
 
@@ -100,10 +101,11 @@ impl JoinToken {
         config: &ClusterConfig,
         node: NodeId,
         identity: Identity,
+        absent: &[NodeId],
     ) -> Result<(Self, Invitation)> {
-        let neighbours = config.map.candidates(node).skip(1).filter(|&it| config.admits(it));
+        let contacts = contacts(&config.map, node, |it| config.admits(it) && !absent.contains(&it));
         let token = Self {
-            urls: neighbours.take(3).map(|it| config.addresses_of(it).url.clone()).collect(),
+            urls: contacts.into_iter().map(|it| config.addresses_of(it).url.clone()).collect(),
             authorities: config.authorities.concat(),
             secret: random_bytes()?,
         };
@@ -133,6 +135,19 @@ impl JoinToken {
     }
 }
 
+/// Whom a joining node asks: three running nodes in the nearest sites, and one in each of the next
+/// two metros, in case those go down before the token is used.
+fn contacts(map: &ClusterMap, node: NodeId, is_up: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+    let mut contacts = Vec::new();
+    for &site in &map.site_of(node).nearest {
+        let is_beside = |&other: &NodeId| map.share_a_metro(map.node(other).site, site);
+        if contacts.len() < 3 || contacts.len() < 5 && !contacts.iter().any(is_beside) {
+            contacts.extend(map.site(site).nodes.iter().find(|&&it| is_up(it)));
+        }
+    }
+    contacts
+}
+
 impl fmt::Display for JoinToken {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{PREFIX}{}", URL_SAFE_NO_PAD.encode(codec::encode(self)))
@@ -148,5 +163,25 @@ impl FromStr for JoinToken {
         let bytes = text.strip_prefix(PREFIX).and_then(|text| URL_SAFE_NO_PAD.decode(text).ok());
         let token = bytes.and_then(|bytes| codec::decode(&bytes).ok());
         token.context("that is not a whole join token; copy all of what `roost add` printed")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roost_core::cluster::Topology;
+
+    use super::*;
+
+    #[test]
+    fn a_token_names_only_running_nodes_and_not_all_in_one_metro() {
+        let world = Topology::parse(include_str!("../../../../topologies/world-30.json"));
+        let map = ClusterMap::found(&world.unwrap(), 2);
+        let metro = |node| &map.node(node).name[..3];
+        let is_up = |node| metro(node) != "nyc" && map.node(node).lane == 1;
+        let named = contacts(&map, map.node_named("nyc1-0").unwrap(), is_up);
+        assert!(named.iter().copied().all(is_up));
+        let mut metros = Vec::from_iter(named.into_iter().map(metro));
+        metros.dedup();
+        assert_eq!(metros.len(), 3);
     }
 }

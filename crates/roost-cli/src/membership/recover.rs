@@ -51,6 +51,11 @@ pub async fn run(args: Args) -> Result<()> {
     );
     until_serving(&mut remote, &waiver).await?;
     println!("They serve. Start {names} when you can: catching up needs no command.");
+    let survey = Survey::take_afresh(&mut remote).await;
+    let stopped = survey.shards.values().filter(|view| !view.serving).count();
+    if stopped > 0 {
+        println!("{stopped} other shards do not serve, and `roost status` says why.");
+    }
     Ok(())
 }
 

@@ -124,7 +124,9 @@ async fn require_room(remote: &Remote, survey: &Survey, nodes: &[NodeId]) -> Res
 
 /// A former member may be the only node in reach that knows how far a stopped shard had come.
 async fn take_landmarks_of(remote: &mut Remote, nodes: &[NodeId]) -> Result<()> {
-    let running = Vec::from_iter(nodes.iter().copied().filter(|&node| remote.config.admits(node)));
+    let config = &remote.config;
+    let may_know = |&node: &NodeId| config.admits(node) && !config.map.has_never_held_data(node);
+    let running = Vec::from_iter(nodes.iter().copied().filter(may_know));
     for (node, theirs) in remote.call_each(running, Method::GET, "/v1/admin/charter", &()).await {
         let theirs: ClusterConfig =
             theirs.with_context(|| format!("{} has stopped answering", remote.name(node)))?;
@@ -267,7 +269,7 @@ pub async fn declare_lost(args: DeclareLostArgs) -> Result<()> {
         false => error,
     })?;
     let outlook = match caution {
-        Caution::Checked(_) => "Their shards recover without them.",
+        Caution::Checked(_) | Caution::Waiving(_) => "Their shards recover without them.",
         Caution::Forced => "`roost status` says whether their shards recover.",
     };
     println!("Fenced {} for good. {outlook}", remote.names(&nodes));

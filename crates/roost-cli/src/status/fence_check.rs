@@ -6,7 +6,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use roost_core::cluster::{ClusterMap, Landmarks, MEMBERS, NodeState};
+use roost_core::cluster::{ClusterMap, Landmarks, MEMBERS, NodeState, Waiver};
 use roost_core::ids::{LogIndex, NodeId, ShardId};
 use roost_core::shard::{Holding, ShardRole, ShardStatus};
 
@@ -75,7 +75,9 @@ impl<'a> FenceCheck<'a> {
     /// has forgotten its part, its disk is lost to that shard already.
     pub fn stopped_without(&self, nodes: &[NodeId]) -> Vec<ShardId> {
         let is_fenced = |node| self.map.node(node).state == NodeState::Gone;
-        let all_speak = nodes.iter().all(|&node| self.hears(node) || is_fenced(node));
+        let all_speak = nodes
+            .iter()
+            .all(|&node| self.hears(node) || is_fenced(node) || self.map.has_never_held_data(node));
         let is_unconcerned = |shard: &ShardId| {
             self.views.get(shard).into_iter().flatten().all(|(member, view)| {
                 let mut known =
@@ -117,13 +119,27 @@ impl<'a> FenceCheck<'a> {
 
     /// Why these nodes must not be fenced, and what would change that.
     pub fn objection(&self, nodes: &[NodeId]) -> Option<String> {
-        let (objection, shard) = self.worst_objection(nodes)?;
+        self.worst_objection(nodes).map(|it| self.explain(it))
+    }
+
+    /// Why the waiver's shards must not recover without these nodes. It changes no other shard.
+    ///
+    /// One of them can have moved on unknown to its remaining voters only if three of its voters are
+    /// left out or have bad disks. That is the risk of any waiver, wherever the shard is, so nodes
+    /// that are silent elsewhere do not count against it.
+    pub fn objection_to_waiver(&self, waiver: &Waiver, nodes: &[NodeId]) -> Option<String> {
+        let all = waiver.shards.keys().filter_map(|&it| Some((self.objection_of(it, nodes)?, it)));
+        let worst = all.filter(|(it, _)| !matches!(it, Objection::MayHaveMoved(_))).min();
+        worst.map(|it| self.explain(it))
+    }
+
+    fn explain(&self, (objection, shard): (Objection, ShardId)) -> String {
         let names = |nodes: &[NodeId]| {
             let name = |&node| self.map.find_node(node).map_or("?", |info| info.name.as_str());
             nodes.iter().map(name).collect::<Vec<_>>().join(" ")
         };
         let doubt = format!("cannot tell whether shard {shard} would lose more than two members");
-        Some(match objection {
+        match objection {
             Objection::TooManyLost(lost) => format!(
                 "shard {shard} would have lost {}, more than two of its members, and could never \
                  recover; an emptied disk counts as lost. Bring one back if you can",
@@ -148,7 +164,7 @@ impl<'a> FenceCheck<'a> {
                  do not answer. Start those",
                 names(&silent)
             ),
-        })
+        }
     }
 
     fn worst_objection(&self, nodes: &[NodeId]) -> Option<(Objection, ShardId)> {

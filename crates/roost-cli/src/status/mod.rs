@@ -154,17 +154,36 @@ fn advice_on_fence(remote: &Remote, survey: &Survey) -> Option<String> {
         survey.shards.iter().filter(|(shard, it)| !it.serving && check.must_recover(**shard));
     let awaited =
         stopped.map(|(_, view)| &view.waits_for).filter(|nodes| nodes.iter().all(is_down));
-    let nodes = BTreeSet::from_iter(awaited.flatten().copied());
-    let nodes = Vec::from_iter(nodes.into_iter().filter(|&node| remote.config.admits(node)));
-    let names = remote.names(&nodes);
+    let union = |sets: &[&Vec<NodeId>]| {
+        let nodes = BTreeSet::from_iter(sets.iter().copied().flatten().copied());
+        Vec::from_iter(nodes.into_iter().filter(|&node| remote.config.admits(node)))
+    };
+    let mut awaited = Vec::from_iter(awaited);
+    let nodes = union(&awaited);
+    // No waiver helps a shard that lacks most of its members, and that keeps none from the others.
+    awaited.retain(|nodes| nodes.len() <= MEMBERS / 2);
+    let few = union(&awaited);
     let map = &remote.config.map;
-    (!nodes.is_empty()).then(|| match check.objection(&nodes) {
-        None if map.wire_6_in_force() && survey.waiver_for(map, &nodes).is_some() => format!(
-            "If {names} cannot be started soon, run `roost recover --without {names}`, which fences \
-             nobody. If they will never return, run `roost declare-lost {names}`."
-        ),
-        None => format!("If {names} will never return, run `roost declare-lost {names}`."),
-        Some(why) => format!("Do not fence {names}: {why}."),
+    let recovery_without = |nodes: &[NodeId]| {
+        let waiver = survey.waiver_for(map, nodes).filter(|_| map.wire_6_in_force())?;
+        let names = remote.names(nodes);
+        check.objection_to_waiver(&waiver, nodes).is_none().then(|| {
+            format!(
+                "If {names} cannot be started soon, run `roost recover --without {names}`, which \
+                 fences nobody."
+            )
+        })
+    };
+    let names = remote.names(&nodes);
+    (!nodes.is_empty()).then(|| match (check.objection(&nodes), recovery_without(&nodes)) {
+        (None, Some(recovery)) => {
+            format!("{recovery} If they will never return, run `roost declare-lost {names}`.")
+        }
+        (None, None) => format!("If {names} will never return, run `roost declare-lost {names}`."),
+        (Some(why), _) => match recovery_without(&few) {
+            Some(recovery) => format!("{recovery} Do not fence {names}: {why}."),
+            None => format!("Do not fence {names}: {why}."),
+        },
     })
 }
 

@@ -172,6 +172,40 @@ async fn a_removal_does_not_wait_for_the_shards_of_a_metro_that_is_down() {
 }
 
 #[tokio::test]
+async fn a_node_that_never_joined_is_removed_while_a_metro_is_down() {
+    let mut cluster = cluster_of_three_metros([5, 2, 1]).await;
+    cluster.kill(&NYC).await;
+    let address = cluster.free_address();
+    put(&cluster.client(LONDON[0]), "plain", 1).await;
+    cluster.roost(&["add", "lon1", &address]).await.ok();
+    cluster.roost(&["remove", "lon1-1"]).await.ok();
+}
+
+#[tokio::test]
+async fn a_metro_recovers_without_one_machine_while_another_metro_is_down() {
+    let mut cluster = Cluster::dev().await;
+    put(&cluster.client(LONDON[0]), "r@lon1", 1).await;
+    put(&cluster.client(NYC[0]), "r@nyc1", 1).await;
+    cluster.kill(&[NYC, LONDON].concat()).await;
+    cluster.start(&LONDON[..4]);
+    let advises = async || {
+        cluster.roost(&["status"]).await.printed().find("`roost recover --without lon5-0`")
+    };
+    until("`roost status` names the command", advises).await;
+    let too_many = [&["recover", "--without"], &LONDON[2..]].concat();
+    assert!(cluster.roost(&too_many).await.error().contains("could never recover"));
+    let refusal = cluster.roost(&["declare-lost", "lon5-0"]).await.error();
+    assert!(refusal.contains("nothing was fenced"), "{refusal}");
+    let report = cluster.roost(&["recover", "--without", "lon5-0"]).await.ok();
+    assert!(report.contains("20 other shards do not serve"), "{report}");
+    assert_eq!(get(&cluster.client(LONDON[1]), "r@lon1").await, 1);
+
+    cluster.start(&[&NYC, &LONDON[4..]].concat());
+    cluster.until_healthy(&[NYC, LONDON].concat()).await;
+    assert_eq!(get(&cluster.client(LONDON[4]), "r@nyc1").await, 1);
+}
+
+#[tokio::test]
 async fn a_cluster_that_has_doubled_hands_half_of_its_plain_ids_to_new_wide_shards() {
     /// Those of the groups whose number leaves 3, 4 or 5 when divided by 6, counted at both ends.
     const SLOT_MOVES: f64 = 2.0 * 511.0 * 240.0;

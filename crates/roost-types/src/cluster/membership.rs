@@ -178,6 +178,11 @@ impl ClusterMap {
         !self.is_joining(node) || self.shards.iter().any(founded)
     }
 
+    /// Whether all that it was to found is void. Then it never entered service, so no shard chose it.
+    pub fn has_never_held_data(&self, node: NodeId) -> bool {
+        self.shards.iter().all(|it| it.is_void || !it.founders.contains(&node))
+    }
+
     /// The node and one in each of the four nearest sites that have one which is not `absent`. A
     /// site with none in service may give a joining node.
     pub fn running_founders(&self, node: NodeId, absent: &[NodeId]) -> Option<Vec<NodeId>> {
