@@ -65,7 +65,9 @@ use roost_types::time::Instant;
 use roost_types::{Context, PreparedTurn, TurnResult};
 
 use self::dedup::record_log_age;
-pub use self::directory::{Standing, directory_entry, locate, predates_restore, residents_page};
+pub use self::directory::{
+    Standing, directory_entry, locate, locate_anywhere, predates_restore, residents_page,
+};
 pub use self::forgotten::{ChannelReport, ForgottenRecord};
 use self::gates::disown;
 pub use self::gates::{LargeBodies, is_large};

@@ -131,7 +131,7 @@ impl Dispatcher {
         for (to, report) in self.links.drain_reports() {
             out.post(Address::Node(to), Message::Link(report));
         }
-        for (to, lookup) in self.leaders.tick(cx, shards) {
+        for (to, lookup) in self.leaders.tick(cx, shards, |node| self.links.is_silent(node)) {
             self.send_lookup(cx, to, lookup);
         }
         let now = cx.now.instant;
@@ -162,6 +162,12 @@ impl Dispatcher {
     /// Whether a search for the shard's leader is on.
     pub fn is_lost(&self, shard: ShardId) -> bool {
         self.leaders.is_lost(shard)
+    }
+
+    /// Whether that search has outlasted an election. Calls to such shards may go on for hours, so they
+    /// get only a part of any room that they share with others.
+    pub fn is_long_lost(&self, cx: &Context, shard: ShardId) -> bool {
+        self.leaders.is_long_lost(cx.now.instant, shard)
     }
 
     pub fn search(&mut self, cx: &Context, shard: ShardId) {
@@ -369,7 +375,8 @@ impl Dispatcher {
     fn hold(&mut self, cx: &Context, out: &mut Outbox, shard: ShardId, envelope: Envelope) {
         let until =
             cx.now.instant + if envelope.is_request() { HOLD_REQUEST } else { HOLD_MESSAGE };
-        if self.held.len() < MAX_HELD && !envelope.is_bulk() {
+        let room = if self.is_long_lost(cx, shard) { MAX_HELD / 2 } else { MAX_HELD };
+        if self.held.len() < room && !envelope.is_bulk() {
             self.held.push(HeldEnvelope { shard, until, envelope });
         } else {
             bounce(out, shard, &envelope);

@@ -52,7 +52,7 @@ const MAX_RELEASED_AT_ONCE: usize = 64;
 /// would spoil the stamp of a later write, which cannot be replaced once a try is in doubt.
 const SKEW_LIFE: Duration = Duration::from_secs(2);
 /// About 60,000 small requests. Those for a shard with no leader may take half, and those that a window
-/// holds three quarters.
+/// holds three quarters. Beyond a quarter, those that are most likely waiting in vain end early.
 const MAX_BYTES: usize = 64 << 20;
 /// A second one makes up for a holder that has missed a move.
 const HOLDERS_RECHECKED: usize = 2;
@@ -256,8 +256,7 @@ impl Gateway {
             match pending.stage {
                 _ if pending.deadline <= now => self.fail(out, pending, Problem::Unavailable),
                 Stage::Parked if dispatcher.is_lost(pending.shard) => {
-                    self.recheck(cx, out, dispatcher, id, &pending.request.object);
-                    self.park(cx, out, dispatcher, id, pending)
+                    self.park_again(cx, out, dispatcher, id, pending);
                 }
                 Stage::Awaiting if let Some(grace) = pending.grace.take() => {
                     dispatcher.inquire(cx, shards, pending.shard);
@@ -417,14 +416,19 @@ impl Gateway {
         out: &mut Outbox,
         dispatcher: &mut Dispatcher,
         id: u64,
-        object: &ObjectKey,
+        pending: &mut PendingRequest,
     ) {
+        let object = &pending.request.object;
+        let is_owed = pending.rechecked_at.is_none() && dispatcher.is_long_lost(cx, pending.shard);
+        if is_owed {
+            pending.rechecked_at = Some(cx.now.instant);
+        }
         // Shards that a full network has cost their leaders return only once it has drained.
         if cx.must_spare_network() {
             return;
         }
         self.last_id = self.last_id.wrapping_add(1 << TRY_BITS);
-        if !self.rechecks.join(cx.now.instant, object, id, self.last_id) {
+        if !self.rechecks.join(cx.now.instant, object, id, self.last_id, is_owed) {
             return;
         }
         let registrar = cx.map.registrar(Slot::of(object));
@@ -487,6 +491,24 @@ impl Gateway {
             return self.fail(out, pending, Problem::Unavailable);
         }
         self.requests.wait(cx, id, pending, Stage::Parked, TRY_TIMEOUT);
+    }
+
+    /// For a parked request whose shard still has no leader.
+    fn park_again(
+        &mut self,
+        cx: &Context,
+        out: &mut Outbox,
+        dispatcher: &mut Dispatcher,
+        id: u64,
+        mut pending: Box<PendingRequest>,
+    ) {
+        let is_hopeless = dispatcher.is_long_lost(cx, pending.shard)
+            && pending.rechecked_at.is_some_and(|at| cx.now.instant - at > TRY_TIMEOUT * 3 / 2);
+        if is_hopeless && self.bytes_like(&pending) > MAX_BYTES / 4 {
+            return self.fail(out, pending, Problem::Unavailable);
+        }
+        self.recheck(cx, out, dispatcher, id, &mut pending);
+        self.park(cx, out, dispatcher, id, pending);
     }
 
     /// Those of the large requests if this one is large, and otherwise the rest.
@@ -556,7 +578,10 @@ fn locate(
     let is_doubtful =
         |at: Location| dispatcher.is_lost(at.shard) || pending.misled_by == Some(at.shard);
     let location = match hint {
-        Some(at) if is_doubtful(at) => locations.refresh(cx, shards, object).or(hint),
+        Some(at) if is_doubtful(at) => locations.search_replicas(cx, shards, object).or(hint),
+        None if dispatcher.is_lost(cx.map.registrar(Slot::of(object))) => {
+            locations.search_replicas(cx, shards, object)
+        }
         hint => hint,
     };
     // A replica that lags could mislead for ever, so in the end only the registrar is asked.

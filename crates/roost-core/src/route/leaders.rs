@@ -3,6 +3,9 @@
 //! A search costs a few messages for each shard, however many requests wait for it. Those who are
 //! asked remember the question, so the winner of an election answers the moment that it leads.
 //!
+//! Searches for dead shards never end, so no budget that they share may keep a search from the shard's
+//! likely members. Only the questions to further nodes have one, in which the searches take turns.
+//!
 //! A leader that dies with its connections open is replaced before a link can tell it from a slow
 //! one. So a late answer starts an *inquiry*: the same question, for which no request waits.
 //!
@@ -35,7 +38,9 @@ const ASKED_FURTHER: usize = MAX_ASKED / 2;
 /// How often a node looks for shards to announce, and how often it announces each.
 const REVIEW_GAP: Duration = Duration::from_millis(100);
 const ANNOUNCEMENT_GAP: Duration = Duration::from_secs(2);
-/// Full rounds are limited to five a second, after a burst that covers a few lost sites.
+/// A shard that has had no leader for this long is most likely not in an election.
+const LONG_LOST: Duration = Duration::from_secs(2);
+/// Each budget allows five rounds a second, after a burst that covers a few lost sites.
 const ROUND_COST: Duration = Duration::from_millis(200);
 const BURST_ROUNDS: u32 = 48;
 
@@ -43,7 +48,10 @@ const BURST_ROUNDS: u32 = 48;
 pub(super) struct Leaders {
     heard: Map<ShardId, NodeId>,
     searches: BTreeMap<ShardId, Search>,
-    full_rounds: TokenBucket,
+    /// For asking all of a shard's likely members where that is probably useless or harmful.
+    doubtful_rounds: TokenBucket,
+    /// For asking beyond them.
+    wider_rounds: TokenBucket,
     /// Limits how often it asks about every lost shard at once, when a partition may have healed.
     bulk_rounds: TokenBucket,
     /// When each was made, until another leader is heard of.
@@ -58,9 +66,23 @@ pub(super) struct Leaders {
 }
 
 struct Search {
-    rounds: usize,
-    ask_at: Instant,
+    began: Instant,
+    likely: Rounds,
+    wider: Rounds,
     wanted_until: Instant,
+}
+
+#[derive(Clone, Copy)]
+struct Rounds {
+    count: usize,
+    next_at: Instant,
+}
+
+impl Rounds {
+    fn after_one_more(self, now: Instant) -> Self {
+        let gap = backoff(FIRST_ASK_GAP, self.count as u32, 4 * FIRST_ASK_GAP);
+        Self { count: self.count + 1, next_at: now + gap }
+    }
 }
 
 #[derive(Default)]
@@ -110,9 +132,15 @@ impl Leaders {
         self.searches.contains_key(&shard)
     }
 
+    pub fn is_long_lost(&self, now: Instant, shard: ShardId) -> bool {
+        self.searches.get(&shard).is_some_and(|search| now - search.began >= LONG_LOST)
+    }
+
     /// Starts a search, or keeps one going.
     pub fn search(&mut self, now: Instant, shard: ShardId) {
-        let new = Search { rounds: 0, ask_at: now, wanted_until: now };
+        let likely = Rounds { count: 0, next_at: now };
+        let new =
+            Search { began: now, likely, wider: likely.after_one_more(now), wanted_until: now };
         self.searches.entry(shard).or_insert(new).wanted_until = now + SEARCH_LINGERS;
     }
 
@@ -181,7 +209,12 @@ impl Leaders {
     }
 
     /// Returns the questions and answers that are due, with whom they are for.
-    pub fn tick(&mut self, cx: &Context, shards: &Shards) -> Vec<(NodeId, LeaderLookup)> {
+    pub fn tick(
+        &mut self,
+        cx: &Context,
+        shards: &Shards,
+        is_silent: impl Fn(NodeId) -> bool,
+    ) -> Vec<(NodeId, LeaderLookup)> {
         let (me, now) = (cx.me, cx.now.instant);
         let mut lookups = self.announcements(cx, shards);
         self.questions.retain(|&shard, question| {
@@ -195,33 +228,51 @@ impl Leaders {
         self.searches.retain(|&shard, search| {
             if shards.leads(shard) {
                 lookups.push((me, LeaderLookup::Leads { shard, leader: me }));
-            } else if search.ask_at <= now {
+            } else if search.likely.next_at <= now {
                 let known = self.heard.get(&shard).copied().into_iter();
                 let known = known.chain(shards.leader_hint(shard));
-                let mut nodes: BTreeSet<_> = asked(&cx.map, shard, search.rounds).collect();
-                nodes.extend(known);
+                let mut nodes: BTreeSet<_> = asked(&cx.map, shard, 0).chain(known).collect();
                 nodes.remove(&me);
-                // When shard after shard is lost, it is likelier that this node cannot be heard.
-                if !self.full_rounds.spend(now, ROUND_COST, ROUND_COST * BURST_ROUNDS) {
+                // A node that is cut off, or whose network is full, loses shard after shard.
+                let is_doubtful = cx.must_spare_network() || nodes.iter().all(|&it| is_silent(it));
+                if is_doubtful
+                    && !self.doubtful_rounds.spend(now, ROUND_COST, ROUND_COST * BURST_ROUNDS)
+                {
                     let last =
                         self.heard.get(&shard).copied().unwrap_or(cx.map.shard(shard).anchor);
-                    let other = nodes.iter().cycle().nth(search.rounds / 2).copied();
-                    let one = if search.rounds % 2 == 0 { Some(last) } else { other };
+                    let other = nodes.iter().cycle().nth(search.likely.count / 2).copied();
+                    let one = if search.likely.count % 2 == 0 { Some(last) } else { other };
                     nodes.retain(|&node| Some(node) == one);
                 }
                 let question = |node| (node, LeaderLookup::WhoLeads { shard, asker: me });
                 lookups.extend(nodes.into_iter().map(question));
-                search.ask_at =
-                    now + backoff(FIRST_ASK_GAP, search.rounds as u32, 4 * FIRST_ASK_GAP);
-                search.rounds += 1;
+                search.likely = search.likely.after_one_more(now);
             }
             now < search.wanted_until
         });
+        self.widen(cx, &mut lookups);
         lookups
     }
 
+    /// Asks beyond the likely members, first for the search that has waited longest. Heartbeats wake
+    /// the node often enough for this.
+    fn widen(&mut self, cx: &Context, lookups: &mut Vec<(NodeId, LeaderLookup)>) {
+        let (asker, now) = (cx.me, cx.now.instant);
+        while let Some((&shard, Search { wider, .. })) =
+            self.searches.iter_mut().min_by_key(|(_, search)| search.wider.next_at)
+            && wider.next_at <= now
+            && self.wider_rounds.spend(now, ROUND_COST, ROUND_COST * BURST_ROUNDS)
+        {
+            let likely: BTreeSet<_> = asked(&cx.map, shard, 0).chain([asker]).collect();
+            let nodes: BTreeSet<_> = asked(&cx.map, shard, wider.count).collect();
+            let question = |&node| (node, LeaderLookup::WhoLeads { shard, asker });
+            lookups.extend(nodes.difference(&likely).map(question));
+            *wider = wider.after_one_more(now);
+        }
+    }
+
     pub fn wake_at(&self) -> Option<Instant> {
-        self.searches.values().map(|search| search.ask_at).min()
+        self.searches.values().map(|search| search.likely.next_at).min()
     }
 }
 

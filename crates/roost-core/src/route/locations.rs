@@ -34,7 +34,7 @@ impl Locations {
         let listed = |shard| Location { shard, move_number: MoveNumber(0), via: None };
         (self.cached(object))
             .or_else(|| self.directory.find(object).map(listed))
-            .or_else(|| self.refresh(cx, shards, object))
+            .or_else(|| self.newer_of(cx, object, roost_objects::locate(cx, shards, object)))
     }
 
     pub fn cached(&self, object: &ObjectKey) -> Option<Location> {
@@ -42,15 +42,25 @@ impl Locations {
         self.young.get(&hash).or_else(|| self.old.get(&hash)).copied()
     }
 
-    /// The newer of what the cache and this node's replicas say.
-    pub fn refresh(
+    /// The newer of what the cache and any of this node's replicas say. It reads them all, so it is
+    /// for when the usual way leads nowhere.
+    pub fn search_replicas(
         &mut self,
         cx: &Context,
         shards: &Shards,
         object: &ObjectKey,
     ) -> Option<Location> {
-        if let Some(location) = roost_objects::locate(cx, shards, object) {
-            self.learn(cx, object, Some(location));
+        self.newer_of(cx, object, roost_objects::locate_anywhere(cx, shards, object))
+    }
+
+    fn newer_of(
+        &mut self,
+        cx: &Context,
+        object: &ObjectKey,
+        found: Option<Location>,
+    ) -> Option<Location> {
+        if found.is_some() {
+            self.learn(cx, object, found);
         }
         self.cached(object)
     }

@@ -45,6 +45,8 @@ pub(super) struct PendingRequest {
     pub timeouts: u32,
     /// The shard that a hint led to in vain, if the last one did.
     pub misled_by: Option<ShardId>,
+    /// When it had the recheck that each request for a long lost shard is owed.
+    pub rechecked_at: Option<Instant>,
     /// When its method first postponed it, and how much later its last try was sent.
     pub postponed: Option<(Instant, Duration)>,
     /// The last verdict was that the owner's build cannot run it.
@@ -94,6 +96,7 @@ impl PendingRequest {
             setbacks: 0,
             timeouts: 0,
             misled_by: None,
+            rechecked_at: None,
             postponed: None,
             met_old_build: false,
             attempt: None,

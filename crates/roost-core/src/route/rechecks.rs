@@ -13,7 +13,8 @@ use roost_types::time::Instant;
 /// An answer may take this long, and an object is not asked for again sooner.
 const LIFETIME: Duration = Duration::from_millis(1200);
 
-/// Most requests that wait are for objects that really are lost, so asking must stay cheap.
+/// Most requests that wait are for objects that really are lost, so asking must stay cheap. A
+/// recheck that a request is owed goes beyond this, and costs about what sending the request would.
 const MAX_OPEN: usize = 1024;
 
 #[derive(Default)]
@@ -29,7 +30,14 @@ pub(super) struct Rechecks {
 impl Rechecks {
     /// Makes the request wait for a recheck of its object. Says whether that is a new one, which
     /// the caller must send under the name `fresh`.
-    pub fn join(&mut self, now: Instant, object: &ObjectKey, request: u64, fresh: u64) -> bool {
+    pub fn join(
+        &mut self,
+        now: Instant,
+        object: &ObjectKey,
+        request: u64,
+        fresh: u64,
+        is_owed: bool,
+    ) -> bool {
         while let Some((_, id)) = self.ends.pop_front_if(|(end, _)| *end <= now) {
             self.close(id);
         }
@@ -37,7 +45,7 @@ impl Rechecks {
             requests.push(request);
             return false;
         }
-        let has_room = self.ends.len() < MAX_OPEN;
+        let has_room = is_owed || self.ends.len() < MAX_OPEN;
         if has_room {
             self.open.insert(fresh, object.clone());
             self.parked.insert(object.clone(), vec![request]);

@@ -16,7 +16,7 @@ use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::request::Location;
 use roost_types::time::Timestamp;
 
-pub use self::locate::locate;
+pub use self::locate::{locate, locate_anywhere};
 pub use self::residents::{
     Bulletins, announce_retirement, list_resident, relist_resident, residents_page, unlist_resident,
 };

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_storage::{Patch, ShardView};
 use roost_types::background::{Job, ROW_COST};
-use roost_types::cluster::Slot;
+use roost_types::cluster::{ClusterMap, Slot};
 use roost_types::ids::{ChannelSeq, ShardId};
 use roost_types::time::Instant;
 use serde::{Deserialize, Serialize};
@@ -36,8 +36,7 @@ const MAX_ENTRIES_MOVED: usize = 10_000;
 const MAX_STRAY_SLOTS: usize = 1024;
 
 /// Slots that were used here although the map now names another registrar. A slot moves when it is
-/// used, so the many that nobody uses need not be listed. Only those that are due to a wide shard are
-/// sought out, since the loss of this metro must not find them still here.
+/// used, so the many that nobody uses need not be listed. Only [some](is_sought) are sought out.
 #[derive(Default)]
 pub struct StraySlots {
     /// With the probe that must be acknowledged first, so that the slot does not go to a shard that
@@ -66,7 +65,7 @@ impl SlotTraffic {
 impl StraySlots {
     pub fn notice_if_stray(&mut self, txn: &Txn<'_>, slot: Slot) {
         let is_stray = txn.cx.map.registrar(slot) != txn.shard && txn.holds_slot(slot);
-        if is_stray && txn.cx.map.is_wide(txn.cx.map.registrar(slot)) {
+        if is_stray && is_sought(&txn.cx.map, slot) {
             self.sweep.on_stray();
         }
         if is_stray && self.queue.len() < MAX_STRAY_SLOTS {
@@ -87,7 +86,7 @@ impl StraySlots {
             }
             let Some(slot) = self.sweep.next(txn) else { return };
             txn.cx.scheduler.charge(Job::Reviews, now, ROW_COST);
-            if txn.cx.map.is_wide(txn.cx.map.registrar(slot)) {
+            if is_sought(&txn.cx.map, slot) {
                 self.notice_if_stray(txn, slot);
             }
         }
@@ -123,7 +122,7 @@ impl StraySlots {
             self.queue.retain(|&other, _| txn.cx.map.registrar(other) != target);
             return None;
         }
-        if txn.cx.map.is_wide(target) && channels.has_just_answered(target, now) {
+        if is_sought(&txn.cx.map, slot) && channels.has_just_answered(target, now) {
             return Some((slot, target));
         }
         let seq = match probe {
@@ -136,6 +135,12 @@ impl StraySlots {
         self.queue.insert(slot, Some((target, seq)));
         None
     }
+}
+
+/// Whether the slot is due to a wide shard, or names a site. A registrar that lacks a slot asks its
+/// founding registrar, and these must not depend on that one's metro.
+fn is_sought(map: &ClusterMap, slot: Slot) -> bool {
+    map.names_a_site(slot) || map.is_wide(map.registrar(slot))
 }
 
 /// Returns how many entries or slots it has read.

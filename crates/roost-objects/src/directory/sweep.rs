@@ -1,4 +1,5 @@
-//! Finds the slots that a shard should hand to a wide one, so that none waits until it is used.
+//! Finds the slots that a shard should hand to a wide one or to the site that they name,
+//! so that none waits until it is used.
 //!
 //! Nothing of it is stored: a new leader goes over them all once more.
 
@@ -17,14 +18,14 @@ const REST: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct SlotSweep {
-    /// How many wide registrars there were at the start of a pass that found nothing.
+    /// The map's count of layout changes at the start of a pass that found nothing.
     clean_for: usize,
     pass: Option<SweepPass>,
     rests_until: Instant,
 }
 
 struct SweepPass {
-    registrars: usize,
+    layout: usize,
     /// It may hold these without any row.
     rowless: std::vec::IntoIter<Slot>,
     after: Space,
@@ -40,14 +41,17 @@ impl SlotSweep {
                 return None;
             }
             self.rests_until = now + REST;
-            let registrars = map.late_wide_registrars();
-            if registrars == self.clean_for || map.is_newest_wide(txn.shard) {
+            let layout = map.layout_changes();
+            if layout == self.clean_for {
                 return None;
             }
-            let rowless = map.plain_slots_to_hand_on(txn.shard).into_iter();
+            let mut rowless = map.added_sites_slots_founded_in(txn.shard);
+            if map.late_wide_registrars() > 0 && !map.is_newest_wide(txn.shard) {
+                rowless.extend(map.plain_slots_to_hand_on(txn.shard));
+            }
             self.pass = Some(SweepPass {
-                registrars,
-                rowless,
+                layout,
+                rowless: rowless.into_iter(),
                 after: BEFORE_SLOTS.clone(),
                 is_clean: true,
             });
@@ -58,7 +62,7 @@ impl SlotSweep {
             slot_of_space(&pass.after)
         });
         if slot.is_none() {
-            self.clean_for = if pass.is_clean { pass.registrars } else { 0 };
+            self.clean_for = if pass.is_clean { pass.layout } else { 0 };
             (self.pass, self.rests_until) = (None, now + REST);
         }
         slot

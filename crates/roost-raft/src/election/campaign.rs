@@ -7,8 +7,9 @@ use roost_types::Context;
 use roost_types::cluster::Waiver;
 use roost_types::ids::{Incarnation, LogIndex, NodeId};
 use roost_types::time::Instant;
-use roost_types::wire::raft::{Incarnations, QUORUM, SenderInfo, Trust, VoteRound};
+use roost_types::wire::raft::{Incarnations, PromiseLength, QUORUM, SenderInfo, Trust, VoteRound};
 
+use super::vote_time;
 use crate::member::Member;
 use crate::roster;
 use crate::timing::{DISK_TIMEOUT, SILENCE};
@@ -23,18 +24,32 @@ const NEEDLESS_BACKER_PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Campaign {
     round: VoteRound,
+    began: Instant,
     /// Includes the candidate's own, unless it is empty.
     votes: BTreeMap<NodeId, GrantedVote>,
     /// Those that led it to stand, and have yet to vote either way. Each has been awaited since then.
     backers: BTreeMap<NodeId, Instant>,
     /// The others that have voted, either way.
     answered: BTreeSet<NodeId>,
+    /// Its pre-votes were those of a recovery.
+    needs_all: bool,
 }
 
 struct GrantedVote {
     incarnation: Incarnation,
     trust: Trust,
     at: Instant,
+    speed: VoteSpeed,
+}
+
+/// How long a voter took to answer. The quickest first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum VoteSpeed {
+    Prompt,
+    /// Quicker members could have had an election meanwhile.
+    Late,
+    /// A lease that rested on this voter would end before the leader had heard of it.
+    BeyondLease,
 }
 
 /// How an election was won.
@@ -44,16 +59,34 @@ pub enum Mandate {
     Recovery(Incarnations),
 }
 
+impl VoteSpeed {
+    pub fn of(cx: &Context, member: &Member, took: Duration) -> Self {
+        match () {
+            () if took <= vote_time(cx, member) * 3 / 2 => Self::Prompt,
+            () if took < PromiseLength::LONGEST.lease() => Self::Late,
+            () => Self::BeyondLease,
+        }
+    }
+}
+
 impl Campaign {
-    pub fn new(round: VoteRound) -> Self {
-        Self { round, votes: BTreeMap::new(), backers: BTreeMap::new(), answered: BTreeSet::new() }
+    pub fn new(round: VoteRound, began: Instant) -> Self {
+        Self {
+            round,
+            began,
+            votes: BTreeMap::new(),
+            backers: BTreeMap::new(),
+            answered: BTreeSet::new(),
+            needs_all: false,
+        }
     }
 
     pub fn granted_by(&self) -> impl Iterator<Item = NodeId> {
         self.votes.keys().copied()
     }
 
-    pub fn await_backers(&mut self, cx: &Context, backers: Vec<NodeId>) {
+    pub fn await_backers(&mut self, cx: &Context, backers: Vec<NodeId>, needs_all: bool) {
+        self.needs_all = needs_all;
         let others = backers.into_iter().filter(|&node| node != cx.me);
         self.backers = others.map(|node| (node, cx.now.instant)).collect();
     }
@@ -69,7 +102,7 @@ impl Campaign {
 
     /// Whether a new term would only make a slow disk start again.
     pub fn awaits_backers(&self, now: Instant) -> bool {
-        let is_needed = self.answered.len() + 1 < QUORUM;
+        let is_needed = self.needs_all || self.answered.len() + 1 < QUORUM;
         let patience = if is_needed { BACKER_PATIENCE } else { NEEDLESS_BACKER_PATIENCE };
         self.backers.values().any(|&since| now - since < patience)
     }
@@ -78,13 +111,39 @@ impl Campaign {
         self.round
     }
 
-    pub fn on_granted(&mut self, cx: &Context, member: &Member, from: SenderInfo, trust: Trust) {
+    pub fn on_granted(
+        &mut self,
+        cx: &Context,
+        member: &Member,
+        from: SenderInfo,
+        trust: Trust,
+        speed: VoteSpeed,
+    ) {
         let now = cx.now.instant;
         // A vote holds for its term, but a pre-vote only says how things were.
         self.votes.retain(|_, vote| self.round == VoteRound::Vote || now - vote.at < SILENCE);
-        let vote = |incarnation, trust| GrantedVote { incarnation, trust, at: now };
-        self.votes.insert(from.node, vote(from.incarnation, trust));
-        self.votes.insert(cx.me, vote(cx.incarnation, member.trust(cx)));
+        let vote = |incarnation, trust, speed| GrantedVote { incarnation, trust, at: now, speed };
+        self.votes.insert(from.node, vote(from.incarnation, trust, speed));
+        self.votes.insert(cx.me, vote(cx.incarnation, member.trust(cx), VoteSpeed::Prompt));
+    }
+
+    /// Whether its backers are quick enough for a leader to get anywhere, so that standing would not
+    /// only cost a term. A recovery needs no lease, and leaves the quicker members able to elect.
+    pub fn could_lead(&self, member: &Member, mandate: &Mandate) -> bool {
+        let bears_lease =
+            |node| self.votes.get(&node).is_some_and(|it| it.speed < VoteSpeed::BeyondLease);
+        matches!(mandate, Mandate::Recovery(_))
+            || member.state.log().membership().has_quorum(bears_lease)
+    }
+
+    /// From its start to its last vote.
+    pub fn time_taken(&self) -> Duration {
+        self.votes.values().map(|vote| vote.at - self.began).max().unwrap_or_default()
+    }
+
+    /// Whether all its backers were late, so that the slow one is probably this member.
+    pub fn is_far_from_all(&self, me: NodeId) -> bool {
+        self.votes.iter().all(|(&node, vote)| node == me || vote.speed > VoteSpeed::Prompt)
     }
 
     /// `None` unless the votes so far are enough. The argument for a recovery is in
@@ -145,7 +204,7 @@ mod tests {
 
     #[test]
     fn a_silent_backer_is_awaited_long_only_while_no_quorum_has_answered() {
-        let mut campaign = Campaign::new(VoteRound::Vote);
+        let mut campaign = Campaign::new(VoteRound::Vote, Instant::default());
         campaign.backers = (1..=3).map(|id| (NodeId(id), Instant::default())).collect();
         let later = Instant::default() + DISK_TIMEOUT;
         campaign.on_answered(NodeId(1));

@@ -11,7 +11,7 @@ mod early;
 mod timer;
 mod voter;
 
-pub use self::campaign::{Campaign, Mandate};
+pub use self::campaign::{Campaign, Mandate, VoteSpeed};
 pub use self::early::EarlyPreVotes;
 pub use self::timer::{ElectionTimer, vote_time};
 pub use self::voter::Voter;

@@ -41,6 +41,8 @@ pub struct ElectionTimer {
     at: Instant,
     /// Timeouts since it last knew a leader.
     attempts: u32,
+    /// When the first of those was.
+    first_attempt_at: Instant,
     /// The leader has been given more time since it was last heard.
     is_extended: bool,
 }
@@ -77,6 +79,11 @@ impl ElectionTimer {
         self.attempts = 0;
     }
 
+    /// Whether quicker members have had the time to elect one of them, and to say so.
+    pub fn has_let_others_try(&self, now: Instant) -> bool {
+        now - self.first_attempt_at >= SILENCE
+    }
+
     /// Gives the leader more time, once, if the timer fires late: whatever held this node up may
     /// have held the leader up too. Returns whether it did.
     pub fn extend_if_late(&mut self, now: Instant) -> bool {
@@ -89,6 +96,9 @@ impl ElectionTimer {
 
     /// Counts a timeout and sets the next. Returns whether the member should try to be elected.
     pub fn on_timeout(&mut self, cx: &mut Context, host: &mut Host<'_>, member: &Member) -> bool {
+        if self.attempts == 0 {
+            self.first_attempt_at = cx.now.instant;
+        }
         self.attempts += 1;
         let is_prompt = |voter| !host.peers.votes_late(cx.now.instant, voter);
         let has_prompt_quorum = member.state.log().membership().has_quorum(is_prompt);

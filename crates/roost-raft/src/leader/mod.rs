@@ -8,6 +8,7 @@ mod handover;
 mod siting;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use roost_types::Context;
 use roost_types::bugs::Bug;
@@ -116,6 +117,13 @@ impl Leadership {
         leadership.kept_for_backup = host.storage.log_kept_after(shard);
         leadership.append_members(cx, host, member, membership);
         leadership
+    }
+
+    /// A recovery needs its slowest voter, whose silence counts only after this.
+    pub fn expect_first_answers_within(&mut self, span: Duration) {
+        if self.recovery.is_some() {
+            self.lease.extend_support(span);
+        }
     }
 
     /// Frees the followers from their promises, and tells the owner if it knew that it led.

@@ -11,7 +11,7 @@ use roost_types::wire::raft::{
 };
 
 use super::{Replica, Role};
-use crate::election::{Campaign, vote_time};
+use crate::election::{Campaign, Mandate, VoteSpeed, vote_time};
 use crate::host::{Host, Observation};
 use crate::leader::{Leadership, StepDown};
 use crate::member::Member;
@@ -72,10 +72,16 @@ impl Replica {
         }
     }
 
-    fn stand(&mut self, cx: &mut Context, host: &mut Host<'_>, backers: Vec<NodeId>) {
+    fn stand(
+        &mut self,
+        cx: &mut Context,
+        host: &mut Host<'_>,
+        backers: Vec<NodeId>,
+        needs_all: bool,
+    ) {
         self.campaign(cx, host, VoteRound::Vote);
         if let Role::Campaigning(campaign) = &mut self.role {
-            campaign.await_backers(cx, backers);
+            campaign.await_backers(cx, backers, needs_all);
         }
     }
 
@@ -91,7 +97,7 @@ impl Replica {
         }
         // Pre-votes add up, so they can succeed over links that are slower than the retries.
         if round == VoteRound::Vote || !self.is_pre_voting() {
-            self.role = Role::Campaigning(Campaign::new(round));
+            self.role = Role::Campaigning(Campaign::new(round, cx.now.instant));
         }
         let (state, request) = (&self.member.state, self.request_vote(round));
         // The voters sync the term while the candidate does. If it restarts before it has, their
@@ -235,24 +241,24 @@ impl Replica {
             // A tombstone that refuses has lost nothing: this candidate is behind.
             self.blank_members.insert(from.node);
         }
+        let took = from.sent_after.map_or(Duration::ZERO, |asked| now - asked);
         // A deferred reply says nothing of the link, but the refusal before it did.
+        let speed = match reply.is_deferred {
+            true if host.peers.votes_late(now, from.node) => VoteSpeed::BeyondLease,
+            true => VoteSpeed::Prompt,
+            false => VoteSpeed::of(cx, &self.member, took),
+        };
         if !reply.is_deferred {
-            let is_late = |asked| now - asked > vote_time(cx, &self.member) * 3 / 2;
-            let is_late = from.sent_after.is_some_and(is_late);
-            host.observe(now, from.node, Observation::Voted { is_late });
+            host.observe(now, from.node, Observation::Voted { is_late: speed > VoteSpeed::Prompt });
         }
         let Role::Campaigning(campaign) = &mut self.role else { return };
         let is_ours = reply.round == campaign.round() && reply.candidate == cx.incarnation;
-        let counts = match reply.round {
-            VoteRound::Vote => is_current,
-            // The vote would come as late, after the candidate had given up, and only cost a term.
-            VoteRound::PreVote => !host.peers.votes_late(now, from.node),
-        };
+        let counts = is_current || reply.round == VoteRound::PreVote;
         if is_ours && counts {
             campaign.on_answered(from.node);
         }
         if is_ours && reply.granted && counts {
-            campaign.on_granted(cx, &self.member, from, reply.trust);
+            campaign.on_granted(cx, &self.member, from, reply.trust, speed);
             self.count_votes(cx, host);
         }
     }
@@ -264,17 +270,23 @@ impl Replica {
         match campaign.round() {
             // To stand is to vote for oneself, which has to wait for the promise to end.
             VoteRound::PreVote if self.is_bound_at(cx.now.instant) => {}
+            VoteRound::PreVote if !campaign.could_lead(&self.member, &mandate) => {}
+            VoteRound::PreVote
+                if campaign.is_far_from_all(cx.me)
+                    && !self.timer.has_let_others_try(cx.now.instant) => {}
             VoteRound::PreVote => {
                 cx.counters.failovers += 1;
                 let backers = campaign.granted_by().collect();
-                self.stand(cx, host, backers);
+                self.stand(cx, host, backers, matches!(mandate, Mandate::Recovery(_)));
             }
             // After a restart it could vote again in a term that its disk does not have.
             VoteRound::Vote if !self.member.is_term_synced(host) => {}
             VoteRound::Vote => {
                 self.timer.on_elected();
                 let promise = self.voter.last_promise();
-                let leadership = Leadership::begin(cx, host, &mut self.member, mandate, promise);
+                let mut leadership =
+                    Leadership::begin(cx, host, &mut self.member, mandate, promise);
+                leadership.expect_first_answers_within(campaign.time_taken());
                 self.role = Role::Leading(Box::new(leadership));
             }
         }
@@ -298,7 +310,7 @@ impl Replica {
         let can_take_over =
             self.member.is_confirmed() && self.member.can_stand(cx) && !host.view.draining;
         if successor == Some(cx.me) && can_take_over && term == own_term {
-            self.stand(cx, host, vec![leader]);
+            self.stand(cx, host, vec![leader], false);
         } else {
             self.await_successor(cx, successor.filter(|&node| node != cx.me), Some(leader));
         }

@@ -6,6 +6,8 @@
 //! any doubt asks for long ones, which take effect at once. Renewals also go to a follower that has
 //! just had a lapse, to see whether it limps.
 
+use std::time::Duration;
+
 use roost_types::Context;
 use roost_types::bugs::Bug;
 use roost_types::time::Instant;
@@ -151,6 +153,11 @@ impl Lease {
     /// Enough members still followed this leader `at` that moment.
     pub fn on_support(&mut self, at: Instant) {
         self.deadline = self.deadline.max(at + SILENCE);
+    }
+
+    /// Puts off stepping down. The lease itself is no longer for it.
+    pub fn extend_support(&mut self, span: Duration) {
+        self.deadline = self.deadline + span;
     }
 
     /// Returns true the first time that it is called while the lease runs.

@@ -281,6 +281,31 @@ impl ClusterMap {
         slots.filter(|&slot| self.founding_registrar(slot) == shard).collect()
     }
 
+    /// The slots of added sites of which it is the [founding registrar](Self::founding_registrar).
+    pub fn added_sites_slots_founded_in(&self, shard: ShardId) -> Vec<Slot> {
+        let is_added = |site: SiteId| usize::from(site.0) >= self.founding_shards.len();
+        let groups = self.named_groups.iter().filter(|(_, site)| is_added(**site));
+        // One site has all of a group's founding registrars.
+        let is_founded_here = |&group: &u64| {
+            let registrar = self.founding_registrar(Slot { group, spread: 0 });
+            self.shard_site(registrar) == self.shard_site(shard)
+        };
+        let slots =
+            groups.map(|(&group, _)| group).filter(is_founded_here).flat_map(Slot::in_group);
+        slots.filter(|&slot| self.founding_registrar(slot) == shard).collect()
+    }
+
+    /// Rises whenever shards enter or leave service, which gives slots other registrars. It is zero in
+    /// a cluster that is as it was founded.
+    pub fn layout_changes(&self) -> usize {
+        let enlisted = self.shards.iter().filter(|shard| shard.was_enlisted).count();
+        enlisted + self.shards.iter().filter(|shard| shard.anchor != shard.founders[0]).count()
+    }
+
+    pub fn names_a_site(&self, slot: Slot) -> bool {
+        self.named_groups.contains_key(&slot.group)
+    }
+
     /// The shard that should hold the slot. One that lacks it passes requests on.
     pub fn registrar(&self, slot: Slot) -> ShardId {
         let named = self.named_groups.get(&slot.group).copied();

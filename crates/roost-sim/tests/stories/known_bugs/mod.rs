@@ -4,11 +4,9 @@
 mod backups;
 mod confinements;
 mod full_disks;
-mod grown_clusters;
 mod hidden_pauses;
 mod loads;
 mod long_steps;
-mod lost_metros;
 mod outages;
 mod repairs;
 pub mod setup;

@@ -1,36 +1,27 @@
 //! Links that lose nothing, and still stop a shard.
 
-use std::time::Duration;
-
 use roost_sdk::{App, Class, List, State, Turn, class};
 use roost_sim::{ms, object_key, secs};
 use serde_json::json;
 
 use super::setup::{cluster, put_off_checkpoints};
 use crate::raw::{read, write};
+use crate::slow_sites::{
+    fails_over_in_time_by_a_detour_of, recovers_from_a_power_cut_with_one_site_at,
+};
 
-fn recovers_from_a_power_cut_with_one_site_at(round_trip: Duration) -> bool {
-    let mut sim = cluster(&[5], 1);
-    let slow = sim.node("nyc5");
-    sim.others(&[slow]).into_iter().for_each(|id| sim.slow_link(slow, id, round_trip));
-    sim.run_for(secs(5));
-    sim.nodes().for_each(|id| sim.crash(id));
-    sim.nodes().for_each(|id| sim.start(id));
-    let recovers = (0..30).any(|_| {
-        sim.run_for(secs(1));
-        sim.health().is_ok()
-    });
-    sim.mend_links();
-    sim.wait_until_healthy();
-    recovers
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_shard_fails_over_in_time_by_a_detour_round_the_world() {
+    let is_in_time = fails_over_in_time_by_a_detour_of(500.0, 7);
+    assert!(is_in_time, "KNOWN BUG: shards wait 1.5 s before they take a long detour");
 }
 
 #[test]
 #[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_shard_that_needs_the_vote_of_a_slow_site_elects_a_leader() {
-    assert!(recovers_from_a_power_cut_with_one_site_at(ms(350)));
-    let recovers = recovers_from_a_power_cut_with_one_site_at(ms(500));
-    assert!(recovers, "KNOWN BUG: a late pre-vote is ignored, and the limit never grows");
+fn known_bug_shards_recover_beside_a_site_whose_round_trips_take_seconds() {
+    let recovers = recovers_from_a_power_cut_with_one_site_at(ms(2500));
+    assert!(recovers, "KNOWN BUG: no leader is elected");
 }
 
 #[derive(State)]

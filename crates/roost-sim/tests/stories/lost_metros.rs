@@ -1,4 +1,4 @@
-//! Calls to a metro that is down use up what a gateway needs to find objects elsewhere.
+//! Calls to a metro that is down leave a gateway what it needs to find objects elsewhere.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use roost_core::request::Request;
 use roost_sim::{Ask, Call, Class, Object, Sim, ms, object_key, secs};
 use serde_json::json;
 
-use super::setup::{nodes_in, pin, three_metros};
+use crate::known_bugs::setup::{nodes_in, pin, three_metros};
 use crate::raw::write_request;
 use crate::{holds, put};
 
@@ -18,12 +18,14 @@ struct Callers {
     gap: Duration,
     lost: Vec<ObjectKey>,
     sent: usize,
+    /// Makes each call to a lost id so many bytes longer.
+    padding: usize,
 }
 
 impl Callers {
     fn new(gateways: Vec<NodeId>, gap: Duration, ids: usize, sites: usize) -> Self {
         let lost = |it| object_key("register", &format!("lost{it}@nyc{}", it % sites + 1));
-        Self { gateways, gap, lost: (0..ids).map(lost).collect(), sent: 0 }
+        Self { gateways, gap, lost: (0..ids).map(lost).collect(), sent: 0, padding: 0 }
     }
 
     fn run_for(&mut self, sim: &mut Sim, span: Duration) {
@@ -31,7 +33,8 @@ impl Callers {
         while sim.now() < end {
             if let Some(next) = self.sent.checked_rem(self.lost.len()) {
                 for &id in &self.gateways {
-                    sim.begin_request(id, write(&self.lost[next]));
+                    let args = json!({"value": 1, "padding": "x".repeat(self.padding)});
+                    sim.begin_request(id, write_request(&self.lost[next], "put", args));
                 }
             }
             self.sent += 1;
@@ -67,11 +70,10 @@ fn failed_creations_beside_calls_to(lost_ids: usize) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_plain_ids_are_created_while_clients_call_a_lost_metro() {
+fn plain_ids_are_created_while_clients_call_a_lost_metro() {
     assert_eq!(failed_creations_beside_calls_to(0), 0);
     let failed = failed_creations_beside_calls_to(200);
-    assert!(failed == 0, "KNOWN BUG: searches for dead shards starved those of {failed} calls");
+    assert!(failed == 0, "searches for dead shards starved those of {failed} calls");
 }
 
 fn failures_of_evacuated_objects_beside_calls_to(lost_ids: usize) -> usize {
@@ -94,9 +96,46 @@ fn failures_of_evacuated_objects_beside_calls_to(lost_ids: usize) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_objects_that_have_left_a_lost_metro_are_found_while_clients_call_many_others() {
+fn objects_that_have_left_a_lost_metro_are_found_while_clients_call_many_others() {
     assert_eq!(failures_of_evacuated_objects_beside_calls_to(200), 0);
     let failed = failures_of_evacuated_objects_beside_calls_to(20_000);
-    assert!(failed == 0, "KNOWN BUG: rechecks of lost objects crowded out {failed} others");
+    assert!(failed == 0, "rechecks of lost objects crowded out {failed} others");
+}
+
+// Four seconds of those calls are more than may wait for a leader.
+#[test]
+fn calls_to_a_lost_metro_leave_others_room_to_wait() {
+    let mut sim = three_metros(1);
+    let (gateway, owner) = (sim.node("sin5"), sim.node("lon1"));
+    let registers = registers_led_by(&mut sim, owner);
+    kill_new_york(&mut sim);
+    let mut callers = Callers { padding: 3500, ..Callers::new(vec![gateway], ms(1) / 3, 200, 5) };
+    callers.run_for(&mut sim, secs(3));
+    assert_eq!(callers.failures_of(&mut sim, &registers), 0);
+    sim.kill(owner);
+    callers.run_for(&mut sim, ms(200));
+    assert_eq!(callers.failures_of(&mut sim, &registers), 0);
+}
+
+fn registers_led_by(sim: &mut Sim, owner: NodeId) -> Vec<ObjectKey> {
+    let site = sim.map().site_of(owner).name.clone();
+    let all =
+        Vec::from_iter((0..60).map(|it| Object::new(Class::Register, &format!("{it}@{site}"))));
+    all.iter().for_each(|register| put(sim, owner, register, 1));
+    all.into_iter().map(|it| it.key).filter(|key| sim.owner(key) == Some(owner)).collect()
+}
+
+#[test]
+fn a_failover_elsewhere_is_found_in_time_while_clients_call_a_lost_metro() {
+    let mut sim = three_metros(3);
+    let owners = [0, 1, 2, 3, 4].map(|at| nodes_in(&sim, &format!("lon{}", at + 1))[at % 3]);
+    let registers = owners.map(|owner| registers_led_by(&mut sim, owner));
+    let mut callers = Callers::new(nodes_in(&sim, "sin5"), ms(20), 600, 5);
+    kill_new_york(&mut sim);
+    callers.run_for(&mut sim, secs(8));
+    for (owner, registers) in owners.into_iter().zip(registers) {
+        sim.kill(owner);
+        callers.run_for(&mut sim, ms(200));
+        assert_eq!(callers.failures_of(&mut sim, &registers), 0);
+    }
 }

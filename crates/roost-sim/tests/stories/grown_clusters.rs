@@ -1,8 +1,9 @@
-//! A cluster that has grown needs other metros where one that was founded whole does not.
+//! A cluster that has grown needs other metros no more than one that was founded whole.
 
+use roost_core::cluster::TopologySite;
 use roost_sim::{Class, Object, Seed, Sim, metros, secs};
 
-use super::setup::{crash_all_in, nodes_in, takes_a_write_within, three_metros};
+use crate::known_bugs::setup::{crash_all_in, nodes_in, takes_a_write_within, three_metros};
 use crate::{get, holds, put};
 
 /// Founded in New York alone.
@@ -17,12 +18,16 @@ fn grown_to_three_metros() -> Sim {
     }
     sim.run_for(secs(10));
     sim.widen();
+    wait_for_slots(&mut sim);
+    sim
+}
+
+fn wait_for_slots(sim: &mut Sim) {
     let mut moves = None;
     while moves != Some(sim.total(|it| it.slot_moves)) {
         moves = Some(sim.total(|it| it.slot_moves));
         sim.run_for(secs(15));
     }
-    sim
 }
 
 fn london_creates_its_ids_without_new_york(mut sim: Sim) -> bool {
@@ -35,15 +40,42 @@ fn london_creates_its_ids_without_new_york(mut sim: Sim) -> bool {
     let mut serves = |id: &str| takes_a_write_within(&mut sim, secs(10), gateway, &register(id));
     assert!(serves("old@lon1"));
     assert!(serves("plain"));
-    (0..5).all(|number| serves(&format!("new{number}@lon1")))
+    (0..20).all(|number| serves(&format!("new{number}@lon1")))
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_an_added_site_creates_its_ids_while_the_founding_metro_is_down() {
+fn an_added_site_creates_its_ids_while_the_founding_metro_is_down() {
     assert!(london_creates_its_ids_without_new_york(three_metros(1)));
     let creates = london_creates_its_ids_without_new_york(grown_to_three_metros());
-    assert!(creates, "KNOWN BUG: its slots stay with a founding site until they are used");
+    assert!(creates, "its slots stay with a founding site until they are used");
+}
+
+// The new node's shards have never heard of the slots, and would ask the founding registrar.
+#[test]
+fn so_does_one_that_has_gained_a_node_since() {
+    let mut sim = grown_to_three_metros();
+    let new = sim.add_node(sim.site("lon1"));
+    sim.enlist(new);
+    wait_for_slots(&mut sim);
+    assert!(london_creates_its_ids_without_new_york(sim));
+}
+
+// Its slots begin in a wide shard.
+#[test]
+fn a_site_that_was_added_to_three_metros_creates_its_ids_while_its_metro_is_cut_off() {
+    let mut sim = three_metros(1);
+    let beside = sim.map().site(sim.site("lon1"));
+    let place = TopologySite { name: "lon6".into(), ..beside.place() };
+    let rtt_micros = beside.rtt_micros.iter().map(|it| it + 500).collect();
+    let site = sim.add_site_anywhere(place, rtt_micros);
+    let node = sim.add_node(site);
+    sim.enlist(node);
+    wait_for_slots(&mut sim);
+    sim.isolate(&nodes_in(&sim, "lon"));
+    sim.run_for(secs(5));
+    for number in 0..20 {
+        put(&mut sim, node, &Object::new(Class::Register, &format!("new{number}@lon6")), 1);
+    }
 }
 
 fn london_finds_its_idle_objects_when_cut_off_after(change: fn(&mut Sim)) -> bool {
@@ -70,12 +102,11 @@ fn london_finds_its_idle_objects_when_cut_off_after(change: fn(&mut Sim)) -> boo
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_metro_that_is_cut_off_finds_its_idle_objects_though_it_has_gained_a_node() {
+fn a_metro_that_is_cut_off_finds_its_idle_objects_though_it_has_gained_a_node() {
     assert!(london_finds_its_idle_objects_when_cut_off_after(|_| {}));
     let finds = london_finds_its_idle_objects_when_cut_off_after(|sim| {
         let new = sim.add_node(sim.site("lon1"));
         sim.enlist(new);
     });
-    assert!(finds, "KNOWN BUG: a search looks only in the shard that the slot picks today");
+    assert!(finds, "a search looks only in the shard that the slot picks today");
 }
