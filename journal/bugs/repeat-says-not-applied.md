@@ -16,13 +16,17 @@
 | Leave the key on the read | One trip. But a missing method has no read, and an owner whose code differs could run it |
 | **Read, and then recall** | Built. In that order, a try that applied before the read is found |
 
-An empty record does not stop a try that is still on its way, and a rollback could let that apply. So a read's refusal under a session's key is sent again as a write, which records it. Under any other key it is `unknown`.
+An empty record does not stop a try that is still on its way, and a rollback could let that apply. So a read's refusal under a session's key and a stamp is sent again as a write, which records it. Under any other key it is `unknown`.
 Until `finish-upgrade` there is no `Recall`, so a method that has become a read and succeeds gives today's answer.
 
 **Cost.** A call of a read-only method that bears a key takes two trips to the owner. A first try that is forbidden or malformed now says `unknown` too, where `not_applied` was true. The clients do not turn that back, since a proxy may have repeated even their first try.
 
 **Tests.** `outcomes` in `roost-node` has the table of errors, over HTTP/1.1, HTTP/2, sockets and routes.
-`repeats` in `roost-sandbox` has the table of changes to a method.
+`repeats` in `roost-sandbox` has the table of changes to a method, by plain requests and by the Rust client over each protocol. Larkspur's `client.test.ts` has the TypeScript client's rows.
 
 **What a model tester of the fix found.** `Recall` gave out the mark of a postponed call as its result, with a 200. That is mended, and the story is `a_call_that_never_finished_has_no_answer_to_recall`.
-A client of one's own that gives a refused read a sequence number can no longer use that number again.
+A client of one's own that sent its session's headers with every call found a refused read kept as a write: it got the old refusal again, and `key_reused` for its next write.
+Now only a call with a stamp too is kept, as those of Roost's clients are, and the stamp goes with it, where it had been dropped. A client that stamps its reads and does not raise its sequence for them still meets this.
+
+**0.3.0's client cannot be spared.** It knows a refusal only by `not_applied`. After a postponed run that changed something, that is plainly false. For a read under a key of the caller's, it is false if an earlier try is still on its way, and meets a build in which the method writes.
+Only a record would stop that try, and it would refuse the write for which the caller meant the key. So both stay `unknown`, and that client's `attempt()` throws them.

@@ -56,6 +56,21 @@ test("wrong calls fail to compile, and at the cluster too", async () => {
   assert.equal(!hold.ok && hold.code, "no_such_seat");
 });
 
+test("only an object tells the client that a keyed write did not apply", async () => {
+  const untyped = new Roost({ gateways: [urlOf(0)] });
+  for (const [kind, method, code, outcome] of [
+    ["abacus", "add", "no_such_class", "unknown"],
+    ["seatmap", "demolish", "no_such_method", "unknown"],
+    ["seatmap", "buy", "no_such_seat", "not_applied"],
+  ] as const) {
+    for (const options of [{}, { key: method }]) {
+      const args = { buyer: "ann", seats: [0] };
+      const call = untyped.object(kind, "outcomes").call(method, args, options);
+      await assert.rejects(call, { code, outcome });
+    }
+  }
+});
+
 test("a read's arguments arrive as they were given, however long", async () => {
   const queue = through(0).object("queue", "arguments");
   for (const [position, buyer] of ["7", "a+b&c=d é%#", "é".repeat(100)].entries()) {

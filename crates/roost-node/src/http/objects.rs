@@ -204,10 +204,12 @@ fn request_of(
         exchange.account().admit_write()?;
     }
     let trace = call_log::trace_in(&head.headers).map(Box::new);
-    let sent = wrote.then(|| {
-        stamps::sent(node, place, &grant.identity, stamps::stamp_in(&head.headers)?, key.is_some())
-    });
-    Ok(Request { object, operation, caller, key, birth_site, trace, sent: sent.transpose()? })
+    let stamp = stamps::stamp_in(&head.headers);
+    let sent = match wrote {
+        true => Some(stamps::sent(node, place, &grant.identity, stamp?, key.is_some())?),
+        false => stamps::of_read(stamp.unwrap_or_default(), key.is_some()),
+    };
+    Ok(Request { object, operation, caller, key, birth_site, trace, sent })
 }
 
 fn send<'a>(

@@ -19,7 +19,8 @@ pub fn may_recall_past(node: &Handle, problem: &Problem, caller: &Caller) -> boo
 }
 
 /// For a keyed request whose operation is a read of `call`.
-pub async fn send(node: Handle, from: Option<Place>, request: Request, call: Call) -> Ended {
+pub async fn send(node: Handle, from: Option<Place>, mut request: Request, call: Call) -> Ended {
+    let sent = request.sent.take();
     let send = async |request| match call::send_as_it_is(&node, from.as_ref(), request) {
         Ok(sent) => sent.await,
         Err(problem) => refused(problem),
@@ -34,10 +35,10 @@ pub async fn send(node: Handle, from: Option<Place>, request: Request, call: Cal
     };
 
     let is_refusal = today.result.as_ref().is_err_and(|it| it.status == 409);
-    if is_refusal && request.key.as_ref().is_some_and(|key| key.sequence > 0) {
-        // Only a refusal that is kept under the key also stops a send that is still on its way. Other
-        // keys than a session's may be meant for a write that follows, so they keep none.
-        return send(Request { operation: Operation::Write(call), ..request }).await;
+    if is_refusal && sent.is_some() && request.key.as_ref().is_some_and(|key| key.sequence > 0) {
+        // Only a refusal that is kept under the key also stops a send that is still on its way. That
+        // uses the sequence up, so it is only for a client that sends the call just as it would a write.
+        return send(Request { operation: Operation::Write(call), sent, ..request }).await;
     }
     let is_snapshot =
         today.result.is_ok() && matches!(request.operation, Operation::SnapshotRead { .. });

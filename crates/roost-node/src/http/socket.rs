@@ -331,15 +331,13 @@ impl Session {
         }
         let snapshot =
             call::wants_snapshot(command.read.as_deref())?.then_some(command.min_version);
-        let sent = (!read_only).then(|| {
-            stamps::sent(
-                &self.node,
-                &self.place,
-                &self.grant.identity,
-                command.stamp,
-                command.key.is_some(),
-            )
-        });
+        let (identity, is_keyed) = (&self.grant.identity, command.key.is_some());
+        let sent = match read_only {
+            true => stamps::of_read(command.stamp, is_keyed),
+            false => {
+                Some(stamps::sent(&self.node, &self.place, identity, command.stamp, is_keyed)?)
+            }
+        };
         let request = request::Request {
             object,
             operation: call::operation(call, read_only, snapshot),
@@ -347,7 +345,7 @@ impl Session {
             key: call::idempotency_key(command.key, command.sequence)?,
             birth_site: None,
             trace: command.trace,
-            sent: sent.transpose()?,
+            sent,
         };
         let sent = call::send(&self.node, Some(&self.place), request)?;
         let (node, account, id) = (self.node.clone(), self.account.clone(), command.id);

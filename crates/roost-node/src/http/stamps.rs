@@ -81,3 +81,8 @@ pub fn sent(
     }
     Ok(stamp.map_or_else(|| SendTime::After(place.awake_at()), SendTime::At))
 }
+
+/// Nothing judges a read's stamp, unless its refusal is then [kept](super::repeats) under its key.
+pub fn of_read(stamp: Option<Timestamp>, is_keyed: bool) -> Option<SendTime> {
+    stamp.filter(|_| is_keyed).map(SendTime::At)
+}

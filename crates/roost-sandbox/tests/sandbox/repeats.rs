@@ -46,15 +46,28 @@ fn second_release() -> String {
     wallet(METHODS.iter().map(|it| (it.0, it.1)), "at('POST', '/closed')")
 }
 
+fn key_and_args(protocol: Protocol, method: &str) -> (String, Value) {
+    (format!("{method}-{protocol:?}"), json!({"user": "ann", "sum": 5}))
+}
+
+async fn call(client: &Client, protocol: Protocol, method: &str) -> Result<Value, Error> {
+    let (key, args) = key_and_args(protocol, method);
+    Ok(client.object("wallet", "w").call_once(&key, method, &args).await?.result)
+}
+
 /// Over HTTP the client does not know of the key, so the outcome is the node's own.
 async fn send(client: &Client, protocol: Protocol, method: &str) -> Result<Value, Error> {
-    let (key, args) = (format!("{method}-{protocol:?}"), json!({"user": "ann", "sum": 5}));
     if matches!(protocol, Protocol::WebSocket) {
-        return Ok(client.object("wallet", "w").call_once(&key, method, &args).await?.result);
+        return call(client, protocol, method).await;
     }
+    let (key, args) = key_and_args(protocol, method);
     let path = format!("/v1/objects/wallet/w/{method}?roost-key={key}");
+    post_as_it_is(client, &path, &args).await
+}
+
+async fn post_as_it_is(client: &Client, path: &str, args: &Value) -> Result<Value, Error> {
     loop {
-        match client.request::<Value>(Method::POST, &path, &args).await {
+        match client.request::<Value>(Method::POST, path, args).await {
             Err(error) if error.is_passing() => {}
             ended => return Ok(ended?["result"].take()),
         }
@@ -86,11 +99,14 @@ async fn no_deploy_makes_a_repeat_deny_its_first_try() {
 
     for (client, protocol, column, firsts) in &callers {
         for ((method, _, statuses), first) in METHODS.iter().zip(firsts) {
-            let (repeat, case) =
-                (send(client, *protocol, method).await, (method, protocol, column));
-            match statuses[*column] {
-                200 => assert_eq!(repeat.as_ref().ok(), Some(first), "{case:?}: {repeat:?}"),
-                status => assert_in_doubt(&repeat.unwrap_err(), status, &format!("{case:?}")),
+            let case = (method, protocol, column);
+            for repeat in
+                [send(client, *protocol, method).await, call(client, *protocol, method).await]
+            {
+                match statuses[*column] {
+                    200 => assert_eq!(repeat.as_ref().ok(), Some(first), "{case:?}: {repeat:?}"),
+                    status => assert_in_doubt(&repeat.unwrap_err(), status, &format!("{case:?}")),
+                }
             }
         }
     }
@@ -104,5 +120,15 @@ async fn no_deploy_makes_a_repeat_deny_its_first_try() {
     assert_eq!(wallet.call::<u64>("reads", &args).await.unwrap().result, 0);
     let new = wallet.call::<Value>("refuses", &args).await.unwrap_err();
     assert_eq!((new.refusal(), new.outcome()), (Some("closed"), Outcome::NotApplied));
+
+    // A client of one's own, which raises its sequence only for a new write.
+    let post = async |method, sequence| {
+        let path = format!("/v1/objects/wallet/w/{method}?roost-key=own&roost-sequence={sequence}");
+        post_as_it_is(user, &path, &args).await
+    };
+    for sequence in [1, 2] {
+        assert_in_doubt(&post("refuses", sequence).await.unwrap_err(), 409, "a read");
+        assert_eq!(post("kept", 1).await.unwrap(), 0);
+    }
     cluster.stop().await;
 }
