@@ -24,6 +24,6 @@ as `crashed`.
 | Arguments that JSON would change | The turn panics. |
 | An unknown site after `@` in an id | It is only a hint of where to be born. |
 | A timer that is set before `turn.delete()` | Dropped, which is what the turn asked for. |
-| A `send` that its receiver refuses | Final, by the receiver's own code. Keeping it would block the pair's later messages, and Larkspur's `unlock` is refused in ordinary use. The manual now says to `ask`. |
+| A `send` that its receiver refuses | Final, by the receiver's own code. Keeping it would block the pair's later messages, and Larkspur's `unlock` is refused in ordinary use. The manual now says to `ask`. It has [since been listed](refused-send-vanishes.md). |
 
 **Tests.** `a_turn_that_sends_to_an_impossible_id_fails_and_changes_nothing` and the three after it, in the SDK's `turns.rs`.

@@ -12,7 +12,7 @@ use super::dedup::expire_keys;
 use super::leader::Owner;
 use super::migration::set_confinement;
 use super::object::Object;
-use super::rows::{DATA_PREFIX, FAILED_EFFECTS_ROW, LIVES_ROW, PatchExt};
+use super::rows::{DATA_PREFIX, DELETED_ROW, FAILED_EFFECTS_ROW, LIVES_ROW, PatchExt};
 use super::turns::ChainStart;
 
 impl Owner<'_> {
@@ -39,13 +39,17 @@ impl Owner<'_> {
         self.save(object, Patch::default());
     }
 
-    /// Removes the tenant's rows, the timers and the pin and confinement.
+    /// Removes the tenant's rows, the timers, the refused sends and the pin and confinement.
     pub fn erase(&mut self, object: &mut Object) {
         discard_import(&mut self.txn, object);
         discard_staged_rows(&mut self.tasks(), object);
         self.migrations().abort_transfer(&object.key);
         self.tasks().cancel_all_timers(object);
-        let erased = Patch::clearing(DATA_PREFIX).remove(FAILED_EFFECTS_ROW).remove(LIVES_ROW);
+        self.tasks().drop_refused_sends(object);
+        let mut erased = Patch::clearing(DATA_PREFIX).remove(FAILED_EFFECTS_ROW).remove(LIVES_ROW);
+        if object.header.schema.is_some() && self.txn.cx.map.wire_7_in_force() {
+            erased = erased.with(DELETED_ROW.into(), &());
+        }
         self.txn.write(&object.space, erased);
         set_confinement(&mut self.txn, object, Vec::new());
         let header = &mut object.header;

@@ -20,7 +20,9 @@ use super::object::{
     Applied, InstanceId, Life, Object, RunQueue, raise_version, receipts, rise_to_floor,
 };
 use super::requests::Serving;
-use super::rows::{Descendants, Lineage, LineageStep, PromiseId, TenantRows, TurnRows};
+use super::rows::{
+    DELETED_ROW, Descendants, Lineage, LineageStep, PromiseId, TenantRows, TurnRows,
+};
 use super::tasks::{DueTask, Task};
 
 /// Steps that need no handler still take time, so control returns to the driver after this many.
@@ -335,7 +337,8 @@ impl Owner<'_> {
         let edits = !was_empty && (delete || !rows.is_empty() || !timers.is_empty());
         let sends = !messages.is_empty() || !effects.is_empty();
         rise_to_floor(&self.txn, object);
-        if !(fills || edits || sends || delete && object.is_kept()) {
+        let clears = delete && (object.is_kept() || !self.tasks().refused_sends(object).is_empty());
+        if !(fills || edits || sends || clears) {
             return None;
         }
         self.txn.cx.counters.writes += 1;
@@ -344,6 +347,11 @@ impl Owner<'_> {
         object.on_write(time);
         if delete {
             self.erase(object);
+        } else if was_empty
+            && matches!(origin, ChainStart::New(_))
+            && self.tasks().is_marked_deleted(object)
+        {
+            self.txn.remove(&object.space, DELETED_ROW.into());
         }
         if fills || object.header.schema.is_some() {
             object.header.schema = object.code.schema();

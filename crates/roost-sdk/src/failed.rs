@@ -16,6 +16,11 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 const MAX_BACKOFF: Duration = Duration::from_secs(600);
 const MAX_ERROR_BYTES: usize = 1024;
 
+/// A program may be refused as a matter of course, so such sends must not pile up. One is kept for
+/// this long, and only by an object that has less failed work than [`MAX_REFUSED_SENDS`].
+const REFUSED_SEND_LIFETIME: Duration = Duration::from_hours(7 * 24);
+pub const MAX_REFUSED_SENDS: usize = 100;
+
 /// When work is due that only an operator starts again.
 pub const NEVER: Timestamp = Timestamp(u64::MAX);
 
@@ -36,10 +41,10 @@ pub enum Cause {
     Unsupported,
     /// The handler panicked, or passed a limit.
     Crashed,
-    /// The handler of a timer, a callback or an effect returned an error.
+    /// The handler of a timer, a callback, an effect or a message with no callback returned an error.
     Errored,
     /// An effect has used up its attempts, and has no callback to tell. Or a callback has returned an
-    /// error on an object that stores nothing.
+    /// error on an object that is [`Contents::Empty`].
     Exhausted,
 }
 
@@ -67,6 +72,17 @@ impl Cause {
     }
 }
 
+/// What the object of a piece of work stores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Contents {
+    Data,
+    /// Nothing, though it may be in use, as one that only passes work on is.
+    Empty,
+    /// Its data was deleted, and no call has started anything on it since. So a refusal most likely
+    /// means that, and to keep the work would keep a part of what was deleted.
+    Deleted,
+}
+
 /// The failed tries of one piece of work. A cluster stores it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct History {
@@ -89,13 +105,19 @@ impl History {
         Self { since, tries: tries.saturating_add(1), errors, cause, error }
     }
 
-    /// When to try again, or `None` if the last failure was the last try. `exists` says whether its
-    /// object has any state. This may find the work exhausted.
-    pub fn next_try(&mut self, kind: Kind, exists: bool, now: Timestamp) -> Option<Timestamp> {
+    /// When to try again, or `None` if the last failure was the last try.
+    /// This may find the work exhausted.
+    pub fn next_try(
+        &mut self,
+        kind: Kind,
+        contents: Contents,
+        now: Timestamp,
+    ) -> Option<Timestamp> {
         match (kind, self.cause) {
             (Kind::Message, Cause::Errored) | (_, Cause::Exhausted) => None,
-            // It may have refused because its object was deleted, and must not then act on the next of that id.
-            (Kind::Callback, Cause::Errored) if !exists => {
+            (Kind::Callback, Cause::Errored) if contents == Contents::Deleted => None,
+            // It may have refused because its object was deleted long ago, and must not then act on the next of that id.
+            (Kind::Callback, Cause::Errored) if contents == Contents::Empty => {
                 self.cause = Cause::Exhausted;
                 Some(NEVER)
             }
@@ -104,6 +126,19 @@ impl History {
             _ => Some(now + backoff(self.tries)),
         }
     }
+
+    /// Such a message is kept only so that an operator can see it and retry it. It holds up no other
+    /// and no expiry, and when it comes due it is dropped.
+    pub fn is_of_refused_send(&self, kind: Kind) -> bool {
+        (kind, self.cause) == (Kind::Message, Cause::Errored)
+    }
+}
+
+/// Until when to keep a refused message that has no callback. `others` counts its receiver's other
+/// failed work.
+pub fn keep_refused_send(contents: Contents, others: usize, now: Timestamp) -> Option<Timestamp> {
+    (contents != Contents::Deleted && others < MAX_REFUSED_SENDS)
+        .then(|| now + REFUSED_SEND_LIFETIME)
 }
 
 /// As much of an error as is kept for an operator to see.

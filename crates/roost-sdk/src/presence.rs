@@ -89,6 +89,13 @@ pub(crate) fn definition() -> MethodDefinition {
     }
 }
 
+/// The hidden method, if it has this name. Visitors may outlast their class's last `on_leave`, and
+/// must still be able to leave.
+pub(crate) fn definition_if_named(method: &str) -> Option<&'static MethodDefinition> {
+    static DEFINITION: LazyLock<MethodDefinition> = LazyLock::new(definition);
+    (method == METHOD).then(|| &*DEFINITION)
+}
+
 #[derive(Serialize, Deserialize, JsonSchema)]
 struct Visitor {
     /// With none, `on_leave` has yet to run.

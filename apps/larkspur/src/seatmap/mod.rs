@@ -366,8 +366,16 @@ impl SeatMap {
         })
     }
 
+    /// Does nothing if the lock has lapsed. A refusal would be listed as failed work.
     #[roost(internal)]
     pub fn unlock(&mut self, turn: &mut Turn<Self>, order: String, seats: Seats) -> Result<()> {
+        let hall = self.hall.get().unwrap_or_default();
+        let is_locked = |&seat: &u64| {
+            locked_by(&order)(seat, hall.in_force(seat, self.seats.get(&seat).as_ref())).is_ok()
+        };
+        if !seats.iter().all(is_locked) {
+            return Ok(());
+        }
         self.take_life_of_lock(&order);
         self.change(turn, &seats, None, locked_by(&order))
     }

@@ -31,6 +31,11 @@ pub async fn enlist(node: Handle) {
         return kill_process(getpid(), Signal::TERM).expect("a process may signal itself");
     }
     tracing::info!(build = node.shared().build.name, "the build fits the stored data");
+    // Any work for these waits, but there may be none, so they make no node unhealthy.
+    let lacks = node.shared().build.gaps(&node.folder().config()).missing_with_work();
+    if !lacks.is_empty() {
+        tracing::warn!(?lacks, "other builds have these; `roost retire` what is gone for good");
+    }
     node.shared().turns.release(&node);
     tokio::spawn(warn_when_behind(node.clone()));
     tokio::spawn(submit_details(node.clone()));

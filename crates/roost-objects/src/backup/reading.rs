@@ -18,6 +18,7 @@ use crate::messages::{ChannelRecord, Handoff, Mail};
 use crate::rows::{
     CHANNELS, HELD_MAIL, Header, OUTBOX, Presence, RowsExt, VERSION_FLOOR, decode, version_floor,
 };
+use crate::tasks::is_cancelled_timer;
 
 /// An answer stops with the page that passes this.
 const ANSWER_BYTES: usize = 1 << 20;
@@ -161,13 +162,17 @@ fn read_objects(
         if filter.admits_key(&object)
             && let Presence::Here(header) = Presence::of(&view)
         {
-            let Stride { rows, more_after } = portable_page(&view, after.as_deref());
+            let Stride { mut rows, more_after } = portable_page(&view, after.as_deref());
             // A page that ended early among removed rows was as much work as a full one.
             bytes += match more_after {
                 Some(_) => PAGE_BYTES,
                 None => rows.iter().map(|(row, value)| row_cost(row, Some(value))).sum(),
             };
             after = more_after;
+            // An import brings timers before their names.
+            if !header.importing {
+                rows.retain(|(row, value)| !is_cancelled_timer(&view, row, value));
+            }
             found.push(CutItem::Rows {
                 object,
                 header: header.into(),

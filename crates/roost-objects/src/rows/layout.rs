@@ -85,6 +85,9 @@ pub const LAST_WRITE_ROW: &[u8] = b"u";
 /// The names of an imported object's last few lives: see `lives`.
 pub const LIVES_ROW: &[u8] = b"n";
 
+/// The object's data was deleted, and no request has changed it since. From disk format 6 on.
+pub const DELETED_ROW: &[u8] = b"g";
+
 /// The other rows are a copy that is still arriving.
 pub const STAGING_ROW: &[u8] = b"s";
 

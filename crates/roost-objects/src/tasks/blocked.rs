@@ -46,8 +46,9 @@ impl Tasks<'_, '_> {
     /// Failed work that may yet succeed keeps its object alive. Operators can list and discard it.
     pub fn has_work_that_defers_expiry(&self, object: &Object) -> bool {
         let counts = self.failed_counts(&object.key);
-        Cause::ALL.into_iter().any(|cause| cause.defers_expiry() && counts.of(cause) > 0)
-            || self.has_failed_message(object)
+        let deferring = Cause::ALL.into_iter().filter(|cause| cause.defers_expiry());
+        let count = deferring.map(|cause| counts.of(cause)).fold(0, u64::saturating_add);
+        count > self.refused_sends(object).len() as u64 || self.has_failed_message(object)
     }
 
     /// Takes the task out of the task queue if it may not pass a failed message. Says whether it

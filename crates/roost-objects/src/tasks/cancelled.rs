@@ -5,11 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use roost_storage::Patch;
+use bytes::Bytes;
+use roost_sdk::runtime::Rows;
+use roost_storage::{Patch, SpaceView};
 use roost_types::background::{Job, ROW_COST, SLICE};
 use roost_types::ids::ObjectKey;
 
 use super::Tasks;
+use super::failed::record_row;
 use super::queue::{Task, decode_task, timer_row};
 use crate::object::Object;
 use crate::rows::{PatchExt, RowsExt, TASK, TIMER, TaskId, decode};
@@ -29,6 +32,21 @@ pub struct TimerSweeps(BTreeMap<(ObjectKey, TaskId), TaskId>);
 impl Task {
     pub fn is_sweep(&self) -> bool {
         matches!(self, Self::ReviewFailed { after: SWEEP })
+    }
+
+    /// Whether it is a timer that has lost its name, which another may have by now.
+    fn has_lost_name(&self, id: TaskId, read: impl FnOnce(&[u8]) -> Option<TaskId>) -> bool {
+        matches!(self, Self::Own { timer: Some(name), .. } if read(&timer_row(name)) != Some(id))
+    }
+}
+
+/// Whether an export leaves this row of the object out. A delete under release 0.3.0 began no sweep.
+/// A timer that has failed stays with its record, until its next try drops both.
+pub fn is_cancelled_timer(object: &SpaceView, row: &Bytes, value: &Bytes) -> bool {
+    row.starts_with(TASK) && {
+        let id = TaskId::of_row(row);
+        decode_task(value).0.0.has_lost_name(id, |name| object.read(name))
+            && object.get(&record_row(id.serial)).is_none()
     }
 }
 
@@ -63,10 +81,8 @@ impl Tasks<'_, '_> {
         }
     }
 
-    /// Whether the task is a timer that has lost its name, which another may have by now.
     pub(super) fn is_cancelled(&self, object: &Object, id: TaskId, task: &Task) -> bool {
-        matches!(task, Task::Own { timer: Some(name), .. }
-            if self.txn.read(&object.space, &timer_row(name)) != Some(id))
+        task.has_lost_name(id, |name| self.txn.read(&object.space, name))
     }
 
     /// Says whether it did.
@@ -83,13 +99,15 @@ impl Tasks<'_, '_> {
         is_cancelled
     }
 
-    /// Drops a cancelled timer, or takes a step of a sweep, if that is the object's first task. It
-    /// need not be due. Returns the most tasks that this can have dropped.
+    /// Drops a cancelled timer or a refused send, or takes a step of a sweep, if that is the object's
+    /// first task. It need not be due. Returns the most tasks that this can have dropped.
     pub fn drop_first_if_cancelled(&mut self, object: &mut Object) -> Option<usize> {
         let id = object.header.next_task?;
         let (task, _) = self.task(object, id)?;
         if !task.is_sweep() {
-            return self.drop_if_cancelled(object, id, &task).then_some(1);
+            let is_dropped =
+                self.drop_if_cancelled(object, id, &task) || self.drop_if_set_aside(object, id);
+            return is_dropped.then_some(1);
         }
         self.unschedule(object, id);
         self.sweep_cancelled_timers(object, id);

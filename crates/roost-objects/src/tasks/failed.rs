@@ -6,7 +6,7 @@
 //! wherever it goes.
 
 use bytes::Bytes;
-use roost_sdk::failed::{History, Kind};
+use roost_sdk::failed::{Contents, History, Kind};
 use roost_sdk::runtime::Failure;
 use roost_storage::Patch;
 use roost_types::background::{Job, OBJECT_COST, SLICE};
@@ -19,8 +19,8 @@ use super::Tasks;
 use super::blocked::BlockedMessage;
 use super::failed_index::FailedCounts;
 use super::queue::Task;
-use crate::object::Object;
-use crate::rows::{PatchExt, RowsExt, TaskId, decode, number, row};
+use crate::object::{Life, Object};
+use crate::rows::{DELETED_ROW, PatchExt, RowsExt, TaskId, decode, number, row};
 
 // An object's rows under `layout::FAILED`, by prefix. This is part of the disk format.
 
@@ -51,7 +51,7 @@ pub struct FailedWork {
     pub history: History,
 }
 
-fn record_row(id: u64) -> Bytes {
+pub(super) fn record_row(id: u64) -> Bytes {
     row(&[RECORD, &id.to_be_bytes()])
 }
 
@@ -77,9 +77,25 @@ impl Tasks<'_, '_> {
         History::after(earlier, failure, object.time(self.txn.cx.now.wall))
     }
 
+    /// Until the upgrade is finished no delete leaves a mark. Every empty object then counts as
+    /// deleted, as it does in release 0.3.0.
+    pub(super) fn contents(&self, object: &Object) -> Contents {
+        if object.header.schema.is_some() {
+            Contents::Data
+        } else if self.is_marked_deleted(object) || !self.txn.cx.map.wire_7_in_force() {
+            Contents::Deleted
+        } else {
+            Contents::Empty
+        }
+    }
+
+    pub fn is_marked_deleted(&self, object: &Object) -> bool {
+        object.life == Life::Here && self.txn.read::<()>(&object.space, DELETED_ROW).is_some()
+    }
+
     /// Adds or replaces the record.
     pub(super) fn keep_failed(&mut self, object: &Object, id: u64, work: &FailedWork) {
-        let FailedWork { kind, name, from, history: History { cause, error, .. }, .. } = work;
+        let FailedWork { kind, name, history: History { cause, error, .. }, .. } = work;
         let earlier = self.failed_work(object, id).map(|work| work.history.cause);
         if earlier != Some(*cause) {
             tracing::warn!(
@@ -88,7 +104,7 @@ impl Tasks<'_, '_> {
             );
             self.recount_failed(object, earlier, Some(*cause));
         }
-        if let Some(sender) = from {
+        if let Some(sender) = work.blocked_sender() {
             self.block_sender(object, sender, id);
         }
         self.txn.write(&object.space, Patch::default().with(record_row(id), work));
@@ -98,7 +114,7 @@ impl Tasks<'_, '_> {
     pub(super) fn forget_failed(&mut self, object: &mut Object, id: u64) {
         let Some(work) = self.failed_work(object, id) else { return };
         self.txn.write(&object.space, Patch::default().remove(record_row(id)));
-        if let Some(sender) = &work.from {
+        if let Some(sender) = work.blocked_sender() {
             self.unblock_sender(object, sender);
         }
         self.recount_failed(object, Some(work.history.cause), None);

@@ -45,10 +45,11 @@ pub struct FailedReport {
 }
 
 impl FailedReport {
-    fn new(number: u64, FailedWork { kind, name, from, task, history, .. }: FailedWork) -> Self {
+    fn new(number: u64, work: FailedWork) -> Self {
+        let next_try = Some(work.task.due).filter(|&due| due != NEVER && !work.is_set_aside());
+        let FailedWork { kind, name, from, history, .. } = work;
         let History { since, tries, cause, error, .. } = history;
         let from = from.map(|sender| format!("{}/{}", sender.class(), sender.id()));
-        let next_try = Some(task.due).filter(|&due| due != NEVER);
         Self { number, kind, name, from, cause, error, tries, since, next_try, arguments: None }
     }
 }
@@ -96,7 +97,7 @@ impl Tasks<'_, '_> {
 
     fn retry_failed(&mut self, object: &mut Object, id: u64) -> Result<(), Failure> {
         let mut work = self.require_failed(object, id)?;
-        if work.history.cause == Cause::Exhausted {
+        if work.history.cause == Cause::Exhausted || work.is_refused_send() {
             work.history.errors = 0;
             self.keep_failed(object, id, &work);
         }

@@ -18,6 +18,7 @@ mod newer_schema;
 mod next;
 mod passing;
 mod queue;
+mod refused_sends;
 mod resting;
 mod run_news;
 mod search;
@@ -33,6 +34,7 @@ use roost_types::time::Instant;
 use self::addressing::Addressing;
 pub use self::addressing::MailRoom;
 use self::cancelled::TimerSweeps;
+pub use self::cancelled::is_cancelled_timer;
 use self::effect_queue::EffectQueue;
 pub use self::effect_queue::{
     EFFECT_BACKLOG, EFFECT_TIMEOUT, EFFECTS_AT_ONCE, EffectLoad, EffectPlaces,

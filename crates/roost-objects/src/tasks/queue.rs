@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_sdk::failed::Kind;
+use roost_sdk::failed::{Kind, keep_refused_send};
 use roost_sdk::runtime::{Call, Caller, Failure, Message, Rows, Timer};
 use roost_storage::Patch;
 use roost_types::ids::ObjectKey;
@@ -228,6 +228,10 @@ impl Tasks<'_, '_> {
     pub fn start_task(&mut self, object: &mut Object) -> Option<(Call, Caller, DueTask)> {
         let (id, task, lineage) = self.next_task(object)?;
         if matches!(task, Task::Message { .. }) {
+            if self.drop_if_set_aside(object, id) {
+                self.save(object, Patch::default());
+                return None;
+            }
             object.mail.on_front(self.txn.cx.now.instant);
         }
         if self.drop_if_cancelled(object, id, &task)
@@ -316,6 +320,7 @@ impl Tasks<'_, '_> {
         failure: &Failure,
     ) -> Option<TaskId> {
         let mut history = self.history_after(object, id.serial, failure);
+        let is_send = matches!(task, Task::Message { message, .. } if message.reply.is_none());
         let (kind, call, from) = match task {
             Task::Own { timer, call, failures, last_failure } => {
                 self.txn.cx.counters.timer_failures += 1;
@@ -331,7 +336,16 @@ impl Tasks<'_, '_> {
             // As `schedule_after` does.
             object.header.time = now;
         }
-        let due = history.next_try(kind, object.header.schema.is_some(), now)?;
+        let contents = self.contents(object);
+        let due = match history.next_try(kind, contents, now) {
+            // Release 0.3.0 would run it again when it came due.
+            None if is_send && self.txn.cx.map.wire_7_in_force() => {
+                // An earlier try may have failed in a way that holds its sender up.
+                self.forget_failed(object, id.serial);
+                keep_refused_send(contents, self.failed_counts(&object.key).total() as usize, now)?
+            }
+            due => due?,
+        };
         let (name, from, next) = (call.method.clone(), from.cloned(), TaskId { due, ..id });
         let work = FailedWork { kind, name, from, not_before, task: next, history };
         self.keep_failed(object, id.serial, &work);

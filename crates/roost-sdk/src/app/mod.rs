@@ -310,7 +310,8 @@ impl App {
     ) -> Result<(&ClassInfo, &ClassDefinition, &MethodDefinition), Failure> {
         let found = self.classes.iter().find(|(info, _)| info.name == class);
         let (info, class) = found.ok_or(Failure::NoSuchMethod)?;
-        let method = class.methods.iter().find(|candidate| candidate.name == method);
+        let own = class.methods.iter().find(|candidate| candidate.name == method);
+        let method = own.or_else(|| presence::definition_if_named(method));
         Ok((info, class, method.ok_or(Failure::NoSuchMethod)?))
     }
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use super::asker::{AnswerSlot, Asker};
 use super::kept::{Kept, KeptWork, WaitingEffect, Work};
-use crate::failed::{Cause, History, NEVER, discarded};
+use crate::failed::{Cause, Contents, History, NEVER, discarded, keep_refused_send};
 use crate::limits::{InvalidId, is_valid_id};
 use crate::runtime::{
     Address, Call, Changes, Classes, Ending, Invocation, LONGEST_CHAIN, Message, StartedWork, Timer,
@@ -36,6 +36,8 @@ pub struct Host {
     objects: BTreeMap<Address, Object>,
     /// They outlast their objects.
     versions: BTreeMap<Address, u64>,
+    /// Those that are [`Contents::Deleted`], unless they have data again.
+    deleted: BTreeSet<Address>,
     mail: VecDeque<Mail>,
     /// Counts the timers that have been set.
     timers_set: u64,
@@ -105,6 +107,7 @@ impl Host {
             now: START,
             objects,
             versions,
+            deleted: BTreeSet::new(),
             mail,
             timers_set: 0,
             effects,
@@ -152,8 +155,17 @@ impl Host {
         self.objects.contains_key(object)
     }
 
+    fn contents(&self, object: &Address) -> Contents {
+        match self.exists(object) {
+            true => Contents::Data,
+            false if self.deleted.contains(object) => Contents::Deleted,
+            false => Contents::Empty,
+        }
+    }
+
     pub fn delete(&mut self, object: &Address) {
-        self.objects.remove(object);
+        self.deleted.extend(self.objects.remove(object).map(|_| object.clone()));
+        self.kept.drop_refused_sends(object);
         self.kept.cancel_timers(object, |_| true);
     }
 
@@ -267,6 +279,9 @@ impl Host {
 
     fn ring(&mut self, address: &Address, alarm: Alarm) {
         match alarm {
+            Alarm::Retry(number) if self.kept.all[&number].is_refused_send() => {
+                self.kept.all.remove(&number);
+            }
             Alarm::TimerRetry(number) | Alarm::Retry(number) => self.try_again(number),
             Alarm::Timer(_, name) => self.ring_timer(address, name),
             Alarm::Expiry if self.kept.defers_expiry(address) => self.renew(address),
@@ -349,7 +364,13 @@ impl Host {
                 None => (self.kept.next_number(), None, false),
             };
             let mut history = History::after(history, failure, self.now);
-            if let Some(due) = history.next_try(work.kind(), self.exists(&object), self.now) {
+            let (contents, now) = (self.contents(&object), self.now);
+            let is_send = matches!(&work, Work::Message { message, .. } if message.reply.is_none());
+            let due = match history.next_try(work.kind(), contents, now) {
+                None if is_send => keep_refused_send(contents, self.kept.count_of(&object), now),
+                due => due,
+            };
+            if let Some(due) = due {
                 self.kept.all.insert(number, Kept { object, work, history, due, is_seen });
                 return;
             }
@@ -448,6 +469,9 @@ impl Host {
                     .map(|_| name),
                 _ => None,
             };
+            if matches!(caller, Caller::Server(_) | Caller::User(_)) && !completion.changes.delete {
+                self.deleted.remove(address);
+            }
             self.follow_chains(address, &completion.changes, occasion);
             self.commit(address, completion.changes, spins);
         }

@@ -47,6 +47,12 @@ pub struct Kept {
     pub is_seen: bool,
 }
 
+impl Kept {
+    pub fn is_refused_send(&self) -> bool {
+        self.history.is_of_refused_send(self.work.kind())
+    }
+}
+
 /// By number, which is the order of their first failures.
 #[derive(Default)]
 pub struct KeptWork {
@@ -78,14 +84,25 @@ impl KeptWork {
     /// Those whose message to `receiver` has failed, and holds up their later ones.
     pub fn senders_to(&self, receiver: &Address) -> impl Iterator<Item = &Address> {
         self.all.values().filter_map(move |kept| match &kept.work {
-            Work::Message { from, .. } if kept.object == *receiver => Some(from),
+            Work::Message { from, .. } if kept.object == *receiver && !kept.is_refused_send() => {
+                Some(from)
+            }
             _ => None,
         })
     }
 
     pub fn defers_expiry(&self, object: &Address) -> bool {
-        let mut kept = self.all.values().filter(|kept| kept.object == *object);
+        let mut kept =
+            self.all.values().filter(|kept| kept.object == *object && !kept.is_refused_send());
         kept.any(|it| it.work.kind() == Kind::Message || it.history.cause.defers_expiry())
+    }
+
+    pub fn count_of(&self, object: &Address) -> usize {
+        self.all.values().filter(|kept| kept.object == *object).count()
+    }
+
+    pub fn drop_refused_sends(&mut self, to: &Address) {
+        self.all.retain(|_, kept| kept.object != *to || !kept.is_refused_send());
     }
 
     pub fn cancel_timers(&mut self, of: &Address, is_cancelled: impl Fn(&String) -> bool) {

@@ -36,7 +36,7 @@ impl Attendance {
     pub fn leave(self) {
         let exit = Step::Exit { lease: LEASE.name, visit: self.visit }.call();
         let exited = self.world.host().call(&self.object, &exit, &self.world.caller);
-        exited.expect("the class still has a method with `on_leave`");
+        exited.expect("the build still has the visitor's class");
     }
 }
 

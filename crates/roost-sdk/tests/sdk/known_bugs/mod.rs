@@ -2,4 +2,3 @@
 //! fail. When one is fixed, move its test among the others, and drop its line from the README.
 
 mod copies;
-mod messages;

@@ -29,6 +29,11 @@ impl Clerk {
         }
     }
 
+    /// The same with no callback.
+    pub fn drop_off(&mut self, turn: &mut Turn<Self>, book: String, numbers: Vec<u64>) {
+        numbers.into_iter().for_each(|number| turn.send(&book, Book::CALL.enter(number, None)));
+    }
+
     pub fn mail(&mut self, turn: &mut Turn<Self>, token: u64) {
         turn.run_then(Mail { token }, Self::CALL.hear());
     }
@@ -109,6 +114,7 @@ macro_rules! book {
 book!(Book, enter(note: Option<String>), panics_at: None);
 book!(BookWithoutMethod, write_in(), panics_at: None);
 book!(BookWithoutArgument, enter(), panics_at: None);
+book!(BookThatPanicsIfUnlucky, enter(note: Option<String>), panics_at: Some(UNLUCKY));
 book!(BookThatPanicsAtTwo, enter(note: Option<String>), panics_at: Some(2));
 
 #[data]

@@ -145,6 +145,21 @@ fn a_delete_leaves_none_of_many_timers_listed_or_stored() {
 }
 
 #[test]
+fn an_export_has_no_timer_that_a_delete_under_0_3_0_left_without_its_name() {
+    let mut sim = cluster_of(good());
+    tell(&mut sim, &book(), "fill_agenda", json!({}));
+    let mut backup = sim.export();
+    for page in backup.objects.values_mut().flatten() {
+        page.rows.retain(|(row, _)| !row.starts_with(b"t") || row == "t7");
+    }
+    let mut sim = sim.into_successor(&roost_sim::metros(&[5]), secs(5));
+    deploy(&mut sim, good());
+    sim.import(&backup);
+    let rows = sim.export().objects.remove(&book()).unwrap().into_iter().flat_map(|it| it.rows);
+    assert_eq!(rows.filter(|(row, _)| row.starts_with(b"a")).count(), 1);
+}
+
+#[test]
 fn a_new_leader_goes_on_dropping_the_timers_of_a_deleted_object() {
     let mut sim = cluster_of(good());
     tell(&mut sim, &book(), "fill_agenda", json!({}));

@@ -7,6 +7,7 @@ mod checkouts;
 mod delays;
 mod keeping;
 mod newer_schema;
+mod refusals;
 mod restores;
 mod results;
 

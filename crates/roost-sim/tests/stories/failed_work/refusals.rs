@@ -1,0 +1,86 @@
+//! A refusal that nobody hears is listed, unless its object was deleted. It harms nothing else.
+
+use roost_core::owner::FailedOrder::{Discard, Retry};
+use roost_sdk::failed::{Cause, Kind, MAX_REFUSED_SENDS};
+use roost_sim::metros;
+
+use super::builds::{BookThatPanicsIfUnlucky, UNLUCKY, good, with_book};
+use super::*;
+
+fn drop_off(sim: &mut Sim, numbers: &[u64]) {
+    tell(sim, &ann(), "drop_off", json!({"book": book().id(), "numbers": numbers}));
+}
+
+fn delete(sim: &mut Sim, object: &ObjectKey) {
+    answer(sim, sim.node("nyc4"), plain_request(object, Operation::Delete)).result.unwrap();
+}
+
+#[test]
+fn a_refused_send_is_listed_holds_up_no_other_and_runs_again_only_when_told() {
+    let mut sim = cluster_of(good());
+    drop_off(&mut sim, &[1, UNLUCKY, 2]);
+    deploy(&mut sim, with_book::<BookThatPanicsIfUnlucky>());
+    drop_off(&mut sim, &[3]);
+    let send = only_failed(&mut sim, &book());
+    assert_eq!((send.kind, send.cause), (Kind::Message, Cause::Errored));
+    assert_eq!((send.tries, send.next_try, numbers(&mut sim)), (1, None, json!([1, 2, 3])));
+
+    // While it crashes it holds its sender up, and then no longer.
+    order(&mut sim, &book(), Retry(send.number)).unwrap();
+    drop_off(&mut sim, &[4]);
+    assert_eq!(numbers(&mut sim), json!([1, 2, 3]));
+    deploy(&mut sim, good());
+    assert_eq!(only_failed(&mut sim, &book()).cause, Cause::Errored);
+    assert_eq!(numbers(&mut sim), json!([1, 2, 3, 4]));
+}
+
+#[test]
+fn to_discard_a_refused_send_lets_nothing_pass_a_later_one_that_crashes() {
+    let mut sim = cluster_of(good());
+    drop_off(&mut sim, &[UNLUCKY]);
+    let refused = only_failed(&mut sim, &book()).number;
+    deploy(&mut sim, with_book::<BookThatPanicsIfUnlucky>());
+    drop_off(&mut sim, &[UNLUCKY, 1]);
+    order(&mut sim, &book(), Discard(refused)).unwrap();
+    sim.run_for(secs(3));
+    assert_eq!((numbers(&mut sim), count_failed(&sim)), (json!([]), 1));
+}
+
+#[test]
+fn refused_sends_are_bounded_and_go_with_a_delete_or_an_expiry() {
+    let mut sim = cluster_of(good());
+    drop_off(&mut sim, &[UNLUCKY; 2 * MAX_REFUSED_SENDS]);
+    assert_eq!(count_failed(&sim), MAX_REFUSED_SENDS as u64);
+    delete(&mut sim, &book());
+    assert_eq!(count_failed(&sim), 0);
+
+    drop_off(&mut sim, &[1, UNLUCKY]);
+    assert_eq!(count_failed(&sim), 1);
+    sim.run_for(secs(210));
+    assert_eq!((numbers(&mut sim), count_failed(&sim)), (json!([]), 0));
+}
+
+#[test]
+fn after_a_week_a_refused_send_is_dropped_and_not_run() {
+    let mut sim = cluster_of(good());
+    drop_off(&mut sim, &[UNLUCKY]);
+    let backup = sim.export();
+    for (days, kept) in [(6, 1), (2, 0)] {
+        sim = sim.into_successor(&metros(&[5]), secs(days * 24 * 3600));
+        // A run would crash, and so be kept.
+        deploy(&mut sim, with_book::<BookThatPanicsIfUnlucky>());
+        sim.import(&backup);
+        sim.run_for(secs(3));
+        assert_eq!(count_failed(&sim), kept);
+    }
+}
+
+#[test]
+fn a_callbacks_refusal_is_final_if_its_object_was_deleted() {
+    let mut sim = cluster_of(good());
+    tell(&mut sim, &ann(), "hire", json!({}));
+    tell(&mut sim, &ann(), "mail_and_quit", json!({"panics": false}));
+    assert_eq!(count_failed(&sim), 0);
+    sim.run_for(secs(30));
+    assert!(!sim.export().objects.contains_key(&ann()));
+}
