@@ -21,19 +21,8 @@ use roost_sdk::shape::{Description, Manifest, Misfit, ShapeRecord};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::format::{ConfigFormat, NEWEST};
 use super::{AppChange, BackupChange, ImportOutcome, ImportedFile, TenantApp, files};
-
-/// Format 1 had no shapes.
-const FORMAT: u16 = 5;
-
-/// An earlier release reads no format past its own, and can return until the upgrade is finished.
-fn format_for(map: &ClusterMap) -> u16 {
-    match map.wire_version {
-        ..=5 => 3,
-        6 => 4,
-        _ => FORMAT,
-    }
-}
 
 /// Always exists. It is the only tenant where tokens are off.
 pub const DEFAULT_TENANT: &str = "default";
@@ -42,7 +31,7 @@ pub const DEFAULT_AUDIENCE: &str = "roost";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterConfig {
-    format: u16,
+    format: ConfigFormat,
     /// Random. Every certificate names it.
     pub id: String,
     pub mode: Mode,
@@ -214,7 +203,7 @@ impl ClusterConfig {
     pub fn found(id: String, mode: Mode, map: ClusterMap, addresses: Vec<Addresses>) -> Self {
         assert_eq!(addresses.len(), map.nodes.len(), "every node has addresses");
         Self {
-            format: format_for(&map),
+            format: ConfigFormat::of(&map),
             id,
             mode,
             map: Arc::new(map),
@@ -241,15 +230,16 @@ impl ClusterConfig {
         let Header { format } = serde_json::from_str(&text).with_context(damaged)?;
         let path = path.display();
         ensure!(
-            (1..=FORMAT).contains(&format),
-            "{path} has format {format}, and this release knows 1 to {FORMAT}"
+            (1..=NEWEST).contains(&format),
+            "{path} has format {format}, and this release knows 1 to {NEWEST}"
         );
         let config: Self = serde_json::from_str(&text).with_context(damaged)?;
-        Ok(Self { format: format_for(&config.map), ..config })
+        Ok(Self { format: ConfigFormat::of(&config.map), ..config })
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
-        files::write(path, serde_json::to_vec(self)?)
+        let stored = Self { format: self.format.in_folder(), ..self.clone() };
+        files::write(path, serde_json::to_vec(&stored)?)
     }
 
     /// For a stopped node of a cluster that is too old to agree on this as a change.
@@ -432,7 +422,7 @@ impl ClusterConfig {
                     ensure!(!self.has_made(&enlistment), "node {node} has been in service");
                 }
                 Arc::make_mut(&mut self.map).apply(change)?;
-                self.format = format_for(&self.map);
+                self.format = ConfigFormat::of(&self.map);
             }
             ConfigChange::AddNode { site, absent, addresses, .. } => {
                 Arc::make_mut(&mut self.map)
@@ -578,6 +568,27 @@ mod tests {
         assert_eq!(east, west);
         assert_eq!(east.news_since(west.config_version()), None);
         assert!(!west.admits(NodeId(10)) && !east.admits(NodeId(3)) && east.admits(NodeId(4)));
+    }
+
+    #[test]
+    fn no_command_reads_the_configuration_of_a_finished_upgrade_past_its_release() {
+        let as_0_3_reads = |json: &serde_json::Value| json["format"].as_u64();
+        let mut config = founding();
+        let mut sent = serde_json::to_value(&config).unwrap();
+        assert_eq!(as_0_3_reads(&sent), None);
+        assert_eq!(ClusterConfig::deserialize(&sent).unwrap(), config);
+        sent["format"] = "6: any advice".into();
+        let refusal = ClusterConfig::deserialize(&sent).unwrap_err().to_string();
+        assert!(refusal.contains("has been upgraded"), "{refusal}");
+
+        let file = tempfile::NamedTempFile::new().unwrap();
+        config.save(file.path()).unwrap();
+        let stored = serde_json::from_slice(&std::fs::read(file.path()).unwrap()).unwrap();
+        assert_eq!(as_0_3_reads(&stored), Some(5));
+
+        Arc::make_mut(&mut config.map).wire_version = 6;
+        let upgrading = config.as_seen_by(DEFAULT_TENANT);
+        assert_eq!(as_0_3_reads(&serde_json::to_value(upgrading).unwrap()), Some(4));
     }
 
     #[test]

@@ -11,6 +11,7 @@ mod class_names;
 mod cluster;
 pub mod files;
 mod folder;
+mod format;
 mod imports;
 mod layout;
 mod old_shapes;

@@ -150,6 +150,8 @@ async fn roll_back_and_forth(release: &Release) {
     cluster.binary = last;
     cluster.start(&["nyc5-0"]);
     assert_eq!(cluster.exit_code("nyc5-0").await, Some(1));
+    let refusal = cluster.roost(&["export", "-"]).await.error();
+    assert!(refusal.contains("has been upgraded"), "{refusal}");
     cluster.binary = ROOST.into();
     cluster.start(&["nyc5-0"]);
     cluster.until_healthy(&NYC).await;
