@@ -39,7 +39,7 @@ impl Tenant {
 }
 
 /// Asks any node about the tenant's app.
-async fn ask<R: DeserializeOwned>(
+pub async fn ask<R: DeserializeOwned>(
     remote: &Remote,
     tenant: &str,
     action: &str,

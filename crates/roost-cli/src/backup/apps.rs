@@ -5,11 +5,13 @@ use std::ops::Not;
 
 use anyhow::{Context, Result, bail, ensure};
 use roost_core::owner::backup::Filter;
+use roost_core::time::Timestamp;
 use roost_node::config::{AppChange, Bundle, ClassNames, ClusterConfig, ConfigChange, PastSpans};
 use roost_sdk::shape::ShapeRecord;
 use serde::{Deserialize, Serialize};
 
 use super::put_back::Options;
+use super::running_releases::RunningReleases;
 use crate::apps::{Files, Rollout, changes, class_names};
 use crate::remote::Remote;
 
@@ -25,6 +27,11 @@ pub struct ExportedApp {
     names: ClassNames,
     #[serde(default, skip_serializing_if = "PastSpans::is_empty")]
     past_spans: PastSpans,
+    /// Release 0.3.0 does not say.
+    running: Option<RunningReleases>,
+    /// What those have besides `files`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    other_files: Vec<Files>,
     /// It had a live release, which a partial export could not read.
     #[serde(default, skip_serializing_if = "Not::not")]
     lacks_release: bool,
@@ -43,8 +50,24 @@ impl ExportedApp {
         self.shapes.all_class_names().all(has_had) && self.release_for(config, tenant).is_none()
     }
 
-    fn spans_change(&self) -> Option<AppChange> {
-        (!self.past_spans.is_empty()).then(|| AppChange::ImportSpans(self.past_spans.clone()))
+    /// What keeps the spans that its objects had been given, once the `next` releases run them.
+    async fn spans_change(
+        &self,
+        (remote, tenant): (&Remote, &str),
+        next: &RunningReleases,
+        cut: Timestamp,
+    ) -> Result<Option<AppChange>> {
+        let only_live =
+            || RunningReleases { live: self.files.as_ref().map(Files::bundle), trial: None };
+        let (then, mut spans) =
+            (self.running.clone().unwrap_or_else(only_live), self.past_spans.clone());
+        if then.live.is_some() && then != *next {
+            for files in self.files.iter().chain(&self.other_files) {
+                files.upload(remote, tenant).await?;
+            }
+            spans.extend(&then.spans_cut_short((remote, tenant), next, &self.shapes, cut).await?);
+        }
+        Ok((!spans.is_empty()).then_some(AppChange::ImportSpans(spans)))
     }
 
     /// `None` if the tenant has a release, which it then keeps.
@@ -88,8 +111,22 @@ pub async fn gather(
         }
         let (names, past_spans) = (app.names.clone(), app.past_spans.clone());
         let is_of_removed_tenant = config.require_tenant(tenant).is_err();
-        let app =
-            ExportedApp { shapes, files, names, past_spans, lacks_release, is_of_removed_tenant };
+        let has_classes = shapes.all_class_names().next().is_some();
+        let running = has_classes.then(|| RunningReleases::of(app));
+        let other_files = match &running {
+            Some(running) => running.other_files(files.as_ref(), &download).await,
+            None => Vec::new(),
+        };
+        let app = ExportedApp {
+            shapes,
+            files,
+            names,
+            past_spans,
+            running,
+            other_files,
+            lacks_release,
+            is_of_removed_tenant,
+        };
         apps.insert(tenant.clone(), app);
     }
     Ok(apps)
@@ -119,13 +156,18 @@ pub fn check_compiled_in(
 
 /// Deploys the file's release for each tenant that has none, and holds every other to the file's shapes.
 /// It changes no app unless all would be taken.
-pub async fn restore(remote: &mut Remote, apps: &ExportedApps, options: &Options) -> Result<()> {
+pub async fn restore(
+    remote: &mut Remote,
+    apps: &ExportedApps,
+    cut: Timestamp,
+    options: &Options,
+) -> Result<()> {
     let mut rollouts = Vec::new();
     for (tenant, app) in apps {
-        let rollout = rehearse(remote, tenant, app).await;
+        let rollout = rehearse(remote, tenant, app, cut).await;
         rollouts.push(rollout.with_context(|| format!("cannot restore the app of `{tenant}`"))?);
     }
-    for ((tenant, app), rollout) in apps.iter().zip(rollouts) {
+    for ((tenant, app), (rollout, spans_change)) in apps.iter().zip(rollouts) {
         let mut deployed = None;
         if let Some(rollout) = rollout {
             let id = rollout.bundle.id();
@@ -137,7 +179,7 @@ pub async fn restore(remote: &mut Remote, apps: &ExportedApps, options: &Options
             eprintln!("Deployed the release {id} for `{tenant}`.");
         }
         admit(remote, tenant, app.shapes.clone(), options).await?;
-        if let Some(change) = app.spans_change().filter(|_| !options.dry_run) {
+        if let Some(change) = spans_change.filter(|_| !options.dry_run) {
             changes::make(remote, tenant, change).await?;
         }
         if let Some(lacks) = deployed.and_then(|it| it.lacks(remote, tenant)) {
@@ -152,7 +194,8 @@ async fn rehearse<'a>(
     remote: &Remote,
     tenant: &'a str,
     app: &ExportedApp,
-) -> Result<Option<Rollout<'a>>> {
+    cut: Timestamp,
+) -> Result<(Option<Rollout<'a>>, Option<AppChange>)> {
     Rollout::check_cluster(remote, tenant)?;
     ensure!(
         !app.lacks_release || has_release(&remote.config, tenant),
@@ -164,11 +207,13 @@ async fn rehearse<'a>(
         let rollout = rollout.insert(Rollout { tenant, bundle, percent: 100, is_rollback: false });
         supposed = rollout.rehearse(remote).await?;
     }
-    if let Some(change) = app.spans_change() {
+    let next = supposed.apps.get(tenant).map(RunningReleases::of).unwrap_or_default();
+    let spans_change = app.spans_change((remote, tenant), &next, cut).await?;
+    if let Some(change) = spans_change.clone() {
         supposed.with_proposal(&ConfigChange::App { tenant: tenant.into(), change })?;
     }
     shapes_change(remote, supposed, tenant, app.shapes.clone()).await?;
-    Ok(rollout)
+    Ok((rollout, spans_change))
 }
 
 /// Fails if the tenant's release would misread the file. Later releases are then held to it too.

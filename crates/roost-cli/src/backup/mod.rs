@@ -13,6 +13,7 @@ mod output;
 mod plain;
 mod progress;
 mod put_back;
+mod running_releases;
 mod shapes;
 mod shards;
 mod spool;

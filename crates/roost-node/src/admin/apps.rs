@@ -8,7 +8,7 @@ use roost_sdk::runtime::DeployNumber;
 use tokio::time::timeout;
 
 use super::allowances::{self, MAX_CHANGE_BYTES};
-use super::succession::Succession;
+use super::succession::{self, Succession};
 use super::{ledger, release_files, releases, require_addressee, secrets};
 use crate::client::{Methods, Problem, Response, json, parse};
 use crate::config::{AppChange, ClusterConfig, ConfigChange, Deploy, TenantApp};
@@ -49,7 +49,7 @@ pub(crate) async fn serve_deployer(
             let (config, own) = (node.folder().config(), own.to_owned());
             Ok(beside(move || json(&config.as_seen_by(&own))).await)
         }
-        (_, None) => forbidden("this request needs an admin token"),
+        (_, None | Some((_, "spans"))) => forbidden("this request needs an admin token"),
         (_, Some((tenant, _))) if tenant != own => forbidden("this token is for another tenant"),
         (_, Some((_, "change"))) if is_for_admins(&parse(request.body())?) => {
             forbidden("this change needs an admin token")
@@ -85,6 +85,7 @@ pub(super) async fn serve(
         "stored" => json(&releases::are_stored(node, tenant, &parse(body)?).await?),
         "upload" => json(&releases::upload(node, parse(body)?).await?),
         "load" => json(&releases::load(node, tenant, parse(body)?).await),
+        "spans" => json(&succession::spans_of(node, tenant, &parse(body)?).await?),
         "change" if body.len() > MAX_CHANGE_BYTES => {
             let detail =
                 format!("an app's declarations take at most {} MiB", MAX_CHANGE_BYTES >> 20);

@@ -1,17 +1,15 @@
 //! Compares a release with those that it replaces, for what the record of shapes does not show.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use roost_sdk::App;
-use roost_sdk::runtime::Classes;
 use roost_sdk::shape::Misfit;
 
 use super::{release_files, release_loading};
 use crate::client::Problem;
-use crate::config::{Bundle, Deploy, PastSpan, PastSpans, Share, TenantApp};
+use crate::config::{Bundle, Deploy, PastSpans, ReleaseSpans, RunningSpans, Share, TenantApp};
 use crate::releases::LoadFailure;
 use crate::{Handle, clock};
 
@@ -20,7 +18,8 @@ pub struct Succession {
     live: Arc<App>,
     trial: Option<(Share, Arc<App>)>,
     next: Arc<App>,
-    is_trial: bool,
+    /// If that is a trial.
+    next_share: Option<Share>,
 }
 
 impl Succession {
@@ -32,19 +31,15 @@ impl Succession {
     ) -> Result<Self, Problem> {
         let load = async |bundle: Option<&Bundle>| {
             let Some(bundle) = bundle else { return Ok(Arc::default()) };
-            match release_loading::load(node, tenant, bundle).await {
-                Err(why @ LoadFailure::NoFiles(_)) if !is_lost(node, bundle).await? => {
-                    Err(Problem::new(503, "unavailable", why))
-                }
-                loaded => Ok(loaded.unwrap_or_default()),
-            }
+            load_if_usable(node, tenant, bundle).await.map(Option::unwrap_or_default)
         };
         let on_trial = load(app.trial.as_ref().map(|it| &it.bundle)).await?;
         Ok(Self {
             live: load(app.live.as_ref()).await?,
             trial: app.trial.as_ref().map(|it| (it.share(), on_trial)),
             next: load(Some(&deploy.bundle)).await?,
-            is_trial: deploy.percent < 100,
+            next_share: (deploy.percent < 100)
+                .then(|| Share { release: deploy.bundle.id(), percent: deploy.percent }),
         })
     }
 
@@ -57,25 +52,42 @@ impl Succession {
         self.running().try_for_each(|it| it.description().check_keys_of(&next))
     }
 
-    /// The present spans of each class of which some object is about to get a shorter one. A class
-    /// that is dropped may come back with any span, so that counts too if `with_dropped`.
     pub fn spans_cut_short(&self, with_dropped: bool) -> PastSpans {
-        let classes =
-            BTreeSet::from_iter(self.running().flat_map(|it| it.classes()).map(|it| it.name));
-        let mut ended = PastSpans::default();
-        for class in classes {
-            let span_in = |app: &App| Some(app.class(class)?.expire_after.unwrap_or(Duration::MAX));
-            let trial =
-                self.trial.as_ref().and_then(|(share, it)| Some((share.clone(), span_in(it)?)));
-            let span = span_in(&self.live).or(trial.as_ref().map(|it| it.1));
-            let past = PastSpan { until: clock::wall(), span: span.expect("one has it"), trial };
-            let staying = span_in(&self.live).filter(|_| self.is_trial);
-            let shortest = span_in(&self.next).into_iter().chain(staying).min();
-            if shortest.map_or(with_dropped, |it| it < past.longest()) {
-                ended.add(class, past);
+        let trial = self.trial.as_ref().map(|(share, it)| (share.clone(), spans_in(it)));
+        let now = RunningSpans { live: spans_in(&self.live), trial };
+        let next = match (self.next_share.clone(), spans_in(&self.next)) {
+            (Some(share), next) => {
+                RunningSpans { live: now.live.clone(), trial: Some((share, next)) }
             }
+            (None, live) => RunningSpans { live, trial: None },
+        };
+        now.cut_short_by(&next, clock::wall(), with_dropped)
+    }
+}
+
+/// `None` if the release is unusable or lost.
+pub async fn spans_of(
+    node: &Handle,
+    tenant: &str,
+    bundle: &Bundle,
+) -> Result<Option<ReleaseSpans>, Problem> {
+    Ok(load_if_usable(node, tenant, bundle).await?.as_deref().map(spans_in))
+}
+
+fn spans_in(app: &App) -> ReleaseSpans {
+    app.classes().map(|it| (it.name.into(), it.expire_after.unwrap_or(Duration::MAX))).collect()
+}
+
+async fn load_if_usable(
+    node: &Handle,
+    tenant: &str,
+    bundle: &Bundle,
+) -> Result<Option<Arc<App>>, Problem> {
+    match release_loading::load(node, tenant, bundle).await {
+        Err(why @ LoadFailure::NoFiles(_)) if !is_lost(node, bundle).await? => {
+            Err(Problem::new(503, "unavailable", why))
         }
-        ended
+        loaded => Ok(loaded.ok()),
     }
 }
 

@@ -37,7 +37,7 @@ pub use cluster::{
 pub use folder::{CONFIG_FILE, FAULTS_FILE, NodeFolder};
 pub use imports::{ImportOutcome, ImportedFile};
 pub use layout::{HostKey, Layout};
-pub use past_spans::{PastSpan, PastSpans};
+pub use past_spans::{PastSpans, ReleaseSpans, RunningSpans};
 pub use settings::{Https, SETTINGS_FILE, Settings};
 pub use share::Share;
 pub use threads::{MAX_CLIENT_THREADS, Threads};

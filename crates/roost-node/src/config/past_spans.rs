@@ -25,6 +25,37 @@ pub struct PastSpan {
     pub trial: Option<(Share, Duration)>,
 }
 
+/// The span of each class of one release. [`Duration::MAX`] is for ever.
+pub type ReleaseSpans = BTreeMap<String, Duration>;
+
+/// The spans that an app's objects are being given.
+pub struct RunningSpans {
+    pub live: ReleaseSpans,
+    pub trial: Option<(Share, ReleaseSpans)>,
+}
+
+impl RunningSpans {
+    /// The spans of each class of which some object would get a shorter one from `next`. A class that
+    /// is dropped may come back with any span, so that counts too if `with_dropped`.
+    pub fn cut_short_by(&self, next: &Self, until: Timestamp, with_dropped: bool) -> PastSpans {
+        let mut ended = PastSpans::default();
+        for (class, &own) in self.releases().flatten() {
+            let trial =
+                self.trial.as_ref().and_then(|(share, it)| Some((share.clone(), *it.get(class)?)));
+            let past = PastSpan { until, span: *self.live.get(class).unwrap_or(&own), trial };
+            let shortest = next.releases().filter_map(|it| it.get(class)).min();
+            if shortest.map_or(with_dropped, |&it| it < past.longest()) {
+                ended.add(class, past);
+            }
+        }
+        ended
+    }
+
+    fn releases(&self) -> impl Iterator<Item = &ReleaseSpans> {
+        [&self.live].into_iter().chain(self.trial.iter().map(|it| &it.1))
+    }
+}
+
 impl PastSpan {
     pub fn longest(&self) -> Duration {
         self.trial.as_ref().map_or(self.span, |it| it.1.max(self.span))
@@ -58,6 +89,10 @@ impl PastSpans {
             known.retain(|it| !past.covers(it));
             known.push(past);
         }
+    }
+
+    pub fn retain(&mut self, is_wanted: impl Fn(&str) -> bool) {
+        self.0.retain(|class, _| is_wanted(class));
     }
 
     pub fn extend(&mut self, other: &Self) {

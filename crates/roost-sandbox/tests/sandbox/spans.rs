@@ -1,5 +1,6 @@
 //! Deploys that change a class's `expireAfter`.
 
+use futures_util::future::join_all;
 use roost_client::Method;
 use serde_json::Value;
 
@@ -54,4 +55,57 @@ async fn a_shorter_span_leaves_an_object_what_it_was_given_since_its_last_write(
         assert!(is_full(&cluster, "early").await, "the {which} cluster forgot its day");
         cluster.stop().await;
     }
+}
+
+async fn full_ones(cluster: &Cluster, ids: &[String]) -> Vec<bool> {
+    join_all(ids.iter().map(|id| is_full(cluster, id))).await
+}
+
+#[tokio::test]
+async fn an_import_leaves_the_objects_of_a_trial_its_longer_span() {
+    let (cluster, ids) =
+        (Cluster::start(&[]).await, Vec::from_iter((0..40).map(|it| format!("b{it}"))));
+    cluster.deploy(&basket(60), &[]).await.unwrap();
+    join_all(ids.iter().map(|id| fill(&cluster, id))).await;
+    cluster.deploy(&basket(24 * 60), &["--share", "50%"]).await.unwrap();
+
+    let restored = Cluster::start(&[]).await;
+    let file = restored.path("export").display().to_string();
+    cluster.run(&["export", &file]).await.unwrap();
+    restored.run(&["import", &file]).await.unwrap();
+
+    let mut left = Vec::new();
+    for cluster in [cluster, restored] {
+        cluster.skip_two_hours().await;
+        until("some have expired", async || full_ones(&cluster, &ids).await.contains(&false)).await;
+        left.push(cluster);
+    }
+    until("both have expired the same", async || {
+        let kept = full_ones(&left[1], &ids).await;
+        assert!(kept.contains(&true), "the trial's objects lost their day");
+        kept == full_ones(&left[0], &ids).await
+    })
+    .await;
+    join_all(left.into_iter().map(Cluster::stop)).await;
+}
+
+#[tokio::test]
+async fn an_import_under_a_release_with_a_shorter_span_leaves_an_object_its_own() {
+    let cluster = Cluster::start(&[]).await;
+    cluster.deploy(&basket(60), &[]).await.unwrap();
+    fill(&cluster, "early").await;
+    cluster.deploy(&basket(24 * 60), &[]).await.unwrap();
+    for filter in [&[][..], &["--class", "basket"]] {
+        let restored = Cluster::start(&[]).await;
+        restored.deploy(&basket(60), &[]).await.unwrap();
+        let file = restored.path("export").display().to_string();
+        cluster.run(&[&["export", &file], filter].concat()).await.unwrap();
+        restored.run(&["import", &file]).await.unwrap();
+        fill(&restored, "late").await;
+        restored.skip_two_hours().await;
+        until("the late one has had its hour", async || !is_full(&restored, "late").await).await;
+        assert!(is_full(&restored, "early").await, "it lost its day, with {filter:?}");
+        restored.stop().await;
+    }
+    cluster.stop().await;
 }

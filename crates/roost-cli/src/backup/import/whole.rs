@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use roost_core::ids::{ClusterId, Version};
 use roost_core::owner::backup::{FileId, Order, floor_for_restore, wait_for_restore};
 use roost_core::owner::confined::BACKED_UP_ELSEWHERE;
+use roost_core::time::Timestamp;
 use roost_node::admin::backup::Record;
 use roost_node::config::{ClusterConfig, ImportOutcome, ImportedFile};
 
@@ -53,8 +54,9 @@ pub async fn import(args: &Args) -> Result<()> {
         .apps
         .retain(|tenant, app| !app.is_of_removed_tenant || contents.tenants.contains(tenant));
     let options = &apps::retire_in(&mut header.apps, options);
+    let time = header.time()?;
     if remote.config.has_imported_all_of(file.id) {
-        return finish_imported(&mut remote, header.apps, options).await;
+        return finish_imported(&mut remote, header.apps, time, options).await;
     }
     require_tenants(&remote.config, contents.tenants.iter().chain(header.apps.keys()))
         .and_then(|()| apps::check_compiled_in(&remote, &header.apps, &contents.tenant_classes))
@@ -73,7 +75,7 @@ pub async fn import(args: &Args) -> Result<()> {
     // The cluster's record of shapes only grows, so this covers an earlier export's data too.
     let remote = &mut shards.remote;
     shapes::admit(remote, header.shapes.clone(), options).await.context(NOTHING_IMPORTED)?;
-    apps::restore(remote, &header.apps, options).await.context(NOTHING_IMPORTED)?;
+    apps::restore(remote, &header.apps, time, options).await.context(NOTHING_IMPORTED)?;
     let floor = version_floor(&shards, &header).await.context(NOTHING_IMPORTED)?;
     if !options.dry_run {
         shards.order(Order::RaiseFloor(floor)).await.context(NOTHING_IMPORTED)?;
@@ -157,6 +159,7 @@ fn identify(
 async fn finish_imported(
     remote: &mut Remote,
     mut apps: ExportedApps,
+    cut: Timestamp,
     options: &Options,
 ) -> Result<()> {
     apps.retain(|tenant, app| !app.is_in(&remote.config, tenant));
@@ -169,7 +172,7 @@ async fn finish_imported(
     }
     eprintln!("This file's objects have been imported here before, but not all of its apps.");
     require_tenants(&remote.config, apps.keys())?;
-    apps::restore(remote, &apps, options).await
+    apps::restore(remote, &apps, cut, options).await
 }
 
 /// An export has no tenant's quotas or keys, so an import adds no tenant.
