@@ -6,18 +6,19 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use roost_client::{Client, Error, Method};
 use roost_core::cluster::{ClusterMap, Slot};
 use roost_core::ids::{ObjectKey, SiteId, Version};
 use roost_core::owner::Inspection;
 use roost_core::owner::backup::{Inventory, PageNumber};
-use roost_core::owner::confined::shard_in;
+use roost_core::owner::confined::{BACKED_UP_ELSEWHERE, shard_in};
 use roost_core::request::{Placement, ReplacementStep, ReplacementTerms, TimerChoice};
 use roost_node::admin::backup::{PutBackOrder, PutBackRequest, Record};
 use roost_node::admin::catalog::Name;
 use roost_node::admin::cuts::Packed;
+use roost_node::config::ClusterConfig;
 use roost_sdk::shape::ShapeRecord;
 use serde::de::DeserializeOwned;
 
@@ -25,6 +26,7 @@ use super::spool::Spool;
 use super::{apps, shapes};
 use crate::apps::class_names::require_compiled_in;
 use crate::operator::random_bytes;
+use crate::output::printable;
 use crate::remote::{Gateways, Remote};
 
 /// For each request: longer than any failover.
@@ -152,6 +154,7 @@ impl PutBack {
                 "{NOTHING_CHANGED}: {problem}. First pin or confine the id here, with `roost move`"
             )
         })?;
+        require_fit_with_backup(&remote.config, &place).context(NOTHING_CHANGED)?;
         let brings_timers = options.timers == Some(Timers::Then) && inventory.timers() > 0;
         shapes.iter_mut().for_each(|shapes| keep_what_returns(shapes, &name.class, brings_timers));
         let admitted = match shapes {
@@ -182,6 +185,20 @@ impl PutBack {
         println!("{name} has its data of {time}, at version {version}.");
         Ok(())
     }
+}
+
+/// The owner would refuse the record's confinement too, but only after other objects were in.
+pub fn require_fit_with_backup(
+    config: &ClusterConfig,
+    Record { name, confined_to, .. }: &Record,
+) -> Result<()> {
+    let sites = Vec::from_iter(confined_to.iter().filter_map(|it| config.map.site_named(it)));
+    ensure!(
+        config.backup().plan.is_none_or(|it| it.sites().respect(&sites)),
+        "{}, and {BACKED_UP_ELSEWHERE}",
+        printable(&format!("{name} is confined to {}", confined_to.join(",")))
+    );
+    Ok(())
 }
 
 /// Only a timer holds a method's arguments. Their old shapes would otherwise undo each retirement of a

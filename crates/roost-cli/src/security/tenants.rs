@@ -49,13 +49,7 @@ pub async fn run(args: Targeted<Action>) -> Result<()> {
         Action::List => {}
         Action::Set { name, requests_per_second, cpu_percent, compiled_in } => {
             let has_option = requests_per_second.or(cpu_percent).is_some() || compiled_in.is_some();
-            let old = remote
-                .config
-                .tenants
-                .get(&name)
-                .filter(|_| has_option)
-                .cloned()
-                .unwrap_or_default();
+            let old = if has_option { remote.config.quota_of(&name) } else { Quota::default() };
             let quota = Quota {
                 requests_per_second: requests_per_second
                     .map_or(old.requests_per_second, |it| it.0.map(NonZeroU32::get)),

@@ -163,6 +163,11 @@ async fn no_import_brings_a_confinement_that_would_stop_the_backup() {
         assert!(error.contains("nothing was imported") && error.contains("--also"), "{error}");
     }
 
+    let both = ["import", &file, "--only", "register/0", "--only", "register/1", "--dry-run"];
+    let error = cluster.roost(&both).await.error();
+    assert!(error.contains("nothing was changed") && error.contains("--also"), "{error}");
+    cluster.roost(&["import", &file, "--only", "register/1", "--dry-run"]).await.ok();
+
     // So the owner answers a command that began before the backup did.
     let text = std::fs::read_to_string(&file).unwrap();
     let record: Value = serde_json::from_str(text.lines().nth(1).unwrap()).unwrap();

@@ -169,3 +169,14 @@ async fn of_equal_adds_at_once_only_one_gets_a_token() {
     let runs = join_all((0..6).map(&add)).await;
     assert_eq!(runs.iter().filter(|run| run.status.success()).count(), 1);
 }
+
+#[tokio::test]
+async fn a_tenant_that_is_added_again_keeps_the_quota_that_no_option_names() {
+    let cluster = Cluster::dev().await;
+    cluster.roost(&["tenant", "set", "acme", "--cpu-percent", "17"]).await.ok();
+    cluster.roost(&["tenant", "remove", "acme"]).await.ok();
+    let listed =
+        cluster.roost(&["tenant", "set", "acme", "--requests-per-second", "500"]).await.ok();
+    let row = listed.lines().find(|it| it.starts_with("acme")).unwrap();
+    assert_eq!(Vec::from_iter(row.split_whitespace()), ["acme", "500", "17", "no"]);
+}

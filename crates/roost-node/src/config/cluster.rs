@@ -621,8 +621,8 @@ mod tests {
                 .unwrap();
         }
         config.apply(ConfigChange::RemoveTenant("acme".into())).unwrap();
-        assert_eq!(config.cpu_percent_of("acme"), NonZeroU32::new(2));
-        assert_eq!(config.cpu_percent_of(DEFAULT_TENANT), None);
+        assert_eq!(config.quota_of("acme").cpu_percent, NonZeroU32::new(2));
+        assert_eq!(config.quota_of(DEFAULT_TENANT).cpu_percent, None);
     }
 
     #[test]

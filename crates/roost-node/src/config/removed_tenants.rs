@@ -1,19 +1,17 @@
 //! What outlasts a tenant's removal: its quota, since its timers go on, and the refusal of its tokens.
 
-use std::num::NonZeroU32;
-
-use super::{ClusterConfig, ConfigChange};
+use super::{ClusterConfig, ConfigChange, Quota};
 
 impl ClusterConfig {
     /// A tenant that has been removed keeps its last.
-    pub fn cpu_percent_of(&self, tenant: &str) -> Option<NonZeroU32> {
+    pub fn quota_of(&self, tenant: &str) -> Quota {
         let last = || {
             self.changes_after(0).iter().rev().find_map(|change| match change {
                 ConfigChange::SetTenant { name, quota, .. } if name == tenant => Some(quota),
                 _ => None,
             })
         };
-        self.tenants.get(tenant).or_else(last)?.cpu_percent
+        self.tenants.get(tenant).or_else(last).cloned().unwrap_or_default()
     }
 
     /// Whether to add the tenant now would make the tokens from before its removal good again.

@@ -86,7 +86,7 @@ impl Releases {
     pub fn switch(&self, config: &ClusterConfig) -> bool {
         self.loader.note_upgrade(config);
         for name in config.apps.keys() {
-            self.tenant(name).cpu.set(config.cpu_percent_of(name));
+            self.tenant(name).cpu.set(config.quota_of(name).cpu_percent);
         }
         let old = self.serving.load_full();
         let new = old.next(config, |it| self.loader.loaded(it), |it| self.tenant(it));

@@ -20,6 +20,8 @@ use crate::output::{print, printable};
 pub struct Filling {
     header: Header,
     file: File,
+    /// Those that have objects in the file.
+    tenants: Vec<String>,
     choice: Choice,
     keeps_timers: bool,
 }
@@ -43,7 +45,7 @@ impl Filling {
         let partial = partial_header.partial.clone();
         let partial =
             partial.context("the first file is not partial, so it has no gaps to fill")?;
-        let (header, file, _) = super::whole::open_checked(path)?;
+        let (header, file, Contents { tenants, .. }) = super::whole::open_checked(path)?;
         ensure!(header.cluster == partial_header.cluster, "it is an export of another cluster");
         let survivors = Reader::records_of(partial_file)?.map(|it| Ok(digest(&it?.name)));
         let survivors = survivors.collect::<Result<_>>()?;
@@ -67,11 +69,20 @@ impl Filling {
              `--timers then` for its timers, or `--timers now` for none"
         );
         eprintln!("{taken} objects of the missing shards go back to {}.", header.began);
-        Ok(Self { header, file, choice, keeps_timers: timers == Some(Timers::Then) })
+        let tenants = Vec::from_iter(tenants);
+        Ok(Self { header, file, tenants, choice, keeps_timers: timers == Some(Timers::Then) })
     }
 
-    pub fn time(&self) -> &str {
-        &self.header.began
+    /// A file does not say whether it was exported with `--tenant`, so this names the tenants that it has.
+    pub fn losses(&self) -> String {
+        let class = self.header.only_class.as_ref().map(|it| format!("the class `{it}` of "));
+        format!(
+            "Their writes and deletes since {} are lost. The earlier file has only {}these tenants, \
+             and all other ids of those shards will be empty: {}.",
+            self.header.began,
+            class.unwrap_or_default(),
+            if self.tenants.is_empty() { "none".into() } else { self.tenants.join(", ") }
+        )
     }
 
     /// An import can be resumed only with the same two files.

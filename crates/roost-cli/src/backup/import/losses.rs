@@ -2,13 +2,14 @@
 
 use anyhow::{Result, ensure};
 
+use super::filling::Filling;
 use crate::backup::format::{Header, Partial};
 use crate::output::printable;
 
-/// Names each loss. `filled_as_of` is the time of the export that fills a partial one's gaps.
+/// Names each loss.
 pub fn require_accepted(
     header: &Header,
-    filled_as_of: Option<&str>,
+    filling: Option<&Filling>,
     is_accepted: bool,
 ) -> Result<()> {
     if let Some(Partial { missing, moved_there, .. }) = &header.partial {
@@ -19,8 +20,8 @@ pub fn require_accepted(
         for name in moved_there {
             eprintln!("Had just moved there: {}", printable(&name.to_string()));
         }
-        match filled_as_of {
-            Some(time) => eprintln!("Their writes and deletes since {time} are lost."),
+        match filling {
+            Some(filling) => eprintln!("{}", printable(&filling.losses())),
             None => eprintln!(
                 "Their ids will be empty, and messages to them will create them anew. `--fill-from` \
                  takes their data from an earlier export."

@@ -6,10 +6,9 @@ use std::fs::File;
 use std::io::{BufReader, Seek};
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use roost_core::ids::{ClusterId, Version};
 use roost_core::owner::backup::{FileId, Order, floor_for_restore, wait_for_restore};
-use roost_core::owner::confined::BACKED_UP_ELSEWHERE;
 use roost_core::time::Timestamp;
 use roost_node::admin::backup::Record;
 use roost_node::config::{ClusterConfig, ImportOutcome, ImportedFile};
@@ -21,7 +20,7 @@ use super::{Args, fresh, losses};
 use crate::backup::apps::{self, ExportedApps};
 use crate::backup::contents::Contents;
 use crate::backup::format::{Header, Reader};
-use crate::backup::put_back::{Options, Timers};
+use crate::backup::put_back::{Options, Timers, require_fit_with_backup};
 use crate::backup::shards::Shards;
 use crate::backup::{is_pipe, open_input, shapes};
 use crate::output::{cannot_use_temp_dir, printable};
@@ -69,8 +68,7 @@ pub async fn import(args: &Args) -> Result<()> {
         eprintln!("{NOT_ONE_CUT}");
     }
     let accepts_loss = args.accept_loss || remote.config.is_importing(file.id);
-    losses::require_accepted(&header, filling.as_ref().map(Filling::time), accepts_loss)
-        .context(NOTHING_IMPORTED)?;
+    losses::require_accepted(&header, filling.as_ref(), accepts_loss).context(NOTHING_IMPORTED)?;
     let mut shards = Shards::find(remote).await?;
     // The cluster's record of shapes only grows, so this covers an earlier export's data too.
     let remote = &mut shards.remote;
@@ -191,16 +189,9 @@ fn require_tenants<'a>(
     Ok(())
 }
 
-/// The owners would refuse such objects too, but only after the others were in.
 fn check_backup(config: &ClusterConfig, contents: &Contents, args: &Args) -> Result<()> {
-    let Some(plan) = config.backup().plan.filter(|_| !args.place_anywhere) else { return Ok(()) };
-    for Record { name, confined_to, .. } in contents.first_confined() {
-        let sites = Vec::from_iter(confined_to.iter().filter_map(|it| config.map.site_named(it)));
-        ensure!(
-            plan.sites().respect(&sites),
-            "{}, and {BACKED_UP_ELSEWHERE}{PLACE_ANYWHERE}",
-            printable(&format!("{name} is confined to {}", confined_to.join(",")))
-        );
+    for record in contents.first_confined().filter(|_| !args.place_anywhere) {
+        require_fit_with_backup(config, record).map_err(|why| anyhow!("{why}{PLACE_ANYWHERE}"))?;
     }
     Ok(())
 }

@@ -49,6 +49,13 @@ async fn the_survivors_later_writes_are_restored_and_no_loss_passes_unaccepted()
             "{error}"
         );
     }
+    let carts = new.dir().join("carts").display().to_string();
+    old.roost(&[&export[..], &[&carts, "--class", "cart"]].concat()).await.ok();
+    let losses = new.roost(&["import", &partial, "--fill-from", &carts]).await.error();
+    assert!(
+        losses.contains("only the class `cart`") && losses.contains("will be empty"),
+        "{losses}"
+    );
     new.roost(&both).await.ok();
     let client = new.client("nyc1-0");
     assert_eq!(get(&client, "kept@nyc1").await, "after");
