@@ -14,4 +14,7 @@ It now reads all its replicas while the registrar or the hinted shard is lost. D
 **Join tokens.** A token named the three nearest nodes, up or not, so a node that was added beside a dead metro could not join. It now names three that run, and one in each of the next two metros.
 `roost remove` of that node failed too, since it could not say that it had no part in the stopped shards. The map says so, if every shard that it was to found is void.
 
-**Tests.** `stories/grown_clusters.rs`, `a_token_names_only_running_nodes_and_not_all_in_one_metro` and `a_node_that_never_joined_is_removed_while_a_metro_is_down`.
+**Left.** An id such as `ann@example.org` has a slot that names no site and is in no list. In a cluster that was not founded wide, it stays with a founding site until its first use, so that use needs the founding metro.
+We designed, but did not build, a record that hands a wide shard all such slots that have no row. The receiver cannot tell those from the ones that have left for a third shard, whose number has no bound, and a mistake would give an id two instances.
+
+**Tests.** `stories/grown_clusters.rs` and its namesake among the known bugs, `a_token_names_only_running_nodes_and_not_all_in_one_metro` and `a_node_that_never_joined_is_removed_while_a_metro_is_down`.

@@ -1,11 +1,23 @@
-# On a narrow link, a timer's large turn deposes leader after leader
+# On a narrow link, a timer's large turn deposed leader after leader
 
-**Open.** Found by a model tester of the record, on real processes.
+Found by a model tester of the record, on real processes behind a proxy that limits speed.
 
-**How it shows.** With each link at 20 Mbit/s, a timer that writes 3.5 MB had not taken effect after 64 s, and leaders had stepped down 416 times. The same bytes in turns of 100 KB took 3 s.
+**How it showed.** With each link at 20 Mbit/s, a timer that writes 3.5 MB had not taken effect after 64 s, and leaders had stepped down 416 times. The same bytes in turns of 100 KB took 3 s.
 
-**Cause,** by reading. An entry is one frame, and heartbeats pass only between frames. So it costs its node every lease. The next leader lacks the entry, finds the timer due, and does the same.
+**Cause.** An entry was one frame, and heartbeats pass only between frames. So it cost its node every lease. The next leader lacked the entry, found the timer due, and did the same.
 
-**A fix to try.** Send large frames in parts, and bound a socket's unsent bytes.
+**The fix.** From wire version 7 on, a large frame crosses in parts of 64 KiB. A link's socket holds at most 128 KiB unsent, by `TCP_NOTSENT_LOWAT`, or the parts would only queue in the kernel.
+A large frame has a chunk of the queue to itself, so it can begin again on a new connection without repeating another message.
 
-**Test.** `known_bug_a_timers_large_turn_does_not_depose_leader_after_leader_on_narrow_links`. `Sim::narrow_links` delivers each packet whole, so a fix in the real links must change that model too.
+| The tester's script, one run each | Before | Now |
+|---|---|---|
+| Each link 20 Mbit/s, 3.5 MB | Not after 64 s | 2.7 s, no step-down |
+| Each node 100 Mbit/s, 4 MB | 17 to 26 s | 3.2 s, no step-down |
+| Each node 200 Mbit/s, a reply of 7.8 MB | Not after 40 s | 13 s, 7 step-downs |
+| Each link 50 Mbit/s, the same | Not after 40 s | 8 s, 10 step-downs |
+
+No other object was out for 5 s. We did not trace the remaining step-downs, which were on a busy machine. Other shards' entries still wait behind the large one, and a busy shard's short promise can end behind half a MiB on such links.
+
+**Cost,** not measured. A large frame is copied twice more at its sender and once at its receiver, and leaves at 256 KiB in each of the driver's rounds, as it was already read.
+
+**Tests.** `a_heartbeat_passes_large_frames_that_are_under_way` and the test after it cover the real queues. `stories/narrow_links.rs` shows that the core keeps its leases once heartbeats pass, for which `Sim::narrow_links` had to change its model too. Only the tester's script covers the socket's option.

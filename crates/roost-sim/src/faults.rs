@@ -207,7 +207,7 @@ impl Sim {
         self.fault(id, "fault: network capped");
     }
 
-    /// Lets each link carry only so much. A packet arrives whole, and later ones wait behind it.
+    /// Lets each link carry only so much. Later packets wait behind a large one, but for what keeps leases.
     pub fn narrow_links(&mut self, bits_per_second: u32) {
         self.network.bits_per_second = Some(bits_per_second);
     }

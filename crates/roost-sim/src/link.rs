@@ -4,7 +4,7 @@ use bytes::Bytes;
 use roost_core::cluster::{ClusterMap, NodeState};
 use roost_core::codec;
 use roost_core::ids::NodeId;
-use roost_core::io::Input;
+use roost_core::io::{Input, Priority};
 use roost_core::wire::PeerMessage;
 
 use crate::machine::Arrival;
@@ -56,6 +56,22 @@ impl Sim {
     pub(crate) fn send(&mut self, from: NodeId, to: NodeId, packet: Bytes) {
         assert_ne!(from, to, "a node has no link to itself");
         let packet = if self.network.bars_relays { without_relayed(&packet) } else { packet };
+        if self.network.bits_per_second.is_none()
+            || !self.machines[from.0 as usize].map.wire_7_in_force()
+        {
+            return self.send_packet(from, to, packet, false);
+        }
+        let messages: Vec<PeerMessage> = codec::decode(&packet).expect("as encoded");
+        let (urgent, rest): (Vec<_>, Vec<_>) =
+            messages.into_iter().partition(|it| it.priority() == Priority::Lease);
+        for (messages, may_pass) in [(urgent, true), (rest, false)] {
+            if !messages.is_empty() {
+                self.send_packet(from, to, codec::encode(&messages), may_pass);
+            }
+        }
+    }
+
+    fn send_packet(&mut self, from: NodeId, to: NodeId, packet: Bytes, may_pass: bool) {
         self.packets += 1;
         [from, to].iter().for_each(|end| self.machines[end.0 as usize].packets += 1);
         self.bytes_sent += packet.len() as u64;
@@ -63,7 +79,8 @@ impl Sim {
             .iter_mut()
             .for_each(|tapped| tapped.push(Packet { from, to, bytes: packet.clone() }));
         let Self { network, now, map, dice, tally, .. } = self;
-        let arrivals = network.arrivals((from, to), packet.len(), *now, map, dice, tally);
+        let arrivals =
+            network.arrivals((from, to), (packet.len(), may_pass), *now, map, dice, tally);
         // As on TCP, all copies of a packet reach the same process.
         let life = arrivals[1].map(|_| self.machines[to.0 as usize].life);
         for at in arrivals.into_iter().flatten() {

@@ -27,6 +27,9 @@ type Link = (NodeId, NodeId);
 /// A real link drops a connection whose bytes have waited this long.
 const LONGEST_QUEUE: Duration = secs(2);
 
+/// What a real link's heartbeat can have ahead of it: one write, and what its socket has yet to send.
+const UNPASSABLE_BYTES: usize = 448 << 10;
+
 /// All of one node's packets leave through this, in turn. It lies below the links' priorities, as a
 /// network card's queue does, so a heartbeat waits in it like any other packet.
 #[derive(Default)]
@@ -78,11 +81,12 @@ impl Network {
         self.last_arrivals.len()
     }
 
-    /// When each copy of a packet that is sent `now` arrives.
+    /// When each copy of a packet that is sent `now` arrives. On a narrow link, one that `may_pass`
+    /// waits for only a part of the earlier ones.
     pub fn arrivals(
         &mut self,
         (from, to): Link,
-        bytes: usize,
+        (bytes, may_pass): (usize, bool),
         now: Duration,
         map: &ClusterMap,
         dice: &mut Dice,
@@ -109,9 +113,12 @@ impl Network {
             arrival += dice.span(us(200)..secs(2));
         } else {
             let last = self.last_arrivals.entry((from, to)).or_default();
-            let crossing = self.bits_per_second.map(|speed| secs(8 * bytes as u64) / speed);
-            arrival = arrival.max(*last) + crossing.unwrap_or_default();
-            *last = arrival;
+            let crossing = |bytes: usize| {
+                self.bits_per_second.map_or(Duration::ZERO, |speed| secs(8 * bytes as u64) / speed)
+            };
+            *last = arrival.max(*last) + crossing(bytes);
+            let passing = arrival + crossing(bytes + UNPASSABLE_BYTES);
+            arrival = if may_pass { passing.min(*last) } else { *last };
         }
         let echo = dice.chance(self.faults.duplication).then(|| {
             tally.note("fault: packet duplicated");

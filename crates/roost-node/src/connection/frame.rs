@@ -8,6 +8,7 @@ use roost_core::time::Instant;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::parts::Part;
 use crate::clock::MachineTime;
 
 pub const HEADER_BYTES: usize = 4;
@@ -25,6 +26,8 @@ pub enum Frame<M = PeerMessage> {
     Arrival(MachineTime),
     /// From wire version 6 on.
     Errand(Errand),
+    /// From wire version 7 on.
+    Part(Part),
     #[cfg(feature = "next-release")]
     Dated(M, Instant),
     #[cfg(feature = "next-release")]

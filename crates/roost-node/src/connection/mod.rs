@@ -4,6 +4,7 @@
 //! batch is one system call each way.
 
 pub mod frame;
+pub mod parts;
 mod version;
 use std::collections::BTreeMap;
 use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
@@ -19,6 +20,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
 use self::frame::{Decoder, Frame};
+use self::parts::Assembly;
 pub use self::version::WireVersions;
 use crate::clock;
 use crate::config::ConfigVersion;
@@ -50,6 +52,7 @@ pub struct Connection {
     socket: TcpStream,
     tls: rustls::Connection,
     decoder: Decoder,
+    assembly: Assembly,
     /// When we ended our half.
     closed: Option<Instant>,
     peer_closed: bool,
@@ -86,6 +89,7 @@ impl Connection {
             socket,
             tls,
             decoder: Decoder::default(),
+            assembly: Assembly::default(),
             closed: None,
             peer_closed: false,
         })
@@ -130,9 +134,10 @@ impl Connection {
                     return Ok(());
                 }
                 Ok(plain) => {
-                    let length = plain.len();
+                    let (length, first_new) = (plain.len(), frames.len());
                     self.decoder.feed(plain, frames)?;
                     reader.consume(length);
+                    self.assembly.join(frames, first_new)?;
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
                 Err(error) => return Err(error.into()),

@@ -10,6 +10,7 @@ use roost_core::codec;
 use roost_core::ids::NodeId;
 use roost_core::time::Instant;
 use rustix::net::sockopt::set_tcp_user_timeout;
+use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
@@ -31,6 +32,9 @@ const SILENCE: Duration = Duration::from_secs(2);
 const SILENCE_IF_CONGESTED: Duration = Duration::from_secs(15);
 const HANDSHAKES_AT_ONCE: usize = 1024;
 const MAX_HELLO_BYTES: u32 = 1 << 20;
+/// What a socket may hold beyond the bytes in flight. No heartbeat can pass these, and the kernel would
+/// take megabytes.
+const UNSENT_BYTES: u32 = 128 << 10;
 
 /// `is_urgent` and `healed` are for [`connect`].
 pub async fn dial(node: Handle, peer: NodeId, is_urgent: bool, healed: Arc<Notify>) {
@@ -119,6 +123,7 @@ async fn greet(
     node.shared().clients.gate.informed.on_peer(peer, hello.config_version.changes);
     let silence = (4 * (clock::instant() - began)).clamp(SILENCE, SILENCE_IF_CONGESTED);
     set_tcp_user_timeout(stream.get_ref().0, silence.as_millis() as u32)?;
+    SockRef::from(stream.get_ref().0).set_tcp_notsent_lowat(UNSENT_BYTES)?;
     Ok(Box::new(Connection::new(stream, node.me(), peer, versions, hello)?))
 }
 

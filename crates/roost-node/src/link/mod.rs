@@ -189,6 +189,7 @@ impl Links {
             }
             Frame::Errand(_) if link.path.loses_received => {}
             Frame::Errand(errand) => self.node.shared().errands.hear(peer, errand),
+            Frame::Part(_) => {} // Its connection has joined all but those that no node sends.
             Frame::Ping(sent) => link.send_control(&Frame::Pong(sent)),
             Frame::Pong(sent) => link.on_pong(clock::instant() - sent),
             #[cfg(feature = "next-release")]

@@ -83,6 +83,7 @@ impl Link {
         }
         (self.failures, self.last_used) = (0, new.opened);
         self.connections.push(new);
+        self.outbox.rewind();
         self.waker.wake_by_ref();
     }
 
@@ -177,7 +178,8 @@ impl Link {
         }
         buffer.append(&mut self.control);
         while buffer.len() < WRITE_BYTES
-            && let Some((sent, chunk)) = self.outbox.pop(now + lead, delay)
+            && let Some((sent, chunk)) =
+                self.outbox.pop(now + lead, delay, config.map.wire_7_in_force())
         {
             if !lead.is_zero() {
                 // A packet that could leave at once does so only now, as a real one would.

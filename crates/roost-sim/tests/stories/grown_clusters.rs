@@ -1,13 +1,14 @@
 //! A cluster that has grown needs other metros no more than one that was founded whole.
 
 use roost_core::cluster::TopologySite;
-use roost_sim::{Class, Object, Seed, Sim, metros, secs};
+use roost_sim::{Class, Object, Seed, Sim, metros, ms, object_key, secs};
 
 use crate::known_bugs::setup::{crash_all_in, nodes_in, takes_a_write_within, three_metros};
+use crate::lost_metros::Callers;
 use crate::{get, holds, put};
 
 /// Founded in New York alone.
-fn grown_to_three_metros() -> Sim {
+pub fn grown_to_three_metros() -> Sim {
     let (mut sim, world) = (Sim::in_world(Seed(7), &metros(&[5]), 1), metros(&[5, 5, 5]));
     for (place, rtts_ms) in world.sites.iter().zip(&world.rtt_ms).skip(5) {
         let earlier = &rtts_ms[..sim.map().site_ids().count()];
@@ -109,4 +110,58 @@ fn a_metro_that_is_cut_off_finds_its_idle_objects_though_it_has_gained_a_node() 
         sim.enlist(new);
     });
     assert!(finds, "a search looks only in the shard that the slot picks today");
+}
+
+/// It has then gained a node in each metro, and replaced another.
+fn much_changed() -> Sim {
+    let mut sim = grown_to_three_metros();
+    for metro in METROS {
+        let home = sim.node(&format!("{metro}2"));
+        for id in ids("old", metro) {
+            put(&mut sim, home, &Object::new(Class::Register, &id), 1);
+        }
+        for number in [1, 2] {
+            let new = sim.add_node(sim.site(&format!("{metro}{number}")));
+            sim.enlist(new);
+        }
+        sim.retire(home);
+        let is_removed = (0..60).any(|_| {
+            sim.run_for(secs(1));
+            sim.try_remove(home)
+        });
+        assert!(is_removed);
+    }
+    wait_for_slots(&mut sim);
+    sim
+}
+
+const METROS: [&str; 3] = ["nyc", "lon", "sin"];
+
+/// Some plain ones, and some that name each site of the metro.
+fn ids(name: &str, metro: &str) -> Vec<String> {
+    let pair = |it| [format!("{name}{it}-{metro}"), format!("{name}{it}@{metro}{}", it % 5 + 1)];
+    (0..20).flat_map(pair).collect()
+}
+
+#[test]
+fn a_cluster_that_has_changed_much_outlasts_a_metro_that_clients_go_on_calling() {
+    for (lost, is_cut_off) in [("nyc", false), ("lon", true)] {
+        let mut sim = much_changed();
+        let running = |sim: &Sim, metro| {
+            Vec::from_iter(
+                nodes_in(sim, metro).into_iter().filter(|&it| sim.map().is_in_service(it)),
+            )
+        };
+        let others = Vec::from_iter(METROS.into_iter().filter(|&it| it != lost));
+        let gateways = others.iter().flat_map(|metro| running(&sim, metro)).collect();
+        let mut callers = Callers::of_metro(lost, gateways, ms(50), 200, 5);
+        match is_cut_off {
+            true => sim.isolate(&nodes_in(&sim, lost)),
+            false => running(&sim, lost).into_iter().for_each(|id| sim.crash(id)),
+        }
+        callers.run_for(&mut sim, secs(5));
+        let all = others.iter().flat_map(|metro| [ids("old", metro), ids("new", metro)]).flatten();
+        let objects = Vec::from_iter(all.map(|id| object_key("register", &id)));
+        assert_eq!(callers.failures_of(&mut sim, &objects), 0, "{lost}, cut off: {is_cut_off}");
+    }
 }

@@ -11,8 +11,8 @@ use crate::known_bugs::setup::{nodes_in, pin, three_metros};
 use crate::raw::write_request;
 use crate::{holds, put};
 
-/// Clients that go on calling New York's ids, each in turn.
-struct Callers {
+/// Clients that go on calling a metro's ids, each in turn.
+pub struct Callers {
     gateways: Vec<NodeId>,
     /// Between two calls at one gateway.
     gap: Duration,
@@ -24,11 +24,21 @@ struct Callers {
 
 impl Callers {
     fn new(gateways: Vec<NodeId>, gap: Duration, ids: usize, sites: usize) -> Self {
-        let lost = |it| object_key("register", &format!("lost{it}@nyc{}", it % sites + 1));
+        Self::of_metro("nyc", gateways, gap, ids, sites)
+    }
+
+    pub fn of_metro(
+        metro: &str,
+        gateways: Vec<NodeId>,
+        gap: Duration,
+        ids: usize,
+        sites: usize,
+    ) -> Self {
+        let lost = |it| object_key("register", &format!("lost{it}@{metro}{}", it % sites + 1));
         Self { gateways, gap, lost: (0..ids).map(lost).collect(), sent: 0, padding: 0 }
     }
 
-    fn run_for(&mut self, sim: &mut Sim, span: Duration) {
+    pub fn run_for(&mut self, sim: &mut Sim, span: Duration) {
         let end = sim.now() + span;
         while sim.now() < end {
             if let Some(next) = self.sent.checked_rem(self.lost.len()) {
@@ -43,7 +53,7 @@ impl Callers {
     }
 
     /// Writes each of the objects through each gateway meanwhile, and counts the failures.
-    fn failures_of(&mut self, sim: &mut Sim, objects: &[ObjectKey]) -> usize {
+    pub fn failures_of(&mut self, sim: &mut Sim, objects: &[ObjectKey]) -> usize {
         let pairs = self.gateways.iter().flat_map(|&id| objects.iter().map(move |it| (id, it)));
         let calls = Vec::from_iter(pairs.map(|(id, it)| sim.begin_request(id, write(it))));
         self.run_for(sim, secs(4));

@@ -58,6 +58,7 @@ mod message_floods;
 mod move_orders;
 mod moves;
 mod mute_nodes;
+mod narrow_links;
 mod old_maps;
 mod one_time;
 mod outage_lengths;

@@ -12,12 +12,12 @@ fn slow_down(sim: &mut Sim, site: &str, round_trip: Duration) {
     sim.run_for(secs(5));
 }
 
-pub fn recovers_from_a_power_cut_with_one_site_at(round_trip: Duration) -> bool {
+pub fn recovers_from_a_power_cut_with_one_site_at(round_trip: Duration, limit: Duration) -> bool {
     let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
     slow_down(&mut sim, "nyc5", round_trip);
     sim.nodes().for_each(|id| sim.crash(id));
     sim.nodes().for_each(|id| sim.start(id));
-    let recovers = sim.run_until(secs(10), |sim| sim.health().is_ok());
+    let recovers = sim.run_until(limit, |sim| sim.health().is_ok());
     sim.mend_links();
     sim.finish();
     recovers
@@ -26,7 +26,10 @@ pub fn recovers_from_a_power_cut_with_one_site_at(round_trip: Duration) -> bool 
 #[test]
 fn shards_recover_from_a_power_cut_beside_a_slow_site() {
     for round_trip in [350, 500, 700, 1200].map(ms) {
-        assert!(recovers_from_a_power_cut_with_one_site_at(round_trip), "at {round_trip:?}");
+        assert!(
+            recovers_from_a_power_cut_with_one_site_at(round_trip, secs(10)),
+            "at {round_trip:?}"
+        );
     }
 }
 

@@ -4,6 +4,7 @@
 mod backups;
 mod confinements;
 mod full_disks;
+mod grown_clusters;
 mod hidden_pauses;
 mod loads;
 mod long_steps;
