@@ -83,6 +83,11 @@ impl Owner<'_> {
         // Even a read writes if it has rows to migrate.
         let is_current =
             object.header.schema.is_some() && object.header.schema == object.code.schema();
+        // Such a read may commit, so it must not be of a method that writes in this build.
+        if !is_current && !request.operation.writes() && object.has_write(&self.txn, &call.method) {
+            self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild));
+            return None;
+        }
         serving.reads_version =
             (is_current && !request.operation.writes()).then_some(object.header.version);
         Some(self.start_turn(object, call.clone(), caller, TurnCause::Request(serving), rows))

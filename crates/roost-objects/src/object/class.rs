@@ -81,6 +81,13 @@ impl Object {
         self.class_as_of = Some(txn.deploys());
     }
 
+    /// Whether its class has a method of this name that is not read-only.
+    pub fn has_write(&self, txn: &Txn<'_>, method: &str) -> bool {
+        let classes = self.code.release().map_or(&*txn.cx.classes, |it| &*it.classes);
+        let method = classes.class(self.key.class()).and_then(|class| class.method(method));
+        method.is_some_and(|it| !it.read_only)
+    }
+
     fn lacks_class(&self) -> bool {
         self.code.schema().is_none()
     }

@@ -75,6 +75,7 @@ mod presence;
 mod put_back;
 mod queues;
 mod raw;
+mod reads_that_write;
 mod regions;
 mod removed_rows;
 mod repairs;
