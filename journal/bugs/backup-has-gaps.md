@@ -1,19 +1,37 @@
-# A continuous backup has gaps, though running members had every entry
+# A continuous backup had gaps, though running members had every entry
 
-**Open.** Model testers of histories and of disks showed all but the election on real processes. The causes were read, not traced.
+Model testers of histories and of disks showed all but the election on real processes.
 
-**How it shows.** `export --from --at` refuses some seconds, or the whole of a store's outage.
+**How it showed.** `export --from --at` refused some seconds after a rolling reboot, a replaced site, or a leader's death just after it had filled a member. It refused the whole of a store's outage in which a disk
+was emptied or a node was added, and the last raised no alert.
 
-A member that is filled by a copy lacks the log from before it. If it leads before that log has been shipped, it begins a new one. That explains the first four:
+## A member that was filled by a copy
 
-| After | Cause |
+**Cause.** A copy began at the leader's newest safe entry. If the member led before the earlier ones had been shipped, it began a new log. Only one branch of a handover waited for the backup, and an election cannot.
+
+**Fix.** A copy begins at the last entry that is known to be shipped, so any leader can ship the rest. It brings 16 MiB of log at most, as a checkpoint does.
+
+A machine that returns after it was replaced has a tombstone, which votes by its position and so refuses an earlier start. Our first guess was that this is rare, but it is every slow reboot.
+
+| For a tombstone | Verdict |
 |---|---|
-| A rolling reboot | `Handover::begin` tests `leaves_gap` only in its last branch, so a draining leader hands over to a member that was just filled |
-| Replacing a site | The same, with the new site's node |
-| A leader's death just after it filled a member | An election cannot wait for the backup |
-| An emptied disk while the store is away | The node gets its shards back after 15 s, whatever has been shipped |
-| An added node while the store is away | Its shards come into use after 10 s with no base, and nothing proves that they were empty. No shipper counts a gap, so there is no alert |
+| Start as before | Tried earlier. It left a gap of 3 s |
+| Wait until the backup has passed it | Tried earlier. It delays each such repair by up to 10 s, and leaves the gap while the store is away |
+| Let it go back | Rejected by argument: it could then vote for a candidate that lacks an entry which it had acknowledged |
+| **It holds the first entries aside until they reach its position** | Built. Its log never ends earlier, and no message changed |
 
-**A fix to try.** Begin a copy at the last entry that has been shipped. Let a new shard's log count as its own base.
+A tombstone of 0.3.0 still refuses, and gets a plain copy after five tries. So the handover's wait stays, for that and for a log of over 16 MiB.
 
-**Tests.** One for each row, in `stories/known_bugs/backups.rs`. The first two also show that a rest of 20 s before the drain avoids the gap.
+## A new shard
+
+**Cause.** It came into use after 10 s without a base, and nothing showed that it had been empty. To wait for ever would let a bucket's outage stop a repair.
+
+**Fix.** While it is not in use and has had no traffic, its leader notes in its own log where that begins. That needs no store. Whichever leader ships first writes an empty base there, which 0.3.0 can read too.
+The note needs wire 7. Without it the gap remains, but its first base now counts it, unless the backup has several stores.
+
+A gap of 21 ms, seen once while `--also` changed, was explained by reading and then shown in the simulator. The new shard's log had begun twice, and the reader took only its first base as proof that it had been empty.
+Now any base from before its use proves that.
+
+**Cost.** While a backup runs, a copy carries about 8 s of log more, and 16 MiB at most. The write-ahead log has one new kind of record, in disk format 6.
+
+**Tests.** `stories/backup_gaps.rs`, and the replicas' random faults with copies that start far back. No test covers the counting of the gap that remains.

@@ -161,10 +161,19 @@ impl Archive {
     where
         T: DeserializeOwned + Send + 'static,
     {
+        self.read_with(name, bytes, |plain| codec::decode(plain).ok()).await
+    }
+
+    pub(crate) async fn read_with<T: Send + 'static>(
+        &self,
+        name: String,
+        bytes: u64,
+        decode: fn(&[u8]) -> Option<T>,
+    ) -> Result<T> {
         let (file, key) = (self.store.get_sized(&name, bytes).await?, self.key.clone());
         let open = move || {
             let is_missing = file.is_none();
-            let contents = file.and_then(|file| codec::decode(&key.open(&name, file)?).ok());
+            let contents = file.and_then(|file| decode(&key.open(&name, file)?));
             contents.ok_or(BadFile { name, is_missing })
         };
         Ok(on_any_core(open).await??)

@@ -8,6 +8,7 @@ use roost_core::owner::backup::stamp_of_view;
 use roost_core::storage::{ShardView, WriteSet};
 use roost_core::wire::raft::RowKey;
 
+use crate::Stamp;
 use crate::archive::Archive;
 use crate::key::random;
 use crate::names::BaseName;
@@ -39,6 +40,16 @@ impl Archive {
                 Err(error)
             }
         }
+    }
+
+    /// For a shard that had held nothing by `stamp`. Every leader gives it the same name.
+    pub(crate) async fn write_empty_base(
+        &self,
+        shard: ShardId,
+        stamp: Stamp,
+        charter: u64,
+    ) -> Result<()> {
+        self.write(BaseName { stamp, charter, nonce: 0 }.index(shard), &BaseIndex::new()).await
     }
 
     async fn write_parts<Pause: Future<Output = ()>>(

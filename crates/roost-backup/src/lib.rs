@@ -11,7 +11,7 @@
 //! |---|---|
 //! | `store`, `key`, `archive`, `stores` | Reaching a store, its sealed files, and several stores as one |
 //! | `names`, `listing` | Which files a shard has, and what they cover |
-//! | `shipper`, `backlog`, `base`, `upkeep` | A leader's part: log files, their charters, bases and retention |
+//! | `shipper`, `backlog`, `base`, `upkeep`, `scrubber` | A leader's part: log files, their charters, bases, retention and reading back |
 //! | `reader`, `windows`, `erasures` | One shard as of a stamp, the times that can be restored, and hidden ids |
 //! | `cut`, `object`, `history` | The whole cluster, one object, and one object's versions |
 
@@ -27,6 +27,7 @@ mod moment;
 mod names;
 mod object;
 mod reader;
+mod scrubber;
 mod shipper;
 mod store;
 mod stores;
@@ -43,6 +44,7 @@ pub use self::key::Key;
 pub use self::moment::{Moment, NoZone, RunMoment};
 pub use self::object::FoundObject;
 pub use self::reader::{Reader, Unrestorable};
+pub use self::scrubber::Scrubber;
 pub use self::shipper::{Shipment, Shipper};
 pub use self::store::{Access, Address, FILE_BYTES, NoBackup, Store};
 pub use self::stores::StoreLink;

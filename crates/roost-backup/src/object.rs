@@ -16,7 +16,7 @@ use roost_core::storage::ShardView;
 use crate::Stamp;
 use crate::cut::{SHARDS_AT_ONCE, empty};
 use crate::moment::Moment;
-use crate::reader::{Reader, Spaces, lacks_base};
+use crate::reader::{Reader, Spaces, Unrestorable};
 
 pub struct FoundObject {
     /// As an export has them, but for its messages in transit. None if there was no such object.
@@ -110,12 +110,14 @@ impl<'a> Search<'a> {
         if !self.views.contains_key(&shard) {
             let loaded = match self.reader.load(shard, self.at, &self.spaces).await {
                 // Only the whole cut shows whether the shard had yet to join.
-                Err(error) if lacks_base(&error) => match self.reader.plan_all(self.at).await {
-                    Ok(charter) if !charter.shards.contains(&shard) => {
-                        (empty(shard), charter.number)
+                Err(error) if error.is::<Unrestorable>() => {
+                    match self.reader.plan_all(self.at).await {
+                        Ok(charter) if !charter.shards.contains(&shard) => {
+                            (empty(shard), charter.number)
+                        }
+                        _ => return Err(error),
                     }
-                    _ => return Err(error),
-                },
+                }
                 loaded => loaded?,
             };
             self.keep(shard, loaded);

@@ -171,7 +171,7 @@ impl Reader {
     }
 
     /// `unit` is the file itself, or the index of the base that it is a part of.
-    fn note_if_bad(&self, unit: String, error: anyhow::Error) -> anyhow::Error {
+    pub(crate) fn note_if_bad(&self, unit: String, error: anyhow::Error) -> anyhow::Error {
         let Some(bad) = error.downcast_ref::<BadFile>() else { return error };
         self.bad.lock().insert(unit, bad.clone());
         Unrestorable::File(bad.to_string()).into()
@@ -271,9 +271,8 @@ impl Reader {
         for &shard in
             charter.shards.difference(missing).filter(|shard| !planned.contains_key(shard))
         {
-            match unplanned.remove(&shard).unwrap_or(Unrestorable::NoBase(shard)) {
-                Unrestorable::NoBase(_) if self.joined_after(shard, at).await? => {}
-                why => bail!(why),
+            if !self.joined_after(shard, at).await? {
+                bail!(unplanned.remove(&shard).unwrap_or(Unrestorable::NoBase(shard)));
             }
         }
         charter.shards = planned.into_keys().collect();
@@ -365,10 +364,6 @@ impl Reader {
         };
         stream::iter(logs).map(read).buffered(FILES_AT_ONCE)
     }
-}
-
-pub(crate) fn lacks_base(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Unrestorable::NoBase(_)))
 }
 
 async fn apply(mut rows: RebuiltShard, all: Vec<WriteSet>, spaces: Spaces) -> Result<RebuiltShard> {

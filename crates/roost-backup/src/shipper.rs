@@ -65,9 +65,9 @@ impl Shipper {
     }
 
     /// For the leader, before each shipment. It makes an entry, and tells later leaders where to go on.
-    pub fn order(&self, charter: u64) -> Order {
+    pub fn order(&self, charter: u64, is_in_use: bool) -> Order {
         let (shipping, stores) = (self.state, self.stores.clone());
-        Order::Shipping(ShippingOrder::Note { shipping, stores, charter })
+        Order::Shipping(ShippingOrder::Note { shipping, stores, charter, is_in_use })
     }
 
     /// The leader waits for this, so it shares the entries and looks at none.
@@ -96,6 +96,9 @@ impl Shipper {
         };
         if !self.is_store_ours && self.has_diverged(to, &files).await? {
             return Ok(Shipment::Diverged);
+        }
+        if let Some(start) = tail.empty_start.filter(|it| Some(it.at) == shipped) {
+            to.write_empty_base(shard, start.at.stamp, keep_earlier(start.charter).await?).await?;
         }
         // One at a time, since a file that arrived ahead of a failed one would look like the end of a gap.
         for Unshipped { mut name, last, entries } in files {

@@ -14,6 +14,7 @@ use crate::listing::chain;
 use crate::moment::Moment;
 use crate::names::{BaseName, Hour, LAST_CUT, LogName};
 use crate::reader::Reader;
+use crate::scrubber::{Scrubber, StoredFile};
 use crate::windows::Window;
 
 const LONGEST_BETWEEN_BASES: Duration = Duration::from_hours(24);
@@ -37,6 +38,7 @@ impl Upkeep {
         shard: ShardId,
         shipped: Stamp,
         keep: Duration,
+        scrubber: &mut Scrubber,
     ) -> Result<Self> {
         let bases = archive.bases(shard).await?;
         let Some(&base) = bases.iter().rfind(|base| base.stamp.run == shipped.run) else {
@@ -48,17 +50,29 @@ impl Upkeep {
             });
         };
         let logs = archive.logs(shard, base.stamp, shipped.micros).await?;
-        let (_, reached) =
-            chain(logs.iter().map(|(name, file)| (*name, file)), base.stamp, shipped);
         let parts = archive.store.list(&base.parts(shard)).await?.files;
+        let stored_parts = parts.iter().filter_map(|file| {
+            let name = base.part(shard, file.name.parse().ok()?);
+            Some(StoredFile { name, unit: base.index(shard), bytes: file.bytes })
+        });
+        let stored_logs = logs.iter().map(|(log, file)| StoredFile {
+            name: log.file(shard),
+            unit: log.file(shard),
+            bytes: file.bytes,
+        });
+        let (stored_parts, now) = (Vec::from_iter(stored_parts), Moment(shipped.micros));
+        let files = stored_parts.iter().cloned().chain(stored_logs).collect();
+        scrubber.scrub(archive, files, now).await?;
+        let sound_logs = logs.iter().filter(|(log, _)| !scrubber.is_damaged(&log.file(shard)));
+        let (_, reached) = chain(sound_logs.map(|(log, _)| (*log, ())), base.stamp, shipped);
         let is_restorable = reached >= shipped
+            && !stored_parts.iter().any(|part| scrubber.is_damaged(&part.name))
             && match archive.read::<BaseIndex>(base.index(shard)).await {
                 Err(error) if error.is::<BadFile>() => false,
                 index => index?.len() <= parts.len(),
             };
         let base_bytes: u64 = parts.iter().map(|file| file.bytes).sum();
         let log_bytes: u64 = logs.iter().map(|(_, file)| file.bytes + FILE_COST_BYTES).sum();
-        let now = Moment(shipped.micros);
         let wants_base = !is_restorable
             || log_bytes > LOG_BYTES_PER_BASE.max(2 * base_bytes)
             || now.since(Moment(base.stamp.micros)) > LONGEST_BETWEEN_BASES.min(keep);

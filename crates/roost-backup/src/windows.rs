@@ -106,8 +106,7 @@ impl Reader {
         let founding = joined.values().min().copied();
         for (shard, joined) in joined {
             let extents = extents.get(&shard).into_iter().flatten();
-            let empty_base =
-                extents.clone().find(|it| it.from == it.to).filter(|it| it.charter < joined);
+            let empty_base = extents.clone().rfind(|it| it.from == it.to && it.charter < joined);
             let mut own = chains(extents.filter(|it| charters.binary_search(&it.charter).is_ok()));
             if Some(joined) != founding {
                 let unneeded = unnamed_until.range(joined..).map(|(_, &until)| until).min();

@@ -72,11 +72,12 @@ pub fn led_shards(node: &Handle) -> Vec<ShardId> {
     led
 }
 
-/// Gives new shards time for their first bases, since a shard that is in use without one is a gap.
+/// Gives new shards time to note that they begin empty, which is as good as a base and needs no store.
+/// A shard that is in use without one is a gap.
 pub async fn wait_for_first_bases(node: &Handle, is_new: impl Fn(&ClusterMap, ShardId) -> bool) {
     const PATIENCE: Duration = Duration::from_secs(10);
 
-    // Others may lead them. A leader notes its progress in the log a round after it began its base.
+    // Others may lead them. A leader says so in its second note.
     let lacks_base = |core: &mut roost_core::Node| {
         let (cx, shards) = (core.context(), core.shards());
         cx.map

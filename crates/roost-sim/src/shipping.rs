@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use roost_backup::{
-    Archive, Charter, Cut, Key, Moment, Reader, Shipment, Shipper, Store, Upkeep, Window,
+    Archive, Charter, Cut, Key, Moment, Reader, Scrubber, Shipment, Shipper, Store, Upkeep, Window,
 };
 use roost_core::cluster::ClusterMap;
 use roost_core::ids::{ClusterId, NodeId, ShardId};
@@ -28,15 +28,28 @@ pub struct ContinuousBackup {
     pub archive: Archive,
     pub keep: Duration,
     pub gaps: u64,
+    /// While it is, leaders only make their notes.
+    pub is_store_away: bool,
     run: u32,
-    shippers: BTreeMap<(NodeId, ShardId), Shipper>,
+    /// Those that any leader has had, by number.
+    charters: BTreeMap<u64, Charter>,
+    shippers: BTreeMap<(NodeId, ShardId), (Shipper, Scrubber)>,
 }
 
 impl Default for ContinuousBackup {
     fn default() -> Self {
         let (store, key) = (Store::in_memory(), Key::generate().expect("a key"));
         let archive = at_once(Archive::claim(store.clone(), key, "sim")).expect("an empty store");
-        Self { store, archive, keep: Duration::MAX, gaps: 0, run: 1, shippers: BTreeMap::new() }
+        Self {
+            store,
+            archive,
+            keep: Duration::MAX,
+            gaps: 0,
+            is_store_away: false,
+            run: 1,
+            charters: BTreeMap::new(),
+            shippers: BTreeMap::new(),
+        }
     }
 }
 
@@ -72,23 +85,27 @@ impl ContinuousBackup {
         {
             return None;
         }
-        let shipper = self.shippers.entry((id, shard)).or_insert(Shipper::new(
-            shard,
-            self.run,
-            StoreSites::default(),
-            None,
-        ));
+        let new = (Shipper::new(shard, self.run, StoreSites::default(), None), Scrubber::default());
+        let (shipper, scrubber) = self.shippers.entry((id, shard)).or_insert(new);
+        let is_in_use = charter.shards.contains(&shard);
+        let note = |it: &Shipper| Input::Backup(shard, it.order(charter.number, is_in_use)).into();
+        self.charters.insert(charter.number, charter.clone());
+        if self.is_store_away {
+            sim.deliver(id, note(shipper));
+            return Some(());
+        }
         at_once(archive.keep_charter(&charter)).expect("it is stored");
         // In a node these steps lie apart, and any of them can be the first or the last of a term.
         if sim.dice.chance(0.7) {
             let tail = runner.lock().with_log(shard, |log| shipper.take(log))?;
-            let shipment = shipper.ship(archive, &tail, charter.number, async |kept| Ok(kept));
+            let keep = async |it| archive.keep_charter(&self.charters[&it]).await.map(|()| it);
+            let shipment = shipper.ship(archive, &tail, charter.number, keep);
             let shipment = at_once(shipment).expect("a file");
             assert_ne!(shipment, Shipment::Diverged, "shard {shard} has lost shipped entries");
             self.gaps += u64::from(shipment == Shipment::Began { after_gap: true });
         }
         if let Some(shipped) = shipper.shipped().filter(|_| sim.dice.bool()) {
-            let upkeep = Upkeep::review(archive, shard, shipped.stamp, self.keep);
+            let upkeep = Upkeep::review(archive, shard, shipped.stamp, self.keep, scrubber);
             let Upkeep { wants_base, keeps_from, .. } = at_once(upkeep).expect("a listing");
             if wants_base || sim.dice.chance(0.1) {
                 let view = runner.lock().with_log(shard, |log| log.committed_view())?;
@@ -102,8 +119,25 @@ impl ContinuousBackup {
                 at_once(archive.prune(shard, kept)).expect("it deletes");
             }
         }
-        sim.deliver(id, Input::Backup(shard, shipper.order(charter.number)).into());
+        sim.deliver(id, note(shipper));
         Some(())
+    }
+
+    /// Leaves the shard a new base, and no log between that and its last.
+    pub fn begin_again(&mut self, sim: &mut Sim, leader: NodeId, shard: ShardId) {
+        let (store, folder) = (self.store.clone(), format!("shards/{shard}/log"));
+        let logs = || at_once(store.all_under(&folder)).expect("a listing");
+        let mut ship_for_a_while = || {
+            for _ in 0..20 {
+                self.ship(sim, leader, shard);
+                sim.run_for(Duration::from_millis(20));
+            }
+        };
+        let earlier = logs();
+        ship_for_a_while();
+        let later = logs().into_iter().filter(|file| !earlier.contains(file));
+        at_once(store.delete(later.collect())).expect("it deletes");
+        ship_for_a_while();
     }
 
     /// Ships until some time from now on can be restored, and returns that.

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use roost_backup::{Archive, FILE_BYTES, Moment, Shipment, Shipper, Stamp, Upkeep};
+use roost_backup::{Archive, FILE_BYTES, Moment, Scrubber, Shipment, Shipper, Stamp, Upkeep};
 use roost_core::ids::{LogIndex, ShardId};
 use roost_core::io::Input;
 use roost_core::owner::backup::{has_received_any, is_confined_away_from, stamp_of_view};
@@ -219,7 +219,8 @@ impl LedShard<'_> {
     fn note(&self) {
         let (node, mut noted) = (self.to.node, self.noted.borrow_mut());
         noted.at = Instant::now();
-        let order = noted.shipper.order(node.folder().config().charter_number());
+        let config = node.folder().config();
+        let order = noted.shipper.order(config.charter_number(), config.is_in_use(self.shard));
         node.input(Input::Backup(self.shard, order));
     }
 
@@ -280,24 +281,29 @@ impl LedShard<'_> {
     }
 
     async fn keep_up(&self) {
-        let (mut pruned, mut pause) = (None, REVIEW_EVERY);
+        let (mut pruned, mut pause, mut scrubber) = (None, REVIEW_EVERY, Scrubber::default());
         loop {
             _ = timeout(pause, self.wants_review.notified()).await;
             let Some(shipped) = self.shipped.get() else { continue };
-            let outcome = self.review(shipped, &mut pruned).await;
+            let outcome = self.review(shipped, &mut pruned, &mut scrubber).await;
             pause = if outcome.is_ok() { REVIEW_EVERY } else { RETRY_BASE_AFTER };
             pause = pause.min(self.to.plan.keep / 2);
             progress::note_upkeep(self.shard, outcome.err().map(|why| format!("{why:#}")));
         }
     }
 
-    async fn review(&self, shipped: Stamp, pruned: &mut Option<Stamp>) -> Result<()> {
+    async fn review(
+        &self,
+        shipped: Stamp,
+        pruned: &mut Option<Stamp>,
+        scrubber: &mut Scrubber,
+    ) -> Result<()> {
         let (archive, plan, chain) = (self.to.archive().await?, self.to.plan, self.chain.get());
         let found_whole = || {
             self.is_restorable.set(self.chain.get() == chain);
             self.note_progress();
         };
-        let upkeep = Upkeep::review(archive, self.shard, shipped, plan.keep).await?;
+        let upkeep = Upkeep::review(archive, self.shard, shipped, plan.keep, scrubber).await?;
         let is_first = !self.was_reviewed.replace(true);
         if upkeep.is_restorable {
             found_whole();
@@ -311,7 +317,11 @@ impl LedShard<'_> {
             pruning = prune.await.map(|()| *pruned = Some(kept));
         }
         if upkeep.wants_base {
+            let is_late = self.to.node.folder().config().joined_during_backup(self.shard);
             self.take_base().await.context("cannot write a base")?;
+            if is_late && !upkeep.has_base {
+                progress::note_gap(self.shard);
+            }
             found_whole();
         }
         let is_due = |at: Instant| at.elapsed() > LONGEST_BETWEEN_CUTS.min(plan.keep / 4);

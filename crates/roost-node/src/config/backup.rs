@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use roost_backup::{Address, Charter};
+use roost_core::cluster::MapChange;
+use roost_core::ids::ShardId;
 use roost_core::ids::SiteId;
 use roost_core::owner::backup::StoreSites;
 use roost_sdk::shape::ShapeRecord;
@@ -79,6 +81,21 @@ impl ClusterConfig {
             };
         }
         BackupRun { number, plan: plan.cloned() }
+    }
+
+    /// Whether the shard came into use within a run that has only ever had one store. A first base that
+    /// it takes now then ends a gap. With several stores, another may have an earlier one.
+    pub fn joined_during_backup(&self, shard: ShardId) -> bool {
+        let enlistment = ConfigChange::Map(match self.map.is_wide(shard) {
+            true => MapChange::EnlistWideShard(shard),
+            false => MapChange::Enlist(self.map.shard(shard).founders[0]),
+        });
+        let has_others = |change: &ConfigChange| {
+            matches!(change, ConfigChange::Backup(BackupChange::Start(plan) | BackupChange::Revise(plan))
+                if !plan.others.is_empty())
+        };
+        let run = self.changes_after((self.backup().number as usize).saturating_sub(1));
+        run.contains(&enlistment) && !run.iter().any(has_others)
     }
 
     /// Even if that backup has been stopped since.

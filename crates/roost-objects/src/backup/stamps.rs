@@ -13,12 +13,25 @@ use roost_storage::{KEPT_LOG, ShardView, SpaceView, WriteSet};
 use roost_types::ids::{LogIndex, SiteId};
 use roost_types::wire::objects::EntryStamp;
 use roost_types::wire::raft::{LogEntry, Payload};
+use serde::{Deserialize, Serialize};
 
+use super::has_received_any;
+use crate::channel::last_sent;
 use crate::rows::{CONFINEMENTS, LogPoint, RowsExt, SHIPPING, STAMP, Shipping, StoreSites, decode};
 use crate::txn::Txn;
 
 /// In the space `SHIPPING`.
 const CHARTER_ROW: &[u8] = b"c";
+const EMPTY_START_ROW: &[u8] = b"e";
+
+/// Where the log of a new shard begins. It had held nothing by then, so any leader can write that base.
+/// The row goes once later entries have been shipped.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct EmptyStart {
+    pub at: LogPoint,
+    /// The number of a charter in which the shard was not yet in use.
+    pub charter: u64,
+}
 
 #[derive(Clone, Debug)]
 pub enum ShippingOrder {
@@ -28,6 +41,8 @@ pub enum ShippingOrder {
         stores: Arc<StoreSites>,
         /// The number of the leader's charter.
         charter: u64,
+        /// Whether that charter has the shard.
+        is_in_use: bool,
     },
     /// Ends every run before this one.
     Stop { run: u32 },
@@ -35,12 +50,24 @@ pub enum ShippingOrder {
 
 pub(super) fn on_shipping_order(txn: &mut Txn<'_>, order: ShippingOrder) {
     match order {
-        ShippingOrder::Note { shipping, stores, charter }
+        ShippingOrder::Note { shipping, stores, charter, is_in_use }
             if shipping.run >= txn.outputs.stamp().run =>
         {
             txn.outputs.raise_stamp(EntryStamp { run: shipping.run, micros: 1 });
             // A new leader's first order knows nothing of what the last one shipped.
-            let shipped = shipping.shipped.max(shipped_in(&txn.space(&SHIPPING), shipping.run));
+            let noted = shipped_in(&txn.space(&SHIPPING), shipping.run);
+            let mut shipped = shipping.shipped.max(noted);
+            if noted.is_none()
+                && !is_in_use
+                && txn.cx.map.wire_7_in_force()
+                && let Some(end) = end_if_untouched(txn.log(), shipping.run)
+            {
+                let start = EmptyStart { at: *shipped.get_or_insert(end), charter };
+                txn.put(&SHIPPING, EMPTY_START_ROW.into(), &start);
+                txn.keep_log_for_backup(Some(start.at.index));
+            } else if shipped > noted {
+                forget_empty_start(txn);
+            }
             txn.put(&SHIPPING, Bytes::new(), &Shipping { shipped, ..shipping });
             if StoreSites::in_space(&txn.space(&SHIPPING)).as_ref() != Some(&stores) {
                 txn.put(&SHIPPING, StoreSites::ROW.into(), &*stores);
@@ -59,10 +86,24 @@ pub(super) fn on_shipping_order(txn: &mut Txn<'_>, order: ShippingOrder) {
             txn.remove(&SHIPPING, Bytes::new());
             txn.remove(&SHIPPING, StoreSites::ROW.into());
             txn.remove(&SHIPPING, CHARTER_ROW.into());
+            forget_empty_start(txn);
             txn.remove(&KEPT_LOG, Bytes::new());
             txn.keep_log_for_backup(None);
         }
         ShippingOrder::Note { .. } | ShippingOrder::Stop { .. } => {}
+    }
+}
+
+/// The last committed entry, if it is of the run and the shard has had no traffic.
+fn end_if_untouched(log: &Leader<'_>, run: u32) -> Option<LogPoint> {
+    let (view, stamp) = (log.committed_view(), committed_stamp(log));
+    let is_untouched = !has_received_any(&view) && last_sent(&view).is_empty();
+    (is_untouched && stamp.run == run).then(|| LogPoint { stamp, index: log.committed() })
+}
+
+fn forget_empty_start(txn: &mut Txn<'_>) {
+    if txn.read::<EmptyStart>(&SHIPPING, EMPTY_START_ROW).is_some() {
+        txn.remove(&SHIPPING, EMPTY_START_ROW.into());
     }
 }
 
@@ -138,6 +179,7 @@ fn excludes(confinement: &[u8], site: Option<SiteId>) -> bool {
 /// The committed end of a shard's log.
 pub struct CommittedTail {
     pub committed: LogPoint,
+    pub empty_start: Option<EmptyStart>,
     /// `None` if the log does not reach back to where it was asked for.
     entries: Option<Vec<LogEntry>>,
     confinements: SpaceView,
@@ -155,7 +197,8 @@ impl CommittedTail {
             let needed = noted.or(*shipped).unwrap_or(committed);
             log.keep_log_for_backup(Some(needed.index));
         }
-        Self { committed, entries, confinements: log.committed_space(&CONFINEMENTS) }
+        let empty_start = log.committed_space(&SHIPPING).read(EMPTY_START_ROW);
+        Self { committed, empty_start, entries, confinements: log.committed_space(&CONFINEMENTS) }
     }
 
     /// Each with its index. `None` if some are no longer in the log.

@@ -24,6 +24,13 @@ const LEAST_WINDOW_SHARE: usize = 16;
 /// How long a short round trip is remembered. Longer ones meanwhile are taken for queues.
 const ROUND_TRIP_LIFE: Duration = Duration::from_secs(2);
 
+/// A copy brings the log that is kept for a backup, if that is at most this part of a backlog.
+const KEPT_LOG_SHARE: usize = 4;
+
+/// A member may refuse so early a start, as a tombstone of wire 6 does. After this many refusals it
+/// goes without the kept log, since a repair matters more than the backup.
+const EARLY_STARTS: u32 = 5;
+
 /// A copy on its way to one follower.
 pub struct CopySender {
     copier: Copier<Piece>,
@@ -33,6 +40,7 @@ pub struct CopySender {
     applied: LogIndex,
     /// The shortest of late, and when it was timed.
     round_trip: Option<(Duration, Instant)>,
+    refused_starts: u32,
 }
 
 impl CopySender {
@@ -43,8 +51,13 @@ impl CopySender {
         has: Option<&CopyCursor>,
     ) -> Self {
         let copier = Copier::new(cx.now.instant, ACK_WAIT).at_speed(SPEED);
-        let mut copy =
-            Self { copier, source: None, applied: LogIndex::default(), round_trip: None };
+        let mut copy = Self {
+            copier,
+            source: None,
+            applied: LogIndex::default(),
+            round_trip: None,
+            refused_starts: 0,
+        };
         copy.begin(cx, state, storage, has);
         copy
     }
@@ -62,7 +75,11 @@ impl CopySender {
             Some(_) => cx.counters.copies_resumed += 1,
             None => cx.counters.copies_begun += 1,
         }
-        let source = self.source.insert(PieceReader::new(state, storage, has));
+        let most_bytes = (cx.scheduler.limits.backlog_bytes / KEPT_LOG_SHARE) as u64;
+        let kept = state.kept_for_backup(storage, most_bytes);
+        let early = kept.filter(|_| self.refused_starts < EARLY_STARTS);
+        let base = early.map_or(state.backed(), |kept| kept.min(state.backed()));
+        let source = self.source.insert(PieceReader::new(state, storage, has, base));
         self.applied = source.read_through();
         self.copier.clear();
     }
@@ -81,6 +98,7 @@ impl CopySender {
         self.applied = self.applied.max(has.map_or(self.applied, |it| it.applied.index));
         let has_gone_back = missed.is_some_and(|pass| self.copier.go_back(pass));
         let fits = has.zip(self.copier.oldest()).is_some_and(|(it, piece)| it.may_take(piece));
+        self.refused_starts += u32::from(has_gone_back && !fits);
         if self.source.is_none() || (has_gone_back && !fits) {
             self.begin(cx, state, storage, has);
         }

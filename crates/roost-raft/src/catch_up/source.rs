@@ -43,16 +43,21 @@ struct UnreadRows {
 }
 
 impl PieceReader {
-    /// Goes on from `cursor`, whose entry must be committed and in the log, or else starts afresh.
-    pub fn new(state: &PersistentState, storage: &Storage, cursor: Option<&CopyCursor>) -> Self {
+    /// Goes on from `cursor`, whose entry must be committed and in the log, or else starts at `base`.
+    pub fn new(
+        state: &PersistentState,
+        storage: &Storage,
+        cursor: Option<&CopyCursor>,
+        base: LogIndex,
+    ) -> Self {
         let rows = UnreadRows {
             pages: ShardPages::new(storage.shard_view(state.shard)),
             viewed: state.commit(),
             next: cursor.map_or_else(RowKey::default, |cursor| cursor.next.clone()),
         };
         Self {
-            base: cursor.is_none().then(|| state.backed_base()),
-            read: cursor.map_or(state.backed(), |cursor| cursor.applied.index),
+            base: cursor.is_none().then(|| state.log().base_at(base)),
+            read: cursor.map_or(base, |cursor| cursor.applied.index),
             outline: state.commit(),
             rows: Some(rows),
             reading: None,

@@ -28,8 +28,8 @@ const URGENT_SPEEDUP: u32 = 16;
 /// After this long, earlier handovers are not held against the next.
 const MEMORY: Duration = Duration::from_secs(60);
 
-/// A member that has just been copied cannot ship earlier entries to a continuous backup, so the lead
-/// returns to it only once this leader has. That takes two shipments, and a store that is away gets no longer.
+/// A copy may lack the entries that a continuous backup has yet to ship, if they are too many or the
+/// member is of wire 6. So the lead returns to it only once they are shipped, or after this long.
 const LONGEST_WAIT_FOR_BACKUP: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy)]

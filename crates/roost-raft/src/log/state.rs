@@ -65,6 +65,11 @@ pub enum StateChange {
     /// The log through this backed entry has been forgotten, so replay need not hold it either. Only
     /// since disk format 5.
     Trimmed(LogIndex),
+    /// Entries that lead up to an empty log, and are not applied. Only since disk format 6.
+    Earlier {
+        base: LogBase,
+        entries: Vec<LogEntry>,
+    },
 }
 
 /// What the shards put in the write-ahead log.
@@ -173,9 +178,8 @@ impl PersistentState {
 
     pub fn save(&self, storage: &Storage) -> SavedState {
         let from = self.log.index_within(SAVED_TAIL_BYTES, self.commit).min(self.backed);
-        let most = self.log.index_within(SAVED_FOR_BACKUP_BYTES, self.commit);
-        let kept = storage.log_kept_after(self.shard).map(|it| it.max(self.log.base_index()));
-        let from = kept.filter(|&kept| kept >= most).map_or(from, |kept| kept.min(from));
+        let kept = self.kept_for_backup(storage, SAVED_FOR_BACKUP_BYTES);
+        let from = kept.map_or(from, |kept| kept.min(from));
         let holding = match (self.holding, self.cursor.clone()) {
             (Holding::Blank, _) => SavedHolding::Blank,
             (Holding::Partial, None) => SavedHolding::Partial,
@@ -191,6 +195,12 @@ impl PersistentState {
             entries: self.log.entries_after(from, u64::MAX),
             commit: self.commit,
         }
+    }
+
+    /// The entry after which a continuous backup has yet to ship the log, unless that is too much.
+    pub fn kept_for_backup(&self, storage: &Storage, most_bytes: u64) -> Option<LogIndex> {
+        let kept = storage.log_kept_after(self.shard)?.max(self.log.base_index());
+        (kept >= self.log.index_within(most_bytes, self.commit)).then_some(kept)
     }
 
     pub fn term(&self) -> Term {
@@ -336,6 +346,18 @@ impl PersistentState {
         }
     }
 
+    /// Gives an empty log the entries that lead up to it, for a continuous backup.
+    pub fn put_before_log(&mut self, cx: &Context, storage: &mut Storage, earlier: &Log) {
+        let from = earlier.base_index();
+        let (base, entries) = (earlier.base_at(from), earlier.entries_after(from, u64::MAX));
+        let change = StateChange::Earlier { base, entries };
+        match cx.map.wire_7_in_force() {
+            true => drop(self.record(storage, change)),
+            // The next checkpoint keeps them.
+            false => self.apply(storage, change),
+        }
+    }
+
     /// Applies the log through `index`. Returns whether a membership was among the entries.
     pub fn commit_through(&mut self, storage: &mut Storage, index: LogIndex) -> bool {
         let has_members = self.apply_through(storage, index);
@@ -415,6 +437,11 @@ impl PersistentState {
             }
             StateChange::Stopped(receipts) => self.receipts = receipts,
             StateChange::Emptied(was_emptied) => self.was_emptied = was_emptied,
+            StateChange::Earlier { base, entries } => {
+                let empty = std::mem::replace(&mut self.log, Log::after(base));
+                entries.into_iter().for_each(|entry| self.log.push(entry));
+                assert_eq!(self.log.last(), empty.last(), "they end where the log begins");
+            }
             StateChange::Trimmed(index) => {
                 self.apply_through(storage, index);
                 self.advance_backed(index);

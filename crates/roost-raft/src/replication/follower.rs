@@ -13,7 +13,7 @@ use roost_types::wire::raft::{
 };
 
 use super::shortcut::OwedReports;
-use crate::catch_up::{PieceOutcome, start_copy, take_piece};
+use crate::catch_up::{PieceOutcome, Prelude, start_copy, take_piece};
 use crate::host::{Host, Observation, ReplicaOutput};
 use crate::log::{PersistentState, StateChange};
 use crate::member::Member;
@@ -41,6 +41,7 @@ pub struct Follower {
     caught_up_at: Option<Instant>,
     /// The pass of the last piece of a copy, if that had to be dropped.
     missed: Option<Pass>,
+    prelude: Prelude,
     owed: OwedReports,
     /// The members that the leader last called current, and when. It tells only a drained node.
     current_copies: (Vec<NodeId>, Instant),
@@ -63,6 +64,7 @@ impl Follower {
             was_heard: false,
             caught_up_at: None,
             missed: None,
+            prelude: Prelude::default(),
             owed: OwedReports::default(),
             current_copies: Default::default(),
             acked: None,
@@ -86,7 +88,7 @@ impl Follower {
             AppendKind::Entries { prev, entries } => {
                 self.on_entries(host, member, from, prev, entries)
             }
-            AppendKind::Copy(pass, piece) => self.on_piece(state, storage, pass, *piece),
+            AppendKind::Copy(pass, piece) => self.on_piece(cx, state, storage, pass, *piece),
             AppendKind::StandIn(base) => {
                 self.verified = start_copy(state, storage, base).unwrap_or(self.verified);
                 if state.holding() == Holding::Partial {
@@ -142,12 +144,18 @@ impl Follower {
 
     fn on_piece(
         &mut self,
+        cx: &Context,
         state: &mut PersistentState,
         storage: &mut Storage,
         pass: Pass,
         mut piece: Piece,
     ) {
         self.owe_ack();
+        if self.prelude.take(state, &piece) {
+            self.missed = None;
+            return;
+        }
+        self.verified = self.prelude.finish(cx, state, storage).unwrap_or(self.verified);
         if let Some(base) = piece.base.take() {
             self.verified = start_copy(state, storage, base).unwrap_or(self.verified);
         }
@@ -193,7 +201,8 @@ impl Follower {
             self.owed.send(cx, host, EntryId { shard: state.shard, term: state.term(), index });
         }
 
-        let has = match state.cursor().cloned().map(Box::new) {
+        let cursor = state.cursor().cloned().or_else(|| self.prelude.cursor(state));
+        let has = match cursor.map(Box::new) {
             Some(cursor) if state.takes_entries() => FollowerHas::LogAndPart(synced, cursor),
             Some(cursor) => FollowerHas::Part(cursor),
             None if state.is_whole() => FollowerHas::Log(synced),

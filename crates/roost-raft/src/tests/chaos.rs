@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use roost_storage::MemoryDisk;
 use roost_storage::copier::Limits;
+use roost_storage::{KEPT_LOG, MemoryDisk, Patch};
 use roost_types::cluster::MapChange;
+use roost_types::codec;
 use roost_types::ids::NodeId;
 
 use super::rig::{Rig, SHARD, ms};
@@ -72,6 +73,20 @@ impl Chaos {
         }
     }
 
+    /// As a continuous backup does once it has shipped all that is committed.
+    fn keep_log_from_here(&mut self) {
+        let Some(node) = self.rig.leader().filter(|&it| !self.rig.machine(it).is_paused) else {
+            return;
+        };
+        self.rig.drive(node, |process| {
+            if let Some(mut leader) = process.shards.leader(SHARD).filter(|it| it.has_room()) {
+                let index = leader.committed();
+                leader.write(&KEPT_LOG, Patch::default().put("", codec::encode(&index)));
+                leader.keep_log_for_backup(Some(index));
+            }
+        });
+    }
+
     fn pass_time(&mut self) {
         let rig = &mut self.rig;
         rig.set_copy_limits(self.limits);
@@ -85,13 +100,16 @@ impl Chaos {
     }
 }
 
-fn run(seed: u64, limits: Limits) {
+fn run(seed: u64, limits: Limits, keeps_log: bool) {
     let rig = Rig::serving(NODES as usize, 1, seed);
     let backups = rig.machines.iter().map(|machine| machine.disk.clone()).collect();
     let mut chaos =
         Chaos { rig, backups, forgetful: BTreeSet::new(), retired: BTreeSet::new(), limits };
     chaos.rig.row_bytes = chaos.rig.random.choice([8, 8, 2000, 40_000]).unwrap();
-    for _ in 0..40 {
+    for round in 0..40 {
+        if keeps_log && round % 8 == 0 {
+            chaos.keep_log_from_here();
+        }
         chaos.strike();
         chaos.pass_time();
     }
@@ -121,19 +139,28 @@ fn run(seed: u64, limits: Limits) {
 
 #[test]
 fn every_acknowledged_write_survives_random_faults() {
-    run_seeds(Limits::default());
+    run_seeds(Limits::default(), false);
 }
 
 #[test]
 fn every_acknowledged_write_survives_random_faults_that_strike_in_mid_copy() {
-    run_seeds(Limits::default().scaled_down(256));
+    run_seeds(Limits::default().scaled_down(256), false);
+}
+
+/// Members that were replaced meanwhile have tombstones from after such a start.
+#[test]
+fn every_acknowledged_write_survives_random_faults_if_copies_start_far_back() {
+    run_seeds(Limits::default().scaled_down(16), true);
 }
 
 #[expect(clippy::disallowed_methods, reason = "a longer run is asked for by `SEEDS=first..end`")]
-fn run_seeds(limits: Limits) {
+fn run_seeds(limits: Limits, keeps_log: bool) {
     let seeds = std::env::var("SEEDS").unwrap_or("0..12".into());
     let (first, end) = seeds.split_once("..").expect("SEEDS is first..end");
     for seed in first.parse().unwrap()..end.parse().unwrap() {
-        assert!(std::panic::catch_unwind(|| run(seed, limits)).is_ok(), "seed {seed} failed");
+        assert!(
+            std::panic::catch_unwind(|| run(seed, limits, keeps_log)).is_ok(),
+            "seed {seed} failed"
+        );
     }
 }

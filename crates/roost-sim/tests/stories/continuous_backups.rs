@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use roost_backup::{Access, Address, Archive, FILE_BYTES, Key, Moment, Shipper, Store, Upkeep};
+use roost_backup::{
+    Access, Address, Archive, FILE_BYTES, Key, Moment, Scrubber, Shipper, Store, Upkeep, Window,
+};
 use roost_core::bugs::Bug;
 use roost_core::ids::ShardId;
 use roost_core::owner::DATA_PREFIX;
@@ -204,15 +206,43 @@ fn no_log_file_arrives_ahead_of_one_that_the_store_refuses() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_leader_replaces_a_damaged_base() {
-    let (mut sim, mut backup, _) = backed_up_cluster();
-    let (shard, core) = (ShardId(0), sim.core(sim.node("nyc1")).unwrap());
-    let shipped = stamp_of_view(&core.shards().storage().shard_view(shard));
-    backup.catch_up(&mut sim);
-    for part in at_once(backup.store.all_under("shards/0/parts")).unwrap() {
-        at_once(backup.store.put(&part, b"damaged".to_vec())).unwrap();
+fn a_leader_finds_a_damaged_file_and_its_times_are_no_longer_listed() {
+    for folder in ["shards/0/parts", "shards/0/log"] {
+        let (mut sim, mut backup, _) = backed_up_cluster();
+        let shard = ShardId(0);
+        let files = |backup: &ContinuousBackup, it| at_once(backup.store.all_under(it)).unwrap();
+        // It ends once a log file follows the last base.
+        let shipped = loop {
+            let core = sim.core(sim.node("nyc1")).unwrap();
+            let stamp = stamp_of_view(&core.shards().storage().shard_view(shard));
+            let (bases, logs) = (files(&backup, "shards/0/bases"), files(&backup, "shards/0/log"));
+            ship_for(&mut sim, &mut backup, ms(500));
+            if bases == files(&backup, "shards/0/bases") && logs != files(&backup, "shards/0/log") {
+                break stamp;
+            }
+        };
+        let mut scrubber = Scrubber::default();
+        let mut wants_base = || {
+            let upkeep =
+                Upkeep::review(&backup.archive, shard, shipped, backup.keep, &mut scrubber);
+            at_once(upkeep).unwrap().wants_base
+        };
+        let listed = || {
+            let reader = backup.reader();
+            at_once(reader.heed_damage()).unwrap();
+            at_once(reader.coverage(Window { from: Moment(0), to: Moment::END })).unwrap().windows
+        };
+        assert!(!wants_base());
+        let (whole, mut originals) = (listed(), Vec::new());
+        for file in files(&backup, folder) {
+            originals.push((at_once(backup.store.get(&file)).unwrap().unwrap(), file.clone()));
+            at_once(backup.store.put(&file, b"damaged".to_vec())).unwrap();
+        }
+        assert!(wants_base(), "{folder}");
+        assert_ne!(listed(), whole, "{folder}");
+        for (contents, file) in originals {
+            at_once(backup.store.put(&file, contents)).unwrap();
+        }
+        assert_eq!(listed(), whole);
     }
-    let upkeep = at_once(Upkeep::review(&backup.archive, shard, shipped, backup.keep)).unwrap();
-    assert!(upkeep.wants_base, "KNOWN BUG: it takes the base for whole");
 }

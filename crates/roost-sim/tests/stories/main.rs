@@ -1,6 +1,7 @@
 //! Short stories on a simulated cluster. Most end with [`Sim::finish`], which checks their history.
 
 mod answering_callbacks;
+mod backup_gaps;
 mod backups;
 mod bad_disks;
 mod barriers;

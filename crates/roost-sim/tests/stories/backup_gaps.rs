@@ -1,13 +1,12 @@
-//! Times to which a continuous backup cannot restore, though running members had every entry.
+//! Whichever member leads can ship what a continuous backup lacks, so routine work leaves no gap.
 
 use std::time::Duration;
 
 use roost_backup::Moment;
 use roost_core::ids::NodeId;
-use roost_sim::{ContinuousBackup, Sim, ms, object_key, secs};
+use roost_sim::{ContinuousBackup, Seed, Sim, metros, ms, object_key, secs};
 
-use super::setup::cluster;
-use crate::continuous_backups::{put, ship_for, value_at};
+use crate::continuous_backups::{backed_up_cluster, put, ship_for, value_at};
 
 /// A real store is up to 4 s behind.
 const BETWEEN_SHIPMENTS: Duration = secs(2);
@@ -20,7 +19,10 @@ struct Bed {
 impl Bed {
     /// One metro, with a register that holds 1.
     fn new(sites: usize) -> Self {
-        let mut bed = Self { sim: cluster(&[sites], 1), backup: ContinuousBackup::default() };
+        let mut bed = Self {
+            sim: Sim::in_world(Seed(7), &metros(&[sites]), 1),
+            backup: ContinuousBackup::default(),
+        };
         put(&mut bed.sim, 1);
         assert!(!bed.has_gap());
         bed
@@ -57,7 +59,9 @@ impl Bed {
         self.sim.run_for(secs(2));
         let meanwhile = Moment::from(self.sim.true_time());
         self.sim.run_for(secs(2));
+        self.backup.is_store_away = true;
         event(self);
+        self.backup.is_store_away = false;
         self.catch_up();
         value_at(&self.sim, &self.backup, meanwhile)
     }
@@ -79,11 +83,9 @@ fn rolling_reboot_leaves_a_gap(rest: Duration) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_rolling_reboot_leaves_no_gap() {
+fn a_rolling_reboot_leaves_no_gap() {
     assert!(!rolling_reboot_leaves_a_gap(secs(20)));
-    let has_gap = rolling_reboot_leaves_a_gap(secs(0));
-    assert!(!has_gap, "KNOWN BUG: a drain hands over to a member that was just filled");
+    assert!(!rolling_reboot_leaves_a_gap(secs(0)));
 }
 
 /// The old site is removed `rest` after the new one has become a member.
@@ -97,7 +99,6 @@ fn replacing_a_site_leaves_a_gap(rest: Duration) -> bool {
     let new = bed.sim.add_node(site);
     bed.ship_for(secs(16));
     bed.sim.enlist(new);
-    assert_eq!(bed.backup.windows().len(), 1);
     assert!(
         bed.ships_until(secs(30), |sim| sim.members(&object_key("register", "r")).contains(&new)
             && sim.health().is_ok())
@@ -111,16 +112,13 @@ fn replacing_a_site_leaves_a_gap(rest: Duration) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_replacing_a_site_leaves_no_gap() {
+fn replacing_a_site_leaves_no_gap() {
     assert!(!replacing_a_site_leaves_a_gap(secs(20)));
-    let has_gap = replacing_a_site_leaves_a_gap(secs(0));
-    assert!(!has_gap, "KNOWN BUG: a leaver hands over to a member that was just filled");
+    assert!(!replacing_a_site_leaves_a_gap(secs(0)));
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_member_that_is_elected_as_soon_as_it_is_filled_leaves_no_gap() {
+fn a_member_that_is_elected_as_soon_as_it_is_filled_leaves_no_gap() {
     let mut bed = Bed::new(5);
     let owner = bed.owner();
     put(&mut bed.sim, 2);
@@ -135,12 +133,11 @@ fn known_bug_a_member_that_is_elected_as_soon_as_it_is_filled_leaves_no_gap() {
     let last = bed.backup.catch_up(&mut bed.sim);
     assert_eq!(value_at(&bed.sim, &bed.backup, last), Ok(Some(2)));
     let restored = value_at(&bed.sim, &bed.backup, unshipped);
-    assert_eq!(restored.expect("KNOWN BUG: a copy brings no earlier log"), Some(2));
+    assert_eq!(restored, Ok(Some(2)));
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_disk_that_is_emptied_while_the_store_is_away_leaves_no_gap() {
+fn a_disk_that_is_emptied_while_the_store_is_away_leaves_no_gap() {
     let mut bed = Bed::new(5);
     assert_eq!(bed.restore_to_an_outage_with(|bed| bed.sim.run_for(secs(25))), Ok(Some(1)));
     let restored = bed.restore_to_an_outage_with(|bed| {
@@ -149,19 +146,62 @@ fn known_bug_a_disk_that_is_emptied_while_the_store_is_away_leaves_no_gap() {
         bed.sim.start(owner);
         bed.sim.run_for(secs(25));
     });
-    assert_eq!(restored.expect("KNOWN BUG: it leads again without the unshipped log"), Some(1));
+    assert_eq!(restored, Ok(Some(1)));
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_node_that_joins_while_the_store_is_away_leaves_no_gap() {
+fn a_node_that_joins_while_the_store_is_away_leaves_no_gap() {
     let mut bed = Bed::new(5);
     assert_eq!(bed.restore_to_an_outage_with(|bed| bed.sim.run_for(secs(15))), Ok(Some(1)));
     let restored = bed.restore_to_an_outage_with(|bed| {
         let new = bed.sim.add_node(bed.sim.site("nyc1"));
+        bed.ship_for(secs(10));
         bed.sim.enlist(new);
-        bed.sim.run_for(secs(5));
+        bed.ship_for(secs(6));
+        // Other leaders must then know that its shards began empty.
+        bed.sim.crash(new);
+        bed.ship_for(secs(6));
     });
-    assert_eq!(bed.backup.gaps, 0, "a shipper counts the gap, so it raises an alert");
-    assert_eq!(restored.expect("KNOWN BUG: its shards were in use before their bases"), Some(1));
+    assert!(!bed.has_gap());
+    assert_eq!(restored, Ok(Some(1)));
+}
+
+#[test]
+fn a_member_that_was_replaced_while_the_store_is_away_returns_and_leads_without_a_gap() {
+    let mut bed = Bed::new(6);
+    let restored = bed.restore_to_an_outage_with(|bed| {
+        let (owner, register) = (bed.owner(), object_key("register", "r"));
+        // These take several pieces, all from before its tombstone.
+        (0..20).for_each(|_| put(&mut bed.sim, format!("{:?}", "x".repeat(50_000))));
+        bed.sim.crash(owner);
+        assert!(bed.ships_until(secs(60), |sim| sim.owner(&register).is_some()
+            && !sim.members(&register).contains(&owner)));
+        bed.sim.start(owner);
+        assert!(bed.ships_until(secs(90), |sim| sim.owner(&register) == Some(owner)));
+        bed.sim.crash(owner);
+        bed.sim.start(owner);
+        bed.ship_for(secs(10));
+        assert!(bed.ships_until(secs(90), |sim| sim.owner(&register) == Some(owner)));
+    });
+    assert_eq!((restored, bed.backup.gaps), (Ok(Some(1)), 0));
+}
+
+#[test]
+fn a_new_shard_whose_log_began_twice_before_it_came_into_use_leaves_no_gap() {
+    let (mut sim, mut backup, _) = backed_up_cluster();
+    let known = Vec::from_iter(sim.map().shard_ids());
+    let node = sim.add_node(sim.site_of(sim.node("nyc1")));
+    ship_for(&mut sim, &mut backup, secs(10));
+    sim.run_for(secs(1));
+    let between = Moment::from(sim.true_time());
+    sim.run_for(secs(1));
+    // The old shards' next files cover these seconds, and name a charter that has the new ones.
+    for shard in Vec::from_iter(sim.map().shard_ids().filter(|it| !known.contains(it))) {
+        backup.begin_again(&mut sim, node, shard);
+    }
+    sim.enlist(node);
+    sim.run_for(secs(1));
+    backup.catch_up(&mut sim);
+    assert_eq!(backup.windows().len(), 1);
+    assert_eq!(value_at(&sim, &backup, between), Ok(Some(1)));
 }

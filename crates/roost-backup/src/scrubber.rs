@@ -1,0 +1,98 @@
+//! Reads back the files that a shard's present state rests on, so that damage is found while the
+//! cluster can still write another base.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+
+use crate::archive::{Archive, BadFile};
+use crate::moment::Moment;
+use crate::names::DAMAGED;
+use crate::reader::Reader;
+
+/// For one round. A shard writes about 17 files between two, unless it is very busy.
+const MOST_FILES: usize = 128;
+const MOST_BYTES: u64 = 32 << 20;
+/// A file is read again once it has been known this many times as long, since a bucket charges for reads.
+const BACKOFF: u32 = 4;
+
+/// By file name.
+#[derive(Default)]
+pub struct Scrubber(BTreeMap<String, Known>);
+
+#[derive(Clone, Copy)]
+struct Known {
+    since: Moment,
+    due: Moment,
+    is_damaged: bool,
+}
+
+#[derive(Clone)]
+pub(crate) struct StoredFile {
+    pub name: String,
+    /// The file itself, or the index of the base that it is a part of.
+    pub unit: String,
+    pub bytes: u64,
+}
+
+impl Scrubber {
+    /// Reads those of the files that have been due for longest, and forgets all others.
+    pub(crate) async fn scrub(
+        &mut self,
+        archive: &Archive,
+        mut files: Vec<StoredFile>,
+        now: Moment,
+    ) -> Result<()> {
+        let new = Known { since: now, due: now, is_damaged: false };
+        let known = |it: &StoredFile| (it.name.clone(), *self.0.get(&it.name).unwrap_or(&new));
+        self.0 = files.iter().map(known).collect();
+        files.retain(|file| self.0[&file.name].due <= now);
+        files.sort_by_key(|file| self.0[&file.name].due);
+        let mut bytes = 0;
+        for file in files.into_iter().take(MOST_FILES) {
+            let is_damaged = archive.find_damage(&file.name, file.bytes).await?.is_some();
+            if is_damaged {
+                let mark = format!("{DAMAGED}/{}", file.name.replace('/', "_"));
+                archive.write(mark, &(&file.name, &file.unit, file.bytes)).await?;
+            }
+            let since = self.0[&file.name].since;
+            let due = since.plus(now.since(since) * BACKOFF);
+            self.0.insert(file.name, Known { since, due, is_damaged });
+            bytes += file.bytes;
+            if bytes >= MOST_BYTES {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn is_damaged(&self, name: &str) -> bool {
+        self.0.get(name).is_some_and(|it| it.is_damaged)
+    }
+}
+
+impl Archive {
+    /// A file that has gone is not damaged: retention may have taken it, and a listing shows that.
+    async fn find_damage(&self, name: &str, bytes: u64) -> Result<Option<BadFile>> {
+        match self.read_with(name.to_owned(), bytes, |_| Some(())).await {
+            Ok(()) => Ok(None),
+            Err(error) => Ok(Some(error.downcast::<BadFile>()?).filter(|it| !it.is_missing)),
+        }
+    }
+}
+
+impl Reader {
+    /// Leaves the files that leaders have found damaged out of its coverage, unless they have been mended.
+    pub async fn heed_damage(&self) -> Result<()> {
+        for mark in self.archive.store.all_under(DAMAGED).await? {
+            let (name, unit, bytes): (String, String, u64) = match self.archive.read(mark).await {
+                Err(error) if error.is::<BadFile>() => continue,
+                mark => mark?,
+            };
+            if let Some(damage) = self.archive.find_damage(&name, bytes).await? {
+                self.note_if_bad(unit, damage.into());
+            }
+        }
+        Ok(())
+    }
+}
