@@ -1,6 +1,6 @@
 # After a recovery that lost writes, an id had two owners
 
-**Fixed,** but for two open cases: [a metro that is cut off](#waiting-for-every-answer), and [an object that moved twice](#two-more-that-random-stories-found). `docs/internals/replication.md` has the rule.
+**Fixed.** The last two cases fell to [waiting, with an order that ends the wait](#waiting-after-all). The sections before that one tell of earlier steps. `docs/internals/replication.md` has the rule.
 
 **Who found it.** A model tester, on real processes with two metros.
 
@@ -98,7 +98,25 @@ We read those stories, and did not trace their failures. One shard with no leade
 | Always wait, and give the operator an order that ends the wait | That order, and a step for it in each story above. | Nothing, but each power cut beside a dead metro needs an operator. |
 | Wait only for one wide shard, with which a shard notes each new partner before it sends it an object | A far commit before such a move, and a way to drop old partners. | A cut-off metro still waits. |
 
+## Waiting after all
+
+We built the second of those ideas. The first would have passed the tester's script, but machines that are restored from images are the likeliest way to get three old disks, and it misses those.
+
+- A shard that has recovered serves only once every other has answered. `roost recover --without-audit` ends the wait. The order is only in the leader's memory, since a shard that has served begins no new audit. So it needs no ledger and no new format.
+- That made the first option for [an object that moved twice](#two-more-that-random-stories-found) affordable. An answer now says whether its shard has passed its own audit, and clears nobody until it has. One that has gone back no longer stops the others for good: they wait for the same order.
+- Reading for the same mistake found a third case. Whole old folders have an old map, which may lack the shard that an object went to. An answer says how many shards its sender knows.
+- A shard whose node has yet to join has no leader and holds nothing, so nobody waits for it.
+
+**Cost.** Shards that recover together ask each other twice, which adds a round trip. No request's path changed. The real cost is availability, whenever three members of a shard restart while any other shard is stopped or cut off:
+
+| Before | Now |
+|---|---|
+| A metro that lost power served 1 s later, though another was down or it was cut off | It waits for the order |
+| One machine that missed a power cut stopped its own shards until `roost recover --without` | It keeps every shard that lost power waiting for that command |
+
+Nine stories that had such a restart now give the order, and assert what they did before. `an_acknowledgement_that_outlasts_the_recovery_of_its_sender_loses_no_object` now waits for New York's answers, since London's health comes a round later.
+
 ## Tests
 
-`lost_writes.rs` among the stories, and the last two of `recover_without.rs` on real processes. `run_rewind` gives a metro five old disks under random traffic, and passed 200 seeds.
+`lost_writes.rs` among the stories, and the last three of `recover_without.rs` on real processes. `run_rewind` gives a metro five old disks under random traffic, and passed 200 seeds.
 In the tester's script `roost recover` now refuses, and once the two absent nodes start, all 40 shards serve and the export is whole.

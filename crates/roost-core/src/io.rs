@@ -57,6 +57,8 @@ pub enum Input {
     EffectDone(EffectTicket, Result<Bytes, Failure>),
     /// For the shard, if this node leads it.
     Backup(ShardId, backup::Order),
+    /// An operator lets the shard, if this node leads it, serve without these shards' answers.
+    AuditWithout(ShardId, Vec<ShardId>),
     /// Takes effect if it is newer than the node's.
     Map(Arc<ClusterMap>),
     /// The node hands over all that it leads, and avoids leading until its next start.

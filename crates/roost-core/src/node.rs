@@ -178,6 +178,11 @@ impl Node {
                     runners.post(runner, OwnerMail::Backup(shard, order));
                 }
             }
+            Input::AuditWithout(shard, peers) => {
+                if let Some(runner) = shards.runner_of(shard) {
+                    runners.post(runner, OwnerMail::AuditWithout(shard, peers));
+                }
+            }
             Input::Map(map) if map.version > cx.map.version => {
                 cx.map = map;
                 shards.on_map(cx);

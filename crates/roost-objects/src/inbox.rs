@@ -36,7 +36,7 @@ impl Owner<'_> {
                 channels.audit.on_question(txn, (from, AuditId(term.0)), cuts.epoch());
             }
             OwnerPayload::Audited(term, counts) if term == txn.log().term() => {
-                channels.audit.on_answer(txn, from, counts)
+                channels.audit.on_answer_of_wire_6(txn, from, counts)
             }
             OwnerPayload::Audited(..) => {}
             OwnerPayload::AuditForPassword(id) => {
@@ -45,11 +45,12 @@ impl Owner<'_> {
                 }
                 let (index, counts) = channels.counts_for_audit(txn, from);
                 let given = passwords::expected_from(txn, from);
-                let answer = OwnerPayload::AuditedWithPassword(id, counts, given);
+                let standing = channels.audit.standing(txn);
+                let answer = OwnerPayload::AuditedWithPassword(id, counts, given, standing);
                 output.hold(index, HeldOutput::Message(from, passwords::attach(txn, from, answer)));
             }
-            OwnerPayload::AuditedWithPassword(id, counts, given) => {
-                channels.audit.on_answer_with_password(txn, (from, password), (id, counts, given))
+            OwnerPayload::AuditedWithPassword(id, counts, given, standing) => {
+                channels.audit.on_answer(txn, (from, password), (id, counts, given, standing))
             }
             _ if channels.audit.bars(from) => {}
             OwnerPayload::Expected(given) => passwords::learn(txn, from, given),

@@ -205,6 +205,18 @@ impl Owners {
         }
     }
 
+    pub fn audit_without(
+        &mut self,
+        cx: &mut Context,
+        shards: &mut LedShards,
+        shard: ShardId,
+        peers: &[ShardId],
+    ) {
+        if let Some(mut owner) = self.owner(cx, shards, shard) {
+            owner.state.channels.audit.go_without(&mut owner.txn, peers);
+        }
+    }
+
     /// Every node runs a build with these spans, which are this build's.
     pub fn on_deployed(&mut self, agreement: Agreement) {
         self.lifespans = Some(agreement);

@@ -40,6 +40,9 @@ pub struct ShardStatus {
     /// It has lost writes that another shard remembers, and serves no more. Only a leader knows.
     #[serde(default)]
     pub has_gone_back: bool,
+    /// The shards for whose answers its audit waits. Only a leader knows.
+    #[serde(default)]
+    pub awaited_shards: Vec<ShardId>,
     pub confirmed: bool,
     /// This member is unconfirmed, or lacks committed entries.
     #[serde(default)]
@@ -139,6 +142,9 @@ impl ShardStatus {
             leader: replica.leader(cx.me),
             serving: replica.is_served(now),
             has_gone_back: replica.has_gone_back(),
+            awaited_shards: replica
+                .leadership()
+                .map_or(Vec::new(), |it| it.awaited_shards().into()),
             confirmed: member.is_confirmed(),
             catching_up: !replica.is_caught_up(now),
             awaits_anchor: member.awaits_its_anchor(cx),
@@ -182,6 +188,9 @@ impl ShardStatus {
                  messages that shard {witness} remembers. It serves no more, so that no id has two \
                  owners: see \"A shard has gone back\" in the runbook"
             ));
+        }
+        if cx.clock.is_in_doubt() && !self.serving && missing.is_empty() {
+            return Some("waits until its clocks agree, or the time is accepted".into());
         }
         let absent = names(missing);
         Some(match role {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use roost_core::ids::NodeId;
+use roost_core::io::Input;
 use roost_core::owner::{ChannelReport, ForgottenRecord};
 use roost_core::shard::waiver_for;
 
@@ -107,5 +108,14 @@ impl Sim {
             self.fault(id, "fault: left out of a recovery");
         }
         Ok(())
+    }
+
+    /// Does what `roost recover --without-audit` does.
+    pub fn recover_without_audit(&mut self) {
+        for id in self.nodes() {
+            for status in self.statuses(id).into_iter().filter(|it| !it.awaited_shards.is_empty()) {
+                self.deliver(id, Input::AuditWithout(status.shard, status.awaited_shards).into());
+            }
+        }
     }
 }

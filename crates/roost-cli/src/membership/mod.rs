@@ -1,6 +1,7 @@
 //! Nodes coming and going while the cluster serves.
 
 pub mod add;
+pub mod audits;
 pub mod drain;
 mod fence;
 pub mod join;

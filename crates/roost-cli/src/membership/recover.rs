@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use roost_client::Target;
 use roost_core::cluster::Waiver;
 
+use super::audits;
 use super::fence::waive;
 use super::remove::named_anywhere;
 use crate::remote::Remote;
@@ -22,13 +23,19 @@ pub struct Args {
     #[command(flatten)]
     target: Target,
     /// The nodes that are away, as `roost status` names them. They rejoin by themselves
-    #[arg(long, value_name = "NODE", required = true, num_args = 1..)]
+    #[arg(long, value_name = "NODE", required_unless_present = "without_audit", num_args = 1..)]
     without: Vec<String>,
+    /// Let shards that have recovered serve, though others have not compared their records with them
+    #[arg(long, conflicts_with = "without")]
+    without_audit: bool,
 }
 
 /// Needs no shard to serve, since that is when it is needed.
 pub async fn run(args: Args) -> Result<()> {
     let mut remote = Remote::connect(args.target).await?;
+    if args.without_audit {
+        return audits::go_without_answers(&mut remote).await;
+    }
     let nodes = named_anywhere(&mut remote, &args.without).await?;
     let names = remote.names(&nodes);
     if remote.reports_of(nodes.clone()).await.iter().any(|(_, report)| report.is_ok()) {
@@ -60,11 +67,12 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn until_serving(remote: &mut Remote, waiver: &Waiver) -> Result<()> {
+    let mut away = waiver.without.clone();
     let began = Instant::now();
-    let others =
-        Vec::from_iter(remote.config.nodes().filter(|it| !waiver.witnesses.contains_key(it)));
     loop {
-        let survey = Survey::take_afresh_without(remote, &others).await;
+        let survey = Survey::take_afresh_without(remote, &away).await;
+        away.extend(survey.silent_nodes().iter().filter(|it| !waiver.witnesses.contains_key(it)));
+        audits::go_without_lost_shards(remote, &survey).await;
         let waits = |shard: &&_| survey.shards.get(shard).is_some_and(|view| !view.serving);
         let left = waiver.shards.keys().filter(waits).count();
         if left == 0 {

@@ -58,6 +58,10 @@ impl Survey {
         self.reports.iter().filter_map(|(node, report)| Some((*node, report.as_ref().ok()?)))
     }
 
+    pub fn silent_nodes(&self) -> Vec<NodeId> {
+        self.reports.iter().filter(|(_, report)| report.is_err()).map(|&(node, _)| node).collect()
+    }
+
     /// The latest entry of each shard that any member knows to be committed.
     pub fn landmarks(&self) -> Landmarks {
         landmarks_of(self.answers().flat_map(|(_, report)| &report.status.shards))
@@ -135,6 +139,11 @@ impl ShardView {
 
     pub fn has_gone_back(&self) -> bool {
         self.status.as_ref().is_some_and(|status| status.has_gone_back)
+    }
+
+    /// Those for whose answers its audit waits.
+    pub fn awaited_shards(&self) -> &[ShardId] {
+        self.status.as_ref().map_or(&[], |status| &status.awaited_shards)
     }
 
     /// While one is being replaced, those that will remain.

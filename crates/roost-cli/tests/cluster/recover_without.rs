@@ -156,6 +156,12 @@ async fn a_shard_that_has_gone_back_stops_until_its_current_disks_are_put_back()
     cluster.start(&NYC);
     until_status_says(&cluster, "HAS GONE BACK").await;
     assert_eq!(get(&cluster.client("lon1-0"), ID).await, 2);
+    until("the other shards serve", async || {
+        cluster.roost(&["recover", "--without-audit"]).await;
+        let findings = cluster.status().await["findings"].to_string();
+        (!findings.contains("asks the other shards")).then_some(())
+    })
+    .await;
     let file = cluster.dir().join("survivors.jsonl");
     // It fails while New York's other shards are still changing their leaders.
     let export = ["export", "--partial", file.to_str().unwrap()];
@@ -171,4 +177,21 @@ async fn a_shard_that_has_gone_back_stops_until_its_current_disks_are_put_back()
     cluster.start(&NYC);
     move_to(&cluster, "nyc1").await;
     assert_eq!(get(&cluster.client("nyc1-0"), ID).await, 2);
+}
+
+#[tokio::test]
+async fn a_metro_that_restarts_while_another_is_down_serves_once_an_operator_says_so() {
+    let mut cluster = Cluster::dev().await;
+    put(&cluster.client("nyc1-0"), ID, 1).await;
+    cluster.kill(&cluster.names()).await;
+    cluster.start(&NYC);
+    until_status_says(&cluster, "`roost recover --without-audit`").await;
+    assert_eq!(cluster.status().await["shards_serving"], 0);
+    // A shard that is still choosing its leader needs another order.
+    until("New York serves", async || {
+        cluster.roost(&["recover", "--without-audit"]).await;
+        (cluster.status().await["shards_serving"] == 20).then_some(())
+    })
+    .await;
+    assert_eq!(get(&cluster.client("nyc1-0"), ID).await, 1);
 }

@@ -81,6 +81,9 @@ impl Runner {
                     owners.on_effect_done(cx, shards, ticket, result)
                 }
                 OwnerMail::Backup(shard, order) => owners.on_backup_order(cx, shards, shard, order),
+                OwnerMail::AuditWithout(shard, peers) => {
+                    owners.audit_without(cx, shards, shard, &peers)
+                }
                 OwnerMail::Deployed(agreement) => owners.on_deployed(agreement),
                 OwnerMail::Turn(turn) => finish_turn(cx, shards, owners, *turn),
             }

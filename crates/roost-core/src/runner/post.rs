@@ -35,6 +35,7 @@ pub(crate) enum OwnerMail {
     Stamp(EntryStamp),
     EffectDone(EffectTicket, Result<Bytes, Failure>),
     Backup(ShardId, backup::Order),
+    AuditWithout(ShardId, Vec<ShardId>),
     Deployed(Agreement),
     Turn(Box<FinishedTurn>),
 }

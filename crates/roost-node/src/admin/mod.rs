@@ -205,6 +205,11 @@ pub(crate) async fn serve(
                 core.owners().channel_report(core.context(), core.shards(), &recovering)
             }))
         }
+        "/v1/admin/audit" if methods.take(Method::PUT) => {
+            let (shard, peers) = parse(body)?;
+            node.input(Input::AuditWithout(shard, peers));
+            json(&())
+        }
         "/v1/admin/fence" if methods.take(Method::PUT) => {
             let order = parse(body)?;
             json(&node.with_files(move |node| fences::carry_out(node, &order)).await?)

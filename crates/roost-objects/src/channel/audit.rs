@@ -3,7 +3,7 @@
 //! With more than two old disks, a recovery can lose committed entries. If one of them sent or
 //! received a record, the shard may hold an object that has left, or take a used id for a new one. So
 //! after a recovery it asks every other shard what that remembers of their two channels. It serves
-//! once all have answered, or after a short wait, since a metro that is cut off must serve too. But it
+//! once all have [cleared it](super::clearance), or an operator lets it go without some. Even then it
 //! exchanges nothing with a shard that has yet to answer: new records would reuse the numbers of the
 //! lost ones, and hide the loss.
 //!
@@ -17,16 +17,15 @@ use bytes::Bytes;
 use roost_raft::{Leader, Withheld};
 use roost_types::ids::{ChannelSeq, LogIndex, ShardId};
 use roost_types::time::Instant;
-use roost_types::wire::objects::{AuditId, ChannelCounts, Password};
+use roost_types::wire::objects::{AuditId, ChannelCounts, Password, Standing};
 
+use super::clearance::{Clearance, enlisted_shards};
 use super::numbers::{last_received_from, last_sent_to, numbers_under, peer_row};
 use super::passwords;
 use crate::messages::{Epoch, OwnerMessage, OwnerPayload};
 use crate::rows::{CHANNELS, RowsExt};
 use crate::txn::Txn;
 
-/// Enough for a question and its repeat to cross the world and be answered.
-const PATIENCE: Duration = Duration::from_secs(1);
 const ASK_EVERY: Duration = Duration::from_millis(400);
 
 /// Followed by a shard that has yet to answer: the last record sent to it before the recovery.
@@ -48,7 +47,8 @@ pub struct ChannelAudit {
     askers: BTreeMap<ShardId, AuditId>,
     /// The entry that began the audit. Once the shard has served, a new leader begins no other.
     begun_in: LogIndex,
-    waits_until: Option<Instant>,
+    /// `None` once the shard may serve.
+    clearance: Option<Clearance>,
     /// With the entry that says so.
     witness: Option<(ShardId, LogIndex)>,
 }
@@ -63,18 +63,37 @@ impl ChannelAudit {
     /// Must come before a new leader makes any record.
     pub fn begin_if_due(&mut self, txn: &mut Txn<'_>) {
         if txn.log().withheld().is_some() && self.witness.is_none() {
-            let is_new = |peer: &ShardId| *peer != txn.shard && !self.unanswered.contains_key(peer);
-            for peer in Vec::from_iter(txn.cx.map.live_shards().filter(is_new)) {
-                let sent = last_sent_to(txn, peer);
-                self.begun_in = txn.put(&CHANNELS, peer_row(UNANSWERED, peer), &sent);
-                self.unanswered.insert(peer, sent);
-            }
-            self.waits_until = Some(txn.cx.now.instant + PATIENCE);
+            self.clearance = Some(Clearance::default());
+            self.take_in_new_shards(txn);
         }
-        if !self.unanswered.is_empty() {
+        if self.has_questions() {
             self.id = AuditId(txn.cx.random.u64(..));
         }
         self.decide_service(txn);
+    }
+
+    fn take_in_new_shards(&mut self, txn: &mut Txn<'_>) {
+        for peer in self.clearance.as_mut().map(|it| it.take_unasked(txn)).unwrap_or_default() {
+            self.unanswered.entry(peer).or_insert_with(|| {
+                let sent = last_sent_to(txn, peer);
+                self.begun_in = txn.put(&CHANNELS, peer_row(UNANSWERED, peer), &sent);
+                sent
+            });
+        }
+    }
+
+    pub fn standing(&self, txn: &Txn<'_>) -> Standing {
+        let is_whole = self.witness.is_none() && !self.awaits_counts(txn);
+        Standing { is_whole, enlisted_shards: enlisted_shards(&txn.cx.map) }
+    }
+
+    /// An operator's order. It lapses if this leader steps down before the shard has served.
+    pub fn go_without(&mut self, txn: &mut Txn<'_>, peers: &[ShardId]) {
+        if let Some(clearance) = &mut self.clearance {
+            tracing::warn!(shard = %txn.shard, ?peers, "the audit goes without some answers, by order");
+            peers.iter().for_each(|&peer| clearance.clear(peer));
+            self.ask_at = txn.cx.now.instant;
+        }
     }
 
     /// Whether nothing but the audit's own messages may pass to or from that shard.
@@ -85,13 +104,17 @@ impl ChannelAudit {
     }
 
     /// `borne` is the password that the answer itself bore.
-    pub fn on_answer_with_password(
+    pub fn on_answer(
         &mut self,
         txn: &mut Txn<'_>,
         (peer, borne): (ShardId, Password),
-        (id, theirs, given): (AuditId, ChannelCounts, Password),
+        (id, theirs, given, standing): (AuditId, ChannelCounts, Password, Standing),
     ) {
-        if id != self.id || !self.unanswered.contains_key(&peer) {
+        if id != self.id {
+            return;
+        }
+        self.clearance.iter_mut().for_each(|it| it.on_standing(&txn.cx.map, peer, standing));
+        if !self.unanswered.contains_key(&peer) {
             return;
         }
         passwords::learn(txn, peer, given);
@@ -99,10 +122,20 @@ impl ChannelAudit {
             // This shard may have gone back to a password from before the peer's own recovery.
             passwords::renew(txn, peer);
         }
-        self.on_answer(txn, peer, theirs);
+        self.compare(txn, peer, theirs);
+        if self.clearance.is_some() && !self.awaits_counts(txn) {
+            // Those that recovered along with this shard have probably had their answers too.
+            self.ask_at = txn.cx.now.instant;
+        }
     }
 
-    pub fn on_answer(&mut self, txn: &mut Txn<'_>, peer: ShardId, theirs: ChannelCounts) {
+    /// Such an answer does not say what it is worth.
+    pub fn on_answer_of_wire_6(&mut self, txn: &mut Txn<'_>, peer: ShardId, theirs: ChannelCounts) {
+        self.clearance.iter_mut().for_each(|it| it.clear(peer));
+        self.compare(txn, peer, theirs);
+    }
+
+    fn compare(&mut self, txn: &mut Txn<'_>, peer: ShardId, theirs: ChannelCounts) {
         let Some(sent) = self.unanswered.remove(&peer) else { return };
         let ours =
             ChannelCounts { sent, received: last_received_from(txn, peer), ..Default::default() };
@@ -135,29 +168,49 @@ impl ChannelAudit {
     pub fn flush(&mut self, txn: &mut Txn<'_>, epoch: Epoch) {
         let (now, committed) = (txn.cx.now.instant, txn.log().committed());
         self.answered.retain(|_, index| *index > committed);
-        if self.next_question_at().is_some_and(|at| at <= now) {
+        if self.wake_at().is_some_and(|at| at <= now) {
             self.ask_at = now + ASK_EVERY;
-            let map = &txn.cx.map;
-            self.unanswered.retain(|&peer, _| !map.has_shard(peer) || map.is_live(peer));
-            self.unanswered.keys().for_each(|&peer| self.ask(txn, peer, epoch));
+            self.ask_all(txn, epoch);
         }
-        self.waits_until.take_if(|at| *at <= now || self.unanswered.is_empty());
+        self.clearance.take_if(|it| it.awaited(txn).next().is_none());
         self.decide_service(txn);
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        self.next_question_at().into_iter().chain(self.waits_until).min()
+        self.has_questions().then_some(self.ask_at)
     }
 
-    fn next_question_at(&self) -> Option<Instant> {
-        (!self.unanswered.is_empty() && self.witness.is_none()).then_some(self.ask_at)
+    fn has_questions(&self) -> bool {
+        self.witness.is_none() && (self.clearance.is_some() || !self.unanswered.is_empty())
+    }
+
+    fn awaited(&self, txn: &Txn<'_>) -> impl Iterator<Item = ShardId> {
+        self.clearance.iter().flat_map(|it| it.awaited(txn))
+    }
+
+    fn awaits_counts(&self, txn: &Txn<'_>) -> bool {
+        self.awaited(txn).any(|it| self.unanswered.contains_key(&it))
+    }
+
+    fn ask_all(&mut self, txn: &mut Txn<'_>, epoch: Epoch) {
+        self.take_in_new_shards(txn);
+        let map = &txn.cx.map;
+        self.unanswered.retain(|&peer, _| !map.has_shard(peer) || map.is_live(peer));
+        self.unanswered.keys().for_each(|&peer| self.ask(txn, peer, epoch));
+        let (silent, unproven): (Vec<_>, _) =
+            self.awaited(txn).partition(|it| self.unanswered.contains_key(it));
+        // The unproven probably wait for the same silent shards, so asking again would be a waste.
+        if silent.is_empty() {
+            unproven.iter().for_each(|&peer| self.ask(txn, peer, epoch));
+        }
+        txn.note_awaited_shards(if silent.is_empty() { unproven } else { silent });
     }
 
     fn decide_service(&self, txn: &mut Txn<'_>) {
         let committed = txn.log().committed();
         txn.withhold(match self.witness {
             Some((witness, index)) if index <= committed => Some(Withheld::GoneBack { witness }),
-            None if self.waits_until.is_none() && self.begun_in <= committed => None,
+            None if self.clearance.is_none() && self.begun_in <= committed => None,
             _ => Some(Withheld::ForAudit),
         });
     }

@@ -6,6 +6,7 @@
 //! committed entry being lost, so a shard that may have lost some makes an `audit`.
 
 mod audit;
+mod clearance;
 mod numbers;
 pub mod passwords;
 

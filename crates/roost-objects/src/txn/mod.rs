@@ -229,6 +229,10 @@ impl<'a> Txn<'a> {
         self.log.keep_log_for_backup(index);
     }
 
+    pub fn note_awaited_shards(&mut self, shards: Vec<ShardId>) {
+        self.log.note_awaited_shards(shards);
+    }
+
     pub fn withhold(&mut self, why: Option<Withheld>) {
         self.log.withhold(why);
     }

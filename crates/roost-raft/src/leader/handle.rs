@@ -5,7 +5,7 @@ use std::ops::Bound;
 use roost_storage::{OpenRows, Patch, ReadTask, Room, ShardView, Space, SpaceView, Storage};
 use roost_types::Context;
 use roost_types::bugs::Bug;
-use roost_types::ids::{LogIndex, NodeId, SiteId, Term};
+use roost_types::ids::{LogIndex, NodeId, ShardId, SiteId, Term};
 use roost_types::time::{Instant, Timestamp};
 use roost_types::wire::raft::{Condition, LogEntry, QUORUM};
 
@@ -69,6 +69,10 @@ impl<'a> Leader<'a> {
 
     pub fn withheld(&self) -> Option<Withheld> {
         self.leadership.withheld
+    }
+
+    pub fn note_awaited_shards(&mut self, shards: Vec<ShardId>) {
+        self.leadership.awaited_shards = shards;
     }
 
     pub fn withhold(&mut self, why: Option<Withheld>) {

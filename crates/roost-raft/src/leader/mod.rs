@@ -67,6 +67,8 @@ pub struct Leadership {
     shortcuts: Shortcuts,
     lease: Lease,
     withheld: Option<Withheld>,
+    /// Those that kept its audit waiting, when it last asked.
+    awaited_shards: Vec<ShardId>,
     roll_calls: RollCalls,
     read_shortcuts: ReadShortcuts,
     throttle: WriteThrottle,
@@ -450,6 +452,10 @@ impl Leadership {
 
     pub fn withheld(&self) -> Option<Withheld> {
         self.withheld
+    }
+
+    pub fn awaited_shards(&self) -> &[ShardId] {
+        if self.withheld == Some(Withheld::ForAudit) { &self.awaited_shards } else { &[] }
     }
 
     /// Until a quorum answers a new heartbeat.

@@ -64,6 +64,7 @@ fn three_emptied_disks_give_no_answer_though_one_has_begun_a_copy() {
     sim.heal();
     assert!(has_part(&sim));
     sim.run_for(secs(10));
+    sim.recover_without_audit();
     let answer = sim.call(fourth, &log, Call::Read { from: 0, limit: 1 });
     assert_eq!(answer, None, "it recovered with three bad disks");
 }

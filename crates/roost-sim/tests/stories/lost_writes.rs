@@ -116,6 +116,10 @@ fn a_shard_that_has_forgotten_a_departure_never_serves_though_no_record_crosses(
         sim.isolate(&london);
         london.iter().for_each(|&id| sim.restart(id));
         sim.run_for(secs(5));
+        sim.recover_without_audit();
+        // That was for New York. They now wait for the shard that has gone back.
+        sim.run_for(secs(1));
+        sim.recover_without_audit();
         assert_eq!(get(sim, london[0], register), None);
         assert_eq!(get(sim, sim.node("nyc1"), register), holds(2));
         put(sim, london[1], &Object::new(Class::Register, "other@lon2"), 1);
@@ -144,6 +148,7 @@ fn a_shard_that_went_back_while_cut_off_sends_nothing_and_stops_when_the_cut_hea
     past.rewind_london();
     let Past { sim, register, .. } = &mut past;
     sim.run_for(secs(5));
+    sim.recover_without_audit();
     assert_eq!(get(sim, london[0], register), holds(1));
     for _ in 0..4 {
         let order = sim.begin_move(london[0], &register.key, sim.site("nyc1"));
@@ -172,6 +177,7 @@ fn a_healthy_shard_keeps_serving_an_object_whose_twin_arrives() {
     let Past { sim, register, .. } = &mut past;
     sim.expect_two_owners();
     sim.run_for(secs(5));
+    sim.recover_without_audit();
     let birth_site = Some(sim.site("nyc1"));
     sim.begin(london, Ask { birth_site, ..Ask::new(register, Call::Put { value: 4 }) });
     assert!(sim.run_until(secs(5), |sim| sim.total(|it| it.arrivals_refused) == 1));
@@ -221,7 +227,12 @@ fn an_acknowledgement_that_outlasts_the_recovery_of_its_sender_loses_no_object()
     past.rewind_london();
     let Past { sim, register, .. } = &mut past;
     sim.heal();
-    assert!(sim.run_until(secs(5), |sim| sim.health().is_ok()));
+    let awaits_new_york = |sim: &Sim| {
+        let mut awaited = sim.statuses(london[0]).into_iter().flat_map(|it| it.awaited_shards);
+        awaited.any(|it| new_york.contains(&sim.map().shard(it).anchor))
+    };
+    assert!(sim.run_until(secs(5), awaits_new_york));
+    assert!(sim.run_until(secs(5), |sim| !awaits_new_york(sim)));
     sim.cut_one_way(&new_york, &london);
     held_up.into_iter().for_each(|packet| sim.replay(packet));
     sim.run_for(ms(100));
@@ -257,8 +268,7 @@ fn a_shard_that_has_forgotten_copied_rows_stops_and_takes_the_object_once_it_has
 
 /// Only shards of London knew of the first move, and all of them have forgotten it.
 #[test]
-#[should_panic(expected = "at once")]
-fn known_bug_a_metro_with_five_old_disks_serves_no_object_that_moved_within_it_and_then_left() {
+fn a_metro_with_five_old_disks_serves_no_object_that_moved_within_it_and_then_left() {
     let mut past = Past::with_register_in("lon1", 7);
     past.move_register_and_write("lon2", 2);
     let Past { sim, disks, .. } = &mut past;
@@ -266,16 +276,63 @@ fn known_bug_a_metro_with_five_old_disks_serves_no_object_that_moved_within_it_a
     past.move_register_and_write("lon3", 3);
     past.move_register_and_write("nyc1", 4);
     past.rewind_london();
-    past.sim.run_for(secs(5));
+    let Past { sim, register, .. } = &mut past;
+    sim.run_for(secs(5));
+    assert_ne!(get(sim, sim.node("lon2"), register), holds(2));
+    assert_eq!(get(sim, sim.node("nyc1"), register), holds(4));
 }
 
-/// London is just what it would be after a power cut at the time of its disks, when it has to serve.
 #[test]
-#[should_panic(expected = "at once")]
-fn known_bug_a_metro_with_five_old_disks_that_is_cut_off_serves_no_object_that_has_left() {
+fn a_metro_with_five_old_disks_that_is_cut_off_serves_no_object_that_has_left() {
     let mut past = Past::with_register_in("lon1", 7);
     past.move_register_and_write("nyc1", 2);
     past.sim.isolate(&past.london());
     past.rewind_london();
-    past.sim.run_for(secs(5));
+    let Past { sim, register, .. } = &mut past;
+    sim.run_for(secs(30));
+    assert_eq!(get(sim, sim.node("lon1"), register), None);
+    assert_eq!(get(sim, sim.node("nyc1"), register), holds(2));
+}
+
+/// London cannot tell this from the last story.
+#[test]
+fn a_metro_that_restarts_while_cut_off_serves_once_the_cut_heals_or_an_operator_says_so() {
+    for end_wait in [Sim::mend_links, Sim::recover_without_audit] {
+        let past = Past::with_register_in("lon1", 7);
+        let (london, Past { mut sim, register, .. }) = (past.london(), past);
+        sim.isolate(&london);
+        london.iter().for_each(|&id| sim.restart(id));
+        sim.run_for(secs(5));
+        assert_eq!(get(&mut sim, london[0], &register), None);
+        end_wait(&mut sim);
+        assert_eq!(get(&mut sim, london[0], &register), holds(1));
+        sim.finish();
+    }
+}
+
+/// With whole old folders, an object may have left for a shard that their map lacks.
+#[test]
+fn a_metro_that_has_not_heard_of_a_new_shard_serves_only_once_it_has_asked_that_too() {
+    let past = Past::with_register_in("lon1", 7);
+    let (london, Past { mut sim, register, .. }) = (past.london(), past);
+    london.iter().for_each(|&id| sim.keep_old_map(id));
+    let new = sim.add_node(sim.site("nyc1"));
+    sim.enlist(new);
+    sim.run_for(secs(5));
+    london.iter().for_each(|&id| sim.restart(id));
+    sim.run_for(secs(5));
+    assert_eq!(get(&mut sim, london[0], &register), None);
+    sim.heal();
+    assert_eq!(get(&mut sim, london[0], &register), holds(1));
+}
+
+#[test]
+fn no_recovery_waits_for_a_node_that_was_added_and_is_not_running() {
+    let past = Past::with_register_in("lon1", 7);
+    let (london, Past { mut sim, register, .. }) = (past.london(), past);
+    let new = sim.add_node(sim.site("nyc1"));
+    sim.crash(new);
+    sim.run_for(secs(5));
+    london.iter().for_each(|&id| sim.restart(id));
+    assert_eq!(get(&mut sim, london[0], &register), holds(1));
 }

@@ -415,6 +415,7 @@ fn the_next_two_losses() {
     metro.sim.run_for(secs(3)); // Relays still carry what the leader sent.
     [anchor, far].into_iter().for_each(|id| metro.sim.start(id));
     metro.sim.run_for(secs(10));
+    metro.sim.recover_without_audit();
     assert_eq!(get(&mut metro.sim, far, &metro.register), holds(metro.value), "it is lost");
     metro.finish();
 }

@@ -119,6 +119,8 @@ fn it_recovers_if_that_member_restarts() {
             sim.start(leaver);
             sim.run_for(secs(3));
             sim.recover_without(london);
+            sim.run_for(secs(2));
+            sim.recover_without_audit();
         });
     }
 }

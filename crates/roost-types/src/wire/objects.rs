@@ -86,7 +86,7 @@ pub enum OwnerPayload {
     Audited(Term, ChannelCounts),
     /// Takes the place of `Audit`. This and the next three are from wire version 7 on.
     AuditForPassword(AuditId),
-    AuditedWithPassword(AuditId, ChannelCounts, Password),
+    AuditedWithPassword(AuditId, ChannelCounts, Password, Standing),
     /// Another payload, encoded, and the password that it bears.
     Bearing {
         password: Password,
@@ -127,6 +127,15 @@ impl OwnerPayload {
 /// Drawn at random by each leader that makes an audit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AuditId(pub u64);
+
+/// What a shard's answer to an audit is worth.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Standing {
+    /// Its own audit, if it needed one, has been answered and has found nothing.
+    pub is_whole: bool,
+    /// How many shards have been put in service, by its map.
+    pub enlisted_shards: u32,
+}
 
 /// Tells what a shard has sent since its last audit from what it sent before. It is no secret, and is
 /// zero until the first audit under wire version 7.

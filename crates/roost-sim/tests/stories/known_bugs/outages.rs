@@ -96,6 +96,8 @@ fn known_bug_plain_ids_are_created_though_one_far_machine_misses_a_power_cut_eve
     let missing = members.into_iter().find(|it| !nodes_in(&sim, "nyc").contains(it)).unwrap();
     sim.nodes().for_each(|id| sim.crash(id));
     sim.others(&[missing]).into_iter().for_each(|id| sim.start(id));
+    sim.run_for(secs(5));
+    sim.recover_without_audit();
     assert!(new_york_creates(sim, &plain), "KNOWN BUG: its wide shard waits for all five");
 }
 
