@@ -20,7 +20,6 @@ another shard would still be saved by the wrong time.
 in `stories/kept_time.rs` fail on the old core. `checkout/clock_jumps.rs` runs the command on real processes.
 
 **Cost, and what is left.** See the decision, which shows why fast clocks are still followed after every member has restarted.
-`known_bug_three_fast_clocks_after_a_power_cut_expire_objects` shows that.
 
 ## Beside nodes that are still joining
 
@@ -52,3 +51,7 @@ Every real power cut of a whole cluster would leave the time late until `roost a
 | Serve nothing after such an outage until the operator has confirmed its length | It is right in both runs. But no cluster would return from a power cut unattended, which those three stories require. |
 | Put off an expiry that falls due within an unmeasured outage, by that outage | A shard already stores where the time leapt to, and would store where from, and whether any clock ran. It saves objects and keys, not holds. And an object would be readable after its span, [which was a bug too](outage-revives-expired-object.md). |
 | Hide such an object at once, and erase it only after as long again | It can be undone by an accepted jump back. A new write to the id must then choose between the two. |
+
+## Waiting
+
+Three fast clocks beside two right ones now [make the nodes wait](../waiting-for-the-time.md). Four or five are still followed: `known_bug_clocks_that_all_jump_forward_in_a_power_cut_free_no_seat`.

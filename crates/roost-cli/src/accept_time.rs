@@ -44,12 +44,12 @@ pub async fn run(Args { target, by_seconds }: Args) -> Result<()> {
     output::print(&format_args!("The cluster's time jumped by {seconds} s.\n"))
 }
 
-/// For a cluster on one machine, whose clock is the only one. Returns how many seconds of an outage
-/// the cluster had not counted, if any.
-pub async fn accept_outage(remote: &Remote) -> Result<Option<i64>> {
+/// For a cluster on one machine, whose clock is the only one. Returns by how many seconds the time
+/// jumped, if it was disputed.
+pub async fn accept_any_jump(remote: &Remote) -> Result<Option<i64>> {
     let disputes = survey(remote).await?;
     let by_ms = largest(&disputes);
-    if by_ms <= 0 {
+    if disputes.is_empty() {
         return Ok(None);
     }
     accept_up_to(remote, disputes, by_ms).await?;
@@ -107,6 +107,12 @@ async fn survey(remote: &Remote) -> Result<Disputes> {
 
 pub fn advice(disputes: &Disputes) -> String {
     let seconds = seconds(largest(disputes));
+    if is_about(largest(disputes), 0) {
+        return format!(
+            "the clocks disagree on how long the machines were off. Mend those that are wrong. If \
+             most are right, `roost accept-time --by-seconds {seconds}` goes by them"
+        );
+    }
     let (side, effect) = if seconds > 0 {
         (
             "ahead of",

@@ -43,7 +43,10 @@ impl Sim {
     }
 
     pub fn wait_until_healthy(&mut self) {
-        self.eventually(RECOVERY_LIMIT, |sim| sim.health());
+        self.eventually(RECOVERY_LIMIT, |sim| {
+            sim.end_doubts_of_time();
+            sim.health()
+        });
     }
 
     /// Runs until `condition` holds, and panics with its last complaint if it does not in time.

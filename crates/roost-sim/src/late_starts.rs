@@ -59,7 +59,9 @@ impl LoggedClock {
 pub fn lateness_ms(mut slowness_ms: Vec<i64>, outage_ms: i64) -> i64 {
     slowness_ms.sort_unstable();
     slowness_ms.truncate(NEEDED_CLOCKS);
-    slowness_ms.last().map_or(0, |it| (*it).clamp(0, outage_ms))
+    // Two clocks that are further ahead make the node wait.
+    let limit_ms = slowness_ms.get(1).map_or(i64::MAX, |it| it + millis(MAX_STEERING));
+    slowness_ms.last().map_or(0, |it| limit_ms.min(*it).clamp(0, outage_ms))
 }
 
 pub fn millis(span: Duration) -> i64 {
@@ -95,9 +97,10 @@ mod tests {
     }
 
     #[test]
-    fn the_third_best_clock_decides() {
+    fn the_third_best_clock_decides_unless_it_is_far_behind_the_second() {
+        assert_eq!(lateness_ms(vec![30_000, 0, 0], 40_000), 10_000);
         assert_eq!(lateness_ms(vec![30_000, 0, 0, 0], 40_000), 0);
-        assert_eq!(lateness_ms(vec![30_000, 12_000, 20_000, 0, 0], 40_000), 12_000);
+        assert_eq!(lateness_ms(vec![30_000, 12_000, 20_000, 5000, 0], 40_000), 12_000);
         assert_eq!(lateness_ms(vec![45_000, 0], 40_000), 40_000);
     }
 }

@@ -179,7 +179,7 @@ impl Sim {
         }
     }
 
-    /// Three slow clocks may hold back all but two members that kept the time. With no such member, the
+    /// Three slow clocks may hold back all but two members that kept the time. If those were paused, the
     /// outage may go uncounted. Only if no keeper at all is in reach may it count for too much.
     fn excuse_a_start_with_few_keepers(&mut self, id: NodeId) {
         let keeps =
@@ -202,7 +202,7 @@ impl Sim {
         if is_outvoted && !is_measured {
             self.excuse_fast_clocks_up_to_a_day();
         }
-        if running == 0 && (keepers > 0 || self.has_had_a_far_jump() && is_outvoted) {
+        if running == 0 && keepers > 0 {
             self.excuse_an_uncounted_outage();
         }
         if is_outvoted && keepers < 2 {
@@ -213,7 +213,8 @@ impl Sim {
         }
     }
 
-    /// Slow and mended clocks hold the time back only if fewer than three right ones are left.
+    /// Slow and mended clocks hold the time back only if fewer than three right ones are left, and
+    /// by 10 s at most while two are.
     fn excuse_too_few_right_clocks(&mut self, id: NodeId, voters: &[NodeId]) {
         let Some(incarnation) = self.core(id).map(|it| it.context().incarnation) else { return };
         let is_awaited = |voter: &&NodeId| {
@@ -235,7 +236,7 @@ impl Sim {
         self.time_errors.excused.cover(-late_ms);
     }
 
-    fn has_had_a_far_jump(&self) -> bool {
+    pub(crate) fn has_had_a_far_jump(&self) -> bool {
         let former = self.time_errors.former_offsets.iter().map(|it| it.2);
         let mut offsets = former.chain(self.machines.iter().map(|it| it.clock.wall_offset_ms));
         offsets.any(|offset_ms| ms(offset_ms.unsigned_abs()) > MAX_STEERING)

@@ -119,6 +119,25 @@ impl Sim {
         self.run_for(ms(5));
     }
 
+    pub fn is_in_doubt_of_time(&self) -> bool {
+        self.nodes().filter_map(|id| self.core(id)).any(|it| it.context().clock.is_in_doubt())
+    }
+
+    /// Follows the runbook for a node that waits for the time: puts the wall clocks right, and
+    /// accepts theirs if it still waits.
+    pub(crate) fn end_doubts_of_time(&mut self) {
+        if !self.is_in_doubt_of_time() {
+            return;
+        }
+        assert!(self.has_had_a_far_jump(), "a node doubts the time, though no clock was far out");
+        self.tally.note("fault: the time was in doubt");
+        self.nodes().for_each(|id| self.step_clock(id, 0));
+        self.run_for(READING_LIFE);
+        if self.is_in_doubt_of_time() {
+            self.accept_time();
+        }
+    }
+
     /// If the cluster's time may be wrong, puts every clock right and follows the runbook. Then every
     /// node must come to the true time, and is excused nothing from before.
     pub(crate) fn restore_time(&mut self) {

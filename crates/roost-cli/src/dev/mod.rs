@@ -202,9 +202,9 @@ fn last_lines(log: &Path) -> Result<String> {
     Ok(lines[lines.len().saturating_sub(SHOWN)..].join("\n"))
 }
 
-/// A machine that was off for over a day leaves the time late, which a real cluster's operator settles.
+/// After a machine was off for over a day the time is disputed, which a real cluster's operator settles.
 async fn count_the_outage(remote: &Remote) {
-    match accept_time::accept_outage(remote).await {
+    match accept_time::accept_any_jump(remote).await {
         Ok(None) => {}
         Ok(Some(seconds)) => {
             say(format!("The cluster's time jumped by {seconds} s, to this machine's."))
@@ -221,8 +221,13 @@ async fn until_serving(remote: &Remote) {
     let mut reminded = Instant::now();
     while !waiting.is_empty() {
         tokio::time::sleep(POLL).await;
-        let reports = remote.reports_of(waiting).await.into_iter();
-        let unready = reports.filter(|(_, report)| !report.as_ref().is_ok_and(|it| it.is_ready()));
+        let reports = remote.reports_of(waiting).await;
+        if reports.iter().flat_map(|it| &it.1).any(|it| it.clock_dispute_ms.is_some()) {
+            count_the_outage(remote).await;
+        }
+        let unready = reports
+            .into_iter()
+            .filter(|(_, report)| !report.as_ref().is_ok_and(|it| it.is_ready()));
         waiting = unready.map(|(node, _)| node).collect();
         if reminded.elapsed() > REMINDER
             && let Some(&node) = waiting.first()

@@ -106,6 +106,9 @@ fn a_metro_that_reboots_with_right_clocks_does_not_take_the_time_of_one_that_is_
     sim.nodes().take(5).for_each(|id| sim.step_clock(id, 0));
     sim.nodes().take(5).for_each(|id| sim.restart(id));
     sim.run_for(secs(10));
+    // It cannot tell this from a long outage in which its own clocks stood still.
+    assert!(sim.is_in_doubt_of_time());
+    sim.accept_time();
     assert_eq!(chart(&mut sim, &hall), "h.");
 }
 

@@ -51,7 +51,8 @@ fn clocks_that_step_to_and_fro_take_no_object_further_than_they_ever_went() {
 }
 
 #[test]
-fn members_that_restart_with_fast_clocks_take_the_time_from_one_that_stayed_up() {
+fn members_that_restart_with_fast_clocks_take_the_time_from_two_that_stayed_up_and_wait_beside_one()
+{
     for restarted in [3, 4] {
         let mut shop = Shop::open();
         let nodes: Vec<_> = shop.sim.nodes().collect();
@@ -64,6 +65,9 @@ fn members_that_restart_with_fast_clocks_take_the_time_from_one_that_stayed_up()
         shop.sim.run_for(ms(1500));
         shop.sim.heal();
         shop.sim.run_for(secs(10));
+        if others.len() == 1 {
+            shop.end_wait_by_mending_clocks();
+        }
         shop.assert_nothing_is_lost();
         shop.assert_errors_within(0..=250);
     }
@@ -97,13 +101,15 @@ fn two_fast_clocks_do_not_outvote_the_one_other_member_that_returns() {
 }
 
 #[test]
-fn with_every_clock_slow_the_time_goes_on_from_where_the_logs_end() {
+fn with_every_clock_slow_the_nodes_guess_by_their_logs_and_wait() {
     // A quiet node has only checkpoints to keep the time in.
     for (quiet_s, stale_ms) in [(0, 1000), (600, 60_000)] {
         let mut shop = Shop::open();
         shop.sim.run_for(secs(quiet_s));
         shop.cut_power(20, 5, 5, -40 * DAY_MS);
         shop.assert_errors_within(-20_000 - stale_ms..=-20_000);
+        shop.end_wait_by_mending_clocks();
+        shop.assert_errors_within(0..=5);
     }
 }
 
@@ -214,6 +220,9 @@ fn a_restart_of_all_nodes_does_not_settle_a_dispute() {
         shop.step_first_clocks(wrong, 31 * DAY_MS);
         shop.sim.run_for(secs(3));
         shop.cut_power(20, 5, wrong, after_ms);
+        if after_ms != 0 {
+            shop.end_wait_by_mending_clocks();
+        }
         shop.assert_nothing_is_lost();
         shop.assert_errors_within(0..=5);
     }
@@ -235,35 +244,76 @@ fn members_whose_clocks_jump_while_they_are_down_wait_for_those_that_are_out_of_
     shop.assert_errors_within(0..=5);
 }
 
-/// No node can tell this from an outage of an hour: see `journal/measured-outages.md`.
+/// No node can tell this from an ordinary outage of an hour: see `journal/waiting-for-the-time.md`.
 #[test]
 #[should_panic(expected = "KNOWN BUG")]
-fn known_bug_three_fast_clocks_after_a_power_cut_expire_objects() {
+fn known_bug_clocks_that_all_jump_forward_in_a_power_cut_free_no_seat() {
     let mut shop = Shop::open();
-    shop.cut_power(5, 5, 3, HOUR_MS);
+    shop.cut_power(5, 5, 5, HOUR_MS);
     assert_eq!(shop.chart(), "h.", "KNOWN BUG: a hold of ten minutes lapsed in seconds");
 }
 
-/// With two members lost, no node can tell this from a shorter outage and two fast clocks.
+/// Nor this from an ordinary one of a minute.
 #[test]
 #[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_clock_that_is_slow_by_less_than_an_outage_makes_the_time_late() {
+fn known_bug_clocks_that_all_lose_half_of_a_power_cut_keep_no_seat_held() {
     let mut shop = Shop::open();
     shop.hold(1, 100_000);
-    shop.cut_power(120, 3, 1, -60_000);
+    shop.cut_power(120, 5, 5, -60_000);
     assert_eq!(shop.chart(), "h.", "KNOWN BUG: a hold is 30 s overdue");
+}
+
+#[test]
+fn three_fast_clocks_after_a_power_cut_free_no_seat() {
+    let mut shop = Shop::open();
+    shop.cut_power(5, 5, 3, HOUR_MS);
+    shop.end_wait_by_mending_clocks();
+    shop.assert_nothing_is_lost();
+    shop.assert_errors_within(0..=5);
+}
+
+#[test]
+fn clocks_that_are_slow_by_less_than_an_outage_do_not_outvote_two_right_ones() {
+    for (returning, slow) in [(5, 3), (3, 1)] {
+        let mut shop = Shop::open();
+        shop.hold(1, 100_000);
+        shop.cut_power(120, returning, slow, -60_000);
+        shop.end_wait_by_mending_clocks();
+        shop.assert_nothing_is_lost();
+    }
+}
+
+#[test]
+fn an_operator_can_side_with_three_clocks_against_two() {
+    for offset_ms in [-60_000, HOUR_MS] {
+        let mut shop = Shop::open();
+        shop.cut_power(120, 5, 2, offset_ms);
+        shop.end_wait_by_accepting_time();
+        shop.assert_nothing_is_lost();
+        shop.assert_errors_within(0..=5);
+    }
+}
+
+#[test]
+fn one_wrong_clock_after_a_power_cut_needs_no_operator() {
+    for offset_ms in [-60_000, HOUR_MS] {
+        let mut shop = Shop::open();
+        shop.cut_power(120, 5, 1, offset_ms);
+        shop.assert_nothing_is_lost();
+        shop.assert_errors_within(0..=5);
+    }
 }
 
 /// No node can tell this from a shorter outage in which the other two clocks became as fast.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_one_mended_clock_beside_two_lost_members_leaves_the_time_right() {
+fn one_mended_clock_beside_two_lost_members_gives_the_right_time_once_accepted() {
     let mut shop = Shop::open();
     shop.step_first_clocks(1, 60_000);
     shop.sim.run_for(secs(5));
     shop.hold(1, 100_000);
     shop.cut_power(120, 3, 1, 0);
-    assert_eq!(shop.chart(), "h.", "KNOWN BUG: a hold is 30 s overdue");
+    shop.end_wait_by_accepting_time();
+    shop.assert_nothing_is_lost();
 }
 
 #[test]

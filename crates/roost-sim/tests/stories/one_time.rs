@@ -137,9 +137,10 @@ fn restart_beside_paused_members(paused: usize) -> Sim {
 
 /// No node can tell this from one member that stayed up while every wall clock jumped.
 #[test]
-fn members_that_boot_beside_one_that_was_paused_dispute_its_time_until_an_operator_acts() {
+fn members_that_boot_beside_one_that_was_paused_take_no_time_until_an_operator_acts() {
     let mut sim = restart_beside_paused_members(1);
     assert!(sim.nodes().all(|id| sim.core(id).unwrap().context().clock.dispute_ms().is_some()));
+    assert!(!sim.nodes().any(|id| sim.core(id).unwrap().context().clock.is_confirmed()));
     sim.accept_time();
     sim.run_for(secs(1));
     assert_true_time(&sim);

@@ -32,11 +32,15 @@ fn assert_on_time(shop: &mut Shop) {
 }
 
 #[test]
-fn one_machine_that_did_not_reboot_measures_the_outage() {
+fn one_machine_that_did_not_reboot_keeps_wrong_clocks_from_measuring_the_outage() {
     for rebooting in [0, 3, 4] {
         for offset_ms in [HOUR_MS, 31 * DAY_MS, -40 * DAY_MS] {
             let mut shop = Shop::open();
             interrupt(&mut shop, rebooting, offset_ms);
+            // A lone machine that is behind the wall clocks may have been paused.
+            if rebooting == 4 && offset_ms > 0 {
+                shop.end_wait_by_mending_clocks();
+            }
             assert_on_time(&mut shop);
         }
     }
@@ -53,15 +57,15 @@ fn two_machines_that_did_not_reboot_outweigh_clocks_that_are_slow_by_less_than_t
 
 /// No node can tell this from right clocks beside a region that is ahead.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_another_region_outweighs_clocks_that_are_slow_by_less_than_the_outage() {
+fn another_region_casts_doubt_on_clocks_that_are_slow_by_less_than_the_outage() {
     let mut shop = Shop::open_in(&[5, 5]);
     interrupt(&mut shop, 5, -60_000);
-    assert_eq!(shop.chart(), "h.", "KNOWN BUG: a hold is 30 s overdue");
+    shop.end_wait_by_mending_clocks();
+    assert_on_time(&mut shop);
 }
 
 #[test]
-fn a_node_that_is_still_joining_measures_a_power_cut() {
+fn a_node_that_is_still_joining_keeps_fast_clocks_from_measuring_a_power_cut() {
     let mut shop = Shop::open();
     let site = shop.sim.add_site("new", shop.sim.site("nyc1"));
     let joiner = shop.sim.add_node(site);
@@ -69,6 +73,7 @@ fn a_node_that_is_still_joining_measures_a_power_cut() {
     // The others hear each other before they hear it.
     (0..5).for_each(|id| shop.sim.slow_link(NodeId(id), joiner, Duration::from_millis(200)));
     interrupt(&mut shop, 5, HOUR_MS);
+    shop.end_wait_by_mending_clocks();
     assert_on_time(&mut shop);
 }
 
@@ -116,16 +121,24 @@ fn right_clocks_measure_a_power_cut_everywhere_of_up_to_a_day() {
 }
 
 #[test]
-fn a_gap_of_over_a_day_counts_as_nothing_until_it_is_accepted() {
+fn a_gap_of_over_a_day_stops_the_cluster_until_it_is_accepted() {
     for wrong in [3, 5] {
         let mut shop = Shop::open();
         shop.cut_power(5, 5, wrong, 25 * HOUR_MS);
-        shop.assert_nothing_is_lost();
         shop.assert_errors_within(-6000..=-5000);
-        shop.sim.accept_time();
-        shop.sim.run_for(secs(1));
+        shop.end_wait_by_accepting_time();
         shop.assert_errors_within(25 * HOUR_MS..=25 * HOUR_MS);
         assert_eq!(shop.chart(), "..");
+    }
+}
+
+#[test]
+fn clocks_that_falsely_show_such_a_gap_lose_nothing() {
+    for wrong in [3, 5] {
+        let mut shop = Shop::open();
+        shop.cut_power(5, 5, wrong, 25 * HOUR_MS);
+        shop.end_wait_by_mending_clocks();
+        assert_on_time(&mut shop);
     }
 }
 
@@ -164,18 +177,18 @@ fn a_process_that_missed_a_jump_back_frees_no_seat_after_the_other_machines_rebo
         shop.sim.run_for(secs(2));
         shop.sim.mend_links();
         shop.sim.run_for(secs(10));
+        shop.sim.recover_without_audit();
         shop.assert_nothing_is_lost();
         shop.assert_errors_within(-HOUR_MS..=5 - HOUR_MS);
     }
 }
 
-/// The logs show that its time is wrong, yet since it has one, the wall clocks are not asked.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_process_that_missed_a_jump_forward_does_not_keep_a_power_cut_from_counting() {
+fn a_process_that_missed_a_jump_forward_does_not_keep_a_power_cut_from_counting() {
     let mut shop = Shop::open();
     shop.sim.kill(NodeId(4));
     shop.sim.set_time(300_000);
     interrupt(&mut shop, 4, 300_000);
-    assert_eq!(shop.chart(), "h.", "KNOWN BUG: a hold is 30 s overdue");
+    shop.end_wait_by_accepting_time();
+    shop.assert_nothing_is_lost();
 }

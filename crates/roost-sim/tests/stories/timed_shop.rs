@@ -56,6 +56,26 @@ impl Shop {
     }
 
     #[track_caller]
+    pub fn assert_it_waits_for_the_time(&self) {
+        assert!(self.sim.is_in_doubt_of_time());
+        assert_eq!(self.sim.owner(&self.hall), None);
+    }
+
+    #[track_caller]
+    pub fn end_wait_by_mending_clocks(&mut self) {
+        self.assert_it_waits_for_the_time();
+        self.step_first_clocks(5, 0);
+        self.sim.run_for(secs(3));
+    }
+
+    #[track_caller]
+    pub fn end_wait_by_accepting_time(&mut self) {
+        self.assert_it_waits_for_the_time();
+        self.sim.accept_time();
+        self.sim.run_for(secs(3));
+    }
+
+    #[track_caller]
     pub fn assert_nothing_is_lost(&mut self) {
         assert_eq!(self.chart(), "h.");
         let items = read(&mut self.sim, NodeId(2), &self.cart, "items", json!({}));

@@ -72,6 +72,14 @@ impl Range {
     pub fn is_far_behind(self, time: i64) -> bool {
         self.latest.saturating_add(MAX_STEERING_MS) < time
     }
+
+    pub fn is_far_ahead_of(self, time: i64) -> bool {
+        Self::at(time).is_far_behind(self.earliest)
+    }
+
+    pub fn is_near(self, time: i64) -> bool {
+        !self.is_far_behind(time) && !self.is_far_ahead_of(time)
+    }
 }
 
 /// The wall clocks that a node has lately read, its own included.

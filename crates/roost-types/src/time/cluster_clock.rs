@@ -13,6 +13,7 @@
 
 mod borrowing;
 mod copies;
+mod doubts;
 mod fellows;
 mod keeping;
 mod reading;
@@ -223,9 +224,11 @@ impl ClusterClock {
         signed(self.machine.wall) - self.time_ms()
     }
 
-    /// How far most wall clocks are ahead of the time, if that is too far to follow unasked.
+    /// How far most wall clocks are ahead of the time, if only an operator can make the node follow
+    /// them. It may be next to nothing if the node [is in doubt](Self::is_in_doubt).
     pub fn dispute_ms(&self) -> Option<i64> {
-        Some(self.lag_ms).filter(|lag_ms| self.keeps_time() && lag_ms.abs() > MAX_STEERING_MS)
+        let is_too_far = self.keeps_time() && self.lag_ms.abs() > MAX_STEERING_MS;
+        (is_too_far || self.is_in_doubt()).then_some(self.lag_ms)
     }
 
     /// Whether the wall clocks say that the time is late. Another shard's may not be, and a timer
@@ -308,10 +311,13 @@ impl ClusterClock {
         let is_agreed = |it: &i64| it.abs_diff(by_ms) <= MAX_STEERING_MS.unsigned_abs();
         if let Some(jump_ms) = self.dispute_ms().filter(is_agreed) {
             tracing::warn!(jump_ms, "the cluster's time jumps, by an operator's order");
-            if jump_ms < 0 {
+            if jump_ms < -MAX_STEERING_MS {
                 self.count_setback();
             }
-            self.set(self.time_ms() + jump_ms);
+            match self.keeps_time() {
+                true => self.set(self.time_ms() + jump_ms),
+                false => self.begin_to_keep(self.time_ms() + jump_ms),
+            }
             self.lag_ms = 0;
         }
     }

@@ -150,6 +150,17 @@ impl Model {
         }
     }
 
+    fn is_in_doubt(&self) -> bool {
+        (0..MEMBERS).filter_map(|node| self.running(node)).any(ClusterClock::is_in_doubt)
+    }
+
+    fn accept_time(&mut self) {
+        for clock in self.machines.iter_mut().flat_map(|machine| &mut machine.clock) {
+            clock.dispute_ms().into_iter().for_each(|by_ms| clock.accept_jump(by_ms));
+        }
+        (0..SETTLING_MS / TICK_MS).for_each(|_| self.tick());
+    }
+
     /// Every node that keeps the time must be on time after each tick.
     fn stay_on_time_for(&mut self, span_ms: i64) {
         for _ in 0..span_ms / TICK_MS {
@@ -208,6 +219,10 @@ impl Model {
             }
         }
         (0..2 * SETTLING_MS / TICK_MS).for_each(|_| self.tick());
+        if self.is_in_doubt() {
+            assert!(self.faults.paused > 0, "seed {}: right clocks leave a doubt", self.seed);
+            self.accept_time();
+        }
         let clocks = || (0..MEMBERS).filter_map(|node| self.running(node));
         let times = || clocks().map(ClusterClock::time_ms);
         assert!(clocks().all(ClusterClock::is_confirmed), "seed {}: a node waits", self.seed);
@@ -271,9 +286,8 @@ fn leaders_are_on_time_with_two_wrong_clocks_whoever_reboots() {
 }
 
 #[test]
-fn leaders_are_on_time_with_two_wrong_clocks_and_one_paused_machine_if_another_does_not_reboot() {
-    let faults = Faults { paused: 1, rebooting: MEMBERS - 1, ..TWO_WRONG };
-    check_each_run(faults, assert_leaders_are_on_time);
+fn leaders_are_on_time_with_two_wrong_clocks_and_one_paused_machine_whoever_reboots() {
+    check_each_run(Faults { paused: 1, ..TWO_WRONG }, assert_leaders_are_on_time);
 }
 
 #[test]
@@ -339,13 +353,27 @@ fn put_clocks_right_during_outages(check: Check) {
             model.stay_on_time_for(3000);
             model.set_clocks(0, error_ms);
             model.stay_on_time_for(SETTLING_MS);
+            assert!(!model.is_in_doubt(), "seed {seed}: right clocks leave a doubt");
         }
     }
 }
 
 #[test]
-fn clocks_that_were_put_right_during_an_outage_never_make_the_time_early() {
-    put_clocks_right_during_outages(assert_not_early);
+fn clocks_that_were_put_right_during_an_outage_make_the_time_neither_early_nor_far_late() {
+    put_clocks_right_during_outages(|model, node, clock| {
+        assert_not_early(model, node, clock);
+        assert!(model.late_by_ms(clock) <= MAX_STEERING_MS, "seed {}", model.seed);
+    });
+}
+
+/// Clocks within 10 s of each other count as agreeing.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_clocks_that_were_put_right_during_an_outage_do_not_count_as_wrong() {
+    put_clocks_right_during_outages(|model, _, clock| {
+        let late_ms = model.late_by_ms(clock);
+        assert!(late_ms <= TOLERANCE_MS, "KNOWN BUG: the time is {late_ms} ms late");
+    });
 }
 
 #[test]
@@ -374,32 +402,23 @@ fn after_an_outage(outage_ms: i64, errors_ms: [i64; MEMBERS]) -> Model {
     model
 }
 
-/// The nodes' logs and clocks read the same in both runs, so whatever time they find is wrong in one.
+/// The nodes' logs and clocks read the same in both runs, so any time would be wrong in one.
 #[test]
-fn two_mended_clocks_look_like_two_more_that_went_wrong_and_the_time_is_early_in_neither_run() {
-    let mended = after_an_outage(22_000, [0, 0, -20_000, 0, 0]);
+fn two_mended_clocks_look_like_two_more_that_went_wrong_so_the_nodes_wait_in_both_runs() {
+    let mut mended = after_an_outage(22_000, [0, 0, -20_000, 0, 0]);
     let spread = after_an_outage(2000, [20_000, 20_000, 0, 20_000, 20_000]);
     for node in 0..MEMBERS {
         assert_eq!(mended.now(node).wall, spread.now(node).wall);
-        let [one, other] = [&mended, &spread].map(|model| model.running(node).unwrap());
-        assert_eq!(one.time_ms(), other.time_ms());
-        assert!(other.keeps_time());
-        assert_on_time(&spread, node, other);
+        assert!([&mended, &spread].iter().all(|model| model.running(node).unwrap().is_in_doubt()));
     }
-}
-
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_two_mended_clocks_beside_a_slow_one_leave_the_time_right() {
-    let model = after_an_outage(22_000, [0, 0, -20_000, 0, 0]);
-    let late_ms = model.late_by_ms(model.running(0).unwrap());
-    assert!(late_ms <= TOLERANCE_MS, "KNOWN BUG: the time is {late_ms} ms late");
+    mended.set_clocks(0, |_| 0);
+    mended.stay_on_time_for(300);
+    assert!(!mended.is_in_doubt());
 }
 
 /// No node can tell this from an outage of 2 s with clocks that are still fast.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_most_clocks_that_are_put_right_during_a_longer_outage_leave_the_time_right() {
+fn most_clocks_that_are_put_right_during_a_longer_outage_give_the_right_time_once_accepted() {
     let mut model = Model::new(0, TWO_WRONG);
     model.set_clocks(MEMBERS, |_| 20_000);
     model.stay_on_time_for(300);
@@ -407,16 +426,15 @@ fn known_bug_most_clocks_that_are_put_right_during_a_longer_outage_leave_the_tim
     model.truth += 22_000;
     model.set_clocks(0, |_| 0);
     (0..MEMBERS).for_each(|node| model.start(node));
-    (0..30).for_each(|_| model.tick());
-    let late_ms = model.late_by_ms(model.running(0).unwrap());
-    assert!(late_ms <= TOLERANCE_MS, "KNOWN BUG: the time is {late_ms} ms late");
+    model.stay_on_time_for(3000);
+    model.accept_time();
+    model.stay_on_time_for(300);
+    assert!((0..MEMBERS).all(|node| model.running(node).unwrap().is_confirmed()));
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_clocks_that_were_put_right_during_an_outage_do_not_count_as_wrong() {
-    put_clocks_right_during_outages(|model, _, clock| {
-        let late_ms = model.late_by_ms(clock);
-        assert!(late_ms <= TOLERANCE_MS, "KNOWN BUG: the time is {late_ms} ms late");
-    });
+fn a_slow_clock_and_two_that_were_already_fast_keep_no_node_waiting() {
+    let mut model = after_an_outage(60_000, [20_000, 20_000, -30_000, 0, 0]);
+    assert!((0..MEMBERS).all(|node| model.running(node).unwrap().keeps_time()));
+    model.stay_on_time_for(300);
 }

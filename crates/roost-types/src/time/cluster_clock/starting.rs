@@ -3,7 +3,8 @@
 //! It takes the time of a clock that kept running: a fellow's, or else a stranger's. Only if there is
 //! none do the wall clocks say how much has passed since the logs ended. Two fellows decide at once.
 //! Anything less waits until every member of a shard has been heard, since one that is missing might
-//! know better. A shard in which so few stayed up needs them all anyway.
+//! know better. A shard in which so few stayed up needs them all anyway. If they
+//! contradict each other, it [waits on](super::doubts).
 
 use std::time::Duration;
 
@@ -37,11 +38,12 @@ pub(super) struct Starting {
     note: Option<(TimeNote, Instant)>,
     /// Since when the clocks of a shard's quorum have been heard.
     heard_since: Option<Instant>,
+    is_in_doubt: bool,
 }
 
 impl Starting {
     pub fn new(starter: Starter, note: Option<TimeNote>, now: Instant) -> Self {
-        Self { starter, note: note.map(|note| (note, now)), heard_since: None }
+        Self { starter, note: note.map(|note| (note, now)), ..Self::default() }
     }
 
     pub fn note_at(self, now: Instant) -> Option<TimeNote> {
@@ -60,7 +62,7 @@ impl ClusterClock {
         let walls = self.walls_by(|it| self.corrected_wall_of(it, floor));
         self.lag_ms = 0;
         if !walls.has_quorum() {
-            self.start = Some(Starting { heard_since: None, ..start });
+            self.start = Some(Starting { heard_since: None, is_in_doubt: false, ..start });
             return self.guess(floor, !kept.is_empty());
         }
         let is_borne_out = matches!(kept[..], [lone] if lone.widened().contains(floor))
@@ -74,7 +76,9 @@ impl ClusterClock {
         let is_founding = start.starter == Starter::Founder && known.is_none();
         let (running, is_complete) = (self.times_in_reach(), self.has_heard_a_whole_shard());
         let (time, is_final) = if !kept.is_empty() {
-            (floor, is_complete && waited >= PATIENCE)
+            // The keeper may have been paused briefly. If not, the clocks would steer it there anyway.
+            let time = if Range::at(reached).is_near(floor) { reached } else { floor };
+            (time, is_complete && waited >= PATIENCE)
         } else if !running.is_empty() {
             // It settles before a fellow whose contacts are all down goes by the wall clocks.
             let has_waited = self.has_heard_its_contacts() || waited >= PATIENCE / 2;
@@ -92,16 +96,28 @@ impl ClusterClock {
                 has_waited && start.starter != Starter::Joiner,
             )
         };
-        if is_final {
+        let is_contradicted = known.is_some()
+            && start.starter != Starter::Joiner
+            && self.is_contradicted(time, floor, &walls);
+        if is_final && !is_contradicted {
             return self.begin_to_keep(time);
         }
-        if kept.is_empty() && !is_founding {
+        if is_final && !start.is_in_doubt {
+            tracing::warn!("the clocks contradict each other, so the node waits for the time");
+        }
+        start.is_in_doubt = is_final;
+        if is_contradicted || kept.is_empty() && !is_founding {
             self.ask_contacts();
         }
         self.start = Some(start);
         self.set(time);
         // The wait may be long, and one slow clock must not keep expired tokens good meanwhile.
-        self.lag_ms = Range::allowed_by_most(&walls.all, 1).earliest - time;
+        self.lag_ms = Range::allowed_by_most(&self.walls().all, 1).earliest - time;
+    }
+
+    /// Whether the node has heard all that it can, and lacks the time only since clocks disagree.
+    pub fn is_in_doubt(&self) -> bool {
+        self.start.is_some_and(|start| start.is_in_doubt)
     }
 
     /// The time by clocks that are `running` elsewhere. Any of them may be ahead, so the earliest
@@ -137,7 +153,7 @@ impl ClusterClock {
         }
     }
 
-    fn begin_to_keep(&mut self, time: i64) {
+    pub(super) fn begin_to_keep(&mut self, time: i64) {
         let own = signed(self.machine.wall);
         self.set(time);
         if (own - time).abs() <= TOLERANCE_MS && self.vouched_range().is_some() {

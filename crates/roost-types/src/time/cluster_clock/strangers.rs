@@ -46,7 +46,7 @@ impl ClusterClock {
         let own = self.time_ms();
         let is_ahead = |time| Range::at(own).is_far_behind(time);
         if let Some(kept) = reading.time_at(self.machine.instant) {
-            return is_ahead(kept.earliest) || kept.is_far_behind(own);
+            return !kept.is_near(own);
         }
         // A node in no shard is put right only by joining one. Its log does no harm there if a
         // setback or the wall clocks refute it.
@@ -133,8 +133,17 @@ impl ClusterClock {
 
     /// The times of all that keep one, even strangers, and fellows that have missed a setback.
     pub(super) fn times_in_reach(&self) -> Vec<Range> {
-        let readings = self.last_heard.keys().filter_map(|&node| self.lately_heard(node));
-        readings.filter_map(|reading| reading.time_at(self.machine.instant)).collect()
+        self.readings_in_reach().filter_map(|it| it.time_at(self.machine.instant)).collect()
+    }
+
+    /// The same, of those that have missed no setback.
+    pub(super) fn current_times_in_reach(&self) -> Vec<Range> {
+        let current = self.readings_in_reach().filter(|it| it.setbacks() >= self.setbacks);
+        current.filter_map(|it| it.time_at(self.machine.instant)).collect()
+    }
+
+    fn readings_in_reach(&self) -> impl Iterator<Item = Reading> {
+        self.last_heard.keys().filter_map(|&node| self.lately_heard(node))
     }
 
     /// The strangers that stand for the rest of the cluster.

@@ -1,0 +1,50 @@
+# A node that cannot know the time waits
+
+## The problem
+
+After every machine had rebooted, a node always settled on some time. Where two runs looked alike, we chose the likelier, and listed the other as "no fix exists".
+A model tester showed three such runs on real processes. Three fast clocks freed a seat 1 s into a hold of ten minutes. Three slow clocks, or five that were mended during the outage, kept a seat held after its hold had ended.
+
+Our arguments showed only that a node cannot know. None considered waiting, which is right in both runs.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Believe wall clocks for a minute, not a day | [Tried before](bugs/k5-three-clocks-forward.md#believing-wall-clocks-for-less). Every real power cut then left the time late. |
+| Let an object that was written under a late time run behind, a tenth fast | On paper only. After an outage of three days, a hall's `now()` would be wrong for a month, to save ten minutes of holds. |
+| Put off the timers that were set while the time was late | On paper only. An app also stores `now() + ttl` in its own rows and tells its clients, and no runtime can move those. |
+| Refuse turns that set timers during any dispute | On paper only. A failed time server would stop a sale, where the running clocks prove the time right. |
+| Wait after every power cut | Right in every run, but no cluster would return unattended. |
+| **Wait only if clocks contradict the time** | Built. An ordinary power cut, with one wrong clock at most, needs nobody. |
+
+The rule is `cluster_clock/doubts.rs`. It replaces the last step of a start, which counted an outage as nothing and served with a time that it knew to be doubtful.
+
+## Wrong guesses
+
+- At first any two clocks could dissent. That failed three stories in which two clocks are a day or more fast, which must do no harm. Such a clock could not prove the outage, so it now has no say against it either.
+- At first a clock that had been fast dissented if it seemed slow after its old error was taken off. The seeded model then waited with five right clocks, two of them mended by the reboot. Such a clock now dissents only if it does with and without the correction.
+- I meant a lone keeper to be overruled if wall clocks and another metro's clock agree against it. But that metro may have followed the same jump. It only waits.
+- I expected waiting to cure one paused machine beside four that reboot. Seed 63 of the model paused it for under 10 s, which is no contradiction. The others now start from their wall clocks if those are within 10 s of a lone keeper, since steering would go there anyway.
+
+## What it costs
+
+No request's path changed. These runs used to serve with the right time, and now wait until the clocks are mended or `roost accept-time` is run:
+
+- every machine reboots, and two clocks are over 10 s out on one side, within what an outage of up to a day could explain;
+- all machines, or all but one, reboot while most wall clocks are far ahead;
+- a metro reboots, and the only other metro's time is far ahead.
+
+An outage of over a day already needed that command, and now serves nothing before it. Stories that asserted service in those runs now assert the wait, and then the same outcome as before.
+
+## What is left
+
+Four or five clocks that are wrong alike, in a power cut of every machine in reach, are an ordinary outage of another length. Only waiting after every power cut is safe in both runs.
+A wait of bounded length is not: the time stays early by the jump, so every timer that spans the outage rings early, however long the wait.
+
+Clocks within 10 s of each other count as agreeing, so with fewer than three right ones the time can start that late.
+
+## Tests
+
+`three_fast_clocks_after_a_power_cut_free_no_seat` and its neighbours in `kept_time.rs`, the stories in `outage_lengths.rs`, and the model's `leaders_are_on_time_with_two_wrong_clocks_and_one_paused_machine_whoever_reboots`, which had been narrowed.
+Seven of them were expected failures. The simulator no longer excuses an uncounted outage after three wrong clocks, nor over 10 s of lateness while two clocks are right.
