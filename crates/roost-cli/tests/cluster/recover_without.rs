@@ -6,7 +6,7 @@ use crate::harness::{Cluster, NYC, Writers, copy_folder, get, put, until};
 const ID: &str = "r@nyc1";
 
 async fn until_status_says(cluster: &Cluster, text: &str) {
-    until(text, async || cluster.roost(&["status"]).await.ok().find(text)).await;
+    until(text, async || cluster.roost(&["status"]).await.printed().find(text)).await;
 }
 
 #[tokio::test]
@@ -119,6 +119,19 @@ async fn cluster_with_old_disks(old: &[&str]) -> Cluster {
     cluster
 }
 
+/// Until each shard serves or has gone back. One that is still choosing its leader needs another order.
+async fn serve_without_audit(cluster: &Cluster) {
+    until("the other shards serve", async || {
+        cluster.roost(&["recover", "--without-audit"]).await;
+        let status = cluster.status().await;
+        let mut findings = status["findings"].as_array().unwrap().iter();
+        let is_settled =
+            findings.all(|it| it["serving"] == true || it.to_string().contains("HAS GONE BACK"));
+        is_settled.then_some(())
+    })
+    .await;
+}
+
 async fn move_to(cluster: &Cluster, site: &str) {
     until("the register has moved", async || {
         cluster.roost(&["move", "register", ID, site]).await.failure().is_none().then_some(())
@@ -156,12 +169,7 @@ async fn a_shard_that_has_gone_back_stops_until_its_current_disks_are_put_back()
     cluster.start(&NYC);
     until_status_says(&cluster, "HAS GONE BACK").await;
     assert_eq!(get(&cluster.client("lon1-0"), ID).await, 2);
-    until("the other shards serve", async || {
-        cluster.roost(&["recover", "--without-audit"]).await;
-        let findings = cluster.status().await["findings"].to_string();
-        (!findings.contains("asks the other shards")).then_some(())
-    })
-    .await;
+    serve_without_audit(&cluster).await;
     let file = cluster.dir().join("survivors.jsonl");
     // It fails while New York's other shards are still changing their leaders.
     let export = ["export", "--partial", file.to_str().unwrap()];
@@ -175,6 +183,8 @@ async fn a_shard_that_has_gone_back_stops_until_its_current_disks_are_put_back()
     cluster.kill(&NYC).await;
     swap_disks(&cluster, &NYC);
     cluster.start(&NYC);
+    // A shard that took part in the export has now forgotten that.
+    serve_without_audit(&cluster).await;
     move_to(&cluster, "nyc1").await;
     assert_eq!(get(&cluster.client("nyc1-0"), ID).await, 2);
 }
