@@ -10,14 +10,12 @@ use roost_core::ids::ShardId;
 
 use crate::remote::{CALLS_AT_ONCE, Remote};
 use crate::status::Survey;
+use crate::status::audits::{RISK, waits};
 
 /// Enough for a question and its repeats to cross the world and be answered.
 const TIME_TO_ANSWER: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(250);
-
-const RISK: &str = "If three nodes of a shard were restored from copies, it may then serve objects \
-                    that have left it, beside their true owners";
 
 /// Ends the waits that do not end by themselves. One that begins meanwhile is left, since it may be
 /// for a shard that has just been found to have gone back.
@@ -57,13 +55,6 @@ pub async fn go_without_lost_shards(remote: &Remote, survey: &Survey) {
     end_waits(remote, survey, is_lost).await;
 }
 
-/// Each waiting shard, with each shard that it waits for.
-fn waits(survey: &Survey) -> BTreeSet<(ShardId, ShardId)> {
-    let all = survey.shards.iter();
-    all.flat_map(|(&shard, view)| view.awaited_shards().iter().map(move |&it| (shard, it)))
-        .collect()
-}
-
 /// The next survey shows whom an order did not reach.
 async fn end_waits(remote: &Remote, survey: &Survey, may_end: impl Fn(ShardId, ShardId) -> bool) {
     let orders = Vec::from_iter(survey.shards.iter().filter_map(|(&shard, view)| {
@@ -75,17 +66,4 @@ async fn end_waits(remote: &Remote, survey: &Survey, may_end: impl Fn(ShardId, S
         let _ = remote.call::<()>(*leader, Method::PUT, "/v1/admin/audit", order).await;
     });
     sent.await;
-}
-
-pub fn advice(remote: &Remote, survey: &Survey) -> Option<String> {
-    let map = &remote.config.map;
-    let awaited = waits(survey).into_iter().map(|it| it.1).filter(|&it| map.has_shard(it));
-    let anchors = BTreeSet::from_iter(awaited.map(|it| map.shard(it).anchor));
-    (!anchors.is_empty()).then(|| {
-        format!(
-            "Shards that have recovered wait to compare their records with the shards of {}. If \
-             those cannot be made to serve, run `roost recover --without-audit`. {RISK}.",
-            remote.names(&anchors)
-        )
-    })
 }

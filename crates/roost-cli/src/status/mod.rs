@@ -1,6 +1,7 @@
 //! `roost status`: what serves, what waits for what, and what to do about it.
 
 mod apps;
+pub mod audits;
 mod confinements;
 mod fence_check;
 mod node_line;
@@ -117,7 +118,7 @@ impl Status {
                 .chain(advice_on_fence(remote, survey))
                 .chain(shared_machines.iter().map(|names| advice_on_sharing(names)))
                 .chain(advice_on_time(survey))
-                .chain(crate::membership::audits::advice(remote, survey))
+                .chain(audits::advice(remote, survey))
                 .chain(advice_on_disks(&nodes, is_safe))
                 .chain(apps::lacks(survey))
                 .chain(general_advice(remote, survey, &nodes))
