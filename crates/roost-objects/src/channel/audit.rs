@@ -17,7 +17,7 @@ use bytes::Bytes;
 use roost_raft::{Leader, Withheld};
 use roost_types::ids::{ChannelSeq, LogIndex, ShardId};
 use roost_types::time::Instant;
-use roost_types::wire::objects::{AuditId, ChannelCounts, Password, Standing};
+use roost_types::wire::objects::{AuditId, AuditStanding, ChannelCounts, Password};
 
 use super::clearance::{Clearance, enlisted_shards};
 use super::numbers::{last_received_from, last_sent_to, numbers_under, peer_row};
@@ -82,9 +82,9 @@ impl ChannelAudit {
         }
     }
 
-    pub fn standing(&self, txn: &Txn<'_>) -> Standing {
+    pub fn standing(&self, txn: &Txn<'_>) -> AuditStanding {
         let is_whole = self.witness.is_none() && !self.awaits_counts(txn);
-        Standing { is_whole, enlisted_shards: enlisted_shards(&txn.cx.map) }
+        AuditStanding { is_whole, enlisted_shards: enlisted_shards(&txn.cx.map) }
     }
 
     /// An operator's order. It lapses if this leader steps down before the shard has served.
@@ -108,7 +108,7 @@ impl ChannelAudit {
         &mut self,
         txn: &mut Txn<'_>,
         (peer, borne): (ShardId, Password),
-        (id, theirs, given, standing): (AuditId, ChannelCounts, Password, Standing),
+        (id, theirs, given, standing): (AuditId, ChannelCounts, Password, AuditStanding),
     ) {
         if id != self.id {
             return;

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use roost_types::cluster::ClusterMap;
 use roost_types::ids::ShardId;
-use roost_types::wire::objects::Standing;
+use roost_types::wire::objects::AuditStanding;
 
 use crate::txn::Txn;
 
@@ -33,7 +33,7 @@ impl Clearance {
         })
     }
 
-    pub fn on_standing(&mut self, map: &ClusterMap, peer: ShardId, standing: Standing) {
+    pub fn on_standing(&mut self, map: &ClusterMap, peer: ShardId, standing: AuditStanding) {
         if standing.is_whole && standing.enlisted_shards <= enlisted_shards(map) {
             self.clear(peer);
         }

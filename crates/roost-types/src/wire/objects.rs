@@ -86,7 +86,7 @@ pub enum OwnerPayload {
     Audited(Term, ChannelCounts),
     /// Takes the place of `Audit`. This and the next three are from wire version 7 on.
     AuditForPassword(AuditId),
-    AuditedWithPassword(AuditId, ChannelCounts, Password, Standing),
+    AuditedWithPassword(AuditId, ChannelCounts, Password, AuditStanding),
     /// Another payload, encoded, and the password that it bears.
     Bearing {
         password: Password,
@@ -130,7 +130,7 @@ pub struct AuditId(pub u64);
 
 /// What a shard's answer to an audit is worth.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Standing {
+pub struct AuditStanding {
     /// Its own audit, if it needed one, has been answered and has found nothing.
     pub is_whole: bool,
     /// How many shards have been put in service, by its map.
