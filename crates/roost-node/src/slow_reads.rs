@@ -11,6 +11,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use roost_core::request::Request;
 use roost_core::time::Instant;
+use roost_sdk::runtime::Classes;
 
 use crate::Handle;
 use crate::turns::{Method, method_named};
@@ -70,9 +71,7 @@ impl SlowReads {
 }
 
 fn method_of(node: &Handle, request: &Request) -> Option<Method> {
-    method_named(
-        &*node.app_of(&request.object),
-        request.object.class(),
-        &request.operation.call()?.method,
-    )
+    let app = node.app_of(&request.object);
+    let deployed = app.release().map(|it| &**it as &dyn Classes);
+    method_named(node.app(), deployed, &request.object, &request.operation.call()?.method)
 }

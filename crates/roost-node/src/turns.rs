@@ -13,11 +13,13 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex};
+use roost_core::ids::ObjectKey;
 use roost_core::request::Problem;
 use roost_core::time::{Instant, Now};
 use roost_core::turn::{FinishedTurn, Handler, Turn};
 use roost_core::watch::WatchInput;
 use roost_sdk::runtime::Classes;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::aside::{Aside, Running};
 use crate::blocks::MethodCall;
@@ -40,8 +42,13 @@ const LONGEST_TICK: Duration = Duration::from_millis(100);
 const MAX_HELD: usize = 4096;
 const LOG_EVERY: Duration = Duration::from_secs(10);
 
-/// A class and one of its methods.
-pub type Method = (&'static str, &'static str);
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Method {
+    /// The hash of the tenant that has deployed it. All tenants run the same compiled-in code.
+    tenant: Option<u64>,
+    class: &'static str,
+    name: &'static str,
+}
 
 #[expect(clippy::large_enum_variant, reason = "nearly every one is the large variant")]
 pub enum Ran {
@@ -84,9 +91,10 @@ struct Watched {
     running: Option<(Method, Running)>,
 }
 
-/// What the metrics say of a method that has been slow.
+/// What the metrics say of all tenants' slow methods of one class and name.
+#[derive(Default)]
 pub struct SlowMethod {
-    pub method: Method,
+    pub method: (&'static str, &'static str),
     pub slow_turns: u64,
     pub threads: usize,
     /// Those that are still in an overdue turn.
@@ -151,7 +159,7 @@ impl Turns {
         }
         let mut state = self.state.lock();
         let build = &node.shared().build;
-        if !build.is_admitted() && build.description.manifest.classes.contains_key(method.0) {
+        if !build.is_admitted() && build.description.manifest.classes.contains_key(method.class) {
             if state.held.len() >= MAX_HELD && turn.may_be_skipped() {
                 return Ran::Here(turn.skip(Problem::Unavailable));
             }
@@ -285,12 +293,15 @@ impl Turns {
 
     pub fn slow_methods(&self) -> Vec<SlowMethod> {
         let state = self.state.lock();
-        let describe = |(&method, slow): (&Method, &Slow)| {
-            let count = |of: fn(&Aside) -> usize| state.aside.get(&method).map_or(0, of);
-            let (threads, lost_threads) = (count(Aside::threads), count(Aside::lost_threads));
-            SlowMethod { method, slow_turns: slow.turns, threads, lost_threads }
-        };
-        state.slow.iter().map(describe).collect()
+        let mut by_name = HashMap::<_, SlowMethod>::default();
+        for (method, slow) in &state.slow {
+            let count = |of: fn(&Aside) -> usize| state.aside.get(method).map_or(0, of);
+            let sum = by_name.entry((method.class, method.name)).or_default();
+            sum.slow_turns += slow.turns;
+            sum.threads += count(Aside::threads);
+            sum.lost_threads += count(Aside::lost_threads);
+        }
+        by_name.into_iter().map(|(method, sum)| SlowMethod { method, ..sum }).collect()
     }
 }
 
@@ -308,7 +319,7 @@ impl State {
 
     fn end_late_turns(&mut self, node: &Handle, elapsed: Duration) {
         let finish = |turn| hand_back(node, turn);
-        for (&(class, method), aside) in &mut self.aside {
+        for (&method, aside) in &mut self.aside {
             if node.shared().blocks.has_any() {
                 aside.end_blocked(|work| reason_to_block(node, work), finish);
             }
@@ -316,14 +327,15 @@ impl State {
             for (object, abandoned) in aside.find_overdue(elapsed) {
                 let so =
                     if abandoned.is_some() { "its turn is abandoned" } else { "its object waits" };
-                tracing::error!(class, method, ?object, "a handler hangs, so {so}");
+                let Method { class, name, .. } = method;
+                tracing::error!(class, method = name, ?object, "a handler hangs, so {so}");
                 abandoned.into_iter().for_each(finish);
             }
             for turn in aside.count_longer_than(SURELY_SLOW) {
-                let slow = self.slow.entry((class, method)).or_default();
-                slow.note((class, method), turn, SURELY_SLOW);
+                let slow = self.slow.entry(method).or_default();
+                slow.note(method, turn, SURELY_SLOW);
             }
-            add_thread(node, (class, method), aside, &self.watched);
+            add_thread(node, method, aside, &self.watched);
         }
     }
 }
@@ -336,7 +348,8 @@ impl Watched {
 }
 
 impl Slow {
-    fn note(&mut self, (class, method): Method, turn: &Running, at_least: Duration) {
+    fn note(&mut self, method: Method, turn: &Running, at_least: Duration) {
+        let Method { class, name: method, .. } = method;
         let (Running { handler, trace, .. }, now) = (turn, clock::instant());
         self.turns += 1;
         if now >= self.next_log {
@@ -381,11 +394,49 @@ fn add_thread(node: &Handle, method: Method, aside: &mut Aside, watched: &[Watch
 }
 
 fn method_of(node: &Handle, turn: &Turn) -> Option<Method> {
-    let classes = turn.release().map_or(node.app() as &dyn Classes, |it| &*it.classes);
-    method_named(classes, turn.object().class(), &turn.call().method)
+    let deployed = turn.release().map(|it| &*it.classes as &dyn Classes);
+    method_named(node.app(), deployed, turn.object(), &turn.call().method)
 }
 
-pub fn method_named(classes: &dyn Classes, class: &str, method: &str) -> Option<Method> {
-    let class = classes.class(class)?;
-    Some((class.name, class.method(method)?.name))
+pub fn method_named(
+    compiled_in: &dyn Classes,
+    deployed: Option<&dyn Classes>,
+    object: &ObjectKey,
+    method: &str,
+) -> Option<Method> {
+    let class = deployed.unwrap_or(compiled_in).class(object.class())?;
+    let tenant = deployed.map(|_| xxh3_64(object.tenant().as_bytes()));
+    Some(Method { tenant, class: class.name, name: class.method(method)?.name })
+}
+
+#[cfg(test)]
+mod tests {
+    use roost_sdk::{App, Cell, class};
+
+    use super::*;
+
+    #[derive(roost_sdk::State)]
+    struct Cart {
+        items: Cell<u64>,
+    }
+
+    #[class]
+    impl Cart {
+        pub fn count(&self) -> u64 {
+            self.items.get()
+        }
+    }
+
+    #[test]
+    fn tenants_deployed_methods_of_one_name_are_kept_apart_and_are_one_series_of_the_metrics() {
+        let (app, turns) = (App::new().with_class::<Cart>(), Turns::default());
+        for tenant in ["acme", "bolt"] {
+            let cart = ObjectKey::new(tenant, "cart", "a").unwrap();
+            let method = method_named(&app, Some(&app), &cart, "count").unwrap();
+            turns.state.lock().slow.entry(method).or_default().turns += 1;
+        }
+        assert_eq!(turns.state.lock().slow.len(), 2);
+        let series = turns.slow_methods().into_iter().map(|it| (it.method, it.slow_turns));
+        assert_eq!(Vec::from_iter(series), [(("cart", "count"), 2)]);
+    }
 }

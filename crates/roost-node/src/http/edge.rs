@@ -40,6 +40,8 @@ use crate::{Handle, admin};
 const ANSWERS_WITHIN: Duration = Duration::from_secs(30);
 /// A handler waits this long for a thread, if others of its route keep them all busy or blocked.
 const BEGINS_WITHIN: Duration = Duration::from_secs(4);
+/// A route with fewer runs than this may begin one even though others have all the node's places.
+const FEW_RUNS: usize = 64;
 
 pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let node = exchange.node.clone();
@@ -77,7 +79,9 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         stamps::require_fresh(&node, identity.as_ref(), stamps::stamp_in(&exchange.head.headers)?)?;
     }
     let _busy = exchange.place.busy();
-    let share = node.shared().clients.handlers.take(1).ok_or_else(Problem::overloaded)?;
+    let handlers = &node.shared().clients.handlers;
+    let spare = || (pool.runs() < FEW_RUNS).then(|| handlers.overdraw(1));
+    let share = handlers.take(1).or_else(spare).ok_or_else(Problem::overloaded)?;
 
     let trace = call_log::trace_in(&exchange.head.headers);
     let has_session = exchange.head.headers.contains_key(&objects::MIN_VERSION);

@@ -94,6 +94,11 @@ impl Pool {
         Run { task, output }
     }
 
+    /// About how many runs it has, since each refers to it.
+    pub fn runs(self: &Arc<Self>) -> usize {
+        Arc::strong_count(self)
+    }
+
     pub fn stuck_threads(&self) -> usize {
         self.state.lock().polls_as_old_as(STUCK_AFTER)
     }

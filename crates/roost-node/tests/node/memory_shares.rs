@@ -14,7 +14,7 @@ use roost_sdk::edge::{self, Edge, Route};
 use roost_sdk::{App, Cell, State, class};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::timeout;
 
 use crate::client::{Client, Io};
@@ -61,6 +61,7 @@ pub fn add_to(app: App) -> App {
         .with_route(Route::post("/ticket").public(), poster)
         .with_route(Route::post("/weigh").public(), weigh)
         .with_route(Route::get("/poster").public(), poster)
+        .with_route(Route::get("/linger").public(), |_| std::future::pending())
         .with_route(Route::get("/file").public(), file)
 }
 
@@ -248,6 +249,20 @@ async fn nor_does_a_page_that_is_larger_than_the_share() {
     let mut deaf = NonReader::connect(&shop).await;
     assert_eq!(deaf.hoard("GET", "/atlas").await, 1);
     assert_eq!(shop.cluster.client(0).get("/atlas").await.status, 200);
+}
+
+#[tokio::test]
+async fn a_route_whose_runs_take_all_of_a_nodes_places_stops_no_other() {
+    let (shop, mut waiting, mut connections) = (Shop::open().await, JoinSet::new(), Vec::new());
+    for _ in 0..110 {
+        let sender = &mut connections.push_mut(NonReader::connect(&shop).await).sender;
+        for _ in 0..100 {
+            let request = Request::get("https://node/linger").body(Full::default()).unwrap();
+            waiting.spawn(sender.send_request(request));
+        }
+    }
+    while waiting.join_next().await.expect("one is refused").unwrap().unwrap().status() != 429 {}
+    assert_eq!(shop.cluster.client(0).get("/file").await.status, 200);
 }
 
 #[tokio::test]

@@ -21,15 +21,17 @@ const BACKLOG_FOR_TASKS: u64 = 2 * BACKLOG_FOR_REQUESTS;
 impl Tasks<'_, '_> {
     pub fn has_room_for_request(&self, object: &Object, changes: &Changes) -> bool {
         let is_mail_full = !changes.messages.is_empty() && self.channels.is_full();
-        let is_node_full = adds_work(changes) && self.would_lengthen_effect_backlog(changes);
+        let is_node_full =
+            adds_work(changes) && self.would_lengthen_effect_backlog(object, changes);
         !is_mail_full && !is_node_full && self.has_room(object, changes, BACKLOG_FOR_REQUESTS)
     }
 
     /// A message counts too, since the effect of a request often comes a few messages later.
-    pub(super) fn would_lengthen_effect_backlog(&self, changes: &Changes) -> bool {
+    pub(super) fn would_lengthen_effect_backlog(&self, object: &Object, changes: &Changes) -> bool {
         let places = self.places.lock();
-        let must_wait = || !changes.effects.iter().all(|it| places.has_spare_for(&it.name));
-        places.is_backlog_full() && (!changes.messages.is_empty() || must_wait())
+        let must_wait =
+            || !changes.effects.iter().all(|it| places.has_spare_for(&object.key, &it.name));
+        places.is_backlog_full_for(&object.key) && (!changes.messages.is_empty() || must_wait())
     }
 
     pub fn room_for_messages(&mut self, object: &Object, changes: &Changes) -> MailRoom {

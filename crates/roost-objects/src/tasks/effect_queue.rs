@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use roost_types::collections::Map;
 use roost_types::ids::{ObjectKey, ShardId};
 use roost_types::time::Instant;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::rows::TaskId;
 
@@ -22,7 +22,7 @@ pub const EFFECT_TIMEOUT: Duration = Duration::from_secs(10);
 pub const EFFECTS_AT_ONCE: usize = 1024;
 
 /// One effect whose server hangs takes all of those places. So there is a *spare* place for every
-/// this many, and an effect may pass the queue into one while few of its name run.
+/// this many, and an effect may pass the queue into one while few of its tenant and name run.
 const PLACES_PER_SPARE: usize = 8;
 
 /// With this many waiting, the node refuses requests that could lead to more. The last of them
@@ -67,6 +67,8 @@ pub struct EffectPlaces {
     first_lapse: Option<Instant>,
     /// The sum over the node's [`EffectQueue`]s.
     waiting: usize,
+    /// How many of those each tenant has, by its hash. None has zero.
+    by_tenant: Map<u64, usize>,
     /// For each shard that could start an effect now, since when its first has waited.
     first_waits: BTreeMap<ShardId, Instant>,
     /// How many [`PlaceClaim`]s there are.
@@ -74,13 +76,19 @@ pub struct EffectPlaces {
     last_full: Option<Instant>,
 }
 
-impl Place {
-    fn vacate(self, by_name: &mut Map<u64, usize>) {
-        let count = by_name.get_mut(&self.name).expect("it was counted as it was taken");
-        *count -= 1;
-        if *count == 0 {
-            by_name.remove(&self.name);
-        }
+fn tenant_of(object: &ObjectKey) -> u64 {
+    xxh3_64(object.tenant().as_bytes())
+}
+
+fn name_within_tenant(object: &ObjectKey, name: &str) -> u64 {
+    xxh3_64_with_seed(name.as_bytes(), tenant_of(object))
+}
+
+fn count_down(counts: &mut Map<u64, usize>, key: u64) {
+    let count = counts.get_mut(&key).expect("it was counted as it came");
+    *count -= 1;
+    if *count == 0 {
+        counts.remove(&key);
     }
 }
 
@@ -95,7 +103,7 @@ impl Drop for PlaceClaim<'_> {
 
 struct Place {
     run: u32,
-    /// The hash of its effect's name.
+    /// The hash of its effect's tenant and name.
     name: u64,
     lapses: Instant,
 }
@@ -141,26 +149,36 @@ impl EffectPlaces {
     }
 
     /// One name may take half of them.
-    pub fn has_spare_for(&self, name: &str) -> bool {
+    pub fn has_spare_for(&self, object: &ObjectKey, name: &str) -> bool {
         let spares = self.at_once() / PLACES_PER_SPARE;
         self.taken.len() + self.claimed < self.at_once() + spares
-            && self.by_name.get(&xxh3_64(name.as_bytes())).map_or(0, |&it| it) < spares / 2
+            && self.by_name.get(&name_within_tenant(object, name)).map_or(0, |&it| it) < spares / 2
     }
 
-    pub fn is_backlog_full(&self) -> bool {
-        self.waiting >= EFFECT_BACKLOG / EFFECTS_AT_ONCE * self.at_once()
+    fn backlog(&self) -> usize {
+        EFFECT_BACKLOG / EFFECTS_AT_ONCE * self.at_once()
+    }
+
+    fn is_backlog_full(&self) -> bool {
+        self.waiting >= self.backlog()
+    }
+
+    /// Only a tenant that has an even share of it, or more, pays for a full backlog.
+    pub fn is_backlog_full_for(&self, object: &ObjectKey) -> bool {
+        let has_share = |count: &usize| count * self.by_tenant.len() >= self.backlog();
+        self.is_backlog_full() && self.by_tenant.get(&tenant_of(object)).is_some_and(has_share)
     }
 
     /// By half, which requests alone never bring about, so they cannot hold timers up.
     pub fn is_backlog_overgrown(&self) -> bool {
-        self.waiting >= EFFECT_BACKLOG / EFFECTS_AT_ONCE * self.at_once() * 3 / 2
+        self.waiting >= self.backlog() * 3 / 2
     }
 
     pub fn take(&mut self, times_out: Instant, effect: EffectId, name: &str, run: u32) {
-        let (lapses, name) = (times_out + PLACE_KEPT_LONGER, xxh3_64(name.as_bytes()));
+        let (lapses, name) = (times_out + PLACE_KEPT_LONGER, name_within_tenant(&effect.0, name));
         *self.by_name.entry(name).or_default() += 1;
         if let Some(earlier) = self.taken.insert(effect, Place { run, name, lapses }) {
-            earlier.vacate(&mut self.by_name);
+            count_down(&mut self.by_name, earlier.name);
         }
         self.first_lapse = Some(self.first_lapse.map_or(lapses, |first| first.min(lapses)));
     }
@@ -175,7 +193,7 @@ impl EffectPlaces {
         if self.taken.get(effect).is_some_and(|place| place.run == run)
             && let Some(place) = self.taken.remove(effect)
         {
-            place.vacate(&mut self.by_name);
+            count_down(&mut self.by_name, place.name);
         }
     }
 
@@ -183,7 +201,7 @@ impl EffectPlaces {
     pub fn free_lapsed(&mut self, now: Instant) {
         if self.first_lapse.is_some_and(|at| at <= now) {
             for (_, place) in self.taken.extract_if(|_, place| place.lapses <= now) {
-                place.vacate(&mut self.by_name);
+                count_down(&mut self.by_name, place.name);
             }
             self.first_lapse = self.taken.values().map(|place| place.lapses).min();
         }
@@ -208,14 +226,16 @@ impl EffectPlaces {
     pub fn validate<'q>(&self, queues: impl Iterator<Item = &'q EffectQueue>) {
         assert!(self.taken.len() <= EFFECTS_AT_ONCE + EFFECTS_AT_ONCE / PLACES_PER_SPARE);
         assert_eq!(self.by_name.values().sum::<usize>(), self.taken.len());
+        assert_eq!(self.waiting, self.by_tenant.values().sum::<usize>());
         assert_eq!(self.waiting, queues.map(|queue| queue.order.len()).sum::<usize>());
     }
 
-    fn uncount(&mut self, now: Instant, effects: usize) {
+    fn uncount(&mut self, now: Instant, (object, _): &EffectId) {
         if self.is_backlog_full() {
             self.last_full = Some(now);
         }
-        self.waiting -= effects;
+        self.waiting -= 1;
+        count_down(&mut self.by_tenant, tenant_of(object));
     }
 }
 
@@ -235,6 +255,7 @@ impl EffectQueue {
             *known = task;
         } else if places.waiting < MAX_QUEUED {
             places.waiting += 1;
+            *places.by_tenant.entry(tenant_of(&id.0)).or_default() += 1;
             self.order.push_back((now, id.clone()));
             self.tasks.insert(id, task);
         }
@@ -247,12 +268,12 @@ impl EffectQueue {
 
     pub fn pop(&mut self, places: &mut EffectPlaces, now: Instant) -> Option<(EffectId, TaskId)> {
         let (_, id) = self.order.pop_front()?;
-        places.uncount(now, 1);
+        places.uncount(now, &id);
         self.tasks.remove_entry(&id)
     }
 
     /// The shard has another leader now, which will find these by their tasks.
     pub fn abandon(&mut self, places: &mut EffectPlaces, now: Instant) {
-        places.uncount(now, std::mem::take(self).order.len());
+        std::mem::take(self).order.iter().for_each(|(_, id)| places.uncount(now, id));
     }
 }

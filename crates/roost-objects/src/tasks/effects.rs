@@ -94,7 +94,7 @@ impl Tasks<'_, '_> {
             // Its error would not count if a later run had begun.
             self.plan_next_run(object, id, &mut record, left + Duration::from_millis(1));
         } else if let Some(_claim) = EffectPlaces::claim(self.places, |it| {
-            it.is_open() || it.has_spare_for(&record.effect.name)
+            it.is_open() || it.has_spare_for(&object.key, &record.effect.name)
         }) {
             self.run_effect(object, id, record);
         } else {

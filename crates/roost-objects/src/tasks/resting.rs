@@ -40,7 +40,7 @@ impl Tasks<'_, '_> {
         let swamped = self.swamped_receiver(object, changes);
         let adds_to_effects = || {
             !changes.effects.is_empty()
-                && self.would_lengthen_effect_backlog(changes)
+                && self.would_lengthen_effect_backlog(object, changes)
                 && self.places.lock().is_backlog_overgrown()
         };
         if !object.is_resting && (swamped.is_some() || adds_to_effects()) {

@@ -74,7 +74,7 @@ impl Tasks<'_, '_> {
         changes: &Changes,
     ) {
         if !changes.effects.is_empty()
-            && self.would_lengthen_effect_backlog(changes)
+            && self.would_lengthen_effect_backlog(object, changes)
             && let Some(shard) = self.state.addressing.hint(sender)
         {
             self.tell_swamped(object, shard, LONGEST_PAUSE);

@@ -178,6 +178,21 @@ fn an_effect_whose_server_hangs_holds_up_no_effect_of_another_name() {
 }
 
 #[test]
+fn nor_another_tenants_effect_of_the_same_name_or_its_messages() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+    let (node, rival) = (sim.node("nyc1"), ObjectKey::new("rival", "diarist", "a@nyc1").unwrap());
+    sim.set_hazards(Hazards { effect_time: Some(BANK_TAKES), ..Hazards::default() });
+    flood(&mut sim, "nyc1", "charge", 0..EFFECTS_AT_ONCE + EFFECT_BACKLOG + 100);
+    let before = load(&sim, node);
+    assert!(before.is_overloaded && before.running == EFFECTS_AT_ONCE, "{before:?}");
+
+    write(&mut sim, node, &rival, "charge", json!({"token": 0}));
+    write(&mut sim, node, &rival, "charge_at", json!({"token": 1, "to": "b@nyc1"}));
+    sim.run_for(ms(200));
+    assert_eq!(load(&sim, node), EffectLoad { running: EFFECTS_AT_ONCE + 2, ..before });
+}
+
+#[test]
 fn messages_from_another_node_keep_a_backlog_of_effects_near_its_limit() {
     let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
     sim.set_hazards(Hazards { effect_time: Some(BANK_TAKES), ..Hazards::default() });
