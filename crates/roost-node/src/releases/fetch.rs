@@ -203,6 +203,22 @@ mod tests {
     }
 
     #[test]
+    fn each_closed_network_ends_where_it_should() {
+        let edges = "10.0.0.0-10.255.255.255 100.64.0.0-100.127.255.255 127.0.0.0-127.255.255.255 \
+            169.254.0.0-169.254.255.255 172.16.0.0-172.31.255.255 192.168.0.0-192.168.255.255 \
+            198.18.0.0-198.19.255.255";
+        for (first, last) in edges.split(' ').map(|it| it.split_once('-').unwrap()) {
+            let [low, high] = [first, last].map(|it| it.parse::<Ipv4Addr>().unwrap().to_bits());
+            let around = [low - 1, low, high, high + 1].map(Ipv4Addr::from_bits);
+            assert_eq!(
+                around.map(|it| is_public(it.into())),
+                [true, false, false, true],
+                "{first}"
+            );
+        }
+    }
+
+    #[test]
     fn a_dev_cluster_reaches_its_own_machine_and_no_other_private_address() {
         let guard = Guard { private_hosts: Vec::new(), allows_loopback: true };
         assert!(admits(&guard, "localhost", &["127.0.0.1", "::1"]));

@@ -8,6 +8,7 @@ mod deployment;
 mod deploys;
 mod effects;
 mod exports;
+mod fetch_guard;
 mod imports;
 mod loose_ends;
 mod parity;
