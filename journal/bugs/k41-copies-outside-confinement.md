@@ -16,7 +16,7 @@ An object with no data does not wait, nor does a confinement that shuts out no s
 **What is left.**
 
 - Rows that have been removed stay in the files of the log and the store until those are overwritten.
-- A member of the object's old shard or its registrar that is down or cut off keeps its rows until it returns. No wait could bound that.
+- A member of the object's old shard or its registrar that is down or cut off keeps its rows until it returns. No wait could bound that, so [the order now fails](confinement-ignores-absent-member.md).
 - A node of 0.3.0 neither counts nor waits, so during an upgrade the order may return early.
 
 Confining an id before its first write avoids all three.
@@ -24,4 +24,3 @@ Confining an id before its first write avoids all three.
 **Cost.** 18 s for each such order. The Rust client meanwhile tries up to four gateways.
 
 **Tests.** `stories/confinements.rs` shows that the time is enough. `confining_an_object_with_data_returns_only_once_no_copy_can_be_outside` shows that a real order waits for it.
-`known_bug_a_member_that_is_away_keeps_no_rows_of_an_object_that_has_been_confined` shows the second case that is left.

@@ -1,7 +1,7 @@
 //! What an operator can see of objects.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use roost_storage::SpaceView;
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::leader::{LeaderState, Owner};
 use super::messages::MoveReason;
-use super::migration::PastMove;
+use super::migration::{PastMove, former_holders};
 use super::object::Object;
 use super::rows::{
     DATA_PREFIX, EFFECT, FAILED_EFFECTS_ROW, PAST_MOVES_ROW, RowsExt, TASK, TaskId, decode,
@@ -97,6 +97,9 @@ pub struct Inspection {
     /// For so long, copies from before it was confined or last moved may still be outside its sites.
     #[serde(default)]
     pub exposed_for_ms: u64,
+    /// The nodes outside its sites that may have held its rows.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub former_holders: BTreeSet<NodeId>,
     /// The last few, oldest first.
     pub moves: Vec<MoveReport>,
     /// A continuous backup has by this stamp all that was committed before the inspection.
@@ -225,6 +228,11 @@ impl Owner<'_> {
                 .abort_reason(&object.key)
                 .map(|why| why.to_string()),
             exposed_for_ms: exposed_for.as_millis() as u64,
+            former_holders: former_holders(
+                &self.txn.cx.map,
+                header,
+                past_moves.iter().map(|it| it.from).chain([self.txn.shard]),
+            ),
             moves: past_moves.into_iter().map(|past_move| self.move_report(past_move)).collect(),
             backup_stamp: self.txn.outputs.stamp(),
         }

@@ -61,6 +61,9 @@ async fn place(name: &Named, object: Object<'_>, placement: &Placement) -> Resul
             },
             never = seen.follow(name, &object) => match never {},
         };
+        if error.problem().is_some_and(|problem| problem.code == "still_exposed") {
+            return Err(error.into());
+        }
         let is_final = error.problem().is_some_and(|problem| !problem.retryable);
         if is_final || seen.furthest_bytes == furthest {
             let why =

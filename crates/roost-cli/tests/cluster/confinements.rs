@@ -21,6 +21,21 @@ async fn confining_an_object_with_data_returns_only_once_no_copy_can_be_outside(
     assert!(inspection["exposed_for_ms"] == 0 || has_new_leader, "{inspection}");
 }
 
+#[tokio::test]
+async fn confining_an_object_fails_until_a_node_that_had_its_data_is_back() {
+    let mut cluster = Cluster::dev().await;
+    put(&cluster.client("nyc1-0"), "private@nyc1", 1).await;
+    cluster.kill(&["nyc5-0"]).await;
+    let confine = |id| ["move", "register", id, "--confine", LONDON];
+    let error = cluster.roost(&confine("private@nyc1")).await.error();
+    assert!(error.contains("is confined, but") && error.contains("nyc5-0"), "{error}");
+    cluster.roost(&confine("empty@nyc1")).await.ok();
+
+    cluster.start(&["nyc5-0"]);
+    let has_succeeded = async || cluster.roost(&confine("private@nyc1")).await.has_succeeded();
+    until("the order succeeds", async || has_succeeded().await.then_some(())).await;
+}
+
 /// An object is confined to five sites, and one of those is removed.
 #[tokio::test]
 async fn a_removal_ends_or_names_the_confined_object_that_holds_it_up() {

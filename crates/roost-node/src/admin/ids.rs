@@ -64,6 +64,8 @@ enum Question {
     Departures { prefix: Bytes },
     /// Each shard comes with the key to go on after.
     Keys { prefix: Bytes, shards: Vec<(ShardId, Option<ObjectKey>)>, limit: usize },
+    /// Only a node that has caught up with all its shards answers. From wire version 7 on.
+    IsCurrent,
 }
 
 /// It lacks any shard that the node does not lead.
@@ -195,12 +197,28 @@ impl Gathering<'_> {
     }
 }
 
+/// Whether the node answers, and has caught up with all its shards.
+pub(crate) async fn is_current(node: &Handle, peer: NodeId) -> bool {
+    if peer == node.me() {
+        return is_healthy(node);
+    }
+    let shared = node.shared();
+    let asked = shared.errands.ask(&shared.inbox, peer, codec::encode(&Question::IsCurrent));
+    timeout(ASK_AGAIN_AFTER, asked).await.is_ok()
+}
+
+fn is_healthy(node: &Handle) -> bool {
+    node.with_node(|core| core.shards().healthy(core.context()))
+}
+
 pub(super) async fn answer_peers(node: Handle) {
     let (node, shared) = (&node, node.shared());
     let serve = || async move {
         loop {
             let asked = shared.errands.next_question().await;
-            if let Ok(question) = codec::decode(&asked.body) {
+            if let Ok(question) = codec::decode(&asked.body)
+                && (!matches!(question, Question::IsCurrent) || is_healthy(node))
+            {
                 asked.answer(&shared.inbox, codec::encode(&answer(node, question).await));
             }
         }
@@ -210,6 +228,7 @@ pub(super) async fn answer_peers(node: Handle) {
 
 async fn answer(node: &Handle, question: Question) -> Answer {
     let (prefix, shards, limit) = match question {
+        Question::IsCurrent => return Answer::new(),
         Question::Keys { prefix, shards, limit } => (prefix, shards, Some(limit)),
         Question::Departures { prefix } => {
             let led = node.with_node(|core| {

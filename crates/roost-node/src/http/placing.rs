@@ -1,15 +1,16 @@
 //! Sees a placement through, which may take far longer than the core keeps any one request.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use roost_core::ids::ShardId;
+use futures_util::future::join_all;
+use roost_core::ids::{NodeId, ShardId};
 use roost_core::owner::Inspection;
 use roost_core::request::{Operation, Outcome, Placement, Request, SendTime};
 use tokio::time::{sleep, timeout};
 
 use super::call::{self, Ended};
-use crate::admin::catalog;
+use crate::admin::{catalog, ids};
 use crate::client::{Place, Problem};
 use crate::{Handle, clock};
 
@@ -23,7 +24,6 @@ struct OrderState {
     /// `None` unless a move is under way.
     copied_bytes: Option<u64>,
     is_given_up: bool,
-    exposed_for: Duration,
 }
 
 impl From<Inspection> for OrderState {
@@ -32,7 +32,6 @@ impl From<Inspection> for OrderState {
             shard: it.shard,
             copied_bytes: it.move_progress.map(|progress| progress.copied_bytes),
             is_given_up: it.move_given_up.is_some(),
-            exposed_for: Duration::from_millis(it.exposed_for_ms),
         }
     }
 }
@@ -40,18 +39,43 @@ impl From<Inspection> for OrderState {
 /// Succeeds once the object is in place, and no copy of it is left outside a confinement that it names.
 pub async fn carry_out(node: &Handle, place: &Place, order: Request) -> Result<Ended, Problem> {
     let _busy = place.busy();
-    let look = || async {
+    let inspect = || async {
         let inspection = catalog::inspect(node, order.object.clone());
-        timeout(INSPECTION_PATIENCE, inspection).await.ok()?.ok().map(OrderState::from)
+        timeout(INSPECTION_PATIENCE, inspection).await.ok()?.ok()
     };
+    let look = || async { inspect().await.map(OrderState::from) };
     let repeat =
         |sent| call::send(node, Some(place), Request { sent: Some(sent), ..order.clone() });
     let first = call::send(node, Some(place), order.clone())?.await;
     let ended = repeat_while_moving(first, repeat, look).await?;
     if ended.result.is_ok() && shuts_out_a_site(node, &order.operation) {
-        sleep(look().await.ok_or_else(still_exposed)?.exposed_for).await;
+        let inspection = inspect().await.ok_or_else(still_exposed)?;
+        sleep(Duration::from_millis(inspection.exposed_for_ms)).await;
+        require_current(node, inspection.former_holders).await?;
     }
     Ok(ended)
+}
+
+/// No wait could bound a node's absence, so the order fails and names it.
+async fn require_current(node: &Handle, mut holders: BTreeSet<NodeId>) -> Result<(), Problem> {
+    let config = &node.folder().config();
+    holders.retain(|&it| config.map.wire_7_in_force() && config.admits(it));
+    let name_if_away = |peer| async move {
+        // One lost question should not fail the order.
+        let is_current = ids::is_current(node, peer).await || ids::is_current(node, peer).await;
+        (!is_current).then(|| config.map.node(peer).name.clone())
+    };
+    let names = join_all(holders.into_iter().map(name_if_away)).await;
+    let away = Vec::from_iter(names.into_iter().flatten());
+    if away.is_empty() {
+        return Ok(());
+    }
+    let detail = format!(
+        "the object is confined, but these nodes outside its sites are away or behind, and may still \
+         have its rows: {}. Repeat the order once they are healthy or removed",
+        away.join(" ")
+    );
+    Err(Problem::new(409, "still_exposed", detail).with_outcome(Outcome::Unknown))
 }
 
 async fn repeat_while_moving<R, L>(
@@ -118,7 +142,6 @@ mod tests {
             shard: ShardId(shard),
             copied_bytes,
             is_given_up: false,
-            exposed_for: Duration::ZERO,
         };
         let repeat = |_| Ok(ready(ended(repeats.next() == Some(copied.len()))));
         let last = repeat_while_moving(ended(false), repeat, || ready(states.next().map(state)));

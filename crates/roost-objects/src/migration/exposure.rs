@@ -3,10 +3,11 @@
 //! A leader cannot tell which nodes hold snapshot copies, and could not reach one that is cut off.
 //! But such a copy goes by itself, as does what a move leaves in its source's outbox.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use roost_types::ids::ObjectKey;
+use roost_types::cluster::ClusterMap;
+use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::time::Instant;
 
 use crate::rows::Header;
@@ -44,6 +45,19 @@ impl Exposures {
             Duration::ZERO
         }
     }
+}
+
+/// The usual members of the object's `shards` that lie outside its confinement. One that is away keeps
+/// the object's rows until it has caught up.
+pub fn former_holders(
+    map: &ClusterMap,
+    header: &Header,
+    shards: impl Iterator<Item = ShardId>,
+) -> BTreeSet<NodeId> {
+    let is_known = |shard: &ShardId| (shard.0 as usize) < map.shards.len();
+    let shards = shards.filter(|it| has_confined_data(header) && is_known(it));
+    let members = shards.flat_map(|shard| map.usual_members(shard));
+    members.filter(|&node| !header.confined_to.contains(&map.node(node).site)).collect()
 }
 
 fn has_confined_data(header: &Header) -> bool {

@@ -34,6 +34,7 @@ pub use self::budget::MigrationBudget;
 pub use self::claim::{Claim, ClaimPlaced, NO_PLACE, has_room};
 pub use self::confinement::{BACKED_UP_ELSEWHERE, publish_confinement, set_confinement};
 use self::exposure::Exposures;
+pub use self::exposure::former_holders;
 pub use self::handoff::PastMove;
 use self::handoff::RecentMisses;
 pub use self::newborns::NewbornStep;

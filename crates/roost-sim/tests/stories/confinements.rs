@@ -7,7 +7,7 @@ use std::time::Duration;
 use roost_core::ids::NodeId;
 use roost_core::request::{Operation, Placement};
 use roost_sdk::runtime::{Direction, Rows};
-use roost_sim::{Class, Object, Sim, plain_request, secs};
+use roost_sim::{Class, Object, Sim, object_key, plain_request, secs};
 use serde_json::json;
 
 use crate::known_bugs::setup::{cluster, id_registered_in, nodes_in, register_in};
@@ -78,4 +78,22 @@ fn a_new_leader_does_not_forget_that_an_object_is_exposed_and_an_empty_one_never
     sim.run_for(secs(2));
     assert!(inspect(&mut sim, &register.key).exposed_for_ms > 15_000);
     assert_eq!(inspect(&mut sim, &empty.key).exposed_for_ms, 0);
+}
+
+#[test]
+fn a_member_that_is_away_with_the_rows_is_among_those_that_an_order_must_ask() {
+    let mut sim = cluster(&[5, 5], 1);
+    let (register, home) = (object_key("register", "card@lon1"), sim.node("lon1"));
+    let away = sim.node("lon5");
+    write(&mut sim, home, &register, "put", json!({"value": CARD}));
+    sim.run_for(secs(2));
+    assert!(stores_the_card(&sim, away));
+    sim.isolate(&[away]);
+    confine_to_nyc(&mut sim, &register);
+    let exposed_for = Duration::from_millis(inspect(&mut sim, &register).exposed_for_ms);
+    sim.run_for(exposed_for + secs(1));
+    assert_eq!(inspect(&mut sim, &register).exposed_for_ms, 0);
+    assert!(nodes_in(&sim, "lon").into_iter().all(|id| id == away || !stores_the_card(&sim, id)));
+    assert!(stores_the_card(&sim, away));
+    assert_eq!(Vec::from_iter(inspect(&mut sim, &register).former_holders), nodes_in(&sim, "lon"));
 }
