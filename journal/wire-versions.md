@@ -30,4 +30,4 @@ valid key found 264.
 
 - Rows travel as opaque bytes, so the golden file does not pin them. Nor does it see a swap of two fields of one type.
 - No test can tell that a new variant's sender checks the version. That is for review, and for a run of the mixed test with both real releases.
-- A node that is rolled back while `roost finish-upgrade` runs is shut out once its peers hear of the raise, not before.
+- A node that is rolled back while `roost finish-upgrade` runs is shut out once its peers hear of the raise, not before. The command [fails and names it](bugs/commands-hide-what-is-exposed.md).

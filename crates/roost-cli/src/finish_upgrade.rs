@@ -40,5 +40,21 @@ pub async fn run(args: Args) -> Result<()> {
         "wire version {in_force} stays in force until these nodes are upgraded: {}",
         remote.names(behind.iter().map(|(node, _)| node))
     );
+    require_all_speak(&remote, in_force).await?;
     output::print(&format_args!("Wire version {in_force} is in force.\n"))
+}
+
+/// A node may have been rolled back since it first answered.
+async fn require_all_speak(remote: &Remote, version: u16) -> Result<()> {
+    let mut reports = remote.reports_of(remote.config.nodes()).await;
+    reports.retain(|(_, report)| {
+        report.as_ref().ok().and_then(|it| it.wire).is_none_or(|wire| wire.newest < version)
+    });
+    anyhow::ensure!(
+        reports.is_empty(),
+        "wire version {version} is in force, but these nodes have stopped or been rolled back \
+         meanwhile, and on the earlier release are shut out: {}. Start them on the new one, and run this again",
+        remote.names(reports.iter().map(|(node, _)| node))
+    );
+    Ok(())
 }

@@ -152,6 +152,7 @@ async fn until_replaced(remote: &mut Remote, nodes: &[NodeId]) -> Result<Vec<Sha
         ensure!(
             moving_at.elapsed() < LONGEST_STOP,
             "every shard that serves has replaced {}, but {} that are stopped may still need them. \
+             They are not fenced, so their certificates stay good. \
              Keep their disks, see `roost status`, and run this again once those serve",
             remote.names(nodes),
             awaited.len()

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use roost_node::config::{ConfigChange, DEFAULT_AUDIENCE, TokenKey, files};
 use serde_json::Value;
 
-use super::withdrawal::withdraw;
+use super::withdrawal::{connect, withdraw};
 use crate::operator::TokenSigner;
 use crate::output::{self, Table};
 use crate::remote::{Remote, Targeted};
@@ -35,7 +35,7 @@ pub enum Action {
 }
 
 pub async fn run(args: Targeted<Action>) -> Result<()> {
-    let mut remote = Remote::connect_agreed(args.target).await?;
+    let mut remote = connect(args.target, matches!(args.action, Action::Remove { .. })).await?;
     match args.action {
         Action::List => {}
         Action::Rotate => {

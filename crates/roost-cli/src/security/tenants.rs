@@ -8,7 +8,7 @@ use clap::builder::BoolishValueParser;
 use roost_core::time::Timestamp;
 use roost_node::config::{ConfigChange, Quota};
 
-use super::withdrawal::withdraw;
+use super::withdrawal::{connect, withdraw};
 use crate::apps::class_names;
 use crate::output::{self, Table};
 use crate::remote::{Remote, Targeted};
@@ -44,7 +44,7 @@ fn limit(text: &str) -> Result<Limit, &'static str> {
 }
 
 pub async fn run(args: Targeted<Action>) -> Result<()> {
-    let mut remote = Remote::connect_agreed(args.target).await?;
+    let mut remote = connect(args.target, matches!(args.action, Action::Remove { .. })).await?;
     match args.action {
         Action::List => {}
         Action::Set { name, requests_per_second, cpu_percent, compiled_in } => {

@@ -163,6 +163,7 @@ async fn a_removal_does_not_wait_for_the_shards_of_a_metro_that_is_down() {
     cluster.kill(&kept[1..2]).await;
     let refusal = cluster.roost(&["remove", kept[1]]).await.error();
     assert!(refusal.contains("that are stopped may still need them"), "{refusal}");
+    assert!(refusal.contains("certificates stay good"), "{refusal}");
 
     cluster.start(&lost);
     cluster.roost(&["remove", kept[1]]).await.ok();

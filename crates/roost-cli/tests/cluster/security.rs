@@ -140,6 +140,17 @@ async fn a_tenant_that_is_added_again_admits_only_new_tokens() {
 }
 
 #[tokio::test]
+async fn a_removal_that_cannot_be_recorded_says_that_the_tokens_still_work() {
+    let mut cluster = Cluster::production().await;
+    cluster.kill(&NYC[2..]).await;
+    let removals = [["key", "remove", "leaked"], ["tenant", "remove", "default"]];
+    let (key, tenant) = tokio::join!(cluster.roost(&removals[0]), cluster.roost(&removals[1]));
+    for error in [key.error(), tenant.error()] {
+        assert!(error.contains("tokens may still work"), "{error}");
+    }
+}
+
+#[tokio::test]
 async fn a_removal_fails_until_every_node_has_heard_of_it() {
     let mut cluster = Cluster::production().await;
     let keys = cluster.roost(&["key", "list"]).await.ok();

@@ -70,3 +70,29 @@ async fn no_write_is_lost_on_the_way_to_the_next_release_and_back() {
     writers.verify(&cluster.client("nyc1-0")).await;
     assert_eq!(logged(&cluster, "a frame is unreadable"), 0);
 }
+
+/// The command waits for a paused node, while one that has already answered stops, as for a rollback.
+#[tokio::test]
+async fn an_upgrade_is_not_called_finished_if_a_node_stops_meanwhile() {
+    let mut cluster = Cluster::production().await;
+    let answers = async || cluster.metric("nyc5-0", r#"roost_responses_total{status="200"}"#).await;
+    cluster.client("nyc5-0").mint_id().await.unwrap();
+    let before = answers().await;
+    cluster.signal("nyc4-0", Signal::STOP);
+    let mut command = tokio::process::Command::new(ROOST);
+    command.args(["finish-upgrade", "--url", &cluster.node("nyc1-0").url, "--authority"]);
+    command
+        .args(&cluster.target.authority)
+        .arg("--token")
+        .arg(cluster.token(&["admin", "ann"]).await);
+    let finishing = tokio::spawn(command.kill_on_drop(true).output());
+    let has_answered = async || (answers().await > before || finishing.is_finished()).then_some(());
+    until("the node has answered it", has_answered).await;
+    cluster.kill(&["nyc5-0"]).await;
+    cluster.signal("nyc4-0", Signal::CONT);
+    let output = finishing.await.unwrap().unwrap();
+    let error = String::from_utf8(output.stderr).unwrap();
+    // On a slow machine it may have missed one of the two answers.
+    let is_named = error.contains("shut out: nyc5-0") || error.contains("must answer");
+    assert!(!output.status.success() && is_named, "{error}");
+}
