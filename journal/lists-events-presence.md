@@ -32,7 +32,7 @@ The node shows the last second of events as the watch's answer. A slow listener 
 ## Presence
 
 It is ordinary rows and timers of the object, changed by one hidden method that runs the class's own. The core knows nothing of it, so it moves, fails over and is exported as any data is.
-A gateway holds all its visitors to an object by one lease, which it renews every 5 s. Heartbeats from clients, with a timer for each, would cost a room of 10,000 some 2,000 writes a second.
+A gateway holds all its visitors to an object by one lease, which it renews every 2 s. Heartbeats from clients, with a timer for each, would cost a room of 10,000 some 2,000 writes a second.
 Keeping it in the owner's memory would lose the leaves that a failover owes.
 
 A lease is known by the version at which it began. That is how a gateway learns of a delete, a lapse or a restore: its renewal names a later version, and it enters its visitors again.

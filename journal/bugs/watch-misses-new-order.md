@@ -6,6 +6,8 @@ A model found it while listing known bugs, in [the fix for hash maps](watch-repe
 
 **Fix.** Only compiled-in code has hash maps, so a node compares a deployed class's answers by their bytes. Clients take a version that one connection repeats, since its node has made that comparison.
 
-**What is left.** A new order is still missed if it comes with a new connection, as it does for a compiled-in class, and by clients of 0.3. There a client cannot tell it from a hash map's.
+**The rest.** A new order was still missed if it came with a new connection, as it always does for a compiled-in class. Nobody can tell it from a hash set's there.
+We had chosen to hide both, but a stale ranking is a wrong answer, and a repeated set is not. So the order of items now counts everywhere, and only that of members is ignored.
+That costs a watch of a hash set one more update whenever its answer is worked out anew, as after a reconnect or a move. Each client's test that forbade this now holds only for members, and another asks for the new order.
 
 **Tests.** `a_deploy_that_changes_only_the_order_of_an_answer_reaches_its_watches`, and "a watch takes a new order that its socket brings for the same version".

@@ -11,6 +11,6 @@ Found by a model tester of the fix for [old builds' answers](watch-keeps-old-bui
 | Write results in one order, as arguments are | An owner of d031bd6 does not, and a list that is collected from a hash map would still vary |
 | Repeat a version only when the build has changed | Neither an owner's answer nor a gateway's says which build made it |
 
-- **What stays.** JSON does not tell a set from a list. So a deploy that changes only the order of an answer reaches an open watch at the next write. That was [later mended](watch-misses-new-order.md) for deployed classes.
-- **Tests.** The story `a_watch_of_a_hash_map_gets_each_version_once`, "a watch does not repeat a version whose answer has only changed its order" in each client, and those of `unordered.rs`.
+- **What stays.** JSON does not tell a set from a list. So a deploy that changes only the order of an answer reaches an open watch at the next write. That was [later mended](watch-misses-new-order.md).
+- **Tests.** The story `a_watch_of_a_hash_map_gets_each_version_once`, one in each client, and those of `unordered.rs`.
 - **Cost.** The digest looks at each byte of a watched answer, and TypeScript sorts its parts. Not measured.

@@ -85,7 +85,7 @@ test("a watch asks for differences, and applies them to its socket's last result
   await once(socket, "close");
 });
 
-test("a watch does not repeat a version whose answer has only changed its order", async (t) => {
+test("a watch does not repeat a version whose answer has only changed the order of its members", async (t) => {
   const gateway = await fakeGateway(t, answer({ a: [1, 2], b: 3 }, 5));
   const stop = new AbortController();
   t.after(() => stop.abort());
@@ -94,12 +94,28 @@ test("a watch does not repeat a version whose answer has only changed its order"
 
   const next = watch.next();
   const { socket, id, push } = await nextWatch(gateway.sockets);
-  socket.send(JSON.stringify({ id, result: { b: 3, a: [2, 1] }, version: 5 }));
+  socket.send(JSON.stringify({ id, result: { b: 3, a: [1, 2] }, version: 5 }));
   // Otherwise the next version could replace it before it is taken.
   socket.ping();
   await new Promise((resolve) => socket.once("pong", resolve));
   push(6);
   assert.equal((await next).value?.version, 6);
+});
+
+test("a watch takes a new order of items that a new connection brings", async (t) => {
+  const gateway = await fakeGateway(t, answer([1, 2], 5));
+  const stop = new AbortController();
+  t.after(() => stop.abort());
+  const watch = logAt(gateway).watch("length", {}, { signal: stop.signal });
+  await watch.next();
+
+  const next = watch.next();
+  const { socket, id, push } = await nextWatch(gateway.sockets);
+  socket.send(JSON.stringify({ id, result: [2, 1], version: 5 }));
+  socket.ping();
+  await once(socket, "pong");
+  push(6);
+  assert.deepEqual((await next).value?.result, [2, 1]);
 });
 
 test("a slow reader gets the newest version and skips the rest", async (t) => {

@@ -196,6 +196,7 @@ impl Owner<'_> {
                 cluster: self.txn.cx.cluster,
                 node: self.txn.cx.incarnation,
                 object: object.key.clone(),
+                may_be_read_by_0_3: !self.txn.cx.map.wire_7_in_force(),
                 retired_receipt: match object.life {
                     Life::Unborn => receipts(&self.txn, object).pop(),
                     Life::Here | Life::Left(_) => None,

@@ -15,7 +15,7 @@ pub use crate::limits::DEFAULT_EFFECT_TIMEOUT;
 use crate::runtime::{Call, Effect, Event, Invocation, Message, Rows, Timer};
 pub use crate::shape::{Declared, writes_back};
 use crate::state::Draft;
-pub use crate::state::{CELL_LAYOUT, GuestField, LIST_LAYOUT, Scan, table_layout};
+pub use crate::state::{BRANCHES_FIELD, CELL_LAYOUT, GuestField, LIST_LAYOUT, Scan, table_layout};
 use crate::{Caller, Timestamp, Turn};
 
 /// Ends the turn with [`Failure::TooLarge`](crate::Failure::TooLarge) if `used` is over `limit`.

@@ -198,6 +198,12 @@ pub trait Rows: Send + Sync {
         vec![0]
     }
 
+    /// Until `roost finish-upgrade`, a turn must store nothing that Roost 0.3 would misread.
+    #[doc(hidden)]
+    fn may_be_read_by_0_3(&self) -> bool {
+        false
+    }
+
     /// See [`Turn::restored_from`](crate::Turn::restored_from).
     fn restored_from(&self) -> Option<u64> {
         None

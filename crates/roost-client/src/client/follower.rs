@@ -26,6 +26,8 @@ const RECONNECT_GAP: Duration = Duration::from_millis(250);
 const CATCH_UP_AFTER: Duration = Duration::from_millis(250);
 /// A watch that has been behind its session for this long is as stale as a snapshot may be.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
+/// A gateway ends a visit's stream after three times as long.
+const RENEW_AFTER: Duration = Duration::from_secs(15);
 
 pub(super) struct Follower {
     pub client: Client,
@@ -83,8 +85,8 @@ impl Follower {
         loop {
             let reconnect_at = Instant::now() + RECONNECT_GAP.mul_f64(1.0 + fastrand::f64());
             match Box::pin(self.connect(stalled_at.take())).await {
-                Ok((gateway, feed)) => {
-                    let error = self.drain(&gateway, feed).await;
+                Ok((mut gateway, feed)) => {
+                    let error = self.drain_and_renew(&mut gateway, feed).await;
                     self.mailbox.on_feed_lost();
                     if !error.is_passing() {
                         return error;
@@ -96,6 +98,25 @@ impl Follower {
                 Err(error) => return error,
             }
             sleep_until(reconnect_at).await;
+        }
+    }
+
+    /// A visit's stream is given up only once the next is open, so the visitor never leaves.
+    async fn drain_and_renew(&self, gateway: &mut Arc<Gateway>, mut feed: Feed) -> Error {
+        loop {
+            let needs_renewal = matches!(&feed, Feed::Events(it) if it.needs_renewal());
+            let renewed = async {
+                loop {
+                    sleep(RENEW_AFTER).await;
+                    if let Ok(next) = Box::pin(self.connect(None)).await {
+                        return next;
+                    }
+                }
+            };
+            (*gateway, feed) = tokio::select! {
+                error = self.drain(gateway, feed) => return error,
+                next = renewed, if needs_renewal => next,
+            };
         }
     }
 

@@ -56,6 +56,10 @@ impl Events {
         if events.parser.unread.starts_with(STALLED) { Err(Error::stalled()) } else { Ok(events) }
     }
 
+    pub fn needs_renewal(&self) -> bool {
+        self.response.head.needs_renewal
+    }
+
     pub fn proofs(&self) -> Proofs {
         self.heartbeats.proofs()
     }

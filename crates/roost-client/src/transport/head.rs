@@ -7,6 +7,8 @@ pub(crate) struct Head {
     pub status: StatusCode,
     /// It begins a watch whose object the gateway cannot reach.
     pub is_stalled: bool,
+    /// It begins a visit's stream, which the gateway ends after 45 s.
+    pub needs_renewal: bool,
     /// The cluster's time, unless a proxy has dropped it.
     pub time: Option<u64>,
     pub owner: Option<String>,
@@ -24,6 +26,7 @@ impl Head {
         match name {
             b":status" => self.status = parse(value).unwrap_or(StatusCode::BAD_GATEWAY),
             b"roost-watch" => self.is_stalled = value == b"stalled",
+            b"roost-renewals" => self.needs_renewal = value == b"on",
             b"roost-time" => self.time = parse(value),
             b"roost-owner" => self.owner = parse(value),
             b"retry-after" => self.retry_after_seconds = parse(value),

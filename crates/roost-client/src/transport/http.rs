@@ -200,7 +200,9 @@ impl Http {
             }
             Mode::Watch => self.head(method, gateway, path).with(
                 &ACCEPT,
-                HeaderValue::from_static("text/event-stream; heartbeats=on; differences=on"),
+                HeaderValue::from_static(
+                    "text/event-stream; heartbeats=on; differences=on; renewals=on",
+                ),
             ),
         };
         head.with_changing(&REQUEST_ID, call.trace).finish(body)

@@ -159,7 +159,7 @@ impl Live {
             _ if is_watch => {
                 assert_eq!(
                     request.headers()["accept"],
-                    "text/event-stream; heartbeats=on; differences=on"
+                    "text/event-stream; heartbeats=on; differences=on; renewals=on"
                 );
                 stream::select(self.watch().map(event), self.heartbeats(Instant::now())).boxed()
             }

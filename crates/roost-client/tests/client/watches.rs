@@ -77,14 +77,16 @@ async fn a_watch_takes_a_new_builds_answer_for_the_version_that_it_has() {
 }
 
 #[tokio::test]
-async fn a_watch_does_not_repeat_a_version_whose_answer_has_only_changed_its_order() {
-    let event = |(result, version)| json!({"result": result, "version": version});
-    let script = [([1, 2], 5), ([2, 1], 5), ([1, 3], 6)];
-    let script = script.map(|it| (200, format!("data: {}\n\n", event(it))));
-    let client = Gateway::start(script.into()).await.client();
-    let mut watch = client.object("register", "r").watch::<[u64; 2]>("get", &()).unwrap();
-    for seats in [[1, 2], [1, 3]] {
-        assert_eq!(watch.next().await.unwrap().result, seats);
+async fn a_new_connection_repeats_a_version_for_a_new_order_of_items_and_not_of_members() {
+    let script =
+        [(r#"{"a":[1,2],"b":3}"#, 5), (r#"{"b":3,"a":[1,2]}"#, 5), (r#"{"a":[2,1],"b":3}"#, 5)];
+    let event =
+        |(result, version)| format!("data: {{\"result\":{result},\"version\":{version}}}\n\n");
+    let client = Gateway::start(script.map(|it| (200, event(it))).into()).await.client();
+    let mut watch = client.object("register", "r").watch::<serde_json::Value>("get", &()).unwrap();
+    for seats in [[1, 2], [2, 1]] {
+        let next = tokio::time::timeout(std::time::Duration::from_secs(60), watch.next()).await;
+        assert_eq!(next.unwrap().unwrap().result["a"], json!(seats));
     }
 }
 

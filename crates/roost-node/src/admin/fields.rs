@@ -3,6 +3,7 @@
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use roost_sdk::Key;
+use roost_sdk::guest::BRANCHES_FIELD;
 use roost_sdk::shape::ClassShape;
 use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
@@ -23,6 +24,9 @@ impl<'a> Fields<'a> {
         for (row, json) in rows {
             let end = row.iter().position(|&byte| byte == 0).context("a row has no field")?;
             let name = str::from_utf8(&row[..end])?;
+            if name == BRANCHES_FIELD {
+                continue;
+            }
             let row = (&row[end + 1..], serde_json::from_slice(json)?);
             match fields.last_mut().filter(|(last, _)| *last == name) {
                 Some((_, field)) => field.rows.push(row),

@@ -8,6 +8,7 @@ use mediatype::{MediaType, MediaTypeList, Name, ReadParams, media_type};
 const EVENTS: MediaType<'_> = media_type!(TEXT / EVENT_STREAM);
 const HEARTBEATS: Name<'_> = Name::new_unchecked("heartbeats");
 const DIFFERENCES: Name<'_> = Name::new_unchecked("differences");
+const RENEWALS: Name<'_> = Name::new_unchecked("renewals");
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Wanted {
@@ -28,6 +29,11 @@ pub fn wanted(headers: &HeaderMap) -> Wanted {
 
 pub fn wants_differences(headers: &HeaderMap) -> bool {
     named(headers, EVENTS).is_some_and(|events| is_on(&events, DIFFERENCES))
+}
+
+/// Whether the client will open a visit's stream anew now and then, to show that it is alive.
+pub fn offers_renewals(headers: &HeaderMap) -> bool {
+    named(headers, EVENTS).is_some_and(|events| is_on(&events, RENEWALS))
 }
 
 fn named<'a>(headers: &'a HeaderMap, kind: MediaType<'_>) -> Option<MediaType<'a>> {

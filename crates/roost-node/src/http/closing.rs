@@ -30,6 +30,10 @@ impl Ending {
         Self::ByNode(CloseCode::Away, "stopping".into())
     }
 
+    pub fn silent_visitor() -> Self {
+        Self::ByNode(CloseCode::Away, "idle".into())
+    }
+
     pub fn slow_message() -> Self {
         Self::ByNode(CloseCode::Away, "slow_body".into())
     }

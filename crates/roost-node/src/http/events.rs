@@ -24,7 +24,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
 use super::accept::{self, Wanted};
 use super::routes::Exchange;
-use super::watching::Watching;
+use super::watching::{VISITOR_SILENT_FOR, Watching};
 use crate::client::connections::Offered;
 use crate::client::token::Grant;
 use crate::client::{Place, Problem, Response, reply};
@@ -70,12 +70,14 @@ pub async fn watch(
     let (is_stalled, wishes) = (watching.is_stalled(), &exchange.head.headers);
     let has_heartbeats =
         are_wanted_by_a_browser(wishes) || accept::wanted(wishes) == Wanted::EventsWithHeartbeats;
+    let needs_renewal = watching.is_visit && accept::offers_renewals(wishes);
     let events = Events {
         node,
         grant,
         place,
         watching,
         has_heartbeats,
+        needs_renewal,
         asked_at,
         owes_first_heartbeat: has_heartbeats && !is_stalled,
         reports: 0,
@@ -91,6 +93,9 @@ pub async fn watch(
     headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
     if has_heartbeats {
         headers.insert("roost-heartbeats", HeaderValue::from_static("on"));
+    }
+    if needs_renewal {
+        headers.insert("roost-renewals", HeaderValue::from_static("on"));
     }
     if is_stalled {
         headers.insert("roost-watch", HeaderValue::from_static("stalled"));
@@ -125,6 +130,8 @@ struct Events {
     place: Place,
     watching: Watching,
     has_heartbeats: bool,
+    /// A client can say nothing on a stream, so it shows that it is alive by opening the next.
+    needs_renewal: bool,
     asked_at: Instant,
     /// Only a heartbeat shows that the first answer is fresh, or that a resumed watch missed nothing.
     owes_first_heartbeat: bool,
@@ -145,6 +152,9 @@ impl Events {
             () = self.stopping.wait_for(|&stopping| stopping).map(drop) => return None,
             look = look => look.ok()?,
         };
+        if self.needs_renewal && self.asked_at.elapsed() >= VISITOR_SILENT_FOR {
+            return None;
+        }
         self.reports += u32::from(is_report);
         let owes_keepalive = REPORT_EVERY * self.reports >= KEEPALIVE_EVERY;
         if owes_keepalive {

@@ -7,6 +7,7 @@
 use std::borrow::Cow;
 use std::ops::ControlFlow;
 use std::pin::pin;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{FutureExt, SinkExt, StreamExt};
@@ -37,7 +38,7 @@ use super::socket_frames::{FRAGMENT_BYTES, WatchFrame, error_frame};
 use super::socket_meter::Meter;
 use super::socket_watches::SocketWatches;
 use super::upload::MAX_BODY_BYTES;
-use super::watching::{self, Watching};
+use super::watching::{self, VISITOR_SILENT_FOR, Watching};
 use super::{access, events, objects, stamps};
 use crate::client::token::Grant;
 use crate::client::{Account, Place, Problem, Response, parse, response, write_success};
@@ -74,6 +75,7 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
             watches: SocketWatches::default(),
             takes_differences,
             unsent: Bytes::new(),
+            silent_for: Duration::ZERO,
         };
         loop {
             tokio::select! {
@@ -143,6 +145,8 @@ struct Session {
     takes_differences: bool,
     /// The rest of the message that is being sent. No other message may come between its fragments.
     unsent: Bytes,
+    /// Counted in keepalives, so that a pause of this node is not held against the client.
+    silent_for: Duration,
 }
 
 impl Session {
@@ -159,10 +163,7 @@ impl Session {
             let first = tokio::select! {
                 biased;
                 () = &mut stops => Err(Ending::stopping()),
-                _ = keepalives.tick() => match socket.get_ref().is_overdue() {
-                    true => Err(Ending::slow_message()),
-                    false => self.while_authorized(Message::Ping(Bytes::new())),
-                },
+                _ = keepalives.tick() => self.keep_alive(socket, keepalives.period()),
                 next = self.next_to_send(socket) => next,
             };
             if let Err(ending) = self.send_batch(socket, first).await {
@@ -184,6 +185,17 @@ impl Session {
         {}
         Box::pin(closing::close(socket, ending)).await;
         ControlFlow::Break(())
+    }
+
+    fn keep_alive(&mut self, socket: &Socket, period: Duration) -> Result<Message, Ending> {
+        self.silent_for += period;
+        if socket.get_ref().is_overdue() {
+            Err(Ending::slow_message())
+        } else if self.silent_for >= VISITOR_SILENT_FOR && self.watches.has_visit() {
+            Err(Ending::silent_visitor())
+        } else {
+            self.while_authorized(Message::Ping(Bytes::new()))
+        }
     }
 
     /// Sends `next` and whatever else is ready in one write.
@@ -235,6 +247,7 @@ impl Session {
                 Some(answer) = self.calls.next() => return Ok(self.begin_answer(answer)),
                 message = socket.next(), if self.watches.takes_pings() => match message.ok_or(Ending::ByClient)?? {
                     message @ (Message::Text(_) | Message::Binary(_)) => {
+                        self.silent_for = Duration::ZERO;
                         socket.get_mut().on_message();
                         if let Err(refusal) = self.on_frame(&message.into_data()) {
                             return Ok(refusal);
@@ -245,7 +258,7 @@ impl Session {
                         }
                     }
                     Message::Close(_) => return Err(Ending::ByClient),
-                    Message::Ping(_) | Message::Pong(_) | Message::Frame(_) => {}
+                    Message::Ping(_) | Message::Pong(_) | Message::Frame(_) => self.silent_for = Duration::ZERO,
                 },
                 frame = self.watches.next() => return self.begin_update(frame),
             }

@@ -77,6 +77,11 @@ impl SocketWatches {
         }
     }
 
+    pub fn has_visit(&self) -> bool {
+        let mut watches = self.by_id.values();
+        watches.any(|(watch, _)| matches!(&watch.lock().stage, Stage::Open(it, _) if it.is_visit))
+    }
+
     /// No command may be read while this is false.
     pub fn takes_pings(&self) -> bool {
         self.next_ping.is_none()

@@ -23,6 +23,9 @@ use crate::client::{Place, Problem};
 use crate::watch::{Look, News, Watcher};
 
 const STARTS_WITHIN: Duration = Duration::from_secs(4);
+/// A frozen client's kernel goes on taking what is sent. So a visit ends if its client has given no
+/// sign of life for this long.
+pub const VISITOR_SILENT_FOR: Duration = Duration::from_secs(45);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -33,6 +36,7 @@ pub struct Watching {
     /// The revision of the node's classes under which the caller was last found to have the right.
     authorized_at: u64,
     permit: WatchPermit,
+    pub is_visit: bool,
 }
 
 impl Watching {
@@ -81,7 +85,8 @@ impl Watching {
         // Events and visits have no versions.
         let has_versions = !matches!(kind, MethodKind::Topic | MethodKind::Join { .. });
         watcher.start_after(seen.filter(|_| has_versions));
-        Ok(Self { watcher, authorized_at: 0, permit })
+        let is_visit = matches!(kind, MethodKind::Join { .. });
+        Ok(Self { watcher, authorized_at: 0, permit, is_visit })
     }
 
     /// Follows the taking of news, so that a release which gave the news has also given the right.

@@ -46,6 +46,21 @@ async fn a_handlers_snapshot_is_never_behind_what_it_or_its_client_has_seen() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_routes_snapshot_is_not_behind_an_earlier_request_with_no_version() {
+    let cluster = Cluster::plan(Mode::Dev, 2.0).launch().await;
+    let pin = r#"{"site":"a","pin":true}"#;
+    assert_eq!(cluster.client(0).send("PUT", "/v1/placement/counter/c@a", pin).await.status, 200);
+    for _ in 0..1000 {
+        let written = cluster.client(0).send("POST", "/add-and-show/c@a", "").await.json;
+        let shown = cluster.client(2).get("/show/c@a").await.json;
+        if let Some((written, shown)) = written[0].as_u64().zip(shown.as_u64()) {
+            assert!(shown >= written, "KNOWN BUG: the second request went back");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_keyed_repeat_that_fails_before_its_write_does_not_deny_that_it_applied() {
     let cluster = Cluster::start().await;
     cluster.client(0).add("full@a", u64::MAX).await;

@@ -7,6 +7,7 @@ use roost_client::{Attendance, Client, Listener, Placement, Protocol, WatchStatu
 use roost_sdk::{App, Cell, Class, Events, List, ListPage, Refusal, State, Turn, class};
 use rustix::process::Signal;
 use serde_json::json;
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::cluster::{Cluster, eventually};
@@ -116,17 +117,17 @@ async fn followers_get_each_entry_once_through_a_move_and_the_loss_of_their_gate
 }
 
 #[tokio::test]
-async fn a_follower_is_told_if_its_list_is_replaced_by_a_shorter_or_a_longer_one() {
+async fn a_follower_is_told_if_its_list_is_replaced_even_by_one_with_equal_entries() {
     let cluster = Cluster::start().await;
     let client = through(&cluster, &[1], Protocol::Auto);
     let room = client.object("room", "r@a");
-    for count in [0, 5, 500] {
+    for (count, bytes) in [(0, 2), (5, 2), (500, 2), (5, 1), (500, 1)] {
         room.delete().await.unwrap();
         add(&client, 3, 1).await;
         let mut entries = room.follow::<String>("log", &json!({}), -1).unwrap();
         assert_eq!(entries.next().await.unwrap().value, "2");
         room.delete().await.unwrap();
-        add(&client, count, 2).await;
+        add(&client, count, bytes).await;
         assert_eq!(entries.next().await.unwrap_err().problem().unwrap().code, "list_replaced");
     }
 }
@@ -294,4 +295,38 @@ async fn an_attendance_is_not_current_once_its_gateway_has_been_cut_off_for_five
     // The promise is of a time, and a busy machine only adds to it.
     tokio::time::sleep(Duration::from_secs(5)).await;
     assert!(open().await.headers().get("roost-watch").is_some_and(|it| it == "stalled"));
+}
+
+/// Joins on a runtime that then stands still, as a frozen process does, until the result is dropped.
+async fn attend_and_freeze(cluster: &Cluster, protocol: Protocol) -> impl Sized + use<> {
+    let url = cluster.config.addresses[1].url.clone();
+    let ((joined, has_joined), (thaw, thawed)) = (oneshot::channel(), oneshot::channel::<()>());
+    std::thread::spawn(move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let _attendance = runtime.block_on(async {
+            let client = Client::builder([url]).protocol(protocol).build().unwrap();
+            let args = json!({"user": format!("frozen {protocol:?}")});
+            client.object("room", "r@a").attend("join", &args).await.unwrap()
+        });
+        joined.send(()).unwrap();
+        _ = thawed.blocking_recv();
+    });
+    has_joined.await.unwrap();
+    thaw
+}
+
+#[tokio::test]
+async fn a_visitor_whose_client_has_frozen_leaves_and_an_idle_one_stays() {
+    let cluster = Cluster::start().await;
+    let attend = async |protocol| {
+        let (client, user) = (through(&cluster, &[1], protocol), format!("{protocol:?}"));
+        client.object("room", "r@a").attend("join", &json!({"user": user})).await.unwrap()
+    };
+    let _idle = join_all(PROTOCOLS.map(attend)).await;
+    let _frozen = join_all(PROTOCOLS.map(|protocol| attend_and_freeze(&cluster, protocol))).await;
+    let observer = through(&cluster, &[4], Protocol::Auto);
+    let mut log = observer.object("room", "r@a").follow::<String>("log", &(), 0).unwrap();
+    let first_leaves = async { while !log.next().await.unwrap().value.starts_with("-frozen") {} };
+    timeout(Duration::from_secs(120), first_leaves).await.expect("no frozen visitor has left");
+    until_present(&observer, &["Http1", "Http2", "WebSocket"]).await;
 }

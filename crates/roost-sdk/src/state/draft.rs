@@ -23,6 +23,9 @@ pub struct Draft {
     read_bytes: Cell<usize>,
     written_bytes: Cell<usize>,
     broadcast_bytes: Cell<usize>,
+    /// The object's, if lists may name their branches by it. A migration does not see it, since it must
+    /// give the same rows whenever it runs.
+    pub(crate) version: Cell<Option<u64>>,
     pub(crate) is_postponed: Cell<bool>,
     pub(crate) is_transient: Cell<bool>,
     pub(crate) guard: Guard,
@@ -40,6 +43,7 @@ impl Draft {
             written_bytes,
             broadcast_bytes,
             is_postponed,
+            version: Cell::new(None),
             is_transient: Cell::new(false),
             guard,
         }
@@ -63,6 +67,10 @@ impl Draft {
     /// The row as it was when the turn began.
     pub(super) fn stored(&self, key: &[u8]) -> Option<Bytes> {
         self.stored.get(key)
+    }
+
+    pub(super) fn restored_from(&self) -> Option<u64> {
+        self.stored.restored_from()
     }
 
     /// Stored rows, without this turn's writes.

@@ -37,8 +37,8 @@ impl FieldType {
 }
 
 pub struct Field {
-    draft: Rc<Draft>,
-    name: &'static str,
+    pub(super) draft: Rc<Draft>,
+    pub(super) name: &'static str,
     views: &'static Views,
 }
 
@@ -101,6 +101,7 @@ impl Field {
     /// Appends to a list. The item's row cannot be there yet, so no old value is inspected.
     pub(super) fn push_json(&mut self, item: Bytes) -> u64 {
         let position = self.length();
+        self.branch_if_due(position);
         self.draft.set_row(self.lasting_key(&position), Some(item));
         self.set(&(), &(position + 1));
         position

@@ -3,6 +3,7 @@
 //!
 //! A row's key is its field's name, a zero byte and the encoded table key. Its value is JSON.
 
+mod branches;
 mod cell;
 mod draft;
 mod field;
@@ -15,6 +16,7 @@ mod scan;
 mod table;
 mod value;
 
+pub use branches::BRANCHES_FIELD;
 pub use cell::{CELL_LAYOUT, Cell};
 pub use draft::Draft;
 pub use field::{Field, FieldType};

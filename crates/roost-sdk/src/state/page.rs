@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Field;
 
@@ -31,13 +31,9 @@ pub struct ListPage<T> {
 #[schemars(inline)]
 pub struct ListEntry<T> {
     pub position: u64,
-    /// A hash of the stored value. It shows a follower that a delete or a restore has replaced the list.
+    /// A hash that shows a follower that a delete or a restore has replaced the list.
     pub mark: u32,
     pub value: T,
-}
-
-fn mark_of(json: &[u8]) -> u32 {
-    xxh3_64(json) as u32
 }
 
 impl Field {
@@ -59,9 +55,16 @@ impl Field {
             }
         };
         let before = rows.first().map_or(length, |(position, _)| *position).checked_sub(1);
-        let previous = before.and_then(|it| self.get_json(&it)).map_or(0, |row| mark_of(&row.1));
+        let branches = self.branches();
+        let mark_of =
+            |position, json: &[u8]| xxh3_64_with_seed(json, branches.name_at(position)) as u32;
+        let previous = before.and_then(|it| Some(mark_of(it, &self.get_json(&it)?.1))).unwrap_or(0);
         let entries = rows.into_iter().map(|(position, (key_bytes, json))| {
-            Ok(ListEntry { position, mark: mark_of(&json), value: decode(key_bytes, &json)? })
+            Ok(ListEntry {
+                position,
+                mark: mark_of(position, &json),
+                value: decode(key_bytes, &json)?,
+            })
         });
         Ok(ListPage { length, previous, entries: entries.collect::<Result<_, E>>()? })
     }

@@ -97,10 +97,8 @@ fn a_page_is_bounded_in_entries_and_bytes_and_its_marks_join_it_to_the_last() {
     }
 }
 
-/// A mark is a hash of its entry alone, and a follower compares only the last one that it has passed.
 #[test]
-#[should_panic = "a follower would miss that the list was replaced"]
-fn known_bug_an_equal_entry_of_a_new_list_has_another_mark() {
+fn an_equal_entry_of_a_new_list_has_another_mark() {
     let world = world();
     let marks = ["old", "new"].map(|first| {
         world.delete::<Room>("r");

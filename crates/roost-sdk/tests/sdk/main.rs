@@ -10,6 +10,7 @@ mod json_features;
 mod known_bugs;
 mod lacking_members;
 mod lifetime;
+mod list_marks;
 mod live;
 mod member_paths;
 mod members_and_nulls;
