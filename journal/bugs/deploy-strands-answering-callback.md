@@ -14,7 +14,8 @@ Found by a model tester, whose part was the fixes to TypeScript handlers. It cam
 | Send the answer unchecked if it does not fit | The door code would leak again |
 | Keep only the members that the present type has | After a rename, the old caller would get `{}` |
 
-**Cost.** Where the two types differ, each waiting call stores its method's type as JSON. We did not time that.
-Where they were equal nothing is stored, so by our reading a call that waits across a deploy gets whatever the new callback returns.
+At first nothing was stored where the two types were equal. A call that waited while a deploy widened only the callback then got the wider answer, door code and all. We had found that by reading, and `a_call_that_waits_while_a_deploy_widens_its_callbacks_result_gets_only_its_own_methods` showed it.
+
+**Cost.** Each waiting call whose method declares `returns` stores that type as JSON, and its answer is checked twice. We did not time that.
 
 **Test.** `a_deploy_that_changes_a_methods_result_strands_no_callback_that_answers_for_it`.

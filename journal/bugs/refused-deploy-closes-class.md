@@ -6,7 +6,8 @@ Found by the model tester of releases.
 
 **Cause.** The command closes the class by a claim, and only the command opened it again. It tried once, as of the app's state before the secret. A kill, or a failure after the grant, left the claim too.
 
-**Fix.** The command claims nothing while a node is down, and gives its claim up after any failure. Nodes give up a claim that has stood for 20 to 30 s with no change of the app, so a command that needs longer renews it.
+**Fix.** The command claims nothing while a node is down, and gives its claim up after any failure. Nodes give up a claim that has stood for 20 to 30 s with no further step, so a command that needs longer renews it.
+At first any change of the app renewed it, so a script that set secrets kept the class closed: `other_changes_of_the_app_do_not_keep_such_a_claim`.
 Meanwhile calls get the retryable 503, and `roost status` names the claim.
 
 **Not done.** Catching Ctrl-C covers neither a kill nor a lost connection.

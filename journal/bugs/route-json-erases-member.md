@@ -14,7 +14,8 @@ Found by the model tester of releases.
 
 **Fix.** Each request has a `WriteGuard`, through which every call of either language passes. It holds the body until a type has read it.
 
-**What remains.** A route with no declared body waits without need if its body has the name for another purpose, and it calls the method that gained it. Declaring the body ends that. A body that is not JSON is not searched.
+**What remains.** A route with no declared body waits without need if its body has the name for another purpose, and it calls the method that gained it. Declaring the body ends that, and a `known_bug_` test in `route-members.test.ts` shows it.
+No safe fix exists. Whether the name is for another purpose depends on what the newer route does with it, which the older one cannot know: it ignores the name either way. A body that is not JSON is not searched.
 
 **Cost.** Each call from a route takes one more lock that nothing else wants, and looks up the build's gaps once more. Not timed.
 

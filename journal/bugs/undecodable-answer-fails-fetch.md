@@ -10,6 +10,9 @@ Found by a model tester, whose part was the fixes to TypeScript handlers. It cam
 To fail every read, as the standard does, would still break the route.
 
 **Cost.** `arrayBuffer()` gives such an answer's encoded bytes, and only its `Content-Encoding` says so.
-Gzip with trailing zeros or with no end cannot be read as text, though Node.js reads it. Nor can plain text that claims to be gzip, which 0.3.0 read.
+Plain text that claims to be gzip cannot be read as text, though 0.3.0 read it.
+
+**Padded gzip.** At first that held too for gzip with trailing zeros or no end, which Node.js reads: the library's decoder refuses both. Each member is now inflated by itself, and what there is of its trailer is checked.
+One that is cut within its data still throws. Node.js would give half a text, with no sign of that.
 
 **Test.** `a_compressed_answer_is_decoded_within_the_limit_or_left_as_it_came_and_refused_as_text`. It has no 206.

@@ -13,6 +13,7 @@ The list does not make a cluster unhealthy, since there may be no such work.
 
 **Not done.** Leaving nulls out of stored calls would not help the work that is stored already.
 
-**What remains.** The record shows no argument of an internal method that may be any JSON. Such an argument is not listed, and work in which it has a value waits even if it is retired. For Rust builds nothing new is listed.
+**Arguments of any JSON** have no facts, so at first the record lacked those of internal methods: they were not listed, and retiring one freed no work. A release now names them apart, once the upgrade is finished.
+A fact for each would have been simpler, but would make a release that 0.3.0 took in count as another build. `an_internal_argument_of_any_json_is_listed_unless_it_is_retired_and_still_gone` shows it. For Rust builds nothing new is listed.
 
 **Tests.** `release-pairs.test.ts` takes 42 pairs of releases with timers, effects and callbacks, in both directions. `a_trial_and_its_rollback_name_the_arguments_effects_and_hooks_that_work_may_wait_for` has the lists. Both failed before the fix.

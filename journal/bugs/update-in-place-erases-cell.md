@@ -10,6 +10,8 @@ Found by a model tester, whose part was TypeScript apps.
 
 We thought of storing the value if the function had changed it. But a second payment changes nothing, and then looks the same as `() => undefined`. The mistake would pass its first test, and erase or fail later.
 
+The host cannot mend an app that 0.3.0 deployed. It gets the same call for this mistake as for `set(undefined)` and `update(() => undefined)`, by which an app of that release may rightly clear a cell. To refuse it would stop right apps as their nodes are upgraded.
+
 **Cost.** An app that cleared a cell by returning `undefined` must return `null` once it updates its SDK.
 
 **Test.** "an update that returns nothing fails its turn, and null clears the cell".

@@ -22,7 +22,7 @@
 | Drop it silently | The next run could be 15 minutes away. |
 
 **A fix that failed.** 0.3.0 would take the news for a failure, so until `finish-upgrade` I did drop such runs silently, thinking them rare. A model tester of the fix timed 80 effects under a quota at 25 s, where 0.3.0 took 4.
-Until then a late run now begins, as it does in 0.3.0. Only the tester's script shows that.
+Until then a late run now begins, as it does in 0.3.0. `until_the_upgrade_is_finished_an_effect_that_is_late_begins_with_no_further_run` shows that.
 
 **A wrong guess in the test.** To see that a message was waiting, I waited for its sender to have no work. That comes only once the message has run, so the test failed with the fix too. It now uses a callback.
 

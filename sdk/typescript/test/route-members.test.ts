@@ -80,6 +80,12 @@ for (const [what, newer] of [
     assert.equal(await post(world, "/hall/listed-result", {}), "old_build");
   });
 
+  test(`known_bug_: a route that lacks ${what} serves a body with that name for another purpose`, async () => {
+    await using world = await rolledBack();
+    const outcome = await post(world, "/hall/picked", { seat: 1, receiptTo: { email: "a" } });
+    assert.equal(outcome, "old_build", "the known bug is fixed, so this should expect `ok`");
+  });
+
   test(`${what} that a route lacks stops none that has its own of that name`, async () => {
     await using world = await rolledBack();
     for (const way of ["raw", "declared", "then-hall", "typed", "untyped"]) {

@@ -68,7 +68,7 @@ pub async fn rollback(RollbackArgs { target, release, tenant }: RollbackArgs) ->
     Rollout::check_cluster(&remote, tenant)?;
     let app = remote.config.apps.get(tenant).context("no app has been deployed")?;
     let bundle = match release {
-        Some(id) => (app.earlier.iter().chain(&app.live).find(|it| it.id() == id))
+        Some(id) => (app.former().chain(&app.live).find(|it| it.id() == id))
             .with_context(|| format!("no release is named {id:?}; `roost releases` lists them"))?,
         None => (app.live.as_ref().filter(|_| app.trial.is_some()).or(app.earlier.last()))
             .context("there is no earlier release")?,

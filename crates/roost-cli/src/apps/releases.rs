@@ -30,7 +30,7 @@ pub struct Args {
 
 #[derive(Serialize)]
 struct Listing {
-    /// The newest first.
+    /// The newest first, and then those that a rollback has undone.
     releases: Vec<Line>,
     /// The nodes that do not answer, or have yet to load the latest deploy.
     nodes_behind: Vec<String>,
@@ -81,7 +81,8 @@ impl Listing {
         let tried = app.trial.as_ref().map_or(0, |it| it.percent);
         let releases = (app.trial.iter().map(|it| line(&it.bundle, "trial", tried)))
             .chain(app.live.iter().map(|it| line(it, "live", 100 - tried)))
-            .chain(app.earlier.iter().rev().map(|it| line(it, "earlier", 0)));
+            .chain(app.earlier.iter().rev().map(|it| line(it, "earlier", 0)))
+            .chain(app.undone.iter().rev().map(|it| line(it, "undone", 0)));
         let behind = remote.config.nodes().filter(|&node| current.iter().all(|it| it.0 != node));
         let nodes_behind = behind.map(|node| remote.name(node).into()).collect();
         Self { releases: releases.collect(), nodes_behind }

@@ -127,6 +127,10 @@ impl Rollout<'_> {
                 Deploy { after, bundle, description, percent, is_rollback, ends }.into(),
             )
         };
+        let description = &match config.map.wire_7_in_force() {
+            true => description.clone(),
+            false => description.without_untyped_arguments(),
+        };
         // With its keys, a release would be another build to 0.3.0 and to the records that it made.
         let keyless = description.without_keys();
         let is_of_0_3 = !config.map.wire_7_in_force() || shapes.has_details_of(&keyless);

@@ -38,6 +38,9 @@ pub struct TenantApp {
     pub trial: Option<Trial>,
     /// Those that were live before, oldest first.
     pub earlier: Vec<Bundle>,
+    /// Those that a rollback has gone back past, oldest first. From wire version 7 on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub undone: Vec<Bundle>,
     /// How often its secrets have changed. They are never in the configuration.
     pub secret_changes: u64,
     #[serde(default, skip_serializing_if = "PastSpans::is_empty")]
@@ -128,15 +131,31 @@ impl TenantApp {
         self.live.iter().chain(self.trial.iter().map(|it| &it.bundle))
     }
 
+    /// Those that have been live, and that a rollback can reach.
+    pub fn former(&self) -> impl Iterator<Item = &Bundle> {
+        self.earlier.iter().chain(&self.undone)
+    }
+
     /// Of each release that runs, or that a rollback can reach.
     pub fn files(&self) -> impl Iterator<Item = &FileHash> {
-        self.running().chain(&self.earlier).flat_map(|bundle| bundle.0.values())
+        self.running().chain(self.former()).flat_map(|bundle| bundle.0.values())
     }
 
     /// Whether the deploy brings no new release: it rolls back, or ends, widens or narrows a trial.
     pub fn has_admitted(&self, deploy: &Deploy) -> bool {
         self.running().any(|it| *it == deploy.bundle)
-            || deploy.is_rollback && self.earlier.contains(&deploy.bundle)
+            || deploy.is_rollback && self.former().any(|it| *it == deploy.bundle)
+    }
+
+    /// Keeps what a rollback has taken off `earlier`, within the same limit.
+    fn keep_undone(&mut self, before: &Self, deploy: &Deploy) {
+        let left = before.earlier.iter().chain(&before.live).skip(self.earlier.len());
+        for bundle in left.filter(|_| deploy.is_rollback) {
+            self.undone.retain(|it| it != bundle);
+            self.undone.push(bundle.clone());
+        }
+        self.undone.retain(|it| self.live.as_ref() != Some(it) && !self.earlier.contains(it));
+        self.undone.drain(..(self.undone.len() + self.earlier.len()).saturating_sub(EARLIER_KEPT));
     }
 
     fn apply(&mut self, change: &AppChange) -> Result<()> {
@@ -210,6 +229,11 @@ impl ClusterConfig {
             && !may_have_0_3
         {
             app.shapes.let_work_drop(name);
+        }
+        if let (AppChange::Deploy(deploy), Some(before)) = (change, self.apps.get(tenant))
+            && !may_have_0_3
+        {
+            app.keep_undone(before, deploy);
         }
         self.replace_app(tenant, app);
         Ok(())

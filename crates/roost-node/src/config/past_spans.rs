@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use roost_sdk::Timestamp;
+use roost_sdk::shape::ShapeRecord;
 use serde::{Deserialize, Serialize};
 
-use super::Share;
+use super::{Share, TenantApp};
 
 /// By class.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -95,10 +96,28 @@ impl PastSpans {
         self.0.retain(|class, _| is_wanted(class));
     }
 
+    /// What to import in order to record these before wire version 7 is in force.
+    pub fn as_notes(&self) -> ShapeRecord {
+        let spans =
+            self.0.iter().flat_map(|(class, all)| all.iter().map(move |it| (&class[..], it)));
+        let json = |span| serde_json::to_string(span).expect("it is plain data");
+        ShapeRecord::of_span_notes(spans.map(|(class, span)| (class, json(span))))
+    }
+
     pub fn extend(&mut self, other: &Self) {
         for (class, spans) in &other.0 {
             spans.iter().for_each(|it| self.add(class, it.clone()));
         }
+    }
+}
+
+impl TenantApp {
+    pub fn past_spans_with_notes(&self) -> PastSpans {
+        let mut all = self.past_spans.clone();
+        for (class, note) in self.shapes.span_notes() {
+            serde_json::from_str(note).into_iter().for_each(|span| all.add(class, span));
+        }
+        all
     }
 }
 

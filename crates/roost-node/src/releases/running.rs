@@ -59,7 +59,14 @@ pub struct Usage {
 impl Running {
     pub fn new(id: String, app: Arc<App>, agreed: &TenantApp, tenant: Arc<Tenant>) -> Self {
         let gaps = agreed.shapes.gaps_of(&app.description()).into();
-        Self { id, app, gaps, tenant, past_spans: agreed.past_spans.clone(), ..Self::default() }
+        Self {
+            id,
+            app,
+            gaps,
+            tenant,
+            past_spans: agreed.past_spans_with_notes(),
+            ..Self::default()
+        }
     }
 
     pub fn usage(&self) -> Usage {

@@ -2,8 +2,8 @@
 //! just as if that had returned it. So a member that the called method leaves out reaches no client.
 //!
 //! Their names and types travel among the callback's arguments, since a deploy may change a method while
-//! its call waits. A method whose type is the callback's own, or any JSON, would change nothing, so most
-//! callbacks carry none.
+//! its call waits. The called method's type travels even if it is the callback's own, since a deploy may
+//! widen the callback. One that is any JSON would change nothing.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -55,9 +55,12 @@ impl Answered {
     /// Those for which `callback` will answer, once `running` has named it.
     pub fn passed_on(&self, running: &Method, callback: &Method) -> Self {
         let mut waiting = self.0.clone();
-        let may_differ = running.returns != Type::Json && running.returns != callback.returns;
+        let may_differ = running.outcome.is_none() || running.returns != callback.returns;
         // Callbacks may name each other in a circle.
-        if may_differ && waiting.iter().all(|it| it.method != running.name) {
+        if may_differ
+            && running.returns != Type::Json
+            && waiting.iter().all(|it| it.method != running.name)
+        {
             let returns = serde_json::to_string(&running.returns).expect("it was read from JSON");
             waiting.push(Waiting { method: running.name.clone(), returns });
         }

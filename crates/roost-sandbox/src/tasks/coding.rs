@@ -1,15 +1,19 @@
 //! Undoes the `Content-Encoding` of an answer to `fetch`, as the Fetch standard asks.
 
-use std::io::Read;
+use std::io::{ErrorKind, Read};
 
 use bytes::Bytes;
-use flate2::read::{DeflateDecoder, MultiGzDecoder, ZlibDecoder};
+use flate2::CrcReader;
+use flate2::bufread::{DeflateDecoder, GzDecoder, ZlibDecoder};
 use http::header::{CONTENT_ENCODING, CONTENT_LENGTH};
 use http::{Response, StatusCode};
 use roost_sdk::limits::RESULT_BYTES;
 
 const MAX_CODINGS: usize = 3;
 const ZLIB_METHOD: u8 = 8;
+const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
+/// Ends a deflate stream that its writer has flushed, and not finished.
+const FLUSH_MARK: &[u8] = b"\0\0\xff\xff";
 const BROTLI_BUFFER_BYTES: usize = 4096;
 /// HTTP allows zstd a window of 8 MiB.
 const ZSTD_WINDOW_LOG: u32 = 23;
@@ -59,7 +63,7 @@ impl Coding {
     fn undo(self, body: &[u8]) -> Option<Bytes> {
         let decoder: Box<dyn Read> = match self {
             Self::Identity => Box::new(body),
-            Self::Gzip => Box::new(MultiGzDecoder::new(body)),
+            Self::Gzip => return gunzip(body),
             Self::Deflate if body.first()? & 0x0f == ZLIB_METHOD => {
                 Box::new(ZlibDecoder::new(body))
             }
@@ -77,5 +81,29 @@ impl Coding {
         let mut decoded = Vec::new();
         decoder.take(RESULT_BYTES as u64 + 1).read_to_end(&mut decoded).ok()?;
         (decoded.len() <= RESULT_BYTES).then(|| decoded.into())
+    }
+}
+
+/// As browsers and Node.js do, this ignores what follows the last member, and lets that one lack its
+/// end. Unlike them it refuses one that is cut within its data.
+fn gunzip(mut rest: &[u8]) -> Option<Bytes> {
+    let (mut decoded, is_flushed) = (Vec::new(), rest.ends_with(FLUSH_MARK));
+    loop {
+        GzDecoder::new(&mut rest).header()?;
+        let room = RESULT_BYTES + 1 - decoded.len();
+        let mut member = CrcReader::new(DeflateDecoder::new(&mut rest).take(room as u64));
+        match member.read_to_end(&mut decoded) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof && is_flushed => {}
+            Ok(bytes) if bytes < room => {}
+            _ => return None,
+        }
+        let expected = [member.crc().sum(), member.crc().amount()].map(u32::to_le_bytes).concat();
+        let trailer = rest.split_off(..expected.len().min(rest.len()))?;
+        if !expected.starts_with(trailer) {
+            return None;
+        }
+        if !rest.starts_with(GZIP_MAGIC) {
+            return Some(decoded.into());
+        }
     }
 }

@@ -71,6 +71,23 @@ async fn a_claim_that_its_command_left_behind_is_reported_and_then_given_up() {
 }
 
 #[tokio::test]
+async fn other_changes_of_the_app_do_not_keep_such_a_claim() {
+    let cluster = Cluster::start(&[]).await;
+    let change = async |change: Value| {
+        cluster.client.request::<Value>(Method::PUT, "/v1/admin/apps/default/change", &change).await
+    };
+    change(json!({"claim": {"after": 0, "classes": ["cart"], "claim": "asked"}})).await.unwrap();
+    let mut nonces = 0..;
+    until("the claim is given up", async || {
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        let app = change(json!({"new_secrets": {"nonce": nonces.next()}})).await;
+        app.is_ok_and(|app| app["names"]["claims"] == json!({}))
+    })
+    .await;
+    cluster.stop().await;
+}
+
+#[tokio::test]
 async fn a_deploy_closes_no_class_while_a_node_is_down() {
     let cluster = Cluster::start(&[]).await;
     cluster.kill(4);

@@ -94,7 +94,11 @@ impl Cluster {
 
     /// The same, as it is after every node has left 0.3.0 and before `roost finish-upgrade`.
     pub async fn start_upgrading() -> Self {
-        Self::found("", |folder| {
+        Self::start_upgrading_with("").await
+    }
+
+    pub async fn start_upgrading_with(settings: &str) -> Self {
+        Self::found(settings, |folder| {
             let own = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
             for path in own.map(|it| it.join("charter.json")).filter(|it| it.exists()) {
                 let mut charter: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();

@@ -1,7 +1,7 @@
 //! Effects' handlers, with `fetch` going to a mock on the loopback address.
 
 use std::convert::Infallible;
-use std::io::Read;
+use std::io::{Read, Write};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -275,6 +275,19 @@ async fn a_compressed_answer_is_decoded_within_the_limit_or_left_as_it_came_and_
         assert_eq!(page(coding, body).await, Ok(json!([null, "seat"])), "{coding}");
         assert_left_as_it_came(coding, cut).await;
     }
+    let (whole, mut flushed) =
+        (gzip(b"seat"), flate2::write::GzEncoder::new(Vec::new(), Compression::fast()));
+    flushed.write_all(b"seat").and_then(|()| flushed.flush()).unwrap();
+    let without_trailer = &whole[..whole.len() - 8];
+    for body in [
+        [&whole[..], &[0; 20]].concat(),
+        [gzip(b"se"), gzip(b"at")].concat(),
+        without_trailer.to_vec(),
+        flushed.get_ref().clone(),
+    ] {
+        assert_eq!(page("gzip", body).await, Ok(json!([null, "seat"])));
+    }
+    assert_left_as_it_came("gzip", [without_trailer, &[7; 8]].concat()).await;
     assert_eq!(page("utf-8", b"seat".into()).await, Ok(json!(["utf-8", "seat"])));
     assert_left_as_it_came("gzip", gzip(&vec![0; 9 << 20])).await;
 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use roost_sandbox::NoFetch;
 use roost_sdk::runtime::{Call, Classes, Completion, Effect, Invocation};
 use roost_sdk::testing::World;
-use roost_sdk::{App, Caller, Timestamp, console, limits};
+use roost_sdk::{App, Caller, KeyRef, Timestamp, console, limits};
 use serde_json::Value;
 
 use crate::support::{bundle, load, sandbox};
@@ -67,6 +67,31 @@ fn a_callback_names_the_method_that_it_answers_only_once_the_upgrade_is_finished
     let answers = stored["roost:answers"].as_array().unwrap();
     assert_eq!(Vec::from_iter(answers.iter().map(|it| &it["method"])), ["reserve"]);
     assert_eq!(context("till", "charge"), "{}");
+}
+
+#[test]
+fn a_call_that_waits_while_a_deploy_widens_its_callbacks_result_gets_only_its_own_methods() {
+    let (old, new) = (load("answers"), load("changed-answers"));
+    let issued = success_of(&effects_of(&old, "booth", "reserve"));
+    assert_eq!(invoke(&new, "widened", &issued).result, r#"{"seat":"A1"}"#);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_range_reads_a_row_whose_key_has_a_word_that_the_release_lacks() {
+    let seats_under = |word: &str| {
+        let mut key = b"sold\0".to_vec();
+        KeyRef::encode(word, &mut key);
+        let rows = Arc::new(BTreeMap::from([(Bytes::from(key), Bytes::from("1"))]));
+        let (call, caller) =
+            (&Call { method: "count".into(), args: Bytes::new() }, &Caller::Itself);
+        let (class, time) = ("stand", Timestamp(1));
+        let turn =
+            Invocation { class, id: "a", call, caller, time, version: 0, schema: None, rows };
+        load("loose-ends").invoke(turn).map(|done| done.result)
+    };
+    assert_eq!(seats_under("floor").unwrap(), "1");
+    assert!(seats_under("vip").is_ok(), "KNOWN BUG: the range fails");
 }
 
 #[test]

@@ -72,20 +72,46 @@ async fn a_longer_span_can_be_rolled_back_before_the_upgrade_is_finished() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_a_span_that_is_rolled_back_during_the_upgrade_is_recorded() {
+async fn an_internal_argument_of_any_json_is_listed_unless_it_is_retired_and_still_gone() {
+    const ARGUMENT: &str = "hall.lapse().note";
+    let [without, with] = ["", "note: t.json()"].map(|args| {
+        hall(&format!(r#"lapse = write({{ args: {{ {args} }}, allow: "internal" }}, () => {{}});"#))
+    });
     let cluster = Cluster::start_upgrading().await;
-    for days in [1, 2] {
+    cluster.deploy(&with, &[]).await.unwrap();
+    assert!(!app_of(&cluster).await.to_string().contains(ARGUMENT), "0.3.0 would not record it");
+    cluster.run(&["finish-upgrade"]).await.unwrap();
+    let is_waited_for = async || cluster.deploy(&without, &[]).await.unwrap().contains(ARGUMENT);
+    for _ in 0..2 {
+        cluster.deploy(&with, &[]).await.unwrap();
+        assert!(is_waited_for().await);
+        cluster.run(&["retire", ARGUMENT]).await.unwrap();
+        assert!(!is_waited_for().await);
+    }
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn a_rollback_that_goes_too_far_can_be_undone() {
+    let cluster = Cluster::start(&[]).await;
+    let live =
+        async || cluster.releases().await["releases"][0]["release"].as_str().unwrap().to_owned();
+    let mut ids = Vec::new();
+    for edition in 0..3 {
         cluster
-            .deploy(&hall(&format!("life = expireAfter({days} * 86400000);")), &[])
+            .deploy(&hall(&format!("edition = read({{}}, () => {edition});")), &[])
             .await
             .unwrap();
+        ids.push(live().await);
+    }
+    for nth in [0, 1, 2] {
+        cluster.run(&["rollback", &ids[nth]]).await.unwrap();
+        assert_eq!(live().await, ids[nth]);
+        assert_eq!(cluster.releases().await["releases"].as_array().unwrap().len(), 3);
     }
     cluster.run(&["rollback"]).await.unwrap();
-    cluster.run(&["finish-upgrade"]).await.unwrap();
-    let spans = app_of(&cluster).await["past_spans"].take();
+    assert_eq!(live().await, ids[1]);
     cluster.stop().await;
-    assert!(!spans.is_null(), "KNOWN BUG: objects with no write under the longer span lose it");
 }
 
 #[tokio::test]

@@ -12,15 +12,17 @@ pub struct Carried {
     /// It is the `Ok` of the argument.
     is_outcome: bool,
     pub(super) views: Views,
+    /// It is of a deployed app.
+    pub(super) is_declared: bool,
 }
 
 impl Carried {
     pub fn argument<T: Described>(name: &'static str, is_outcome: bool) -> Self {
-        Self { name, is_outcome, views: Views::of::<T>() }
+        Self { name, is_outcome, views: Views::of::<T>(), is_declared: false }
     }
 
     pub fn declared(name: &'static str, is_outcome: bool, declared: &'static dyn Declared) -> Self {
-        Self { name, is_outcome, views: declared.views() }
+        Self { name, is_outcome, views: declared.views(), is_declared: true }
     }
 
     pub(crate) fn effect<T: Described>() -> Self {

@@ -25,6 +25,10 @@ struct Details {
     rows: BTreeMap<String, (u32, Facts)>,
     /// By the path of the method or the effect.
     work: BTreeMap<String, Facts>,
+    /// The paths of a deployed app's arguments that may be any JSON, and so have no facts. From wire
+    /// version 7 on.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    untyped_arguments: BTreeSet<String>,
 }
 
 pub fn method_path(class: &str, method: &str) -> String {
@@ -39,7 +43,7 @@ impl Description {
     pub(crate) fn new(manifest: Manifest) -> Self {
         let rows = manifest.classes.iter();
         let rows = rows.map(|(name, it)| (name.clone(), (it.schema, Facts::default()))).collect();
-        Self { manifest, details: Details { rows, work: BTreeMap::new() } }
+        Self { manifest, details: Details { rows, ..Details::default() } }
     }
 
     pub(crate) fn add_field(&mut self, class: &str, field: &str, views: &Views, key: &[KeyText]) {
@@ -52,6 +56,10 @@ impl Description {
     pub(crate) fn add_method(&mut self, class: &str, method: &str, arguments: &[Carried]) {
         let (path, mut facts) = (method_path(class, method), Facts::default());
         arguments.iter().for_each(|it| facts.add(&format!("{path}.{}", it.name), &it.views));
+        let declared = arguments.iter().filter(|it| it.is_declared);
+        let has_facts = |own: &String| facts.paths().any(|it| it == own || is_inside(it, own));
+        let untyped = declared.map(|it| format!("{path}.{}", it.name)).filter(|it| !has_facts(it));
+        self.details.untyped_arguments.extend(untyped);
         self.details.work.insert(path, facts);
     }
 
@@ -61,9 +69,16 @@ impl Description {
         self.details.work.insert(path, facts);
     }
 
-    /// The same for builds that have the same manifest and details.
+    /// The same for builds that have the same manifest and facts.
     pub fn digest(&self) -> String {
-        digest(self)
+        digest(&self.without_untyped_arguments())
+    }
+
+    /// A record of 0.3.0 has no place for those.
+    pub fn without_untyped_arguments(&self) -> Self {
+        let mut build = self.clone();
+        build.details.untyped_arguments.clear();
+        build
     }
 
     /// The build as 0.3.0 describes it, and so as a record of that release knows it.
@@ -107,7 +122,7 @@ impl Details {
     fn of_keys(&self) -> Self {
         let rows = self.rows.iter();
         let rows = rows.map(|(class, (schema, it))| (class.clone(), (*schema, it.of_keys())));
-        Self { rows: rows.collect(), work: BTreeMap::new() }
+        Self { rows: rows.collect(), ..Self::default() }
     }
 
     fn all_facts(&self) -> impl Iterator<Item = &Facts> {
@@ -118,9 +133,8 @@ impl Details {
         self.all_facts().flat_map(Facts::members).map(|(path, ..)| path).collect()
     }
 
-    /// But for those that may be any JSON, which have no facts.
     fn argument_paths(&self) -> BTreeSet<String> {
-        let mut paths = BTreeSet::new();
+        let mut paths = self.untyped_arguments.clone();
         for (method, facts) in self.work.iter().filter(|(path, _)| path.ends_with("()")) {
             let names = facts.paths().filter_map(|it| it.strip_prefix(method)?.split('.').nth(1));
             paths.extend(names.map(|name| format!("{method}.{name}")));
@@ -191,6 +205,7 @@ impl Details {
         for (path, facts) in &other.work {
             self.work.entry(path.clone()).or_default().extend(facts);
         }
+        self.untyped_arguments.extend(other.untyped_arguments.iter().cloned());
     }
 }
 
@@ -276,6 +291,7 @@ impl DetailRecord {
     pub fn keep_only_class(&mut self, class: &str) {
         self.all.rows.retain(|name, _| name == class);
         self.all.work.retain(|path, _| is_inside(path, class));
+        self.all.untyped_arguments.retain(|path| is_inside(path, class));
     }
 
     /// Returns what is wrong with this cluster's builds following those of the export.
@@ -293,6 +309,7 @@ impl DetailRecord {
     pub fn retire(&mut self, path: &str, retired: &mut BTreeSet<String>) -> bool {
         if self.all.work.remove(path).is_some() {
             self.newest.remove(path);
+            self.all.untyped_arguments.retain(|it| !is_inside(it, path));
             return true;
         }
         let stored = self.all.rows.values().flat_map(|(_, facts)| facts.members());

@@ -23,6 +23,7 @@ mod place;
 mod record;
 mod returns;
 mod schema;
+mod span_notes;
 mod strays;
 pub(crate) mod text;
 mod variants;

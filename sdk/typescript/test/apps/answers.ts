@@ -45,6 +45,13 @@ class Desk {
   );
 }
 
+const seat = t.object({ seat: t.string() });
+
+class Booth {
+  issued = callback({ outcome: t.boolean(), returns: seat }, () => ({ seat: "A1" }));
+  reserve = write({ returns: seat }, (_, turn) => turn.run(pay, {}, this.issued));
+}
+
 const optional = t.optional(t.int());
 const orFour = t.withDefault(optional, 4);
 
@@ -63,7 +70,7 @@ const charge = route({ method: "POST", path: "/charges" }, async (request, edge)
 );
 
 export default app({
-  classes: { till: Till, order: Order, desk: Desk, plan: Plan },
+  classes: { till: Till, order: Order, desk: Desk, booth: Booth, plan: Plan },
   routes: [charge],
   effects: [pay],
 });

@@ -1,6 +1,6 @@
-// Limits that are infinite and a call that nobody awaits, for the tests in `crates/roost-sandbox`.
+// Infinite limits, a call that nobody awaits and a key of words, for the tests in `crates/roost-sandbox`.
 
-import { app, effect, Refusal, route, write } from "roost-sdk";
+import { app, effect, Refusal, read, route, t, table, write } from "roost-sdk";
 
 const refund = effect({ name: "refund", maxAttempts: Infinity }, async () => {});
 const notify = effect({ name: "notify" }, async () => {});
@@ -15,9 +15,18 @@ class Voucher {
   });
 }
 
+class Stand {
+  sold = table(t.enum("floor"), t.int());
+  count = read({}, () => [...this.sold.range()].length);
+}
+
 const redeem = route({ method: "GET", path: "/" }, (_, edge) => {
   edge.object(Voucher, "v").redeem();
   return new Response();
 });
 
-export default app({ classes: { voucher: Voucher }, effects: [refund, notify], routes: [redeem] });
+export default app({
+  classes: { voucher: Voucher, stand: Stand },
+  effects: [refund, notify],
+  routes: [redeem],
+});
