@@ -1,5 +1,5 @@
 //! Tells a `#[data]` type's schema what schemars leaves out of its members: their `#[serde(alias)]`es,
-//! and how wide the integer keys of their maps are.
+//! how wide the integer keys of their maps are, and which variants hold any value.
 
 use proc_macro2::{TokenStream, TokenTree};
 use quote::{ToTokens, quote};
@@ -8,6 +8,15 @@ use syn::{Attribute, Data, DeriveInput, Field, Meta, parse_quote};
 /// Whatever is no struct or enum stays as it is, for the derives to complain of.
 pub fn declare(item: TokenStream) -> TokenStream {
     let Ok(mut parsed) = syn::parse2::<DeriveInput>(item.clone()) else { return item };
+    if let Data::Enum(it) = &mut parsed.data {
+        let single = it.variants.iter_mut().filter(|it| it.fields.len() == 1);
+        let unnamed = single.flat_map(|it| &mut it.fields).filter(|it| it.ident.is_none());
+        for field in unnamed.filter(|it| may_have_keys(it)) {
+            let kind = &field.ty;
+            let transform = quote!(::roost_sdk::glue::mark_if_any::<#kind>);
+            field.attrs.push(parse_quote!(#[schemars(transform = #transform)]));
+        }
+    }
     let fields: Vec<&mut Field> = match &mut parsed.data {
         Data::Struct(it) => it.fields.iter_mut().collect(),
         Data::Enum(it) => it.variants.iter_mut().flat_map(|it| &mut it.fields).collect(),

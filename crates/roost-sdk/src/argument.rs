@@ -25,7 +25,8 @@ pub(crate) fn to_argument<T: Described + 'static>(name: &str, value: &T) -> Byte
     to_readable_json(name, value, (!is_plain::<T>()).then(Views::cached::<T>))
 }
 
-/// Panics unless the value reads back. Only with `views` are its untagged enums checked too.
+/// Panics unless the value reads back. Only with `views` are its untagged enums and
+/// flattened options checked too.
 pub(crate) fn to_readable_json<T: Serialize + DeserializeOwned>(
     name: &str,
     value: &T,
@@ -36,7 +37,7 @@ pub(crate) fn to_readable_json<T: Serialize + DeserializeOwned>(
         let json = to_json(&Ordered(value));
         let read_back: T = serde_json::from_slice(&json)?;
         lossless::check_read_back(&read_back, options_of_null)?;
-        views.map_or(Ok(()), |it| it.check_variants(name, (value, &json), &read_back))?;
+        views.map_or(Ok(()), |it| it.check_read_back(name, (value, &json), &read_back))?;
         Ok(json)
     };
     let lost = |loss| panic!("`{name}` was given a value that could not be read back: {loss}");

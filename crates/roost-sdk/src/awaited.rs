@@ -54,5 +54,5 @@ pub(crate) fn check<T: Serialize>(value: &T, json: &[u8]) -> Result<(), Misreadi
         READERS.read().unwrap_or_else(PoisonError::into_inner).get(type_name::<T>()).copied();
     let Some(Reader { read_back, views }) = reader else { return Ok(()) };
     let read_back = read_back(&String::from_utf8_lossy(json))?;
-    views().check_variants("outcome", (value, json), &read_back).map_err(Misreading::Lossy)
+    views().check_read_back("outcome", (value, json), &read_back).map_err(Misreading::Lossy)
 }

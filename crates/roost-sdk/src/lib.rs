@@ -70,7 +70,7 @@ pub mod glue {
     };
     pub use crate::events::NoEvents;
     pub use crate::outcome::read_outcome;
-    pub use crate::shape::describe::{list_words_together, with_alias, with_keys};
+    pub use crate::shape::describe::{list_words_together, mark_if_any, with_alias, with_keys};
     pub use crate::state::{Draft, Field, FieldType};
 }
 

@@ -20,7 +20,10 @@ impl App {
                 let name = key.split(|&byte| byte == 0).next()?;
                 let field = class.fields.iter().find(|field| field.name.as_bytes() == name)?;
                 let guard = Guard::new(Arc::clone(gaps), info.name);
-                let inspect = || guard.inspect(field.name, &field.views, json);
+                let inspect = || {
+                    guard.inspect(field.name, &field.views, json);
+                    guard.stop_if_misread(field.name, &field.views, json);
+                };
                 match catch_unwind(AssertUnwindSafe(inspect)) {
                     Ok(()) => guard.met().map(String::from),
                     Err(stop) => stop.downcast::<Unreadable>().ok().map(|stop| stop.0),

@@ -113,8 +113,11 @@ fn find_in<'a, T: DeserializeOwned>(gaps: &'a Gaps, json: &[u8]) -> Option<&'a s
     let mut open = vec![&value];
     while let Some(part) = open.pop() {
         open.extend(part.as_array().into_iter().flatten());
-        for (name, member) in part.as_object().into_iter().flatten() {
-            if let Some(path) = gaps.lacking_input(name, member).filter(|_| !is_read(member)) {
+        let Value::Object(members) = part else { continue };
+        for (name, member) in members {
+            let lacking =
+                gaps.lacking_input(name, member).or(gaps.anywhere().map_with(name, members));
+            if let Some(path) = lacking.filter(|_| !is_read(member)) {
                 return Some(path);
             }
             open.push(member);

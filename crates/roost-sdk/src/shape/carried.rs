@@ -80,6 +80,7 @@ impl Carried {
             |it| gaps.path_to_retire(&within, it).filter(|path| !gaps.may_drop(&work, path, it));
         // The record's names also reach where the schema cannot follow, such as a variant's alias.
         let by_name = || gaps.anywhere().find(json, self.views.shape()).map(String::from);
-        strays.iter().find_map(path).or_else(by_name)
+        let ignored = || gaps.ignored_member(|| within.clone(), &self.views, json);
+        strays.iter().find_map(path).or_else(by_name).or_else(ignored)
     }
 }

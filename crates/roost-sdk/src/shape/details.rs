@@ -112,6 +112,10 @@ impl Description {
         self.details.member_paths()
     }
 
+    pub(super) fn hidden_paths(&self) -> impl Iterator<Item = &String> {
+        self.details.all_facts().flat_map(Facts::hidden)
+    }
+
     /// The path of each member, with the way to it.
     pub(super) fn member_ways(&self) -> impl Iterator<Item = (String, &String)> {
         self.details.all_facts().flat_map(Facts::ways)

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{KeyText, Member, Shape, Views, is_long_array};
+use super::{KeyText, Member, OTHER_MEMBERS, Shape, Views, is_long_array};
 
 /// By path, as `roost retire` names it, and then by the variants and collections on the way.
 /// Clones share them, since a node copies its whole configuration at each change.
@@ -29,9 +29,9 @@ enum Fact {
     /// only of a map with integer keys.
     #[serde(rename = "probed")]
     InRust(String),
-    /// The type does not say what is here.
+    /// The type does not say all that is here.
     Hidden,
-    /// All of its members are listed.
+    /// All of its named members are listed.
     Struct,
     Member(String),
     /// Another name under which a member is read.
@@ -46,7 +46,7 @@ enum Fact {
 }
 
 /// A member that some build has, and one does not.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Lack {
     pub path: String,
     pub name: String,
@@ -54,6 +54,8 @@ pub struct Lack {
     pub way: String,
     /// Whether dropping it is a loss even when it is null.
     pub null_counts: bool,
+    /// If it is a flattened map: the members that the build has there. Any other is an entry.
+    pub beside: Option<BTreeSet<String>>,
 }
 
 /// What must hold between two builds.
@@ -84,10 +86,6 @@ fn inside(shape: &Shape) -> Option<&Shape> {
         Shape::Option(it) | Shape::List { item: it, .. } | Shape::Map { value: it, .. } => Some(it),
         _ => None,
     }
-}
-
-fn members_of(shape: &Shape) -> Option<&BTreeMap<String, Member>> {
-    if let Shape::Struct(members) = shape { Some(members) } else { None }
 }
 
 /// `None` where the words would add nothing, or would change with nothing but an alias.
@@ -182,7 +180,7 @@ impl Facts {
                 spot.extend(facts_of_struct(members, sight));
                 for (name, member) in members {
                     let sight =
-                        sight.into(&member.shape, |it| Some(&members_of(it)?.get(name)?.shape));
+                        sight.into(&member.shape, |it| Some(&it.members()?.get(name)?.shape));
                     self.add_at(&format!("{path}.{name}"), way, sight);
                 }
             }
@@ -222,6 +220,7 @@ impl Facts {
                     name: name.clone(),
                     way: way.clone(),
                     null_counts,
+                    beside: (name == OTHER_MEMBERS).then(|| members(theirs).cloned().collect()),
                 };
                 (lack, ours.contains(&Fact::Requires(name.clone())))
             })
@@ -334,7 +333,7 @@ fn words(spot: &Spot) -> Option<&BTreeSet<String>> {
 fn facts_of_struct(members: &BTreeMap<String, Member>, sight: Sight) -> Vec<Fact> {
     let mut facts = vec![Fact::Struct];
     for (name, member) in members {
-        let written = sight.written.and_then(members_of).and_then(|it| it.get(name));
+        let written = sight.written.and_then(Shape::members).and_then(|it| it.get(name));
         let is_always_written = member.required || written.is_some_and(|it| it.required);
         // A null that is written where the member could have been left out is there for a reason.
         let is_plain_option =
@@ -345,6 +344,7 @@ fn facts_of_struct(members: &BTreeMap<String, Member>, sight: Sight) -> Vec<Fact
         facts.extend((!is_always_written).then(|| Fact::MayOmit(name.clone())));
         facts.extend((!is_plain_option).then(|| Fact::NullCounts(name.clone())));
     }
+    facts.extend(members.values().any(|it| it.is_in_open).then_some(Fact::Hidden));
     if sight.is_in_untagged && sight.read.is_strict() {
         facts.push(Fact::TakesOnly(members.keys().cloned().collect()));
     }

@@ -8,13 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};
 
 use serde::de::IgnoredAny;
-use serde_json::Value;
+use serde_json::{Map, Value};
 
 use super::details::method_path;
 use super::facts::Lack;
 use super::place::{Place, without};
 use super::returns::Returns;
-use super::{Shape, Stray, Views, is_inside, text};
+use super::{OTHER_MEMBERS, Shape, Stray, Views, is_inside, text};
 use crate::runtime::{Call, Failure};
 
 /// Bounds what [`Gaps::missing`] says of members that only a row has shown.
@@ -116,7 +116,8 @@ impl Gaps {
 
     /// The path of a member or an argument of that name which this build lacks, if the value counts.
     pub(crate) fn lacking_input(&self, name: &str, value: &Value) -> Option<&str> {
-        let lacks = [&self.anywhere, &self.arguments].into_iter().filter_map(|it| it.0.get(name));
+        let lacks =
+            [&self.anywhere, &self.arguments].into_iter().filter_map(|it| it.by_name.get(name));
         lacks.filter(|it| it.null_counts || !value.is_null()).map(|it| &it.path[..]).next()
     }
 
@@ -148,7 +149,28 @@ impl Gaps {
     /// the path of the field, argument or effect that has it.
     pub(crate) fn path_to_retire(&self, within: &str, member: &Stray) -> Option<String> {
         let path = format!("{within}{}", member.path);
-        (self.lacking.contains(&path) || !self.is_retired(&path, &member.form)).then_some(path)
+        let map = [&path[..path.len() - member.name.len()], OTHER_MEMBERS].concat();
+        let is_retired = [&path, &map].iter().any(|it| self.is_retired(it, &member.form));
+        (self.lacking.contains(&path) || !is_retired).then_some(path)
+    }
+
+    /// The path of a member that the type has, and would ignore in this value. One that the build lacks
+    /// elsewhere has rules of its own. `within` is as above.
+    #[inline]
+    pub(crate) fn ignored_member(
+        &self,
+        within: impl Fn() -> String,
+        views: &Views,
+        json: &[u8],
+    ) -> Option<String> {
+        let is_excused = |name: &str| {
+            let mut gone = self.retired.iter().chain(&self.lacking);
+            gone.any(|it| {
+                it.strip_suffix(name).is_some_and(|it| it.ends_with('.'))
+                    && is_inside(it, &within())
+            })
+        };
+        views.ignored_in(json, is_excused).map(|path| within() + &path)
     }
 
     /// Whether waiting work may run without a member that nobody has retired.
@@ -200,7 +222,7 @@ impl Gaps {
     /// `class` is the one that stores it, if any does.
     pub(super) fn add_member(&mut self, class: Option<&str>, lack: &Lack) {
         if self.is_retired(&lack.path, &lack.way) {
-            let lack = Lack { null_counts: true, ..lack.clone() };
+            let lack = Lack { null_counts: true, beside: None, ..lack.clone() };
             class.inspect(|&class| self.retired_stored.entry(class.into()).or_default().add(&lack));
             return;
         }
@@ -215,7 +237,7 @@ impl Gaps {
     pub(super) fn add_arguments(&mut self, method: String, newer: NewerArguments) {
         for name in &newer.added {
             let path = format!("{method}.{name}");
-            let lack = Lack { path, name: name.clone(), way: String::new(), null_counts: false };
+            let lack = Lack { path, name: name.clone(), ..Lack::default() };
             self.arguments.add(&lack);
             self.carried.entry(method.clone()).or_default().add(&lack);
         }
@@ -231,28 +253,47 @@ impl Gaps {
 
 /// Members that a build lacks, by name.
 #[derive(Debug, Default)]
-pub(crate) struct Names(BTreeMap<String, Lack>);
+pub(crate) struct Names {
+    by_name: BTreeMap<String, Lack>,
+    /// The paths of flattened maps, by the members beside them.
+    maps: BTreeMap<BTreeSet<String>, String>,
+}
 
 impl Names {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.by_name.is_empty()
     }
 
     pub fn has(&self, name: &str) -> bool {
-        self.0.contains_key(name)
+        self.by_name.contains_key(name)
     }
 
     pub fn path_of(&self, name: &str) -> Option<&str> {
-        self.0.get(name).map(|lack| &lack.path[..])
+        self.by_name.get(name).map(|lack| &lack.path[..])
     }
 
     pub fn null_counts(&self, name: &str) -> bool {
-        self.0.get(name).is_some_and(|lack| lack.null_counts)
+        self.by_name.get(name).is_some_and(|lack| lack.null_counts)
     }
 
     fn add(&mut self, lack: &Lack) {
-        let known = self.0.entry(lack.name.clone()).or_insert_with(|| lack.clone());
+        let known = self.by_name.entry(lack.name.clone()).or_insert_with(|| lack.clone());
         known.null_counts |= lack.null_counts;
+        if let Some(beside) = &lack.beside {
+            self.maps.entry(beside.clone()).or_insert_with(|| lack.path.clone());
+        }
+    }
+
+    /// The path of a flattened map of which the member may be an entry, in an object of unknown type.
+    pub fn map_with(&self, name: &str, object: &Map<String, Value>) -> Option<&str> {
+        self.find_map(name, |beside| {
+            !beside.contains(name) && beside.iter().any(|it| object.contains_key(it))
+        })
+    }
+
+    fn find_map(&self, name: &str, is_beside: impl Fn(&BTreeSet<String>) -> bool) -> Option<&str> {
+        let found = self.maps.iter().find(|(beside, _)| !self.has(name) && is_beside(beside));
+        found.map(|(_, path)| &path[..])
     }
 
     /// The path of one that the value holds at any depth, other than where `shape` surely reads it.
@@ -269,23 +310,25 @@ impl Names {
 
     /// The same, but any mention counts if even a null would make the type read another variant.
     pub fn find_read_by(&self, json: &[u8], views: &Views) -> Option<&str> {
-        match views.is_misled_by_members {
-            true => self.find_anyhow(json),
-            false => self.find(json, views.shape()),
-        }
+        let named = views.is_misled_by_members.then(|| self.find_anyhow(json)).flatten();
+        named.or_else(|| self.find(json, views.shape()))
     }
 
     /// The text without each that `shape` surely lacks.
     pub fn removed_from(&self, json: &[u8], shape: &Shape) -> Option<String> {
         let json = str::from_utf8(json).ok()?.to_owned();
-        Some(self.0.keys().fold(json, |json, name| without(&json, &Place::at_root(shape), name)))
+        Some(
+            self.by_name
+                .keys()
+                .fold(json, |json, name| without(&json, &Place::at_root(shape), name)),
+        )
     }
 
     /// The path of one whose name is in the text at all, whatever as.
     pub fn find_anyhow(&self, json: &[u8]) -> Option<&str> {
         let text = String::from_utf8_lossy(json);
         let is_in_text = |lack: &&Lack| text.contains(&Value::from(&lack.name[..]).to_string());
-        self.0.values().find(is_in_text).map(|lack| &lack.path[..])
+        self.by_name.values().find(is_in_text).map(|lack| &lack.path[..])
     }
 
     fn find_at(&self, value: &Value, place: &Place) -> Option<&str> {
@@ -297,10 +340,12 @@ impl Names {
             Value::Object(members) => {
                 let place = place.of_members(members);
                 members.iter().find_map(|(name, value)| {
-                    let lack = self.0.get(name).filter(|it| it.null_counts || !value.is_null());
+                    let lack =
+                        self.by_name.get(name).filter(|it| it.null_counts || !value.is_null());
                     match lack {
                         Some(lack) if !place.surely_reads(name) => Some(&lack.path[..]),
-                        _ => self.find_at(value, &place.member(name)),
+                        _ => (self.find_map(name, |beside| place.may_list_only(beside, name)))
+                            .or_else(|| self.find_at(value, &place.member(name))),
                     }
                 })
             }

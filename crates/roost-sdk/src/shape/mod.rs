@@ -17,6 +17,7 @@ mod details;
 mod facts;
 mod foreign_retirements;
 mod gaps;
+mod ignored;
 mod keys;
 mod manifest_era;
 mod place;
@@ -53,6 +54,9 @@ const MAX_NESTING: usize = 16;
 /// Of more items than this that are all alike, the first stands for the rest. Otherwise a grid
 /// would have the facts of its item a thousand times over.
 const MAX_ALIKE: usize = 4;
+
+/// In detail, the member that stands for the entries of a flattened map.
+const OTHER_MEMBERS: &str = "*";
 
 /// How much a shape says of its type.
 #[derive(Clone, Copy, PartialEq)]
@@ -140,6 +144,9 @@ pub struct Member {
     /// A detail: its struct denies unknown members.
     #[serde(skip)]
     is_in_strict: bool,
+    /// A detail: its struct keeps unknown members, and the schema does not say as what.
+    #[serde(skip)]
+    is_in_open: bool,
     /// A detail: the other names under which it is read, according to a schema.
     #[serde(skip)]
     aliases: Vec<String>,
@@ -147,7 +154,8 @@ pub struct Member {
 
 impl Member {
     fn new(required: bool, shape: Shape) -> Self {
-        Self { required, shape, has_default: false, is_in_strict: false, aliases: Vec::new() }
+        let (has_default, is_in_strict, is_in_open, aliases) = Default::default();
+        Self { required, shape, has_default, is_in_strict, is_in_open, aliases }
     }
 }
 
@@ -219,6 +227,14 @@ impl Shape {
     /// Whether this shape passes the test, or any inside it does.
     fn has(&self, test: &impl Fn(&Self) -> bool) -> bool {
         test(self) || self.parts().into_iter().any(|part| part.has(test))
+    }
+
+    fn members(&self) -> Option<&BTreeMap<String, Member>> {
+        if let Self::Struct(members) = self { Some(members) } else { None }
+    }
+
+    fn has_member(&self, test: impl Fn(&Member) -> bool) -> bool {
+        self.has(&|it| matches!(it, Self::Struct(members) if members.values().any(&test)))
     }
 
     fn is_untagged(&self) -> bool {

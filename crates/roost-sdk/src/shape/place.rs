@@ -1,8 +1,10 @@
 //! Follows a shape down through a value, to tell which of the value's members the type reads.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde_json::{Map, Value};
 
-use super::{Shape, member_named, text};
+use super::{Member, OTHER_MEMBERS, Shape, member_named, text};
 
 /// All that a part of a value may be: each variant of an enum is a candidate. It has none where
 /// the shape does not say.
@@ -57,9 +59,20 @@ impl<'a> Place<'a> {
         self.of_object(|name| members.get(name).map(|it| it.as_str().map(String::from)))
     }
 
+    /// The same for members that are still text.
+    pub(super) fn of_texts(&self, members: &[(String, &str)]) -> Self {
+        self.of_object(|name| {
+            let (_, value) = members.iter().find(|(other, _)| other == name)?;
+            Some(serde_json::from_str(value).ok())
+        })
+    }
+
     pub fn member(&self, name: &str) -> Self {
         self.with(self.candidates.iter().filter_map(|&shape| match shape {
-            Shape::Struct(members) => Some(&member_named(members, name)?.1.shape),
+            Shape::Struct(members) => {
+                let named = member_named(members, name).map(|(_, it)| it);
+                Some(&named.or(members.get(OTHER_MEMBERS))?.shape)
+            }
             Shape::Map { value, .. } => Some(&**value),
             _ => Some(shape),
         }))
@@ -74,6 +87,33 @@ impl<'a> Place<'a> {
     /// Whether the shape names each member that it reads, as a map does not.
     pub fn lists_its_members(&self) -> bool {
         self.candidates.iter().all(|it| matches!(it, Shape::Struct(_)))
+    }
+
+    pub(super) fn is_tuple(&self) -> bool {
+        matches!(self.candidates[..], [Shape::Tuple(_)])
+    }
+
+    /// Whether one candidate has members of all these names.
+    pub(super) fn may_list_all<'n>(
+        &self,
+        names: impl IntoIterator<Item = &'n str> + Clone,
+    ) -> bool {
+        self.structs()
+            .any(|it| names.clone().into_iter().all(|name| member_named(it, name).is_some()))
+    }
+
+    /// Whether one candidate has just these members, and does not read `other`.
+    pub(super) fn may_list_only(&self, names: &BTreeSet<String>, other: &str) -> bool {
+        self.structs().any(|it| it.keys().eq(names) && member_named(it, other).is_none())
+    }
+
+    pub(super) fn may_take_any_member(&self) -> bool {
+        self.candidates.iter().any(|it| matches!(it, Shape::Map { .. } | Shape::Any))
+            || self.structs().any(|it| it.contains_key(OTHER_MEMBERS))
+    }
+
+    fn structs(&self) -> impl Iterator<Item = &BTreeMap<String, Member>> {
+        self.candidates.iter().filter_map(|it| it.members())
     }
 
     fn surely_lacks(&self, name: &str) -> bool {
@@ -121,10 +161,7 @@ pub fn without(json: &str, place: &Place, denied: &str) -> String {
         return text::array(items.into_iter().map(|item| without(item, &place, denied)));
     }
     let Some(members) = text::members(json) else { return json.into() };
-    let place = place.of_object(|name| {
-        let (_, value) = members.iter().find(|(other, _)| other == name)?;
-        Some(serde_json::from_str(value).ok())
-    });
+    let place = place.of_texts(&members);
     let rest =
         members.into_iter().filter(|(name, _)| !(name == denied && place.surely_lacks(name)));
     text::object(rest.map(|(name, value)| {

@@ -16,7 +16,7 @@ use super::details::{DetailRecord, method_path};
 use super::facts::Lack;
 use super::gaps::NewerArguments;
 use super::returns::{self, Returns};
-use super::{ClassShape, Description, Fields, Gaps, Manifest, is_inside};
+use super::{ClassShape, Description, Fields, Gaps, Manifest, OTHER_MEMBERS, is_inside};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShapeRecord {
@@ -165,6 +165,7 @@ impl ShapeRecord {
     /// lack it for ever after a rollback. Of a build that `is_new`, that is not known.
     fn put_back_in_use(&mut self, build: &Description, is_new: bool) {
         let mut paths = build.member_paths();
+        paths.extend(build.hidden_paths().map(|path| format!("{path}.{OTHER_MEMBERS}")));
         for (name, class) in &build.manifest.classes {
             paths.insert(name.clone());
             paths.extend(places(name, &class.fields));
@@ -384,10 +385,8 @@ impl ShapeRecord {
             let mut shared = recorded.map(|it| it.fields.clone()).unwrap_or_default();
             let members = Differences::of(class, &mut shared, &ours.fields).lacking_members;
             for (path, name) in members.into_iter().filter(|it| !in_details.contains(&it.0)) {
-                lacks.push((
-                    Some(class),
-                    Lack { path, name, way: String::new(), null_counts: true },
-                ));
+                lacks
+                    .push((Some(class), Lack { path, name, null_counts: true, ..Lack::default() }));
             }
         }
         lacks

@@ -1,6 +1,7 @@
 //! The shape of a type, from its JSON schema. Comments, titles and
 //! the names of types are left out, so changing them changes no shape.
 
+use std::any::type_name;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
@@ -8,14 +9,14 @@ use schemars::generate::SchemaSettings;
 use schemars::{JsonSchema, Schema};
 use serde_json::{Map, Value, json};
 
-use super::{Grain, MAX_NESTING, Member, Shape};
+use super::{Grain, MAX_NESTING, Member, OTHER_MEMBERS, Shape};
 use crate::opaque::OPAQUE;
 
 /// The longest array that serde reads as a tuple.
 const MAX_ARRAY_ITEMS: u64 = 32;
 
-/// In detail, the member that stands for the entries of a flattened map.
-const OTHER_MEMBERS: &str = "*";
+/// In detail, the keyword that marks any value. In a tagged variant, schemars shows that as no value.
+const ANY: &str = "x-any";
 
 /// In detail, the keyword that lists a member's aliases.
 pub const ALIASES: &str = "x-aliases";
@@ -110,9 +111,28 @@ pub fn with_keys<T: ?Sized>(schema: &mut Schema) {
         }
         _ => None,
     };
-    let widths = Vec::from_iter(std::any::type_name::<T>().split("Map<").skip(1).filter_map(width));
+    let widths = Vec::from_iter(type_name::<T>().split("Map<").skip(1).filter_map(width));
     if IS_IN_DETAIL.get() && !widths.is_empty() {
         schema.insert(KEYS.into(), json!(widths));
+    }
+}
+
+/// `#[data]` applies this to each variant that holds one unnamed `T`.
+pub fn mark_if_any<T: ?Sized>(schema: &mut Schema) {
+    let is_any = [type_name::<Value>(), type_name::<Box<Value>>()].contains(&type_name::<T>());
+    let members = schema.get("properties").and_then(Value::as_object);
+    let shows_only_its_tag =
+        members.is_some_and(|it| it.values().all(|it| it["const"].is_string()));
+    if IS_IN_DETAIL.get() && is_any && shows_only_its_tag {
+        schema.insert(ANY.into(), true.into());
+    }
+}
+
+fn mark_as_open(shape: &mut Shape) {
+    match shape {
+        Shape::Struct(members) => members.values_mut().for_each(|it| it.is_in_open = true),
+        Shape::Enum { variants, .. } => variants.values_mut().for_each(mark_as_open),
+        _ => {}
     }
 }
 
@@ -155,6 +175,11 @@ impl Reader<'_> {
         parts.extend((schema[OPAQUE] == true).then_some(Shape::Unknown));
         self.depth -= 1;
         let mut shape = parts.into_iter().reduce(join).unwrap_or(Shape::Any);
+        // A flattened map beside an enum gets only what the variant leaves.
+        let has_map = schema.get("unevaluatedProperties").is_some_and(|it| it != false);
+        if self.grain == Grain::Detail && (has_map || schema[ANY] == true) {
+            mark_as_open(&mut shape);
+        }
         if let Some(widths) = schema[KEYS].as_array()
             && let maps = integer_keys_in(&mut shape)
             && maps.len() == widths.len()
@@ -225,7 +250,8 @@ impl Reader<'_> {
             let (shape, is_in_strict) = (self.read(member), in_detail && is_strict);
             let aliases = items(&member[ALIASES]).iter().filter_map(Value::as_str);
             let aliases = aliases.map(String::from).collect();
-            (name.clone(), Member { required, shape, has_default, is_in_strict, aliases })
+            let plain = Member::new(required, shape);
+            (name.clone(), Member { has_default, is_in_strict, aliases, ..plain })
         });
         let mut members: BTreeMap<_, _> = members.collect();
         if let Some(value) = entry.filter(|_| in_detail) {

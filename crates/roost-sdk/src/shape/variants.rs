@@ -13,12 +13,15 @@ use crate::ordered::comparable;
 
 impl Views {
     /// Says what `value`, which was written as `json`, has lost in `read_back`. `name` is for the error.
-    pub(crate) fn check_variants(
+    pub(crate) fn check_read_back(
         &self,
         name: &str,
         (value, json): (&(impl Serialize + ?Sized), &[u8]),
         read_back: &(impl Serialize + ?Sized),
     ) -> Result<(), String> {
+        if let Some(path) = self.ignored_as_written(json) {
+            return Err(format!("`{name}{path}` would be lost"));
+        }
         if !self.may_confuse_variants {
             return Ok(());
         }

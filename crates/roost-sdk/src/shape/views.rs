@@ -8,9 +8,11 @@ use serde::Serialize;
 use serde_json::Value;
 
 use super::describe::Described;
+use super::ignored::{Rewrite, Risk};
 use super::schema::TypeSchema;
 use super::strays::{Stray, strays};
 use super::{Grain, Shape};
+use crate::ordered::comparable;
 
 /// Reads JSON as some type, and says whether the type [writes all of it back](writes_back).
 type Keeps = dyn Fn(&str) -> bool + Send + Sync;
@@ -22,6 +24,9 @@ pub struct Views {
     /// A member is required here if it is never left out.
     pub(super) written: Shape,
     keeps: Box<Keeps>,
+    /// Only a Rust type has one, since only serde ignores members that its type has.
+    pub(super) rewrite: Option<Rewrite>,
+    pub(super) risk: Risk,
     /// An untagged enum has a strict variant, which an unknown member turns into another variant.
     pub(crate) is_misled_by_members: bool,
     /// It has an untagged enum, which reads a value as the first variant that will take it.
@@ -35,11 +40,13 @@ impl Views {
             let keeps = || serde_json::from_str::<T>(json).is_ok_and(|it| writes_back(&it, json));
             std::panic::catch_unwind(keeps).unwrap_or(false)
         };
-        Self::new(
-            TypeSchema::read_by::<T>(Grain::Detail),
-            TypeSchema::written_by::<T>(),
-            Box::new(keeps),
-        )
+        let rewrite: Rewrite = |json| {
+            let rewrite = || serde_json::to_string(&comparable(&serde_json::from_str::<T>(json)?));
+            std::panic::catch_unwind(rewrite).ok()?.ok()
+        };
+        let (read, written) =
+            (TypeSchema::read_by::<T>(Grain::Detail), TypeSchema::written_by::<T>());
+        Self { rewrite: Some(rewrite), ..Self::new(read, written, Box::new(keeps)) }
     }
 
     /// Makes each type's views only once.
@@ -66,6 +73,8 @@ impl Views {
             && read.has(&|shape| shape.is_untagged() && shape.has(&may_be_strict));
         let may_confuse_variants = read.has(&Shape::is_untagged);
         Self {
+            rewrite: None,
+            risk: Risk::of(&read, &written),
             read_schema,
             written_schema,
             read,

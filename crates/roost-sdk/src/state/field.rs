@@ -159,7 +159,7 @@ impl Field {
         lasting(|json| {
             let checked = value::encode(value, json).and_then(|read_back| {
                 read_back
-                    .map_or(Ok(()), |it| self.views.check_variants(self.name, (value, json), &it))
+                    .map_or(Ok(()), |it| self.views.check_read_back(self.name, (value, json), &it))
             });
             if let Err(why) = checked {
                 panic!("`{}` was given a value that could not be read back: {why}", self.name);
@@ -190,6 +190,7 @@ impl Field {
         if may_have_members && self.is_watched() {
             self.draft.guard.inspect(self.name, self.views, json);
         }
+        self.draft.guard.stop_if_misread(self.name, self.views, json);
         parse(json).map_err(|error| {
             self.draft.guard.stop_if_named(json);
             format!("`{}` holds a value of another type, and needs a migration: {error}", self.name)

@@ -51,7 +51,8 @@ impl Guard {
         if let Some(names) = self.names() {
             if views.is_misled_by_members {
                 self.stop_if_named(json);
-            } else if self.met().is_none()
+            }
+            if self.met().is_none()
                 && let Some(path) = names.find(json, views.shape())
             {
                 self.met.get_or_init(|| path.into());
@@ -78,6 +79,16 @@ impl Guard {
             may_be_renamed(it) || is_back(it) || is_unrecorded(it) && gaps.is_outdated(class)
         }) {
             self.met.get_or_init(|| path);
+        }
+    }
+
+    /// Ends the turn if the type would ignore a member of the row that it has. Even a read would be wrong.
+    #[inline]
+    pub(crate) fn stop_if_misread(&self, field: &str, views: &Views, json: &[u8]) {
+        let within = || format!("{}.{field}", self.class);
+        if let Some(path) = self.gaps.ignored_member(within, views, json) {
+            self.gaps.note_unrecorded(&path);
+            stop(path);
         }
     }
 

@@ -8,7 +8,7 @@ use roost_sdk::serde_json::{self, Value, json};
 use roost_sdk::testing::World;
 use roost_sdk::{App, Class, Failure, Json, Opaque, Outcome, State, Table, Turn, class, data};
 
-const WAITS: Outcome<Value> = Err(Failure::NoSuchMethod);
+pub const WAITS: Outcome<Value> = Err(Failure::NoSuchMethod);
 
 /// A module with a class `shelf` that stores the type `Thing`, and moves it about.
 macro_rules! shelf {
@@ -73,6 +73,8 @@ macro_rules! shelf {
     };
 }
 
+pub(crate) use shelf;
+
 /// Two builds with the same types, but that `new` has the member `note` in each.
 macro_rules! builds {
     ($($module:ident { $($note:tt)* })*) => {$(
@@ -118,20 +120,20 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 
-fn call(world: &World, method: &str, args: Value) -> Outcome<Value> {
+pub fn call(world: &World, method: &str, args: Value) -> Outcome<Value> {
     let result = world.call_json("shelf", "a", method, &args.to_string())?;
     Ok(serde_json::from_str(&result).unwrap())
 }
 
-fn put(world: &World, thing: &Value) -> Outcome<Value> {
+pub fn put(world: &World, thing: &Value) -> Outcome<Value> {
     call(world, "put", json!({"json": thing.to_string()}))
 }
 
-fn get(world: &World) -> Outcome<Value> {
+pub fn get(world: &World) -> Outcome<Value> {
     call(world, "get", json!({}))
 }
 
-fn rolled_back([old, new]: [fn() -> App; 2], stored: &Value) -> World {
+pub fn rolled_back([old, new]: [fn() -> App; 2], stored: &Value) -> World {
     let world = World::new(old());
     world.deploy(new());
     put(&world, stored).unwrap();

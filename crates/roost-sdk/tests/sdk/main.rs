@@ -5,6 +5,8 @@ mod callers;
 mod describing;
 mod edge;
 mod failed_work;
+mod flattened_maps;
+mod ignored_members;
 mod inherited_data;
 mod json_features;
 mod known_bugs;

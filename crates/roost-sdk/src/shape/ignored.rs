@@ -1,0 +1,134 @@
+//! Finds a member that a type has, and yet passes over in one value.
+//!
+//! serde reads a flattened option as `None` if anything in it fails, and an untagged enum as the first
+//! variant that does not fail. No shape shows when, so the type itself is asked. A member is ignored
+//! if it is not written again, and to spoil it changes nothing of what is read.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Place, Shape, Views, text};
+
+/// No plain type takes this.
+const SPOILT: &str = r#"[[["\u0000"]],0]"#;
+
+/// Each proof reads the whole value again. A member that has passed this many is taken to be read.
+const MAX_PROOFS: usize = 8;
+
+/// Reads JSON as some type, and writes what it has read.
+pub(super) type Rewrite = fn(&str) -> Option<String>;
+
+/// When a type may ignore one of its members.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(super) enum Risk {
+    Never,
+    /// Only if it cannot read what it has written, which shows at once.
+    AsWritten,
+    /// Also because of a change for which no build is refused.
+    InLaterBuilds,
+}
+
+impl Risk {
+    /// A schema shows a flattened option only as members that may be left out.
+    pub fn of(read: &Shape, written: &Shape) -> Self {
+        let may_be_required_in_an_option = |it: &super::Member| {
+            !it.required && !it.has_default && !matches!(it.shape, Shape::Option(_))
+        };
+        let has_integer_keys = |it: &Shape| matches!(it, Shape::Map { integer_keys: true, .. });
+        if read.has(&Shape::is_untagged) || read.has_member(may_be_required_in_an_option) {
+            Self::InLaterBuilds
+        } else if written.has_member(|it| !it.required) || written.has(&has_integer_keys) {
+            Self::AsWritten
+        } else {
+            Self::Never
+        }
+    }
+}
+
+impl Views {
+    /// The path of an ignored member in what this build has just written, with a dot at its start.
+    pub(super) fn ignored_as_written(&self, json: &[u8]) -> Option<String> {
+        (self.risk >= Risk::AsWritten).then(|| self.find_ignored(json, &|_| false))?
+    }
+
+    /// The same in what any build has written. `is_excused` is asked by the member's name.
+    #[inline]
+    pub(crate) fn ignored_in(
+        &self,
+        json: &[u8],
+        is_excused: impl Fn(&str) -> bool,
+    ) -> Option<String> {
+        (self.risk == Risk::InLaterBuilds).then(|| self.find_ignored(json, &is_excused))?
+    }
+
+    fn find_ignored(&self, json: &[u8], is_excused: &dyn Fn(&str) -> bool) -> Option<String> {
+        let rewrite = self.rewrite?;
+        let whole = str::from_utf8(json).ok().filter(|it| it.contains('{'))?;
+        let kept = rewrite(whole).filter(|kept| kept != whole)?;
+        let places = [self.shape(), &self.written].map(Place::at_root);
+        Search { whole, rewrite, rewritten: &kept, is_excused, proved: BTreeMap::new() }
+            .find("", places, whole, &kept)
+    }
+}
+
+struct Search<'a> {
+    whole: &'a str,
+    rewrite: Rewrite,
+    rewritten: &'a str,
+    is_excused: &'a dyn Fn(&str) -> bool,
+    /// By path, the values that have proved to be read.
+    proved: BTreeMap<String, BTreeSet<&'a str>>,
+}
+
+impl<'a> Search<'a> {
+    /// `given` is a slice of the whole text, and `kept` is what has become of it.
+    fn find(
+        &mut self,
+        path: &str,
+        [read, written]: [Place; 2],
+        given: &'a str,
+        kept: &str,
+    ) -> Option<String> {
+        if given == kept {
+            return None;
+        }
+        if let Some(items) = text::items(given) {
+            let mut pairs = items.into_iter().zip(text::items(kept)?).enumerate();
+            return pairs.find_map(|(nth, (given, kept))| {
+                let path = if read.is_tuple() { format!("{path}.{nth}") } else { path.into() };
+                self.find(&path, [read.item(), written.item()], given, kept)
+            });
+        }
+        let (mut given, kept) = (text::members(given)?, BTreeMap::from_iter(text::members(kept)?));
+        let read = read.of_texts(&given);
+        let shared = given.iter().filter(|(name, _)| kept.contains_key(name)).count();
+        let is_made_up = shared < kept.len() || shared == 0;
+        given.retain(|(name, it)| {
+            *it != "null" && (kept.contains_key(name) || !(self.is_excused)(name))
+        });
+        // Otherwise the member may be one that a higher schema has dropped from this variant.
+        let is_another_variant = read.may_list_all(given.iter().map(|(name, _)| &name[..]))
+            || read.may_take_any_member() && is_made_up;
+        given.into_iter().find_map(|(name, given)| {
+            let is_listed = read.may_list_all([&name[..]]);
+            let Some(kept) = kept.get(&name) else {
+                let should_be_kept = (is_another_variant || read.surely_reads(&name))
+                    && (written.may_list_all([&name[..]]) || written.may_take_any_member());
+                let kind = format!("{path}.{}", if is_listed { &name } else { "*" });
+                return (should_be_kept && self.is_ignored(kind, given))
+                    .then(|| format!("{path}.{name}"));
+            };
+            let path = if is_listed { format!("{path}.{name}") } else { path.into() };
+            self.find(&path, [read.member(&name), written.member(&name)], given, kept)
+        })
+    }
+
+    fn is_ignored(&mut self, path: String, member: &'a str) -> bool {
+        let proved = self.proved.entry(path).or_default();
+        if proved.len() >= MAX_PROOFS || !proved.insert(member) {
+            return false;
+        }
+        let start = member.as_ptr().addr() - self.whole.as_ptr().addr();
+        let spoilt = [&self.whole[..start], SPOILT, &self.whole[start + member.len()..]].concat();
+        (self.rewrite)(&spoilt).is_some_and(|it| it == self.rewritten)
+    }
+}
