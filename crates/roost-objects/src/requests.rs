@@ -79,15 +79,15 @@ impl Owner<'_> {
             self.decline(serving.delivery.reply_to, Verdict::Declined(problem));
             return None;
         }
+        // The gateway's build took it for a read, so it has no record under its key, and may be repeated.
+        if !request.operation.writes() && object.has_write(&self.txn, &call.method) {
+            self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild));
+            return None;
+        }
         let caller = request.unscoped_caller().unwrap_or_else(|| request.caller.clone());
         // Even a read writes if it has rows to migrate.
         let is_current =
             object.header.schema.is_some() && object.header.schema == object.code.schema();
-        // Such a read may commit, so it must not be of a method that writes in this build.
-        if !is_current && !request.operation.writes() && object.has_write(&self.txn, &call.method) {
-            self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild));
-            return None;
-        }
         serving.reads_version =
             (is_current && !request.operation.writes()).then_some(object.header.version);
         Some(self.start_turn(object, call.clone(), caller, TurnCause::Request(serving), rows))
@@ -241,14 +241,7 @@ impl Owner<'_> {
             Err(failure) => (Err(failure), Changes::default()),
         };
         if serving.reads_version.is_some() {
-            // Changes mean that the method writes in this build. Later turns have not seen them, so
-            // they are dropped.
-            return match changes.is_empty() && !is_postponed {
-                true => self.conclude(object, serving, result, None),
-                false => {
-                    self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild))
-                }
-            };
+            return self.conclude(object, serving, result, None);
         }
         let answer_bytes = result.as_ref().map_or(0, Bytes::len);
         if !self.disks_admit(object, &serving.delivery.request, &changes, answer_bytes) {

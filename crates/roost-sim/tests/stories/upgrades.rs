@@ -112,3 +112,47 @@ fn a_migrated_object_that_falls_to_an_old_build_can_be_moved_to_a_new_one() {
     place(&mut sim, &ann, to_london).result.unwrap();
     assert_eq!(read(&mut sim, upgraded, &ann, "cents", json!({})), json!([100]));
 }
+
+#[derive(State)]
+struct ChargingWallet {
+    dollars: Cell<u64>,
+    enquiries: Cell<u64>,
+}
+
+#[class(name = "wallet", schema = 2)]
+impl ChargingWallet {
+    #[roost(migrate)]
+    fn migrate(&mut self, _from: u32) {}
+
+    pub fn cents(&mut self) -> Vec<u64> {
+        self.enquiries.update(|count| *count += 1);
+        vec![self.dollars.get() * 100]
+    }
+
+    pub fn settle(&mut self) {}
+
+    pub fn enquiries(&self) -> u64 {
+        self.enquiries.get()
+    }
+}
+
+#[test]
+fn a_read_of_a_method_that_writes_in_the_owners_build_waits_and_changes_nothing() {
+    let mut sim = Sim::new(Seed(7));
+    let [ann, empty] = ["ann@nyc1", "bob@nyc1"].map(|id| object_key("wallet", id));
+    let (owner, gateway) = (sim.node("nyc1"), sim.node("lon1"));
+    sim.install(App::new().with_class::<Wallet>());
+    restart_in_turn(&mut sim);
+    write(&mut sim, owner, &ann, "deposit", json!({"dollars": 1}));
+    sim.install(App::new().with_class::<ChargingWallet>());
+    restart_in_turn(&mut sim);
+
+    let (cents, settle) = (|| Wallet::CALL.cents().into(), ChargingWallet::CALL.settle().into());
+    for (wallet, call) in [(ann.clone(), cents()), (empty, cents()), (ann, settle)] {
+        let request = plain_request(&wallet, Operation::Read(call));
+        let answer = sim.request(gateway, request).unwrap().answer;
+        assert_eq!(read(&mut sim, gateway, &wallet, "enquiries", json!({})), json!(0));
+        assert_eq!(answer.err().map(|(problem, _)| problem), Some(Problem::OldBuild));
+    }
+    sim.finish();
+}
