@@ -173,7 +173,7 @@ impl Session {
         match command {
             Command::Deploy { folder } => match (load(&mut self.sandbox, &folder)?, world) {
                 (app, Ok(world)) => world.try_deploy(app)?,
-                (app, Err(_)) => drop(self.worlds.insert(number, World::new(app))),
+                (app, Err(_)) => drop(self.worlds.insert(number, World::of_releases(app))),
             },
             Command::Close => {
                 // A world reports its failed work when it is dropped, and these keep it alive.

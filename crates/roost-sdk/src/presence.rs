@@ -20,6 +20,7 @@ use crate::call::to_json;
 use crate::class::{
     Audience, DEFAULT_KEY_LIFETIME, EncodedResult, MethodDefinition, encode_result, parse,
 };
+use crate::fingerprint::fingerprint;
 use crate::ordered::Ordered;
 use crate::runtime::{Call, Invocation, MethodKind, Rows, Timer};
 use crate::state::{Draft, Field, FieldType};
@@ -215,10 +216,9 @@ impl<'a> Presence<'a> {
             return Ok(since);
         }
         limits::enforce(args.len(), limits::VISITOR_BYTES, "a visitor's arguments may take");
-        let sorted = to_json(&Ordered(&parse::<Value>(args.as_bytes())?));
         // The method may judge its caller, so no user rides on another's visit.
         let user = if let Caller::User(user) = self.invocation.caller { user } else { "" };
-        let name = format!("{method}{}{user}", String::from_utf8_lossy(&sorted));
+        let name = format!("{method}{}{user}", name_of(&args)?);
         let visitor = match self.visitors.get(&name) {
             Some(visitor) => visitor,
             None => match run(&Call { method, args: args.clone().into() })? {
@@ -282,6 +282,16 @@ impl<'a> Presence<'a> {
         let timer = Timer { at: self.invocation.time + after, call: step.call() };
         self.draft.set_timer(name, Some(timer));
     }
+}
+
+/// The same for arguments that mean the same.
+fn name_of(args: &str) -> Result<String, Failure> {
+    let sorted = to_json(&Ordered(&parse::<Value>(args.as_bytes())?));
+    let name = String::from_utf8_lossy(&sorted).into_owned();
+    // A `Value` rounds long numbers.
+    let [exact, rounded] = [args.to_owned().into(), sorted]
+        .map(|args| fingerprint(&Call { method: METHOD.into(), args }));
+    Ok(if exact == rounded || name == "{}" { name } else { format!("{name}#{exact:016x}") })
 }
 
 fn leave_timer(visitor: &str) -> String {

@@ -10,6 +10,7 @@ use bytes::Bytes;
 
 use super::asker::{AnswerSlot, Asker};
 use super::kept::{Kept, KeptWork, WaitingEffect, Work};
+use super::visits::{OpenVisit, REFUSED_FOR, Visits};
 use crate::failed::{Cause, Contents, History, NEVER, discarded, keep_refused_send};
 use crate::limits::{InvalidId, is_valid_id};
 use crate::runtime::{
@@ -46,7 +47,9 @@ pub struct Host {
     minted_ids: u64,
     /// Each with its topic.
     pub listeners: Vec<(Address, String, Sender<Bytes>)>,
-    pub visits: u64,
+    pub visits: Visits,
+    /// A shorter or a first `expire_after` waits for each object's next write.
+    pub keeps_longer_spans: bool,
 }
 
 #[derive(Default)]
@@ -61,6 +64,8 @@ struct Object {
     /// For each timer that a timer has set for now, how many turns in a row have done so.
     chains: BTreeMap<String, u32>,
     written: Timestamp,
+    /// How long it lasts from then.
+    span: Option<Duration>,
 }
 
 enum Mail {
@@ -91,6 +96,7 @@ enum Alarm {
     TimerRetry(u64),
     Timer(u64, String),
     Retry(u64),
+    Entry(u64),
     Expiry,
 }
 
@@ -114,7 +120,8 @@ impl Host {
             kept,
             minted_ids: 0,
             listeners: Vec::new(),
-            visits: 0,
+            visits: Visits::default(),
+            keeps_longer_spans: false,
         }
     }
 
@@ -127,6 +134,11 @@ impl Host {
         if app.description() != self.app.description() {
             self.shapes.check_rise(&app.description())?;
             self.shapes.deploy(&app.description())?;
+        }
+        for (address, object) in &mut self.objects {
+            let Some(span) = app.class(&address.class).map(|it| it.expire_after) else { continue };
+            let longer = span.zip(object.span).map(|(new, old)| new.max(old));
+            object.span = if self.keeps_longer_spans { longer } else { span };
         }
         self.app = Arc::new(app);
         self.resume_waiting_work();
@@ -164,6 +176,14 @@ impl Host {
     }
 
     pub fn delete(&mut self, object: &Address) {
+        if self.exists(object) {
+            *self.versions.entry(object.clone()).or_default() += 1;
+        }
+        self.erase(object);
+    }
+
+    fn erase(&mut self, object: &Address) {
+        self.visits.on_deleted(object, self.now);
         self.deleted.extend(self.objects.remove(object).map(|_| object.clone()));
         self.kept.drop_refused_sends(object);
         self.kept.cancel_timers(object, |_| true);
@@ -185,6 +205,9 @@ impl Host {
     }
 
     pub fn start(&mut self, object: &Address, call: &Call, caller: &Caller) -> AnswerSlot {
+        if !is_valid_id(&object.id) {
+            return Arc::new(Err(Failure::BadArguments(InvalidId.to_string())).into());
+        }
         let deadline = self.now + LONGEST_POSTPONEMENT;
         let mut pause = Duration::ZERO;
         while self.now < deadline {
@@ -265,7 +288,9 @@ impl Host {
         let alarms = self.objects.iter().flat_map(|(address, object)| {
             let timers = object.timers.iter().filter(|(name, _)| !object.spinning.contains(*name));
             let timers = timers.map(|(name, (it, nth))| (it.at, Alarm::Timer(*nth, name.clone())));
-            let span = self.app.class(&address.class).and_then(|class| class.expire_after);
+            let may_expire =
+                || self.app.class(&address.class).is_some() && !self.visits.has_any_at(address);
+            let span = object.span.filter(|_| may_expire());
             let expiry = span.map(|span| (object.written + span, Alarm::Expiry));
             timers.chain(expiry).map(move |(at, alarm)| (at, address, alarm))
         });
@@ -274,7 +299,14 @@ impl Host {
             Work::Timer { .. } => (kept.due, &kept.object, Alarm::TimerRetry(number)),
             _ => (kept.due, &kept.object, Alarm::Retry(number)),
         });
-        alarms.chain(retries).min().map(|(at, address, alarm)| (at, address.clone(), alarm))
+        let visits = self.visits.open.iter();
+        let entries =
+            visits.filter_map(|(&nth, it)| Some((it.enters_at?, &it.object, Alarm::Entry(nth))));
+        alarms
+            .chain(retries)
+            .chain(entries)
+            .min()
+            .map(|(at, address, alarm)| (at, address.clone(), alarm))
     }
 
     fn ring(&mut self, address: &Address, alarm: Alarm) {
@@ -283,10 +315,22 @@ impl Host {
                 self.kept.all.remove(&number);
             }
             Alarm::TimerRetry(number) | Alarm::Retry(number) => self.try_again(number),
+            Alarm::Entry(visit) => self.enter_again(visit),
             Alarm::Timer(_, name) => self.ring_timer(address, name),
             Alarm::Expiry if self.kept.defers_expiry(address) => self.renew(address),
             Alarm::Expiry => self.delete(address),
         }
+    }
+
+    fn enter_again(&mut self, number: u64) {
+        let visit = self.visits.open[&number].clone();
+        let enters_at = match self.turn(&visit.object, &visit.entry, &visit.caller, Occasion::Other)
+        {
+            Ok(Turned::Postponed) => Some(self.now + BETWEEN_TRIES),
+            Ok(_) => None,
+            Err(_) => Some(self.now + REFUSED_FOR),
+        };
+        self.visits.open.insert(number, OpenVisit { enters_at, ..visit });
     }
 
     /// The one that was set first. It rings only when there is nothing else to do.
@@ -502,14 +546,14 @@ impl Host {
         );
         self.kept.cancel_timers(address, |name| changes.timers.contains_key(name));
         if changes.delete {
-            self.delete(address);
+            self.erase(address);
         }
         if !self.exists(address) && !fills {
             return;
         }
         let class = self.app.class(&address.class).expect("a turn of this class has just run");
         let object = self.objects.entry(address.clone()).or_default();
-        object.schema = class.schema;
+        (object.schema, object.span) = (class.schema, class.expire_after);
         match spins {
             Some(name) => object.spinning.extend([name.to_owned()]),
             None => object.spinning.clear(),

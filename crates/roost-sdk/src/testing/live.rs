@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 
+use super::visits::OpenVisit;
 use super::{World, address};
 use crate::presence::{Lease, Step};
 use crate::runtime::{self, Address, Classes, MethodKind};
@@ -34,6 +35,7 @@ pub struct Attendance {
 
 impl Attendance {
     pub fn leave(self) {
+        self.world.host().visits.open.remove(&self.visit);
         let exit = Step::Exit { lease: LEASE.name, visit: self.visit }.call();
         let exited = self.world.host().call(&self.object, &exit, &self.world.caller);
         exited.expect("the build still has the visitor's class");
@@ -67,9 +69,12 @@ impl World {
     pub fn attend_in(&self, class: &str, id: &str, join: &runtime::Call) -> Outcome<Attendance> {
         self.admit(class, id, join, |kind| matches!(kind, MethodKind::Join { .. }))?;
         let (object, mut host) = (address(class, id), self.host());
-        host.visits += 1;
-        let visit = host.visits;
-        host.call(&object, &Step::enter(LEASE, visit, join).call(), &self.caller)?;
+        host.visits.last_number += 1;
+        let (visit, caller) = (host.visits.last_number, self.caller.clone());
+        let entry = Step::enter(LEASE, visit, join).call();
+        host.call(&object, &entry, &caller)?;
+        let open = OpenVisit { object: object.clone(), entry, caller, enters_at: None };
+        host.visits.open.insert(visit, open);
         let world = Self {
             host: self.host.clone(),
             caller: self.caller.clone(),

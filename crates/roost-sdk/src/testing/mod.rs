@@ -6,6 +6,7 @@ mod host;
 mod kept;
 mod live;
 mod request;
+mod visits;
 
 use std::marker::PhantomData;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -40,6 +41,14 @@ impl World {
     pub fn new(app: App) -> Self {
         let (host, caller) = (Arc::new(Mutex::new(Host::new(app))), Caller::Server("test".into()));
         Self { host, caller, arrival: Arrival::default() }
+    }
+
+    /// For an app that a cluster deploys, as against one that is compiled in.
+    #[doc(hidden)]
+    pub fn of_releases(app: App) -> Self {
+        let world = Self::new(app);
+        world.host().keeps_longer_spans = true;
+        world
     }
 
     /// The same world, as the user `name` sees it.

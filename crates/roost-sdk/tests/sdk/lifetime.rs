@@ -144,3 +144,29 @@ fn old_state_is_migrated_once_and_old_code_is_refused_afterwards() {
     assert!(refusal.contains("`clock` has schema 1, and objects may have migrated to 2"));
     assert_eq!(world.call("a", FinerClock::CALL.warmth()), Ok(21_000));
 }
+
+#[derive(State)]
+struct BriefClock {
+    degrees: Cell<i32>,
+}
+
+#[class(name = "clock", expire_after = SECOND)]
+impl BriefClock {
+    pub fn warm(&mut self, degrees: i32) {
+        self.degrees.set(&degrees);
+    }
+}
+
+#[test]
+fn a_shorter_span_waits_for_the_next_write_only_in_a_deployed_app() {
+    let app = || App::new().with_class::<Clock>();
+    for (world, is_kept) in [(World::new(app()), false), (World::of_releases(app()), true)] {
+        ["idle", "used"].iter().for_each(|id| world.call(id, Clock::CALL.warm(1)).unwrap());
+        world.deploy(App::new().with_class::<BriefClock>());
+        world.call("used", BriefClock::CALL.warm(2)).unwrap();
+        world.advance(99 * SECOND);
+        assert_eq!(["idle", "used"].map(|id| world.exists::<Clock>(id)), [is_kept, false]);
+        world.advance(SECOND);
+        assert!(!world.exists::<Clock>("idle"));
+    }
+}

@@ -186,3 +186,78 @@ fn joining_and_leaving_take_turns_even_if_leaving_fails() {
     world.advance(LASTS);
     assert_eq!(notes.take(), ["+ann", "+bob", "-bob"]);
 }
+
+#[derive(State)]
+struct Lounge {
+    present: Cell<u32>,
+}
+
+#[class(expire_after = LASTS)]
+impl Lounge {
+    #[roost(on_leave = left)]
+    pub fn join(&mut self, badge: u128) {
+        self.present.update(|count| *count += u32::from(badge > 0));
+    }
+
+    #[roost(internal)]
+    fn left(&mut self, badge: u128) {
+        self.present.update(|count| *count -= u32::from(badge > 0));
+    }
+
+    pub fn present(&self) -> u32 {
+        self.present.get()
+    }
+
+    pub fn version(&mut self, turn: &mut Turn<Self>) -> u64 {
+        turn.version()
+    }
+}
+
+fn present_after(world: &World, span: Duration) -> u32 {
+    world.advance(span);
+    world.call("l", Lounge::CALL.present()).unwrap()
+}
+
+#[test]
+fn an_object_does_not_expire_while_it_has_a_visitor() {
+    let world = World::new(App::new().with_class::<Lounge>());
+    let visitor = world.attend("l", Lounge::CALL.join(1)).unwrap();
+    assert_eq!(present_after(&world, 10 * LASTS), 1);
+    visitor.leave();
+    world.advance(LASTS);
+    assert!(!world.exists::<Lounge>("l"));
+}
+
+#[test]
+fn visitors_who_are_still_there_join_a_deleted_object_again() {
+    let world = World::new(App::new().with_class::<Lounge>());
+    let [stays, goes] = [1, 2].map(|badge| world.attend("l", Lounge::CALL.join(badge)).unwrap());
+    world.delete::<Lounge>("l");
+    goes.leave();
+    assert_eq!(present_after(&world, Duration::from_secs(5)), 1);
+    stays.leave();
+    assert_eq!(present_after(&world, Duration::ZERO), 0);
+}
+
+#[test]
+fn a_delete_raises_the_version() {
+    let world = World::new(App::new().with_class::<Lounge>());
+    world.attend("l", Lounge::CALL.join(1)).unwrap().leave();
+    let before = world.call("l", Lounge::CALL.version()).unwrap();
+    world.delete::<Lounge>("l");
+    assert!(world.call("l", Lounge::CALL.version()).unwrap() > before);
+}
+
+#[test]
+fn a_call_to_an_id_that_no_object_can_have_is_refused() {
+    assert!(matches!(world().call("", Room::CALL.lock(true)), Err(Failure::BadArguments(_))));
+}
+
+#[test]
+fn visitors_whose_arguments_differ_only_in_a_late_digit_are_two() {
+    let world = World::new(App::new().with_class::<Lounge>());
+    for badge in [1 << 70, (1 << 70) + 1, 1 << 70] {
+        world.attend("l", Lounge::CALL.join(badge)).unwrap();
+    }
+    assert_eq!(present_after(&world, Duration::ZERO), 2);
+}

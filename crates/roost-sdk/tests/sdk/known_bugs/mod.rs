@@ -2,3 +2,4 @@
 //! fail. When one is fixed, move its test among the others, and drop its line from the README.
 
 mod copies;
+mod narrower_types;
