@@ -168,9 +168,12 @@ impl Node {
                 if has_ended && runners.shared.on_effect_done(&ticket) {
                     shards.wake_all_runners();
                 }
-                // With no leader here it is dropped, and the next leader runs the effect again.
                 if let Some(runner) = shards.runner_of(ticket.shard) {
                     runners.post(runner, OwnerMail::EffectDone(ticket, result));
+                } else {
+                    let mut outputs = OwnerOutputs::default();
+                    outputs.pass_on_result(cx, &ticket, result);
+                    collect(outputs, out);
                 }
             }
             Input::Backup(shard, order) => {

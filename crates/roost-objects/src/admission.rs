@@ -3,8 +3,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use roost_sdk::runtime::Failure;
 use roost_types::ids::NodeId;
 use roost_types::request::{Delivery, Location, Problem, ReplyTo, Verdict};
 use roost_types::time::Instant;
@@ -13,7 +11,6 @@ use super::backup::Barred;
 use super::channel::has_received;
 use super::gates::{Excess, HeldOutput, WaitingRequest};
 use super::leader::{Lookup, Owner};
-use super::messages::EffectTicket;
 use super::object::Object;
 
 /// After this many shards the gateway is told, so that it can learn and decide.
@@ -39,22 +36,14 @@ impl Owner<'_> {
         for barred in self.state.cuts.barrier.lower_if_due(self.txn.cx.now.instant) {
             match barred {
                 Barred::Write(delivery) => self.admit(delivery),
-                Barred::EffectResult(ticket, result) => self.admit_result(ticket, result),
+                Barred::EffectResult(ticket, result) => self.on_effect_done(ticket, result),
             }
-        }
-    }
-
-    /// A result waits while the open entry is full, since its effect would otherwise run again.
-    pub fn admit_result(&mut self, ticket: EffectTicket, result: Result<Bytes, Failure>) {
-        match self.txn.is_entry_full() {
-            true => self.state.results_in_handover.push((ticket, result)),
-            false => self.on_effect_done(ticket, result),
         }
     }
 
     pub fn admit_waiting_results(&mut self) {
         for (ticket, result) in std::mem::take(&mut self.state.results_in_handover) {
-            self.admit_result(ticket, result);
+            self.on_effect_done(ticket, result);
         }
     }
 

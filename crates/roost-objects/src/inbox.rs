@@ -4,6 +4,7 @@ use bytes::Bytes;
 use roost_sdk::runtime::Failure;
 use roost_types::bugs::Bug;
 use roost_types::cluster::Slot;
+use roost_types::codec;
 use roost_types::ids::{ChannelSeq, ShardId};
 use roost_types::request::Via;
 use roost_types::wire::objects::AuditId;
@@ -69,6 +70,11 @@ impl Owner<'_> {
             }
             OwnerPayload::WhoHas { objects, mark } => self.tasks().on_who_has(from, &objects, mark),
             OwnerPayload::Has { objects, mark } => self.tasks().on_has(from, objects, mark),
+            OwnerPayload::EffectOutput(ticket, output) => {
+                if let Ok(ticket) = codec::decode(&ticket) {
+                    self.on_effect_done(ticket, Ok(output));
+                }
+            }
             OwnerPayload::Swamped { object, pause } => {
                 self.state.tasks.swamped.note(self.txn.cx.now.instant, object, pause)
             }
@@ -198,11 +204,8 @@ impl Owner<'_> {
         if self.state.cuts.barrier.is_up() {
             return self.state.cuts.barrier.keep(Barred::EffectResult(ticket, result));
         }
-        if self.txn.log().is_handing_over() {
+        if self.txn.log().is_handing_over() || self.txn.is_entry_full() {
             return self.state.results_in_handover.push((ticket, result));
-        }
-        if self.txn.is_entry_full() {
-            return; // As if it had been lost: the effect runs again.
         }
         let to = ticket.object.clone();
         self.on_mail(Mail { to, contents: MailContents::EffectResult(ticket, result) });

@@ -146,6 +146,9 @@ impl Owners {
                     }
                     drop(places);
                     self.shared.budget.lock().recount_transfers(shard, 0);
+                    for (ticket, result) in std::mem::take(&mut state.results_in_handover) {
+                        self.outputs.pass_on_result(cx, &ticket, result);
+                    }
                     let leader = shards.leader_hint(shard);
                     state.end(&mut self.outputs, cx.now.instant, shard, committed, leader);
                 }
@@ -180,7 +183,6 @@ impl Owners {
         }
     }
 
-    /// A result that finds no leader here is dropped, and the next leader runs the effect again.
     pub fn on_effect_done(
         &mut self,
         cx: &mut Context,
@@ -188,8 +190,9 @@ impl Owners {
         ticket: EffectTicket,
         result: Result<Bytes, Failure>,
     ) {
-        if let Some(mut owner) = self.owner(cx, shards, ticket.shard) {
-            owner.admit_result(ticket, result);
+        match self.owner(cx, shards, ticket.shard) {
+            Some(mut owner) => owner.on_effect_done(ticket, result),
+            None => self.outputs.pass_on_result(cx, &ticket, result),
         }
     }
 

@@ -5,14 +5,11 @@ use std::time::Duration;
 
 use roost_sdk::{App, Cell, Class, Effect, Outcome, State, Turn, class, data};
 
-use crate::cluster::{Cluster, SITES, eventually};
-
-const OUTLASTED: &str = "the effect has outlasted the usual timeout";
+use crate::cluster::{Cluster, eventually};
 
 pub fn add_to(app: App) -> App {
     let slowly = |_key, Patient {}| async {
         tokio::time::sleep(Duration::from_secs(11)).await;
-        tracing::info!("{OUTLASTED}");
         Ok(())
     };
     app.with_class::<Desk>().with_effect(slowly).with_effect(|_key, Hasty {}| pending())
@@ -47,7 +44,7 @@ pub struct Desk {
 impl Desk {
     pub fn start(&mut self, turn: &mut Turn<Self>) {
         self.heard.set(&Vec::new());
-        turn.run(Patient {});
+        turn.run_then(Patient {}, Self::CALL.on_ended());
         turn.run_then(Hasty {}, Self::CALL.on_ended());
     }
 
@@ -68,9 +65,7 @@ async fn an_effect_gets_more_time_or_less_if_it_says_so() {
     let client = cluster.client(0);
     client.send("POST", "/v1/objects/desk/d@a/start", "").await.result();
     let heard = async || client.get("/v1/objects/desk/d@a/heard").await;
-    let is_cut_off = async || heard().await.text.contains("no result in 50ms");
-    eventually("the hasty one is cut off", is_cut_off).await;
-    // A failover could lose its result for ten minutes, so a story checks that a late result counts.
-    let has_ended = async || (0..SITES.len()).any(|node| cluster.log(node).contains(OUTLASTED));
-    eventually("the patient one has ended", has_ended).await;
+    eventually("both have ended", async || heard().await.json["result"][1].is_string()).await;
+    let text = heard().await.text;
+    assert!(text.contains("done") && text.contains("no result in 50ms"), "{text}");
 }

@@ -2,15 +2,17 @@
 
 use bytes::Bytes;
 use roost_raft::RollCall;
+use roost_sdk::runtime::Failure;
 use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::request::{Delivery, Location, Reply, ReplyTo, Verdict};
 use roost_types::time::Instant;
 use roost_types::trace::TraceId;
 use roost_types::wire::broadcast::Broadcast;
-use roost_types::wire::objects::{EntryStamp, OwnerMessage};
+use roost_types::wire::objects::{EntryStamp, Epoch, OwnerMessage, OwnerPayload};
 use roost_types::wire::raft::Condition;
 use roost_types::wire::residents::DirectoryMessage;
 use roost_types::wire::{Address, LoadReport, Message};
+use roost_types::{Context, codec};
 
 use crate::messages::EffectTicket;
 
@@ -86,6 +88,21 @@ impl OwnerOutputs {
             _ => Message::Stamped(self.stamp, message),
         };
         self.messages.push((Address::Shard(shard), message));
+    }
+
+    /// This node no longer leads the effect's shard. Unless the next leader hears, it runs the effect
+    /// again after its timeout. It is told of no failure, which a repeated message would count twice.
+    pub fn pass_on_result(
+        &mut self,
+        cx: &Context,
+        ticket: &EffectTicket,
+        result: Result<Bytes, Failure>,
+    ) {
+        if let Some(output) = result.ok().filter(|_| cx.map.wire_7_in_force()) {
+            let body = OwnerPayload::EffectOutput(codec::encode(ticket), output);
+            let message = OwnerMessage { from: ticket.shard, epoch: Epoch::default(), body };
+            self.tell_leader(ticket.shard, message);
+        }
     }
 
     pub(crate) fn tell_location(&mut self, gateway: NodeId, object: ObjectKey, location: Location) {

@@ -52,8 +52,7 @@ fn a_drained_node_hands_over_a_shard_on_slow_disks_whose_effects_keep_ending() {
 
 /// Effects end before, during and after the change of leader. Their timeout is 10 s.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_the_next_leader_gets_the_outputs_of_the_last_ones_effects() {
+fn the_next_leader_gets_the_outputs_of_the_last_ones_effects() {
     let stall = |sim: &mut Sim, leader: NodeId| {
         sim.pause(leader);
         sim.run_for(ms(1500));
@@ -72,7 +71,7 @@ fn known_bug_the_next_leader_gets_the_outputs_of_the_last_ones_effects() {
         sim.run_for(secs(2));
         let diary = sim.diary(sim.node("nyc2"), HALL).unwrap();
         let settled = diary.iter().filter(|it| matches!(it, Note::Settled { .. })).count();
-        assert_eq!(settled, 100, "KNOWN BUG: the rest wait for their timeout");
+        assert_eq!(settled, 100, "the rest wait for their timeout");
         sim.undrain(leader);
         sim.finish();
     }

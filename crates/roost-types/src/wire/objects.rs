@@ -38,6 +38,7 @@ impl OwnerMessage {
             | OwnerPayload::AuditedWithPassword(..)
             | OwnerPayload::Bearing { .. }
             | OwnerPayload::Expected(_)
+            | OwnerPayload::EffectOutput(..)
             | OwnerPayload::Has { .. } => Priority::Request,
         }
     }
@@ -95,6 +96,9 @@ pub enum OwnerPayload {
     },
     /// A message was dropped, since it did not bear this.
     Expected(Password),
+    /// From an earlier leader of the same shard: an effect's encoded ticket, and its output. From wire
+    /// version 7 on.
+    EffectOutput(Bytes, Bytes),
 }
 
 impl OwnerPayload {
