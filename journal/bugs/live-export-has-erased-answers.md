@@ -1,9 +1,17 @@
 # A live export had an erased object's stored answers
 
-**Open.** Found by a model tester of the operator's tools, in two runs of two on real processes.
+Found by a model tester of the operator's tools, in two runs of two on real processes.
 
 **How it showed.** After a keyed write, a delete and `backup erase`, `roost export` still held the id and its answer.
 
-**Cause,** by reading. An erasure is a file in the store, which a live export does not read. The object keeps its keys for their lifetime.
+**Cause,** by reading. An erasure is a file in the store, which a live export did not read. The object keeps its keys for their lifetime.
 
-**To try.** Have `erase` blank the live answers. The test is `known_bug_a_live_export_lacks_the_stored_answers_of_an_erased_id`.
+**Fix.** A live export reads the running backup's erasures, and cleans its pages as an export from the store does. `erase` also refuses a class that is unknown: another tester's misspelt one had succeeded.
+
+**Rejected.** Blanking the live answers would let a client's repeat apply twice. Failing when the store cannot be read would leave no backup at all during its outage.
+
+**What stays.** Without the store or its key, the export warns and has those answers. After `backup stop` it has them too, until they expire.
+
+**Cost.** A listing of the store, and 5 s if that hangs.
+
+**Test.** `a_live_export_lacks_the_stored_answers_of_an_erased_id`.

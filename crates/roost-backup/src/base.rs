@@ -71,6 +71,7 @@ impl Archive {
             if let Some(spaces) = first_and_last_space(&part) {
                 self.write(name.part(shard, index.len()), &part).await?;
                 index.push(spaces);
+                pause().await;
             }
         }
         Ok(index)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use roost_core::ids::{ObjectKey, Version};
-use roost_core::owner::backup::{ObjectPage, is_left_from};
+use roost_core::owner::backup::{Exported, ObjectPage, is_left_from};
 
 use crate::Stamp;
 use crate::archive::Archive;
@@ -79,6 +79,16 @@ impl Reader {
         let Stamp { run, micros } = erasure.through.max(Stamp { micros: now.0, ..last_run });
         let (id, version) = (self.archive.pseudonym(object), erasure.version.0);
         self.archive.write(format!("{ERASED}/{id}-{run}-{micros}-{version}"), &()).await
+    }
+
+    /// For a page of the live cluster. `has_begun` says whether an earlier page of its object was kept.
+    pub fn without_erased_answers(
+        &self,
+        exported: Exported,
+        has_begun: &mut bool,
+    ) -> Option<Exported> {
+        let Some(erasure) = self.erasure(&exported.object) else { return Some(exported) };
+        Some(Exported { page: erasure.clean(exported.page, has_begun)?, ..exported })
     }
 
     pub(crate) fn erasure(&self, object: &ObjectKey) -> Option<Erasure> {

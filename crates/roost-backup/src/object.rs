@@ -110,7 +110,7 @@ impl<'a> Search<'a> {
         if !self.views.contains_key(&shard) {
             let loaded = match self.reader.load(shard, self.at, &self.spaces).await {
                 // Only the whole cut shows whether the shard had yet to join.
-                Err(error) if error.is::<Unrestorable>() => {
+                Err(error) if error.is::<Unrestorable>() && !self.reader.lost.contains(&shard) => {
                     match self.reader.plan_all(self.at).await {
                         Ok(charter) if !charter.shards.contains(&shard) => {
                             (empty(shard), charter.number)

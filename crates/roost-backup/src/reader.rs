@@ -31,6 +31,8 @@ pub struct Reader {
     pub(crate) erased: BTreeMap<String, Erasure>,
     /// If set, times are those of this run alone.
     only_run: Option<u32>,
+    /// Shards that have no say in which times can be restored, since their store is lost.
+    pub(crate) lost: BTreeSet<ShardId>,
     /// The files that have turned out to be missing or damaged. Plans go round them where they can.
     bad: Mutex<BTreeMap<String, BadFile>>,
     /// A shard that had no entry for long around a time that was read, and from when to when.
@@ -97,6 +99,7 @@ impl Reader {
             archive,
             erased,
             only_run: None,
+            lost: BTreeSet::new(),
             bad: Mutex::default(),
             silence: Mutex::default(),
             disagreement: Mutex::default(),
@@ -108,6 +111,20 @@ impl Reader {
     #[must_use]
     pub fn in_run(self, only_run: Option<u32>) -> Self {
         Self { only_run, ..self }
+    }
+
+    /// For a partial cut without one of the backup's stores. Its shards are those that have no base here.
+    pub async fn without_lost_store(mut self) -> Result<Self> {
+        for shard in self.newest_charter().await?.shards {
+            if self.archive.bases(shard).await?.is_empty() {
+                self.lost.insert(shard);
+            }
+        }
+        Ok(self)
+    }
+
+    pub fn lost(&self) -> &BTreeSet<ShardId> {
+        &self.lost
     }
 
     /// How an operator names what this reader gives for that time.
@@ -136,7 +153,8 @@ impl Reader {
 
     pub(crate) async fn shards(&self) -> Result<BTreeSet<ShardId>> {
         let folders = self.archive.store.list(SHARDS).await?.folders;
-        Ok(folders.iter().filter_map(|name| name.parse().ok().map(ShardId)).collect())
+        let shards = folders.iter().filter_map(|name| name.parse().ok().map(ShardId));
+        Ok(shards.filter(|shard| !self.lost.contains(shard)).collect())
     }
 
     pub(crate) async fn charters(&self) -> Result<BTreeSet<CharterName>> {
@@ -155,7 +173,7 @@ impl Reader {
     /// One from some seconds before `at`, or from the start of its run. A cut's own may be from after it.
     pub async fn charter_before(&self, at: Moment) -> Result<Charter> {
         let before = Stamp { micros: at.minus(Duration::from_secs(2)).0, ..self.stamp(at).await? };
-        let shard = self.shards().await?.pop_first().ok_or(Unrestorable::TooEarly)?;
+        let shard = self.first_shard_that_reaches(Stamp { micros: at.0, ..before }).await?;
         let mut bases = self.archive.bases(shard).await?;
         bases.retain(|base| base.stamp.run == before.run);
         let base = bases.iter().rfind(|base| base.stamp <= before).or(bases.first());
@@ -163,6 +181,16 @@ impl Reader {
         let logs = self.archive.logs(shard, base.stamp, before.micros).await?;
         let earlier = logs.iter().filter(|(log, _)| log.through <= before);
         self.charter(earlier.map(|(log, _)| log.charter).fold(base.charter, u64::max)).await
+    }
+
+    async fn first_shard_that_reaches(&self, at: Stamp) -> Result<ShardId> {
+        for shard in self.shards().await? {
+            match self.plan(shard, at).await {
+                Err(error) if error.is::<Unrestorable>() => {}
+                plan => return plan.map(|_| shard),
+            }
+        }
+        bail!(Unrestorable::TooEarly)
     }
 
     pub async fn newest_charter(&self) -> Result<Charter> {
@@ -231,7 +259,7 @@ impl Reader {
 
     /// The charter of the whole cut, with every shard that has a part in it. Any other was empty then.
     pub(crate) async fn plan_all(&self, at: Stamp) -> Result<Charter> {
-        self.plan_all_but(&BTreeSet::new(), at).await
+        self.plan_all_but(&self.lost, at).await
     }
 
     /// The shards whose logs end before `at`, and when each does.

@@ -24,7 +24,8 @@ const LOG_BYTES_PER_BASE: u64 = 16 << 20;
 const FILE_COST_BYTES: u64 = 16 << 10;
 
 pub struct Upkeep {
-    pub has_base: bool,
+    /// That of the run's last base, if it has one.
+    pub base_charter: Option<u64>,
     /// A base and the log after it reach the last entry that was shipped.
     pub is_restorable: bool,
     pub wants_base: bool,
@@ -43,7 +44,7 @@ impl Upkeep {
         let bases = archive.bases(shard).await?;
         let Some(&base) = bases.iter().rfind(|base| base.stamp.run == shipped.run) else {
             return Ok(Self {
-                has_base: false,
+                base_charter: None,
                 is_restorable: false,
                 wants_base: true,
                 keeps_from: None,
@@ -88,7 +89,7 @@ impl Upkeep {
         let horizon = now.min(written.unwrap_or_default()).min(Moment(last_cut.micros)).minus(keep);
         let is_old = |stamp: &Stamp| stamp.micros <= horizon.0 && *stamp <= last_cut;
         let keeps_from = bases.iter().map(|base| base.stamp).rfind(is_old);
-        Ok(Self { has_base: true, is_restorable, wants_base, keeps_from })
+        Ok(Self { base_charter: Some(base.charter), is_restorable, wants_base, keeps_from })
     }
 }
 

@@ -52,7 +52,7 @@ impl Only {
 pub async fn block(BlockArgs { target, handler, only }: BlockArgs) -> Result<()> {
     let (remote, scope) = (Remote::connect(target).await?, only.scope_of(&handler));
     ensure!(scope.id.as_deref().is_none_or(is_valid_id), InvalidId);
-    scope.tenant.iter().try_for_each(|tenant| remote.config.require_tenant(tenant))?;
+    scope.tenant.iter().try_for_each(|tenant| remote.config.require_tenant_ever(tenant))?;
     let mut known = KnownBlocks::ask(&remote).await?;
     let nodes = known.nodes.iter().copied();
     let has_it = remote.call_each(nodes, Method::POST, "/v1/admin/has-handler", &scope.handler);

@@ -9,7 +9,9 @@ use std::io::{self, ErrorKind, Write};
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -26,23 +28,32 @@ use crate::moment::Moment;
 use crate::names::IDENTITY;
 
 const CALLS_AT_ONCE: usize = 16;
+/// A call is then given up, since the path may lead to a new mount. It keeps its thread, so this doubles with
+/// each full set of those, and a folder that hangs for a year takes under 300.
+const FIRST_PATIENCE: Duration = Duration::from_mins(10);
 /// With a number after it, this ends the name of a file that is still being written.
 const DRAFT_MARK: char = '#';
 const FOLDER: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 
 /// By path, since a call that hangs keeps its thread for longer than anybody keeps the store open.
-static TURNS: Mutex<BTreeMap<PathBuf, Arc<Semaphore>>> = Mutex::new(BTreeMap::new());
+static TURNS: Mutex<BTreeMap<PathBuf, Arc<Turns>>> = Mutex::new(BTreeMap::new());
+
+struct Turns {
+    free: Arc<Semaphore>,
+    threads: AtomicUsize,
+}
 
 #[derive(Clone)]
 pub(super) struct Folder {
     path: PathBuf,
-    turns: Arc<Semaphore>,
+    turns: Arc<Turns>,
     pub expects_identity: bool,
 }
 
 impl Folder {
     pub fn at(path: &Path) -> Self {
-        let unused = Arc::new(Semaphore::new(CALLS_AT_ONCE));
+        let unused =
+            Arc::new(Turns { free: Semaphore::new(CALLS_AT_ONCE).into(), threads: 0.into() });
         let turns = TURNS.lock().entry(path.into()).or_insert(unused).clone();
         Self { path: path.into(), turns, expects_identity: false }
     }
@@ -84,13 +95,21 @@ impl Folder {
         &self,
         work: impl FnOnce(&Self) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (folder, turn) = (self.clone(), self.turns.clone().acquire_owned().await?);
+        let (folder, turn) = (self.clone(), self.turns.free.clone().acquire_owned().await?);
         let (done, outcome) = oneshot::channel();
+        let doublings = self.turns.threads.load(Relaxed) / CALLS_AT_ONCE;
+        let patience = FIRST_PATIENCE * 2u32.saturating_pow(doublings as u32);
         std::thread::Builder::new().name("backup".into()).spawn(move || {
+            folder.turns.threads.fetch_add(1, Relaxed);
             _ = done.send(work(&folder));
-            drop(turn);
+            folder.turns.threads.fetch_sub(1, Relaxed);
         })?;
-        outcome.await?
+        // A task keeps the turn even if the caller leaves.
+        let wait = tokio::spawn(async move {
+            let _turn = turn;
+            tokio::time::timeout(patience, outcome).await
+        });
+        wait.await?.ok().with_context(|| format!("{} does not answer", self.path.display()))??
     }
 
     /// Whatever is written through this handle is in the store, wherever its path leads by then.
@@ -233,6 +252,19 @@ mod tests {
         assert!(store.all_under("shards").await.is_err());
         fs::rename(&away, &mounted).unwrap();
         assert_eq!(store.all_under("shards").await.unwrap(), ["shards/0/first"]);
+    }
+
+    #[tokio::test]
+    async fn calls_that_never_return_do_not_block_their_folder_for_good() {
+        let disk = tempfile::tempdir().unwrap();
+        let store = claim(disk.path()).await.store;
+        mkfifoat(CWD, disk.path().join("pipe"), Mode::from(0o600)).unwrap();
+        tokio::time::pause();
+        let reads = join_all((0..CALLS_AT_ONCE).map(|_| store.get("pipe")));
+        let reads = tokio::time::timeout(Duration::from_hours(1), reads).await.unwrap();
+        assert!(reads.iter().all(Result::is_err));
+        tokio::time::resume();
+        assert!(store.get(IDENTITY).await.unwrap().is_some());
     }
 
     #[test]

@@ -3,10 +3,11 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use roost_backup::Address;
+use roost_backup::{Address, Reader};
 use roost_client::Target;
 use roost_core::ids::ShardId;
 use roost_core::owner::backup::{Doubt, Export, Exported, Filter};
@@ -22,6 +23,7 @@ use super::output::{OpenObject, Output, Sink};
 use super::progress::Progress;
 use crate::objects::check_filter;
 use crate::output::printable;
+use crate::remote::Remote;
 use crate::signals::StopSignals;
 use crate::status::Outage;
 
@@ -58,7 +60,10 @@ pub async fn run(
 ) -> Result<()> {
     let filter = Filter { tenant, class };
     if let Some((store, when)) = from.zip(at) {
-        let reader = keys.reader(&store, target.dir.as_deref()).await?;
+        let reader = match partial {
+            true => keys.partial_reader(&store, target.dir.as_deref()).await?,
+            false => keys.reader(&store, target.dir.as_deref()).await?,
+        };
         let (reader, at) = when.resolve(reader, own_time()?).await?;
         mention_repeats(&reader, at, at).await?;
         wait_if_recent(&reader, at, own_time()?).await?;
@@ -77,7 +82,25 @@ pub async fn run(
         );
     }
     check_filter(&remote, &filter).await?;
-    write_to(&file, plain, async |sink| export(&target, partial, filter, sink).await).await
+    let backup = if plain { None } else { running_backup(&remote, &keys).await };
+    let write = async |sink| export(&target, partial, filter, backup.as_ref(), sink).await;
+    write_to(&file, plain, write).await
+}
+
+/// Only the store knows which ids have been erased. An export matters most while that is away, so it
+/// then goes on without.
+async fn running_backup(remote: &Remote, keys: &Keys) -> Option<Reader> {
+    const PATIENCE: Duration = Duration::from_secs(5);
+
+    let store = remote.config.backup().plan?.store;
+    let open = tokio::time::timeout(PATIENCE, keys.reader(&store, remote.dir())).await;
+    let warn = |why| {
+        eprintln!(
+            "Warning: the file may have erased ids' stored answers, since the erasures in {store} cannot \
+             be read: {why:#}."
+        );
+    };
+    open.ok().context("it does not answer").flatten().map_err(warn).ok()
 }
 
 async fn write_to(
@@ -102,7 +125,13 @@ async fn write_to(
     draft.publish().with_context(cannot_write)
 }
 
-async fn export(target: &Target, may_be_partial: bool, filter: Filter, sink: Sink) -> Result<()> {
+async fn export(
+    target: &Target,
+    may_be_partial: bool,
+    filter: Filter,
+    backup: Option<&Reader>,
+    sink: Sink,
+) -> Result<()> {
     let (mut stop, progress) = (StopSignals::listen()?, Progress::new("Exported", None));
     let take = Cut::take(target, may_be_partial, filter.tenant.as_deref());
     let cut = tokio::select! {
@@ -110,7 +139,7 @@ async fn export(target: &Target, may_be_partial: bool, filter: Filter, sink: Sin
         () = stop.arrive() => bail!(INTERRUPTED),
     };
     let written = tokio::select! {
-        written = write(&cut, filter, progress, sink) => written,
+        written = write(&cut, filter, backup, progress, sink) => written,
         () = cut.keep() => unreachable!("it is kept until it has been read"),
         () = stop.arrive() => Err(anyhow::anyhow!(INTERRUPTED)),
     };
@@ -120,7 +149,13 @@ async fn export(target: &Target, may_be_partial: bool, filter: Filter, sink: Sin
 
 const INTERRUPTED: &str = "interrupted; there is no export";
 
-async fn write(cut: &Cut, filter: Filter, progress: Progress, sink: Sink) -> Result<()> {
+async fn write(
+    cut: &Cut,
+    filter: Filter,
+    backup: Option<&Reader>,
+    progress: Progress,
+    sink: Sink,
+) -> Result<()> {
     let (only_class, missing) = (filter.class.clone(), &cut.shards.missing);
     let only_tenant = filter.tenant.clone();
     let remote = &cut.shards.remote;
@@ -128,6 +163,7 @@ async fn write(cut: &Cut, filter: Filter, progress: Progress, sink: Sink) -> Res
     let apps = super::apps::gather(&remote.config, &filter, !missing.is_empty(), download).await?;
     let reading = Reading {
         cut,
+        backup,
         shards: cut.shards.ids(),
         export: RefCell::new(Export::new(cut.shards.ids(), filter).without(missing.shards.clone())),
     };
@@ -168,6 +204,7 @@ pub(super) fn print_what_is_missing(missing: &Outage, doubts: &BTreeSet<Doubt>) 
 
 struct Reading<'a> {
     cut: &'a Cut,
+    backup: Option<&'a Reader>,
     shards: Vec<ShardId>,
     export: RefCell<Export>,
 }
@@ -183,11 +220,12 @@ impl Reading<'_> {
         let Cut { shards, epoch, .. } = self.cut;
         let (next_query, mut object) =
             (|| self.export.borrow().query(shard), OpenObject::default());
+        let mut has_begun = false;
         while let Some(query) = next_query() {
             let answer = shards.read(shard, *epoch, query).await;
             let answer = answer.context("no member that keeps the cut is left; export again")?;
             let pages = self.export.borrow_mut().on_answer(shard, answer)?;
-            for record in self.records(pages) {
+            for record in self.records(pages, &mut has_begun) {
                 object.pass(record, output.expect("only the last round reads objects")).await?;
             }
         }
@@ -197,13 +235,18 @@ impl Reading<'_> {
     async fn remainder(&self, output: &Output) -> Result<BTreeSet<Doubt>> {
         let (pages, doubts) = self.export.borrow_mut().remainder()?;
         let mut object = OpenObject::default();
-        for record in self.records(pages) {
+        for record in self.records(pages, &mut false) {
             object.pass(record, output).await?;
         }
         Ok(doubts)
     }
 
-    fn records(&self, pages: Vec<Exported>) -> impl Iterator<Item = Record> {
-        pages.into_iter().filter_map(|it| Record::of(it, &self.cut.shards.remote.config.map))
+    fn records(&self, pages: Vec<Exported>, has_begun: &mut bool) -> impl Iterator<Item = Record> {
+        let clean = |page| match self.backup {
+            Some(backup) => backup.without_erased_answers(page, has_begun),
+            None => Some(page),
+        };
+        let pages = pages.into_iter().filter_map(clean);
+        pages.filter_map(|it| Record::of(it, &self.cut.shards.remote.config.map))
     }
 }

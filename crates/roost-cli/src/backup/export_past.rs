@@ -45,7 +45,11 @@ impl Extent {
         }
         let in_use = reader.newest_charter().await?.shards;
         let ended = reader.ended_before(at).await?.into_keys().filter(|it| in_use.contains(it));
-        Ok(Self { at, missing: ended.collect(), lacks_writes_until: None })
+        Ok(Self {
+            at,
+            missing: ended.chain(reader.lost().clone()).collect(),
+            lacks_writes_until: None,
+        })
     }
 }
 
@@ -93,7 +97,7 @@ pub async fn write((reader, extent): (&Reader, Extent), filter: Filter, sink: Si
 
 /// A misspelt name would give an empty file.
 fn check_filter(config: &ClusterConfig, Filter { tenant, class }: &Filter) -> Result<()> {
-    tenant.iter().try_for_each(|tenant| config.require_tenant(tenant))?;
+    tenant.iter().try_for_each(|tenant| config.require_tenant_ever(tenant))?;
     let Some(class) = class else { return Ok(()) };
     let mut shapes = config.apps.values().map(|app| &app.shapes).chain([&config.shapes]);
     ensure!(shapes.any(|it| it.class(class).is_some()), "there was no class named {class:?}");

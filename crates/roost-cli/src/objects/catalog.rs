@@ -168,5 +168,5 @@ pub async fn check_filter(remote: &Remote, filter: &Filter) -> Result<()> {
             answer => drop(answer?),
         }
     }
-    filter.tenant.iter().try_for_each(|tenant| remote.config.require_tenant(tenant))
+    filter.tenant.iter().try_for_each(|tenant| remote.config.require_tenant_ever(tenant))
 }

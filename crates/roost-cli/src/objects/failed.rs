@@ -141,7 +141,7 @@ impl Scope {
     }
 
     async fn objects(&self, remote: &Remote, outage: &Outage) -> Result<BTreeMap<Name, Client>> {
-        self.tenant.iter().try_for_each(|tenant| remote.config.require_tenant(tenant))?;
+        self.tenant.iter().try_for_each(|tenant| remote.config.require_tenant_ever(tenant))?;
         if let Some(object) = self.object() {
             return Ok([(object, remote.client()?)].into());
         }

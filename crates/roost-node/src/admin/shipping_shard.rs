@@ -33,6 +33,9 @@ const LONGEST_TO_OPEN: Duration = Duration::from_secs(10);
 const LONGEST_RETENTION_STEP: Duration = Duration::from_mins(10);
 /// A base rests this many times as long as it has worked, so it takes a tenth of a core.
 const REST_FACTOR: u32 = 9;
+/// A part that takes longer shows a narrow link. A base that can wait then rests for that time too, and
+/// so leaves the link to the logs of all nodes.
+const QUICK_UPLOAD: Duration = Duration::from_secs(1);
 /// Stamps that are further ahead than this were made before the cluster's time was set back.
 const MOST_AHEAD: Duration = Duration::from_secs(5);
 const LEAST_BETWEEN_RENEWALS: Duration = Duration::from_mins(10);
@@ -54,7 +57,9 @@ pub struct Destination<'a> {
     archive: OnceCell<Archive>,
     /// The last charter that was seen in the store, and when.
     charter: Mutex<Option<(u64, Instant)>>,
-    one_base: Semaphore,
+    one_routine_base: Semaphore,
+    /// For those that end a gap.
+    one_urgent_base: Semaphore,
     cut_noted_at: Cell<Option<Instant>>,
 }
 
@@ -67,7 +72,8 @@ impl<'a> Destination<'a> {
             other,
             archive: OnceCell::new(),
             charter: Mutex::default(),
-            one_base: Semaphore::new(1),
+            one_routine_base: Semaphore::new(1),
+            one_urgent_base: Semaphore::new(1),
             cut_noted_at: Cell::default(),
         }
     }
@@ -305,9 +311,12 @@ impl LedShard<'_> {
         };
         let upkeep = Upkeep::review(archive, self.shard, shipped, plan.keep, scrubber).await?;
         let is_first = !self.was_reviewed.replace(true);
+        let config = self.to.node.folder().config();
+        let should_be_whole =
+            upkeep.base_charter.is_some_and(|it| !config.stores_changed_since(it));
         if upkeep.is_restorable {
             found_whole();
-        } else if self.is_restorable.replace(false) || upkeep.has_base && is_first && chain == 0 {
+        } else if self.is_restorable.replace(false) || should_be_whole && is_first && chain == 0 {
             progress::note_gap(self.shard);
         }
         // First, since it may make room for the base. But a store that refuses deletes still gets that.
@@ -317,9 +326,8 @@ impl LedShard<'_> {
             pruning = prune.await.map(|()| *pruned = Some(kept));
         }
         if upkeep.wants_base {
-            let is_late = self.to.node.folder().config().joined_during_backup(self.shard);
             self.take_base().await.context("cannot write a base")?;
-            if is_late && !upkeep.has_base {
+            if upkeep.base_charter.is_none() && config.joined_during_backup(self.shard) {
                 progress::note_gap(self.shard);
             }
             found_whole();
@@ -335,8 +343,18 @@ impl LedShard<'_> {
         pruning.context("cannot delete old files")
     }
 
+    async fn until_base_is_urgent(&self) {
+        while self.is_restorable.get() {
+            sleep(MEASURE_EVERY).await;
+        }
+    }
+
     async fn take_base(&self) -> Result<()> {
-        let _turn = self.to.one_base.acquire().await?;
+        let _turn = tokio::select! {
+            biased;
+            () = self.until_base_is_urgent() => self.to.one_urgent_base.acquire().await?,
+            turn = self.to.one_routine_base.acquire() => turn?,
+        };
         let view = self.with_log(|log| log.committed_view()).context(DEPOSED)?;
         let site = self.to.plan.sites().site_of(self.to.other);
         ensure!(!is_confined_away_from(&view, site), CONFINED);
@@ -346,9 +364,15 @@ impl LedShard<'_> {
         ensure!(is_in_use || !has_received_any(&view), "its node's configuration is behind");
         let charter = self.to.prepare().await?;
         let worked_until = Cell::new(clock::thread_time());
+        let rested_until = Cell::new(Instant::now());
         let rest = || async {
+            let held_up = rested_until.get().elapsed().saturating_sub(QUICK_UPLOAD);
             sleep((clock::thread_time() - worked_until.get()) * REST_FACTOR).await;
+            if !held_up.is_zero() {
+                _ = timeout(held_up * REST_FACTOR, self.until_base_is_urgent()).await;
+            }
             worked_until.set(clock::thread_time());
+            rested_until.set(Instant::now());
         };
         // The view keeps the node from freeing old rows. An upload that hangs times out, and so drops it.
         self.to.archive().await?.write_base(self.shard, view, charter, rest).await

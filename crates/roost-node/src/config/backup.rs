@@ -90,12 +90,21 @@ impl ClusterConfig {
             true => MapChange::EnlistWideShard(shard),
             false => MapChange::Enlist(self.map.shard(shard).founders[0]),
         });
-        let has_others = |change: &ConfigChange| {
-            matches!(change, ConfigChange::Backup(BackupChange::Start(plan) | BackupChange::Revise(plan))
-                if !plan.others.is_empty())
-        };
-        let run = self.changes_after((self.backup().number as usize).saturating_sub(1));
-        run.contains(&enlistment) && !run.iter().any(has_others)
+        self.changes_of_run().contains(&enlistment) && !self.run_has_had_other_stores()
+    }
+
+    /// Whether a shard may have sent to another store than its present one since that charter.
+    pub fn stores_changed_since(&self, charter: u64) -> bool {
+        let since = self.changes_after((charter % CHARTERS_PER_RUN) as usize);
+        since.iter().any(|it| plan_in(it).is_some()) && self.run_has_had_other_stores()
+    }
+
+    fn run_has_had_other_stores(&self) -> bool {
+        self.changes_of_run().iter().filter_map(plan_in).any(|plan| !plan.others.is_empty())
+    }
+
+    fn changes_of_run(&self) -> &[ConfigChange] {
+        self.changes_after((self.backup().number as usize).saturating_sub(1))
     }
 
     /// Even if that backup has been stopped since.
@@ -104,12 +113,7 @@ impl ClusterConfig {
     }
 
     pub fn plans_from_last(&self) -> impl Iterator<Item = &BackupPlan> {
-        self.changes_after(0).iter().rev().filter_map(|change| match change {
-            ConfigChange::Backup(BackupChange::Start(plan) | BackupChange::Revise(plan)) => {
-                Some(plan)
-            }
-            _ => None,
-        })
+        self.changes_after(0).iter().rev().filter_map(plan_in)
     }
 
     pub(super) fn check_backup_change(&self, change: &BackupChange) -> Result<()> {
@@ -150,5 +154,12 @@ impl ClusterConfig {
             shards: self.map.shard_ids().filter(|&shard| self.is_in_use(shard)).collect(),
             json: serde_json::to_vec(self).expect("its keys are strings or numbers").into(),
         }
+    }
+}
+
+fn plan_in(change: &ConfigChange) -> Option<&BackupPlan> {
+    match change {
+        ConfigChange::Backup(BackupChange::Start(plan) | BackupChange::Revise(plan)) => Some(plan),
+        _ => None,
     }
 }

@@ -14,6 +14,14 @@ impl ClusterConfig {
         self.tenants.get(tenant).or_else(last).cloned().unwrap_or_default()
     }
 
+    /// For commands on a tenant's objects, which outlast its removal.
+    pub fn require_tenant_ever(&self, name: &str) -> anyhow::Result<()> {
+        match self.has_made(&ConfigChange::RemoveTenant(name.into())) {
+            true => Ok(()),
+            false => self.require_tenant(name),
+        }
+    }
+
     /// Whether to add the tenant now would make the tokens from before its removal good again.
     pub fn would_revive_tokens(&self, name: &str) -> bool {
         let last = self.changes_after(0).iter().rev().find_map(|change| match change {

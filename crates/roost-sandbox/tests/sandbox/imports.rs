@@ -100,3 +100,19 @@ async fn a_partial_restore_brings_a_release_that_the_store_has_and_otherwise_fai
     assert_eq!(new.client.object("wallet", "w").call::<u64>("add", &()).await.unwrap().result, 1);
     new.stop().await;
 }
+
+#[tokio::test]
+async fn a_removed_tenant_can_be_named_in_commands_on_its_objects() {
+    let cluster = Cluster::start(&[]).await;
+    cluster.run(&["backup", "start", &cluster.path("store").display().to_string()]).await.unwrap();
+    cluster.run(&["tenant", "set", "gone"]).await.unwrap();
+    cluster.run(&["tenant", "remove", "gone"]).await.unwrap();
+    for line in
+        [&["export", "-"][..], &["backup", "erase", "register", "r"], &["block", "register.put"]]
+    {
+        cluster.run(&[line, &["--tenant", "gone"]].concat()).await.unwrap();
+        let refusal = cluster.run(&[line, &["--tenant", "never"]].concat()).await.unwrap_err();
+        assert!(refusal.contains("no tenant"), "{refusal}");
+    }
+    cluster.stop().await;
+}

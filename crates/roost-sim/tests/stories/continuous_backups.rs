@@ -246,3 +246,17 @@ fn a_leader_finds_a_damaged_file_and_its_times_are_no_longer_listed() {
         assert_eq!(listed(), whole);
     }
 }
+
+#[test]
+fn the_charter_before_a_time_is_known_though_the_first_shards_log_has_ended() {
+    let (mut sim, mut backup, _) = backed_up_cluster();
+    let first_files =
+        |backup: &ContinuousBackup| at_once(backup.store.all_under("shards/0")).unwrap();
+    let (early, old_charter) = (first_files(&backup), sim.map().version);
+    sim.add_node(sim.site("nyc1"));
+    ship_for(&mut sim, &mut backup, secs(10));
+    let last = backup.catch_up(&mut sim);
+    let later = first_files(&backup).into_iter().filter(|it| !early.contains(it));
+    at_once(backup.store.delete(later.collect())).unwrap();
+    assert!(at_once(backup.reader().charter_before(last)).unwrap().number > old_charter);
+}

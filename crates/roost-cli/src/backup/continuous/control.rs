@@ -5,17 +5,20 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use roost_backup::{Access, Address, Archive, Erasure, Key, Moment, Store, StoreLink};
+use roost_backup::{Access, Address, Archive, Erasure, Key, Moment, NoBackup, Store, StoreLink};
 use roost_client::Method;
-use roost_core::owner::backup::StoreSites;
+use roost_core::owner::backup::{Filter, StoreSites};
 use roost_node::admin::confinements::{Page, Query};
 use roost_node::admin::secrets::SecretOrder;
 use roost_node::admin::shipping::BackupKeys;
-use roost_node::config::{BackupChange, BackupPlan, ConfigChange, OtherStore, files};
+use roost_node::config::{
+    BackupChange, BackupPlan, ClusterConfig, ConfigChange, OtherStore, files,
+};
 
 use super::past::{ObjectArgs, SHIPPING_PATIENCE, cluster_time, inspect, store_of, wait_for};
-use super::source::{Also, Keys};
+use super::source::{Also, Keys, config_of};
 use super::status;
+use crate::objects::check_filter;
 use crate::operator::{hex, random_bytes};
 use crate::output::printable;
 use crate::remote::{CALLS_AT_ONCE, Remote, Targeted};
@@ -142,21 +145,52 @@ async fn start(mut remote: Remote, args: StartArgs) -> Result<()> {
 }
 
 async fn claim_all(remote: &Remote, plan: &BackupPlan, keys: &Keys) -> Result<BackupKeys> {
-    let (mut stores, mut accesses) = (Vec::new(), Vec::new());
-    for other in plan.stores() {
+    let place = |other: Option<usize>| {
         let address = plan.address_of(other).clone();
         let site =
             plan.sites().site_of(other).map(|site| remote.config.map.site(site).name.clone());
         let access = keys.access(&address, other.and(site.as_deref()));
-        let claimed = claim(remote, &address, &access, keys).await;
-        let archive = claimed.with_context(|| format!("cannot back up to {address}"))?;
-        stores.push((StoreLink { address, site, is_current: true }, archive));
+        (StoreLink { address, site, is_current: true }, access)
+    };
+    let places = Vec::from_iter(plan.stores().map(place));
+    if let Some(last) = remote.config.last_plan_for(&plan.store) {
+        require_same_places(last, &places).await?;
+    }
+    let (mut stores, mut accesses) = (Vec::new(), Vec::new());
+    for (link, access) in places {
+        let claimed = claim(remote, &link.address, &access, keys).await;
+        let archive = claimed.with_context(|| format!("cannot back up to {}", link.address))?;
+        stores.push((link, archive));
         accesses.push(access.for_nodes());
     }
     let (key, access) = (keys.key(remote.dir())?, accesses.remove(0));
     carry_erasures_back(remote, plan, &stores[0].1, keys).await;
     Archive::link(&stores).await?;
     Ok(BackupKeys { key, access, others: accesses })
+}
+
+/// Where an address leads depends on the command's variables and mounts. If only some of a backup's stores
+/// are empty, those may be other places, outside the confinements of what would be sent there.
+async fn require_same_places(last: &BackupPlan, places: &[(StoreLink, Access)]) -> Result<()> {
+    let (mut empty, mut has_backup) = (None, false);
+    for (StoreLink { address, .. }, access) in places {
+        if last.stores().any(|other| last.address_of(other) == address) {
+            match async { Archive::is_in(&Store::open(address, access)?).await }.await {
+                Ok(true) => has_backup = true,
+                Err(why) if !why.is::<NoBackup>() => {
+                    return Err(why.context(format!("cannot back up to {address}")));
+                }
+                _ => empty = Some(address),
+            }
+        }
+    }
+    match empty.filter(|_| has_backup) {
+        Some(address) => bail!(
+            "{address} was a store of this backup, but now leads to an empty place. Give this command the \
+             same AWS_ variables and mounts as before. If that store is lost, name another address"
+        ),
+        None => Ok(()),
+    }
 }
 
 /// A store that is taken up again has the past of any id that was erased while others were in use. One
@@ -275,7 +309,13 @@ async fn stop(mut remote: Remote, keys: &Keys) -> Result<()> {
 async fn erase(remote: &Remote, object: &ObjectArgs) -> Result<()> {
     let (name, store) = (object.name(), store_of(remote, object.from.as_ref())?);
     let reader = object.keys.whole_reader(&store, remote.dir()).await?;
-    remote.config.require_tenant(&name.tenant)?;
+    remote.config.require_tenant_ever(&name.tenant)?;
+    let has_class = |config: &ClusterConfig| {
+        config.shapes_of(&name.tenant, &name.class).0.stored_class(&name.class).is_some()
+    };
+    if !has_class(&remote.config) && !has_class(&config_of(&reader.newest_charter().await?)?) {
+        check_filter(remote, &Filter { tenant: None, class: Some(name.class.clone()) }).await?;
+    }
     let found = inspect(remote, &name).await?;
     ensure!(
         !found.exists && found.importing != Some(true),

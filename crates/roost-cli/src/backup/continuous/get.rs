@@ -37,7 +37,7 @@ pub async fn run(Args { target, object, at }: Args) -> Result<()> {
         (data_in(past.pages), past.config, format!("as of {}", past.at))
     } else {
         let remote = Remote::connect(target).await?;
-        remote.config.require_tenant(&name.tenant)?;
+        remote.config.require_tenant_ever(&name.tenant)?;
         (present_data(&remote, &name).await?, remote.config, "now".to_owned())
     };
     let Some(ObjectData { version, schema: Some(_), rows }) = data else {

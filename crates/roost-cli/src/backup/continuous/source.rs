@@ -122,6 +122,14 @@ impl Keys {
         Reader::open(archive).await
     }
 
+    /// The same, but the shards of a store that is away are left out.
+    pub async fn partial_reader(&self, store: &Address, dir: Option<&Path>) -> Result<Reader> {
+        let (archive, troubles) = self.archive(store, dir).await?;
+        troubles.iter().for_each(|why| eprintln!("Warning: {why:#}."));
+        let reader = Reader::open(archive).await?;
+        if troubles.is_empty() { Ok(reader) } else { reader.without_lost_store().await }
+    }
+
     pub async fn whole_reader(&self, store: &Address, dir: Option<&Path>) -> Result<Reader> {
         let (archive, mut troubles) = self.archive(store, dir).await?;
         troubles.pop().map_or(Ok(()), Err)?;

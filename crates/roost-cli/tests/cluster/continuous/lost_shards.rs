@@ -64,15 +64,18 @@ async fn the_survivors_later_writes_are_restored_and_no_loss_passes_unaccepted()
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_a_partial_export_needs_only_the_store_that_survives() {
+async fn a_partial_export_needs_only_the_store_that_survives() {
     let (cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
     let [kept, lost] = ["kept", "lost"].map(|it| disk.path().join(it).display().to_string());
+    for id in ["kept@nyc1", "lost@nyc5"] {
+        put(&cluster.client("nyc1-0"), id, 1).await;
+    }
     cluster.roost(&["backup", "start", &kept, "--also", &format!("nyc5={lost}")]).await.ok();
     until_backed_up(&cluster, &moment().await).await;
     std::fs::rename(lost, disk.path().join("gone")).unwrap();
     let export = ["export", "-", "--from", &kept, "--at", "latest", "--partial"];
-    let failure = cluster.roost(&export).await.failure();
-    failure.iter().for_each(|why| assert!(why.contains("no usable base"), "{why}"));
-    assert!(failure.is_none(), "KNOWN BUG: only a shard whose log has ended counts as missing");
+    let text = cluster.roost(&export).await.ok();
+    let header: Value = serde_json::from_str(text.lines().next().unwrap()).unwrap();
+    assert_eq!(header["partial"]["missing"]["sites"], json!(["nyc5"]));
+    assert!(text.contains("kept@nyc1") && !text.contains("lost@nyc5"));
 }

@@ -4,6 +4,9 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
+use roost_client::Method;
+use serde_json::Value;
+
 use super::{moment, until_backed_up};
 use crate::harness::{Cluster, put, until};
 
@@ -81,6 +84,12 @@ async fn shards_change_stores_without_a_gap_and_their_old_files_expire() {
     }
     let status = until_backed_up(&cluster, &moment().await).await;
     assert_eq!(status["restorable"].as_array().unwrap().len(), 1, "{status}");
+    for site in LONDON.split(',') {
+        let node = cluster.client(&format!("{site}-0"));
+        let report =
+            node.request::<Value>(Method::GET, "/v1/admin/backup/progress", &()).await.unwrap();
+        assert_eq!(report["gaps"], 0, "{site}");
+    }
     for (value, time) in times.iter().enumerate() {
         assert_eq!(
             cluster.roost(&["get", "register", "r@lon1", "--at", time]).await.json()["value"],
@@ -175,15 +184,52 @@ async fn the_backup_returns_to_an_earlier_store_from_one_that_hangs() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_a_live_export_lacks_the_stored_answers_of_an_erased_id() {
+async fn a_live_export_lacks_the_stored_answers_of_an_erased_id() {
     let (cluster, store) = (Cluster::production().await, tempfile::tempdir().unwrap());
     cluster.roost(&["backup", "start", store.path().to_str().unwrap()]).await.ok();
     let client = cluster.client("nyc1-0");
     let log = client.object("log", "erased-id");
     log.call_once::<u64>("key", "append", &serde_json::json!({"value": 1})).await.unwrap();
     log.delete().await.unwrap();
+    assert!(
+        cluster.roost(&["backup", "erase", "Log", "erased-id"]).await.error().contains("class")
+    );
     cluster.roost(&["backup", "erase", "log", "erased-id"]).await.ok();
     let export = cluster.roost(&["export", "-"]).await.ok();
-    assert!(!export.contains("erased-id"), "KNOWN BUG: only the store knows of an erasure");
+    assert!(!export.contains("erased-id"));
+}
+
+#[tokio::test]
+async fn a_rerun_is_refused_if_one_stores_address_leads_to_an_empty_place() {
+    let (cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let [us, uk, away] = ["us", "uk", "away"].map(|it| disk.path().join(it).display().to_string());
+    let start = ["backup", "start", &us, "--also", &format!("nyc5={uk}")];
+    cluster.roost(&start).await.ok();
+    fs::rename(&uk, &away).unwrap();
+    for line in [&start[..3], &start] {
+        let error = cluster.roost(line).await.error();
+        assert!(error.contains(&uk) && error.contains("empty place"), "{error}");
+    }
+    assert!(names_in(&uk).is_empty());
+    fs::rename(&away, &uk).unwrap();
+    cluster.roost(&start[..3]).await.ok();
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_an_id_stays_erased_though_the_spare_store_is_lost() {
+    let (cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let [main, spare] = ["main", "spare"].map(|it| disk.path().join(it).display().to_string());
+    let client = cluster.client("nyc1-0");
+    cluster.roost(&["backup", "start", &main]).await.ok();
+    put(&client, "zoe", 1).await;
+    let then = moment().await;
+    until_backed_up(&cluster, &then).await;
+    cluster.roost(&["backup", "start", &spare]).await.ok();
+    client.object("register", "zoe").delete().await.unwrap();
+    cluster.roost(&["backup", "erase", "register", "zoe"]).await.ok();
+    fs::rename(&spare, disk.path().join("lost")).unwrap();
+    cluster.roost(&["backup", "start", &main]).await.ok();
+    let failure = cluster.roost(&["get", "register", "zoe", "--at", &then]).await.failure();
+    assert!(failure.is_some(), "KNOWN BUG: only the spare store knew of the erasure");
 }
