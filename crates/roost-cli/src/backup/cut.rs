@@ -35,7 +35,14 @@ impl Cut {
                 true => Outage::connect(target.clone()).await?,
                 false => (Remote::connect_agreed(target.clone()).await?, Outage::default()),
             };
-            let shards = Shards::find_without(remote, missing).await?;
+            let mut shards = Shards::find_without(remote, missing).await?;
+            // Finding the shards may have taken seconds, and a deploy in those need not spoil the cut.
+            if shards.missing.is_empty()
+                && let Ok(fresh) = shards.remote.agreed_config().await
+                && fresh.map.shards.len() == shards.remote.config.map.shards.len()
+            {
+                shards.remote.config = fresh;
+            }
             let (statuses, time) = shards.report().await?;
             let highest = statuses.iter().map(|status| status.epoch).max().unwrap_or_default();
             // Two exports that begin at once must not share a cut, or one would release the other's.
