@@ -20,7 +20,7 @@ A repeat gets the first answer only if that write is still the request's last to
 **Cost.** One stored key for each object that such a request writes, and its writes to one object no longer overlap. A handler that was safe to run twice, but writes a timestamp or
 writes one object twice, now fails on a repeat. A `PUT` that counts attempts counts exact copies once. A gateway of 0.3.0 gives no key. Nothing was timed.
 
-**What is left.** A handler that mints an id writes another object at each copy. One that undoes a write through another object or under a key of its own is still told the first answer.
+**What is left.** A handler that mints an id writes another object at each copy: `known_bug_a_repeated_put_applies_once_though_its_handler_mints_an_id`. One that undoes a write through another object or under a key of its own is still told the first answer.
 
 **Tests.** `a_repeated_put_applies_once_though_its_handler_ignores_its_key` and `a_repeated_put_is_refused_if_its_second_write_of_an_object_may_have_undone_its_first` failed before the fix, on real nodes.
 `a_put_that_may_be_another_request_or_another_visitors_is_a_write_of_its_own` guards against going too far, and passed before too.

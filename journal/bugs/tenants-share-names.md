@@ -13,7 +13,7 @@
 
 **What is left,** all by reading.
 
-- Two hanging effects of one tenant can take all the spare places.
+- Three hanging effects of one tenant can take all the spare places.
 - Compiled-in methods are the same code for all tenants, and share their threads.
 - Handlers of one name share a runtime, of which a node has 64 for routes and 64 for effects. Deployed ones can use those up, and a crash in a task that a compiled-in one spawned blocks its namesakes.
 - `private_hosts` opens a host to every tenant.

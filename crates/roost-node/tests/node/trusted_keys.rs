@@ -19,6 +19,11 @@ pub fn add_to(app: App) -> App {
         Ok(edge::json(&try_join_all(edge.parameter("ids").split(',').map(claim)).await?))
     };
     let app = app.with_route(Route::new(Method::PUT, "/claims/{ids}").public(), ignores_its_key);
+    let app = app.with_route(Route::new(Method::PUT, "/book"), |edge: Edge| async move {
+        let id = edge.mint_id();
+        edge.call(&id, Vouchers::CALL.claim()).trusted().await?;
+        Ok(edge::json(&id))
+    });
     app.with_class::<Vouchers>().with_route(
         Route::post("/claim").public(),
         |edge: Edge| async move {
@@ -134,4 +139,15 @@ async fn a_repeated_put_is_refused_if_its_second_write_of_an_object_may_have_und
     assert_eq!(repeat.refusal(), (422, "key_superseded"));
     assert_eq!(repeat.json["outcome"], "unknown");
     assert_eq!(claim(&ann, "next").await, 3);
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_repeated_put_applies_once_though_its_handler_mints_an_id() {
+    let shop = Shop::open().await;
+    let server = shop.client(0, "server", "shop").with("idempotency-key", "k");
+    let [first, second] =
+        [server.send("PUT", "/book", "").await, server.send("PUT", "/book", "").await];
+    assert_eq!([first.status, second.status], [200; 2]);
+    assert!(first.json == second.json, "KNOWN BUG: each copy writes an object of its own");
 }

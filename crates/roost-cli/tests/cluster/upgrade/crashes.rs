@@ -469,6 +469,18 @@ async fn known_bug_bad_calls_that_a_server_passes_on_shut_no_object_for_others()
 }
 
 #[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_visitor_with_two_addresses_shuts_no_route_for_others() {
+    let cluster = founded_with("crashing").await;
+    let get = async |host, path| {
+        visitor_from(&cluster, host).await.request::<()>(Method::GET, path, &()).await
+    };
+    assert_blocked(get(2, "/open?abort1").await);
+    assert_blocked(get(3, "/open?abort2").await);
+    get(4, "/open?none").await.expect("KNOWN BUG: a sound request is blocked");
+}
+
+#[tokio::test]
 async fn a_client_that_tries_each_gateway_with_a_bad_address_restarts_only_the_first() {
     // If its connection closed at once, the client would outrun the news unless it stalled.
     for path in ["/trap/segfault", "/trap/exit", "/trap/segfault"] {
