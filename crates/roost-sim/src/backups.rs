@@ -46,6 +46,11 @@ impl Backup {
             steps.push(ReplacementStep::Stage(number, rows.collect()));
             number = number.next();
         }
+        for step in &mut steps {
+            if let ReplacementStep::Stage(_, rows) = step {
+                *rows = rows.drain(..).map(|row| inventory.staged(row)).collect();
+            }
+        }
         let ObjectPage { schema, version, .. } = self.objects[object][0];
         let terms = ReplacementTerms {
             schema: schema.expect("it has data"),

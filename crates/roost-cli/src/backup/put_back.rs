@@ -105,6 +105,7 @@ pub struct PutBack {
     time: String,
     terms: ReplacementTerms,
     placement: Option<Placement>,
+    inventory: Inventory,
     pages: Pages,
 }
 
@@ -162,13 +163,14 @@ impl PutBack {
             shapes => shapes::admit(remote, shapes, options).await,
         };
         admitted.context(NOTHING_CHANGED)?;
-        Ok(Self { live, time, terms, placement, pages })
+        Ok(Self { live, time, terms, placement, inventory, pages })
     }
 
     pub async fn carry_out(self) -> Result<()> {
-        let Self { live, time, terms, placement, pages } = self;
+        let Self { live, time, terms, placement, inventory, pages } = self;
         let name = &live.name;
-        let number = live.stage(placement, pages).await.context("its data was not changed")?;
+        let number =
+            live.stage(placement, &inventory, pages).await.context("its data was not changed")?;
         let version =
             live.step(ReplacementStep::Commit(number, terms)).await.map_err(|error| match error
                 .refusal()
@@ -325,13 +327,19 @@ impl LiveObject {
     }
 
     /// Returns the number that follows the last page's.
-    async fn stage(&self, placement: Option<Placement>, pages: Pages) -> Result<PageNumber> {
+    async fn stage(
+        &self,
+        placement: Option<Placement>,
+        inventory: &Inventory,
+        pages: Pages,
+    ) -> Result<PageNumber> {
         if let Some(placement) = placement {
             self.ask::<Version>(PutBackOrder::Place(placement)).await.context("cannot place it")?;
         }
         let mut number = PageNumber { run: u64::from_le_bytes(random_bytes()?), index: 0 };
         for page in pages.read()? {
-            self.step(ReplacementStep::Stage(number, page?.0)).await.map_err(with_advice)?;
+            let rows = page?.0.into_iter().map(|row| inventory.staged(row)).collect();
+            self.step(ReplacementStep::Stage(number, rows)).await.map_err(with_advice)?;
             number = number.next();
         }
         Ok(number)

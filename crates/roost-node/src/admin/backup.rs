@@ -10,7 +10,7 @@ use roost_core::cluster::ClusterMap;
 use roost_core::ids::{ClusterId, ObjectKey, SiteId};
 use roost_core::owner::Inspection;
 use roost_core::owner::backup::{
-    Exported, FileId, ObjectPage, PageNumber, first_life_row, is_key, is_state, is_timer, is_work,
+    Exported, FileId, ObjectPage, PageNumber, WorkFilter, first_life_row, is_key, is_work,
     with_short_errors,
 };
 use roost_core::request::{Operation, Placement, ReplacementStep, Request};
@@ -102,14 +102,17 @@ impl Record {
     }
 
     /// Leaves the object's data and idempotency records, and perhaps its timers.
-    pub fn drop_work(&mut self, keeps_timers: bool) {
+    pub fn drop_work(&mut self, filter: &mut WorkFilter) {
         // A row that is damaged stays, so that the import refuses it.
         self.page.rows.retain(|(row, value)| {
-            let Ok(row) = STANDARD.decode(row) else { return true };
-            is_state(&row)
-                || keeps_timers
-                    && STANDARD.decode(value).map_or(true, |value| is_timer(&row, &value))
+            let decoded = STANDARD.decode(row).ok().zip(STANDARD.decode(value).ok());
+            decoded.is_none_or(|(row, value)| filter.keeps(&row, &value))
         });
+        if self.page.last
+            && let Some((row, value)) = filter.end_object()
+        {
+            self.page.rows.push((STANDARD.encode(row), STANDARD.encode(value)));
+        }
     }
 
     pub fn decoded_page(&self) -> Result<ObjectPage, base64::DecodeError> {

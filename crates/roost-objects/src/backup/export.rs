@@ -17,7 +17,7 @@ use roost_types::ids::{ChannelSeq, ObjectKey, ShardId, SiteId, Version};
 
 use super::partial::{Doubt, MissingShards};
 use super::reading::{CutAnswer, CutItem, Filter, Part, Query};
-use super::{PAGE_BYTES, is_portable, is_state, is_timer, with_short_errors};
+use super::{PAGE_BYTES, WorkFilter, is_portable, with_short_errors};
 use crate::dedup::export_key;
 use crate::messages::{Handoff, Mail, MailContents, MailItem, ObjectPage};
 use crate::rows::{Header, REPLACEMENT, row};
@@ -122,8 +122,12 @@ impl Export {
             let rows = handoff.chunk.patch.rows.into_iter().filter(|(row, _)| is_portable(row));
             let rows = rows.filter_map(|(row, value)| Some((row, value?))).collect();
             self.batches.remove(&object);
+            let mut filter = WorkFilter::new(true);
             for mut exported in self.pages(shard, &object, &handoff.header, rows, true)? {
-                exported.page.rows.retain(|(row, value)| is_state(row) || is_timer(row, value));
+                exported.page.rows.retain(|(row, value)| filter.keeps(row, value));
+                if exported.page.last {
+                    exported.page.rows.extend(filter.end_object());
+                }
                 pages.push(exported);
             }
             self.missing.doubts.insert(Doubt::Stranded(object));

@@ -22,6 +22,7 @@ mod reading;
 mod replace;
 mod sighting;
 mod stamps;
+mod work_filter;
 
 use roost_types::ids::Version;
 
@@ -46,6 +47,7 @@ pub use self::stamps::{
     is_confined_away_from, shipped_by_view, stamp_of_entry, stamp_of_view,
 };
 pub(crate) use self::stamps::{inherit_stamp, stamp_open_entry};
+pub use self::work_filter::WorkFilter;
 use crate::dedup::version_of_exported_key;
 pub use crate::directory::SlotTraffic;
 pub use crate::messages::{Epoch, ObjectPage, PageNumber};

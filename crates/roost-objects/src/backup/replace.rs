@@ -20,6 +20,7 @@ use roost_storage::copier::row_cost;
 use roost_types::background::{Job, ROW_COST};
 use roost_types::codec;
 use roost_types::request::{PageNumber, ReplacementStep, ReplacementTerms, TimerChoice};
+use roost_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -31,7 +32,7 @@ use crate::rows::{
     DATA_PREFIX, EFFECT, FileId, LIVES_ROW, Lineage, PatchExt, RECEIPTS, REPLACEMENT,
     REPLACEMENT_ROW, RowsExt, TASK, TIMER, TaskId, UNSENT, decode, row,
 };
-use crate::tasks::{Task, Tasks, decode_task};
+use crate::tasks::{Task, Tasks, decode_task, failed_timer_in};
 use crate::txn::Txn;
 
 /// Staged rows are dropped once no page has come for this long.
@@ -62,6 +63,8 @@ pub struct Inventory {
     timer_digests: BTreeMap<TaskId, u64>,
     /// A timer's task is cancelled unless its name leads to it.
     named_tasks: BTreeSet<TaskId>,
+    /// By the next try of each failed timer, when it was first due.
+    first_due: BTreeMap<TaskId, Timestamp>,
 }
 
 impl Inventory {
@@ -82,9 +85,22 @@ impl Inventory {
                 self.other_work += u64::from(decode::<Task>(value).is_message_or_callback());
             }
             EFFECT | UNSENT => self.other_work += 1,
-            _ => {}
+            _ => self
+                .first_due
+                .extend(failed_timer_in(row, value).map(|it| (it.task, it.not_before))),
         }
         Ok(is_staged(row, value))
+    }
+
+    /// What to stage for one of those rows, once all have been added. A failed timer gets its own time
+    /// back, since it loses the record that would keep the object from expiring before its next try.
+    pub fn staged(&self, (row, value): (Bytes, Bytes)) -> (Bytes, Bytes) {
+        let first_try = |id| self.first_due.get(&id).map_or(id, |&due| TaskId { due, ..id });
+        match &row[..1] {
+            TASK => (first_try(TaskId::of_row(&row)).row(), value),
+            TIMER => (row, codec::encode(&first_try(decode(&value)))),
+            _ => (row, value),
+        }
     }
 
     pub fn timers(&self) -> usize {

@@ -66,6 +66,12 @@ pub fn is_failed_work_row(row: &[u8], value: &[u8]) -> bool {
     }
 }
 
+/// `None` unless the exported row is the record of a failed timer.
+pub fn failed_timer_in(row: &[u8], value: &[u8]) -> Option<FailedWork> {
+    let work: FailedWork = row.starts_with(RECORD).then(|| codec::decode(value).ok())??;
+    (work.kind == Kind::Timer).then_some(work)
+}
+
 impl Tasks<'_, '_> {
     pub fn failed_work(&self, object: &Object, id: u64) -> Option<FailedWork> {
         self.read_if_any_failed(&object.space, &record_row(id))

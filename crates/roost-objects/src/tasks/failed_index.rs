@@ -7,6 +7,7 @@ use roost_raft::Leader;
 use roost_sdk::failed::Cause;
 use roost_storage::{Patch, ShardView, Space, SpaceView};
 use roost_types::background::{Job, OBJECT_COST};
+use roost_types::codec;
 use roost_types::ids::ObjectKey;
 use roost_types::time::Instant;
 use serde::de::DeserializeOwned;
@@ -31,6 +32,15 @@ impl FailedCounts {
 
     pub fn total(self) -> u64 {
         self.0.into_iter().fold(0, u64::saturating_add)
+    }
+
+    pub(crate) fn add(&mut self, cause: Cause) {
+        self.0[cause as usize] += 1;
+    }
+
+    /// As an object stores them.
+    pub(crate) fn object_row(self) -> Option<(Bytes, Bytes)> {
+        (self.total() > 0).then(|| (COUNTS_ROW.into(), codec::encode(&self)))
     }
 
     fn one(cause: Option<Cause>) -> Self {

@@ -40,7 +40,7 @@ pub use self::effect_queue::{
     EFFECT_BACKLOG, EFFECT_TIMEOUT, EFFECTS_AT_ONCE, EffectLoad, EffectPlaces,
 };
 pub use self::effects::EffectRecord;
-pub use self::failed::is_failed_work_row;
+pub use self::failed::{failed_timer_in, is_failed_work_row};
 use self::failed_index::FailedIndex;
 pub use self::failed_index::{FailedCounts, objects_with_failed_work};
 pub use self::failed_orders::{FailedPage, FailedReport};

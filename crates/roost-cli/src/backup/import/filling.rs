@@ -8,7 +8,7 @@ use std::fs::File;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use roost_core::owner::backup::FileId;
+use roost_core::owner::backup::{FileId, WorkFilter};
 use roost_node::admin::backup::Record;
 use roost_node::admin::catalog::Name;
 
@@ -93,9 +93,10 @@ impl Filling {
     pub fn records(&self) -> Result<impl Iterator<Item = Result<Record>>> {
         let records = Reader::records_of(&self.file)?;
         let taken = records.filter(|it| it.as_ref().map_or(true, |it| self.choice.takes(it)));
-        Ok(taken.map(|record| {
+        let mut filter = WorkFilter::new(self.keeps_timers);
+        Ok(taken.map(move |record| {
             let mut record = record?;
-            record.drop_work(self.keeps_timers);
+            record.drop_work(&mut filter);
             Ok(record)
         }))
     }

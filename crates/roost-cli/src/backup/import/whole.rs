@@ -8,7 +8,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use roost_core::ids::{ClusterId, Version};
-use roost_core::owner::backup::{FileId, Order, floor_for_restore, wait_for_restore};
+use roost_core::owner::backup::{FileId, Order, WorkFilter, floor_for_restore, wait_for_restore};
 use roost_core::time::Timestamp;
 use roost_node::admin::backup::Record;
 use roost_node::config::{ClusterConfig, ImportOutcome, ImportedFile};
@@ -80,10 +80,11 @@ pub async fn import(args: &Args) -> Result<()> {
         fresh::begin(&mut shards.remote, &file, clearance).await.context(NOTHING_IMPORTED)?;
     }
 
+    let mut filter = WorkFilter::new(options.timers == Some(Timers::Then));
     let prepare = |record: Result<Record>| {
         let mut record = record?.coming_from(ClusterId::of(&header.cluster));
         if file.only_class.is_some() {
-            record.drop_work(options.timers == Some(Timers::Then));
+            record.drop_work(&mut filter);
         }
         Ok(record)
     };

@@ -2,6 +2,7 @@
 
 mod deletes;
 mod expiry;
+mod failed_timers;
 mod keys;
 mod order;
 mod sessions;
@@ -27,6 +28,10 @@ impl Draft {
     pub fn save(&mut self, turn: &mut Turn<Self>, text: String) {
         self.text.set(&text);
         turn.set_timer("publish", turn.now(), Self::CALL.publish());
+    }
+
+    pub fn text(&self) -> String {
+        self.text.get()
     }
 
     #[roost(internal)]
