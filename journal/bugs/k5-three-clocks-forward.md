@@ -49,7 +49,7 @@ Every real power cut of a whole cluster would leave the time late until `roost a
 | Idea | What stands in its way |
 |---|---|
 | Serve nothing after such an outage until the operator has confirmed its length | It is right in both runs. But no cluster would return from a power cut unattended, which those three stories require. |
-| Put off an expiry that falls due within an unmeasured outage, by that outage | A shard already stores where the time leapt to, and would store where from, and whether any clock ran. It saves objects and keys, not holds. And an object would be readable after its span, [which was a bug too](outage-revives-expired-object.md). |
+| Put off an expiry that falls due within an unmeasured outage, by that outage | [We tried it](../expiry-in-unmeasured-time.md). After a real power cut, objects were readable past their span. |
 | Hide such an object at once, and erase it only after as long again | It can be undone by an accepted jump back. A new write to the id must then choose between the two. |
 
 ## Waiting

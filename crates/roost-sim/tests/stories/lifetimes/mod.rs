@@ -5,6 +5,7 @@ mod expiry;
 mod failed_timers;
 mod keys;
 mod order;
+mod power_cuts;
 mod sessions;
 mod trials;
 

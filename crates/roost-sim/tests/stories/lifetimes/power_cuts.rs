@@ -1,0 +1,29 @@
+//! Expiry after a power cut of every machine, which only wall clocks can measure.
+//!
+//! No node can tell these two runs apart: see `journal/expiry-in-unmeasured-time.md`.
+
+use roost_sim::secs;
+use serde_json::Value;
+
+use super::expiry::{HourCode, issued_under, secret};
+
+fn secret_after_a_power_cut(outage_s: u64, jump_s: i64) -> Value {
+    let mut sim = issued_under::<HourCode>();
+    sim.nodes().for_each(|id| sim.crash(id));
+    sim.run_for(secs(outage_s));
+    sim.nodes().for_each(|id| sim.step_clock(id, 1000 * jump_s));
+    sim.nodes().for_each(|id| sim.start(id));
+    sim.run_for(secs(10));
+    secret(&mut sim)
+}
+
+#[test]
+fn an_object_is_gone_after_a_power_cut_that_outlasts_its_span() {
+    assert_eq!(secret_after_a_power_cut(3700, 0), Value::Null);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_clocks_that_all_jump_forward_in_a_power_cut_expire_no_object() {
+    assert_eq!(secret_after_a_power_cut(5, 3695), 4711, "KNOWN BUG: it had most of an hour left");
+}
