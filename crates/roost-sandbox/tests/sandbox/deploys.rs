@@ -204,10 +204,12 @@ async fn a_trial_and_its_rollback_name_the_arguments_effects_and_hooks_that_work
 async fn files_that_no_rollback_can_reach_are_removed_after_an_hour() {
     let cluster = Cluster::start(&[]).await;
     let (client, mut hashes) = (&cluster.client, Vec::new());
-    for edition in 1..=3 {
-        cluster.deploy(&meter(edition), &[]).await.unwrap();
+    for (edition, share, bundle) in
+        [(1, "100%", "live"), (2, "100%", "live"), (3, "5%", "trial/bundle")]
+    {
+        cluster.deploy(&meter(edition), &["--share", share]).await.unwrap();
         let charter: Value = client.request(Method::GET, "/v1/admin/charter", &()).await.unwrap();
-        hashes.push(charter["apps"]["default"]["live"]["app.js"].clone());
+        hashes.push(charter.pointer(&format!("/apps/default/{bundle}/app.js")).unwrap().clone());
     }
     let once = roost_client::Target::default().client([&cluster.nodes[0].url]);
     let once = once.without_retries().build().unwrap();
