@@ -572,6 +572,23 @@ impl Shards {
         self.unmapped.is_empty().then_some(()).ok_or(Unhealthy::CatchingUp)
     }
 
+    /// Forgives what [`Self::check_health`] finds in single shards, while any other commits and hears
+    /// this node. Otherwise one stopped shard would take its five members out of a load balancer.
+    pub fn check_contact(&self, cx: &Context) -> Result<(), Unhealthy> {
+        let is_in_touch = |(shard, _)| {
+            let follower = self.replicas.get(&shard).and_then(Replica::follower);
+            self.is_served(shard, cx.now.instant) && follower.is_none_or(|it| !it.is_mute())
+        };
+        match self.check_health(cx) {
+            Err(Unhealthy::ShardStopped | Unhealthy::CatchingUp | Unhealthy::Mute)
+                if self.committed_bases().into_iter().any(is_in_touch) =>
+            {
+                Ok(())
+            }
+            health => health,
+        }
+    }
+
     pub fn healthy(&self, cx: &Context) -> bool {
         self.check_health(cx).is_ok()
     }

@@ -50,7 +50,8 @@ struct Status {
     cluster: String,
     mode: Mode,
     /// Every node is up, is confirmed and can run all that the others can, every shard serves
-    /// with five current copies, all regions reach each other, no two sites share a machine, and no app is in trouble.
+    /// with five current copies, all metros reach each other, no node keeps lost writes,
+    /// no two sites share a machine, and no app is in trouble.
     healthy: bool,
     shards: usize,
     shards_serving: usize,
@@ -107,6 +108,7 @@ impl Status {
             healthy: is_whole
                 && partitions.is_empty()
                 && app_troubles.is_empty()
+                && !has_lost_writes(&nodes)
                 && shared_machines.is_empty()
                 && nodes.iter().all(|node| node.is_up() && node.build_lacks.is_empty()),
             shards: survey.shards.len(),
@@ -129,6 +131,10 @@ impl Status {
             partitions,
         }
     }
+}
+
+fn has_lost_writes(nodes: &[NodeLine]) -> bool {
+    nodes.iter().any(|node| node.disk.as_ref().is_some_and(|disk| disk.has_lost_writes))
 }
 
 fn findings(remote: &Remote, survey: &Survey) -> Vec<Finding> {
@@ -328,6 +334,9 @@ impl fmt::Display for Status {
         let verdict = match self.healthy {
             true => "healthy",
             false if !self.partitions.is_empty() => "PARTITIONED",
+            false if shards_serving == shards && has_lost_writes(nodes) => {
+                "serving, but WRITES WERE LOST"
+            }
             false
                 if shards_serving == shards
                     && nodes.iter().any(|it| !it.build_lacks.is_empty()) =>

@@ -1,4 +1,4 @@
-//! Finds regions that serve, but cannot reach each other.
+//! Finds metros that serve, but cannot reach each other.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ use serde::Serialize;
 use super::Survey;
 use crate::remote::{CALLS_AT_ONCE, Remote};
 
-/// Each site stands for its region.
+/// Each site stands for its metro.
 #[derive(Serialize)]
 pub struct Partition {
     from: Vec<String>,
@@ -19,21 +19,30 @@ pub struct Partition {
 }
 
 impl Partition {
-    /// One node of each region calls every other's site. A cut within a region shows in its shards.
+    /// One node of each metro calls every other's site. A cut within a metro shows in its shards.
     pub async fn find_all(remote: &Remote, survey: &Survey) -> Vec<Self> {
         let map = &remote.config.map;
         let serves = |shard| survey.shards.get(shard).is_some_and(|it| it.serving);
-        let mut speakers = BTreeMap::new();
+        let mut speakers = Vec::new();
         for (node, report) in survey.answers().filter(|&(node, _)| map.is_in_service(node)) {
             let site = map.site_of(node);
-            if report.serving && site.shards.iter().all(serves) {
-                speakers.entry(site.region).or_insert(node);
+            // Its wide shard does not count, since that stops on the side that is cut off.
+            let serves_there =
+                |shard| report.status.shards.iter().any(|it| it.shard == shard && it.serving);
+            let mut own = site.shards.iter().copied().filter(|&it| map.shard(it).anchor == node);
+            let is_beside =
+                |&other: &NodeId| map.share_a_metro(map.node(other).site, map.node(node).site);
+            if own.all(serves_there)
+                && site.shards.iter().all(serves)
+                && !speakers.iter().any(is_beside)
+            {
+                speakers.push(node);
             }
         }
         let site_name = |node| map.site_of(node).name.clone();
-        let sites = Vec::from_iter(speakers.values().copied().map(site_name));
+        let sites = Vec::from_iter(speakers.iter().copied().map(site_name));
         let ask = async |node| (node, unreached(remote, node, &sites).await.unwrap_or_default());
-        let answers = stream::iter(speakers.into_values()).map(ask).buffered(CALLS_AT_ONCE);
+        let answers = stream::iter(speakers).map(ask).buffered(CALLS_AT_ONCE);
         let mut alike: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (node, unreached) in answers.collect::<Vec<_>>().await {
             if !unreached.is_empty() {

@@ -1,8 +1,9 @@
-//! Disks that fill up, or hang under reads.
+//! Disks that fill up, or hang.
 
 use std::fs;
 use std::process::Command;
 
+use roost_client::Method;
 use serde_json::{Value, json};
 
 use crate::harness::{Cluster, NYC, call, put, until};
@@ -145,4 +146,26 @@ async fn an_object_fails_over_when_its_disk_hangs_under_a_read() {
         assert!(is_read.await, "its owner keeps it, though four copies are good");
         _ = fs::remove_file(switch);
     }
+}
+
+#[tokio::test]
+async fn a_node_that_cannot_save_its_configuration_sends_commands_elsewhere() {
+    let mut cluster = Cluster::production().await;
+    let switch = cluster.dir().join("switch");
+    cluster.kill(&NYC[4..]).await;
+    preload(&mut cluster, "hung_files.c");
+    cluster.environment.push(("HUNG_WHILE", switch.display().to_string()));
+    cluster.start(&NYC[4..]);
+    cluster.until_healthy(&NYC).await;
+    cluster.target.token = Some(cluster.token(&["admin", "test"]).await);
+    fs::write(&switch, "").unwrap();
+
+    for tenant in ["first", "second"] {
+        cluster.roost(&["tenant", "set", tenant]).await.ok();
+    }
+    let hung = cluster.strict_client(NYC[4]);
+    let answer = hung.request_bytes(Method::GET, "/v1/admin/charter/agreed", &()).await;
+    let error = answer.unwrap_err();
+    assert!(error.problem().is_some_and(|it| it.status == 503 && it.retryable), "{error}");
+    fs::remove_file(switch).unwrap();
 }

@@ -206,6 +206,25 @@ async fn a_metro_recovers_without_one_machine_while_another_metro_is_down() {
     assert_eq!(get(&cluster.client(LONDON[4]), "r@nyc1").await, 1);
 }
 
+/// London anchors the wide shards, and shares a region with Paris.
+#[tokio::test]
+async fn status_tells_of_a_cut_between_two_metros_of_one_region() {
+    let metros = [("lon", 5, 51.5, -0.1), ("par", 5, 48.9, 2.4), ("nyc", 2, 40.7, -74.0)];
+    let cluster = cluster_of_metros(metros).await;
+    let is_healthy = async || (cluster.status().await["healthy"] == true).then_some(());
+    until("the cluster is healthy", is_healthy).await;
+    let sides = ["lon1,lon2,lon3,lon4,lon5", "par1,par2,par3,par4,par5,nyc1,nyc2"];
+    cluster.roost(&["fault", "partition", sides[0], sides[1]]).await.ok();
+    until("`roost status` names both sides", async || {
+        let status = cluster.status().await;
+        let is_named = |it: &&Value| {
+            it["from"].to_string().contains("lon") && it["cannot_reach"].to_string().contains("par")
+        };
+        status["partitions"].as_array().unwrap().iter().find(is_named).map(drop)
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_cluster_that_has_doubled_hands_half_of_its_plain_ids_to_new_wide_shards() {
     /// Those of the groups whose number leaves 3, 4 or 5 when divided by 6, counted at both ends.
@@ -245,6 +264,11 @@ async fn until_slots_have_moved(cluster: &Cluster, moves: f64) {
 
 async fn cluster_of_three_metros([nyc, lon, mad]: [u32; 3]) -> Cluster {
     let metros = [("nyc", nyc, 40.7, -74.0), ("lon", lon, 51.5, -0.1), ("mad", mad, 40.4, -3.7)];
+    cluster_of_metros(metros).await
+}
+
+/// Each has a name, a number of sites, a latitude and a longitude.
+async fn cluster_of_metros(metros: [(&str, u32, f64, f64); 3]) -> Cluster {
     let sites = Vec::from_iter(metros.into_iter().flat_map(|(metro, count, lat, lon)| {
         (1..=count).map(move |number| TopologySite { name: format!("{metro}{number}"), lat, lon })
     }));

@@ -87,6 +87,7 @@ async fn a_node_with_writes_that_the_recovery_lost_sets_them_aside_and_says_so()
     assert_eq!(get(&cluster.client("nyc1-0"), ID).await, 7);
     assert_eq!(cluster.metric("nyc1-0", "roost_set_aside_has_lost_writes").await, 1.0);
     until_status_says(&cluster, "WRITES WERE LOST").await;
+    until_status_says(&cluster, "is serving, but WRITES WERE LOST").await;
 }
 
 #[tokio::test]

@@ -6,11 +6,12 @@
 use std::time::Duration;
 
 use roost_core::ids::{NodeId, ObjectKey};
-use roost_core::request::Operation;
+use roost_core::request::{Operation, Outcome};
 use roost_sdk::runtime::Call;
 use roost_sdk::{Class, List, Refusal, State, Table, Timestamp, Turn, class};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use crate::Handle;
 use crate::client::Problem;
@@ -19,6 +20,8 @@ use crate::config::{ClusterConfig, ConfigChange, Layout};
 /// No tenant's name starts with an underscore.
 pub const SYSTEM_TENANT: &str = "_roost";
 pub const INVITATION_LIFE: Duration = Duration::from_hours(1);
+/// Two syncs that each all but hang. A command then has time left to try other nodes.
+const SAVES_WITHIN: Duration = Duration::from_secs(5);
 
 /// Its fields and its methods' arguments are stored and sent by name, so they keep their names.
 #[derive(State)]
@@ -114,8 +117,12 @@ pub async fn refresh(node: &Handle) -> Result<(), Problem> {
     let texts: Vec<String> = call(node, Operation::Read, "since", json!({"after": after})).await?;
     let changes = texts.iter().map(|text| serde_json::from_str(text)).collect::<Result<_, _>>();
     let changes = changes.map_err(|error| Problem::new(500, "newer_release", error))?;
-    let revised =
-        node.with_files(move |node| node.folder().revise(|it| it.extend(after, changes))).await;
+    let revised = node.with_files(move |node| node.folder().revise(|it| it.extend(after, changes)));
+    // The caller may just have recorded a change, so the outcome is unknown.
+    let revised = timeout(SAVES_WITHIN, revised).await.map_err(|_| {
+        let detail = "this node cannot save its configuration, so its disk may be hung";
+        Problem::new(503, "unavailable", detail).with_outcome(Outcome::Unknown)
+    })?;
     revised.map_err(|error| Problem::new(500, "charter_unchanged", format!("{error:#}")))
 }
 

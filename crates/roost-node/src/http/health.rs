@@ -17,8 +17,6 @@ pub fn check(node: &Handle) -> Result<(), Problem> {
     core.shards().check_health(core.context()).map_err(as_problem)
 }
 
-/// One shard that commits is enough, since it shows that the node is in touch. If all had to, one
-/// stopped shard would take its five members out of the balancer, and every other object with them.
 pub fn check_ready(node: &Handle) -> Result<(), Problem> {
     let shared = node.shared();
     if *shared.clients.stopping.borrow() || !shared.drains.lock().is_empty() {
@@ -31,13 +29,7 @@ pub fn check_ready(node: &Handle) -> Result<(), Problem> {
         return Err(Problem::new(503, "not_confirmed", "this node cannot judge tokens yet"));
     }
     let core = shared.core.lock();
-    let (shards, now) = (core.shards(), core.context().now.instant);
-    let is_in_touch =
-        || shards.committed_bases().into_iter().any(|(shard, _)| shards.is_served(shard, now));
-    match shards.check_health(core.context()) {
-        Err(Unhealthy::ShardStopped | Unhealthy::CatchingUp) if is_in_touch() => Ok(()),
-        health => health.map_err(as_problem),
-    }
+    core.shards().check_contact(core.context()).map_err(as_problem)
 }
 
 fn as_problem(why: Unhealthy) -> Problem {

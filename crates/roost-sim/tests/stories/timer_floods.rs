@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use roost_core::ids::NodeId;
 use roost_core::owner::EFFECT_BACKLOG;
-use roost_sim::{Hazards, Sim, diarist_key, ms, secs};
+use roost_sdk::{App, Cell, Class, State, Turn, class};
+use roost_sim::{Hazards, Sim, diarist_key, ms, object_key, secs};
 use serde_json::json;
 
-use crate::known_bugs::setup::cluster;
-use crate::raw::write;
+use crate::known_bugs::setup::{cluster, nodes_in, put_off_checkpoints};
+use crate::raw::{read, write};
 
 fn start_ticking(sim: &mut Sim, node: NodeId, id: &str, gap: Duration, to: Option<&str>) {
     let args = json!({"times": 1000, "gap_ms": gap.as_millis(), "to": to});
@@ -73,4 +74,46 @@ fn timers_that_swamp_an_object_go_at_its_pace() {
     let sent: usize = clocks().map(|id| sim.diary(node, &id).unwrap().len()).sum();
     let handled = sim.diary(node, hall).unwrap().len();
     assert!(handled > 1200 && sent < 2 * handled, "{sent} were sent and {handled} handled");
+}
+
+#[derive(State)]
+struct Mailing {
+    sent: Cell<u64>,
+}
+
+#[class]
+impl Mailing {
+    /// Writes to a thousand more objects in London at each ring.
+    pub fn send(&mut self, turn: &mut Turn<Self>, total: u64) {
+        let sent = self.sent.get() + 1000;
+        for number in sent - 1000..sent {
+            turn.send(&format!("{number}@lon1"), Self::CALL.receive());
+        }
+        self.sent.set(&sent);
+        if sent < total {
+            turn.set_timer("send", turn.now() + ms(5), Self::CALL.send(total));
+        }
+    }
+
+    pub fn receive(&mut self) {}
+
+    pub fn sent(&self) -> u64 {
+        self.sent.get()
+    }
+}
+
+#[test]
+fn timers_rest_while_their_shard_is_full_of_mail_for_a_lost_metro() {
+    let mut sim = cluster(&[5, 5], 1);
+    sim.install(App::new().with_class::<Mailing>());
+    put_off_checkpoints(&mut sim);
+    let (mailing, node) = (object_key("mailing", "m@nyc1"), sim.node("nyc1"));
+    sim.isolate(&nodes_in(&sim, "lon"));
+    write(&mut sim, node, &mailing, "send", json!({"total": 110_000}));
+    sim.run_for(secs(4));
+    // The read runs the one timer that is due.
+    assert_eq!(read(&mut sim, node, &mailing, "sent", json!({})), 102_000);
+    sim.mend_links();
+    sim.run_for(secs(10));
+    assert_eq!(read(&mut sim, node, &mailing, "sent", json!({})), 110_000);
 }
