@@ -16,7 +16,7 @@ Found by a model tester of purchases, on real processes.
 
 **What failed.** The first version left the new leader its 1 s, and still did not recover at 1,200 ms. A limit that grows without end was dropped unbuilt: on a full network it would start terms that cannot serve.
 
-**Left.** At 2.5 s a recovery elects and commits, but its leader does not serve. By reading, it waits to hear that member's time precisely enough. A quorum that needs a link of 800 ms or more holds no lease, whose length safety rests on.
+**Left.** At 2.5 s a recovery elects and commits, but its leader does not serve. By reading, it waits to hear that member's time, and the clock takes no reading whose round trip is over 1.5 s. A quorum that needs a link of 800 ms or more holds no lease, whose length safety rests on.
 A failover that needs a detour took up to 3.5 s at 220 ms, 4.9 s at 300 ms and 5.1 to 5.5 s at 440 ms, of which 1.5 s is the [wait before a long detour](cut-link-no-failover.md). Three syncs of 1.4 s and a promise are over 5 s whatever the election does.
 
 **Tests.** `stories/slow_sites.rs`. `known_bugs/slow_links.rs` has what is left.

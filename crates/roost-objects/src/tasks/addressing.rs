@@ -148,6 +148,15 @@ impl Addressing {
         self.bytes > MAX_BYTES || self.receivers.len() > MAX_RECEIVERS
     }
 
+    fn is_crowded(&self) -> bool {
+        self.bytes > BYTES_FOR_MISSING || self.is_full()
+    }
+
+    /// Whether so much mail waits that more may be refused, and some of it is for these.
+    pub fn is_crowded_by(&self, receivers: &[ObjectKey]) -> bool {
+        self.is_crowded() && receivers.iter().any(|to| self.receivers.contains_key(to))
+    }
+
     fn note_found(&mut self, object: &ObjectKey, now: Instant) {
         if self.found.len() >= HINTS_KEPT {
             self.found.clear();
@@ -269,8 +278,7 @@ impl Tasks<'_, '_> {
 
     /// Whether a request may add mail for these. They are read only if much is waiting.
     pub fn room_for_mail(&mut self, receivers: impl Iterator<Item = ObjectKey>) -> MailRoom {
-        let addressing = &self.state.addressing;
-        if addressing.bytes <= BYTES_FOR_MISSING && !addressing.is_full() {
+        if !self.state.addressing.is_crowded() {
             return MailRoom::Enough;
         }
         receivers.map(|to| self.room_for_mail_to(&to)).max().unwrap_or(MailRoom::Enough)

@@ -5,9 +5,9 @@
 //! more effects than it can finish.
 
 use roost_sdk::runtime::{Changes, Completion, Failure};
-use roost_types::ids::ObjectKey;
 
 use super::queue::Task;
+use super::swamped::receivers_of;
 use super::{MailRoom, Tasks};
 use crate::object::Object;
 
@@ -35,12 +35,9 @@ impl Tasks<'_, '_> {
     }
 
     pub fn room_for_messages(&mut self, object: &Object, changes: &Changes) -> MailRoom {
-        let receivers = changes.messages.iter().filter_map(|message| {
-            ObjectKey::new(object.key.tenant(), &message.to.class, &message.to.id).ok()
-        });
         match self.swamped_receiver(object, changes) {
             Some(_) => MailRoom::None,
-            None => self.room_for_mail(receivers),
+            None => self.room_for_mail(receivers_of(object, changes)),
         }
     }
 

@@ -11,7 +11,8 @@ use roost_sdk::runtime::Changes;
 use roost_types::ids::ObjectKey;
 use roost_types::time::Instant;
 
-use super::{Task, Tasks};
+use super::swamped::receivers_of;
+use super::{MailRoom, Task, Tasks};
 use crate::object::Object;
 use crate::rows::{Lineage, TaskId};
 
@@ -24,8 +25,15 @@ pub struct TimerRests(VecDeque<TimerRest>);
 struct TimerRest {
     object: ObjectKey,
     review_at: Instant,
-    /// The receiver that it waits for. With none, it waits for the node's effects.
-    swamped: Option<ObjectKey>,
+    cause: RestCause,
+}
+
+enum RestCause {
+    Swamped(ObjectKey),
+    /// The node has too many.
+    Effects,
+    /// The shard has no room for mail to some of these, which may be out of reach.
+    Mail(Vec<ObjectKey>),
 }
 
 impl TimerRests {
@@ -37,18 +45,28 @@ impl TimerRests {
 impl Tasks<'_, '_> {
     /// One of the object's timers has made these changes.
     pub fn slow_timers(&mut self, object: &mut Object, changes: &Changes) {
-        let swamped = self.swamped_receiver(object, changes);
-        let adds_to_effects = || {
-            !changes.effects.is_empty()
-                && self.would_lengthen_effect_backlog(object, changes)
-                && self.places.lock().is_backlog_overgrown()
-        };
-        if !object.is_resting && (swamped.is_some() || adds_to_effects()) {
+        if !object.is_resting
+            && let Some(cause) = self.cause_to_rest(object, changes)
+        {
             object.is_resting = true;
             let (object, review_at) =
                 (object.key.clone(), self.txn.cx.now.instant + REVIEWED_EVERY);
-            self.state.rests.0.push_back(TimerRest { object, review_at, swamped });
+            self.state.rests.0.push_back(TimerRest { object, review_at, cause });
         }
+    }
+
+    fn cause_to_rest(&mut self, object: &Object, changes: &Changes) -> Option<RestCause> {
+        if let Some(receiver) = self.swamped_receiver(object, changes) {
+            return Some(RestCause::Swamped(receiver));
+        }
+        if !changes.effects.is_empty()
+            && self.would_lengthen_effect_backlog(object, changes)
+            && self.places.lock().is_backlog_overgrown()
+        {
+            return Some(RestCause::Effects);
+        }
+        let has_room = self.room_for_mail(receivers_of(object, changes)) == MailRoom::Enough;
+        (!has_room).then(|| RestCause::Mail(receivers_of(object, changes).collect()))
     }
 
     /// Queues an effect or its callback. If those woke a resting object, its due timers would ring first,
@@ -70,9 +88,10 @@ impl Tasks<'_, '_> {
         let now = self.txn.cx.now.instant;
         loop {
             let rest = self.state.rests.0.pop_front_if(|rest| rest.review_at <= now)?;
-            let goes_on = match &rest.swamped {
-                Some(receiver) => self.state.swamped.has(now, receiver),
-                None => self.places.lock().is_backlog_overgrown(),
+            let goes_on = match &rest.cause {
+                RestCause::Swamped(receiver) => self.state.swamped.has(now, receiver),
+                RestCause::Mail(receivers) => self.state.addressing.is_crowded_by(receivers),
+                RestCause::Effects => self.places.lock().is_backlog_overgrown(),
             };
             if !goes_on {
                 return Some(rest.object);

@@ -53,10 +53,8 @@ impl Tasks<'_, '_> {
         if self.state.swamped.0.is_empty() {
             return None;
         }
-        let mut receivers = changes.messages.iter().filter_map(|message| {
-            ObjectKey::new(sender.key.tenant(), &message.to.class, &message.to.id).ok()
-        });
-        receivers.find(|receiver| self.state.swamped.has(self.txn.cx.now.instant, receiver))
+        receivers_of(sender, changes)
+            .find(|receiver| self.state.swamped.has(self.txn.cx.now.instant, receiver))
     }
 
     /// Messages from that shard have just joined the object's queue.
@@ -87,4 +85,11 @@ impl Tasks<'_, '_> {
             self.output.hold(LogIndex(0), HeldOutput::Message(shard, news));
         }
     }
+}
+
+/// Of each message that the changes send.
+pub fn receivers_of(sender: &Object, changes: &Changes) -> impl Iterator<Item = ObjectKey> {
+    changes.messages.iter().filter_map(|message| {
+        ObjectKey::new(sender.key.tenant(), &message.to.class, &message.to.id).ok()
+    })
 }

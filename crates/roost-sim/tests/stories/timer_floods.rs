@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use roost_core::ids::NodeId;
+use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::owner::EFFECT_BACKLOG;
 use roost_sdk::{App, Cell, Class, State, Turn, class};
 use roost_sim::{Hazards, Sim, diarist_key, ms, object_key, secs};
@@ -102,8 +102,7 @@ impl Mailing {
     }
 }
 
-#[test]
-fn timers_rest_while_their_shard_is_full_of_mail_for_a_lost_metro() {
+fn mailing_to_a_lost_metro() -> (Sim, NodeId, ObjectKey) {
     let mut sim = cluster(&[5, 5], 1);
     sim.install(App::new().with_class::<Mailing>());
     put_off_checkpoints(&mut sim);
@@ -111,9 +110,26 @@ fn timers_rest_while_their_shard_is_full_of_mail_for_a_lost_metro() {
     sim.isolate(&nodes_in(&sim, "lon"));
     write(&mut sim, node, &mailing, "send", json!({"total": 110_000}));
     sim.run_for(secs(4));
-    // The read runs the one timer that is due.
-    assert_eq!(read(&mut sim, node, &mailing, "sent", json!({})), 102_000);
+    (sim, node, mailing)
+}
+
+#[test]
+fn timers_rest_while_their_shard_is_full_of_mail_for_a_lost_metro() {
+    let (mut sim, node, mailing) = mailing_to_a_lost_metro();
+    // One ring passes the limit, the next begins the rest, and the read runs one that is due.
+    assert_eq!(read(&mut sim, node, &mailing, "sent", json!({})), 103_000);
     sim.mend_links();
     sim.run_for(secs(10));
     assert_eq!(read(&mut sim, node, &mailing, "sent", json!({})), 110_000);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_mail_for_a_lost_metro_stays_bounded_though_its_sender_is_read() {
+    let (mut sim, node, mailing) = mailing_to_a_lost_metro();
+    let sent = (0..10).map(|_| {
+        sim.run_for(ms(10));
+        read(&mut sim, node, &mailing, "sent", json!({})).as_u64().unwrap()
+    });
+    assert!(sent.max() < Some(110_000), "KNOWN BUG: each call rings the timer that is due");
 }
