@@ -331,7 +331,8 @@ impl Owner<'_> {
         origin: ChainStart<'_>,
     ) -> Option<Applied> {
         let (fills, was_empty) = (changes.fills(), object.header.schema.is_none());
-        let Changes { delete, rows, timers, messages, effects, events, answered_by } = changes;
+        let Changes { delete, rows, timers, messages, effects, events, answered_by, only_migrates } =
+            changes;
         for event in &events {
             let deploy = object.code.release().map(|it| it.deploy).unwrap_or_default();
             self.state.broadcasts.add(&object.key, deploy, event);
@@ -346,7 +347,11 @@ impl Owner<'_> {
         self.txn.cx.counters.writes += 1;
         self.txn.cx.counters.births += u64::from(fills && was_empty);
         raise_version(&self.txn, object);
-        object.on_write(time);
+        if only_migrates {
+            object.on_migration(time);
+        } else {
+            object.on_write(time);
+        }
         if delete {
             self.erase(object);
         } else if was_empty

@@ -314,12 +314,23 @@ pub struct Changes {
     pub events: Box<[Event]>,
     /// The work whose callback answers the turn's caller.
     pub answered_by: Option<StartedWork>,
+    /// The method itself stored nothing, so the turn is no write as far as expiry goes.
+    pub only_migrates: bool,
 }
 
 impl Changes {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        let Self { delete, rows, timers, messages, effects, events, answered_by: _ } = self;
+        let Self {
+            delete,
+            rows,
+            timers,
+            messages,
+            effects,
+            events,
+            answered_by: _,
+            only_migrates: _,
+        } = self;
         let stores = *delete || !rows.is_empty() || !timers.is_empty();
         !stores && messages.is_empty() && effects.is_empty() && events.is_empty()
     }

@@ -200,6 +200,15 @@ impl Object {
         self.last_write.span = self.rollout.record(self.expire_after);
     }
 
+    /// Its expiry stays as it was. In a class with no span its last write is not loaded, and a new one
+    /// can only lengthen its life.
+    pub fn on_migration(&mut self, time: Timestamp) {
+        match self.expire_after {
+            Some(_) => self.header.time = self.header.time.max(time),
+            None => self.on_write(time),
+        }
+    }
+
     pub fn on_timer(&mut self, now: Instant) {
         if now - *self.timers_since.get_or_insert(now) >= LONG_RUN_OF_TIMERS {
             self.held_until = now;

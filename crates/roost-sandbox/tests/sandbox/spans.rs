@@ -131,3 +131,21 @@ async fn a_rollback_before_the_upgrade_is_finished_leaves_an_object_its_longer_s
     assert!(is_full(&restored, "early").await, "its day was forgotten");
     restored.stop().await;
 }
+
+#[tokio::test]
+async fn a_read_that_migrates_does_not_begin_a_first_span() {
+    const SPAN: &str = "life = expireAfter(60 * 60_000);";
+    let cluster = Cluster::start(&[]).await;
+    cluster.deploy(&basket(60).replace(SPAN, ""), &[]).await.unwrap();
+    fill(&cluster, "early").await;
+    let members = format!("{SPAN} up = migration({{ schema: 2 }}, () => this.full.set(true));");
+    let migrating = basket(60).replace(SPAN, &members).replace("{ app,", "{ app, migration,");
+    cluster.deploy(&migrating, &[]).await.unwrap();
+    assert!(is_full(&cluster, "early").await);
+    fill(&cluster, "late").await;
+
+    cluster.skip_two_hours().await;
+    until("the late one has had its hour", async || !is_full(&cluster, "late").await).await;
+    assert!(is_full(&cluster, "early").await, "a read gave it the span");
+    cluster.stop().await;
+}

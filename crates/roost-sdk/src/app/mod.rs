@@ -419,24 +419,27 @@ fn run_turn(
     check_call(name, method, invocation, gaps)?;
     let guard = Guard::new(Arc::clone(gaps), name);
     let draft = Rc::new(Draft::new(Arc::clone(&invocation.rows), guard));
-    match invocation.schema {
+    let has_migrated = match invocation.schema {
         Some(stored) if stored < class.schema => {
             draft.guard.migrate(|| (class.migrate)(&draft, stored))?;
+            draft.has_stored.set(false);
+            true
         }
         Some(stored) if stored > class.schema => {
             let known = class.schema;
             let problem = format!("the object has schema {stored}, and this build knows {known}");
             return Err(Failure::Panicked(problem));
         }
-        _ => {}
-    }
+        _ => false,
+    };
     // A node of 0.3.0 would give other marks for the entries of a named branch.
     draft.version.set(Some(invocation.version).filter(|_| !invocation.rows.may_be_read_by_0_3()));
     let EncodedResult { json: result, ending } = match method.kind {
         MethodKind::Plain => run_method(name, method, invocation, &draft)?,
         _ => run_special((name, class), method, invocation, &draft, gaps)?,
     };
-    let changes = draft.take_changes();
+    let mut changes = draft.take_changes();
+    changes.only_migrates = has_migrated && !draft.has_stored.get();
     // A message's result may go to a callback, which may store it. That of a writing method is kept
     // under its key, and would outlast the deploy.
     let is_reply = matches!(caller, Caller::Object(_));

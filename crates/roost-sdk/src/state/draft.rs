@@ -26,6 +26,8 @@ pub struct Draft {
     /// The object's, if lists may name their branches by it. A migration does not see it, since it must
     /// give the same rows whenever it runs.
     pub(crate) version: Cell<Option<u64>>,
+    /// Since this was last cleared.
+    pub(crate) has_stored: Cell<bool>,
     pub(crate) is_postponed: Cell<bool>,
     pub(crate) is_transient: Cell<bool>,
     pub(crate) guard: Guard,
@@ -44,6 +46,7 @@ impl Draft {
             broadcast_bytes,
             is_postponed,
             version: Cell::new(None),
+            has_stored: Cell::new(false),
             is_transient: Cell::new(false),
             guard,
         }
@@ -142,8 +145,9 @@ impl Draft {
         self.events.borrow_mut().get_or_insert_default().push(event);
     }
 
-    fn assert_may_store(&self) {
+    fn begin_to_store(&self) {
         assert!(!self.is_transient.get(), "a transient method may only read and broadcast");
+        self.has_stored.set(true);
     }
 
     /// Has the callback of the last message answer the turn's caller.
@@ -163,7 +167,7 @@ impl Draft {
     }
 
     pub(crate) fn delete_object(&self) {
-        self.assert_may_store();
+        self.begin_to_store();
         let mut changes = self.changes.borrow_mut();
         changes.delete = true;
         changes.rows.clear();
@@ -181,7 +185,7 @@ impl Draft {
     }
 
     fn count_write(&self, bytes: usize) {
-        self.assert_may_store();
+        self.begin_to_store();
         self.written_bytes.update(|written| written + bytes + ITEM_OVERHEAD_BYTES);
         limits::enforce(self.written_bytes.get(), limits::WRITE_BYTES, "a turn may write");
     }

@@ -566,7 +566,9 @@ impl Host {
             (name, timer.map(|timer| (timer, self.timers_set)))
         });
         overwrite(&mut object.timers, numbered);
-        self.renew(address);
+        if !changes.only_migrates {
+            self.renew(address);
+        }
     }
 }
 

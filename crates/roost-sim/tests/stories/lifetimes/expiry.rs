@@ -207,3 +207,42 @@ fn a_world_applies_a_deploys_expiry_to_objects_that_exist() {
     world.deploy(App::new().with_class::<ShortCode>());
     assert!(!world.exists::<ShortCode>("ann"));
 }
+
+#[derive(State)]
+struct DoubledCode {
+    secret: Cell<Option<u64>>,
+}
+
+#[class(name = "code", schema = 2, expire_after = secs(3600))]
+impl DoubledCode {
+    #[roost(migrate)]
+    fn migrate(&mut self, _from: u32) {
+        self.secret.set(&self.secret.get().map(|it| 2 * it));
+    }
+
+    pub fn secret(&self) -> Option<u64> {
+        self.secret.get()
+    }
+}
+
+#[test]
+fn a_read_that_migrates_does_not_put_off_expiry() {
+    let mut sim = issued_under::<HourCode>();
+    deploy(&mut sim, App::new().with_class::<DoubledCode>());
+    sim.set_time(3_000_000);
+    assert_eq!(secret(&mut sim), 9422);
+    move_to(&mut sim, "nyc3");
+    sim.set_time(3_700_000);
+    assert_eq!(secret(&mut sim), Value::Null);
+}
+
+#[test]
+fn a_read_that_migrates_does_not_put_off_expiry_in_a_world() {
+    let world = World::new(App::new().with_class::<HourCode>());
+    world.call("ann", HourCode::CALL.issue(4711)).unwrap();
+    world.deploy(App::new().with_class::<DoubledCode>());
+    world.advance(secs(3000));
+    assert_eq!(world.call("ann", DoubledCode::CALL.secret()), Ok(Some(9422)));
+    world.advance(secs(700));
+    assert!(!world.exists::<DoubledCode>("ann"));
+}
