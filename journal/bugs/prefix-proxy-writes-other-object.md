@@ -1,9 +1,15 @@
 # Behind a path prefix, a write reached another object
 
-**Open.** Found by a model tester of the clients, in two runs of two on real processes.
+Found by a model tester of the clients, in two runs of two on real processes.
 
 **How it showed.** nginx had `location /roost/ { proxy_pass http://node/; }`. A write to the id `ann/../bob` succeeded, and changed `bob`.
 
-**Cause,** by reading. In that form nginx unescapes and tidies the path before it passes it on.
+**Cause.** In that form nginx unescapes and tidies the path before it passes it on.
 
-**To try.** Have clients name such an id in the query too, and nodes refuse a mismatch. No fix has been tried, and it has no test.
+**Fix.** Both clients repeat a path that has an escaped slash in `Roost-Path`, and for a write in the query too. A node refuses a mismatch with 400 `bad_path`.
+
+**Options that lost,** by reasoning. To put the path back would pass the proxy's own rules by. A node of 0.3.0 would take a new parameter in a read's query for an argument.
+
+**Left.** A node or a client of 0.3.0, or another client that sends neither. A read through a proxy that also drops the header.
+
+**Tests.** `a_path_that_a_proxy_could_change_is_repeated_in_a_header` failed without the fix. Its twin in TypeScript, and the node's `a_request_whose_path_a_proxy_has_changed_is_refused`, were written after it.

@@ -120,6 +120,7 @@ function headOf(path: string, write: Write, stamp: bigint): Pick<HttpRequest, "p
   if (sequence !== undefined) add("idempotency-sequence", "roost-sequence", String(sequence));
   add("roost-stamp", "roost-stamp", String(stamp));
   if (birthSite !== undefined) add("roost-birth-site", "roost-birth-site", birthSite);
+  if (path.includes("%2F")) query.set("roost-path", path);
   return { path: `${path}?${query}`, headers };
 }
 

@@ -9,6 +9,7 @@ import type { Trickle } from "./trickle.js";
 export type Fetch = (url: string, init: RequestInit) => Promise<Response>;
 
 const FETCH_AT_IMPORT = globalThis.fetch;
+const FRAGILE_PATH = /^\/v1\/[^?]*%2F[^?]*/;
 
 export class Http {
   readonly #custom: Fetch | undefined;
@@ -36,6 +37,9 @@ export class Http {
   ): Exchange {
     const { method, path, body } = request;
     const headers = new Headers(request.headers);
+    // A proxy that unescapes and tidies the path would name another object, which the node can then see.
+    const fragilePath = path.includes("%2F") && FRAGILE_PATH.exec(path);
+    if (fragilePath) headers.set("roost-path", fragilePath[0]);
     if (body !== undefined) headers.set("content-type", "application/json");
     if (token !== undefined) headers.set("authorization", `Bearer ${token}`);
     const attempt = new AbortController();

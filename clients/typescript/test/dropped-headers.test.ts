@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { Roost } from "../src/index.js";
 import { answer, fakeGateway, logAt, problem } from "./fake-gateway.js";
 
 test("a write's query repeats its headers", async (t) => {
@@ -21,6 +22,18 @@ test("a write's query repeats its headers", async (t) => {
     "roost-stamp": "0",
     "roost-birth-site": "nyc1",
   });
+});
+
+test("a path that a proxy could change is repeated, and for a write in the query too", async (t) => {
+  const gateway = await fakeGateway(t, (response) => {
+    const { searchParams } = new URL(response.req.url ?? "", "http://node");
+    answer([response.req.headers["roost-path"], searchParams.get("roost-path")], 1)(response);
+  });
+  const log = new Roost({ gateways: [gateway.url] }).object("log", "a/../b");
+  const path = "/v1/objects/log/a%2F..%2Fb/last";
+  assert.deepEqual((await log.call("last")).result, [path, path]);
+  assert.deepEqual((await log.read("last")).result, [path, null]);
+  assert.deepEqual((await logAt(gateway).read("last", { of: "a/b" })).result, [null, null]);
 });
 
 test("a snapshot that is behind the session is replaced by the owner's answer", async (t) => {

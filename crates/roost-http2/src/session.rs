@@ -30,6 +30,7 @@ impl Reason {
     pub const NO_ERROR: Self = Self(NGHTTP2_NO_ERROR);
     pub const PROTOCOL_ERROR: Self = Self(NGHTTP2_PROTOCOL_ERROR);
     pub const INTERNAL_ERROR: Self = Self(NGHTTP2_INTERNAL_ERROR);
+    pub const REFUSED_STREAM: Self = Self(NGHTTP2_REFUSED_STREAM);
     pub const CANCEL: Self = Self(NGHTTP2_CANCEL);
 }
 

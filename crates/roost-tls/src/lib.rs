@@ -13,3 +13,10 @@ pub fn provider() -> Arc<CryptoProvider> {
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
     CryptoProvider { kx_groups, ..default_provider() }.into()
 }
+
+/// For a client of servers that need not be nodes. Under TLS 1.2, OpenSSL uses a P-384 certificate only
+/// if the client offers that group too.
+#[allow(deprecated, reason = "as above")]
+pub fn provider_for_any_server() -> Arc<CryptoProvider> {
+    rustls::crypto::ring::default_provider().into()
+}

@@ -112,7 +112,7 @@ impl Access {
         options: ClientOptions,
     ) -> Result<Arc<dyn ObjectStore>> {
         // The client takes the process's provider. It is no error if there is one already.
-        _ = Arc::unwrap_or_clone(roost_tls::provider()).install_default();
+        _ = Arc::unwrap_or_clone(roost_tls::provider_for_any_server()).install_default();
         let retry_timeout = Duration::from_secs(5);
         let mut bucket = AmazonS3Builder::new()
             .with_bucket_name(name)

@@ -119,7 +119,7 @@ impl Builder {
     }
 
     fn tls(&self) -> Result<rustls::ClientConfig, Error> {
-        Ok(rustls::ClientConfig::builder_with_provider(roost_tls::provider())
+        Ok(rustls::ClientConfig::builder_with_provider(roost_tls::provider_for_any_server())
             .with_safe_default_protocol_versions()
             .expect("the provider supports its own default versions")
             .with_root_certificates(self.authorities()?)

@@ -157,7 +157,9 @@ impl Client {
             reply
         };
         let lane = self.0.lanes.of(call.class, call.id);
-        self.retrying(lane, Repeat::Harmless, attempt_timeout_of(call), attempt).await
+        let bytes = call.args.map_or(0, |it| it.get().len());
+        let retries = Retries::new(&self.0, lane, Repeat::Harmless).uploading(bytes);
+        self.retrying_by(retries, attempt_timeout_of(call), attempt).await
     }
 
     async fn call_at(&self, gateway: &Gateway, call: &Call<'_>) -> Result<RawReply, Error> {
@@ -203,7 +205,11 @@ impl Client {
         loop {
             let gateway = retries.gateway();
             let (deadline, limit) = (retries.deadline, Instant::now() + attempt_timeout);
+            let is_held = retries.is_held;
             let timed_out = async {
+                if is_held {
+                    Box::pin(gateway.until_silent_for(ATTEMPT_TIMEOUT, &self.0.http)).await;
+                }
                 sleep_until(deadline.min(limit)).await;
                 let dry = gateway.endpoint.trickle.until_dry_for(ATTEMPT_TIMEOUT);
                 let _ = Box::pin(timeout_at(deadline, dry)).await;

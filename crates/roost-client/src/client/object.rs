@@ -5,7 +5,7 @@ use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::value::RawValue;
 
-use super::retry::Repeat;
+use super::retry::{Repeat, Retries};
 use super::session::Floor;
 use crate::call::{Call, Mode, ObjectKey, RawReply, encode, path_of, version_of};
 use crate::gateways::Gateway;
@@ -136,7 +136,8 @@ impl<'a> Object<'a> {
         self.order(Method::DELETE, "/v1/objects", None).await
     }
 
-    /// Moves, pins or confines the object, and returns once that is done.
+    /// Moves, pins or confines the object, and returns once that is done. A move that keeps advancing
+    /// may take longer than the client's patience.
     pub async fn place(&self, placement: &Placement) -> Result<(), Error> {
         self.order(Method::PUT, "/v1/placement", encode(placement)?.as_deref()).await.map(drop)
     }
@@ -164,7 +165,9 @@ impl<'a> Object<'a> {
             http.exchange(endpoint, head.with_changing(&REQUEST_ID, self.trace).finish(body)?).await
         };
         let lane = self.client.0.lanes.of(self.class, self.id);
-        let answer = self.client.retrying(lane, Repeat::Harmless, ATTEMPT_TIMEOUT, attempt).await;
+        let retries = Retries::new(&self.client.0, lane, Repeat::Harmless);
+        let retries = if method == Method::DELETE { retries } else { retries.held() };
+        let answer = self.client.retrying_by(retries, ATTEMPT_TIMEOUT, attempt).await;
         Ok(self.finish::<IgnoredAny>(parse(answer))?.version)
     }
 

@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Shared;
 use crate::gateways::Gateway;
-use crate::transport::ATTEMPT_TIMEOUT;
+use crate::transport::{ATTEMPT_TIMEOUT, is_long_upload, time_to_upload};
 use crate::{Error, Outcome, Problem};
 
 /// A retry is only safe while the object remembers its key, which it does for 15 minutes.
@@ -22,6 +22,9 @@ const FIRST_STAY: Duration = Duration::from_millis(50);
 /// Reading a larger body can keep a healthy gateway from answering probes, and each copy would do
 /// that to another. So it gets a whole attempt's time at each.
 const HUGE_BYTES: usize = 2 << 20;
+/// Beside a long upload a probe may need a new connection, and so lose its race by up to this much. A
+/// smaller upload waits less, since a second copy of it costs less.
+const UPLOAD_GRACE: Duration = Duration::from_secs(1);
 
 /// Whether a request may be sent again when an earlier copy may have been applied.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,7 +52,9 @@ pub(crate) struct Retries<'a> {
     failures: usize,
     backoff: Duration,
     min_stay: Duration,
-    is_huge: bool,
+    upload_bytes: usize,
+    /// An attempt outlasts the deadline for as long as its gateway is alive.
+    pub is_held: bool,
     in_doubt: bool,
 }
 
@@ -67,13 +72,19 @@ impl<'a> Retries<'a> {
             failures: 0,
             backoff: FIRST_BACKOFF,
             min_stay: Duration::ZERO,
-            is_huge: false,
+            upload_bytes: 0,
+            is_held: false,
             in_doubt: false,
         }
     }
 
     pub fn uploading(self, bytes: usize) -> Self {
-        Self { is_huge: bytes > HUGE_BYTES, ..self }
+        Self { upload_bytes: bytes, ..self }
+    }
+
+    /// For a request that its gateway holds for as long as the work advances.
+    pub fn held(self) -> Self {
+        Self { is_held: true, ..self }
     }
 
     /// The gateway for the next attempt: the next that is not shunned, or just the next if all are.
@@ -99,12 +110,20 @@ impl<'a> Retries<'a> {
         {
             return pending().await;
         }
-        let stay = if self.is_huge { ATTEMPT_TIMEOUT } else { self.min_stay };
+        let stay = if self.upload_bytes > HUGE_BYTES { ATTEMPT_TIMEOUT } else { self.min_stay };
         if !stay.is_zero() {
             Box::pin(sleep(stay)).await;
         }
         let trickle = &gateway.endpoint.trickle;
         gateways.until_absent(gateway, http).await;
+        while is_long_upload(self.upload_bytes) {
+            let answers = gateway.answers();
+            Box::pin(sleep(UPLOAD_GRACE.min(time_to_upload(self.upload_bytes) / 4))).await;
+            if gateway.answers() == answers {
+                break;
+            }
+            gateways.until_absent(gateway, http).await;
+        }
         while trickle.is_flowing() {
             trickle.until_paused().await;
             gateways.until_absent(gateway, http).await;

@@ -17,7 +17,7 @@ use std::time::Duration;
 use http::{Method, Uri};
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::allowance::{Allowance, is_busy};
 use self::probe::probe_while_silent;
@@ -139,11 +139,25 @@ impl Gateway {
         tokio::spawn(async move {
             let request =
                 http.head(Method::GET, &gateway.endpoint, "/healthz").finish(None).ok()?;
-            let response =
-                timeout(PROBE_TIMEOUT, http.send(&gateway.endpoint, request)).await.ok()?.ok()?;
+            let response = timeout(PROBE_TIMEOUT, http.send_probe(&gateway.endpoint, request))
+                .await
+                .ok()?
+                .ok()?;
             gateway.note(None);
             response.head.status.is_success().then(|| gateway.failed.store(false, Relaxed))
         })
+    }
+
+    /// Probes it now and then, and ends once it has answered nothing for `span`.
+    pub async fn until_silent_for(self: &Arc<Self>, span: Duration, http: &Arc<Http>) {
+        let mut heard = None;
+        while heard.replace(self.answers()) != heard {
+            for _ in 0..2 {
+                sleep(span / 3).await;
+                self.probe(http);
+            }
+            sleep(span / 3).await;
+        }
     }
 
     fn liveness(&self) -> MutexGuard<'_, Liveness> {

@@ -21,7 +21,7 @@ use tower_service::Service;
 use super::cluster_time::ClusterTime;
 use super::fallback::Fallback;
 use super::head::Head;
-use super::http2::Http2;
+use super::http2::{Http2, NotTaken};
 use super::line::Line;
 use super::metered::Metered;
 use super::request::{Draft, Request};
@@ -38,6 +38,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const HTTP1_CONNECTIONS: usize = 512;
 /// A larger write is not sent just to be refused with the time.
 const SMALL_WRITE_BYTES: usize = 16 << 10;
+/// A proxy ends a connection after so many requests, and a burst can use up the next ones too.
+const MAX_RESENDS: usize = 4;
 /// Room for the usual key, sequence and stamp.
 const WRITE_QUERY_BYTES: usize = 128;
 
@@ -48,8 +50,16 @@ static SEQUENCE: HeaderName = HeaderName::from_static("idempotency-sequence");
 static STAMP: HeaderName = HeaderName::from_static("roost-stamp");
 static BIRTH_SITE: HeaderName = HeaderName::from_static("roost-birth-site");
 pub(crate) static REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
+static PATH: HeaderName = HeaderName::from_static("roost-path");
 static READ: HeaderName = HeaderName::from_static("roost-read");
 static MIN_VERSION: HeaderName = HeaderName::from_static("roost-min-version");
+
+/// Which of a gateway's HTTP/2 connections a request takes.
+#[derive(Clone, Copy)]
+enum Traffic {
+    Calls,
+    Watches,
+}
 
 type Connector = HttpsConnector<HttpDialer>;
 
@@ -124,7 +134,10 @@ impl Http {
     }
 
     pub fn head(&self, method: Method, gateway: &Endpoint, path: impl Into<String>) -> Draft {
-        let head = Draft::new(method, gateway.target_of(path));
+        let path = path.into();
+        let repeated = fragile_path(&path).map(String::from);
+        let head =
+            Draft::new(method, gateway.target_of(path)).with_changing(&PATH, repeated.as_deref());
         match &self.authorization {
             Some(token) => head.with(&AUTHORIZATION, token.clone()),
             None => head,
@@ -162,6 +175,9 @@ impl Http {
             let Some(value) = value else { continue };
             path.extend([std::mem::replace(&mut separator, "&"), parameter]);
             path.extend(utf8_percent_encode(value, ESCAPED));
+        }
+        if let Some(repeated) = fragile_path(&path).filter(|_| !is_admins) {
+            path += &format!("&roost-path={}", utf8_percent_encode(repeated, ESCAPED));
         }
         let head = self.head(method, gateway, path);
         fields.into_iter().fold(head, |head, (name, _, value)| head.with_changing(name, value))
@@ -210,50 +226,52 @@ impl Http {
 
     /// Sends a request and reads its whole response.
     pub async fn exchange(&self, gateway: &Endpoint, request: Request) -> Result<RawReply, Error> {
-        let connection = self.http2_for_calls(gateway).await?;
+        let connection = self.http2(Traffic::Calls, gateway).await?;
         let _turn = match connection {
             Some(_) => None,
             None => self.http1.connections.acquire().await.ok(),
         };
-        let mut response = self.send_on(connection, gateway, request).await?;
+        let mut response = self.send_on((Traffic::Calls, connection), gateway, request).await?;
         response.head.time.inspect(|&time| self.time.hear(time));
         let reply = response.finish(gateway).await;
         response.correction.inspect(|&it| self.time.correct(it));
         reply
     }
 
-    /// Sends a request, and returns its response as soon as that begins.
-    pub async fn send(&self, gateway: &Endpoint, request: Request) -> Result<Response, Error> {
-        self.send_on(self.http2_for_calls(gateway).await?, gateway, request).await
+    /// Returns the response as soon as it begins. It tests the connection of the calls, unless it might
+    /// wait behind an upload there.
+    pub async fn send_probe(
+        &self,
+        gateway: &Endpoint,
+        request: Request,
+    ) -> Result<Response, Error> {
+        let is_uploading = gateway.calls.usable().is_some_and(|it| it.may_be_uploading());
+        let kind = if is_uploading { Traffic::Watches } else { Traffic::Calls };
+        self.send_on((kind, self.http2(kind, gateway).await?), gateway, request).await
     }
 
-    /// The same on a connection for responses that never end. It also gives when the request left.
+    /// Returns a response that never ends as soon as it begins, and when the request left.
     pub async fn send_among_watches(
         &self,
         gateway: &Endpoint,
         request: Request,
     ) -> Result<(Moment, Response), Error> {
-        let connection = self.http2(gateway, || gateway.watches.get(self.open_http2(gateway)));
-        let connection = connection.await?;
+        let connection = (Traffic::Watches, self.http2(Traffic::Watches, gateway).await?);
         Ok((Moment::now(), self.send_on(connection, gateway, request).await?))
     }
 
-    async fn http2_for_calls(&self, gateway: &Endpoint) -> Result<Option<Http2>, Error> {
-        self.http2(gateway, || gateway.calls.get(|| self.open_http2(gateway))).await
-    }
-
     /// `None` if requests go by HTTP/1.1. That is settled before any is sent, so none is sent twice.
-    async fn http2<F: Future<Output = Result<Http2, Error>>>(
-        &self,
-        gateway: &Endpoint,
-        get: impl FnOnce() -> F,
-    ) -> Result<Option<Http2>, Error> {
+    async fn http2(&self, kind: Traffic, gateway: &Endpoint) -> Result<Option<Http2>, Error> {
         if matches!(self.protocol, Protocol::Http1 | Protocol::WebSocket)
             || gateway.fallback.is_on()
         {
             return Ok(None);
         }
-        match get().await {
+        let connection = match kind {
+            Traffic::Calls => gateway.calls.get(|| self.open_http2(gateway)).await,
+            Traffic::Watches => Box::pin(gateway.watches.get(self.open_http2(gateway))).await,
+        };
+        match connection {
             Err(_) if gateway.fallback.is_on() => Ok(None),
             connection => connection.map(Some),
         }
@@ -277,27 +295,40 @@ impl Http {
         opened.map_err(|error| unreachable(&error))
     }
 
+    /// A request that `http2` does not take goes on the next connection of that `kind`.
     async fn send_on(
         &self,
-        http2: Option<Http2>,
-        Endpoint { url, parsed_url, .. }: &Endpoint,
+        (kind, mut http2): (Traffic, Option<Http2>),
+        gateway: &Endpoint,
         request: Request,
     ) -> Result<Response, Error> {
-        let (head, body) = if let Some(connection) = http2 {
-            let response = connection.send(parsed_url, request).await;
-            let lost = |error: io::Error| Error::unreachable(url, &error, Outcome::Unknown);
-            response.map(|(head, body)| (head, Body::Http2(body))).map_err(lost)?
-        } else {
-            let response = self.http1.pool.request(request.for_http1(parsed_url)).await;
-            let response = response.map_err(|error| {
-                let outcome =
-                    if error.is_connect() { Outcome::NotApplied } else { Outcome::Unknown };
-                Error::unreachable(url, &error, outcome)
-            });
-            response.map(|it| (Head::of(&it), Body::Http1(it.into_body())))?
-        };
-        Ok(Response::new(head, body))
+        let (Endpoint { url, parsed_url, .. }, mut resends) = (gateway, 0..MAX_RESENDS);
+        while let Some(connection) = http2 {
+            let error = match connection.send(parsed_url, &request).await {
+                Ok((head, body)) => return Ok(Response::new(head, Body::Http2(body))),
+                Err(error) => error,
+            };
+            if !error.get_ref().is_some_and(|it| it.is::<NotTaken>()) {
+                return Err(Error::unreachable(url, &error, Outcome::Unknown));
+            }
+            if resends.next().is_none() {
+                return Err(Error::unreachable(url, &error, Outcome::NotApplied));
+            }
+            http2 = Box::pin(self.http2(kind, gateway)).await?;
+        }
+        let response = self.http1.pool.request(request.for_http1(parsed_url)).await;
+        let response = response.map_err(|error| {
+            let outcome = if error.is_connect() { Outcome::NotApplied } else { Outcome::Unknown };
+            Error::unreachable(url, &error, outcome)
+        })?;
+        Ok(Response::new(Head::of(&response), Body::Http1(response.into_body())))
     }
+}
+
+/// The path of a target of Roost's own, if a proxy that unescapes and tidies it would change its meaning.
+fn fragile_path(target: &str) -> Option<&str> {
+    let path = target.split('?').next().filter(|it| it.starts_with("/v1/") && it.contains('%'))?;
+    (path.contains("%2F") || path.contains("/%2E")).then_some(path)
 }
 
 fn has_agreed_on_http2(transport: &Transport) -> bool {

@@ -22,6 +22,7 @@ use hyper_rustls::MaybeHttpsStream;
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
 
+pub(crate) use self::trickle::{is_long_upload, time_to_upload};
 use crate::call::Call;
 
 /// A gateway answers every call within 5 s, so one that takes longer is frozen or cut off.
@@ -33,7 +34,7 @@ type Transport = TokioIo<MaybeHttpsStream<TokioIo<TcpStream>>>;
 
 /// How long one attempt of this call may wait for its answer to begin.
 pub(crate) fn attempt_timeout_of(call: &Call<'_>) -> Duration {
-    ATTEMPT_TIMEOUT + trickle::time_to_upload(call.args.map_or(0, |args| args.get().len()))
+    ATTEMPT_TIMEOUT + time_to_upload(call.args.map_or(0, |args| args.get().len()))
 }
 
 /// How calls travel to a gateway.

@@ -28,7 +28,7 @@ use super::http::{Endpoint, Http};
 use super::line::{Connection, Line};
 use super::metered::Metered;
 use super::proof::{LATE_AFTER, PROVE_EVERY, Proofs};
-use super::trickle::Trickle;
+use super::trickle::{Trickle, is_long_upload, time_to_upload};
 use crate::call::{Call, Mode, RawReply};
 use crate::moment::Moment;
 use crate::{Error, Outcome, Problem};
@@ -248,6 +248,8 @@ async fn serve(
         outbox.send(Message::text(frame).into()).ok().map(|()| Moment::now())
     };
     let (mut heard, mut used, mut takes_commands) = (true, true, true);
+    // Until then a ping may be queued behind the frames that were sent.
+    let mut uploaded_by = None::<Instant>;
     while takes_commands || !waiters.is_empty() {
         tokio::select! {
             biased;
@@ -255,6 +257,9 @@ async fn serve(
                 None => takes_commands = false,
                 Some(Command::Send { id, frame, waiter }) => {
                     used = true;
+                    if is_long_upload(frame.len()) {
+                        uploaded_by = uploaded_by.max(Some(Instant::now() + time_to_upload(frame.len())));
+                    }
                     let answers = Some(waiter.answers.clone());
                     waiters.insert(id, waiter);
                     outbox.send(Unsent { message: Message::text(frame), answers }).ok()?;
@@ -292,7 +297,9 @@ async fn serve(
                 }
             }
             _ = check.tick() => {
-                (std::mem::take(&mut heard) || trickle.came_within(KEEP_ALIVE)).then_some(())?;
+                let is_slow = trickle.came_within(KEEP_ALIVE)
+                    || uploaded_by.is_some_and(|at| at.elapsed() < KEEP_ALIVE);
+                (std::mem::take(&mut heard) || is_slow).then_some(())?;
                 if !std::mem::take(&mut used) && waiters.is_empty() && when_idle == WhenIdle::Close {
                     // Commands that are already queued are still received, and answered.
                     commands.close();

@@ -54,6 +54,11 @@ impl Trickle {
     }
 }
 
+/// Whether a slow link would keep a ping or a probe waiting behind so many bytes.
+pub(crate) fn is_long_upload(bytes: usize) -> bool {
+    time_to_upload(bytes) >= SLOW
+}
+
 /// Buffers on the way hide how far an upload has come, so it gets the time that a slow link needs.
 pub(crate) fn time_to_upload(bytes: usize) -> Duration {
     Duration::from_millis((bytes / UPLOAD_BYTES_PER_MS) as u64).min(MAX_UPLOAD)

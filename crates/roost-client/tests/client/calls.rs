@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
-use roost_client::{Client, Method, Outcome, Placement, Protocol};
+use roost_client::{Client, Error, Method, Outcome, Placement, Protocol};
 use serde_json::{Value, json};
 use tokio::net::TcpSocket;
 use tokio::task::JoinSet;
@@ -35,6 +35,21 @@ async fn placements_are_numbered_so_that_a_late_copy_cannot_undo_the_next() {
     }
     let sequences = gateway.writes().into_iter().map(|(_, sequence)| sequence);
     assert_eq!(sequences.collect::<Vec<_>>(), ["1", "1", "2"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_placement_outlasts_the_patience_while_its_gateway_is_alive() {
+    drive_the_clock();
+    let place_beside = async |probes| {
+        let gateway = Gateway::start(vec![NEVER, probes]).await;
+        let client = Client::builder([&gateway.url]).patience(Duration::from_secs(1));
+        let (client, placement) = (client.build().unwrap(), Placement::default());
+        let register = client.object("register", "r");
+        tokio::time::timeout(Duration::from_secs(15), register.place(&placement)).await
+    };
+    let (alive, frozen) = tokio::join!(place_beside(success(1)), place_beside(NEVER));
+    assert!(alive.is_err(), "it has ended as {alive:?}");
+    assert!(matches!(frozen, Ok(Err(Error::Unreachable { .. }))), "{frozen:?}");
 }
 
 #[tokio::test]

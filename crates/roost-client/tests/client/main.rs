@@ -1,6 +1,7 @@
 //! The client against gateways that misbehave on purpose.
 
 mod calls;
+mod fussy_proxies;
 mod live;
 mod outcomes;
 mod plain_proxies;

@@ -1,5 +1,7 @@
 //! A link that is slow, but never silent.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -100,23 +102,35 @@ async fn a_watch_waits_for_a_large_update() {
     .await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn an_upload_gets_time_for_its_size() {
-    drive_the_clock();
+/// Answers a request once it has all of it, and counts the writes that have begun.
+async fn reading_gateway(writes: Arc<AtomicUsize>) -> String {
     let (listener, url) = listen().await;
-    tokio::spawn(async move {
-        let stream = listener.accept().await.unwrap().0;
+    let serve = |stream: TcpStream, writes: Arc<AtomicUsize>| async move {
+        let _ = stream.set_nodelay(true);
         let mut server = h2::server::Builder::new();
         server.initial_window_size(1 << 20).initial_connection_window_size(1 << 20);
         let mut connection = server.handshake::<_, bytes::Bytes>(stream).await.unwrap();
         while let Some(Ok((mut request, mut reply))) = connection.accept().await {
+            writes.fetch_add((request.method() == Method::POST).into(), Relaxed);
             tokio::spawn(async move {
                 while request.body_mut().data().await.is_some() {}
-                let mut body = reply.send_response(http::Response::new(()), false).unwrap();
-                body.send_data(r#"{"result":null,"version":1}"#.into(), true).unwrap();
+                let mut body = reply.send_response(http::Response::new(()), false)?;
+                body.send_data(r#"{"result":null,"version":1}"#.into(), true)
             });
         }
+    };
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            tokio::spawn(serve(stream, writes.clone()));
+        }
     });
+    url
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_gets_time_for_its_size() {
+    drive_the_clock();
+    let url = reading_gateway(Arc::default()).await;
     let (client, began) =
         (Client::builder([slow_link_to(&url).await]).build().unwrap(), Instant::now());
     let args = json!({"value": "x".repeat(LARGE_BYTES)});
@@ -147,4 +161,31 @@ async fn a_huge_upload_outwaits_a_busy_gateway_and_leaves_one_that_stays_silent(
     };
     let left = tokio::join!(leaves(1 << 20, 4), leaves(3 << 20, 4), leaves(3 << 20, 9));
     assert_eq!(left, (true, false, true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_upload_stays_at_its_gateway() {
+    drive_the_clock();
+    let writes = Arc::new(AtomicUsize::new(0));
+    let link = async || slow_link_to(&reading_gateway(writes.clone()).await).await;
+    let client = Client::builder([link().await, link().await, link().await]).build().unwrap();
+    let args = json!({"value": "x".repeat(100_000)});
+    client.object("log", "l").call::<()>("append", &args).await.unwrap();
+    assert_eq!(writes.load(Relaxed), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_socket_stays_open_while_its_ping_waits_behind_an_upload() {
+    drive_the_clock();
+    let (listener, url) = listen().await;
+    tokio::spawn(async move {
+        let stream = listener.accept().await.unwrap().0;
+        let mut socket = tokio_tungstenite::accept_async(stream).await.unwrap();
+        socket.next().await;
+        socket.send(r#"{"id":1,"result":null,"version":1}"#.into()).await.unwrap();
+        while let Some(Ok(_)) = socket.next().await {}
+    });
+    let client = Client::builder([slow_link_to(&url).await]).protocol(Protocol::WebSocket);
+    let args = json!({"value": "x".repeat(250_000)});
+    client.build().unwrap().object("log", "l").read::<()>("find", &args).await.unwrap();
 }

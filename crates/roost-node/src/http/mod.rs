@@ -27,6 +27,7 @@ pub mod renewal;
 mod repeats;
 mod route_work;
 mod routes;
+mod sent_path;
 mod server;
 mod socket;
 mod socket_calls;

@@ -7,7 +7,7 @@ use http::request::Parts;
 use http::{HeaderName, HeaderValue, Uri};
 use percent_encoding::percent_decode_str;
 
-use super::{objects, stamps};
+use super::{objects, sent_path, stamps};
 use crate::client::Problem;
 
 fn header_for(parameter: &str) -> Option<&'static HeaderName> {
@@ -16,6 +16,7 @@ fn header_for(parameter: &str) -> Option<&'static HeaderName> {
         "roost-sequence" => Some(&objects::SEQUENCE),
         "roost-stamp" => Some(&stamps::STAMP),
         "roost-birth-site" => Some(&objects::BIRTH_SITE),
+        "roost-path" => Some(&sent_path::PATH),
         _ => None,
     }
 }

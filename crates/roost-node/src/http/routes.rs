@@ -12,7 +12,8 @@ use serde_json::json as object;
 
 use super::upload::{MAX_BODY_BYTES, Upload};
 use super::{
-    access, call, cors, edge, events, health, listing, objects, query_headers, socket, stamps,
+    access, call, cors, edge, events, health, listing, objects, query_headers, sent_path, socket,
+    stamps,
 };
 use crate::client::budget::attach;
 use crate::client::token::{Grant, Identity};
@@ -148,7 +149,8 @@ pub fn respond(
     mut head: Parts,
     upload: Upload,
 ) -> impl Future<Output = Response> {
-    let restored = query_headers::restore(&mut head).map_err(Box::new);
+    let restored =
+        query_headers::restore(&mut head).and_then(|()| sent_path::check(&head)).map_err(Box::new);
     let is_probe = health::is_probe(head.uri.path());
     let is_api = head.uri.path().starts_with("/v1/");
     let is_head = head.method == Method::HEAD;

@@ -57,7 +57,7 @@ struct Guard {
 impl GuardedFetch {
     pub fn of(folder: &NodeFolder) -> Self {
         let roots = RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.into() };
-        let tls = ClientConfig::builder_with_provider(roost_tls::provider())
+        let tls = ClientConfig::builder_with_provider(roost_tls::provider_for_any_server())
             .with_safe_default_protocol_versions()
             .expect("the provider has the default versions");
         let tls = Arc::new(tls.with_root_certificates(roots).with_no_client_auth());

@@ -23,7 +23,8 @@ pub fn add_to(app: App) -> App {
     })
 }
 
-/// The proxy passes no header either way, and sends each request twice, as a retry would.
+/// The proxy passes no header either way, and sends each request twice, as a retry would. It tidies
+/// `ann/../` out of a path, as nginx does.
 async fn behind_a_proxy(node: Client) -> roost_client::Client {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -31,6 +32,7 @@ async fn behind_a_proxy(node: Client) -> roost_client::Client {
         let (node, (head, body)) = (node.clone(), request.into_parts());
         async move {
             let (target, body) = (head.uri.to_string(), body.collect().await?.to_bytes());
+            let target = target.replace("/ann%2F%2E%2E%2F", "/");
             node.send(head.method.as_str(), &target, body.clone()).await;
             let reply = node.send(head.method.as_str(), &target, body).await;
             let response = Response::builder().status(reply.status);
@@ -81,4 +83,22 @@ async fn what_a_query_says_is_judged_as_its_header_would_be() {
         let reply = client.call(&format!("c@a/add?{query}"), r#"{"amount":1}"#).await;
         assert_eq!(reply.refusal(), refusal, "{query}");
     }
+}
+
+#[tokio::test]
+async fn a_request_whose_path_a_proxy_has_changed_is_refused() {
+    let cluster = Cluster::start().await;
+    let (node, one) = (cluster.client(0), json!({"amount": 1}));
+    node.add("bob@a", 1).await;
+    let client = behind_a_proxy(cluster.client(0)).await;
+    let stray = client.object("counter", "ann/../bob@a");
+    let (added, deleted) = (stray.call::<u64>("add", &one).await, stray.delete().await);
+    for error in [added.unwrap_err(), deleted.unwrap_err()] {
+        assert_eq!(error.problem().unwrap().code, "bad_path");
+    }
+    let sent_as = |path| cluster.client(0).with("roost-path", path);
+    let changed = sent_as("/v1/objects/counter/bob@a%2F/add").call("bob@a/add", "{}").await;
+    assert_eq!(changed.refusal(), (400, "bad_path"));
+    assert_eq!(sent_as("/v1/objects/counter/bob%40a/add").add("bob@a", 1).await, 2);
+    assert_eq!(client.object("counter", "a/b@a").call::<u64>("add", &one).await.unwrap().result, 1);
 }

@@ -28,7 +28,7 @@ pub struct Answers {
 pub struct Answer {
     /// What is left to send of the request's body.
     upload: Bytes,
-    has_begun: bool,
+    pub has_begun: bool,
     pub head: Option<Head>,
     /// The stream's window bounds it.
     pub unread: Vec<u8>,

@@ -14,7 +14,7 @@ use super::answers::{Answer, Answers, MAX_HEAD_BYTES};
 use crate::transport::KEEP_ALIVE;
 use crate::transport::head::Head;
 use crate::transport::metered::Metered;
-use crate::transport::trickle::time_to_upload;
+use crate::transport::trickle::{is_long_upload, time_to_upload};
 
 const SETTINGS: Settings = Settings {
     max_streams: 0,
@@ -39,6 +39,11 @@ struct State {
     failure: Option<Arc<io::Error>>,
 }
 
+/// The request was not sent, or its stream was refused, as by a `GOAWAY`. So none of it has run.
+#[derive(Debug, thiserror::Error)]
+#[error("the connection did not take the request")]
+pub struct NotTaken;
+
 /// What has come of a response since the last part.
 pub struct Part {
     pub head: Option<Head>,
@@ -60,12 +65,11 @@ impl Link {
 
     pub fn request(&self, head: &Fields<'_>, body: Bytes) -> io::Result<StreamId> {
         let mut state = self.state();
-        state.check()?;
-        let id = state.session.request(head, !body.is_empty()).ok_or(ErrorKind::NotConnected)?;
-        if let time = time_to_upload(body.len())
-            && !time.is_zero()
-        {
-            state.uploaded_by = state.uploaded_by.max(Instant::now() + time);
+        state.check().map_err(|_| io::Error::other(NotTaken))?;
+        let id = state.session.request(head, !body.is_empty());
+        let id = id.ok_or_else(|| io::Error::other(NotTaken))?;
+        if is_long_upload(body.len()) {
+            state.uploaded_by = state.uploaded_by.max(Instant::now() + time_to_upload(body.len()));
         }
         state.answers.by_id.insert(id, Answer::to_request_with(body));
         state.wake_task();
@@ -81,6 +85,9 @@ impl Link {
         let (id, mut state) = (stream.expect("nothing follows the last part"), self.state());
         let answer = state.answers.by_id.get_mut(&id).expect("only its stream removes it");
         if answer.head.is_none() && answer.unread.is_empty() && !answer.is_whole {
+            if answer.closed == Some(Reason::REFUSED_STREAM) && !answer.has_begun {
+                return Poll::Ready(Err(io::Error::other(NotTaken)));
+            }
             if let Some(reason) = answer.closed {
                 return Poll::Ready(Err(io::Error::other(format!("stream reset: {reason}"))));
             }
@@ -113,6 +120,10 @@ impl Link {
     pub fn takes_requests(&self) -> bool {
         let state = self.state();
         state.failure.is_none() && state.session.takes_requests()
+    }
+
+    pub fn may_be_uploading(&self) -> bool {
+        self.state().uploaded_by > Instant::now()
     }
 
     pub fn max_streams(&self) -> usize {

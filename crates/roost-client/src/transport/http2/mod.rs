@@ -18,6 +18,7 @@ use roost_http2::{StreamId, Wire};
 use tokio::time::Instant;
 
 use self::link::Link;
+pub(crate) use self::link::NotTaken;
 use super::head::Head;
 use super::line::Connection;
 use super::metered::Metered;
@@ -64,10 +65,8 @@ impl Http2 {
         Ok(Self { seat: Arc::new(Seats(link)), used: Instant::now() })
     }
 
-    pub async fn send(self, gateway: &Uri, mut request: Request) -> io::Result<(Head, Stream)> {
-        let body = std::mem::take(&mut request.body);
-        let id = self.seat.0.request(&request.head_for_http2(gateway), body)?;
-        drop(request);
+    pub async fn send(self, gateway: &Uri, request: &Request) -> io::Result<(Head, Stream)> {
+        let id = self.seat.0.request(&request.head_for_http2(gateway), request.body.clone())?;
         let mut stream = Stream { seat: self.seat, id: Some(id), first_chunk: Bytes::new() };
         let part = poll_fn(|cx| stream.seat.0.poll_part(cx, &mut stream.id)).await?;
         stream.first_chunk = part.bytes;
@@ -78,6 +77,10 @@ impl Http2 {
     /// Whether a stream is left over once every other handle has had its own.
     pub fn has_room(&self) -> bool {
         self.seats_taken() < self.seat.0.max_streams()
+    }
+
+    pub fn may_be_uploading(&self) -> bool {
+        self.seat.0.may_be_uploading()
     }
 
     fn seats_taken(&self) -> usize {
