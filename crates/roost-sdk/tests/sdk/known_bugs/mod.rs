@@ -3,3 +3,4 @@
 
 mod copies;
 mod narrower_types;
+mod skipped_members;
