@@ -65,6 +65,10 @@ impl Rollout<'_> {
         remote.config.require_tenant(tenant)
     }
 
+    pub async fn describe(remote: &Remote, tenant: &str, bundle: &Bundle) -> Result<Description> {
+        Ok(load_everywhere(remote, tenant, bundle).await?.0)
+    }
+
     /// `None` if there is no live release, or the node that is asked has not loaded it.
     pub async fn describe_live(
         remote: &Remote,

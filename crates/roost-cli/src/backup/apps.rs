@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Not;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use roost_core::owner::backup::Filter;
 use roost_core::time::Timestamp;
 use roost_node::config::{AppChange, Bundle, ClassNames, ClusterConfig, ConfigChange, PastSpans};
@@ -206,6 +206,8 @@ async fn rehearse<'a>(
         let bundle = files.upload(remote, tenant).await?;
         let rollout = rollout.insert(Rollout { tenant, bundle, percent: 100, is_rollback: false });
         supposed = rollout.rehearse(remote).await?;
+    } else {
+        check_keys(remote, tenant, app).await?;
     }
     let next = supposed.apps.get(tenant).map(RunningReleases::of).unwrap_or_default();
     let spans_change = app.spans_change((remote, tenant), &next, cut).await?;
@@ -214,6 +216,20 @@ async fn rehearse<'a>(
     }
     shapes_change(remote, supposed, tenant, app.shapes.clone()).await?;
     Ok((rollout, spans_change))
+}
+
+/// A record lacks the keys of any release that it first saw before wire 7, so this compares the file's
+/// release itself with a tenant's own that has a higher schema.
+async fn check_keys(remote: &Remote, tenant: &str, app: &ExportedApp) -> Result<()> {
+    let Some(ours) = remote.config.apps.get(tenant) else { return Ok(()) };
+    let schema = |shapes: &ShapeRecord, class: &str| shapes.stored_class(class).map(|it| it.schema);
+    let mut classes = app.shapes.all_class_names();
+    let has_risen = classes.any(|it| schema(&app.shapes, it) < schema(&ours.shapes, it));
+    let (Some(files), Some(live), true) = (&app.files, &ours.live, has_risen) else {
+        return Ok(());
+    };
+    let theirs = Rollout::describe(remote, tenant, &files.upload(remote, tenant).await?).await?;
+    Ok(theirs.check_keys_of(&Rollout::describe(remote, tenant, live).await?)?)
 }
 
 /// Fails if the tenant's release would misread the file. Later releases are then held to it too.
@@ -242,12 +258,7 @@ async fn shapes_change(
         shapes.recognize(&live);
     }
     let ours = config.apps.get(tenant).map(|it| it.shapes.clone()).unwrap_or_default();
-    let mut with_the_file = ours.clone();
-    if let Err(misfit) = with_the_file.import(&shapes) {
-        bail!("{misfit}. To retire what only the file has, import it with `--retire NAME`");
-    }
-    // The file's keys leave no trace in a record of a higher schema, so no node may get to see them.
-    ours.check_keys_of(&shapes)?;
+    let with_the_file = super::shapes::with_file(&ours, &shapes)?;
     if with_the_file == ours {
         return Ok(None);
     }

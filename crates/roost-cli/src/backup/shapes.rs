@@ -26,14 +26,20 @@ pub async fn admit(
         );
     }
     spare_hidden_members(remote, &mut shapes, retired).await?;
-    let mut with_the_file = remote.config.shapes.clone();
-    if let Err(misfit) = with_the_file.import(&shapes) {
-        bail!("{misfit}. To retire what only the file has, import it with `--retire NAME`");
-    }
+    let with_the_file = with_file(&remote.config.shapes, &shapes)?;
     if options.dry_run || with_the_file == remote.config.shapes {
         return Ok(());
     }
     remote.propose(ConfigChange::RecordImport(shapes)).await
+}
+
+/// A file of a lower schema leaves no trace in the record, so no node would get to check it.
+pub fn with_file(ours: &ShapeRecord, file: &ShapeRecord) -> Result<ShapeRecord> {
+    let mut both = ours.clone();
+    if let Err(misfit) = both.import(file).and_then(|()| ours.check_rise_from(file)) {
+        bail!("{misfit}. To retire what only the file has, import it with `--retire NAME`");
+    }
+    Ok(both)
 }
 
 /// A retired member may be erased, and objects that are here already may hold one that no shape shows.

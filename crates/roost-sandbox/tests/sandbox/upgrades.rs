@@ -164,13 +164,30 @@ async fn an_export_that_knows_its_release_without_its_keys_is_imported() {
 
 #[tokio::test]
 async fn an_import_is_refused_if_a_higher_schema_could_not_read_its_keys() {
-    let (first, second) = (Cluster::start(&[]).await, Cluster::start(&[]).await);
+    let second = Cluster::start(&[]).await;
     let more = "sold = table(t.enum('floor', 'vip'), t.int());";
-    first.deploy(&hall(more), &[]).await.unwrap();
     let fewer = "up = migration({ schema: 2 }, () => {}); sold = table(t.enum('floor'), t.int());";
     second.deploy(&hall(fewer), &[]).await.unwrap();
-    let refusal = second.run(&["import", &export(&first).await]).await.unwrap_err();
-    assert!(refusal.contains("`hall.sold` may have keys"), "{refusal}");
+    for first in [Cluster::start(&[]).await, Cluster::start_upgrading().await] {
+        first.deploy(&hall(more), &[]).await.unwrap();
+        let refusal = second.run(&["import", &export(&first).await]).await.unwrap_err();
+        assert!(refusal.contains("`hall.sold` may have keys"), "{refusal}");
+        first.stop().await;
+    }
+    second.stop().await;
+}
+
+#[tokio::test]
+async fn an_import_must_retire_an_optional_member_that_a_higher_schema_lacks() {
+    let (first, second) = (Cluster::start(&[]).await, Cluster::start(&[]).await);
+    let seats = |more| format!("sold = table(t.int(), t.object({{ to: t.string(), {more} }}));");
+    first.deploy(&hall(&seats("note: t.optional(t.string())")), &[]).await.unwrap();
+    let risen = format!("up = migration({{ schema: 2 }}, () => {{}}); {}", seats(""));
+    second.deploy(&hall(&risen), &[]).await.unwrap();
+    let file = export(&first).await;
+    let refusal = second.run(&["import", &file]).await.unwrap_err();
+    assert!(refusal.contains("without `hall.sold.note`"), "{refusal}");
+    second.run(&["import", &file, "--retire", "hall.sold.note"]).await.unwrap();
     first.stop().await;
     second.stop().await;
 }

@@ -270,9 +270,9 @@ impl DetailRecord {
         self.all.objections_to_rise(&build.details, retired)
     }
 
-    /// A sentence for each table whose keys a higher schema in `later` could not read.
-    pub fn keys_lost_in(&self, later: &Self) -> Vec<String> {
-        self.all.of_keys().objections_to_rise(&later.all, &BTreeSet::new())
+    /// A sentence for each member or key that a higher schema in `later` would lose.
+    pub fn lost_in(&self, later: &Self, retired: &BTreeSet<String>) -> Vec<String> {
+        self.all.objections_to_rise(&later.all, retired)
     }
 
     pub fn recognize(&mut self, build: &Description) {

@@ -131,11 +131,12 @@ impl ShapeRecord {
         if problems.is_empty() { Ok(()) } else { Err(Misfit(problems)) }
     }
 
-    /// Fails if a higher schema here could not read the keys of an export's tables. As with
+    /// Fails if a higher schema here would lose an export's members or keys. As with
     /// [`Self::check_rise`], [`Self::import`] must still take that in.
-    pub fn check_keys_of(&self, exported: &Self) -> Result<(), Misfit> {
+    pub fn check_rise_from(&self, exported: &Self) -> Result<(), Misfit> {
         let both = exported.details.as_ref().zip(self.details.as_ref());
-        let problems = both.map_or(vec![], |(theirs, ours)| theirs.keys_lost_in(ours));
+        let retired = &self.retired | &exported.retired;
+        let problems = both.map_or(vec![], |(theirs, ours)| theirs.lost_in(ours, &retired));
         if problems.is_empty() { Ok(()) } else { Err(Misfit(problems)) }
     }
 
