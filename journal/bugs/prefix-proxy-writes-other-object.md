@@ -12,4 +12,4 @@ Found by a model tester of the clients, in two runs of two on real processes.
 
 **Left.** A node or a client of 0.3.0, or another client that sends neither. A read through a proxy that also drops the header.
 
-**Tests.** `a_path_that_a_proxy_could_change_is_repeated_in_a_header` failed without the fix. Its twin in TypeScript, and the node's `a_request_whose_path_a_proxy_has_changed_is_refused`, were written after it.
+**Tests.** `a_path_that_a_proxy_could_change_is_repeated_in_a_header` and its twin in TypeScript failed without the fix. The node's `a_request_whose_path_a_proxy_has_changed_is_refused` was written after it.
