@@ -6,8 +6,8 @@ Found by a model tester of the operator's tools.
 
 **Cause.** The backup's shapes of the class went into the cluster's record, with the old arguments of its methods.
 
-**Fix.** Methods are left out unless timers come back, since nothing else in the object holds their arguments.
+**Fix.** A method is left out unless a timer that comes back calls it, since nothing else in the object holds their arguments.
 
-**What stays.** With `--timers then` and any timer, every method's shape comes back, and `roost status` says what to retire again. The command cannot yet read which methods the timers call.
+**A partial fix.** At first, any timer brought every method's shape back.
 
-**Test.** `a_method_stays_retired_when_an_object_gets_its_data_from_before`.
+**Test.** `a_method_stays_retired_when_an_object_gets_its_data_from_before` and `a_timer_that_is_put_back_leaves_other_methods_retired`.

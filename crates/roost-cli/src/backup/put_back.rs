@@ -4,6 +4,7 @@
 //! Until the one request that commits, the command can be killed and nothing has changed. After it,
 //! the object's owner finishes alone.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -156,8 +157,9 @@ impl PutBack {
             )
         })?;
         require_fit_with_backup(&remote.config, &place).context(NOTHING_CHANGED)?;
-        let brings_timers = options.timers == Some(Timers::Then) && inventory.timers() > 0;
-        shapes.iter_mut().for_each(|shapes| keep_what_returns(shapes, &name.class, brings_timers));
+        let brings_timers = options.timers == Some(Timers::Then);
+        let called = if brings_timers { inventory.timer_methods.clone() } else { BTreeSet::new() };
+        shapes.iter_mut().for_each(|shapes| keep_what_returns(shapes, &name.class, &called));
         let admitted = match shapes {
             Some(shapes) if is_deployed => apps::admit(remote, &name.tenant, shapes, options).await,
             shapes => shapes::admit(remote, shapes, options).await,
@@ -205,10 +207,10 @@ pub fn require_fit_with_backup(
 
 /// Only a timer holds a method's arguments. Their old shapes would otherwise undo each retirement of a
 /// method since, for all of the class's objects.
-fn keep_what_returns(shapes: &mut ShapeRecord, class: &str, brings_timers: bool) {
+fn keep_what_returns(shapes: &mut ShapeRecord, class: &str, called: &BTreeSet<String>) {
     shapes.keep_only_class(class);
-    let methods = shapes.class(class).filter(|_| !brings_timers).map(|it| it.methods.clone());
-    for method in methods.unwrap_or_default().keys() {
+    let methods = shapes.class(class).map(|it| it.methods.clone());
+    for method in methods.unwrap_or_default().keys().filter(|&it| !called.contains(it)) {
         shapes.retire(&format!("{class}.{method}()"));
     }
 }

@@ -60,6 +60,8 @@ pub struct Inventory {
     pub data_bytes: u64,
     /// Messages, replies and effects, none of which is put back.
     pub other_work: u64,
+    /// Those that its timers call.
+    pub timer_methods: BTreeSet<String>,
     timer_digests: BTreeMap<TaskId, u64>,
     /// A timer's task is cancelled unless its name leads to it.
     named_tasks: BTreeSet<TaskId>,
@@ -82,6 +84,7 @@ impl Inventory {
             TASK => {
                 let id = TaskId::of_row(row);
                 self.timer_digests.extend(timer_digest(id, value).map(|digest| (id, digest)));
+                self.timer_methods.extend(timer_in(value).map(|(_, it)| it.method.to_string()));
                 self.other_work += u64::from(decode::<Task>(value).is_message_or_callback());
             }
             EFFECT | UNSENT => self.other_work += 1,

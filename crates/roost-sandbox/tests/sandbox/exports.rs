@@ -107,3 +107,23 @@ async fn an_export_from_the_store_lacks_the_many_timers_of_an_erased_object() {
     cluster.stop().await;
     assert!(!export.contains("erased-id"));
 }
+
+#[tokio::test]
+async fn a_timer_that_is_put_back_leaves_other_methods_retired() {
+    const REMIND: &str = "ring = write({}, () => {});
+        remind = write({}, (_, turn) => { turn.setTimer('a', Date.now() + 864e5, this.ring); });";
+
+    let cluster = Cluster::start(&[]).await;
+    let (file, noted) =
+        (cluster.path("export").display().to_string(), json!({"cents": 1, "note": ""}));
+    cluster.deploy(&account("note: t.optional(t.string())", REMIND), &[]).await.unwrap();
+    pay(&cluster, "zoe", noted.clone()).await;
+    cluster.client.object("account", "zoe").call::<()>("remind", &()).await.unwrap();
+    cluster.run(&["export", &file]).await.unwrap();
+    cluster.run(&["retire", "account.pay()"]).await.unwrap();
+    cluster.deploy(&account("", REMIND), &[]).await.unwrap();
+    let import = ["import", &file, "--only", "account/zoe", "--replace", "--timers", "then"];
+    cluster.run(&import).await.unwrap();
+    pay(&cluster, "ann", noted).await;
+    cluster.stop().await;
+}
