@@ -27,7 +27,7 @@ The test can also refuse a short random id that happens to read as words and num
 - To refuse a repeat from another address would do neither. But the phone that changed networks would never learn what it bought, and two visitors behind one address would still share.
 - Requests that are not the same bytes need no fix where the difference reaches the call: other arguments get `key_reused`, and no answer. Where it does not, as with a cookie, the handler can put it in the key.
 
-So a visitor's key is a secret, like a token, and two who hold one are one caller. The other half of that known issue, [a route that ignores its key](repeated-put-applies-twice.md), did have a fix.
+So a visitor's key is a secret, like a token, and two who hold one are one caller. The other half of that known issue, [a route that ignores its key](repeated-put-applies-twice.md), is still open too.
 
 **Tests.** `visitors_get_no_write_under_a_key_that_two_of_them_might_choose`, on real nodes, and those of `visitor_keys.rs`.
 `known_bug_two_visitors_who_send_one_key_get_a_write_each` shows what is still open.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use futures_util::future::{BoxFuture, OptionFuture};
+use futures_util::future::BoxFuture;
 use http::header::{CONTENT_LENGTH, HOST};
 use http::{Method, StatusCode};
 use http_body_util::{Either, Full};
@@ -22,7 +22,6 @@ use roost_sdk::shape::Gaps;
 use tokio::time::timeout;
 use tracing::{Instrument, Span};
 
-use super::implied_keys::ImpliedKeys;
 use super::on_behalf::OnBehalf;
 use super::route_work::RouteWork;
 use super::routes::Exchange;
@@ -108,7 +107,6 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         tenant: tenant.into(),
         asker: asker.clone(),
         digest_of_asker,
-        implied_keys: ImpliedKeys::of(&request, asker.as_ref()),
         trace,
         has_session,
         seen: Arc::default(),
@@ -194,7 +192,6 @@ struct TenantObjects {
     /// The caller of the route, whatever rights its handler calls with.
     asker: Option<Caller>,
     digest_of_asker: Option<u64>,
-    implied_keys: Option<ImpliedKeys>,
     trace: Option<TraceId>,
     /// The client has named a least version, and not of which object. Only owners are sure to have it.
     has_session: bool,
@@ -221,8 +218,6 @@ impl TenantObjects {
         let operation =
             call::operation(call, read_only, (snapshot && !self.has_session).then(least));
         let key = call::idempotency_key(idempotency_key, None)?;
-        let key =
-            key.or_else(|| self.implied_keys.as_ref().filter(|_| !read_only).map(ImpliedKeys::key));
         let trace = self.trace.map(Box::new);
         let sent = Some(SendTime::After(self.place.awake_at()));
         let mut request = Request { key, trace, sent, ..Request::new(object, operation, caller) };
@@ -246,17 +241,10 @@ impl TenantObjects {
 
 impl Objects for TenantObjects {
     fn call(&self, asked: ObjectCall) -> BoxFuture<'static, Result<Bytes, edge::Problem>> {
-        let implied_keys = self.implied_keys.as_ref().filter(|_| asked.idempotency_key.is_none());
         let (node, seen, request) = (self.node.clone(), self.seen.clone(), self.request(asked));
-        let keyed = request.as_ref().ok().filter(|it| it.key.is_some());
-        let sequence = implied_keys.zip(keyed).map(|(keys, it)| keys.next_sequence(&it.object));
         let request = request.and_then(|it| Ok((self.on_behalf(&it)?, it)));
         Box::pin(async move {
-            let (on_behalf, mut request) = request?;
-            let sequence = OptionFuture::from(sequence).await;
-            if let Some((key, sequence)) = request.key.as_mut().zip(sequence.as_deref()) {
-                key.sequence = *sequence;
-            }
+            let (on_behalf, request) = request?;
             let object = request.object.clone();
             let result = async { call::send(&node, None, request)?.await.result }.await;
             if !result.as_ref().is_err_and(|problem| problem.status >= 500) {

@@ -16,7 +16,6 @@ mod greeted;
 mod handshakes;
 mod health;
 mod http2;
-mod implied_keys;
 mod intake;
 mod listing;
 mod objects;

@@ -25,7 +25,6 @@ pub use problem::Problem;
 pub use router::Route;
 pub(crate) use router::{Audience, Router};
 use visitor_keys::AllowedKeys;
-pub use visitor_keys::has_random_id;
 
 use crate::call::to_json;
 use crate::runtime::{self, Address};

@@ -53,8 +53,7 @@ fn guessable_key() -> Problem {
     Problem::new(StatusCode::BAD_REQUEST, "guessable_key", detail)
 }
 
-#[doc(hidden)]
-pub fn has_random_id(key: &str) -> bool {
+fn has_random_id(key: &str) -> bool {
     key.split(|it: char| !it.is_ascii_alphanumeric() && !SEPARATORS.contains(&it)).any(|id| {
         let characters = id.bytes().fold(0u128, |seen, byte| seen | 1 << byte);
         let is_odd = |part: &str| part.len() >= LONG_RUN || !is_word_or_number(part);

@@ -3,4 +3,5 @@
 
 mod copies;
 mod narrower_types;
+mod routes;
 mod skipped_members;
