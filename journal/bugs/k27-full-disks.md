@@ -23,7 +23,7 @@ with room, its owner answers `disk_full` to imports and to calls that would add 
 It is the leader that decides, so the objection to a follower's refusing does not hold: once the member is needed, growth is refused and it gets the deletes. It counts as failed for repair, and hands over what it leads.
 I first used the level at which copies end, twelve checkpoints. A story failed, rightly: a small shard fits on such a spare, and that spare was then never promoted.
 
-**What is left.** Small objects that arrive uninvited can still fill the disks of a shard that has no quorum with room. Timers and messages [could too](timers-fill-disks.md). A member that is sent no entries gets no deletes either, so with no spare it needs an operator.
+**What is left.** [Timers, messages](timers-fill-disks.md) and small objects that arrive uninvited can still fill the disks of a shard that has no quorum with room. A member that is sent no entries gets no deletes either, so with no spare it needs an operator.
 
 **Test.** `growth_is_refused_while_there_is_still_room_to_delete`, which was expected to fail. It now also checks the refusal's code, and that writes pass again after the delete.
 Mounting a small disk needs rights, so `small_disk.c` stands in for one.

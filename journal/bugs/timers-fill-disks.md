@@ -1,24 +1,23 @@
-# Timers and messages filled the disks that calls could not
+# Timers and messages fill the disks that calls cannot
 
-**Found by** the model that fixed [full disks](k27-full-disks.md), which left it open. It was shown only in the simulator.
+**Still open.** One fix was tried, and undone.
+
+**Found by** the model that fixed [full disks](k27-full-disks.md). It was shown only in the simulator.
 
 **How it showed.** A timer that added a row ten times a second went on while every member's disk was all but full. On real disks the nodes would then stop, for every tenant.
 
-**Cause.** Timers, messages and callbacks were exempt with no limit, so that checkouts could end.
+**Cause.** Timers, messages and callbacks are exempt with no limit, so that checkouts can end.
 
-**Fix.** They stay exempt for the first part of the room that is kept. Once the leader's disk has no room for a copy, or the shard has no three members that take entries, a task
-that would leave more stored than it frees is kept as failed work. The task itself counts as freed, so a timer that only replaces a value still runs. A failed message holds up its sender, as any does.
+**The fix that failed.** Once most of the room that is kept had gone, a task that would leave more stored than it freed was kept as failed work.
+A model tester then left 18 of 128 MiB on real nodes' disks for 50 s. One timer sent an order to a ledger, and another deleted the order 6 s later.
+The first was kept as failed, and the second ran and erased it: 5 of 5 orders were lost. Auctions also took bids 35 s after their closing timer. Release 0.3.0 does neither.
 
-| Option, by reasoning | Against it |
+The wrong guess was that failed work is a safe place to wait. Later timers and calls pass it, which is right for a handler that is broken and wrong for one that is sound.
+Lost data is worse than a stopped node, so the fix was undone before any release had it.
+
+| Other option, by reasoning | Against it |
 |---|---|
 | Stop them as soon as calls are refused | A checkout that was charged would not end |
-| Leave the task due, with no record | Calls never pass a due timer, so the object could not be read or cleaned up |
-| A cause of its own for such work | A new stored value, which 0.3.0 could not read |
+| Leave the task due, and refuse the object's calls until it fits | It keeps the order, and is the one to try next. But a delete waits behind a due timer too, so the object that fills the disk could not be removed. A task that stays due is also run again at once, so it needs a wait that more room ends |
 
-**Cost.** Such work is listed as `crashed`, with the reason in its error, and calls pass it as they do any failed timer. Its next try can come ten minutes after there is room.
-Every tenant's growing work in that shard waits, since there is no quota for each.
-
-**What is left.** Small objects that arrive, each new sender's first batch of messages, and the results of effects that have begun are still stored. So is one record for each task that is kept.
-
-**Tests.** `a_timer_adds_nothing_to_a_shard_that_has_no_room_and_goes_on_once_it_has`, `nor_does_one_whose_leader_has_room_though_a_timer_that_frees_some_runs` and
-`a_message_waits_for_room_and_is_then_delivered`. Each failed before the fix. No real disk was filled by a timer.
+**Test.** `known_bug_a_timer_adds_nothing_to_a_shard_that_has_no_room`.

@@ -1,25 +1,23 @@
 //! Which requests a shard refuses while its disks are nearly full.
 //!
-//! Timers, messages and the results of effects go on, so that what was begun ends. Once they have used up
-//! the room that is kept for that, only those run that add nothing, and the rest are kept as failed work.
+//! Timers, messages and the results of effects go on, so that what was begun ends.
 //!
-//! Removals go on too. But one under a key leaves a record even if it finds nothing to remove, and
+//! So do removals. But one under a key leaves a record even if it finds nothing to remove, and
 //! without that record a repeat could remove what was written since. So what removals add comes out
 //! of a small allowance, which lets a clean-up run again and cannot fill a disk.
 
-use roost_sdk::runtime::{Callback, Changes, Completion, Failure, Rows};
+use roost_sdk::runtime::{Changes, Rows};
 use roost_types::request::Request;
 use roost_types::time::Instant;
 
 use crate::leader::Owner;
 use crate::object::Object;
 use crate::rows::{DATA_PREFIX, MIN_LIFETIME, row};
-use crate::tasks::Task;
 
 /// A turn that removes rows may write this much beside, such as a list's new start.
 const BOOKKEEPING_BYTES: usize = 256;
 
-/// About what a key's record or a piece of work takes beside its texts.
+/// About what a key's record takes beside its text and its answer.
 const RECORD_BYTES: usize = 128;
 /// What removals may add to a shard within the time that a key lasts.
 const ALLOWANCE_BYTES: usize = 256 << 10;
@@ -76,42 +74,6 @@ impl Owner<'_> {
             freed => kept_answer.saturating_sub(freed + BOOKKEEPING_BYTES),
         };
         written <= BOOKKEEPING_BYTES && self.state.removals.take(self.txn.cx.now.instant, added)
-    }
-
-    /// Fails the turn of a task that would add to disks which are all but full.
-    pub fn check_disks(
-        &self,
-        object: &Object,
-        task: &Task,
-        turn: Completion,
-    ) -> Result<Completion, Failure> {
-        let is_out_of_room = !self.may_grow(object) && self.txn.log().is_out_of_room(self.txn.cx);
-        match is_out_of_room && self.leaves_more_stored(object, task, &turn) {
-            true => Err(Failure::TooLarge("its shard's disks are full".into())),
-            false => Ok(turn),
-        }
-    }
-
-    /// The task itself is among what its turn frees.
-    fn leaves_more_stored(&self, object: &Object, task: &Task, turn: &Completion) -> bool {
-        let Changes { rows, timers, messages, effects, .. } = &turn.changes;
-        let (call, reply) = match task {
-            Task::Own { call, .. } => (call, None),
-            Task::Message { message, .. } => (&message.call, message.reply.as_ref()),
-            _ => unreachable!("no other task runs a handler"),
-        };
-        let context = |it: &Option<Callback>| it.as_ref().map_or(0, |it| it.context.len());
-        let new_work = (timers.values().flatten().map(|it| it.call.args.len()))
-            .chain(messages.iter().map(|it| it.call.args.len() + context(&it.reply)))
-            .chain(effects.iter().map(|it| it.args.len() + context(&it.then)))
-            .chain(reply.map(|_| turn.result.len()));
-        let mut added: usize = new_work.map(|bytes| RECORD_BYTES + bytes).sum();
-        let (mut freed, stored) = (RECORD_BYTES + call.args.len(), self.txn.space(&object.space));
-        for (key, value) in rows {
-            added += value.as_ref().map_or(0, |it| key.len() + it.len());
-            freed += stored.get(&row(&[DATA_PREFIX, key])).map_or(0, |it| key.len() + it.len());
-        }
-        added > freed
     }
 
     /// A deleted object counts as one record, so that its rows need not be read.

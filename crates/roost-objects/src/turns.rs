@@ -297,7 +297,6 @@ impl Owner<'_> {
             )),
             _ => Ok(done),
         });
-        let result = result.and_then(|done| self.check_disks(object, &due.task, done));
         let Completion { result, mut changes, ending } =
             match result.and_then(|done| self.tasks().check_backlog(object, &due.task, done)) {
                 Ok(done) => done,

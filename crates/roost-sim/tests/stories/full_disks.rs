@@ -4,8 +4,8 @@ use roost_core::codec;
 use roost_core::request::{IdempotencyKey, Operation, Placement, Problem, Request};
 use roost_core::storage::Room;
 use roost_core::wire::PeerMessage;
-use roost_sdk::{App, Cell, Class, State, Table, Turn, class};
-use roost_sim::{Seed, Sim, diarist_key, metros, object_key, plain_request, secs};
+use roost_sdk::{App, Cell, State, Table, class};
+use roost_sim::{Seed, Sim, metros, object_key, plain_request, secs};
 use serde_json::json;
 
 use crate::failed_work::deploy;
@@ -21,18 +21,6 @@ struct Note {
 impl Note {
     pub fn set(&mut self, text: String) {
         self.text.set(&text);
-    }
-
-    pub fn double(&mut self, text: String) {
-        self.text.set(&text.repeat(2));
-    }
-
-    pub fn double_later(&mut self, turn: &mut Turn<Self>, text: String) {
-        turn.set_timer("t", turn.now() + secs(5), Self::CALL.double(&text));
-    }
-
-    pub fn send_to(&mut self, turn: &mut Turn<Self>, to: String, text: String) {
-        turn.send(&to, Self::CALL.double(&text));
     }
 
     pub fn touch(&mut self) {}
@@ -94,54 +82,6 @@ fn a_shard_refuses_growth_once_it_lacks_three_members_with_room() {
     sim.set_room(sim.node("nyc2"), Room::Ample);
     sim.run_for(secs(2));
     assert!(!is_refused(&mut sim, set()));
-}
-
-fn set_room_in_nyc(sim: &mut Sim, room: Room) {
-    (1..=5).for_each(|nth| sim.set_room(sim.node(&format!("nyc{nth}")), room));
-}
-
-#[test]
-fn a_timer_adds_nothing_to_a_shard_that_has_no_room_and_goes_on_once_it_has() {
-    let (mut sim, diarist) = (Sim::in_world(Seed(7), &metros(&[5]), 1), "ann@nyc1");
-    let (node, ticks) = (sim.node("nyc1"), json!({"times": 1000, "gap_ms": 100, "to": null}));
-    write(&mut sim, node, &diarist_key(diarist), "tick", ticks);
-    for (room, grows) in [(Room::Short, true), (Room::Last, false), (Room::Ample, true)] {
-        set_room_in_nyc(&mut sim, room);
-        let [before, after] = [3, 30].map(|seconds| {
-            sim.run_for(secs(seconds));
-            sim.diary(node, diarist).unwrap().len()
-        });
-        assert_eq!(after > before, grows, "{room:?}");
-    }
-}
-
-#[test]
-fn nor_does_one_whose_leader_has_room_though_a_timer_that_frees_some_runs() {
-    let (mut sim, notes) =
-        (with_a_note(5, "long"), ["a@nyc1", "b@nyc1"].map(|it| object_key("note", it)));
-    let node = sim.node("nyc1");
-    for (note, text) in notes.iter().zip(["a".into(), "x".repeat(1000)]) {
-        write(&mut sim, node, note, "double_later", json!({"text": text}));
-    }
-    ["nyc3", "nyc4", "nyc5"].into_iter().for_each(|it| sim.set_room(sim.node(it), Room::Exhausted));
-    sim.run_for(secs(10));
-    assert_eq!(notes.map(|it| read(&mut sim, node, &it, "get", json!({}))), ["aa", ""]);
-}
-
-#[test]
-fn a_message_waits_for_room_and_is_then_delivered() {
-    let mut sim = Sim::in_world(Seed(7), &metros(&[5, 5]), 1);
-    deploy(&mut sim, App::new().with_class::<Note>());
-    let (node, note) = (sim.node("lon1"), object_key("note", "a@nyc1"));
-    write(&mut sim, node, &note, "set", json!({"text": "a"}));
-    set_room_in_nyc(&mut sim, Room::Last);
-    let mail = json!({"to": "a@nyc1", "text": "x".repeat(1000)});
-    write(&mut sim, node, &object_key("note", "b@lon1"), "send_to", mail);
-    sim.run_for(secs(5));
-    assert_eq!(read(&mut sim, node, &note, "get", json!({})), "a");
-    set_room_in_nyc(&mut sim, Room::Ample);
-    sim.run_for(secs(30));
-    assert_eq!(read(&mut sim, node, &note, "get", json!({})), "x".repeat(2000));
 }
 
 fn set_ten_times(sim: &mut Sim, gateway: &str) {

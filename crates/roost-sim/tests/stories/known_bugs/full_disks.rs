@@ -1,7 +1,7 @@
 //! Nearly full disks that leave a shard short of a member.
 
 use roost_core::storage::Room;
-use roost_sim::{Object, Sim, object_key, secs};
+use roost_sim::{Object, Sim, diarist_key, object_key, secs};
 use serde_json::json;
 
 use super::setup::{cluster, register_in, takes_a_write_within};
@@ -47,4 +47,18 @@ fn known_bug_a_shard_takes_the_spare_that_has_room_for_its_copy_though_all_are_s
     sim.crash(dead);
     sim.run_for(secs(40));
     assert!(!sim.members(&register.key).contains(&dead), "KNOWN BUG: it waits for the nearest");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_timer_adds_nothing_to_a_shard_that_has_no_room() {
+    let (mut sim, diarist) = (cluster(&[5], 1), "ann@nyc1");
+    let (node, ticks) = (sim.node("nyc1"), json!({"times": 1000, "gap_ms": 100, "to": null}));
+    write(&mut sim, node, &diarist_key(diarist), "tick", ticks);
+    sim.nodes().for_each(|id| sim.set_room(id, Room::Last));
+    let [before, after] = [(); 2].map(|()| {
+        sim.run_for(secs(3));
+        sim.diary(node, diarist).unwrap().len()
+    });
+    assert!(after == before, "KNOWN BUG: only calls are refused");
 }
