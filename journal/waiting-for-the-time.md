@@ -48,3 +48,14 @@ Clocks within 10 s of each other count as agreeing, so with fewer than three rig
 
 `three_fast_clocks_after_a_power_cut_free_no_seat` and its neighbours in `kept_time.rs`, the stories in `outage_lengths.rs`, and the model's `leaders_are_on_time_with_two_wrong_clocks_and_one_paused_machine_whoever_reboots`, which had been narrowed.
 Seven of them were expected failures. The simulator no longer excuses an uncounted outage after three wrong clocks, nor over 10 s of lateness while two clocks are right.
+
+## What a model tester found in it
+
+| Find | Cause | Fix |
+|---|---|---|
+| With a sixth machine that booted late, three fast clocks freed a seat again | A shard that was only partly heard had one dissenter, and any shard's agreement was enough | Only a shard that is heard whole can agree |
+| Two slow clocks of the last three were believed | The one right clock was a lone dissenter | Beside a lost member, one dissenter is enough |
+| A metro with five fast clocks followed them beside one with five right ones | We had argued that five clocks are like an ordinary outage. That holds for one metro only | Most of the other metros' wall clocks can dissent too |
+| After 25 hours off, a metro that returned alone could never serve | `roost accept-time` needed all nodes but two | With fewer, it orders only the nodes that have no time yet |
+
+The three stories failed before their fixes. `a_metro_that_returns_alone_after_weeks_can_be_given_the_time` was written with its fix, after the tester's script.

@@ -14,3 +14,10 @@ So the refusal guarded only against a part of the risk that the command states. 
 **Not chosen.** An option by which the operator accepts it: they know no more than the command, and would always have to give it.
 
 **Test.** `a_metro_recovers_without_one_machine_while_another_metro_is_down`.
+
+## With two left out
+
+A model tester of this fix left two machines out beside a silent metro, with one old disk among the other three. London sold a seat twice in one script. In another it recovered a shard that had moved to New York, and New York's nodes then set their data aside. 0.3.0 refused both.
+That is three bad disks, as argued above. But the harm is far more than a lost write, and one restored folder is an easy mistake. So a waiver that leaves a shard three members, while three nodes or more are silent, now needs `--without-audit`. The operator does know whether they restored a disk.
+
+**Test.** `three_disks_that_a_silent_metro_cannot_check_serve_only_if_the_operator_says_so`, which was written with its fix.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, stream};
-use roost_client::{Method, Target};
+use roost_client::{Error, Method, Target};
 use roost_core::ids::NodeId;
 use roost_core::time::MAX_STEERING;
 use roost_node::admin::NodeReport;
@@ -30,9 +30,18 @@ pub struct Args {
 /// Each node that disputes its time, and how many milliseconds most clocks are ahead of that.
 type Disputes = Vec<(NodeId, i64)>;
 
+/// The nodes that get the order.
+#[derive(Clone, Copy, PartialEq)]
+enum Recipients {
+    All,
+    /// These have no time yet, so none is left behind with another.
+    InDoubt,
+}
+
 pub async fn run(Args { target, by_seconds }: Args) -> Result<()> {
     let remote = Remote::connect(target).await?;
-    let disputes = survey(&remote).await?;
+    let recipients = choose_recipients(&remote).await?;
+    let disputes = survey(&remote, recipients).await?;
     if disputes.is_empty() {
         return output::print(&"No node's time is disputed, so there is nothing to accept.\n");
     }
@@ -40,25 +49,30 @@ pub async fn run(Args { target, by_seconds }: Args) -> Result<()> {
     let by_ms = seconds.saturating_mul(1000);
     let is_named = disputes.iter().any(|it| is_about(it.1, by_ms));
     ensure!(is_named, "that is not the jump: {}", advice(&disputes));
-    accept_up_to(&remote, disputes, by_ms).await?;
+    accept_up_to(&remote, recipients, disputes, by_ms).await?;
     output::print(&format_args!("The cluster's time jumped by {seconds} s.\n"))
 }
 
 /// For a cluster on one machine, whose clock is the only one. Returns by how many seconds the time
 /// jumped, if it was disputed.
 pub async fn accept_any_jump(remote: &Remote) -> Result<Option<i64>> {
-    let disputes = survey(remote).await?;
+    let disputes = survey(remote, Recipients::All).await?;
     let by_ms = largest(&disputes);
     if disputes.is_empty() {
         return Ok(None);
     }
-    accept_up_to(remote, disputes, by_ms).await?;
+    accept_up_to(remote, Recipients::All, disputes, by_ms).await?;
     Ok(Some(seconds(by_ms)))
 }
 
 /// Smaller jumps the same way are made too: after an outage that was not counted, each metro runs on
 /// from its own logs, so no two are equally late.
-async fn accept_up_to(remote: &Remote, mut disputes: Disputes, by_ms: i64) -> Result<()> {
+async fn accept_up_to(
+    remote: &Remote,
+    recipients: Recipients,
+    mut disputes: Disputes,
+    by_ms: i64,
+) -> Result<()> {
     let is_agreed = |it: i64| is_about(it, by_ms) || (by_ms.min(0)..=by_ms.max(0)).contains(&it);
     for _ in 0..ROUNDS {
         let agreed = stream::iter(disputes.iter().filter(|it| is_agreed(it.1)));
@@ -68,7 +82,7 @@ async fn accept_up_to(remote: &Remote, mut disputes: Disputes, by_ms: i64) -> Re
         };
         agreed.for_each_concurrent(CALLS_AT_ONCE, order).await;
         tokio::time::sleep(BETWEEN_ROUNDS).await;
-        disputes = survey(remote).await?;
+        disputes = survey(remote, recipients).await?;
         if disputes.is_empty() {
             return Ok(());
         }
@@ -89,10 +103,22 @@ fn seconds(millis: i64) -> i64 {
     (millis as f64 / 1e3).round() as i64
 }
 
+async fn choose_recipients(remote: &Remote) -> Result<Recipients> {
+    let reports = remote.reports_of(remote.config.nodes()).await;
+    match require_most_members(remote, &reports) {
+        Err(_) if reports.iter().flat_map(|it| &it.1).any(|it| it.is_in_doubt_of_time) => {
+            Ok(Recipients::InDoubt)
+        }
+        outcome => outcome.map(|()| Recipients::All),
+    }
+}
+
 /// Nodes that do not answer take the time only from members of their own shards, so most of every
 /// shard must answer. Any three might be most of one.
-async fn survey(remote: &Remote) -> Result<Disputes> {
-    let reports = remote.reports_of(remote.config.nodes()).await;
+fn require_most_members(
+    remote: &Remote,
+    reports: &[(NodeId, Result<NodeReport, Error>)],
+) -> Result<()> {
     let silent: Vec<_> = reports.iter().filter(|it| it.1.is_err()).map(|it| it.0).collect();
     let names = remote.names(&silent);
     ensure!(
@@ -100,8 +126,19 @@ async fn survey(remote: &Remote) -> Result<Disputes> {
         "most members of every shard must answer, and these nodes do not: {names}. \
          Start them, or declare them lost"
     );
-    let dispute =
-        |(node, report): (_, Result<NodeReport, _>)| Some((node, report.ok()?.clock_dispute_ms?));
+    Ok(())
+}
+
+async fn survey(remote: &Remote, recipients: Recipients) -> Result<Disputes> {
+    let reports = remote.reports_of(remote.config.nodes()).await;
+    if recipients == Recipients::All {
+        require_most_members(remote, &reports)?;
+    }
+    let dispute = |(node, report): (_, Result<NodeReport, _>)| {
+        let report =
+            report.ok().filter(|it| recipients == Recipients::All || it.is_in_doubt_of_time)?;
+        Some((node, report.clock_dispute_ms?))
+    };
     Ok(reports.into_iter().filter_map(dispute).collect())
 }
 

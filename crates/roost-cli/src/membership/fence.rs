@@ -16,6 +16,7 @@ use roost_node::admin::{FenceOrder, FencePlan};
 use roost_node::config::{ClusterConfig, ConfigVersion};
 
 use crate::remote::Remote;
+use crate::status::audits;
 use crate::status::{FenceCheck, Survey};
 
 const PLANS: &str = "/v1/admin/fence-plan";
@@ -48,7 +49,11 @@ pub async fn fence(remote: &mut Remote, nodes: &[NodeId], caution: Caution<'_>) 
 }
 
 /// `None` if no shard needs it.
-pub async fn waive(remote: &mut Remote, nodes: &[NodeId]) -> Result<Option<Waiver>> {
+pub async fn waive(
+    remote: &mut Remote,
+    nodes: &[NodeId],
+    without_audit: bool,
+) -> Result<Option<Waiver>> {
     let grant = |config: &mut ClusterConfig, survey: &Survey| {
         ensure!(
             config.map.wire_6_in_force(),
@@ -61,6 +66,13 @@ pub async fn waive(remote: &mut Remote, nodes: &[NodeId]) -> Result<Option<Waive
                 bail!(Refusal(format!(
                     "{name} runs, but hears none of the other members. Reconnect it, or name it too"
                 )));
+            }
+            if !without_audit && audits::leaves_no_slack(survey, waiver) {
+                bail!(Refusal(
+                    "a shard would be left with three disks, and too many nodes are silent to check \
+                     them. If none of the three was restored from a copy, add --without-audit"
+                        .into()
+                ));
             }
             config.add_waiver(waiver.clone());
         }

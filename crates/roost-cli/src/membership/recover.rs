@@ -26,14 +26,14 @@ pub struct Args {
     #[arg(long, value_name = "NODE", required_unless_present = "without_audit", num_args = 1..)]
     without: Vec<String>,
     /// Let shards that have recovered serve, though others have not compared their records with them
-    #[arg(long, conflicts_with = "without")]
+    #[arg(long)]
     without_audit: bool,
 }
 
 /// Needs no shard to serve, since that is when it is needed.
 pub async fn run(args: Args) -> Result<()> {
     let mut remote = Remote::connect(args.target).await?;
-    if args.without_audit {
+    if args.without.is_empty() {
         return audits::go_without_answers(&mut remote).await;
     }
     let nodes = named_anywhere(&mut remote, &args.without).await?;
@@ -41,7 +41,7 @@ pub async fn run(args: Args) -> Result<()> {
     if remote.reports_of(nodes.clone()).await.iter().any(|(_, report)| report.is_ok()) {
         tokio::time::sleep(LONGEST_LEASE).await;
     }
-    let Some(waiver) = waive(&mut remote, &nodes).await? else {
+    let Some(waiver) = waive(&mut remote, &nodes, args.without_audit).await? else {
         let survey = Survey::take_afresh(&mut remote).await;
         ensure!(
             survey.shards.values().all(|view| view.serving),

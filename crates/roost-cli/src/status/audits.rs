@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use roost_core::cluster::{MEMBERS, Waiver};
 use roost_core::ids::ShardId;
 
-use super::Survey;
+use super::survey::{ShardView, Survey};
 use crate::remote::Remote;
 
 pub const RISK: &str = "If three nodes of a shard were restored from copies, it may then serve objects \
@@ -28,4 +29,14 @@ pub fn advice(remote: &Remote, survey: &Survey) -> Option<String> {
             remote.names(&anchors)
         )
     })
+}
+
+/// Whether one old disk could take a shard back unnoticed: the waiver leaves it three voters, and so
+/// many nodes are silent that they may hold every other trace.
+pub fn leaves_no_slack(survey: &Survey, waiver: &Waiver) -> bool {
+    let absent = |view: &ShardView| {
+        view.voters().iter().filter(|it| !waiver.witnesses.contains_key(it)).count()
+    };
+    let mut views = waiver.shards.keys().filter_map(|it| survey.shards.get(it));
+    survey.silent_nodes().len() > MEMBERS / 2 && views.any(|it| absent(it) >= MEMBERS / 2)
 }

@@ -206,3 +206,17 @@ async fn a_metro_that_restarts_while_another_is_down_serves_once_an_operator_say
     .await;
     assert_eq!(get(&cluster.client("nyc1-0"), ID).await, 1);
 }
+
+#[tokio::test]
+async fn three_disks_that_a_silent_metro_cannot_check_serve_only_if_the_operator_says_so() {
+    let mut cluster = Cluster::dev().await;
+    put(&cluster.client("nyc1-0"), ID, 1).await;
+    cluster.kill(&cluster.names()).await;
+    cluster.start(&NYC[..3]);
+    let command = ["recover", "--without", "nyc4-0", "nyc5-0", "--without-audit"];
+    until_status_says(&cluster, &format!("`roost {}`", command.join(" "))).await;
+    let refusal = cluster.roost(&command[..4]).await.error();
+    assert!(refusal.contains("nothing was changed") && refusal.contains("add --without-audit"));
+    cluster.roost(&command).await.ok();
+    assert_eq!(get(&cluster.client("nyc1-0"), ID).await, 1);
+}

@@ -51,6 +51,9 @@ pub struct NodeReport {
     /// How far most wall clocks are ahead of the node's time, if that awaits an operator.
     #[serde(default)]
     pub clock_dispute_ms: Option<i64>,
+    /// It serves nothing until that dispute ends.
+    #[serde(default)]
+    pub is_in_doubt_of_time: bool,
     pub status: Status,
     /// `None` if the disk does not answer.
     pub disk: Option<Usage>,
@@ -89,6 +92,7 @@ impl NodeReport {
                 certificate_expiry,
                 config_version,
                 clock_dispute_ms: cx.clock.dispute_ms(),
+                is_in_doubt_of_time: cx.clock.is_in_doubt(),
                 status,
                 disk: None,
                 boot_id: None,

@@ -172,7 +172,8 @@ impl ChannelAudit {
             self.ask_at = now + ASK_EVERY;
             self.ask_all(txn, epoch);
         }
-        self.clearance.take_if(|it| it.awaited(txn).next().is_none());
+        self.clearance
+            .take_if(|it| txn.log().has_lost_nothing() || it.awaited(txn).next().is_none());
         self.decide_service(txn);
     }
 

@@ -71,6 +71,11 @@ impl<'a> Leader<'a> {
         self.leadership.withheld
     }
 
+    /// Whether another member knows that the shard needs no audit.
+    pub fn has_lost_nothing(&self) -> bool {
+        self.leadership.has_lost_nothing
+    }
+
     pub fn note_awaited_shards(&mut self, shards: Vec<ShardId>) {
         self.leadership.awaited_shards = shards;
     }

@@ -69,6 +69,8 @@ pub struct Leadership {
     withheld: Option<Withheld>,
     /// Those that kept its audit waiting, when it last asked.
     awaited_shards: Vec<ShardId>,
+    /// A follower has said so.
+    has_lost_nothing: bool,
     roll_calls: RollCalls,
     read_shortcuts: ReadShortcuts,
     throttle: WriteThrottle,
@@ -452,6 +454,10 @@ impl Leadership {
 
     pub fn withheld(&self) -> Option<Withheld> {
         self.withheld
+    }
+
+    pub fn on_nothing_lost(&mut self) {
+        self.has_lost_nothing = true;
     }
 
     pub fn awaited_shards(&self) -> &[ShardId] {

@@ -6,9 +6,11 @@
 use std::sync::Arc;
 
 use roost_types::Context;
-use roost_types::wire::raft::Membership;
+use roost_types::ids::NodeId;
+use roost_types::wire::raft::{Membership, Rpc};
 
 use super::Member;
+use crate::host::Host;
 use crate::roster;
 
 /// It is not stored, so a member that has restarted has none.
@@ -27,6 +29,17 @@ impl Member {
         let (generation, membership) =
             (self.state.term().generation(), self.state.log().membership());
         self.last_service = Some(LastService { generation, membership: Arc::clone(membership) });
+    }
+
+    /// A leader that has just restarted cannot know that, and would wait for its audit.
+    pub fn tell_if_nothing_is_lost(&self, cx: &Context, host: &mut Host<'_>, leader: NodeId) {
+        let log = self.state.log();
+        if cx.map.wire_7_in_force()
+            && log.last().term == self.state.term()
+            && !self.may_have_gone_back(cx, log.membership())
+        {
+            self.send(host, leader, Rpc::NothingLost);
+        }
     }
 
     /// `next` is the first entry of a new term.

@@ -94,6 +94,9 @@ impl Replica {
             (Rpc::OutOfRoom, Role::Leading(leadership)) if is_current => {
                 leadership.on_out_of_room(from.node);
             }
+            (Rpc::NothingLost, Role::Leading(leadership)) if is_current => {
+                leadership.on_nothing_lost()
+            }
             (Rpc::Report { index, gateway }, Role::Following(follower)) if is_current => {
                 follower.owe_report(index, gateway);
             }
@@ -127,7 +130,7 @@ impl Replica {
             }
             // These are late, or for a role that it no longer has.
             (Rpc::AppendReply(_) | Rpc::AppendReject(_) | Rpc::OutOfRoom, _) => {}
-            (Rpc::Report { .. } | Rpc::ReportPresence { .. }, _) => {}
+            (Rpc::Report { .. } | Rpc::ReportPresence { .. } | Rpc::NothingLost, _) => {}
             (Rpc::Members(_) | Rpc::Outdated | Rpc::CurrentCopies(_) | Rpc::ShortOfRoom, _) => {}
         }
     }

@@ -81,6 +81,9 @@ impl Follower {
         append: AppendEntries,
     ) {
         host.observe(cx.now.instant, from.node, Observation::Verdict { limps: append.limps });
+        if matches!(append.kind, AppendKind::Heartbeat) && !append.serves {
+            member.tell_if_nothing_is_lost(cx, host, from.node);
+        }
         let (state, storage) = (&mut member.state, &mut *host.storage);
         match append.kind {
             AppendKind::Heartbeat => self.owe_ack(),

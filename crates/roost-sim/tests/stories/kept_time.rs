@@ -273,8 +273,29 @@ fn three_fast_clocks_after_a_power_cut_free_no_seat() {
 }
 
 #[test]
-fn clocks_that_are_slow_by_less_than_an_outage_do_not_outvote_two_right_ones() {
-    for (returning, slow) in [(5, 3), (3, 1)] {
+fn nor_do_they_while_a_sixth_machine_has_yet_to_boot() {
+    let mut shop = Shop::open();
+    let late = shop.sim.add_node(shop.sim.site("nyc5"));
+    shop.sim.enlist(late);
+    shop.sim.run_for(secs(5));
+    shop.reboot_all(5, 3, HOUR_MS);
+    shop.sim.start(late);
+    shop.sim.run_for(secs(10));
+    shop.end_wait_by_mending_clocks();
+    shop.assert_nothing_is_lost();
+}
+
+#[test]
+fn nor_do_five_beside_a_metro_that_boots_with_right_ones() {
+    let mut shop = Shop::open_in(&[5, 5]);
+    shop.reboot_all(10, 5, HOUR_MS);
+    shop.end_wait_by_mending_clocks();
+    shop.assert_nothing_is_lost();
+}
+
+#[test]
+fn clocks_that_are_slow_by_less_than_an_outage_do_not_outvote_two_that_are_right_or_lost() {
+    for (returning, slow) in [(5, 3), (3, 1), (3, 2), (4, 3)] {
         let mut shop = Shop::open();
         shop.hold(1, 100_000);
         shop.cut_power(120, returning, slow, -60_000);

@@ -2,6 +2,7 @@
 //! and give no id two owners.
 
 use roost_core::ids::{NodeId, ShardId};
+use roost_core::shard::ShardRole;
 use roost_core::storage::MemoryDisk;
 use roost_sim::{Ask, Call, Class, Object, Packet, Seed, Sim, metros, ms, secs};
 
@@ -335,4 +336,29 @@ fn no_recovery_waits_for_a_node_that_was_added_and_is_not_running() {
     sim.run_for(secs(5));
     london.iter().for_each(|&id| sim.restart(id));
     assert_eq!(get(&mut sim, london[0], &register), holds(1));
+}
+
+/// It has never seen its shard serve, and its audit would wait for New York.
+#[test]
+fn a_lone_member_that_restarts_and_wins_a_recovery_beside_a_lost_metro_serves() {
+    let mut recoveries = 0;
+    for seed in 0..4 {
+        let past = Past::with_register_in("lon1", seed);
+        let (london, Past { mut sim, register, .. }) = (past.london(), past);
+        sim.others(&london).into_iter().for_each(|id| sim.crash(id));
+        sim.isolate(&london[..1]);
+        sim.begin(london[0], Ask::new(&register, Call::Put { value: 2 }));
+        sim.run_for(ms(20));
+        sim.kill(london[0]);
+        london.iter().for_each(|&id| sim.isolate(&[id]));
+        sim.start(london[0]);
+        sim.run_for(secs(3));
+        sim.mend_links();
+        let recovers =
+            |sim: &Sim| sim.statuses(london[0]).iter().any(|it| it.role == ShardRole::Recovering);
+        recoveries += usize::from(sim.run_until(secs(3), recovers));
+        sim.run_for(secs(3));
+        assert!(sim.statuses(london[0]).iter().all(|it| it.serving), "seed {seed}");
+    }
+    assert!(recoveries > 0, "the others always won");
 }

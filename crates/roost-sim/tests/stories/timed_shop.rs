@@ -55,6 +55,14 @@ impl Shop {
         self.sim.run_for(secs(10));
     }
 
+    /// As a short [`Self::cut_power`], but those that stay away are not declared lost.
+    pub fn reboot_all(&mut self, returning: usize, wrong: usize, offset_ms: i64) {
+        self.sim.nodes().for_each(|id| self.sim.crash(id));
+        self.step_first_clocks(wrong, offset_ms);
+        self.sim.nodes().take(returning).for_each(|id| self.sim.start(id));
+        self.sim.run_for(secs(10));
+    }
+
     #[track_caller]
     pub fn assert_it_waits_for_the_time(&self) {
         assert!(self.sim.is_in_doubt_of_time());

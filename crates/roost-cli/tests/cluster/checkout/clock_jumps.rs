@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use super::wrong_clocks::{HOUR_MS, hold, shift_clock, until_chart_is, until_skew_is};
 use super::{SALE, cluster_with_payments};
-use crate::harness::{Cluster, call, read, until};
+use crate::harness::{Cluster, NYC, call, read, until};
 
 const MONTH_MS: i64 = 40 * 24 * HOUR_MS;
 
@@ -101,9 +101,8 @@ async fn clocks_that_jump_while_nodes_are_down_free_no_seat_if_any_machine_staye
     }
 }
 
-#[tokio::test]
-async fn a_dev_cluster_that_was_off_for_weeks_comes_back_on_time() {
-    let mut cluster = Cluster::dev().await;
+async fn cluster_whose_time_is_weeks_ago() -> Cluster {
+    let cluster = Cluster::dev().await;
     shift_every_clock(&cluster, -MONTH_MS).await;
     let by_seconds = (-MONTH_MS / 1000).to_string();
     until("the jump back is accepted", async || {
@@ -112,6 +111,33 @@ async fn a_dev_cluster_that_was_off_for_weeks_comes_back_on_time() {
     })
     .await;
     until_every_skew_is(&cluster, 0).await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_metro_that_returns_alone_after_weeks_can_be_given_the_time() {
+    let mut cluster = cluster_whose_time_is_weeks_ago().await;
+    cluster.kill(&cluster.names()).await;
+    cluster.forget_boots(&cluster.names());
+    for name in NYC {
+        fs::remove_file(cluster.dir().join(name).join(FAULTS_FILE)).unwrap();
+    }
+    cluster.start(&NYC);
+    until("the outage is accepted", async || {
+        // The advice has the jump's size, which includes the time that the restart took.
+        let advice = cluster.roost(&["accept-time"]).await.failure()?;
+        let named = advice.split("--by-seconds ").nth(1)?.split('`').next()?.to_owned();
+        cluster.roost(&["accept-time", "--by-seconds", &named]).await.printed().find("jumped")
+    })
+    .await;
+    for name in NYC {
+        until_skew_is(&cluster, name, 0).await;
+    }
+}
+
+#[tokio::test]
+async fn a_dev_cluster_that_was_off_for_weeks_comes_back_on_time() {
+    let mut cluster = cluster_whose_time_is_weeks_ago().await;
     cluster.stop_dev(Signal::TERM);
     cluster.forget_boots(&cluster.names());
 

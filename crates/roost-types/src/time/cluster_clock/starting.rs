@@ -98,7 +98,7 @@ impl ClusterClock {
         };
         let is_contradicted = known.is_some()
             && start.starter != Starter::Joiner
-            && self.is_contradicted(time, floor, &walls);
+            && self.is_contradicted(time, floor);
         if is_final && !is_contradicted {
             return self.begin_to_keep(time);
         }
@@ -168,7 +168,7 @@ impl ClusterClock {
 
     /// A clock that was fast when its node stopped still is, unless `floor` shows that it was mended.
     /// So a restart does not settle a dispute.
-    fn corrected_wall_of(&self, node: NodeId, floor: i64) -> Option<Range> {
+    pub(super) fn corrected_wall_of(&self, node: NodeId, floor: i64) -> Option<Range> {
         let wall = self.wall_of(node)?;
         let note = if node == self.me { self.own_note() } else { self.readings[&node].note() };
         let by_ms = note.map_or(0, |note| note.fast_by_ms());

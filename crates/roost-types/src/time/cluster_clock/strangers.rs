@@ -142,6 +142,11 @@ impl ClusterClock {
         current.filter_map(|it| it.time_at(self.machine.instant)).collect()
     }
 
+    pub(super) fn walls_of_strangers(&self) -> Vec<Range> {
+        let readings = self.strangers().filter_map(|node| self.lately_heard(node));
+        readings.map(|it| it.wall_at(self.machine.instant)).collect()
+    }
+
     fn readings_in_reach(&self) -> impl Iterator<Item = Reading> {
         self.last_heard.keys().filter_map(|&node| self.lately_heard(node))
     }

@@ -128,6 +128,9 @@ pub enum Rpc {
     },
     /// Follows [`Self::ShortOfRoom`] once more entries could fill the disk. From wire version 6 on.
     OutOfRoom,
+    /// Tells a leader that does not serve that three voters have run since the sender saw the shard
+    /// serve. From wire version 7 on.
+    NothingLost,
 }
 
 impl Rpc {
