@@ -147,7 +147,8 @@ pub fn advice(disputes: &Disputes) -> String {
     if is_about(largest(disputes), 0) {
         return format!(
             "the clocks disagree on how long the machines were off. Mend those that are wrong. If \
-             most are right, `roost accept-time --by-seconds {seconds}` goes by them"
+             most are right, `roost accept-time --by-seconds {seconds}` goes by them, and rings \
+             every timer that they show to be due"
         );
     }
     let (side, effect) = if seconds > 0 {

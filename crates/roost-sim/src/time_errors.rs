@@ -236,10 +236,11 @@ impl Sim {
         self.time_errors.excused.cover(-late_ms);
     }
 
-    pub(crate) fn has_had_a_far_jump(&self) -> bool {
-        let former = self.time_errors.former_offsets.iter().map(|it| it.2);
-        let mut offsets = former.chain(self.machines.iter().map(|it| it.clock.wall_offset_ms));
-        offsets.any(|offset_ms| ms(offset_ms.unsigned_abs()) > MAX_STEERING)
+    /// Each offset of over 10 s that a clock has had.
+    pub(crate) fn far_jumps(&self) -> Vec<(NodeId, i64)> {
+        let former = self.time_errors.former_offsets.iter().map(|&(_, id, offset)| (id, offset));
+        let offsets = former.chain(self.wrong_offsets());
+        offsets.filter(|it| ms(it.1.unsigned_abs()) > MAX_STEERING).collect()
     }
 
     fn may_hide_a_keeper(&self) -> bool {

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use roost_core::ids::NodeId;
+use roost_core::cluster::MEMBERS;
+use roost_core::ids::{NodeId, ShardId};
 use roost_core::io::Input;
 use roost_core::owner::{ChannelReport, ForgottenRecord};
 use roost_core::shard::waiver_for;
@@ -112,9 +113,24 @@ impl Sim {
 
     /// Does what `roost recover --without-audit` does.
     pub fn recover_without_audit(&mut self) {
+        self.end_audits_of(|_, _| true);
+    }
+
+    /// The last step of `roost recover --without`.
+    pub fn go_without_lost_shards(&mut self) {
+        self.end_audits_of(|sim, shard| {
+            let holds = |&id: &NodeId| sim.statuses(id).iter().any(|it| it.shard == shard);
+            sim.nodes().filter(holds).count() <= MEMBERS / 2
+        });
+    }
+
+    fn end_audits_of(&mut self, is_excused: fn(&Self, ShardId) -> bool) {
         for id in self.nodes() {
-            for status in self.statuses(id).into_iter().filter(|it| !it.awaited_shards.is_empty()) {
-                self.deliver(id, Input::AuditWithout(status.shard, status.awaited_shards).into());
+            for mut status in self.statuses(id) {
+                status.awaited_shards.retain(|&it| is_excused(self, it));
+                if !status.awaited_shards.is_empty() {
+                    self.deliver(id, Input::AuditWithout(status.shard, status.awaited_shards).into());
+                }
             }
         }
     }

@@ -1,7 +1,9 @@
 //! Wall clocks that jump by seconds or days and are put right, and the operator who sees to them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use roost_core::cluster::NodeState;
 use roost_core::ids::NodeId;
 use roost_core::io::Input;
 use roost_core::time::Timestamp;
@@ -129,11 +131,18 @@ impl Sim {
         if !self.is_in_doubt_of_time() {
             return;
         }
-        assert!(self.has_had_a_far_jump(), "a node doubts the time, though no clock was far out");
+        let lacks_members = self.map().waivers().next().is_some()
+            || self.nodes().any(|id| self.map().node(id).state == NodeState::Gone);
+        let jumps = self.far_jumps();
+        let wrong = BTreeSet::from_iter(jumps.iter().map(|it| it.0)).len();
+        assert!(wrong > usize::from(!lacks_members), "{wrong} wrong clocks leave a doubt");
         self.tally.note("fault: the time was in doubt");
         self.nodes().for_each(|id| self.step_clock(id, 0));
         self.run_for(READING_LIFE);
         if self.is_in_doubt_of_time() {
+            // Only a log that has noted a fast clock, or a wrong time, can contradict right clocks.
+            let may_be_misled = jumps.iter().any(|it| it.1 > 0) || self.time_errors.may_be_wrong();
+            assert!(may_be_misled, "right clocks leave a doubt");
             self.accept_time();
         }
     }

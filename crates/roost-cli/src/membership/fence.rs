@@ -67,7 +67,7 @@ pub async fn waive(
                     "{name} runs, but hears none of the other members. Reconnect it, or name it too"
                 )));
             }
-            if !without_audit && audits::leaves_no_slack(survey, waiver) {
+            if !without_audit && audits::leaves_no_slack(config, survey, waiver) {
                 bail!(Refusal(
                     "a shard would be left with three disks, and too many nodes are silent to check \
                      them. If none of the three was restored from a copy, add --without-audit"

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use roost_core::cluster::{MEMBERS, Waiver};
 use roost_core::ids::ShardId;
+use roost_node::config::ClusterConfig;
 
 use super::survey::{ShardView, Survey};
 use crate::remote::Remote;
@@ -33,10 +34,11 @@ pub fn advice(remote: &Remote, survey: &Survey) -> Option<String> {
 
 /// Whether one old disk could take a shard back unnoticed: the waiver leaves it three voters, and so
 /// many nodes are silent that they may hold every other trace.
-pub fn leaves_no_slack(survey: &Survey, waiver: &Waiver) -> bool {
+pub fn leaves_no_slack(config: &ClusterConfig, survey: &Survey, waiver: &Waiver) -> bool {
     let absent = |view: &ShardView| {
         view.voters().iter().filter(|it| !waiver.witnesses.contains_key(it)).count()
     };
     let mut views = waiver.shards.keys().filter_map(|it| survey.shards.get(it));
-    survey.silent_nodes().len() > MEMBERS / 2 && views.any(|it| absent(it) >= MEMBERS / 2)
+    let silent = config.nodes().count().saturating_sub(survey.answers().count());
+    silent > MEMBERS / 2 && views.any(|it| absent(it) >= MEMBERS / 2)
 }

@@ -6,7 +6,9 @@ use crate::harness::{Cluster, NYC, Writers, copy_folder, get, put, until};
 const ID: &str = "r@nyc1";
 
 async fn until_status_says(cluster: &Cluster, text: &str) {
-    until(text, async || cluster.roost(&["status"]).await.printed().find(text)).await;
+    let status = async || cluster.roost(&["status"]).await;
+    until("some node has started", async || status().await.failure().is_none().then_some(())).await;
+    until(text, async || status().await.ok().find(text)).await;
 }
 
 #[tokio::test]

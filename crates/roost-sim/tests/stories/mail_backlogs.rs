@@ -42,7 +42,7 @@ fn passes_mail_for_a_lost_region(mut sim: Sim, hall: &str) -> bool {
     sim.mend_links();
     new_york.into_iter().for_each(|node| sim.restart(node));
     sim.run_for(secs(2));
-    sim.recover_without_audit();
+    sim.go_without_lost_shards();
     sim.run_for(secs(3));
     has_mail(&mut sim, "sin1", hall)
 }

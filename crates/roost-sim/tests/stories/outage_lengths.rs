@@ -177,7 +177,7 @@ fn a_process_that_missed_a_jump_back_frees_no_seat_after_the_other_machines_rebo
         shop.sim.run_for(secs(2));
         shop.sim.mend_links();
         shop.sim.run_for(secs(10));
-        shop.sim.recover_without_audit();
+        shop.sim.go_without_lost_shards();
         shop.assert_nothing_is_lost();
         shop.assert_errors_within(-HOUR_MS..=5 - HOUR_MS);
     }

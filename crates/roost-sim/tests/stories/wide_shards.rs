@@ -120,7 +120,7 @@ fn it_recovers_if_that_member_restarts() {
             sim.run_for(secs(3));
             sim.recover_without(london);
             sim.run_for(secs(2));
-            sim.recover_without_audit();
+            sim.go_without_lost_shards();
         });
     }
 }

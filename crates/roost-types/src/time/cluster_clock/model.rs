@@ -220,7 +220,9 @@ impl Model {
         }
         (0..2 * SETTLING_MS / TICK_MS).for_each(|_| self.tick());
         if self.is_in_doubt() {
-            assert!(self.faults.paused > 0, "seed {}: right clocks leave a doubt", self.seed);
+            let mut clocks = (0..MEMBERS).filter_map(|node| self.running(node));
+            let was_paused = clocks.any(|it| it.keeps_time() && self.late_by_ms(it) > MAX_STEERING_MS);
+            assert!(was_paused, "seed {}: right clocks leave a doubt", self.seed);
             self.accept_time();
         }
         let clocks = || (0..MEMBERS).filter_map(|node| self.running(node));
@@ -333,6 +335,13 @@ fn no_run_of_restarts_settles_a_dispute() {
             let up_ms = model.random.choice([100, 200, 300, 3000]).unwrap();
             model.stay_on_time_for(up_ms);
         }
+        model.stay_on_time_for(3000);
+        assert!((0..MEMBERS).all(|node| model.running(node).unwrap().dispute_ms().is_some()));
+        model.set_clocks(0, |_| 0);
+        model.stay_on_time_for(3000);
+        model.accept_time();
+        model.stay_on_time_for(300);
+        assert!((0..MEMBERS).all(|node| model.running(node).unwrap().is_confirmed()));
     }
 }
 
