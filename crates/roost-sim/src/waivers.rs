@@ -129,7 +129,10 @@ impl Sim {
             for mut status in self.statuses(id) {
                 status.awaited_shards.retain(|&it| is_excused(self, it));
                 if !status.awaited_shards.is_empty() {
-                    self.deliver(id, Input::AuditWithout(status.shard, status.awaited_shards).into());
+                    self.deliver(
+                        id,
+                        Input::AuditWithout(status.shard, status.awaited_shards).into(),
+                    );
                 }
             }
         }

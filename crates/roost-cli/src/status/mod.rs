@@ -175,7 +175,11 @@ fn advice_on_fence(remote: &Remote, survey: &Survey) -> Option<String> {
     let recovery_without = |nodes: &[NodeId]| {
         let waiver = survey.waiver_for(map, nodes).filter(|_| map.wire_6_in_force())?;
         let names = remote.names(nodes);
-        let flag = if audits::leaves_no_slack(&remote.config, survey, &waiver) { " --without-audit" } else { "" };
+        let flag = if audits::leaves_no_slack(&remote.config, survey, &waiver) {
+            " --without-audit"
+        } else {
+            ""
+        };
         check.objection_to_waiver(&waiver, nodes).is_none().then(|| {
             format!(
                 "If {names} cannot be started soon, run `roost recover --without {names}{flag}`, \

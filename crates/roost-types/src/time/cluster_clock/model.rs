@@ -221,7 +221,8 @@ impl Model {
         (0..2 * SETTLING_MS / TICK_MS).for_each(|_| self.tick());
         if self.is_in_doubt() {
             let mut clocks = (0..MEMBERS).filter_map(|node| self.running(node));
-            let was_paused = clocks.any(|it| it.keeps_time() && self.late_by_ms(it) > MAX_STEERING_MS);
+            let was_paused =
+                clocks.any(|it| it.keeps_time() && self.late_by_ms(it) > MAX_STEERING_MS);
             assert!(was_paused, "seed {}: right clocks leave a doubt", self.seed);
             self.accept_time();
         }
