@@ -315,6 +315,15 @@ fn an_operator_can_side_with_three_clocks_against_two() {
     }
 }
 
+/// No node can tell this from a longer outage and three slow clocks.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_two_wrong_clocks_after_a_power_cut_need_no_operator() {
+    let mut shop = Shop::open();
+    shop.cut_power(120, 5, 2, HOUR_MS);
+    assert!(!shop.sim.is_in_doubt_of_time(), "KNOWN BUG: the nodes wait");
+}
+
 #[test]
 fn one_wrong_clock_after_a_power_cut_needs_no_operator() {
     for offset_ms in [-60_000, HOUR_MS] {

@@ -362,3 +362,26 @@ fn a_lone_member_that_restarts_and_wins_a_recovery_beside_a_lost_metro_serves() 
     }
     assert!(recoveries > 0, "the others always won");
 }
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_metro_that_restarts_beside_a_lost_one_needs_no_operator() {
+    let past = Past::with_register_in("lon1", 7);
+    let (london, Past { mut sim, register, .. }) = (past.london(), past);
+    sim.nodes().for_each(|id| sim.crash(id));
+    london.iter().for_each(|&id| sim.start(id));
+    sim.run_for(secs(30));
+    assert_eq!(get(&mut sim, london[0], &register), holds(1), "KNOWN BUG: its audit waits");
+}
+
+#[test]
+#[should_panic(expected = "at once")]
+fn known_bug_an_operators_order_gives_no_object_of_five_old_disks_a_second_owner() {
+    let mut past = Past::with_register_in("lon1", 7);
+    past.move_register_and_write("nyc1", 2);
+    past.sim.isolate(&past.london());
+    past.rewind_london();
+    past.sim.run_for(secs(5));
+    past.sim.recover_without_audit();
+    past.sim.run_for(secs(5));
+}

@@ -223,7 +223,8 @@ impl Model {
             let mut clocks = (0..MEMBERS).filter_map(|node| self.running(node));
             let was_paused =
                 clocks.any(|it| it.keeps_time() && self.late_by_ms(it) > MAX_STEERING_MS);
-            assert!(was_paused, "seed {}: right clocks leave a doubt", self.seed);
+            let most_reboot = self.faults.staying_up == 0 && self.faults.rebooting == MEMBERS;
+            assert!(was_paused && most_reboot, "seed {}: right clocks leave a doubt", self.seed);
             self.accept_time();
         }
         let clocks = || (0..MEMBERS).filter_map(|node| self.running(node));
@@ -294,6 +295,12 @@ fn leaders_are_on_time_with_two_wrong_clocks_and_one_paused_machine_whoever_rebo
 }
 
 #[test]
+fn they_need_no_operator_if_another_machine_does_not_reboot() {
+    let faults = Faults { paused: 1, rebooting: MEMBERS - 1, ..TWO_WRONG };
+    check_each_run(faults, assert_leaders_are_on_time);
+}
+
+#[test]
 fn no_jump_of_any_number_of_clocks_moves_the_time_while_two_members_stay_up() {
     let errors_ms = &[25_000, HOUR, 800 * HOUR];
     let faults = Faults { wrong_clocks: MEMBERS, errors_ms, paused: 0, staying_up: 2, ..TWO_WRONG };
@@ -301,12 +308,9 @@ fn no_jump_of_any_number_of_clocks_moves_the_time_while_two_members_stay_up() {
 }
 
 #[test]
-fn no_jump_of_any_number_of_clocks_makes_the_time_early_while_one_machine_does_not_reboot() {
+fn no_jump_of_any_number_of_clocks_moves_the_time_while_one_machine_does_not_reboot() {
     let (errors_ms, rebooting) = (&[25_000, HOUR, 800 * HOUR], MEMBERS - 1);
     let faults = Faults { wrong_clocks: MEMBERS, errors_ms, paused: 0, staying_up: 0, rebooting };
-    check_each_run(faults, |model, node, clock, _| assert_not_early(model, node, clock));
-    // Only clocks that are slow by less than an outage make it late.
-    let faults = Faults { errors_ms: &errors_ms[1..], ..faults };
     check_each_run(faults, |model, node, clock, _| assert_on_time(model, node, clock));
 }
 
