@@ -13,3 +13,5 @@ Those runs used a test tenant, built on 6936cc5 at opt-level 1. The stock 798e3f
 **Test.** `mail_for_many_receivers_arrives_soon_after_a_cut_has_healed` in `stories/mail_backlogs.rs`. Without the fix, 19 of 40 sampled receivers of 4,000 had nothing 4 s after the cut.
 
 The tester's script, run once on a debug build and a busy machine: the last message arrived 10.5 s after the cut. That is within the script's 15 s, but above d031bd6's figures, and the rest was not traced.
+
+**Later.** In the simulator, where work takes no time, 30,000 messages all arrive within 4 s (`paced_reminders_deliver_all_the_mail_within_seconds_of_a_cut_healing`). So the protocol's waits do not explain the 10.5 s. The build and the busy machine may, but that was not shown.

@@ -10,3 +10,5 @@ The handover was then tried again, after 0.6 s and after 1 s more.
 **Fix.** While a node's network has lately been full, it gives a successor as long as a candidate gives its own votes, which is 250 ms more. One of the 24 seeds still fails, and was not traced.
 
 **Cost.** If the successor dies in such a handover, the shard waits those 250 ms longer.
+
+**Run again** after [mail was paged](waiting-mail-stops-healthy-metro.md), on seeds 1 to 72. In each, every shard held its lease from 7 s to 14 s after the network had room. So there was no failure to trace, and we do not know which change ended it.

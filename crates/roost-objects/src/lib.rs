@@ -149,6 +149,7 @@ impl Owners {
                     for (ticket, result) in std::mem::take(&mut state.results_in_handover) {
                         self.outputs.pass_on_result(cx, &ticket, result);
                     }
+                    state.tasks.addressing.abandon(shards.storage());
                     let leader = shards.leader_hint(shard);
                     state.end(&mut self.outputs, cx.now.instant, shard, committed, leader);
                 }

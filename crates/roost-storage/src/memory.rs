@@ -1,5 +1,6 @@
 //! A disk in memory, for tests and the simulator to tear and corrupt.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
@@ -138,6 +139,17 @@ impl SharedRows {
     }
 }
 
+thread_local! {
+    static ROWS_SCANNED: Cell<usize> = const { Cell::new(0) };
+}
+
+impl SharedRows {
+    /// How many rows all scans on this thread have taken, so that a test can bound a step's work.
+    pub fn scanned() -> usize {
+        ROWS_SCANNED.get()
+    }
+}
+
 impl Rows for SharedRows {
     fn get(&self, key: &[u8]) -> Option<Bytes> {
         self.0.get(key)?.owned_value()
@@ -145,6 +157,7 @@ impl Rows for SharedRows {
 
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
         let rows = self.0.range(range, direction).take(limit);
+        let rows = rows.inspect(|_| ROWS_SCANNED.set(ROWS_SCANNED.get() + 1));
         rows.filter_map(|row| Some((row.owned_key(), row.owned_value()?))).collect()
     }
 }

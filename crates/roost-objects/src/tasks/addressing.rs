@@ -9,21 +9,23 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_raft::{Leader, RollCall};
+use roost_raft::RollCall;
 use roost_sdk::runtime::Rows;
-use roost_storage::Patch;
+use roost_storage::{Patch, Storage};
 use roost_types::cluster::{ClusterMap, Slot};
 use roost_types::codec;
 use roost_types::collections::Map;
-use roost_types::ids::{ObjectKey, ShardId, SiteId};
+use roost_types::ids::{ObjectKey, ShardId, SiteId, Term};
 use roost_types::time::Instant;
 use roost_types::wire::objects::MailMark;
 
 use super::Tasks;
+use super::inherited_mail::InheritedMail;
+use super::reminders::MailReminders;
 use super::search::ReceiverSearch;
 use crate::directory::Standing;
 use crate::messages::{ChannelRecord, Epoch, Mail, OwnerMessage, OwnerPayload};
-use crate::rows::{HELD_MAIL, RowsExt, UNADDRESSED, decode, row};
+use crate::rows::{HELD_MAIL, UNADDRESSED, decode, row};
 use crate::txn::Txn;
 
 /// Beyond this much waiting mail, requests may add none for a receiver that is being searched for.
@@ -51,23 +53,24 @@ const LONGEST_ROUND: Duration = Duration::from_millis(500);
 /// After so many a receiver is *missing*, and is left to the [`ReceiverSearch`].
 const ROUNDS: usize = 5;
 
-/// The search asks each shard only once, so a missing receiver's suspects are reminded of the answers
-/// that they owe: of this many at a time, or of just one while they are silent.
-const OBJECTS_PER_REMINDER: usize = 8192;
-const REMINDER_INTERVAL: Duration = Duration::from_millis(500);
+/// After a stall every round is due at once, and to begin them all would make another stall.
+const ROUNDS_PER_STEP: usize = 512;
+
+/// Fewer receivers are not worth waking another thread to free them.
+const RECEIVERS_FREED_ASIDE: usize = 1024;
 
 /// What a leader keeps in memory of the mail that waits, and of the questions about it.
 pub struct Addressing {
     /// That of the latest mail. All that earlier leaders left is below it.
     mark: MailMark,
-    receivers: Map<ObjectKey, WaitingMail>,
+    inherited: InheritedMail,
+    /// A tree, since a hash table moves all its entries in the step that outgrows it.
+    receivers: BTreeMap<ObjectKey, WaitingMail>,
     bytes: usize,
     /// When the round ends of each receiver that is not missing.
     rounds: BTreeSet<(Instant, ObjectKey)>,
     search: ReceiverSearch,
-    remind_at: Option<Instant>,
-    /// The shards that have answered nothing since the last reminder.
-    silent: BTreeSet<ShardId>,
+    reminders: MailReminders,
     /// Where each object was last heard of.
     hints: Map<ObjectKey, ShardId>,
     /// When each was last answered for, while the shard was full.
@@ -81,6 +84,7 @@ pub struct Addressing {
 #[derive(Default)]
 struct WaitingMail {
     /// The rows of its mail, oldest first. A scan would have to pass all that have been removed.
+    /// Any that are left to [`InheritedMail`] come after all of these.
     /// With none, a request waits to hear whether it may send any.
     rows: VecDeque<Bytes>,
     round: usize,
@@ -93,6 +97,7 @@ struct WaitingMail {
     /// Its number in the search, while it is missing.
     missing: Option<u64>,
     /// The shards that a hint, a pointer or its slot names, and that have not pointed elsewhere.
+    /// While it is missing there is at least one, and [`MailReminders`] has each.
     suspects: BTreeSet<ShardId>,
 }
 
@@ -110,34 +115,32 @@ fn mail_row(to: &ObjectKey, MailMark { term, number }: MailMark) -> Bytes {
 }
 
 impl Addressing {
-    pub fn load(log: &Leader<'_>, now: Instant) -> Self {
-        let mut addressing = Self {
-            mark: MailMark { term: log.term(), number: 0 },
-            receivers: Map::default(),
+    pub fn new(term: Term, now: Instant) -> Self {
+        Self {
+            mark: MailMark { term, number: 0 },
+            inherited: InheritedMail::unread(now),
+            receivers: BTreeMap::new(),
             bytes: 0,
             rounds: BTreeSet::new(),
             search: ReceiverSearch::default(),
-            remind_at: None,
-            silent: BTreeSet::new(),
+            reminders: MailReminders::default(),
             hints: Map::default(),
             found: Map::default(),
             questions: BTreeMap::new(),
             answers: VecDeque::new(),
-        };
-        for (row, mail) in log.space(&HELD_MAIL).under(UNADDRESSED, None, usize::MAX) {
-            let Mail { to, .. } = decode(&mail);
-            addressing.bytes += mail.len();
-            let rows = &mut addressing.receivers.entry(to.clone()).or_default().rows;
-            rows.push_back(row);
-            if rows.len() == 1 {
-                addressing.leave_to_search(&to, now);
-            }
         }
-        addressing
+    }
+
+    /// The term is over. To free much mail here would hold up the thread's other shards.
+    pub fn abandon(&mut self, storage: &Storage) {
+        if self.receivers.len() >= RECEIVERS_FREED_ASIDE {
+            storage.discard(std::mem::replace(self, Self::new(self.mark.term, Instant::default())));
+        }
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        self.rounds.first().map(|(at, _)| *at).into_iter().chain(self.remind_at).min()
+        let round = self.rounds.first().map(|(at, _)| *at);
+        [round, self.reminders.wake_at(), self.inherited.wake_at()].into_iter().flatten().min()
     }
 
     pub fn search_at(&self) -> Option<Instant> {
@@ -180,6 +183,8 @@ impl Addressing {
         assert_eq!(sought, self.receivers.len(), "mail waits with no search");
         assert!(self.rounds.iter().all(|(at, to)| self.receivers[to].ends_at == *at));
         assert_eq!(self.bytes == 0, self.receivers.values().all(|it| it.rows.is_empty()));
+        let missing = self.receivers.values().filter(|it| it.missing.is_some());
+        assert_eq!(self.reminders.len(), missing.map(|it| it.suspects.len()).sum::<usize>());
     }
 
     /// Says whether the question is new.
@@ -194,9 +199,25 @@ impl Addressing {
         true
     }
 
-    fn ask_suspect(&mut self, to: &ObjectKey, shard: ShardId) -> bool {
-        self.waiting(to).suspects.insert(shard);
+    fn ask_suspect(&mut self, to: &ObjectKey, shard: ShardId, now: Instant) -> bool {
+        self.add_suspect(to, shard, now);
         self.ask(to, shard)
+    }
+
+    fn add_suspect(&mut self, to: &ObjectKey, shard: ShardId, now: Instant) {
+        let waiting = self.waiting(to);
+        waiting.suspects.insert(shard);
+        if let Some(number) = waiting.missing {
+            self.reminders.add(shard, number, now);
+        }
+    }
+
+    fn remove_suspect(&mut self, to: &ObjectKey, shard: ShardId) {
+        let waiting = self.waiting(to);
+        waiting.suspects.remove(&shard);
+        if let Some(number) = waiting.missing {
+            self.reminders.remove(shard, number);
+        }
     }
 
     fn waiting(&mut self, to: &ObjectKey) -> &mut WaitingMail {
@@ -207,7 +228,12 @@ impl Addressing {
     fn stop_seeking(&mut self, to: &ObjectKey) {
         let waiting = self.waiting(to);
         match (waiting.missing.take(), waiting.ends_at) {
-            (Some(number), _) => self.search.remove(number),
+            (Some(number), _) => {
+                self.search.remove(number);
+                for &shard in &self.receivers[to].suspects {
+                    self.reminders.remove(shard, number);
+                }
+            }
             (None, at) => _ = self.rounds.remove(&(at, to.clone())),
         }
     }
@@ -218,36 +244,56 @@ impl Addressing {
         self.rounds.insert((at, to.clone()));
     }
 
-    fn leave_to_search(&mut self, to: &ObjectKey, now: Instant) {
+    fn leave_to_search(&mut self, to: &ObjectKey, txn: &Txn<'_>) {
         self.stop_seeking(to);
+        let now = txn.cx.now.instant;
         let number = self.search.add(to.clone(), now);
-        let waiting = self.waiting(to);
+        let waiting = self.receivers.get_mut(to).expect("mail waits for it");
         (waiting.missing, waiting.round) = (Some(number), ROUNDS);
-        self.remind_at.get_or_insert(now);
+        if waiting.suspects.is_empty() {
+            waiting.suspects.insert(next_shard(txn, to).unwrap_or(txn.shard));
+        }
+        waiting.suspects.iter().for_each(|&shard| self.reminders.add(shard, number, now));
     }
 
     /// Asks the suspects of missing receivers again.
-    fn remind(&mut self, txn: &Txn<'_>) {
-        let mut owed: BTreeMap<ShardId, Vec<ObjectKey>> = BTreeMap::new();
-        for (to, waiting) in self.receivers.iter_mut().filter(|(_, it)| it.missing.is_some()) {
-            if waiting.suspects.is_empty() {
-                waiting.suspects.insert(next_shard(txn, to).unwrap_or(txn.shard));
+    fn remind(&mut self, now: Instant) {
+        for (shard, number) in self.reminders.step(now) {
+            let to = self.search.receiver(number).clone();
+            // The answer may point to a shard whose question was lost.
+            self.waiting(&to).asked.clear();
+            self.ask(&to, shard);
+        }
+    }
+
+    fn read_inherited(&mut self, txn: &Txn<'_>) {
+        let now = txn.cx.now.instant;
+        if self.inherited.wake_at().is_none_or(|at| now < at) {
+            return;
+        }
+        for (row, mail) in self.inherited.next_page(&txn.space(&HELD_MAIL), now) {
+            let Mail { to, .. } = decode(&mail);
+            let is_first = !self.receivers.contains_key(&to);
+            let rows = &mut self.receivers.entry(to.clone()).or_default().rows;
+            // The walk also meets the mail of this term, which may be known already.
+            if rows.back() < Some(&row) {
+                rows.push_back(row);
+                self.bytes += mail.len();
             }
-            for shard in &waiting.suspects {
-                let limit = if self.silent.contains(shard) { 1 } else { OBJECTS_PER_REMINDER };
-                let objects = owed.entry(*shard).or_default();
-                if objects.len() < limit {
-                    objects.push(to.clone());
-                    // The answer may point to a shard whose question was lost.
-                    waiting.asked.clear();
-                }
+            if is_first {
+                self.leave_to_search(&to, txn);
             }
         }
-        self.remind_at = (!owed.is_empty()).then(|| txn.cx.now.instant + REMINDER_INTERVAL);
-        self.silent = owed.keys().copied().collect();
-        for (shard, objects) in owed {
-            objects.iter().for_each(|to| _ = self.ask(to, shard));
+    }
+
+    fn may_have_unread_mail(&self, to: &ObjectKey, txn: &Txn<'_>) -> bool {
+        if self.inherited.is_read() {
+            return false;
         }
+        let first = mail_row(to, MailMark { term: Term(0), number: 0 });
+        let next = mail_row(to, MailMark { number: self.mark.number + 1, ..self.mark });
+        let known = self.receivers.get(to).and_then(|waiting| waiting.rows.back());
+        self.inherited.may_lie_between(&txn.space(&HELD_MAIL), known.unwrap_or(&first), &next)
     }
 }
 
@@ -255,7 +301,8 @@ impl Tasks<'_, '_> {
     /// Sends the mail towards its receiver, behind any that waits for it here.
     pub fn post(&mut self, mail: Mail) {
         let to = mail.to.clone();
-        let is_first = !self.state.addressing.receivers.contains_key(&to);
+        let is_behind_unread = self.state.addressing.may_have_unread_mail(&to, self.txn);
+        let is_first = !is_behind_unread && !self.state.addressing.receivers.contains_key(&to);
         if is_first && next_shard(self.txn, &to).is_none() {
             let shard = self.txn.shard;
             self.channels.send_record(self.txn, shard, &ChannelRecord::Mail(mail));
@@ -263,9 +310,12 @@ impl Tasks<'_, '_> {
         }
         let (addressing, mail) = (&mut self.state.addressing, codec::encode(&mail));
         addressing.mark.number += 1;
-        addressing.bytes += mail.len();
-        let row = mail_row(&to, addressing.mark);
+        let (row, bytes) = (mail_row(&to, addressing.mark), mail.len());
         self.txn.write(&HELD_MAIL, Patch::default().put(row.clone(), mail));
+        if is_behind_unread {
+            return; // The walk comes to it after the others.
+        }
+        addressing.bytes += bytes;
         let waiting = addressing.receivers.entry(to.clone()).or_default();
         waiting.rows.push_back(row);
         waiting.asked.clear();
@@ -296,7 +346,7 @@ impl Tasks<'_, '_> {
         if is_found || !addressing.is_full() {
             return MailRoom::Enough;
         }
-        let is_doubtful = addressing.silent.contains(&addressing.hint(to).unwrap_or(next));
+        let is_doubtful = addressing.reminders.is_silent(addressing.hint(to).unwrap_or(next));
         if round.is_none() {
             addressing.receivers.insert(to.clone(), WaitingMail::default());
             self.begin_round(to);
@@ -306,24 +356,24 @@ impl Tasks<'_, '_> {
 
     /// Returns how long the answers may take.
     fn ask_likeliest(&mut self, to: &ObjectKey) -> Duration {
-        let addressing = &mut self.state.addressing;
+        let (addressing, now) = (&mut self.state.addressing, self.txn.cx.now.instant);
         let heard = addressing.hint(to).filter(|&it| it != self.txn.shard);
         let known = [heard, addressing.waiting(to).lead];
         let mut shards: Vec<_> = known.into_iter().flatten().collect();
         if shards.is_empty() {
             shards.push(next_shard(self.txn, to).unwrap_or(self.txn.shard));
         }
-        shards.iter().for_each(|&shard| _ = addressing.ask_suspect(to, shard));
+        shards.iter().for_each(|&shard| _ = addressing.ask_suspect(to, shard, now));
         shards.into_iter().map(|it| self.txn.resend_timeout(it)).max().unwrap_or_default()
     }
 
     fn begin_round(&mut self, to: &ObjectKey) {
         let timeout = self.ask_likeliest(to);
         let (addressing, txn) = (&mut self.state.addressing, &*self.txn);
-        let round = addressing.waiting(to).round;
+        let (round, now) = (addressing.waiting(to).round, txn.cx.now.instant);
         if round > 0 {
-            addressing.ask_suspect(to, next_shard(txn, to).unwrap_or(txn.shard));
-            addressing.ask_suspect(to, txn.cx.map.registrar(Slot::of(to)));
+            addressing.ask_suspect(to, next_shard(txn, to).unwrap_or(txn.shard), now);
+            addressing.ask_suspect(to, txn.cx.map.registrar(Slot::of(to)), now);
         }
         if let Some(step) = round.checked_sub(FIRST_SEARCH) {
             for shard in shards_to_search(&txn.cx.map, txn.site(), to, step) {
@@ -331,13 +381,16 @@ impl Tasks<'_, '_> {
             }
         }
         let length = LONGEST_ROUND.min(timeout * (round as u32 + 1));
-        addressing.end_round_at(to, txn.cx.now.instant + length);
+        addressing.end_round_at(to, now + length);
     }
 
     /// Begins the rounds that are due, and sends the questions and answers that are ready.
     pub fn flush_addressing(&mut self, epoch: Epoch) {
         let now = self.txn.cx.now.instant;
-        while let Some((_, to)) = self.state.addressing.rounds.first().filter(|it| it.0 <= now) {
+        self.state.addressing.read_inherited(self.txn);
+        for _ in 0..ROUNDS_PER_STEP {
+            let due = self.state.addressing.rounds.first().filter(|it| it.0 <= now);
+            let Some((_, to)) = due else { break };
             let to = to.clone();
             let waiting = self.state.addressing.waiting(&to);
             waiting.round += 1;
@@ -348,15 +401,13 @@ impl Tasks<'_, '_> {
                 self.state.addressing.stop_seeking(&to);
                 self.state.addressing.receivers.remove(&to);
             } else {
-                self.state.addressing.leave_to_search(&to, now);
+                self.state.addressing.leave_to_search(&to, self.txn);
             }
         }
         for (shard, receivers) in self.state.addressing.search.review(self.txn) {
             self.state.addressing.questions.entry(shard).or_default().extend(receivers);
         }
-        if self.state.addressing.remind_at.is_some_and(|at| at <= now) {
-            self.state.addressing.remind(self.txn);
-        }
+        self.state.addressing.remind(now);
         let Addressing { mark, questions, answers, .. } = &mut self.state.addressing;
         let (from, unanswered) = (self.txn.shard, self.txn.log().first_unanswered_roll_call());
         let mut send =
@@ -392,7 +443,8 @@ impl Tasks<'_, '_> {
         objects: Vec<(ObjectKey, Option<ShardId>)>,
         mark: MailMark,
     ) {
-        self.state.addressing.silent.remove(&shard);
+        let now = self.txn.cx.now.instant;
+        self.state.addressing.reminders.on_answer(shard);
         for (to, next) in objects {
             let addressing = &mut self.state.addressing;
             addressing.search.on_answer(shard, &to);
@@ -403,8 +455,8 @@ impl Tasks<'_, '_> {
                     if addressing.hint(&to) == Some(shard) {
                         addressing.hints.remove(&to);
                     }
-                    addressing.waiting(&to).suspects.remove(&shard);
-                    if addressing.ask_suspect(&to, next) {
+                    addressing.remove_suspect(&to, shard);
+                    if addressing.ask_suspect(&to, next, now) {
                         addressing.waiting(&to).lead = Some(next);
                     }
                 }
@@ -431,16 +483,16 @@ impl Tasks<'_, '_> {
             self.channels.send_record(txn, shard, &ChannelRecord::Mail(decode(&mail)));
         }
         addressing.bytes -= bytes;
-        let waiting = addressing.waiting(to);
-        let Some(next) = waiting.rows.front() else {
+        let Some(next) = addressing.waiting(to).rows.front().cloned() else {
             addressing.stop_seeking(to);
             addressing.receivers.remove(to);
             return;
         };
-        waiting.suspects.insert(shard);
+        addressing.add_suspect(to, shard, txn.cx.now.instant);
         if bytes > 0 {
+            let waiting = addressing.waiting(to);
             // Later mail has brought on a question of its own.
-            waiting.asked.retain(|&asked| *next > last && asked == shard);
+            waiting.asked.retain(|&asked| next > last && asked == shard);
             (waiting.round, waiting.lead) = (0, None);
             self.begin_round(to);
         }

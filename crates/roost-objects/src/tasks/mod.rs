@@ -13,12 +13,14 @@ mod failed;
 mod failed_index;
 mod failed_orders;
 mod held_mail;
+mod inherited_mail;
 mod mail;
 mod newer_schema;
 mod next;
 mod passing;
 mod queue;
 mod refused_sends;
+mod reminders;
 mod resting;
 mod run_news;
 mod search;
@@ -74,7 +76,7 @@ impl TaskState {
         Self {
             waiting_effects: EffectQueue::default(),
             failed: FailedIndex::load(log),
-            addressing: Addressing::load(log, now),
+            addressing: Addressing::new(log.term(), now),
             held_mail: MailReview::due(now),
             swamped: Swamped::default(),
             rests: TimerRests::default(),

@@ -70,6 +70,10 @@ impl ReceiverSearch {
         }
     }
 
+    pub fn receiver(&self, number: u64) -> &ObjectKey {
+        &self.missing[&number]
+    }
+
     pub fn len(&self) -> usize {
         self.missing.len()
     }

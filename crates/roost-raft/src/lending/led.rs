@@ -59,6 +59,10 @@ impl LedShards {
         }
     }
 
+    pub fn storage(&self) -> &Storage {
+        &self.storage
+    }
+
     /// Takes the node's state from the parcel, and gives its mail for [`Self::on_mail`].
     pub fn open(&mut self, cx: &mut Context, parcel: RaftParcel) -> Vec<RaftMail> {
         let flushed_at = self.view.flushed_at;

@@ -39,6 +39,7 @@ mod held_back;
 mod holds;
 mod hot_objects;
 mod hot_sessions;
+mod inherited_mail;
 mod joins;
 mod kept_time;
 mod known_bugs;
