@@ -16,6 +16,6 @@ Found by a model tester, whose part was the fixes to TypeScript handlers. It cam
 
 At first nothing was stored where the two types were equal. A call that waited while a deploy widened only the callback then got the wider answer, door code and all. We had found that by reading, and `a_call_that_waits_while_a_deploy_widens_its_callbacks_result_gets_only_its_own_methods` showed it.
 
-**Cost.** Each waiting call whose method declares `returns` stores that type as JSON, and its answer is checked twice. We did not time that.
+**Cost.** Each waiting call whose method declares `returns` stores that type as JSON, and its answer is checked twice [if the types differ](finish-upgrade-strands-large-answer.md). We did not time that.
 
 **Test.** `a_deploy_that_changes_a_methods_result_strands_no_callback_that_answers_for_it`.

@@ -74,25 +74,33 @@ impl Answered {
 
     /// A method's type is the one that it ran with. If the answer does not fit that, a deploy may have
     /// changed the method and the callback together, so its present type will do too.
+    ///
+    /// It is not taken again as the type that it has, since each pass counts against the turn's time.
     pub fn conform(
         &self,
         js: &mut Js,
         program: &Program,
-        class: &str,
+        callback: &Method,
         mut answer: Data,
     ) -> Result<Data> {
         let (methods, present_atoms) = (&program.description.methods, &program.exports.atoms);
         let mut atoms = Cow::from(present_atoms);
+        let mut taken_as = &callback.returns;
         for Waiting { method, returns } in self.0.iter().rev() {
-            let given = answer.give(js, &atoms)?;
             let StoredType { returns, names } = StoredType::read(returns)?;
+            if returns == taken_as {
+                continue;
+            }
+            taken_as = returns;
+            let given = answer.give(js, &atoms)?;
             atoms = names.iter().map(|name| js.atom(name)).collect::<Result<_>>()?;
             let mut taken = returns.take(js, &atoms, given, Bounds::Ignored);
             if taken.as_ref().is_err_and(|error| error.is::<Mismatch>())
                 && let Some(present) =
-                    methods.iter().find(|it| it.class == class && it.name == *method)
+                    methods.iter().find(|it| it.class == callback.class && it.name == *method)
             {
                 atoms = present_atoms.into();
+                taken_as = &present.returns;
                 taken = program.take_result(js, &present.returns, given);
             }
             answer = Mismatch::explain(taken, || format!("as the answer of `{method}`"))?;

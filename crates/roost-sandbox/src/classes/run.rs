@@ -85,7 +85,7 @@ pub fn method(
             return Ok(Ending::Refused(refusal));
         }
         let taken = program.take_result(js, &method.returns, result);
-        match taken.and_then(|result| answered.conform(js, program, class.name, result)) {
+        match taken.and_then(|result| answered.conform(js, program, method, result)) {
             Err(error) if error.is::<Mismatch>() => Ok(Ending::Unfit(format!("{error:#}"))),
             taken => taken.map(Ending::Returned),
         }

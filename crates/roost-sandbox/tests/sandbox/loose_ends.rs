@@ -69,6 +69,18 @@ fn a_callback_names_the_method_that_it_answers_only_once_the_upgrade_is_finished
     assert_eq!(context("till", "charge"), "{}");
 }
 
+// A second pass would take as much of the turn's time again, which a large answer does not have.
+#[test]
+fn an_answer_is_not_taken_again_as_the_type_that_it_has() {
+    let app = load("copied-answers");
+    let is_copied = |method| {
+        let issued = success_of(&effects_of(&app, "booth", method));
+        let answer: Value = serde_json::from_slice(&invoke(&app, "booth", &issued).result).unwrap();
+        answer["isCopy"] == true
+    };
+    assert_eq!(["reserve", "reserveWithNote"].map(is_copied), [false, true]);
+}
+
 #[test]
 fn a_call_that_waits_while_a_deploy_widens_its_callbacks_result_gets_only_its_own_methods() {
     let (old, new) = (load("answers"), load("changed-answers"));
