@@ -75,7 +75,7 @@ pub struct Choice {
     /// As `list` shows it
     #[arg(required_unless_present = "all")]
     number: Option<u64>,
-    /// All that `list` shows for the same class, id and tenant
+    /// All that `list` shows for the same class, id and tenant. `retry` leaves out refused sends
     #[arg(long, conflicts_with = "number")]
     all: bool,
 }
@@ -89,6 +89,12 @@ struct Entry {
     /// One that knows the way to the object, even if its registrar is down.
     #[serde(skip)]
     gateway: Client,
+}
+
+impl Entry {
+    fn is_refused_send(&self) -> bool {
+        (self.work.kind, self.work.cause) == (Kind::Message, Cause::Errored)
+    }
 }
 
 pub async fn run(args: Targeted<Action>) -> Result<()> {
@@ -115,15 +121,29 @@ async fn act(action: Action, remote: &Remote, outage: &Outage) -> Result<()> {
             let entry = Entry { object, work, gateway };
             if json { output::print_json(&entry) } else { output::print(&entry) }
         }
+        Action::Retry(Choice { scope, all: true, .. }) => {
+            // A refused send would apply after its sender's later messages, so each must be named.
+            let entries = scope.list(remote, outage).await?.into_iter();
+            let (refused, others): (Vec<_>, _) = entries.partition(Entry::is_refused_send);
+            print_retried(order_all(others, FailedOrder::Retry).await?, refused.len())
+        }
         Action::Retry(choice) => {
-            let count = choice.order_each(remote, outage, FailedOrder::Retry).await?;
-            output::print(&format_args!("Retrying {count}. What fails again stays listed.\n"))
+            print_retried(choice.order_each(remote, outage, FailedOrder::Retry).await?, 0)
         }
         Action::Discard(choice) => {
             let count = choice.order_each(remote, outage, FailedOrder::Discard).await?;
             output::print(&format_args!("Discarded {count}.\n"))
         }
     }
+}
+
+fn print_retried(count: usize, refused_sends: usize) -> Result<()> {
+    output::print(&format_args!("Retrying {count}. What fails again stays listed.\n"))?;
+    if refused_sends > 0 {
+        let why = "a refused send is retried only by its number";
+        output::print(&format_args!("Left out {refused_sends}, since {why}.\n"))?;
+    }
+    Ok(())
 }
 
 async fn order<R: DeserializeOwned>(

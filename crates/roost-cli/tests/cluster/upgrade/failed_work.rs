@@ -1,9 +1,10 @@
 //! An operator finds the work that a bad build has failed, and sees each piece to its end.
 
+use std::fmt;
 use std::path::Path;
 
 use roost_client::{Client, Method};
-use roost_sdk::{App, Class, Effect, List, Outcome, State, Turn, class, data};
+use roost_sdk::{App, Class, Effect, List, Outcome, Refusal, State, Turn, class, data};
 use serde_json::{Value, json};
 
 use super::{founded_with, roll_out};
@@ -63,8 +64,27 @@ struct Safe {
     locks: List<bool>,
 }
 
+#[derive(Debug, Refusal)]
+enum SafeRefusal {
+    Open,
+}
+
+impl fmt::Display for SafeRefusal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("the safe is open")
+    }
+}
+
 #[class]
 impl Safe {
+    pub fn seal_other(&mut self, turn: &mut Turn<Self>, other: String) {
+        turn.send(&other, Self::CALL.seal());
+    }
+
+    pub fn seal(&mut self) -> Result<(), SafeRefusal> {
+        if self.locks.is_empty() { Err(SafeRefusal::Open) } else { Ok(()) }
+    }
+
     pub fn lock(&mut self) {
         self.locks.push(&true);
     }
@@ -152,4 +172,27 @@ async fn failed_work_is_listed_counted_retried_discarded_and_run_by_the_fix() {
     until_books(&client, "b@nyc4", json!([[13, 2], []])).await;
     until_books(&client, "bob", json!([[], ["ok", "ok"]])).await;
     until_books(&client, "cy", json!([[], ["ok"]])).await;
+}
+
+#[tokio::test]
+async fn a_refused_send_is_retried_only_by_its_number() {
+    let cluster = founded_with("mended").await;
+    let client = cluster.roaming_client("nyc1-0");
+    for other in ["b", "c"] {
+        call(&client, "safe", "a", "seal_other", json!({"other": other})).await;
+    }
+    let [b, c] = ["b message seal errored", "c message seal errored"];
+    until_listed(&cluster, [b, c]).await;
+    call(&client, "safe", "b", "lock", json!({})).await;
+
+    let said = cluster.roost(&["failed", "retry", "--all"]).await.ok();
+    assert!(said.starts_with("Retrying 0"), "{said}");
+    let said = cluster.roost(&["failed", "retry", "safe", "b", "--all"]).await.ok();
+    assert!(said.starts_with("Retrying 0") && said.contains("Left out 1"), "{said}");
+    let [number, _] = until_listed(&cluster, [b, c]).await;
+
+    cluster.roost(&["failed", "retry", "safe", "b", &number]).await.ok();
+    until_listed(&cluster, [c]).await;
+    cluster.roost(&["failed", "discard", "safe", "c", "--all"]).await.ok();
+    until_listed(&cluster, []).await;
 }
