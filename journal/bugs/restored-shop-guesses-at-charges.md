@@ -8,7 +8,7 @@ These were known issues. The model tester of the project's history showed each o
 | A restored shop refunded another shop's order with the same id, sale and seat. | An order's audit took any hall with the sale's id for its own. |
 | A newer export showed a seat as sold whose charge an earlier restore had refunded. | Nothing in the file tells of the refund, and no audit looked. |
 
-**Fix.** After an import, an order lists its own charges before it goes on (`checkout/doubts.rs`). It is `held`, and says why, if it finds a charge of a strange hall, or if its hall was restored and it gets no list. It goes on when the doubt passes, or at the hall's `resume_payments`.
+**Fix.** After an import, an order lists its own charges before it goes on (`checkout/doubts.rs`). It is `held`, and says why, if it finds a charge of a strange hall, if [its listing fails](failed-listing-charges-twice.md), or if its hall was restored and it gets no list. It goes on when the doubt passes, or at the hall's `resume_payments`.
 A hall notes its life when it is made or first names a payment after `finish-upgrade`, and counts as restored once its life is another (`seatmap/history.rs`).
 Its audit refunds only its own hall's charges. A hall records what each payment bought, and an audit names the sold seats whose charge the server marks as refunded.
 

@@ -64,6 +64,7 @@ mod time_errors;
 mod trace;
 mod traffic;
 mod transfers;
+mod upgrading_shop;
 mod waivers;
 mod wall_clocks;
 mod watches;

@@ -41,13 +41,14 @@ impl Sim {
     pub fn let_charges_be_listed(&mut self, may_be: bool) {
         self.payments.cannot_list = !may_be;
     }
+
+    /// The charges so far still stand, but no list shows them.
+    pub fn hide_charges(&mut self) {
+        self.payments.labels.clear();
+    }
 }
 
 impl Payments {
-    pub fn can_list(&self) -> bool {
-        !self.cannot_list
-    }
-
     /// How many charges the orders with this id have had.
     pub fn charges(&self, order: &str) -> usize {
         self.references(order).count()
@@ -87,6 +88,10 @@ impl Payments {
         let EffectRun { name, key, args, .. } = run;
         if name == ListMarkedCharges::NAME {
             let page = self.list(serde_json::from_slice(args).expect("a query"));
+            return Some(serde_json::to_vec(&page).expect("it is plain data").into());
+        }
+        if name == ListCharges::NAME {
+            let page = self.list(serde_json::from_slice(args).expect("a query")).page;
             return Some(serde_json::to_vec(&page).expect("it is plain data").into());
         }
         // A diarist's effect may have the same name, but it is for no order.

@@ -4,8 +4,9 @@
 //! list shows them. A charge of this very hall is then refunded by an audit. One of another hall
 //! with the same id may be a lost charge of this order, or another shop's good sale.
 //!
-//! Without a list, only a hall that was itself restored holds its orders. Otherwise a shop whose server
-//! cannot list would need an operator for every hall that it makes, for ever after an import.
+//! If the server says that it cannot list, only a hall that was itself restored holds its orders.
+//! Otherwise such a shop would need an operator for every hall that it makes, for ever after an import.
+//! A listing that fails says nothing, so it holds the order of any hall.
 
 use std::time::Duration;
 
@@ -25,7 +26,7 @@ pub(super) struct ChargeSearch {
     order: Order,
     /// The name of the order's hall, if there is a hall.
     hall: Option<String>,
-    /// Whether there is a reason for doubt which only a list can remove.
+    /// Whether only a whole list will do, since the hall was restored or the server has given a page.
     needs_list: bool,
     waits: u32,
 }
@@ -75,12 +76,16 @@ impl Checkout {
         search: ChargeSearch,
         page: Outcome<MarkedPage>,
     ) {
-        let Ok(MarkedPage { page: ChargePage::Listed { charges, next }, refunded }) = page else {
-            return match search.needs_list {
-                true => self.hold(turn, search, Doubt::ChargesUnlisted),
-                false => self.end_search(turn, search),
-            };
+        let (charges, next, refunded) = match page {
+            Ok(MarkedPage { page: ChargePage::Listed { charges, next }, refunded }) => {
+                (charges, next, refunded)
+            }
+            Ok(MarkedPage { page: ChargePage::Unsupported(_), .. }) if !search.needs_list => {
+                return self.end_search(turn, search);
+            }
+            _ => return self.hold(turn, search, Doubt::ChargesUnlisted),
         };
+        let search = ChargeSearch { needs_list: true, ..search };
         let prefix = search.label(turn);
         let own_hall = search.hall.as_ref().filter(|name| !name.is_empty());
         let stands_elsewhere = |ListedCharge { reference, label }| {
@@ -127,7 +132,6 @@ impl Checkout {
             self.doubt.set(&Some(doubt));
         }
         let wait = Duration::from_secs(1 << search.waits);
-        search.needs_list = true;
         search.waits = MAX_DOUBLINGS.min(search.waits + 1);
         // Deleting the checkout would drop a timer of its own, and must cancel nothing.
         let keeper = name_of(&search.order.reference);

@@ -7,9 +7,10 @@ use serde_json::json;
 use crate::raw::{answer, read, write};
 use crate::repeated_effects::{
     await_stage, check_out, check_out_too_slowly, hall, hold, open_sale, order, restore,
-    resume_payments, seats_and_charges,
+    seats_and_charges,
 };
 use crate::restart_in_turn;
+use crate::restored_shops::Way;
 
 fn delete_order(sim: &mut Sim) {
     answer(sim, sim.node("nyc4"), plain_request(&order(), Operation::Delete)).result.unwrap();
@@ -47,14 +48,13 @@ fn an_order_is_sold_though_a_file_that_has_it_is_imported_as_it_pays() {
 // receipt is with the registrar when the order starts.
 #[test]
 fn an_order_is_sold_though_other_objects_are_imported_as_it_pays() {
-    for was_restored in [false, true] {
-        let mut sim = open_sale();
+    for (way, was_restored) in Way::all().flat_map(|way| [(way, false), (way, true)]) {
+        let mut sim = way.open_sale(1);
         if was_restored {
             check_out_too_slowly(&mut sim);
         }
         let backup = sim.export();
-        let mut sim = restore(sim, &backup);
-        resume_payments(&mut sim);
+        let mut sim = way.restore(sim, &backup);
         delete_order(&mut sim);
         sim.run_for(secs(1200));
 

@@ -85,6 +85,7 @@ mod repeated_effects;
 mod replies;
 mod reservations;
 mod resting_copies;
+mod restored_shops;
 mod restores;
 mod roll_calls;
 mod routing;

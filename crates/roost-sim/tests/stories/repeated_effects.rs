@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 
 use crate::raw::{answer, inspect, read, write, write_request};
 use crate::restart_in_turn;
+use crate::restored_shops::Way;
 
 pub fn hall() -> ObjectKey {
     object_key("seatmap", "gig")
@@ -26,7 +27,7 @@ pub fn admit_and_hold(sim: &mut Sim) {
 }
 
 /// The payment server cannot list its charges, so that no audit hides what an order leaves undone.
-fn admit_and_hold_among(sim: &mut Sim, seats: u64) {
+pub fn admit_and_hold_among(sim: &mut Sim, seats: u64) {
     sim.let_charges_be_listed(false);
     let (gateway, queue) = (sim.node("nyc4"), object_key("queue", "gig"));
     write(sim, gateway, &hall(), "create", json!({"seats": seats}));
@@ -68,15 +69,6 @@ pub fn resume_payments(sim: &mut Sim) {
     write(sim, sim.node("nyc4"), &hall(), "resume_payments", json!({}));
 }
 
-/// The operator refunds nothing first, so each order has only its own refunds to rely on.
-fn restore_and_resume(old: Sim, backup: &Backup) -> Sim {
-    let mut sim = restore(old, backup);
-    if !sim.payments().can_list() {
-        resume_payments(&mut sim);
-    }
-    sim
-}
-
 pub fn restore(old: Sim, backup: &Backup) -> Sim {
     let mut sim = old.into_successor(&metros(&[5]), secs(5));
     sim.import(backup);
@@ -94,36 +86,40 @@ pub fn seats_and_charges(sim: &mut Sim) -> (Value, usize) {
 // The checkout comes after the export, and is sent again under its key after the restore.
 #[test]
 fn a_keyed_checkout_that_is_repeated_after_a_restore_is_paid_for_once() {
-    let mut sim = open_sale();
-    let backup = sim.export();
-    check_out(&mut sim);
-    await_stage(&mut sim, &["sold"]);
+    for way in Way::all() {
+        let mut sim = way.open_sale(1);
+        let backup = sim.export();
+        check_out(&mut sim);
+        await_stage(&mut sim, &["sold"]);
 
-    let mut sim = restore_and_resume(sim, &backup);
-    check_out(&mut sim);
-    let (seats, charges) = seats_and_charges(&mut sim);
-    assert!(seats == charges, "{seats} seats are sold, and {charges} charges stand");
+        let mut sim = way.restore(sim, &backup);
+        check_out(&mut sim);
+        let (seats, charges) = seats_and_charges(&mut sim);
+        assert!(seats == charges, "{seats} seats are sold, and {charges} charges stand");
+    }
 }
 
 // The export has the order as it pays, and the old cluster then gives up and refunds it.
 #[test]
 fn a_restored_order_is_not_sold_on_a_charge_that_was_refunded() {
-    let mut sim = open_sale();
-    // The bank acts on each request, and its answer is lost.
-    sim.set_hazards(Hazards {
-        failed_effect: 1.0,
-        effect_time: Some(secs(4)),
-        ..Hazards::default()
-    });
-    check_out(&mut sim);
-    await_stage(&mut sim, &["paying"]);
-    let backup = sim.export();
-    await_stage(&mut sim, &["refunding"]);
-    sim.heal();
-    await_stage(&mut sim, &["refunded"]);
+    for way in Way::all() {
+        let mut sim = way.open_sale(1);
+        // The bank acts on each request, and its answer is lost.
+        sim.set_hazards(Hazards {
+            failed_effect: 1.0,
+            effect_time: Some(secs(4)),
+            ..Hazards::default()
+        });
+        check_out(&mut sim);
+        await_stage(&mut sim, &["paying"]);
+        let backup = sim.export();
+        await_stage(&mut sim, &["refunding"]);
+        sim.heal();
+        await_stage(&mut sim, &["refunded"]);
 
-    let (seats, charges) = seats_and_charges(&mut restore_and_resume(sim, &backup));
-    assert!(seats == charges, "{seats} seats are sold, and {charges} charges stand");
+        let (seats, charges) = seats_and_charges(&mut way.restore(sim, &backup));
+        assert!(seats == charges, "{seats} seats are sold, and {charges} charges stand");
+    }
 }
 
 #[test]
@@ -147,27 +143,31 @@ fn check_out_and_be_refunded(sim: &mut Sim) {
 
 #[test]
 fn a_repeated_checkout_pays_anew_if_the_old_cluster_refunded_it() {
-    let mut sim = open_sale();
-    let backup = sim.export();
-    check_out_and_be_refunded(&mut sim);
+    for way in Way::all() {
+        let mut sim = way.open_sale(1);
+        let backup = sim.export();
+        check_out_and_be_refunded(&mut sim);
 
-    let mut sim = restore_and_resume(sim, &backup);
-    check_out(&mut sim);
-    assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
+        let mut sim = way.restore(sim, &backup);
+        check_out(&mut sim);
+        assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
+    }
 }
 
 #[test]
 fn a_repeated_checkout_whose_hold_has_lapsed_gets_its_money_back() {
-    let mut sim = open_sale();
-    let backup = sim.export();
-    check_out(&mut sim);
-    await_stage(&mut sim, &["sold"]);
+    for way in Way::all() {
+        let mut sim = way.open_sale(1);
+        let backup = sim.export();
+        check_out(&mut sim);
+        await_stage(&mut sim, &["sold"]);
 
-    let mut sim = sim.into_successor(&metros(&[5]), secs(700));
-    sim.import(&backup);
-    resume_payments(&mut sim);
-    check_out(&mut sim);
-    assert_eq!(seats_and_charges(&mut sim), (json!(0), 0));
+        let mut sim = sim.into_successor(&metros(&[5]), secs(700));
+        sim.import(&backup);
+        way.reopen(&mut sim);
+        check_out(&mut sim);
+        assert_eq!(seats_and_charges(&mut sim), (json!(0), 0));
+    }
 }
 
 /// A write to the hall that leaves Ada's hold as it was.
@@ -179,41 +179,46 @@ fn hold_again(sim: &mut Sim) {
 
 #[test]
 fn a_checkout_that_is_repeated_after_each_of_two_restores_is_paid_for_once() {
-    let mut sim = open_sale();
-    let mut backup = sim.export();
-    for _ in 0..2 {
+    for way in Way::all() {
+        let mut sim = way.open_sale(1);
+        let mut backup = sim.export();
+        for _ in 0..2 {
+            check_out(&mut sim);
+            assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
+            sim = way.restore(sim, &backup);
+            hold_again(&mut sim);
+            backup = sim.export();
+        }
         check_out(&mut sim);
         assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
-        sim = restore_and_resume(sim, &backup);
-        hold_again(&mut sim);
-        backup = sim.export();
     }
-    check_out(&mut sim);
-    assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
 }
 
 /// Sells the order in a restored cluster, and again in one that is restored after it.
-fn charges_after_two_restores(is_exported_again: bool, can_list: bool) -> usize {
-    let mut sim = open_sale();
-    sim.let_charges_be_listed(can_list);
+fn charges_after_two_restores(is_exported_again: bool, way: Way) -> usize {
+    let mut sim = way.open_sale(1);
     let first = sim.export();
-    let mut sim = restore_and_resume(sim, &first);
+    let mut sim = way.restore(sim, &first);
     let second = if is_exported_again { sim.export() } else { first };
     check_out(&mut sim);
     await_stage(&mut sim, &["sold"]);
-    let mut sim = restore_and_resume(sim, &second);
+    let mut sim = way.restore(sim, &second);
     check_out(&mut sim);
     seats_and_charges(&mut sim).1
 }
 
 #[test]
 fn a_checkout_is_paid_for_once_if_the_file_was_taken_before_a_restored_halls_first_write() {
-    assert_eq!(charges_after_two_restores(true, false), 1);
+    for way in Way::all() {
+        assert_eq!(charges_after_two_restores(true, way), 1);
+    }
 }
 
 #[test]
 fn a_checkout_is_paid_for_once_if_one_file_is_restored_twice() {
-    assert_eq!(charges_after_two_restores(false, true), 1);
+    for way in Way::audited() {
+        assert_eq!(charges_after_two_restores(false, way), 1);
+    }
 }
 
 #[test]
@@ -255,19 +260,78 @@ fn a_hall_that_release_0_3_restored_goes_on_selling_until_its_next_restore() {
     assert_held(&mut sim, "charges_unlisted");
 }
 
-/// The order is sold, and sent again to a restored cluster in which its hall is made anew.
-fn repeat_in_a_hall_that_the_export_lacks(can_list: bool) -> Sim {
+/// Sells the order, and restores a file from before its hall was made.
+fn sell_and_lose_the_hall() -> Sim {
     let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
     let backup = sim.export();
     admit_and_hold(&mut sim);
     check_out(&mut sim);
     await_stage(&mut sim, &["sold"]);
+    restore(sim, &backup)
+}
 
-    let mut sim = restore(sim, &backup);
+/// The order is sent again to a restored cluster in which its hall is made anew.
+fn repeat_in_a_hall_that_the_export_lacks(can_list: bool) -> Sim {
+    let mut sim = sell_and_lose_the_hall();
     admit_and_hold(&mut sim);
     sim.let_charges_be_listed(can_list);
     check_out(&mut sim);
     sim
+}
+
+fn check_out_in_a_short_outage(sim: &mut Sim) {
+    sim.set_hazards(Hazards { failed_effect: 1.0, effect_time: Some(ms(5)), ..Hazards::default() });
+    check_out(sim);
+    sim.run_for(secs(2));
+    sim.heal();
+}
+
+#[test]
+fn a_listing_that_fails_is_not_taken_for_one_with_no_charge() {
+    for is_made_anew in [true, false] {
+        let mut sim = sell_and_lose_the_hall();
+        if is_made_anew {
+            admit_and_hold(&mut sim);
+        }
+        sim.let_charges_be_listed(true);
+        check_out_in_a_short_outage(&mut sim);
+        assert_held(&mut sim, "charged_elsewhere");
+        assert_eq!(sim.payments().charges(order().id()), 1);
+    }
+}
+
+#[test]
+fn a_new_hall_needs_no_operator_after_an_outage_of_a_server_that_cannot_list() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+    let backup = sim.export();
+    let mut sim = restore(sim, &backup);
+    admit_and_hold(&mut sim);
+    check_out_in_a_short_outage(&mut sim);
+    assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
+}
+
+#[test]
+fn a_checkout_that_is_repeated_in_a_short_outage_is_paid_for_once() {
+    for way in Way::all() {
+        let mut sim = way.open_sale(1);
+        let backup = sim.export();
+        check_out(&mut sim);
+        await_stage(&mut sim, &["sold"]);
+
+        let mut sim = way.restore(sim, &backup);
+        check_out_in_a_short_outage(&mut sim);
+        assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
+    }
+}
+
+#[test]
+fn before_the_upgrade_is_finished_a_hall_that_is_made_anew_refunds_a_repeated_order_unasked() {
+    let mut sim = sell_and_lose_the_hall();
+    Way::Upgrading { can_list: true }.reopen(&mut sim);
+    admit_and_hold(&mut sim);
+    sim.let_charges_be_listed(true);
+    check_out_in_a_short_outage(&mut sim);
+    assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
 }
 
 #[test]
@@ -299,6 +363,12 @@ pub fn assert_held(sim: &mut Sim, reason: &str) {
     assert_eq!(status, json!({"stage": "held", "reason": reason}));
 }
 
+fn assert_held_and_claim_the_sale(sim: &mut Sim) {
+    assert_held(sim, "charged_elsewhere");
+    let (gateway, start) = (sim.node("nyc4"), json!({"since_ms": 0, "lost_sales": ["gig"]}));
+    write(sim, gateway, &object_key("payment_audit", "a"), "start", start);
+}
+
 /// Makes the file's halls like those of an earlier release.
 fn remove_names_of_halls(backup: &mut Backup) {
     for page in backup.objects.values_mut().flatten() {
@@ -308,22 +378,28 @@ fn remove_names_of_halls(backup: &mut Backup) {
 
 #[test]
 fn a_repeated_checkout_is_paid_for_once_in_a_hall_of_an_earlier_release() {
-    let mut sim = open_sale();
-    let mut backup = sim.export();
-    remove_names_of_halls(&mut backup);
-    // Page by page, so that it gets no row of lives.
-    let mut sim = sim.into_successor(&metros(&[5]), secs(5));
-    for (object, pages) in &backup.objects {
-        let number = PageNumber { run: 1, index: 0 };
-        sim.import_page(backup.id, object, pages[0].clone(), number).unwrap();
-    }
-    let backup = sim.export();
-    check_out(&mut sim);
-    await_stage(&mut sim, &["sold"]);
+    for way in Way::all() {
+        let mut sim = way.open_sale(1);
+        let mut backup = sim.export();
+        remove_names_of_halls(&mut backup);
+        // Page by page, so that it gets no row of lives.
+        let mut sim = sim.into_successor(&metros(&[5]), secs(5));
+        for (object, pages) in &backup.objects {
+            let number = PageNumber { run: 1, index: 0 };
+            sim.import_page(backup.id, object, pages[0].clone(), number).unwrap();
+        }
+        let backup = sim.export();
+        check_out(&mut sim);
+        await_stage(&mut sim, &["sold"]);
 
-    let mut sim = restore_and_resume(sim, &backup);
-    check_out(&mut sim);
-    assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
+        let mut sim = way.restore(sim, &backup);
+        check_out(&mut sim);
+        if let Way::Listed = way {
+            // With no name in its label, the listed charge may be another shop's.
+            assert_held_and_claim_the_sale(&mut sim);
+        }
+        assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
+    }
 }
 
 // The second hall's order has the id and the seats of the first's, and is refunded.
@@ -345,51 +421,52 @@ fn a_refund_in_a_hall_undoes_no_sale_of_a_deleted_hall_with_its_id() {
 #[test]
 fn a_repeated_checkout_is_paid_for_once_if_its_hall_was_made_after_the_export() {
     let mut sim = repeat_in_a_hall_that_the_export_lacks(true);
-    assert_held(&mut sim, "charged_elsewhere");
-    let (gateway, start) = (sim.node("nyc4"), json!({"since_ms": 0, "lost_sales": ["gig"]}));
-    write(&mut sim, gateway, &object_key("payment_audit", "a"), "start", start);
+    assert_held_and_claim_the_sale(&mut sim);
     assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
 }
 
 #[test]
 fn an_export_of_a_restored_hall_does_not_sell_on_a_charge_that_was_refunded() {
-    let mut sim = open_sale();
-    let monday = sim.export();
-    let mut sim = restore_and_resume(sim, &monday);
-    let tuesday = sim.export();
-    check_out_too_slowly(&mut sim);
+    for way in Way::all() {
+        let mut sim = way.open_sale(1);
+        let monday = sim.export();
+        let mut sim = way.restore(sim, &monday);
+        let tuesday = sim.export();
+        check_out_too_slowly(&mut sim);
 
-    let mut sim = restore_and_resume(sim, &tuesday);
-    check_out(&mut sim);
-    assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
+        let mut sim = way.restore(sim, &tuesday);
+        check_out(&mut sim);
+        assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
+    }
 }
 
 #[test]
 fn imports_of_other_objects_do_not_hide_a_charge_from_a_later_restore() {
-    let mut sim = open_sale();
-    let (backup, mut nothing) = (sim.export(), sim.export());
-    nothing.objects.clear();
-    for other in ["ada~2", "ada~3"] {
-        sim.import(&nothing);
-        hold_again(&mut sim);
-        // It gets no seat, but has the hall name a payment.
-        let start = json!({"sale": "gig", "seats": [1], "card": "visa"});
-        let gateway = sim.node("nyc4");
-        write(&mut sim, gateway, &object_key("checkout", other), "start", start);
-        sim.run_for(secs(5));
-    }
-    check_out(&mut sim);
-    await_stage(&mut sim, &["sold"]);
+    for way in Way::all() {
+        let mut sim = way.open_sale(1);
+        let (backup, mut nothing) = (sim.export(), sim.export());
+        nothing.objects.clear();
+        for other in ["ada~2", "ada~3"] {
+            sim.import(&nothing);
+            hold_again(&mut sim);
+            // It gets no seat, but has the hall name a payment.
+            let start = json!({"sale": "gig", "seats": [1], "card": "visa"});
+            let gateway = sim.node("nyc4");
+            write(&mut sim, gateway, &object_key("checkout", other), "start", start);
+            sim.run_for(secs(5));
+        }
+        check_out(&mut sim);
+        await_stage(&mut sim, &["sold"]);
 
-    let mut sim = restore_and_resume(sim, &backup);
-    check_out(&mut sim);
-    assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
+        let mut sim = way.restore(sim, &backup);
+        check_out(&mut sim);
+        assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
+    }
 }
 
 /// Has the order's id pay and be refunded `tries` times after the export, and then buy.
-fn repeat_an_order_whose_id_was_used(tries: usize, can_list: bool) -> (Value, usize) {
-    let mut sim = open_sale();
-    sim.let_charges_be_listed(can_list);
+fn repeat_an_order_whose_id_was_used(tries: usize, way: Way) -> (Value, usize) {
+    let mut sim = way.open_sale(1);
     let (backup, gateway) = (sim.export(), sim.node("nyc4"));
     for _ in 0..tries {
         check_out_too_slowly(&mut sim);
@@ -399,56 +476,63 @@ fn repeat_an_order_whose_id_was_used(tries: usize, can_list: bool) -> (Value, us
     check_out(&mut sim);
     await_stage(&mut sim, &["sold"]);
 
-    let mut sim = restore_and_resume(sim, &backup);
+    let mut sim = way.restore(sim, &backup);
     check_out(&mut sim);
     seats_and_charges(&mut sim)
 }
 
 #[test]
 fn a_repeated_checkout_is_paid_for_once_though_its_id_was_used_again_after_the_export() {
-    assert_eq!(repeat_an_order_whose_id_was_used(2, false), (json!(1), 1));
+    for way in Way::all() {
+        assert_eq!(repeat_an_order_whose_id_was_used(2, way), (json!(1), 1));
+    }
 }
 
 // The shop gives all of a buyer's orders one id, and deletes each when it has ended.
 #[test]
 fn a_repeated_checkout_is_paid_for_once_however_many_other_seats_its_id_has_bought() {
-    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
-    admit_and_hold_among(&mut sim, 6);
-    let (backup, gateway) = (sim.export(), sim.node("nyc4"));
-    for seat in 1..=5 {
-        let hold = json!({"buyer": "ada", "seats": [seat], "ttl_ms": 600_000});
-        write(&mut sim, gateway, &hall(), "hold", hold);
-        sim.expect_another_order(order().id());
-        let start = json!({"sale": "gig", "seats": [seat], "card": "visa"});
-        write(&mut sim, gateway, &order(), "start", start);
+    for way in Way::all() {
+        let mut sim = way.open_sale(6);
+        let (backup, gateway) = (sim.export(), sim.node("nyc4"));
+        for seat in 1..=5 {
+            let hold = json!({"buyer": "ada", "seats": [seat], "ttl_ms": 600_000});
+            write(&mut sim, gateway, &hall(), "hold", hold);
+            sim.expect_another_order(order().id());
+            let start = json!({"sale": "gig", "seats": [seat], "card": "visa"});
+            write(&mut sim, gateway, &order(), "start", start);
+            await_stage(&mut sim, &["sold"]);
+            answer(&mut sim, gateway, plain_request(&order(), Operation::Delete));
+        }
+        check_out(&mut sim);
         await_stage(&mut sim, &["sold"]);
-        answer(&mut sim, gateway, plain_request(&order(), Operation::Delete));
-    }
-    check_out(&mut sim);
-    await_stage(&mut sim, &["sold"]);
 
-    let mut sim = restore_and_resume(sim, &backup);
-    check_out(&mut sim);
-    // The five others were not sent again, so their charges stand.
-    assert_eq!(seats_and_charges(&mut sim), (json!(1), 5 + 1));
+        let mut sim = way.restore(sim, &backup);
+        check_out(&mut sim);
+        // The five others were not sent again, so their charges stand.
+        assert_eq!(seats_and_charges(&mut sim), (json!(1), 5 + 1));
+    }
 }
 
 #[test]
 fn a_repeated_checkout_is_paid_for_once_however_often_its_id_was_used() {
-    let (seats, charges) = repeat_an_order_whose_id_was_used(3, true);
-    assert!(seats == charges, "{seats} seats are sold, and {charges} charges stand");
+    for way in Way::audited() {
+        let (seats, charges) = repeat_an_order_whose_id_was_used(3, way);
+        assert!(seats == charges, "{seats} seats are sold, and {charges} charges stand");
+    }
 }
 
 // Each cluster is restored from one file, and has an order of the same id and seats.
 #[test]
 fn orders_in_two_copies_of_a_hall_pay_under_references_of_their_own() {
-    let mut sim = open_sale();
-    let backup = sim.export();
-    for copies in 1..=2 {
-        sim = restore_and_resume(sim, &backup);
-        check_out(&mut sim);
-        await_stage(&mut sim, &["sold"]);
-        assert_eq!(sim.payments().charges(order().id()), copies);
+    for way in Way::all() {
+        let mut sim = way.open_sale(1);
+        let backup = sim.export();
+        for copies in 1..=2 {
+            sim = way.restore(sim, &backup);
+            check_out(&mut sim);
+            await_stage(&mut sim, &["sold"]);
+            assert_eq!(sim.payments().charges(order().id()), copies);
+        }
     }
 }
 
@@ -492,15 +576,17 @@ pub fn check_out_too_slowly(sim: &mut Sim) {
 // One file is restored twice, and the first of those clusters charges and refunds the order.
 #[test]
 fn a_checkout_is_not_sold_on_a_charge_that_an_earlier_restore_refunded() {
-    let mut sim = open_sale();
-    let backup = sim.export();
-    let mut sim = restore_and_resume(sim, &backup);
-    check_out_too_slowly(&mut sim);
+    for way in Way::all() {
+        let mut sim = way.open_sale(1);
+        let backup = sim.export();
+        let mut sim = way.restore(sim, &backup);
+        check_out_too_slowly(&mut sim);
 
-    let mut sim = restore_and_resume(sim, &backup);
-    check_out(&mut sim);
-    let (seats, charges) = seats_and_charges(&mut sim);
-    assert!(seats == charges, "{seats} seats are sold, and {charges} charges stand");
+        let mut sim = way.restore(sim, &backup);
+        check_out(&mut sim);
+        let (seats, charges) = seats_and_charges(&mut sim);
+        assert!(seats == charges, "{seats} seats are sold, and {charges} charges stand");
+    }
 }
 
 #[data]

@@ -1,0 +1,66 @@
+//! The ways in which a restored shop comes to sell again. Each takes an order down another path.
+
+use roost_sim::{Backup, Seed, Sim, metros};
+
+use crate::repeated_effects::{admit_and_hold_among, restore, resume_payments};
+use crate::restart_in_turn;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Way {
+    /// The payment server lists its charges, and no operator acts.
+    Listed,
+    /// The order searches, but the list is empty, so that no audit hides what it leaves undone.
+    EmptyList,
+    /// The server cannot list, and the operator resumes the hall without refunding anything.
+    Resumed,
+    /// Before `finish-upgrade` no order searches, and no operator acts.
+    Upgrading { can_list: bool },
+}
+
+impl Way {
+    pub fn all() -> impl Iterator<Item = Self> {
+        let [with_list, without] = [true, false].map(|can_list| Self::Upgrading { can_list });
+        let ways = [Self::Listed, Self::EmptyList, Self::Resumed, with_list, without];
+        ways.into_iter().inspect(|way| println!("{way:?}"))
+    }
+
+    /// Those in which an audit finds the lost charges.
+    pub fn audited() -> impl Iterator<Item = Self> {
+        Self::all().filter(|way| matches!(way, Self::Listed | Self::Upgrading { can_list: true }))
+    }
+
+    pub fn open_sale(self, seats: u64) -> Sim {
+        let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+        if let Self::Upgrading { .. } = self {
+            run_as_before_finish_upgrade(&mut sim);
+        }
+        admit_and_hold_among(&mut sim, seats);
+        sim
+    }
+
+    pub fn restore(self, old: Sim, backup: &Backup) -> Sim {
+        let mut sim = restore(old, backup);
+        self.reopen(&mut sim);
+        sim
+    }
+
+    pub fn reopen(self, sim: &mut Sim) {
+        match self {
+            Self::Listed => sim.let_charges_be_listed(true),
+            Self::EmptyList => {
+                sim.hide_charges();
+                sim.let_charges_be_listed(true);
+            }
+            Self::Resumed => resume_payments(sim),
+            Self::Upgrading { can_list } => {
+                run_as_before_finish_upgrade(sim);
+                sim.let_charges_be_listed(can_list);
+            }
+        }
+    }
+}
+
+fn run_as_before_finish_upgrade(sim: &mut Sim) {
+    sim.install_upgrading_shop();
+    restart_in_turn(sim);
+}
