@@ -22,7 +22,7 @@ Behind a trusted proxy, a visitor is now known by the forwarded address.
 A connection that has carried almost nothing counts as stalled from the start, so an honest one can be closed in the moment before its answer is written.
 Each read and write of a socket adds to a counter, and a search for room visits every body that visitors hold. Neither was timed.
 
-**What is left.** Clients at the visitor's own address that keep reading pages of the same size look like a crowd, and that page still gets 429. Smaller answers and writes go through.
+**What is left.** These rules [cut off honest readers](steady-readers-are-cut-off.md), and were narrowed. Clients that keep reading look like a crowd, so they can still get other visitors 429.
 
 **Tests.** `pages_left_unread_on_many_connections_stop_nobody_at_the_same_address`, `nor_do_the_answers_to_writes`, `nor_does_a_page_that_is_larger_than_the_share` and
 `unfinished_uploads_with_no_token_shut_out_nobody` failed before the fix, on real nodes. Those of `hoards.rs` show whom it chooses.

@@ -20,6 +20,7 @@ use tokio::sync::Notify;
 
 use super::budget::{Budget, Share};
 use super::in_flight::{InFlight, Slot};
+use super::pace::Pace;
 use super::threads::{PerThread, ThreadShare};
 use crate::clock;
 use crate::process::descriptors::Descriptors;
@@ -27,9 +28,6 @@ use crate::process::descriptors::Descriptors;
 const FIRST_REQUEST_WITHIN: Duration = Duration::from_secs(10);
 const NEXT_REQUEST_WITHIN: Duration = Duration::from_secs(120);
 pub const TAKES_SOMETHING_WITHIN: Duration = Duration::from_secs(30);
-/// A connection that has not carried so many bytes within so long has stalled.
-const STEP_BYTES: usize = 16 << 10;
-const STEPS_WITHIN: Duration = Duration::from_secs(1);
 /// A full node closes up to this share of its connections at once, so it seldom has to search.
 const EVICTED_SHARE: usize = 32;
 const MAX_STREAMS: usize = 250_000;
@@ -72,10 +70,8 @@ struct Activity {
     offers: [Offers; 2],
     /// Its socket takes no more for now. The kernel then knows better whether the client reads.
     is_full: AtomicBool,
-    /// Both ways.
-    carried_bytes: AtomicUsize,
-    /// The [`Instant`] from which it has stalled.
-    stalls: AtomicU64,
+    pace: Pace,
+    writes: AtomicU64,
 }
 
 #[derive(Clone, Copy)]
@@ -173,8 +169,8 @@ impl Connections {
             is_late: false.into(),
             offers: Default::default(),
             is_full: false.into(),
-            carried_bytes: 0.into(),
-            stalls: 0.into(),
+            pace: Pace::default(),
+            writes: 0.into(),
         });
         open.admitted += 1;
         let id = open.admitted;
@@ -322,15 +318,22 @@ impl Place {
         self.0.activity.is_full.store(is_full, Relaxed);
     }
 
-    pub fn note_traffic(&self, bytes: usize) {
-        let Activity { carried_bytes, stalls, .. } = &*self.0.activity;
-        if carried_bytes.fetch_add(bytes, Relaxed) % STEP_BYTES + bytes >= STEP_BYTES {
-            stalls.store((clock::instant() + STEPS_WITHIN).0, Relaxed);
-        }
+    pub fn note_read(&self, bytes: usize) {
+        self.0.activity.pace.note_traffic(bytes);
+    }
+
+    pub fn note_write(&self, bytes: usize) {
+        self.0.activity.pace.note_traffic(bytes);
+        self.0.activity.writes.fetch_add(1, Release);
+    }
+
+    pub fn writes(&self) -> u64 {
+        self.0.activity.writes.load(Acquire)
     }
 
     pub fn is_stalled(&self, now: Instant) -> bool {
-        Instant(self.0.activity.stalls.load(Relaxed)) <= now
+        let Activity { pace, is_full, .. } = &*self.0.activity;
+        pace.is_stalled(now, self.socket().filter(|_| is_full.load(Relaxed)))
     }
 
     pub fn is_late(&self) -> bool {

@@ -363,7 +363,8 @@ impl Charge {
         if let Some(visitor) = self.account.visitor.as_deref().cloned() {
             self.hoard.and_then(|id| held.hoards.remove(id));
             let shares = shares.iter().map(|(holder, _)| holder.clone()).collect();
-            self.hoard = Some(held.hoards.add(Hoard { visitor, shares, bytes: self.bytes }));
+            let is_upload = matches!(self.purpose, Purpose::Upload);
+            self.hoard = Some(held.hoards.add(Hoard::new(visitor, shares, self.bytes, is_upload)));
         }
         shares.into_iter().for_each(|(it, _)| *held.by_holder.entry(it).or_default() += bytes);
         Ok(())

@@ -12,6 +12,7 @@ mod in_flight;
 mod informed;
 mod memory;
 mod methods;
+mod pace;
 mod rate;
 pub mod reply;
 mod signatures;

@@ -99,7 +99,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Intake<S> {
             self.place.set_late(false);
             ready!(Pin::new(&mut self.socket).poll_read(cx, buffer))?;
         }
-        self.place.note_traffic(room - buffer.remaining());
+        self.place.note_read(room - buffer.remaining());
         self.handed_bytes += room - buffer.remaining();
         if self.handed_bytes >= PORTION_BYTES {
             (self.handed_bytes, self.pause) = (0, Some(tokio::spawn(async {})));
@@ -113,7 +113,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Intake<S> {
 impl<S> Intake<S> {
     fn note_write(&self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
         self.place.set_full(written.is_pending());
-        written.map(|it| it.inspect(|&bytes| self.place.note_traffic(bytes)))
+        written.map(|it| it.inspect(|&bytes| self.place.note_write(bytes)))
     }
 }
 
