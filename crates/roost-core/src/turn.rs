@@ -29,7 +29,12 @@ pub struct FinishedTurn {
 }
 
 /// The part of a turn that runs. It changes nothing until its result is given to the other part.
-pub struct Handler(PreparedTurn<Option<TraceId>>);
+pub struct Handler(PreparedTurn<HandlerTicket>);
+
+struct HandlerTicket {
+    trace: Option<TraceId>,
+    is_awaited: bool,
+}
 
 /// The part of a turn that ends it, which need not wait for its [`Handler`].
 pub struct OpenTurn(Ticket);
@@ -72,9 +77,10 @@ impl Turn {
 
     pub fn split(self) -> (OpenTurn, Handler) {
         let (trace, mut ticket) = (self.trace().copied(), None);
+        let is_awaited = !matches!(&self.0.ticket, Ticket::Owner(_, it) if !it.is_awaited());
         let handler = self.0.map_ticket(|it| {
             ticket = Some(it);
-            trace
+            HandlerTicket { trace, is_awaited }
         });
         (OpenTurn(ticket.expect("it has just been set")), Handler(handler))
     }
@@ -126,6 +132,11 @@ impl Handler {
         &self.0.caller
     }
 
+    /// Whether a client or a callback is to hear of its failure. Otherwise only operators read that.
+    pub fn is_awaited(&self) -> bool {
+        self.0.ticket.is_awaited
+    }
+
     /// The call of the class's own that it will make, if it is of a method that Roost has added.
     pub fn inner_call(&self) -> Option<Call> {
         roost_sdk::presence::hook_of(&self.0.call, self.0.rows.clone())
@@ -137,7 +148,7 @@ impl Handler {
     }
 
     pub fn run(&self, classes: &dyn Classes) -> Result<Completion, Failure> {
-        let _span = self.0.ticket.map(|trace| trace.span().entered());
+        let _span = self.0.ticket.trace.map(|trace| trace.span().entered());
         let classes = self.0.release.as_ref().map_or(classes, |it| &*it.classes);
         classes.invoke(Invocation {
             class: self.0.object.class(),

@@ -307,7 +307,7 @@ fn answer(
             return None;
         }
         let started = clock::instant();
-        let result = turn_start::run_method(node, &work, || {
+        let result = turn_start::run_method(node, &work, true, || {
             deployed.unwrap_or(&InCluster(node)).invoke(invocation)
         });
         Some((result, clock::instant() - started))

@@ -45,13 +45,15 @@ pub fn run_handler(node: &Handle, handler: Arc<Handler>) -> HandlerEnd {
             return HandlerEnd::Blocked(why);
         }
     }
-    HandlerEnd::Ran(run_method(node, &work, || handler.run(&InCluster(node))))
+    HandlerEnd::Ran(run_method(node, &work, handler.is_awaited(), || handler.run(&InCluster(node))))
 }
 
 /// If it crashes, `work` is blamed. Its tenant's secrets are hidden in its lines and in its panic.
+/// Any other failure is left whole if it is awaited, since it is then the app's own answer.
 pub fn run_method(
     node: &Handle,
     work: &MethodCall<'_>,
+    is_awaited: bool,
     method: impl FnOnce() -> Result<Completion, Failure>,
 ) -> Result<Completion, Failure> {
     let hidden = node.shared().tenant.secrets.to_hide(&node.folder().glance(), work.0.tenant());
@@ -59,7 +61,9 @@ pub fn run_method(
         return crash::during(work, method);
     };
     hidden.during(|| match crash::during(work, method) {
-        Err(Failure::Panicked(why)) => Err(Failure::Panicked(Secrets::hide_current_in(why))),
+        Err(failure) if !is_awaited || matches!(failure, Failure::Panicked(_)) => {
+            Err(Secrets::hide_current_in_failure(failure))
+        }
         ended => ended,
     })
 }

@@ -76,12 +76,24 @@ impl OwnerTicket {
         matches!(self.cause, TurnCause::Task(_))
     }
 
+    /// Whether a client or a callback is to hear of the turn's failure.
+    pub fn is_awaited(&self) -> bool {
+        match &self.cause {
+            TurnCause::Request(_) => true,
+            TurnCause::Task(due) => has_callback(&due.task),
+        }
+    }
+
     pub(crate) fn into_delivery(self) -> Option<Delivery> {
         match self.cause {
             TurnCause::Request(serving) => Some(serving.delivery),
             TurnCause::Task(..) => None,
         }
     }
+}
+
+fn has_callback(task: &Task) -> bool {
+    matches!(task, Task::Message { message, .. } if message.reply.is_some())
 }
 
 /// The cost of the object's next step, not counting its handler.
@@ -288,9 +300,7 @@ impl Owner<'_> {
         time: Timestamp,
         result: Result<Completion, Failure>,
     ) {
-        let is_awaited =
-            matches!(&due.task, Task::Message { message, .. } if message.reply.is_some());
-        let result = result.and_then(|done| done.checked(is_awaited));
+        let result = result.and_then(|done| done.checked(has_callback(&due.task)));
         let result = result.and_then(|done| match done.ending {
             Ending::Later if !self.txn.cx.map.wire_6_in_force() => Err(Failure::BadArguments(
                 "no callback can answer until `roost finish-upgrade`".into(),

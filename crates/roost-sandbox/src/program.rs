@@ -136,7 +136,7 @@ fn read_exports(js: &mut Js) -> Result<(&'static Description, Exports)> {
 /// A client is told only to see the log, where a Rust handler's panic would be.
 pub fn log_if_fault(failure: &Failure) {
     if let Failure::Panicked(why) = failure {
-        console::log(Level::Error, why);
+        console::log(Level::Error, &without_secrets(why.clone()));
     }
 }
 

@@ -121,17 +121,26 @@ impl Secrets {
     }
 
     /// A failure's text is logged, and is stored with its work.
-    pub fn hide_in_failure(&self, mut failure: Failure) -> Failure {
-        match &mut failure {
-            Failure::NoSuchMethod => {}
-            Failure::Refused { detail: text, .. }
-            | Failure::BadArguments(text)
-            | Failure::Forbidden(text)
-            | Failure::TooLarge(text)
-            | Failure::Panicked(text) => *text = self.hide_in(std::mem::take(text)),
-        }
-        failure
+    pub fn hide_in_failure(&self, failure: Failure) -> Failure {
+        map_text(failure, |text| self.hide_in(text))
     }
+
+    #[doc(hidden)]
+    pub fn hide_current_in_failure(failure: Failure) -> Failure {
+        map_text(failure, Self::hide_current_in)
+    }
+}
+
+fn map_text(mut failure: Failure, change: impl FnOnce(String) -> String) -> Failure {
+    match &mut failure {
+        Failure::NoSuchMethod => {}
+        Failure::Refused { detail: text, .. }
+        | Failure::BadArguments(text)
+        | Failure::Forbidden(text)
+        | Failure::TooLarge(text)
+        | Failure::Panicked(text) => *text = change(std::mem::take(text)),
+    }
+    failure
 }
 
 #[cfg(test)]

@@ -108,3 +108,40 @@ async fn a_secret_that_a_route_passes_to_a_method_is_hidden_in_its_lines_and_its
     cluster.client.object("till", "a").read::<Value>("peek", &()).await.unwrap_err();
     cluster.stop().await;
 }
+
+#[tokio::test]
+async fn a_secret_is_hidden_in_a_kept_refusal_and_an_unfit_result_but_not_in_an_answer() {
+    const REFUSER: &str = r#"
+        import { app, Refusal, route, secret, t, write } from "roost-sdk";
+        const args = { key: t.string() };
+        class Till {
+          refuse = write({ args, refusals: ["no"] }, ({ key }) => { throw new Refusal("no", `refused ${key}`); });
+          unfit = write({ args, returns: t.record(t.int()) }, ({ key }) => ({ [key]: "x" }));
+          later = write({ args }, ({ key }, turn) => {
+            turn.setTimer("refuse", Date.now(), this.refuse, { key });
+          });
+        }
+        const load = route({ method: "GET", path: "/load" }, () => Response.json(secret("KEY").length));
+        export default app({ classes: { till: Till }, routes: [load] });
+    "#;
+    let cluster = Cluster::start(&[]).await;
+    cluster.deploy(REFUSER, &[]).await.unwrap();
+    cluster.set_secret("default", "KEY", "sk_live").await;
+    for node in &cluster.nodes {
+        let client = Target::default().client([&node.url]).build().unwrap();
+        client.request::<Value>(Method::GET, "/load", &()).await.unwrap();
+    }
+    let (till, args) = (cluster.client.object("till", "a"), json!({"key": "sk_live"}));
+    let answer = till.call::<Value>("refuse", &args).await.unwrap_err();
+    assert!(answer.to_string().contains("refused sk_live"), "{answer}");
+    till.call::<Value>("unfit", &args).await.unwrap_err();
+    till.call::<Value>("later", &args).await.unwrap();
+
+    let kept = async || cluster.run(&["failed", "list", "--json"]).await.unwrap();
+    let tail = async || cluster.run(&["tail", "--no-follow", "--since", "1h"]).await.unwrap();
+    until("the refusal is kept", async || kept().await.contains("refused ")).await;
+    until("the result is logged", async || tail().await.contains("does not fit")).await;
+    let printed = kept().await + &tail().await;
+    assert!(!printed.contains("sk_live") && printed.contains("refused [KEY]"), "{printed}");
+    cluster.stop().await;
+}
