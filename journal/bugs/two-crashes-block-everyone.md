@@ -22,5 +22,6 @@ Between a crash and the gateway's word, the crash counts against everyone for a 
 
 **What is left.** A server that passes on bad calls is blocked for all its people, since nothing tells them apart: `known_bug_bad_calls_that_a_server_passes_on_shut_no_object_for_others`.
 Two callers or addresses together still shut the method: `known_bug_a_visitor_with_two_addresses_shuts_no_route_for_others`. So do crashes that no gateway sees: those of timers and messages, of a watch that was already running, and of a node that was the gateway too and restarted at once.
+A model tester showed the last with one user's two watches that used a bad address: `known_bug_one_users_watches_that_restart_their_gateway_shut_no_object_for_others`. No fix was tried.
 
 **Tests.** `nor_do_one_servers`, `nor_do_one_users_watches` and `nor_do_one_visitors_in_a_trusted_call_or_in_a_route`, on real nodes. Each failed before the fix.

@@ -160,20 +160,26 @@ async fn a_request_that_may_not_be_made_is_refused_before_its_body() {
 async fn unfinished_uploads_with_no_token_shut_out_nobody() {
     let shop = Shop::open().await;
     let (anonymous, mut uploads) = (shop.cluster.client(0), Vec::new());
-    for _ in 0..9 {
-        let mut upload = shop.begin_upload("/weigh").await;
+    let weigh = async |bytes| anonymous.send("POST", "/weigh", vec![0; bytes]).await.status;
+    let mut fill_the_share = async || loop {
+        match weigh(2 << 20).await {
+            200 => {}
+            status => break assert_eq!(status, 429),
+        }
+        let upload = uploads.push_mut(shop.begin_upload("/weigh").await);
         // The node may close any of them to make room.
         let _ = (upload.write_all(&vec![0; (2 << 20) - 8]).await, upload.flush().await);
-        uploads.push(upload);
-    }
-    let first_ended = select_all(uploads.iter_mut().map(|it| Box::pin(it.read_u8())));
-    let _ = timeout(PATIENCE, first_ended).await.expect("the share holds only eight");
+    };
+    fill_the_share().await;
+    eventually("a stalled upload makes way", async || weigh(2 << 20).await == 200).await;
     assert_eq!(anonymous.metric("roost_responses_total{status=\"408\"}").await, 0.0);
-    assert_eq!(anonymous.send("POST", "/weigh", vec![0; 500_000]).await.status, 200);
+
+    fill_the_share().await;
     shop.assert_others_are_served().await;
     for path in ["/file", "/metrics", "/poster", "/atlas"] {
         assert_eq!(anonymous.get(path).await.status, 200, "{path}");
     }
+    assert_eq!(weigh(500_000).await, 200);
 }
 
 #[tokio::test]

@@ -397,14 +397,13 @@ async fn nor_do_one_servers() {
     assert_eq!(spring(&cluster.client("nyc5-0"), "hot@nyc1", "").await.unwrap(), 1);
 }
 
-#[tokio::test]
-async fn nor_do_one_users_watches() {
-    let cluster = founded_with("crashing").await;
+/// One user starts two watches that crash. Returns that user's client, and another caller's.
+async fn crash_two_watches(cluster: &Cluster, gateway: &str, how: &str) -> (Client, Client) {
     let (token, other) = (cluster.token(&["user", "eve"]).await, cluster.roaming_client("nyc5-0"));
-    let unlucky = cluster.builder("nyc5-0").token(token).build().unwrap();
+    let unlucky = cluster.builder(gateway).token(token).build().unwrap();
     spring(&other, "hot@nyc1", "").await.unwrap();
-    for (how, count) in [("abort1", 1), ("abort2", 2)] {
-        let trap = unlucky.object("trap", "hot@nyc1");
+    for count in [1, 2] {
+        let (trap, how) = (unlucky.object("trap", "hot@nyc1"), format!("{how}{count}"));
         let mut watch = trap.watch::<()>("look", &json!({"how": how})).unwrap();
         let has_crashed = async || {
             let saved = std::fs::read(cluster.dir().join("nyc5-0/blocks.json")).ok()?;
@@ -418,9 +417,28 @@ async fn nor_do_one_users_watches() {
             Ok(answer) = watch.next() => panic!("{answer:?}"),
         }
     }
+    (unlucky, other)
+}
+
+#[tokio::test]
+async fn nor_do_one_users_watches() {
+    let cluster = founded_with("crashing").await;
+    let (unlucky, other) = crash_two_watches(&cluster, "nyc5-0", "abort").await;
     let (trap, sound) = (other.object("trap", "hot@nyc1"), json!({"how": ""}));
     until("another caller is served", async || trap.read::<()>("look", &sound).await.ok()).await;
     assert_blocked(unlucky.object("trap", "hot@nyc1").read::<()>("look", &sound).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_one_users_watches_that_restart_their_gateway_shut_no_object_for_others() {
+    let cluster = founded_with("crashing").await;
+    let (_, other) = crash_two_watches(&cluster, "nyc1-0", "segfault").await;
+    cluster.until_healthy(&NYC).await;
+    assert!(crashed_nodes(&cluster).await.len() >= 2);
+    let read = other.object("trap", "hot@nyc1").read::<()>("look", &json!({"how": ""})).await;
+    let is_blocked = read.is_err_and(|it| it.problem().is_some_and(|it| it.code == "blocked"));
+    assert!(!is_blocked, "KNOWN BUG: the gateway restarts before it can name the watcher");
 }
 
 /// A client with no token, whose connections a relay makes from this address on loopback.
@@ -483,7 +501,7 @@ async fn known_bug_a_visitor_with_two_addresses_shuts_no_route_for_others() {
 #[tokio::test]
 async fn a_client_that_tries_each_gateway_with_a_bad_address_restarts_only_the_first() {
     // If its connection closed at once, the client would outrun the news unless it stalled.
-    for path in ["/trap/segfault", "/trap/exit", "/trap/segfault"] {
+    for path in ["/trap/segfault"; 20].into_iter().chain(["/trap/exit"]) {
         let cluster = founded_with("crashing").await;
         let clients = NYC.map(|name| cluster.strict_client(name));
         let started = start_times(&cluster).await;
@@ -498,6 +516,7 @@ async fn a_client_that_tries_each_gateway_with_a_bad_address_restarts_only_the_f
         until("it has restarted", async || (start_times(&cluster).await != started).then_some(()))
             .await;
         cluster.until_healthy(&NYC).await;
+        assert_eq!(start_times(&cluster).await[1..], started[1..]);
     }
 }
 
