@@ -21,5 +21,5 @@ An answer of which nothing has been written has a second.
 **What is left.** Clients that read 16 KiB a second on enough connections keep the share, and other visitors' large answers get 429, as in 0.3.0:
 `known_bug_a_few_addresses_that_keep_reading_a_whole_share_of_pages_shut_out_no_other`. By reasoning, a reader whose own buffers hide over 10 s of its reading still looks stalled.
 
-**Tests.** `a_reader_makes_way_for_nobody_until_it_has_used_up_the_time_that_it_earned`, `nor_does_one_whose_answer_has_yet_to_be_written` and `nor_does_one_who_reads_what_the_kernel_had_buffered`.
+**Tests.** `a_reader_makes_way_for_nobody_until_it_has_used_up_the_time_that_it_earned`, `nor_does_one_whose_answer_has_yet_to_be_written` and `nor_does_one_who_reads_what_the_kernel_had_buffered` failed with the new rules taken out.
 The tester's script now gives 17 whole pages and 43 refusals, as on 0.3.0.
