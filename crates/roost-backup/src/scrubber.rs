@@ -1,9 +1,11 @@
 //! Reads back the files that a shard's present state rests on, so that damage is found while the
 //! cluster can still write another base.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+use roost_core::codec;
+use serde::de::DeserializeOwned;
 
 use crate::archive::{Archive, BadFile};
 use crate::moment::Moment;
@@ -15,10 +17,16 @@ const MOST_FILES: usize = 128;
 const MOST_BYTES: u64 = 32 << 20;
 /// A file is read again once it has been known this many times as long, since a bucket charges for reads.
 const BACKOFF: u32 = 4;
+/// A file counts as damaged once this many reads in a row have failed while its store answered.
+const READ_TRIES: usize = 3;
 
-/// By file name.
 #[derive(Default)]
-pub struct Scrubber(BTreeMap<String, Known>);
+pub struct Scrubber {
+    /// By file name.
+    known: BTreeMap<String, Known>,
+    /// Damaged files whose marks the store has yet to take.
+    unmarked: BTreeSet<StoredFile>,
+}
 
 #[derive(Clone, Copy)]
 struct Known {
@@ -27,7 +35,7 @@ struct Known {
     is_damaged: bool,
 }
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct StoredFile {
     pub name: String,
     /// The file itself, or the index of the base that it is a part of.
@@ -44,20 +52,19 @@ impl Scrubber {
         now: Moment,
     ) -> Result<()> {
         let new = Known { since: now, due: now, is_damaged: false };
-        let known = |it: &StoredFile| (it.name.clone(), *self.0.get(&it.name).unwrap_or(&new));
-        self.0 = files.iter().map(known).collect();
-        files.retain(|file| self.0[&file.name].due <= now);
-        files.sort_by_key(|file| self.0[&file.name].due);
+        let known = |it: &StoredFile| (it.name.clone(), *self.known.get(&it.name).unwrap_or(&new));
+        self.known = files.iter().map(known).collect();
+        files.retain(|file| self.known[&file.name].due <= now);
+        files.sort_by_key(|file| self.known[&file.name].due);
         let mut bytes = 0;
         for file in files.into_iter().take(MOST_FILES) {
             let is_damaged = archive.find_damage(&file.name, file.bytes).await?.is_some();
             if is_damaged {
-                let mark = format!("{DAMAGED}/{}", file.name.replace('/', "_"));
-                archive.write(mark, &(&file.name, &file.unit, file.bytes)).await?;
+                self.note_damage(file.clone());
             }
-            let since = self.0[&file.name].since;
+            let since = self.known[&file.name].since;
             let due = since.plus(now.since(since) * BACKOFF);
-            self.0.insert(file.name, Known { since, due, is_damaged });
+            self.known.insert(file.name, Known { since, due, is_damaged });
             bytes += file.bytes;
             if bytes >= MOST_BYTES {
                 break;
@@ -66,15 +73,53 @@ impl Scrubber {
         Ok(())
     }
 
+    pub(crate) fn note_damage(&mut self, file: StoredFile) {
+        self.unmarked.insert(file);
+    }
+
+    /// A refused mark waits for the next round, since a full store needs the rest of this one to make room.
+    pub(crate) async fn write_marks(&mut self, archive: &Archive) {
+        while let Some(file) = self.unmarked.first() {
+            let mark = format!("{DAMAGED}/{}", file.name.replace('/', "_"));
+            if archive.write(mark, &(&file.name, &file.unit, file.bytes)).await.is_err() {
+                break;
+            }
+            self.unmarked.pop_first();
+        }
+    }
+
     pub(crate) fn is_damaged(&self, name: &str) -> bool {
-        self.0.get(name).is_some_and(|it| it.is_damaged)
+        self.known.get(name).is_some_and(|it| it.is_damaged)
     }
 }
 
 impl Archive {
+    /// As [`Self::read`], but a file that alone cannot be read, as on a bad sector, is damaged.
+    pub(crate) async fn examine<T>(&self, name: &str) -> Result<T>
+    where
+        T: DeserializeOwned + Send + 'static,
+    {
+        self.examine_with(name, 0, |plain| codec::decode(plain).ok()).await
+    }
+
+    async fn examine_with<T: Send + 'static>(
+        &self,
+        name: &str,
+        bytes: u64,
+        decode: fn(&[u8]) -> Option<T>,
+    ) -> Result<T> {
+        for _ in 0..READ_TRIES {
+            match self.read_with(name.to_owned(), bytes, decode).await {
+                Err(error) if !error.is::<BadFile>() => self.check().await.map_err(|_| error)?,
+                read => return read,
+            }
+        }
+        Err(BadFile { name: name.to_owned(), is_missing: false }.into())
+    }
+
     /// A file that has gone is not damaged: retention may have taken it, and a listing shows that.
     async fn find_damage(&self, name: &str, bytes: u64) -> Result<Option<BadFile>> {
-        match self.read_with(name.to_owned(), bytes, |_| Some(())).await {
+        match self.examine_with(name, bytes, |_| Some(())).await {
             Ok(()) => Ok(None),
             Err(error) => Ok(Some(error.downcast::<BadFile>()?).filter(|it| !it.is_missing)),
         }
@@ -85,7 +130,8 @@ impl Reader {
     /// Leaves the files that leaders have found damaged out of its coverage, unless they have been mended.
     pub async fn heed_damage(&self) -> Result<()> {
         for mark in self.archive.store.all_under(DAMAGED).await? {
-            let (name, unit, bytes): (String, String, u64) = match self.archive.read(mark).await {
+            let (name, unit, bytes): (String, String, u64) = match self.archive.examine(&mark).await
+            {
                 Err(error) if error.is::<BadFile>() => continue,
                 mark => mark?,
             };

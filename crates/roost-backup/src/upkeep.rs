@@ -64,14 +64,20 @@ impl Upkeep {
         let (stored_parts, now) = (Vec::from_iter(stored_parts), Moment(shipped.micros));
         let files = stored_parts.iter().cloned().chain(stored_logs).collect();
         scrubber.scrub(archive, files, now).await?;
+        let index = base.index(shard);
+        let has_all_parts = match archive.examine::<BaseIndex>(&index).await {
+            Err(error) if error.is::<BadFile>() => {
+                scrubber.note_damage(StoredFile { name: index.clone(), unit: index, bytes: 0 });
+                false
+            }
+            index => index?.len() <= parts.len(),
+        };
+        scrubber.write_marks(archive).await;
         let sound_logs = logs.iter().filter(|(log, _)| !scrubber.is_damaged(&log.file(shard)));
         let (_, reached) = chain(sound_logs.map(|(log, _)| (*log, ())), base.stamp, shipped);
         let is_restorable = reached >= shipped
             && !stored_parts.iter().any(|part| scrubber.is_damaged(&part.name))
-            && match archive.read::<BaseIndex>(base.index(shard)).await {
-                Err(error) if error.is::<BadFile>() => false,
-                index => index?.len() <= parts.len(),
-            };
+            && has_all_parts;
         let base_bytes: u64 = parts.iter().map(|file| file.bytes).sum();
         let log_bytes: u64 = logs.iter().map(|(_, file)| file.bytes + FILE_COST_BYTES).sum();
         let wants_base = !is_restorable
@@ -82,7 +88,7 @@ impl Upkeep {
         let written =
             logs.iter().map(|(_, file)| file).chain(&parts).map(|file| file.written).max();
         // While any shard is stuck or lost, the others must keep their parts of the last whole cut.
-        let last_cut = match archive.read::<Stamp>(LAST_CUT.into()).await {
+        let last_cut = match archive.examine::<Stamp>(LAST_CUT).await {
             Err(error) if error.is::<BadFile>() => Stamp::default(),
             stamp => stamp?,
         };

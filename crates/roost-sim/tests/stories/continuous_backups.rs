@@ -207,7 +207,7 @@ fn no_log_file_arrives_ahead_of_one_that_the_store_refuses() {
 
 #[test]
 fn a_leader_finds_a_damaged_file_and_its_times_are_no_longer_listed() {
-    for folder in ["shards/0/parts", "shards/0/log"] {
+    for folder in ["shards/0/parts", "shards/0/log", "shards/0/bases"] {
         let (mut sim, mut backup, _) = backed_up_cluster();
         let shard = ShardId(0);
         let files = |backup: &ContinuousBackup, it| at_once(backup.store.all_under(it)).unwrap();

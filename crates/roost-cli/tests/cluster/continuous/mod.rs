@@ -4,6 +4,7 @@ mod bucket;
 mod lost_shards;
 mod stores;
 mod troubles;
+mod unreadable;
 
 use std::time::SystemTime;
 
