@@ -19,7 +19,7 @@ The same happened with no trial if the fresh cluster already ran the release wit
 **Fix.** If the releases that will run differ from the file's, the import compares their spans by the same rule as a deploy, and records those that it cuts short as ended at the cut. That covers files of one class, and the live release of 0.3.0's exports.
 A release that cannot be read or loaded counts as having no expiry. Putting one object back needs none of this, since it is a write.
 
-**Cost.** A file has the trial's code too, and a file of one class has its app's. Before `finish-upgrade`, an import that would shorten a span is refused, as such a deploy is. So is one with other releases that asks a node of 0.3.0.
+**Cost.** A file has the trial's code too, and a file of one class has its app's. Before `finish-upgrade`, an import that would shorten a span is refused, as such a deploy is. So is one with other releases [until a node has been upgraded](import-fails-beside-released-nodes.md).
 An export that 0.3.0 took says nothing of a trial.
 
 **Tests.** `an_import_leaves_the_objects_of_a_trial_its_longer_span` and `an_import_under_a_release_with_a_shorter_span_leaves_an_object_its_own`.

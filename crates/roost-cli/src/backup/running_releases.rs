@@ -7,12 +7,14 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use roost_client::Method;
 use roost_core::time::Timestamp;
+use roost_node::admin::apps;
 use roost_node::config::{Bundle, PastSpans, ReleaseSpans, RunningSpans, TenantApp, Trial};
 use roost_sdk::shape::ShapeRecord;
 use serde::{Deserialize, Serialize};
 
-use crate::apps::{Files, ask};
+use crate::apps::Files;
 use crate::remote::Remote;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -75,8 +77,9 @@ impl RunningReleases {
         (remote, tenant): (&Remote, &str),
         if_unknown: ReleaseSpans,
     ) -> Result<RunningSpans> {
+        let (client, path) = (remote.client_since_wire(7).await?, apps::path(tenant, "spans"));
         let load = async |bundle: &Bundle| {
-            let spans = ask::<Option<_>>(remote, tenant, "spans", bundle).await;
+            let spans = client.request::<Option<_>>(Method::PUT, &path, bundle).await;
             let failed =
                 || format!("cannot learn when the release {} expires objects", bundle.id());
             anyhow::Ok(spans.with_context(failed)?.unwrap_or_else(|| if_unknown.clone()))

@@ -223,3 +223,34 @@ async fn upgraded_gateways_keep_a_blocked_call_from_an_owner_of_0_2() {
     assert_all_was_understood(&cluster);
     assert!(!cluster.log("nyc5-0").contains("cannot take up a peer's configuration"));
 }
+
+#[cfg(feature = "typescript")]
+#[tokio::test]
+#[ignore = "needs an earlier release's binary and the SDK, which scripts/test builds"]
+async fn one_upgraded_node_is_enough_to_import_another_release_of_an_app() {
+    const SDK: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdk/typescript");
+    const APP: &str = r#"
+        import { app, cell, t, write } from "roost-sdk";
+        class Basket { n = cell(t.int(), 0); fill = write({}, () => this.n.set(COUNT)); }
+        export default app({ classes: { basket: Basket } });"#;
+
+    let mut cluster = founded_by(&V0_3).await;
+    let [app, export] = ["app", "export"].map(|it| cluster.dir().join(it).display().to_string());
+    for folder in ["src", "node_modules"] {
+        std::fs::create_dir_all(format!("{app}/{folder}")).unwrap();
+    }
+    std::os::unix::fs::symlink(SDK, format!("{app}/node_modules/roost-sdk")).unwrap();
+    std::fs::write(format!("{app}/src/app.ts"), APP.replace("COUNT", "1")).unwrap();
+    cluster.roost(&["deploy", &app]).await.ok();
+    cluster.roost(&["export", &export]).await.ok();
+    std::fs::write(format!("{app}/src/app.ts"), APP.replace("COUNT", "2")).unwrap();
+    cluster.roost(&["deploy", &app]).await.ok();
+
+    cluster.binary = ROOST.into();
+    let error = cluster.roost(&["import", &export]).await.error();
+    cluster.end(&["nyc5-0"], Signal::TERM).await;
+    cluster.start(&["nyc5-0"]);
+    cluster.until_healthy(&NYC).await;
+    cluster.roost(&["import", &export]).await.ok();
+    assert!(error.contains("no upgraded node"), "{error}");
+}
