@@ -6,7 +6,7 @@ Found by a model tester of the operator's tools.
 
 **Cause.** The plan keeps a store's address, but its endpoint comes anew from each command.
 
-**Fix.** Of the stores that the last plan had, all must hold the backup or none. A lost one needs a new address.
+**Fix.** Of the stores that the last plan had, all must hold the backup or none. A lost one needs a new address. That left [a hole](new-main-store-sends-confined-data-abroad.md), so the rule now covers every earlier plan.
 
 **What stays.** A backup's only store, if it is empty, still begins a new run. That is how an emptied store is mended, and nothing tells the two apart.
 

@@ -153,9 +153,7 @@ async fn claim_all(remote: &Remote, plan: &BackupPlan, keys: &Keys) -> Result<Ba
         (StoreLink { address, site, is_current: true }, access)
     };
     let places = Vec::from_iter(plan.stores().map(place));
-    if let Some(last) = remote.config.last_plan_for(&plan.store) {
-        require_same_places(last, &places).await?;
-    }
+    require_same_places(&remote.config, &places).await?;
     let (mut stores, mut accesses) = (Vec::new(), Vec::new());
     for (link, access) in places {
         let claimed = claim(remote, &link.address, &access, keys).await;
@@ -169,22 +167,23 @@ async fn claim_all(remote: &Remote, plan: &BackupPlan, keys: &Keys) -> Result<Ba
     Ok(BackupKeys { key, access, others: accesses })
 }
 
-/// Where an address leads depends on the command's variables and mounts. If only some of a backup's stores
-/// are empty, those may be other places, outside the confinements of what would be sent there.
-async fn require_same_places(last: &BackupPlan, places: &[(StoreLink, Access)]) -> Result<()> {
-    let (mut empty, mut has_backup) = (None, false);
+/// Where an address leads depends on the command's variables and mounts. One that was used before and is now
+/// empty may be another place, outside the confinements of what would be sent there. That passes only if
+/// it is so of every store, which is how an emptied backup begins again.
+async fn require_same_places(config: &ClusterConfig, places: &[(StoreLink, Access)]) -> Result<()> {
+    let mut emptied = Vec::new();
     for (StoreLink { address, .. }, access) in places {
-        if last.stores().any(|other| last.address_of(other) == address) {
+        if config.plans_from_last().any(|plan| has_store(plan, address)) {
             match async { Archive::is_in(&Store::open(address, access)?).await }.await {
-                Ok(true) => has_backup = true,
+                Ok(true) => {}
                 Err(why) if !why.is::<NoBackup>() => {
                     return Err(why.context(format!("cannot back up to {address}")));
                 }
-                _ => empty = Some(address),
+                _ => emptied.push(address),
             }
         }
     }
-    match empty.filter(|_| has_backup) {
+    match emptied.first().filter(|_| emptied.len() < places.len()) {
         Some(address) => bail!(
             "{address} was a store of this backup, but now leads to an empty place. Give this command the \
              same AWS_ variables and mounts as before. If that store is lost, name another address"
@@ -193,13 +192,15 @@ async fn require_same_places(last: &BackupPlan, places: &[(StoreLink, Access)]) 
     }
 }
 
+fn has_store(plan: &BackupPlan, store: &Address) -> bool {
+    plan.stores().any(|other| plan.address_of(other) == store)
+}
+
 /// A store that is taken up again has the past of any id that was erased while others were in use. One
 /// of those that is gone for good must not keep the backup from starting.
 async fn carry_erasures_back(remote: &Remote, plan: &BackupPlan, to: &Archive, keys: &Keys) {
-    let plans_since_use = |store: &Address| {
-        let has_it = |it: &BackupPlan| it.stores().any(|other| it.address_of(other) == store);
-        remote.config.plans_from_last().position(has_it)
-    };
+    let plans_since_use =
+        |store: &Address| remote.config.plans_from_last().position(|it| has_store(it, store));
     let missed = plan.stores().filter_map(|other| plans_since_use(plan.address_of(other))).max();
     let plans = remote.config.plans_from_last().take(missed.unwrap_or(0));
     let mut since = Vec::from_iter(plans.map(|it| &it.store));

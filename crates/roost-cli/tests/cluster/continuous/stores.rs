@@ -216,6 +216,42 @@ async fn a_rerun_is_refused_if_one_stores_address_leads_to_an_empty_place() {
 }
 
 #[tokio::test]
+async fn an_earlier_store_that_is_now_empty_is_refused_beside_any_main_store() {
+    let (cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let [us, next, uk, away] =
+        ["us", "next", "uk", "away"].map(|it| disk.path().join(it).display().to_string());
+    let also = format!("nyc5={uk}");
+    let start = async |main| cluster.roost(&["backup", "start", main, "--also", &also]).await;
+    start(&us).await.ok();
+    cluster.roost(&["backup", "start", &us, "--alone"]).await.ok();
+    fs::rename(&uk, &away).unwrap();
+    for main in [&next, &us] {
+        let error = start(main).await.error();
+        assert!(error.contains(&uk) && error.contains("empty place"), "{error}");
+    }
+    assert!(names_in(&uk).is_empty() && names_in(&next).is_empty());
+    fs::rename(&away, &uk).unwrap();
+    start(&next).await.ok();
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_partial_export_needs_no_lost_store_after_a_run_without_it() {
+    let (cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let [kept, lost] = ["kept", "lost"].map(|it| disk.path().join(it).display().to_string());
+    cluster.roost(&["backup", "start", &kept]).await.ok();
+    until_backed_up(&cluster, &moment().await).await;
+    cluster.roost(&["backup", "stop"]).await.ok();
+    cluster.roost(&["backup", "start", &kept, "--also", &format!("nyc5={lost}")]).await.ok();
+    until_backed_up(&cluster, &moment().await).await;
+    let then = moment().await;
+    until_backed_up(&cluster, &then).await;
+    fs::rename(&lost, disk.path().join("gone")).unwrap();
+    let export = cluster.roost(&["export", "-", "--from", &kept, "--at", &then, "--partial"]).await;
+    assert_eq!(export.failure(), None, "KNOWN BUG: an earlier run's bases hide the loss");
+}
+
+#[tokio::test]
 #[should_panic(expected = "KNOWN BUG")]
 async fn known_bug_an_id_stays_erased_though_the_spare_store_is_lost() {
     let (cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
