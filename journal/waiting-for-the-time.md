@@ -59,3 +59,5 @@ Seven of them were expected failures. The simulator no longer excuses an uncount
 | After 25 hours off, a metro that returned alone could never serve | `roost accept-time` needed all nodes but two | With fewer, it orders only the nodes that have no time yet |
 
 The three stories failed before their fixes. `a_metro_that_returns_alone_after_weeks_can_be_given_the_time` was written with its fix, after the tester's script.
+
+The full tests then showed that the rig of `roost-raft` set every wall clock to zero at each start. Six of its tests waited for the time, rightly. Its clocks now start at the true time.

@@ -130,7 +130,8 @@ impl Rig {
     pub fn start(&mut self, node: u32) {
         let incarnation = Incarnation(self.random.u128(..));
         let (map, classes) = (self.map.clone(), Arc::new(roost_sdk::App::new()));
-        let mut cx = Context::new(NodeId(node), incarnation, Default::default(), map, classes);
+        let now = Now { instant: Instant::default(), wall: Timestamp(self.now.0 / 1_000_000) };
+        let mut cx = Context::new(NodeId(node), incarnation, now, map, classes);
         let shards = Shards::open(&mut cx, self.machine(node).disk.open()).expect("no damage");
         let process = Process { cx, shards, started: self.now, pending: VecDeque::new() };
         assert!(self.machine(node).process.replace(process).is_none());
@@ -279,7 +280,9 @@ impl Rig {
     pub fn drive(&mut self, node: u32, input: impl FnOnce(&mut Process)) {
         let clock = self.clock(node);
         let Some(mut process) = self.machine(node).process.take() else { return };
-        process.cx.advance(Now { instant: clock, wall: Timestamp(clock.0 / 1_000_000) });
+        // It is right at a start, and then runs with the monotonic clock, so it shows no pause.
+        let wall = Timestamp((process.started.0 + clock.0) / 1_000_000);
+        process.cx.advance(Now { instant: clock, wall });
         input(&mut process);
         process.shards.tick(&mut process.cx);
         process.shards.plan_flush(&process.cx);
