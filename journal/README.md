@@ -100,6 +100,8 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [kept-time](kept-time.md) | The cluster keeps its time, and wall clocks only steer it |
 | [one-time](one-time.md) | What the first version of that got wrong: members and metros that kept different times |
 | [latest-time](latest-time.md) | The rule that replaced both: a node goes by the latest time that was kept |
+| [waiting-for-the-time](waiting-for-the-time.md) | A node takes no time that other clocks contradict |
+| [expiry-in-unmeasured-time](expiry-in-unmeasured-time.md) | Two rules that would keep a jump from expiring objects, and why neither was kept |
 | [measured-outages](measured-outages.md) | Only a clock that kept running measures an outage |
 | [roll-calls](roll-calls.md) | Owner reads rest on a quorum's answer, not on a clock; why snapshots do not |
 | [void-shards](void-shards.md) | The shards of a node that has yet to join can be ended and founded anew |

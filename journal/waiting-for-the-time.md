@@ -61,3 +61,6 @@ Seven of them were expected failures. The simulator no longer excuses an uncount
 The three stories failed before their fixes. `a_metro_that_returns_alone_after_weeks_can_be_given_the_time` was written with its fix, after the tester's script.
 
 The full tests then showed that the rig of `roost-raft` set every wall clock to zero at each start. Six of its tests waited for the time, rightly. Its clocks now start at the true time.
+
+The tester also left two ideas that are untried. One dissenter could be enough, at the price of an operator for any one wrong clock. And an object could refuse calls while a timer is due by the wall clocks, but not yet by the logs' end and the uptime.
+That wait is bounded for each object, which we had said no wait could be. It would shut a hall for up to a hold's length after each power cut, and would not help an app that compares `now()` itself.
