@@ -64,3 +64,5 @@ The full tests then showed that the rig of `roost-raft` set every wall clock to 
 
 The tester also left two ideas that are untried. One dissenter could be enough, at the price of an operator for any one wrong clock. And an object could refuse calls while a timer is due by the wall clocks, but not yet by the logs' end and the uptime.
 That wait is bounded for each object, which we had said no wait could be. It would shut a hall for up to a hold's length after each power cut, and would not help an app that compares `now()` itself.
+
+Of 10,000 fresh seeds at 7bea1330, one failed: 91003443. Its nodes waited for the time after a storm of clocks, and `leave_some_out` expects service with no operator's step for that. We read its log, and have not changed that story.

@@ -21,3 +21,5 @@ A model tester of this fix left two machines out beside a silent metro, with one
 That is three bad disks, as argued above. But the harm is far more than a lost write, and one restored folder is an easy mistake. So a waiver that leaves a shard three members, while three nodes or more are silent, now needs `--without-audit`. The operator does know whether they restored a disk.
 
 **Test.** `three_disks_that_a_silent_metro_cannot_check_serve_only_if_the_operator_says_so`, which was written with its fix.
+
+The next model tester followed `roost status`, which printed the command with that flag and not its condition, and sold a seat twice. The advice now states the condition and the risk, and that test checks it.

@@ -175,15 +175,18 @@ fn advice_on_fence(remote: &Remote, survey: &Survey) -> Option<String> {
     let recovery_without = |nodes: &[NodeId]| {
         let waiver = survey.waiver_for(map, nodes).filter(|_| map.wire_6_in_force())?;
         let names = remote.names(nodes);
-        let flag = if audits::leaves_no_slack(&remote.config, survey, &waiver) {
-            " --without-audit"
-        } else {
-            ""
+        let (flag, condition) = match audits::leaves_no_slack(&remote.config, survey, &waiver) {
+            true => (
+                " --without-audit",
+                " Do so only if none of the remaining disks was restored from a copy: one old disk \
+                 can lose writes, and give objects two owners.",
+            ),
+            false => ("", ""),
         };
         check.objection_to_waiver(&waiver, nodes).is_none().then(|| {
             format!(
                 "If {names} cannot be started soon, run `roost recover --without {names}{flag}`, \
-                 which fences nobody."
+                 which fences nobody.{condition}"
             )
         })
     };

@@ -217,6 +217,7 @@ async fn three_disks_that_a_silent_metro_cannot_check_serve_only_if_the_operator
     cluster.start(&NYC[..3]);
     let command = ["recover", "--without", "nyc4-0", "nyc5-0", "--without-audit"];
     until_status_says(&cluster, &format!("`roost {}`", command.join(" "))).await;
+    until_status_says(&cluster, "only if none of the remaining disks was restored").await;
     let refusal = cluster.roost(&command[..4]).await.error();
     assert!(refusal.contains("nothing was changed") && refusal.contains("add --without-audit"));
     cluster.roost(&command).await.ok();

@@ -155,9 +155,15 @@ impl Addressing {
         self.bytes > BYTES_FOR_MISSING || self.is_full()
     }
 
-    /// Whether so much mail waits that more may be refused, and some of it is for these.
-    pub fn is_crowded_by(&self, receivers: &[ObjectKey]) -> bool {
-        self.is_crowded() && receivers.iter().any(|to| self.receivers.contains_key(to))
+    /// Whether so much mail waits that more may be refused, and some of it is for one of these that
+    /// has not just been found. A busy, distant receiver always has some on its way.
+    pub fn is_crowded_by(&self, receivers: &[ObjectKey], now: Instant) -> bool {
+        let is_sought = |to| self.receivers.contains_key(to) && !self.was_just_found(to, now);
+        self.is_crowded() && receivers.iter().any(is_sought)
+    }
+
+    fn was_just_found(&self, object: &ObjectKey, now: Instant) -> bool {
+        self.found.get(object).is_some_and(|&at| now - at < FOUND_FOR)
     }
 
     fn note_found(&mut self, object: &ObjectKey, now: Instant) {
@@ -342,8 +348,7 @@ impl Tasks<'_, '_> {
         if round >= Some(FIRST_SEARCH) {
             return MailRoom::None;
         }
-        let is_found = addressing.found.get(to).is_some_and(|&at| now - at < FOUND_FOR);
-        if is_found || !addressing.is_full() {
+        if addressing.was_just_found(to, now) || !addressing.is_full() {
             return MailRoom::Enough;
         }
         let is_doubtful = addressing.reminders.is_silent(addressing.hint(to).unwrap_or(next));

@@ -90,7 +90,7 @@ impl Tasks<'_, '_> {
             let rest = self.state.rests.0.pop_front_if(|rest| rest.review_at <= now)?;
             let goes_on = match &rest.cause {
                 RestCause::Swamped(receiver) => self.state.swamped.has(now, receiver),
-                RestCause::Mail(receivers) => self.state.addressing.is_crowded_by(receivers),
+                RestCause::Mail(receivers) => self.state.addressing.is_crowded_by(receivers, now),
                 RestCause::Effects => self.places.lock().is_backlog_overgrown(),
             };
             if !goes_on {
