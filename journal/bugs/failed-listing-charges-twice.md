@@ -12,7 +12,7 @@ To hold and change nothing else would have been wrong: any hold made the order n
 
 **Cost.** After an import, orders wait while listings fail, and their buyers' holds may run out. A server that answers every listing with 500, or never, now needs `resume_payments` for each new hall too.
 
-**Left.** An outage that looks like a server with no list, such as a 404 or a page of HTML with 200, is still taken for one.
+**Left.** An outage that looks like a server with no list, such as a 404 or a page of HTML with 200, is still taken for one. That [now holds the order too](unlisted-halls-charge-twice.md).
 
 **Tests.** `a_listing_that_fails_is_not_taken_for_one_with_no_charge` failed without the fix. `a_new_hall_needs_no_operator_after_an_outage_of_a_server_that_cannot_list` guards against the wrong fix, which we did not run.
 

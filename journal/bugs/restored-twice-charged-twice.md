@@ -37,7 +37,7 @@ It failed in plain use, with no restore: a hall was deleted and made again, and 
 A count of the id's halls could replace it, but must outlive every delete and be exported, and the cluster would have to know its predecessors for ids that no file has. That was not built.
 
 **Tests.** In `stories/repeated_effects.rs`: `a_checkout_is_paid_for_once_if_the_file_was_taken_before_a_restored_halls_first_write` and
-`a_repeated_checkout_is_paid_for_once_in_a_hall_of_an_earlier_release`. For what stays, `known_bug_a_hall_that_is_made_anew_charges_once_though_its_server_cannot_list`.
+`a_repeated_checkout_is_paid_for_once_in_a_hall_of_an_earlier_release`. For what stays, see [a later fix](unlisted-halls-charge-twice.md).
 
 ## A newer export after a successor has run
 

@@ -29,7 +29,7 @@ use crate::cart::{Cart, Delivery};
 use crate::payments::{Charge, MarkedPage, Refund, Verdict};
 use crate::queue::{Place, Queue};
 use crate::seatmap::ledger::PaymentLedger;
-use crate::seatmap::{Payment, PaymentHistory, SeatMap, Seats, fits_one_lock, label};
+use crate::seatmap::{LockRefusal, Payment, PaymentHistory, SeatMap, Seats, fits_one_lock, label};
 
 pub const SEAT_PRICE_CENTS: u64 = 4_500;
 const MAX_PAYMENT_TIME: Duration = Duration::from_mins(2);
@@ -154,7 +154,8 @@ impl Checkout {
         if order.may_have_paid_before(turn) && turn.is_upgraded_to_0_4() {
             ChargeSearch::of(order).begin(turn);
         } else {
-            order.ask_queue(turn);
+            let position = Queue::CALL.position(&order.buyer);
+            turn.ask(&order.sale, position, Self::CALL.on_place(order.clone()));
         }
         Ok(())
     }
@@ -195,6 +196,16 @@ impl Checkout {
     }
 
     #[roost(internal)]
+    fn on_shop_asked(
+        &mut self,
+        turn: &mut Turn<Self>,
+        search: ChargeSearch,
+        outcome: Outcome<bool>,
+    ) {
+        self.weigh_shops_word(turn, search, outcome);
+    }
+
+    #[roost(internal)]
     fn on_strange_charges(
         &mut self,
         turn: &mut Turn<Self>,
@@ -230,31 +241,17 @@ impl Checkout {
 
     #[roost(internal)]
     fn on_place(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<Option<Place>>) {
-        if self.is_past(&order, Step::Reserving) {
-            return;
-        }
-        if order.may_have_paid_before(turn) && turn.is_upgraded_to_0_3() {
-            audit_order(
-                turn,
-                &label::of_order(turn.tenant(), &order.sale, turn.id(), &order.seats),
-            );
-        }
-        let Ok(Some(Place { admitted: true, .. } | Place { admitting: true, .. })) = outcome else {
-            return self.give_up(turn, order, Reason::NotAdmitted);
-        };
-        if order.card.is_some() && self.is_restored(turn, &order, Phase::Reserving) {
-            // The buyer keeps the hold, and may order again.
-            return self.give_up(turn, order, Reason::NotHeld);
-        }
-        let Order { reference, buyer, sale, seats, pay_within, .. } = &order;
-        if order.card.is_some() {
-            let lock =
-                SeatMap::CALL.lock_to_pay(turn.id(), reference, buyer, seats.clone(), *pay_within);
-            turn.ask(sale, lock, Self::CALL.on_locked_to_pay(order.clone()));
-        } else {
-            let lock = SeatMap::CALL.lock(reference, buyer, seats.clone(), *pay_within);
-            turn.ask(sale, lock, Self::CALL.on_locked(order.clone()));
-        }
+        self.lock_seats(turn, order, outcome, false);
+    }
+
+    #[roost(internal)]
+    fn on_place_after_search(
+        &mut self,
+        turn: &mut Turn<Self>,
+        order: Order,
+        outcome: Outcome<Option<Place>>,
+    ) {
+        self.lock_seats(turn, order, outcome, true);
     }
 
     #[roost(internal)]
@@ -279,6 +276,9 @@ impl Checkout {
                 let restored_from = order.restored_from.filter(|_| label.is_some());
                 let order = Order { payment: Some(reference), lost, label, restored_from, ..order };
                 self.pay(turn, order, Phase::Reserving);
+            }
+            Err(failure) if failure.refusal() == Some(LockRefusal::SearchFirst.code()) => {
+                ChargeSearch::of(order).begin(turn);
             }
             Err(_) => self.give_up(turn, order, Reason::NotHeld),
         }
@@ -392,6 +392,43 @@ impl Checkout {
         }
     }
 
+    fn lock_seats(
+        &mut self,
+        turn: &mut Turn<Self>,
+        order: Order,
+        place: Outcome<Option<Place>>,
+        has_searched: bool,
+    ) {
+        if self.is_past(&order, Step::Reserving) {
+            return;
+        }
+        if (has_searched || order.may_have_paid_before(turn)) && turn.is_upgraded_to_0_3() {
+            audit_order(
+                turn,
+                &label::of_order(turn.tenant(), &order.sale, turn.id(), &order.seats),
+            );
+        }
+        let Ok(Some(Place { admitted: true, .. } | Place { admitting: true, .. })) = place else {
+            return self.give_up(turn, order, Reason::NotAdmitted);
+        };
+        if order.card.is_some() && self.is_restored(turn, &order, Phase::Reserving) {
+            // The buyer keeps the hold, and may order again.
+            return self.give_up(turn, order, Reason::NotHeld);
+        }
+        let Order { reference, buyer, sale, seats, pay_within, .. } = &order;
+        if order.card.is_some() {
+            let (id, seats) = (turn.id(), seats.clone());
+            let lock = match has_searched {
+                true => SeatMap::CALL.lock_after_search(id, reference, buyer, seats, *pay_within),
+                false => SeatMap::CALL.lock_to_pay(id, reference, buyer, seats, *pay_within),
+            };
+            turn.ask(sale, lock, Self::CALL.on_locked_to_pay(order.clone()));
+        } else {
+            let lock = SeatMap::CALL.lock(reference, buyer, seats.clone(), *pay_within);
+            turn.ask(sale, lock, Self::CALL.on_locked(order.clone()));
+        }
+    }
+
     /// Takes an order that has its lock to the charge, by way of a refund of each lost payment.
     fn pay(&mut self, turn: &mut Turn<Self>, mut order: Order, stage: Phase) {
         let Some(card) = order.card.clone() else { return order.sell(turn) };
@@ -489,11 +526,6 @@ impl Order {
     /// Every version in a restored cluster is this high, and an earlier one may have had this order.
     fn may_have_paid_before(&self, turn: &Turn<Checkout>) -> bool {
         self.card.is_some() && turn.version() >= RESTORE_GAP
-    }
-
-    fn ask_queue(&self, turn: &mut Turn<Checkout>) {
-        let position = Queue::CALL.position(&self.buyer);
-        turn.ask(&self.sale, position, Checkout::CALL.on_place(self.clone()));
     }
 
     fn charged_as(&self) -> &String {

@@ -204,6 +204,11 @@ pub trait Rows: Send + Sync {
         false
     }
 
+    /// See [`Turn::is_restored_since_0_4`](crate::Turn::is_restored_since_0_4).
+    fn is_restored_since_0_4(&self) -> bool {
+        false
+    }
+
     /// See [`Turn::restored_from`](crate::Turn::restored_from).
     fn restored_from(&self) -> Option<u64> {
         None

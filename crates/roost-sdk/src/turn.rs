@@ -64,6 +64,12 @@ impl<'a, C> Turn<'a, C> {
         self.invocation.rows.lives()
     }
 
+    /// Whether the present life began with a restore by a node of Roost 0.4 or later. An app that
+    /// grows wary of restores can thus spare the objects that have long been back in service.
+    pub fn is_restored_since_0_4(&self) -> bool {
+        self.invocation.rows.is_restored_since_0_4()
+    }
+
     /// Names the export that this id was last imported from. A restore always changes it, and an
     /// import of other objects, which raises this one's version too, never does.
     pub fn restored_from(&self) -> Option<u64> {

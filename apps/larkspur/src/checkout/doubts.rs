@@ -4,8 +4,7 @@
 //! list shows them. A charge of this very hall is then refunded by an audit. One of another hall
 //! with the same id may be a lost charge of this order, or another shop's good sale.
 //!
-//! If the server says that it cannot list, only a hall that was itself restored holds its orders.
-//! Otherwise such a shop would need an operator for every hall that it makes, for ever after an import.
+//! If the server says that it cannot list, the hall's history decides.
 //! A listing that fails says nothing, so it holds the order of any hall.
 
 use std::time::Duration;
@@ -14,8 +13,9 @@ use roost_sdk::{Class, Failure, Outcome, Turn, data};
 
 use super::{Checkout, Doubt, Order, Step};
 use crate::payments::{ChargePage, ListCharges, ListMarkedCharges, ListedCharge, MarkedPage};
-use crate::seatmap::ledger::PaymentLedger;
-use crate::seatmap::{PaymentHistory, SeatMap, label, name_of};
+use crate::queue::Queue;
+use crate::seatmap::ledger::{NEW_HALLS, PaymentLedger};
+use crate::seatmap::{IfUnlisted, PaymentHistory, SeatMap, label, name_of};
 
 /// The wait between searches doubles from a second, this many times.
 const MAX_DOUBLINGS: u32 = 4;
@@ -26,14 +26,15 @@ pub(super) struct ChargeSearch {
     order: Order,
     /// The name of the order's hall, if there is a hall.
     hall: Option<String>,
-    /// Whether only a whole list will do, since the hall was restored or the server has given a page.
-    needs_list: bool,
+    if_unlisted: IfUnlisted,
+    /// The server has given it a page, and so can list whatever it says later.
+    has_page: bool,
     waits: u32,
 }
 
 impl ChargeSearch {
     pub(super) fn of(order: Order) -> Self {
-        Self { order, hall: None, needs_list: false, waits: 0 }
+        Self { order, hall: None, if_unlisted: IfUnlisted::Hold, has_page: false, waits: 0 }
     }
 
     pub(super) fn begin(self, turn: &mut Turn<Checkout>) {
@@ -60,9 +61,8 @@ impl Checkout {
     ) {
         match history {
             Ok(PaymentHistory::Known) => self.end_search(turn, search),
-            Ok(PaymentHistory::InDoubt { hall, is_restored }) => {
-                let needs_list = search.needs_list || is_restored;
-                ChargeSearch { hall, needs_list, ..search }.list(turn, None);
+            Ok(PaymentHistory::InDoubt { hall, if_unlisted }) => {
+                ChargeSearch { hall, if_unlisted, ..search }.list(turn, None);
             }
             // No hall can have the sale's id, so none has charged anything.
             Err(Failure::BadArguments(_)) => self.end_search(turn, search),
@@ -80,12 +80,12 @@ impl Checkout {
             Ok(MarkedPage { page: ChargePage::Listed { charges, next }, refunded }) => {
                 (charges, next, refunded)
             }
-            Ok(MarkedPage { page: ChargePage::Unsupported(_), .. }) if !search.needs_list => {
-                return self.end_search(turn, search);
+            Ok(MarkedPage { page: ChargePage::Unsupported(_), .. }) if !search.has_page => {
+                return self.go_on_unlisted(turn, search);
             }
             _ => return self.hold(turn, search, Doubt::ChargesUnlisted),
         };
-        let search = ChargeSearch { needs_list: true, ..search };
+        let search = ChargeSearch { has_page: true, ..search };
         let prefix = search.label(turn);
         let own_hall = search.hall.as_ref().filter(|name| !name.is_empty());
         let stands_elsewhere = |ListedCharge { reference, label }| {
@@ -117,11 +117,35 @@ impl Checkout {
         }
     }
 
+    fn go_on_unlisted(&mut self, turn: &mut Turn<Self>, search: ChargeSearch) {
+        match search.if_unlisted {
+            IfUnlisted::Pay => self.end_search(turn, search),
+            IfUnlisted::AskShop => {
+                let then = Self::CALL.on_shop_asked(search);
+                turn.ask(NEW_HALLS, PaymentLedger::CALL.is_settled(), then);
+            }
+            IfUnlisted::Hold => self.hold(turn, search, Doubt::ChargesUnlisted),
+        }
+    }
+
+    pub(super) fn weigh_shops_word(
+        &mut self,
+        turn: &mut Turn<Self>,
+        search: ChargeSearch,
+        is_settled: Outcome<bool>,
+    ) {
+        match is_settled {
+            Ok(true) => self.end_search(turn, search),
+            _ => self.hold(turn, search, Doubt::ChargesUnlisted),
+        }
+    }
+
     fn end_search(&mut self, turn: &mut Turn<Self>, ChargeSearch { order, .. }: ChargeSearch) {
         if self.holds(&order) {
             self.doubt.take();
         }
-        order.ask_queue(turn);
+        let position = Queue::CALL.position(&order.buyer);
+        turn.ask(&order.sale, position, Self::CALL.on_place_after_search(order.clone()));
     }
 
     fn hold(&mut self, turn: &mut Turn<Self>, mut search: ChargeSearch, doubt: Doubt) {

@@ -14,6 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use roost_sdk::limits::is_valid_id;
 use roost_sdk::{Cell, Class, Outcome, State, Table, Turn, class, data};
 
 use super::references::name_of;
@@ -103,11 +104,7 @@ impl PaymentAudit {
         since_ms: u64,
         lost_sales: Option<BTreeSet<String>>,
     ) {
-        self.lost_sales.set(&lost_sales.unwrap_or_default());
-        self.unknown_sales.take();
-        if self.has_unpaid() {
-            self.round.set(&(self.round.get() + 1));
-        }
+        self.forget_findings(lost_sales.unwrap_or_default());
         self.begin(turn, label::of_tenant(turn.tenant()), since_ms, false);
     }
 
@@ -158,6 +155,12 @@ impl PaymentAudit {
     #[roost(internal)]
     fn start_for_order(&mut self, turn: &mut Turn<Self>, label: String) {
         self.begin(turn, label, 0, true);
+    }
+
+    #[roost(internal)]
+    fn start_for_sale(&mut self, turn: &mut Turn<Self>, sale: String) {
+        self.forget_findings(BTreeSet::new());
+        self.begin(turn, label::of_sale(turn.tenant(), &sale), 0, false);
     }
 
     #[roost(internal)]
@@ -224,6 +227,14 @@ impl PaymentAudit {
         self.on_answer(turn, 0);
     }
 
+    fn forget_findings(&mut self, lost_sales: BTreeSet<String>) {
+        self.lost_sales.set(&lost_sales);
+        self.unknown_sales.take();
+        if self.has_unpaid() {
+            self.round.set(&(self.round.get() + 1));
+        }
+    }
+
     fn has_unpaid(&self) -> bool {
         !self.unpaid(None, Some(1)).is_empty()
     }
@@ -263,6 +274,13 @@ impl PaymentAudit {
 /// Has the lost charges with this label refunded, without holding up the order that it names.
 pub(crate) fn audit_order<C>(turn: &mut Turn<C>, label: &str) {
     turn.send(&name_of(&label), PaymentAudit::CALL.start_for_order(label));
+}
+
+/// Has the hall's lost charges refunded, by an audit whose id an operator can tell from the sale's.
+pub(super) fn audit_restored_hall(turn: &mut Turn<SeatMap>) {
+    let named = format!("restored-{}", turn.id());
+    let id = if is_valid_id(&named) { &named } else { turn.id() };
+    turn.send(id, PaymentAudit::CALL.start_for_sale(turn.id()));
 }
 
 impl Progress {

@@ -1,10 +1,18 @@
 //! Whether a hall knows of every charge that has been made for its sale.
+//!
+//! A restored hall does not. Nor does one that is made after a restore, which may have lost another
+//! with its id. One ledger speaks for all of a shop's new halls, so that they need no operator each.
 
 use roost_sdk::limits::RESTORE_GAP;
-use roost_sdk::{Turn, data};
+use roost_sdk::{Class, Turn, data};
 
 use super::SeatMap;
+use super::audit::audit_restored_hall;
+use super::ledger::{NEW_HALLS, PaymentLedger};
 use super::references::present_life;
+
+/// A whole import puts every version above this, and no number of writes does.
+const IMPORTED_VERSIONS: u64 = 1 << 40;
 
 #[data]
 pub enum PaymentHistory {
@@ -13,40 +21,83 @@ pub enum PaymentHistory {
     InDoubt {
         /// Its name, or `None` if there is no hall.
         hall: Option<String>,
-        /// Otherwise the doubt is only that a lost hall may have had its id.
-        is_restored: bool,
+        if_unlisted: IfUnlisted,
     },
 }
 
-/// The life in which the hall began to take payments. If it is now in another, it has been restored.
+/// What an order does if the payment server says that it cannot list.
 #[data]
-pub(super) struct KnownLife {
-    name: u64,
-    /// An operator has said that no lost charge stands.
-    is_settled: bool,
+pub enum IfUnlisted {
+    /// Release 0.3 made or restored the hall, and an upgrade must not stop its sale.
+    Pay,
+    /// The doubt is only that a lost hall may have had its id.
+    AskShop,
+    Hold,
 }
 
 impl SeatMap {
-    /// Only an operator replaces a life that is known. Restores from before the first note do not
-    /// count, so a hall that sells under release 0.3 still does when the upgrade is finished.
-    pub(super) fn note_life(&mut self, turn: &Turn<Self>, is_settled: bool) {
-        if turn.is_upgraded_to_0_4() && (is_settled || self.known_life.get().is_none()) {
-            self.known_life.set(&Some(KnownLife { name: present_life(turn), is_settled }));
-        }
-    }
-
     pub(super) fn history(&self, turn: &Turn<Self>) -> PaymentHistory {
         let hall = self.hall.get().map(|_| self.name.get());
         // An import of other objects raises every version, but not the serial of an older hall.
         let predates_imports =
             hall.is_some() && turn.restored_from().is_none() && self.serial.get() < RESTORE_GAP;
-        match self.known_life.get() {
-            Some(life) if life.name != present_life(turn) => {
-                PaymentHistory::InDoubt { hall, is_restored: true }
-            }
-            Some(KnownLife { is_settled: true, .. }) => PaymentHistory::Known,
-            _ if predates_imports => PaymentHistory::Known,
-            _ => PaymentHistory::InDoubt { hall, is_restored: false },
+        let if_unlisted = if self.has_unsettled_restore(turn) {
+            IfUnlisted::Hold
+        } else if predates_imports || self.is_settled(turn) {
+            return PaymentHistory::Known;
+        } else if hall.is_none() || self.follows_import.get() {
+            IfUnlisted::AskShop
+        } else {
+            IfUnlisted::Pay
+        };
+        PaymentHistory::InDoubt { hall, if_unlisted }
+    }
+
+    pub(super) fn has_unsettled_restore(&self, turn: &Turn<Self>) -> bool {
+        turn.is_restored_since_0_4() && !self.is_settled(turn)
+    }
+
+    fn is_settled(&self, turn: &Turn<Self>) -> bool {
+        self.settled_life.get() == Some(present_life(turn))
+    }
+
+    pub(super) fn note_creation(&mut self, turn: &Turn<Self>) {
+        if turn.is_upgraded_to_0_4() && turn.version() >= IMPORTED_VERSIONS {
+            self.follows_import.set(&true);
         }
     }
+
+    /// A whole import needs an empty tenant, so a hall that has been here all along shows that there
+    /// was none.
+    pub(super) fn note_payment(&mut self, turn: &mut Turn<Self>) {
+        if turn.is_upgraded_to_0_4()
+            && !self.has_vouched.get()
+            && !self.follows_import.get()
+            && !turn.is_restored_since_0_4()
+        {
+            self.has_vouched.set(&true);
+            vouch_for_new_halls(turn);
+        }
+    }
+
+    /// A restored hall that takes money is no rehearsal: it sells the seats of its lost orders again,
+    /// so their buyers are owed a refund. One that first gives seats away is being mended by hand.
+    pub(super) fn note_sale(&mut self, turn: &mut Turn<Self>, is_paid: bool) {
+        if (is_paid && !turn.is_upgraded_to_0_4()) || !self.has_unsettled_restore(turn) {
+            return;
+        }
+        let life = Some(present_life(turn));
+        if self.selling_life.get() != life {
+            self.selling_life.set(&life);
+            if is_paid {
+                audit_restored_hall(turn);
+            }
+        }
+    }
+}
+
+/// The word names the ledger's life, so that it counts for nothing if a restore delivers it.
+pub(super) fn vouch_for_new_halls(turn: &mut Turn<SeatMap>) {
+    let then = SeatMap::CALL.on_shops_life(present_life(turn));
+    turn.ask(NEW_HALLS, PaymentLedger::CALL.life(), then);
 }

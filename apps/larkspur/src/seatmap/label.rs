@@ -11,11 +11,15 @@ pub fn of_tenant(tenant: &str) -> String {
     Serializer::new(String::new()).append_pair("tenant", tenant).finish() + "&"
 }
 
+/// The start of all of a sale's labels, and of no other sale's.
+pub fn of_sale(tenant: &str, sale: &str) -> String {
+    of_tenant(tenant) + &Serializer::new(String::new()).append_pair("sale", sale).finish() + "&"
+}
+
 /// The start of an order's labels. It is the same in every cluster, so that an order which is sent
 /// again can find its earlier charges.
 pub fn of_order(tenant: &str, sale: &str, order: &str, seats: &Seats) -> String {
-    let parts = [("sale", sale), ("order", &name_of(&(order, seats)))];
-    of_tenant(tenant) + &Serializer::new(String::new()).extend_pairs(parts).finish()
+    format!("{}order={}", of_sale(tenant, sale), name_of(&(order, seats)))
 }
 
 /// `hall` tells the hall from any other with its id, in this shop or another.

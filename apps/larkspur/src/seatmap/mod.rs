@@ -27,10 +27,10 @@ use roost_sdk::{
 
 pub(crate) use self::claim::fits_one_lock;
 use self::claim::{Claim, held_by, locked_by};
-use self::history::KnownLife;
-pub use self::history::PaymentHistory;
+use self::history::vouch_for_new_halls;
+pub use self::history::{IfUnlisted, PaymentHistory};
 use self::lapses::Lapse;
-use self::ledger::PaymentLedger;
+use self::ledger::{NEW_HALLS, PaymentLedger};
 pub use self::references::Payment;
 pub(crate) use self::references::name_of;
 use self::references::{present_life, reference};
@@ -78,8 +78,14 @@ pub struct SeatMap {
     /// The seats that each payment has bought, by the hash of its reference. Sales of release 0.3
     /// are not here.
     paid: Table<String, Seats>,
-    /// `None` until the hall is made, or names a payment, after the upgrade from release 0.3.
-    known_life: Cell<Option<KnownLife>>,
+    /// The life in which an operator has said that no lost charge stands.
+    settled_life: Cell<Option<u64>>,
+    /// The last restored life in which it has sold a seat.
+    selling_life: Cell<Option<u64>>,
+    /// It was made after a whole import, and after the upgrade from release 0.3.
+    follows_import: Cell<bool>,
+    /// It has told the shop that no restore has lost a hall.
+    has_vouched: Cell<bool>,
 }
 
 #[data]
@@ -141,6 +147,14 @@ pub enum SeatRefusal {
     NotAdmitted,
 }
 
+#[derive(Debug, thiserror::Error, Refusal)]
+pub enum LockRefusal {
+    #[error("the order may have been paid for before the hall was restored")]
+    SearchFirst,
+    #[error(transparent)]
+    NotHeld(#[from] SeatRefusal),
+}
+
 type Result<T> = std::result::Result<T, SeatRefusal>;
 
 /// The seats of one hall for one show. Each method acts on all of its seats or on none.
@@ -154,7 +168,7 @@ impl SeatMap {
         self.hall.set(&Some(Hall { seats, ..Hall::default() }));
         self.name.set(&turn.unique_name());
         self.serial.set(&new_serial(turn));
-        self.note_life(turn, false);
+        self.note_creation(turn);
         Ok(())
     }
 
@@ -200,6 +214,7 @@ impl SeatMap {
 
     /// Sells seats that the buyer holds. It takes no payment, so users buy through a checkout.
     pub fn buy(&mut self, turn: &mut Turn<Self>, buyer: String, seats: Seats) -> Result<()> {
+        self.note_sale(turn, false);
         let sold = Claim::Sold { buyer: buyer.clone() };
         self.change(turn, &seats, Some(sold), held_by(&buyer, turn.now()))
     }
@@ -255,9 +270,22 @@ impl SeatMap {
     }
 
     /// Lets the orders that are `held` after a restore go on, and all later ones until the next
-    /// restore. First refund whatever this sale has charged and lost.
-    pub fn resume_payments(&mut self, turn: &mut Turn<Self>) {
-        self.note_life(turn, true);
+    /// restore. First refund whatever this sale has charged and lost. With `new_halls`, that goes too
+    /// for every hall that is made after the restore, so first refund the charges of all lost halls.
+    pub fn resume_payments(&mut self, turn: &mut Turn<Self>, new_halls: Option<bool>) {
+        self.settled_life.set(&Some(present_life(turn)));
+        if new_halls == Some(true) {
+            vouch_for_new_halls(turn);
+        }
+    }
+
+    #[roost(internal)]
+    fn on_shops_life(&mut self, turn: &mut Turn<Self>, asked_in: u64, outcome: Outcome<u64>) {
+        if let Ok(life) = outcome
+            && asked_in == present_life(turn)
+        {
+            turn.send(NEW_HALLS, PaymentLedger::CALL.settle(life));
+        }
     }
 
     #[roost(internal)]
@@ -287,7 +315,7 @@ impl SeatMap {
         self.change(turn, &seats, Some(locked), held_by(&buyer, turn.now()))
     }
 
-    /// Like `lock`, and names the payment of the checkout with this `id`.
+    /// For an order that has not looked for its earlier charges, which a restored hall refuses.
     #[roost(internal)]
     pub fn lock_to_pay(
         &mut self,
@@ -297,8 +325,25 @@ impl SeatMap {
         buyer: String,
         seats: Seats,
         ttl: Duration,
+    ) -> std::result::Result<Payment, LockRefusal> {
+        if self.has_unsettled_restore(turn) {
+            return Err(LockRefusal::SearchFirst);
+        }
+        Ok(self.lock_after_search(turn, id, order, buyer, seats, ttl)?)
+    }
+
+    /// Like `lock`, and names the payment of the checkout with this `id`.
+    #[roost(internal)]
+    pub fn lock_after_search(
+        &mut self,
+        turn: &mut Turn<Self>,
+        id: String,
+        order: String,
+        buyer: String,
+        seats: Seats,
+        ttl: Duration,
     ) -> Result<Payment> {
-        self.note_life(turn, false);
+        self.note_payment(turn);
         self.lock_lives.insert(&order, &present_life(turn));
         self.lock(turn, order, buyer, seats.clone(), ttl)?;
         let mut payment = self.next_payment(turn, &id, &seats);
@@ -357,6 +402,7 @@ impl SeatMap {
         seats: Seats,
     ) -> Result<()> {
         let life = self.take_life_of_lock(&order);
+        self.note_sale(turn, life.is_some());
         let is_restored = life.is_some_and(|it| it != present_life(turn));
         if let Some(life) = life.filter(|_| turn.is_upgraded_to_0_4()) {
             self.record_sale(life, view::checkout_of(&order), &seats);

@@ -51,7 +51,7 @@ pub fn reference(hall: &str, life: u64, order: &str, seats: &Seats, uses: u64) -
     format!("{order}/pay-{}", name_of(&(hall, life, order, seats, uses)))
 }
 
-pub fn present_life(turn: &Turn<SeatMap>) -> u64 {
+pub fn present_life<C>(turn: &Turn<C>) -> u64 {
     turn.lives().pop().expect("there is a present life")
 }
 

@@ -235,7 +235,7 @@ fn hold_writes_four_rows_in_a_hall_of_any_size() {
     };
     for seats in [10, 100_000, u64::MAX] {
         let created = turn(SeatMap::CALL.create(seats).into(), BTreeMap::new());
-        assert_eq!(created.len(), 4);
+        assert_eq!(created.len(), 3);
         assert_eq!(turn(SeatMap::CALL.hold("ann", [9].into(), 1000).into(), created).len(), 4);
     }
 }

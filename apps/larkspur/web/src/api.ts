@@ -51,9 +51,9 @@ export interface Api {
       refusal: "exists" | "no_such_seat" | "taken" | "not_held" | "too_many_seats" | "not_admitted";
       readOnly: false;
     };
-    /** Lets the orders that are `held` after a restore go on, and all later ones until the next restore. First refund whatever this sale has charged and lost. */
+    /** Lets the orders that are `held` after a restore go on, and all later ones until the next restore. First refund whatever this sale has charged and lost. With `new_halls`, that goes too for every hall that is made after the restore, so first refund the charges of all lost halls. */
     resume_payments: {
-      args: { [key: string]: never };
+      args: { new_halls?: boolean | null };
       result: null;
       refusal: never;
       readOnly: false;

@@ -12,6 +12,10 @@ use roost_types::ids::ClusterId;
 
 use super::layout::{LIVES_ROW, RowsExt};
 
+/// The top bits of each name that an import draws. One in a million of release 0.3's has them by chance.
+const MARK: u64 = 0xe1f04;
+const DRAWN_BITS: u32 = 44;
+
 /// Oldest first.
 pub type Lives = Vec<u64>;
 
@@ -26,6 +30,10 @@ pub fn of(space: &impl Rows, cluster: ClusterId) -> Lives {
 
 pub fn followed_by(mut lives: Lives, next: u64) -> Lives {
     lives.drain(..lives.len().saturating_sub(EARLIER_LIVES));
-    lives.push(next);
+    lives.push((MARK << DRAWN_BITS) | (next % (1 << DRAWN_BITS)));
     lives
+}
+
+pub fn is_restored_since_0_4(lives: &[u64]) -> bool {
+    matches!(lives, [_, .., present] if present >> DRAWN_BITS == MARK)
 }

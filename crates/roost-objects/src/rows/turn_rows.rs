@@ -50,6 +50,10 @@ impl Rows for TurnRows {
         self.may_be_read_by_0_3
     }
 
+    fn is_restored_since_0_4(&self) -> bool {
+        lives::is_restored_since_0_4(&lives::of(&self.rows.0, self.cluster))
+    }
+
     fn restored_from(&self) -> Option<u64> {
         let own = || self.rows.0.read::<Vec<FileId>>(RECEIPTS)?.pop();
         self.retired_receipt.or_else(own).map(|file| file.0)

@@ -6,8 +6,8 @@ use serde_json::json;
 
 use crate::raw::{answer, read, write};
 use crate::repeated_effects::{
-    await_stage, check_out, check_out_too_slowly, hall, hold, open_sale, order, restore,
-    seats_and_charges,
+    assert_held, await_stage, check_out, check_out_too_slowly, hall, hold, open_sale, order,
+    restore, resume_payments, seats_and_charges,
 };
 use crate::restart_in_turn;
 use crate::restored_shops::Way;
@@ -150,6 +150,8 @@ fn a_hall_that_is_put_back_gives_no_seat_away_and_names_no_payment_twice() {
         let (gateway, start) =
             (sim.node("nyc4"), json!({"sale": "gig", "seats": [0], "card": "visa"}));
         write(&mut sim, gateway, &order(), "start", start);
+        assert_held(&mut sim, "charges_unlisted");
+        resume_payments(&mut sim);
         assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
     }
 }

@@ -10,6 +10,7 @@ use crate::repeated_effects::{
     admit_and_hold, assert_held, await_stage, check_out, hall, hold, open_sale, order, restore,
     resume_payments, seats_and_charges,
 };
+use crate::restored_shops::Way;
 
 fn sale_with_listing() -> Sim {
     let mut sim = open_sale();
@@ -161,6 +162,56 @@ fn a_held_order_stays_held_across_a_restore_and_while_the_list_is_away() {
     assert_eq!(Vec::from_iter(checkouts), [order()]);
 }
 
+fn sell_to_bo(sim: &mut Sim, seat: u64) {
+    let (gateway, queue) = (sim.node("nyc4"), object_key("queue", "gig"));
+    write(sim, gateway, &queue, "join", json!({"buyer": "bo"}));
+    write(sim, gateway, &queue, "admit", json!({"count": 1}));
+    write(sim, gateway, &hall(), "hold", json!({"buyer": "bo", "seats": [seat], "ttl_ms": 60_000}));
+    let start = json!({"sale": "gig", "seats": [seat], "card": "visa"});
+    write(sim, gateway, &object_key("checkout", "bo~1"), "start", start);
+    sim.run_for(secs(90));
+    assert_eq!(sim.payments().standing_charges("bo~1"), 1);
+}
+
+#[test]
+fn a_restored_hall_that_sells_again_refunds_a_buyer_who_never_returns_unless_it_was_mended() {
+    let by_hand = ("buy", json!({"buyer": "ada", "seats": [0]}));
+    for mending in [None, Some(by_hand), Some(("resume_payments", json!({})))] {
+        let mut sim = Way::Listed.open_sale(2);
+        let backup = sim.export();
+        buy(&mut sim);
+        let mut sim = Way::Listed.restore(sim, &backup);
+        let gateway = sim.node("nyc4");
+        if let Some((method, args)) = mending.clone() {
+            write(&mut sim, gateway, &hall(), method, args);
+        }
+        sell_to_bo(&mut sim, 1);
+        assert_eq!(sim.payments().standing_charges(order().id()), usize::from(mending.is_some()));
+    }
+}
+
+#[test]
+fn a_restored_hall_that_sells_again_names_its_unpaid_seats() {
+    let mut sim = restored_from_a_newer_export();
+    sell_to_bo(&mut sim, 1);
+    let (gateway, audit) = (sim.node("nyc4"), object_key("payment_audit", "restored-gig"));
+    assert_eq!(read(&mut sim, gateway, &audit, "status", json!({})), json!({"stage": "unpaid"}));
+}
+
+// The original hears nothing of its copy, so its seat stays sold.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_copy_that_sells_beside_its_original_refunds_none_of_the_originals_sales() {
+    let mut original = sale_with_listing();
+    let backup = original.export();
+    buy(&mut original);
+    let charge = original.payments().charged.first().unwrap().clone();
+    let mut copy = restore(original, &backup);
+    check_out(&mut copy);
+    copy.run_for(secs(10));
+    assert!(!copy.payments().refunded.contains(&charge), "KNOWN BUG: a sold seat is refunded");
+}
+
 // To this cluster, a charge that a live original has taken since the export looks the same.
 #[test]
 #[should_panic(expected = "KNOWN BUG")]
@@ -176,7 +227,8 @@ fn known_bug_a_buyer_who_never_returns_is_refunded_though_nobody_starts_an_audit
 
 /// Nothing in Tuesday's file tells of the cluster that ran from Monday's, and refunded Ada.
 fn restored_from_a_newer_export() -> Sim {
-    let mut sim = sale_with_listing();
+    let mut sim = Way::Listed.open_sale(2);
+    sim.let_charges_be_listed(true);
     let monday = sim.export();
     buy(&mut sim);
     let tuesday = sim.export();

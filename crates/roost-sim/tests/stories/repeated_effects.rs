@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 
 use crate::raw::{answer, inspect, read, write, write_request};
 use crate::restart_in_turn;
-use crate::restored_shops::Way;
+use crate::restored_shops::{Way, run_as_before_finish_upgrade};
 
 pub fn hall() -> ObjectKey {
     object_key("seatmap", "gig")
@@ -241,14 +241,41 @@ fn a_checkout_is_held_after_each_restore_if_the_payment_server_cannot_list_its_c
     }
 }
 
+// The operator vouches for a hall whose lost charge stands, and no file or list shows that charge.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_one_file_that_is_restored_twice_charges_once_though_it_is_resumed_with_no_refund() {
+    let charges = charges_after_two_restores(false, Way::Resumed);
+    assert!(charges == 1, "KNOWN BUG: {charges} charges stand");
+}
+
+#[test]
+fn a_restored_hall_holds_its_orders_though_its_file_or_its_cluster_is_from_before_finish_upgrade() {
+    for is_still_upgrading in [false, true] {
+        let mut sim = Way::Upgrading { can_list: false }.open_sale(1);
+        let backup = sim.export();
+        for charges in 0..2 {
+            sim = restore(sim, &backup);
+            if is_still_upgrading {
+                run_as_before_finish_upgrade(&mut sim);
+            }
+            check_out(&mut sim);
+            assert_held(&mut sim, "charges_unlisted");
+            assert_eq!(sim.payments().charges(order().id()), charges);
+            sim.let_charges_be_listed(true);
+            assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
+            sim.let_charges_be_listed(false);
+        }
+    }
+}
+
 #[test]
 fn a_hall_that_release_0_3_restored_goes_on_selling_until_its_next_restore() {
-    let mut sim = open_sale();
-    let mut backup = sim.export();
-    for page in backup.objects.values_mut().flatten() {
-        page.rows.retain(|(row, _)| !row.starts_with(b"dknown_life\0"));
-    }
+    let mut sim = Way::Upgrading { can_list: false }.open_sale(1);
+    let backup = sim.export();
     let mut sim = restore(sim, &backup);
+    sim.install_shop_restored_by_0_3();
+    restart_in_turn(&mut sim);
     check_out_too_slowly(&mut sim);
     assert_eq!(sim.payments().charges(order().id()), 1);
     let gateway = sim.node("nyc4");
@@ -301,10 +328,12 @@ fn a_listing_that_fails_is_not_taken_for_one_with_no_charge() {
 }
 
 #[test]
-fn a_new_hall_needs_no_operator_after_an_outage_of_a_server_that_cannot_list() {
+fn a_new_hall_of_a_resumed_shop_needs_no_operator_after_an_outage_of_a_server_that_cannot_list() {
     let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
     let backup = sim.export();
     let mut sim = restore(sim, &backup);
+    let (gateway, other) = (sim.node("nyc4"), object_key("seatmap", "opera"));
+    write(&mut sim, gateway, &other, "resume_payments", json!({"new_halls": true}));
     admit_and_hold(&mut sim);
     check_out_in_a_short_outage(&mut sim);
     assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
@@ -335,11 +364,55 @@ fn before_the_upgrade_is_finished_a_hall_that_is_made_anew_refunds_a_repeated_or
 }
 
 #[test]
+fn a_hall_that_is_made_anew_holds_its_orders_while_its_server_says_that_it_cannot_list() {
+    let mut sim = repeat_in_a_hall_that_the_export_lacks(false);
+    let (gateway, other) = (sim.node("nyc4"), object_key("seatmap", "opera"));
+    write(&mut sim, gateway, &other, "resume_payments", json!({}));
+    assert_held(&mut sim, "charges_unlisted");
+    sim.let_charges_be_listed(true);
+    assert_held_and_claim_the_sale(&mut sim);
+    assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
+}
+
+#[test]
 #[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_hall_that_is_made_anew_charges_once_though_its_server_cannot_list() {
-    let (seats, charges) = seats_and_charges(&mut repeat_in_a_hall_that_the_export_lacks(false));
-    assert_eq!(seats, 1);
+fn known_bug_a_hall_that_is_made_anew_before_finish_upgrade_charges_once_with_no_list() {
+    let mut sim = sell_and_lose_the_hall();
+    run_as_before_finish_upgrade(&mut sim);
+    admit_and_hold(&mut sim);
+    check_out(&mut sim);
+    sim.run_for(secs(70));
+    let charges = sim.payments().standing_charges(order().id());
     assert!(charges == 1, "KNOWN BUG: {charges} charges stand");
+}
+
+/// Deletes Ada's order and its hall, and has her order in a new one.
+fn order_in_the_next_hall(sim: &mut Sim) {
+    let gateway = sim.node("nyc4");
+    for object in [order(), hall()] {
+        answer(sim, gateway, plain_request(&object, Operation::Delete)).result.unwrap();
+    }
+    write(sim, gateway, &hall(), "create", json!({"seats": 1}));
+    hold(sim);
+    sim.expect_another_order(order().id());
+    write(sim, gateway, &order(), "start", json!({"sale": "gig", "seats": [0], "card": "visa"}));
+}
+
+#[test]
+fn new_halls_are_held_by_their_own_shops_restore_and_by_no_other_import() {
+    let mut sim = open_sale();
+    check_out(&mut sim);
+    await_stage(&mut sim, &["sold"]);
+    sim.run_for(secs(5));
+    let (backup, mut nothing) = (sim.export(), sim.export());
+    nothing.objects.clear();
+    sim.import(&nothing);
+    order_in_the_next_hall(&mut sim);
+    await_stage(&mut sim, &["sold"]);
+
+    let mut sim = restore(sim, &backup);
+    order_in_the_next_hall(&mut sim);
+    assert_held(&mut sim, "charges_unlisted");
 }
 
 #[test]
@@ -508,8 +581,9 @@ fn a_repeated_checkout_is_paid_for_once_however_many_other_seats_its_id_has_boug
 
         let mut sim = way.restore(sim, &backup);
         check_out(&mut sim);
-        // The five others were not sent again, so their charges stand.
-        assert_eq!(seats_and_charges(&mut sim), (json!(1), 5 + 1));
+        // The five others were not sent again, so only the audit of the hall can refund them.
+        let others = if let Way::Listed = way { 0 } else { 5 };
+        assert_eq!(seats_and_charges(&mut sim), (json!(1), others + 1));
     }
 }
 
@@ -748,4 +822,24 @@ fn known_bug_effects_keep_their_keys_whatever_the_order_of_the_messages_that_led
 fn known_bug_an_effect_keeps_its_key_though_its_list_was_collected_from_a_hash_table() {
     let changed = keys_changed_by_a_restore("bill_lists_in_a_minute", "ada");
     assert!(changed == 0, "KNOWN BUG: {changed} bills ran again under a new key");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_keyed_request_that_is_repeated_after_a_restore_keeps_its_effects_key() {
+    let account = object_key("account", "ada");
+    let bill = |sim: &mut Sim| {
+        let key = Some(IdempotencyKey { text: "k1".to_owned(), sequence: 0 });
+        let request = write_request(&account, "bill_in_a_minute", json!({"lines": 1}));
+        answer(sim, sim.node("nyc4"), Request { key, ..request }).result.unwrap();
+        key_of_bill(sim, &account)
+    };
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+    install_accounts(&mut sim);
+    let backup = sim.export();
+    let old_key = bill(&mut sim);
+
+    let mut sim = restore(sim, &backup);
+    install_accounts(&mut sim);
+    assert!(bill(&mut sim) == old_key, "KNOWN BUG: the bill ran again under a new key");
 }

@@ -13,7 +13,7 @@ pub enum Way {
     EmptyList,
     /// The server cannot list, and the operator resumes the hall without refunding anything.
     Resumed,
-    /// Before `finish-upgrade` no order searches, and no operator acts.
+    /// Before `finish-upgrade`. The operator resumes the hall only if the server cannot list.
     Upgrading { can_list: bool },
 }
 
@@ -55,12 +55,15 @@ impl Way {
             Self::Upgrading { can_list } => {
                 run_as_before_finish_upgrade(sim);
                 sim.let_charges_be_listed(can_list);
+                if !can_list {
+                    resume_payments(sim);
+                }
             }
         }
     }
 }
 
-fn run_as_before_finish_upgrade(sim: &mut Sim) {
+pub fn run_as_before_finish_upgrade(sim: &mut Sim) {
     sim.install_upgrading_shop();
     restart_in_turn(sim);
 }
