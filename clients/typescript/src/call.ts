@@ -79,8 +79,12 @@ export class Call {
   #get(headers: Record<string, string>): HttpRequest {
     const [path, body] = [this.#path, this.#args];
     const escaped = body.length > MAX_URL_ARGUMENTS_BYTES ? body : encodeURIComponent(body);
-    if (escaped.length > MAX_URL_ARGUMENTS_BYTES) return { method: "QUERY", path, headers, body };
-    return { method: "GET", path: `${path}?roost-args=${escaped}`, headers };
+    // The spacing tells a node that the path had an escaped slash, in case a proxy has tidied that away.
+    const spacing = path.includes("%2F") ? "%20%09%20" : "";
+    const start = `${path}?roost-args=${spacing}`;
+    return escaped.length > MAX_URL_ARGUMENTS_BYTES
+      ? { method: "QUERY", path: spacing ? start : path, headers, body }
+      : { method: "GET", path: start + escaped, headers };
   }
 
   #frame(mode: string): string | undefined {

@@ -36,6 +36,17 @@ test("a path that a proxy could change is repeated, and for a write in the query
   assert.deepEqual((await logAt(gateway).read("last", { of: "a/b" })).result, [null, null]);
 });
 
+test("a read of such a path says so in its query", async (t) => {
+  const gateway = await fakeGateway(t, (response) => {
+    answer(response.req.url?.includes("?roost-args=%20%09%20"), 1)(response);
+  });
+  const log = new Roost({ gateways: [gateway.url] }).object("log", "a/../b");
+  for (const args of [{ of: "a/b" }, { of: "a".repeat(50_000) }]) {
+    assert.equal((await log.read("last", args)).result, true);
+    assert.equal((await logAt(gateway).read("last", args)).result, false);
+  }
+});
+
 test("a snapshot that is behind the session is replaced by the owner's answer", async (t) => {
   for (const behind of [answer(null, 6), problem(409, "not_applied", { version: 6 })]) {
     const gateway = await fakeGateway(t, answer(null, 7), behind, answer(null, 8));

@@ -108,18 +108,21 @@ impl<'a> Call<'a> {
     /// on the method's types, which the client does not know.
     pub fn over_http(&self) -> (Method, String, Option<&'a RawValue>) {
         let mut path = path_of("/v1/objects", &[self.class, self.id, self.method]);
-        match (self.mode, self.args) {
-            (Mode::Write { .. }, body) => (Method::POST, path, body),
-            (_, Some(args)) if args.get().len() > MAX_URL_ARGUMENTS_BYTES => {
-                (Method::QUERY, path, Some(args))
-            }
-            (_, Some(args)) => {
-                path.push_str("?roost-args=");
-                path.extend(utf8_percent_encode(args.get(), ESCAPED));
-                (Method::GET, path, None)
-            }
-            (_, None) => (Method::GET, path, None),
+        if let Mode::Write { .. } = self.mode {
+            return (Method::POST, path, self.args);
         }
+        let body = self.args.filter(|it| it.get().len() > MAX_URL_ARGUMENTS_BYTES);
+        add_query_of_read(&mut path, self.args.filter(|_| body.is_none()));
+        (if body.is_some() { Method::QUERY } else { Method::GET }, path, body)
+    }
+}
+
+/// The spacing tells a node that the path had an escaped slash, in case a proxy has tidied that away.
+pub(crate) fn add_query_of_read(path: &mut String, args: Option<&RawValue>) {
+    let spacing = if path.contains("%2F") { "%20%09%20" } else { "" };
+    if args.is_some() || !spacing.is_empty() {
+        path.extend(["?roost-args=", spacing]);
+        path.extend(utf8_percent_encode(args.map_or("{}", RawValue::get), ESCAPED));
     }
 }
 

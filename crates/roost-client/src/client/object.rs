@@ -1,5 +1,7 @@
 //! Everything that a client can ask of one object.
 
+use std::collections::BTreeMap;
+
 use http::Method;
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -7,7 +9,9 @@ use serde_json::value::RawValue;
 
 use super::retry::{Repeat, Retries};
 use super::session::Floor;
-use crate::call::{Call, Mode, ObjectKey, RawReply, encode, path_of, version_of};
+use crate::call::{
+    Call, Mode, ObjectKey, RawReply, add_query_of_read, encode, path_of, version_of,
+};
 use crate::gateways::Gateway;
 use crate::transport::ATTEMPT_TIMEOUT;
 use crate::transport::http::REQUEST_ID;
@@ -118,6 +122,13 @@ impl<'a> Object<'a> {
         args: &impl Serialize,
         from: i64,
     ) -> Result<Entries<T>, Error> {
+        let names =
+            encode(args)?.map(|it| serde_json::from_str::<BTreeMap<String, IgnoredAny>>(it.get()));
+        if names.is_some_and(|it| it.ok().is_none_or(|names| names.contains_key("from"))) {
+            return Err(Error::Invalid(
+                "`follow` takes an object of arguments other than `from`".into(),
+            ));
+        }
         Ok(Entries::new(self.watch(method, args)?, from))
     }
 
@@ -144,7 +155,8 @@ impl<'a> Object<'a> {
 
     /// The object's owner, size, timers, demand and moves. Needs an admin token.
     pub async fn inspect<R: DeserializeOwned>(&self) -> Result<R, Error> {
-        let path = path_of("/v1/admin/objects", &[self.class, self.id]);
+        let mut path = path_of("/v1/admin/objects", &[self.class, self.id]);
+        add_query_of_read(&mut path, None);
         let reply: Reply<R> = self.client.request(Method::GET, &path, &()).await?;
         Ok(reply.result)
     }

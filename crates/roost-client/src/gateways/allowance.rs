@@ -50,7 +50,9 @@ impl Allowance {
 
 /// Whether the call was refused for the gateway's overload, by the gateway or by the client.
 pub(crate) fn is_busy(error: &Error) -> bool {
-    error.problem().is_some_and(|problem| problem.code == BUSY)
+    error
+        .problem()
+        .is_some_and(|problem| problem.status == Problem::OVERLOADED && problem.code == BUSY)
 }
 
 fn held_back() -> Problem {
@@ -81,6 +83,12 @@ mod tests {
         let overloaded = Problem { code: "overloaded".to_owned(), ..held_back() };
         assert_eq!(sent_after(&Allowance::default(), overloaded), 1000);
         assert_eq!(sent_after(&Allowance::default(), held_back()), 104);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nor_does_a_methods_own_refusal_of_that_name() {
+        let refusal = Problem { status: 409, retryable: false, ..held_back() };
+        assert_eq!(sent_after(&Allowance::default(), refusal), 1000);
     }
 
     #[test]

@@ -254,7 +254,7 @@ async fn ids_and_arguments_stay_text_in_a_url() {
     gateway.client().object("queue", "../x?@nyc1").read::<()>("position", &args).await.unwrap();
     assert_eq!(
         gateway.requests.lock().unwrap()[0].uri.path_and_query().unwrap().as_str(),
-        "/v1/objects/queue/%2E%2E%2Fx%3F@nyc1/position?roost-args=%7B%22buyer%22%3A%22a%26b%3Dc%20d%22%7D"
+        "/v1/objects/queue/%2E%2E%2Fx%3F@nyc1/position?roost-args=%20%09%20%7B%22buyer%22%3A%22a%26b%3Dc%20d%22%7D"
     );
 }
 
@@ -265,4 +265,14 @@ async fn a_snapshot_that_is_behind_the_session_is_replaced_by_the_owners_answer(
     assert_eq!(write(&client).await, 7);
     assert_eq!(client.object("cart", "c").snapshot::<()>("items", &()).await.unwrap().version, 8);
     assert_eq!(gateway.headers("roost-read"), ["", "snapshot", ""]);
+}
+
+#[tokio::test]
+async fn a_list_is_not_followed_with_a_second_start_among_its_arguments() {
+    let client = Gateway::start(vec![success(1)]).await.client();
+    let follow = |args| client.object("room", "r").follow::<()>("log", &args, 0);
+    assert!(follow(serde_json::json!({"topic": {"from": 1}})).is_ok());
+    for args in [serde_json::json!({"from": 1}), serde_json::json!([1])] {
+        assert!(matches!(follow(args), Err(roost_client::Error::Invalid(_))));
+    }
 }

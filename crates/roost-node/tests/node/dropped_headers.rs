@@ -102,3 +102,19 @@ async fn a_request_whose_path_a_proxy_has_changed_is_refused() {
     assert_eq!(sent_as("/v1/objects/counter/bob%40a/add").add("bob@a", 1).await, 2);
     assert_eq!(client.object("counter", "a/b@a").call::<u64>("add", &one).await.unwrap().result, 1);
 }
+
+#[tokio::test]
+async fn so_is_a_read_whose_header_the_proxy_has_dropped_too() {
+    let cluster = Cluster::start().await;
+    cluster.client(0).add("bob@a", 1).await;
+    let client = behind_a_proxy(cluster.client(0)).await;
+    let stray = client.object("counter", "ann/../bob@a");
+    for args in [json!({}), json!({"long": "a".repeat(50_000)})] {
+        let error = stray.read::<u64>("total", &args).await.unwrap_err();
+        assert_eq!(error.problem().unwrap().code, "bad_path");
+    }
+    assert_eq!(
+        client.object("counter", "a/b@a").read::<u64>("total", &()).await.unwrap().result,
+        0
+    );
+}
