@@ -6,7 +6,6 @@ Covers `libraries/by-reading`, but for its [alerts](alerts-silent-at-default-scr
 |---|---|---|
 | Payments need a public authority | The roots are built in | None |
 | A node makes at most about 470 payments a second to one address (worked out, not measured) | Each takes a lookup and a port. Reuse was given up since a second answer could pass for the next charge's | None: it would measure speed |
-| A half-closed client's write can apply with no answer | hyper's `half_close` is off. With it on, hyper would not see a watcher leave until a write to it failed. Not tried | `a_client_that_half_closes_is_answered` |
-| `Json` refuses a member named `$serde_json::private::RawValue` | It is checked by way of `Value`. Once stored, it would fail every reader that uses `Value`, and d031bd6 after a rollback. Not tried | `a_json_argument_may_have_a_member_of_any_name` |
+| `Json` refuses a member named `$serde_json::private::RawValue` | It is checked by way of `Value`. Once stored, it would fail every reader that uses `Value`, as TypeScript apps and 0.3.0 do. The name is built into `serde_json`, so refusing it is the safe behaviour | `a_json_argument_may_have_a_member_of_any_name` |
 
 The report also says that the unit does not wait for the clock. It is ordered after `time-sync.target`, which waits only if the machine enables a service such as `systemd-time-wait-sync`.

@@ -6,7 +6,7 @@ use tokio::process::Command;
 
 use crate::harness::Cluster;
 
-pub const BODY: &str = r#"{"value": 1}"#;
+const BODY: &str = r#"{"value": 1}"#;
 
 /// Writes a register over HTTP/1.1, and returns all that comes back.
 pub async fn write(cluster: &Cluster, headers: &str, body: &str, half_closes: bool) -> String {
@@ -23,6 +23,15 @@ pub async fn write(cluster: &Cluster, headers: &str, body: &str, half_closes: bo
     }
     _ = socket.read_to_string(&mut reply).await;
     reply
+}
+
+/// The client closes its sending side after a whole request.
+#[tokio::test]
+async fn a_client_that_half_closes_is_answered() {
+    let cluster = Cluster::dev().await;
+    for _ in 0..5 {
+        assert!(write(&cluster, "", BODY, true).await.starts_with("HTTP/1.1"), "no answer");
+    }
 }
 
 #[tokio::test]

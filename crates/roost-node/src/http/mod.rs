@@ -13,6 +13,7 @@ mod door;
 mod edge;
 mod events;
 mod greeted;
+mod half_close;
 mod handshakes;
 mod health;
 mod http2;

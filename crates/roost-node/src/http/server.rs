@@ -12,6 +12,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
 
 use super::greeted::Greeted;
+use super::half_close::{HalfClosable, Progress, Stage};
 use super::routes::MAX_HEAD_BYTES;
 use super::upload::Upload;
 use super::{http2, routes};
@@ -51,9 +52,13 @@ async fn serve_http1(
     io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     stop: impl Future<Output = ()>,
 ) -> hyper::Result<()> {
+    let progress = Progress::default();
+    let io = HalfClosable::new(io, progress.clone());
     let service = service_fn(move |request: Request<_>| {
-        let (head, body) = request.into_parts();
+        let ((head, body), progress) = (request.into_parts(), progress.clone());
+        progress.set(Stage::Handling);
         routes::respond(node.clone(), place.clone(), head, Upload::over_http1(body))
+            .inspect(move |_| progress.set(Stage::Sending))
             .map(Ok::<_, Infallible>)
     });
     let mut http1 = http1::Builder::new();

@@ -1,21 +1,7 @@
 //! Unusual but valid requests that a node mishandles.
 
 use crate::harness::Cluster;
-use crate::unusual_requests::{BODY, write};
-
-/// The client closes its sending side after a whole request.
-#[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_a_client_that_half_closes_is_answered() {
-    let cluster = Cluster::dev().await;
-    assert!(write(&cluster, "", BODY, false).await.starts_with("HTTP/1.1"));
-    for _ in 0..5 {
-        assert!(
-            write(&cluster, "", BODY, true).await.starts_with("HTTP/1.1"),
-            "KNOWN BUG: no answer"
-        );
-    }
-}
+use crate::unusual_requests::write;
 
 /// A value has a member whose name serde_json keeps for itself.
 #[tokio::test]
