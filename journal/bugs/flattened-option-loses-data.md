@@ -19,6 +19,6 @@ Found by a model tester of apps, in two runs of two on real processes for each o
 
 **Cost.** One more parse and write of the value, which was not timed. A write pays it if the type may leave a member out or has integer keys. A read pays it if the type has an untagged enum, or an optional member that shows neither an `Option` nor a default. Rows that already misread now get 503.
 
-**Left.** A flattened `None` whose struct has only optional members reads as `Some` of an empty one. After eight different values of one member prove to be read, the rest of that row's are trusted. A default that takes the values of a last variant for any JSON is missed if the member is then left out, and others are read.
+**Left.** After eight different values of one member prove to be read, the rest of that row's are trusted. A [flattened `None`](flattened-none-reads-as-some.md) and [a catch-all variant](default-swallows-catch-all.md) have their own entries.
 
 **Tests.** `ignored_members` in the SDK. Five failed without the fix, and the sixth is a control.

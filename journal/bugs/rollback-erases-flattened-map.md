@@ -14,6 +14,10 @@ To record those two as `*` would have let reads go on. But nodes of 0.3.0 would 
 
 **Cost.** An app with one of the two forms counts as a new build when it is first compiled with this SDK.
 
-**Left.** If only 0.3.0 ever ran the build with one of those forms, nothing records it. A body that an edge handler reads with no type is not searched for entries.
+**A second pass** closed two ways in for a client's value, both found by a model's reading. A body that an edge handler read with no type was not searched for entries. And a client's argument was not searched for those of the two hidden forms.
+Both now wait. After such a rollback, any unknown member of that struct counts as an entry.
+
+**Left.** If only 0.3.0 ever ran the build with one of those forms, nothing records it. We weighed holding up every write that meets an unknown member beside an enum, and did not build it.
+A higher schema may rightly have dropped that member, so it would stop right apps as they upgrade, and it would add a search to each read of a tagged enum. A `known_bug_` test shows the loss.
 
 **Tests.** `flattened_maps` in the SDK. Four failed without the fix, and the fifth is a control.

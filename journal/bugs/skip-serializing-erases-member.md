@@ -1,11 +1,23 @@
-# A new `skip_serializing` erases a stored member
+# A new `skip_serializing` erased a stored member
 
-**Open.** Found by a model tester of apps, in a `World`.
+Found by a model tester of apps, in a `World`.
 
-**How it shows.** The build is admitted, and each rewrite drops the member, with no `roost retire`.
+**How it showed.** The build was admitted, and each rewrite dropped the member, with no `roost retire`.
 
-**Cause.** The build still reads the member, so it does not lack it. Its description is that of `skip_serializing_if`.
+**Cause.** The build still reads the member, so it does not lack it. Its description was that of `skip_serializing_if`.
 
-**Why it stays.** This is also how an app converts a table row by row: it reads the old member and writes a new one. To hold up such writes would stop those apps, and each deploy would undo the retirement that freed them. A refusal at the deploy needs a new fact, as [narrower types](narrower-type-admitted.md) do. Neither was built.
+**Fix.** A description now has *restrictions*, which list the members that a stored type never writes. A build with a new one is refused until the member is retired, at any schema. So is an import under such a build.
 
-**Test.** `known_bug_a_member_that_is_no_longer_written_is_kept_until_it_is_retired`.
+| Option | Verdict, by reasoning |
+|---|---|
+| Hold up the writes that meet the member | This is also how an app converts a table row by row, so an upgrade of Roost would stop those apps |
+| One more kind of fact | It changes the digest by which a cluster knows a running build, and 0.3.0 cannot parse it |
+| **A list beside the facts, and outside the digest** | Built. It is recorded once wire 7 is in force. A build that is running then adds its own unjudged |
+
+Two builds can now differ with one digest, so a node notes its last build's restrictions in a file of their own. Otherwise the change would pass for a restart.
+
+**What stays.** A record that 0.3.0 kept cannot tell `skip_serializing_if` from `skip_serializing`. So until `finish-upgrade`, and in an export whose builds have the same digests, only a member that was always written is guarded.
+
+**Cost.** Such a conversion needs one `roost retire`, and so does a rollback to it from a build that writes the member. A cluster whose build has restrictions records its description once more at `finish-upgrade`. Turns pay nothing.
+
+**Tests.** `skipped_members` in the SDK, and on real nodes in `upgrade/skipped_members.rs`.

@@ -1,9 +1,13 @@
 //! Tells a `#[data]` type's schema what schemars leaves out of its members: their `#[serde(alias)]`es,
 //! how wide the integer keys of their maps are, and which variants hold any value.
+//! It also has each flattened option read as it was written.
 
 use proc_macro2::{TokenStream, TokenTree};
 use quote::{ToTokens, quote};
-use syn::{Attribute, Data, DeriveInput, Field, Meta, parse_quote};
+use syn::{Attribute, Data, DeriveInput, Field, Meta, Type, parse_quote};
+
+/// The options with which serde does not read a member as its type does.
+const READ_OTHERWISE: &str = "skip skip_deserializing with deserialize_with";
 
 /// Whatever is no struct or enum stays as it is, for the derives to complain of.
 pub fn declare(item: TokenStream) -> TokenStream {
@@ -17,6 +21,8 @@ pub fn declare(item: TokenStream) -> TokenStream {
             field.attrs.push(parse_quote!(#[schemars(transform = #transform)]));
         }
     }
+    // serde infers no bounds for a member that a function reads.
+    let is_generic = !parsed.generics.params.is_empty();
     let fields: Vec<&mut Field> = match &mut parsed.data {
         Data::Struct(it) => it.fields.iter_mut().collect(),
         Data::Enum(it) => it.variants.iter_mut().flat_map(|it| &mut it.fields).collect(),
@@ -26,6 +32,10 @@ pub fn declare(item: TokenStream) -> TokenStream {
         for alias in Vec::from_iter(field.attrs.iter().flat_map(aliases_in)) {
             let transform = quote!(::roost_sdk::glue::with_alias(#alias));
             field.attrs.push(parse_quote!(#[schemars(transform = #transform)]));
+        }
+        if !is_generic && is_flattened_option(field) {
+            let reader = "::roost_sdk::glue::read_flattened_option";
+            field.attrs.push(parse_quote!(#[serde(deserialize_with = #reader)]));
         }
         if may_have_keys(field) {
             let kind = &field.ty;
@@ -39,19 +49,34 @@ pub fn declare(item: TokenStream) -> TokenStream {
 /// A name may stand for a map, so only the commonest types are passed over. So is one that borrows,
 /// or that serde does not read as itself.
 fn may_have_keys(field: &Field) -> bool {
-    let words = |text: String| {
-        let words = text.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
-        Vec::from_iter(words.filter(|word| !word.is_empty()).map(String::from))
-    };
     let plain = "Option Vec String bool u8 u16 u32 u64 i8 i16 i32 i64 f32 f64 usize";
-    let special = "skip skip_deserializing with deserialize_with flatten";
-    let is_among = |list: &str, word: &String| list.split(' ').any(|it| it == word);
-    let kind = field.ty.to_token_stream().to_string();
+    !field.ty.to_token_stream().to_string().contains(['&', '\''])
+        && !words_in(&field.ty).iter().all(|word| is_among(plain, word))
+        && !has_option(field, READ_OTHERWISE)
+        && !has_option(field, "flatten")
+}
+
+fn is_flattened_option(field: &Field) -> bool {
+    let Type::Path(kind) = &field.ty else { return false };
+    kind.path.segments.last().is_some_and(|it| it.ident == "Option")
+        && has_option(field, "flatten")
+        && !has_option(field, READ_OTHERWISE)
+        && !has_option(field, "skip_serializing serialize_with")
+}
+
+fn has_option(field: &Field, list: &str) -> bool {
     let attributes = field.attrs.iter().filter(|it| !it.path().is_ident("doc"));
-    let mut options = attributes.flat_map(|it| words(it.to_token_stream().to_string()));
-    !kind.contains(['&', '\''])
-        && !words(kind).iter().all(|word| is_among(plain, word))
-        && !options.any(|word| is_among(special, &word))
+    attributes.flat_map(words_in).any(|word| is_among(list, &word))
+}
+
+fn words_in(code: &impl ToTokens) -> Vec<String> {
+    let text = code.to_token_stream().to_string();
+    let words = text.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+    words.filter(|word| !word.is_empty()).map(String::from).collect()
+}
+
+fn is_among(list: &str, word: &str) -> bool {
+    list.split(' ').any(|it| it == word)
 }
 
 fn aliases_in(attribute: &Attribute) -> Vec<TokenTree> {

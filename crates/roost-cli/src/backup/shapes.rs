@@ -36,7 +36,7 @@ pub async fn admit(
 /// A file of a lower schema leaves no trace in the record, so no node would get to check it.
 pub fn with_file(ours: &ShapeRecord, file: &ShapeRecord) -> Result<ShapeRecord> {
     let mut both = ours.clone();
-    if let Err(misfit) = both.import(file).and_then(|()| ours.check_rise_from(file)) {
+    if let Err(misfit) = both.import(file).and_then(|()| ours.check_proposed_import(file)) {
         bail!("{misfit}. To retire what only the file has, import it with `--retire NAME`");
     }
     Ok(both)

@@ -91,7 +91,8 @@ async fn submit_build(node: &Handle) -> Result<(), Misfit> {
         }
         let attempt = async {
             let has_succeeded = if is_current {
-                propose_after(node, &config, build.application()).await
+                let application = ConfigChange::RecordDeploy(build.description_for(&config));
+                propose_after(node, &config, application).await
             } else {
                 is_current = ledger::refresh(node).await.is_ok();
                 is_current
@@ -105,16 +106,19 @@ async fn submit_build(node: &Handle) -> Result<(), Misfit> {
     }
 }
 
-/// A build that a release before 0.2.0 admitted, by its manifest alone, adds its details.
+/// A build that an earlier release of Roost admitted adds what that did not record of it.
 async fn submit_details(node: Handle) {
-    let build = &node.shared().build.description;
+    let (build, mut configs) = (&node.shared().build, node.folder().configs());
     loop {
-        let config = node.folder().config();
-        if config.shapes.has_details_of(build) {
+        let config = configs.borrow_and_update().clone();
+        let (record, described) = (&config.shapes, build.description_for(&config));
+        if !record.has_details_of(&described) || !record.has_restrictions_of(&described) {
+            if !propose_after(&node, &config, ConfigChange::RecordRunning(described)).await {
+                sleep(Duration::from_millis(fastrand::u64(50..500))).await;
+            }
+        } else if record.has_restrictions_of(&build.description) || configs.changed().await.is_err()
+        {
             return;
-        }
-        if !propose_after(&node, &config, ConfigChange::RecordRunning(build.clone())).await {
-            sleep(Duration::from_millis(fastrand::u64(50..500))).await;
         }
     }
 }

@@ -21,12 +21,14 @@ use roost_sdk::shape::{Description, Gaps, Misfit};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::build::known_gaps::KnownGaps;
-use crate::config::{ClusterConfig, ConfigChange, NodeFolder, files};
+use crate::config::{ClusterConfig, NodeFolder, files};
 
 /// In a node's folder: the digest of the manifest that it last served with.
 const LAST_MANIFEST_FILE: &str = "last-build";
 /// The same of its description. Releases before 0.2.0 wrote only the other file.
 const LAST_DESCRIPTION_FILE: &str = "last-build-details";
+/// The same of its restrictions, which 0.3.0 did not note.
+const LAST_RESTRICTIONS_FILE: &str = "last-build-restrictions";
 
 /// The crates that define the app's classes, and a hash of this executable, which tells two builds
 /// of one version apart: `shop 1.4.0 (5d1c09aa)`.
@@ -80,8 +82,8 @@ impl Build {
             files::read_text(&folder.path_of(file)).ok().map(|last| last == digest)
         };
         let start = match notes_of(&description).map(is_same) {
-            [None, _] => Start::First,
-            [Some(true), Some(true) | None] => Start::SameBuild,
+            [None, ..] => Start::First,
+            [Some(true), Some(true) | None, Some(true) | None] => Start::SameBuild,
             _ => Start::OtherBuild,
         };
         let (name, verdict, gaps) = (describe_build(app), OnceLock::new(), Mutex::default());
@@ -111,10 +113,14 @@ impl Build {
         if self.start == Start::SameBuild && record.has(manifest) {
             return Some(Ok(()));
         }
-        let with_it = config.shapes_with(&self.description);
+        let described = self.description_for(config);
+        let with_it = config.shapes_with(&described);
         let is_recorded =
             with_it.as_ref() == Ok(record) && (is_current || self.start != Start::OtherBuild);
-        let fits = with_it.and_then(|_| record.check_rise(&self.description));
+        let mut fits = with_it.and_then(|_| record.check_proposed(&described));
+        if !config.map.wire_7_in_force() {
+            fits = fits.and_then(|()| record.check_restrictions_in_upgrade(&self.description));
+        }
         Some(fits).filter(|fits| is_recorded || fits.is_err())
     }
 
@@ -128,9 +134,10 @@ impl Build {
         }
     }
 
-    /// What asks the cluster to admit the build.
-    pub fn application(&self) -> ConfigChange {
-        ConfigChange::RecordDeploy(self.description.clone())
+    /// As much of the description as all of the cluster's nodes can record.
+    pub fn description_for(&self, config: &ClusterConfig) -> Description {
+        let whole = self.description.clone();
+        if config.map.wire_7_in_force() { whole } else { whole.without_restrictions() }
     }
 
     /// What this build lacks of the others.
@@ -158,6 +165,10 @@ impl Build {
 }
 
 /// Each file, and what it holds once the node has served with the build.
-fn notes_of(build: &Description) -> [(&'static str, String); 2] {
-    [(LAST_MANIFEST_FILE, build.manifest.digest()), (LAST_DESCRIPTION_FILE, build.digest())]
+fn notes_of(build: &Description) -> [(&'static str, String); 3] {
+    [
+        (LAST_MANIFEST_FILE, build.manifest.digest()),
+        (LAST_DESCRIPTION_FILE, build.digest()),
+        (LAST_RESTRICTIONS_FILE, build.digest_of_restrictions()),
+    ]
 }

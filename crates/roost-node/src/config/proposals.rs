@@ -14,7 +14,7 @@ impl ClusterConfig {
         let mut next = self.clone();
         next.apply(change.clone())?;
         match change {
-            ConfigChange::RecordDeploy(build) => self.shapes.check_rise(build)?,
+            ConfigChange::RecordDeploy(build) => self.shapes.check_proposed(build)?,
             ConfigChange::App { tenant, change } => {
                 self.check_app_change(tenant, change, &next.apps[tenant])?
             }
@@ -51,7 +51,7 @@ impl ClusterConfig {
                      back: deploy it without --share"
                 );
             }
-            app.shapes.check_rise(build)?;
+            app.shapes.check_proposed(build)?;
         }
         Ok(())
     }

@@ -80,7 +80,19 @@ impl<'a> Sighting<'a> {
 
 /// In a body that the handler may read in any way. Returns the member's path.
 pub fn find_in_untyped<'a>(names: &'a Names, body: &[u8]) -> Option<&'a str> {
-    names.find(body, &Shape::Unknown)
+    let parsed = || names.has_maps().then(|| serde_json::from_slice(body).ok())?;
+    names.find(body, &Shape::Unknown).or_else(|| find_map_entry(names, &parsed()?))
+}
+
+/// The path of a flattened map of which the value may have an entry, at any depth.
+fn find_map_entry<'a>(names: &'a Names, value: &Value) -> Option<&'a str> {
+    match value {
+        Value::Array(items) => items.iter().find_map(|item| find_map_entry(names, item)),
+        Value::Object(members) => members.iter().find_map(|(name, member)| {
+            names.map_with(name, members).or_else(|| find_map_entry(names, member))
+        }),
+        _ => None,
+    }
 }
 
 /// Whether `given` has a member of that name, at any depth, where `sent` has none.

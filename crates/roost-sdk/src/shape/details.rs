@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::facts::{Facts, Lack, Rule};
+use super::restrictions::Restrictions;
 use super::returns::read_note;
 use super::{Carried, KeyText, Manifest, Misfit, Views, digest, is_inside};
 
@@ -29,6 +30,9 @@ struct Details {
     /// version 7 on.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     untyped_arguments: BTreeSet<String>,
+    /// Those of rows. From wire version 7 on.
+    #[serde(default, skip_serializing_if = "Restrictions::is_empty")]
+    restrictions: Restrictions,
 }
 
 pub fn method_path(class: &str, method: &str) -> String {
@@ -49,13 +53,15 @@ impl Description {
     pub(crate) fn add_field(&mut self, class: &str, field: &str, views: &Views, key: &[KeyText]) {
         let (_, facts) = self.details.rows.get_mut(class).expect("the manifest has every class");
         let path = format!("{class}.{field}");
-        facts.add(&path, views);
+        facts.add(&path, views, &mut self.details.restrictions);
         facts.add_key(&path, key);
     }
 
     pub(crate) fn add_method(&mut self, class: &str, method: &str, arguments: &[Carried]) {
         let (path, mut facts) = (method_path(class, method), Facts::default());
-        arguments.iter().for_each(|it| facts.add(&format!("{path}.{}", it.name), &it.views));
+        for it in arguments {
+            facts.add(&format!("{path}.{}", it.name), &it.views, &mut Restrictions::default());
+        }
         let declared = arguments.iter().filter(|it| it.is_declared);
         let has_facts = |own: &String| facts.paths().any(|it| it == own || is_inside(it, own));
         let untyped = declared.map(|it| format!("{path}.{}", it.name)).filter(|it| !has_facts(it));
@@ -65,13 +71,24 @@ impl Description {
 
     pub(crate) fn add_effect(&mut self, name: &str, effect: &Carried) {
         let (path, mut facts) = (effect_path(name), Facts::default());
-        facts.add(&path, &effect.views);
+        facts.add(&path, &effect.views, &mut Restrictions::default());
         self.details.work.insert(path, facts);
     }
 
     /// The same for builds that have the same manifest and facts.
     pub fn digest(&self) -> String {
-        digest(&self.without_untyped_arguments())
+        digest(&self.without_untyped_arguments().without_restrictions())
+    }
+
+    /// For a record that nodes of 0.3.0 keep too.
+    pub fn without_restrictions(mut self) -> Self {
+        self.details.restrictions = Restrictions::default();
+        self
+    }
+
+    /// Tells apart builds that have one [`Self::digest`].
+    pub fn digest_of_restrictions(&self) -> String {
+        digest(&self.details.restrictions)
     }
 
     /// A record of 0.3.0 has no place for those.
@@ -94,7 +111,7 @@ impl Description {
         let (keys, retired) = (self.details.of_keys(), BTreeSet::new());
         let mut problems = keys.objections_to(&next.details, &retired);
         problems.extend(keys.objections_to_rise(&next.details, &retired));
-        if problems.is_empty() { Ok(()) } else { Err(Misfit(problems)) }
+        Misfit::of(problems)
     }
 
     /// The path of each method and effect.
@@ -196,14 +213,37 @@ impl Details {
         risen.flatten().collect()
     }
 
+    /// Whatever the schema, since a migration need not touch every row.
+    fn members_dropped_by(
+        &self,
+        built: &Self,
+        is_complete: bool,
+        retired: &BTreeSet<String>,
+    ) -> Vec<String> {
+        let dropped = self.rows.values().flat_map(|(_, facts)| {
+            self.restrictions.members_dropped_by(&built.restrictions, facts, is_complete, retired)
+        });
+        dropped.collect()
+    }
+
+    fn values_changed_by(&self, built: &Self) -> Vec<String> {
+        let changed = self.shared_rows(built).flat_map(|(_, ours, theirs)| {
+            self.restrictions.values_changed_by(&built.restrictions, [ours, theirs])
+        });
+        changed.collect()
+    }
+
+    /// Where both have a place, the restrictions of `other` stand.
     fn extend(&mut self, other: &Self) {
         for (class, (schema, facts)) in &other.rows {
             let recorded = self.rows.entry(class.clone()).or_default();
             if recorded.0 < *schema {
+                self.restrictions.replace_in(&recorded.1, &Restrictions::default());
                 *recorded = (*schema, Facts::default());
             }
             if recorded.0 == *schema {
                 recorded.1.extend(facts);
+                self.restrictions.replace_in(facts, &other.restrictions);
             }
         }
         for (path, facts) in &other.work {
@@ -226,6 +266,9 @@ pub struct DetailRecord {
     /// Earlier builds, here or where an import came from, gave only their manifests.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) began_late: bool,
+    /// A digest of each build's restrictions, if it has any and they have been taken in.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    known_restrictions: BTreeSet<String>,
 }
 
 impl DetailRecord {
@@ -248,6 +291,11 @@ impl DetailRecord {
         self.builds.contains(&build.digest())
     }
 
+    pub fn has_restrictions_of(&self, build: &Description) -> bool {
+        build.details.restrictions.is_empty()
+            || self.known_restrictions.contains(&build.digest_of_restrictions())
+    }
+
     /// Whether the path is inside a part of which some build has not shown the members.
     pub fn hides(&self, path: &str) -> bool {
         self.hidden().any(|hidden| is_inside(path, hidden))
@@ -262,17 +310,34 @@ impl DetailRecord {
         self.all.objections_to(&build.details, retired)
     }
 
-    pub fn objections_to_rise(
+    /// Those for which no earlier release of Roost refused a build.
+    pub fn objections_to_proposed(
         &self,
         build: &Description,
         retired: &BTreeSet<String>,
     ) -> Vec<String> {
-        self.all.objections_to_rise(&build.details, retired)
+        let mut problems = self.all.objections_to_rise(&build.details, retired);
+        problems.extend(self.all.members_dropped_by(&build.details, true, retired));
+        problems.extend(self.all.values_changed_by(&build.details));
+        problems
     }
 
-    /// A sentence for each member or key that a higher schema in `later` would lose.
+    /// A sentence for each member that was surely written, and that the build would drop.
+    pub fn surely_dropped_by(
+        &self,
+        build: &Description,
+        retired: &BTreeSet<String>,
+    ) -> Vec<String> {
+        self.all.members_dropped_by(&build.details, false, retired)
+    }
+
+    /// A sentence for each member or key that the builds of `later` would lose.
     pub fn lost_in(&self, later: &Self, retired: &BTreeSet<String>) -> Vec<String> {
-        self.all.objections_to_rise(&later.all, retired)
+        // If the same builds wrote this record, it may be one that 0.3.0 kept of them.
+        let has_other_builds = !later.builds.is_subset(&self.builds);
+        let mut problems = self.all.objections_to_rise(&later.all, retired);
+        problems.extend(self.all.members_dropped_by(&later.all, has_other_builds, retired));
+        problems
     }
 
     pub fn recognize(&mut self, build: &Description) {
@@ -284,6 +349,9 @@ impl DetailRecord {
     pub fn add(&mut self, build: &Description) {
         let is_new = self.builds.insert(build.digest());
         self.all.extend(&build.details);
+        if !self.has_restrictions_of(build) {
+            self.known_restrictions.insert(build.digest_of_restrictions());
+        }
         for (path, facts) in &build.details.work {
             if is_new || !self.newest.contains_key(path) {
                 self.newest.insert(path.clone(), digest(facts));
@@ -304,7 +372,11 @@ impl DetailRecord {
         let is_news = !self.builds.is_subset(&exported.builds);
         let problems =
             if is_news { exported.all.objections_to(&self.all, retired) } else { vec![] };
-        self.all.extend(&exported.all);
+        let mut theirs = exported.all.clone();
+        for (_, ours, _) in self.all.shared_rows(&exported.all) {
+            theirs.restrictions.replace_in(ours, &self.all.restrictions);
+        }
+        self.all.extend(&theirs);
         problems
     }
 
@@ -349,6 +421,12 @@ impl DetailRecord {
             lacks.extend(recorded.members_lacking_from(built).map(|lack| (class, lack)));
         }
         lacks
+    }
+
+    /// Those of arguments and effects. Rows are guarded by [`Self::fields_revealed_by`].
+    pub fn hidden_maps_lacking_from(&self, build: &Description) -> Vec<Lack> {
+        let work = self.all.shared_work(&build.details);
+        work.flat_map(|(_, recorded, built)| recorded.hidden_maps_lacking_from(built)).collect()
     }
 
     /// The class and the name of each field in which the build shows what an earlier one hid.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::restrictions::{Kind, Restrictions};
 use super::{KeyText, Member, OTHER_MEMBERS, Shape, Views, is_long_array};
 
 /// By path, as `roost retire` names it, and then by the variants and collections on the way.
@@ -94,6 +95,7 @@ fn form(shape: &Shape) -> Option<String> {
         Shape::Bool | Shape::Number(_) | Shape::Text | Shape::Map { .. } | Shape::Tuple(_) => {
             Some(shape.to_string())
         }
+        Shape::Narrowed { wide, .. } => form(wide),
         Shape::List { unique: Some(_), .. } => Some(shape.to_string()),
         Shape::Struct(members) if looks_keyed_by_enum(members) => {
             let keys = Vec::from_iter(members.keys().map(String::as_str)).join(" | ");
@@ -114,10 +116,11 @@ fn looks_keyed_by_enum(members: &BTreeMap<String, Member>) -> bool {
 }
 
 impl Facts {
-    pub fn add(&mut self, path: &str, views: &Views) {
+    /// Also adds the type's restrictions to `found`.
+    pub fn add(&mut self, path: &str, views: &Views, found: &mut Restrictions) {
         let sight =
             Sight { read: views.shape(), written: Some(&views.written), is_in_untagged: false };
-        self.add_at(path, "", sight);
+        self.add_at(path, "", sight, found);
     }
 
     pub fn add_key(&mut self, path: &str, texts: &[KeyText]) {
@@ -146,7 +149,7 @@ impl Facts {
         kept
     }
 
-    fn add_at(&mut self, path: &str, way: &str, mut sight: Sight) {
+    fn add_at(&mut self, path: &str, way: &str, mut sight: Sight, found: &mut Restrictions) {
         let mut spot = Spot::from_iter(match sight.read {
             Shape::Map { integer_keys: true, keys, .. } => {
                 keys.as_ref().and(form(sight.read)).map(Fact::InRust)
@@ -154,15 +157,15 @@ impl Facts {
             other => form(other).map(Fact::Declared),
         });
         match sight.read {
-            Shape::Option(inner) => self.add_at(path, way, sight.into(inner, inside)),
+            Shape::Option(inner) => self.add_at(path, way, sight.into(inner, inside), found),
             Shape::List { item: inner, .. } | Shape::Map { value: inner, .. } => {
-                self.add_at(path, &format!("{way}[]"), sight.into(inner, inside));
+                self.add_at(path, &format!("{way}[]"), sight.into(inner, inside), found);
             }
             Shape::Tuple(items) => {
                 let described = if is_long_array(items) { &items[..1] } else { items };
                 for (position, item) in described.iter().enumerate() {
                     let sight = sight.into(item, |it| it.parts().get(position).copied());
-                    self.add_at(&format!("{path}.{position}"), way, sight);
+                    self.add_at(&format!("{path}.{position}"), way, sight, found);
                 }
             }
             Shape::Enum { variants, .. } => {
@@ -173,17 +176,21 @@ impl Facts {
                         Shape::Enum { variants, .. } => variants.get(name),
                         _ => None,
                     });
-                    self.add_at(path, &format!("{way}/{name}"), sight);
+                    self.add_at(path, &format!("{way}/{name}"), sight, found);
                 }
             }
             Shape::Struct(members) => {
                 spot.extend(facts_of_struct(members, sight));
                 for (name, member) in members {
+                    if is_never_written(name, member, sight) {
+                        found.add(path, way, Kind::NeverWrites(name.clone()));
+                    }
                     let sight =
                         sight.into(&member.shape, |it| Some(&it.members()?.get(name)?.shape));
-                    self.add_at(&format!("{path}.{name}"), way, sight);
+                    self.add_at(&format!("{path}.{name}"), way, sight, found);
                 }
             }
+            Shape::Narrowed { values, .. } => found.add(path, way, Kind::Only(values.clone())),
             Shape::Unknown => drop(spot.insert(Fact::Hidden)),
             _ => {}
         }
@@ -204,6 +211,22 @@ impl Facts {
     /// The members of this side's structs that `other` has the struct of, and does not read.
     pub fn members_lacking_from<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = Lack> {
         self.lacking(other).map(|(lack, _)| lack)
+    }
+
+    /// The flattened maps that this side's variants only hide, and that those of `other` lack.
+    pub fn hidden_maps_lacking_from<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = Lack> {
+        let lacking = self.shared_with(other).filter(|((path, way), ours, theirs)| {
+            let is_variant = way.rsplit_once('/').is_some_and(|it| other.has_place(path, it.0));
+            let lists_all = theirs.contains(&Fact::Struct) && !theirs.contains(&Fact::Hidden);
+            is_variant && lists_all && ours.contains(&Fact::Hidden)
+        });
+        lacking.map(|((path, way), _, theirs)| Lack {
+            path: format!("{path}.{OTHER_MEMBERS}"),
+            name: OTHER_MEMBERS.into(),
+            way: way.clone(),
+            null_counts: true,
+            beside: Some(members(theirs).cloned().collect()),
+        })
     }
 
     /// Each with whether this side requires it.
@@ -279,6 +302,22 @@ impl Facts {
         members.chain(keys).collect()
     }
 
+    pub fn has_place(&self, path: &str, way: &str) -> bool {
+        self.spot(path, way).is_some()
+    }
+
+    pub fn has_member(&self, path: &str, way: &str, name: &str) -> bool {
+        self.spot(path, way).is_some_and(|it| it.contains(&Fact::Member(name.into())))
+    }
+
+    pub fn may_omit(&self, path: &str, way: &str, name: &str) -> bool {
+        self.spot(path, way).is_some_and(|it| it.contains(&Fact::MayOmit(name.into())))
+    }
+
+    fn spot(&self, path: &str, way: &str) -> Option<&Spot> {
+        self.0.get(path)?.get(way)
+    }
+
     pub fn paths(&self) -> impl Iterator<Item = &String> {
         self.0.keys()
     }
@@ -318,7 +357,7 @@ impl Facts {
         other: &'a Self,
     ) -> impl Iterator<Item = ((&'a String, &'a String), &'a Spot, &'a Spot)> {
         self.spots()
-            .filter_map(|(path, way, ours)| Some(((path, way), ours, other.0.get(path)?.get(way)?)))
+            .filter_map(|(path, way, ours)| Some(((path, way), ours, other.spot(path, way)?)))
     }
 }
 
@@ -328,6 +367,17 @@ fn members(spot: &Spot) -> impl Iterator<Item = &String> {
 
 fn words(spot: &Spot) -> Option<&BTreeSet<String>> {
     spot.iter().find_map(|fact| if let Fact::TakesOnly(words) = fact { Some(words) } else { None })
+}
+
+fn is_never_written(name: &String, member: &Member, sight: Sight) -> bool {
+    let mut names = [name].into_iter().chain(&member.aliases);
+    !member.required
+        && match sight.written {
+            Some(Shape::Struct(written)) => !names.any(|it| written.contains_key(it)),
+            // A flattened map is all that the struct writes.
+            Some(Shape::Map { .. }) => name != OTHER_MEMBERS,
+            _ => false,
+        }
 }
 
 fn facts_of_struct(members: &BTreeMap<String, Member>, sight: Sight) -> Vec<Fact> {

@@ -37,6 +37,8 @@ pub struct Gaps {
     lacking: BTreeSet<String>,
     /// Those of a lower schema than the newest. The record no longer has their members.
     pub(super) outdated_classes: BTreeSet<String>,
+    /// Those whose schema has risen, so that rows may hold members which no record shows any more.
+    pub(super) migrated_classes: BTreeSet<String>,
     /// By class, the fields whose type has hidden its members in another build.
     pub(super) once_hidden: BTreeMap<String, BTreeSet<String>>,
     /// The paths at which some build has hidden its members, in rows or in work.
@@ -170,7 +172,8 @@ impl Gaps {
                     && is_inside(it, &within())
             })
         };
-        views.ignored_in(json, is_excused).map(|path| within() + &path)
+        let has_migrated = || self.migrated_classes.iter().any(|it| is_inside(&within(), it));
+        views.ignored_in(json, is_excused, has_migrated).map(|path| within() + &path)
     }
 
     /// Whether waiting work may run without a member that nobody has retired.
@@ -266,6 +269,10 @@ impl Names {
 
     pub fn has(&self, name: &str) -> bool {
         self.by_name.contains_key(name)
+    }
+
+    pub fn has_maps(&self) -> bool {
+        !self.maps.is_empty()
     }
 
     pub fn path_of(&self, name: &str) -> Option<&str> {

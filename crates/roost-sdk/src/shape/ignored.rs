@@ -47,7 +47,7 @@ impl Risk {
 impl Views {
     /// The path of an ignored member in what this build has just written, with a dot at its start.
     pub(super) fn ignored_as_written(&self, json: &[u8]) -> Option<String> {
-        (self.risk >= Risk::AsWritten).then(|| self.find_ignored(json, &|_| false))?
+        (self.risk >= Risk::AsWritten).then(|| self.find_ignored(json, &|_| false, &|| false))?
     }
 
     /// The same in what any build has written. `is_excused` is asked by the member's name.
@@ -56,16 +56,24 @@ impl Views {
         &self,
         json: &[u8],
         is_excused: impl Fn(&str) -> bool,
+        has_migrated: impl Fn() -> bool,
     ) -> Option<String> {
-        (self.risk == Risk::InLaterBuilds).then(|| self.find_ignored(json, &is_excused))?
+        (self.risk == Risk::InLaterBuilds)
+            .then(|| self.find_ignored(json, &is_excused, &has_migrated))?
     }
 
-    fn find_ignored(&self, json: &[u8], is_excused: &dyn Fn(&str) -> bool) -> Option<String> {
+    fn find_ignored(
+        &self,
+        json: &[u8],
+        is_excused: &dyn Fn(&str) -> bool,
+        has_migrated: &dyn Fn() -> bool,
+    ) -> Option<String> {
         let rewrite = self.rewrite?;
         let whole = str::from_utf8(json).ok().filter(|it| it.contains('{'))?;
         let kept = rewrite(whole).filter(|kept| kept != whole)?;
         let places = [self.shape(), &self.written].map(Place::at_root);
-        Search { whole, rewrite, rewritten: &kept, is_excused, proved: BTreeMap::new() }
+        let (has_migrated, proved) = (has_migrated(), BTreeMap::new());
+        Search { whole, rewrite, rewritten: &kept, is_excused, has_migrated, proved }
             .find("", places, whole, &kept)
     }
 }
@@ -75,6 +83,8 @@ struct Search<'a> {
     rewrite: Rewrite,
     rewritten: &'a str,
     is_excused: &'a dyn Fn(&str) -> bool,
+    /// Whether the value may be of a lower schema.
+    has_migrated: bool,
     /// By path, the values that have proved to be read.
     proved: BTreeMap<String, BTreeSet<&'a str>>,
 }
@@ -102,6 +112,9 @@ impl<'a> Search<'a> {
         let read = read.of_texts(&given);
         let shared = given.iter().filter(|(name, _)| kept.contains_key(name)).count();
         let is_made_up = shared < kept.len() || shared == 0;
+        // A member that is missing may have been required, which left the value to a later variant.
+        let may_be_swallowed =
+            read.may_take_any_member() && (!self.has_migrated || read.may_list_more_than(&given));
         given.retain(|(name, it)| {
             *it != "null" && (kept.contains_key(name) || !(self.is_excused)(name))
         });
@@ -111,7 +124,9 @@ impl<'a> Search<'a> {
         given.into_iter().find_map(|(name, given)| {
             let is_listed = read.may_list_all([&name[..]]);
             let Some(kept) = kept.get(&name) else {
-                let should_be_kept = (is_another_variant || read.surely_reads(&name))
+                let is_only_output = !is_listed && written.may_list_all([&name[..]]);
+                let is_anothers = is_another_variant || may_be_swallowed && !is_only_output;
+                let should_be_kept = (is_anothers || read.surely_reads(&name))
                     && (written.may_list_all([&name[..]]) || written.may_take_any_member());
                 let kind = format!("{path}.{}", if is_listed { &name } else { "*" });
                 return (should_be_kept && self.is_ignored(kind, given))

@@ -59,7 +59,18 @@ impl ShapeRecord {
         let is_in_work =
             self.details.is_none() && path.split_once(").").is_some_and(|it| is_work(it.0));
         let is_hidden = self.once_hidden.iter().any(|(hidden, _)| is_inside(path, hidden));
-        (is_in_work || is_hidden).then(|| Self::of_retired([path.into()].into()))
+        (is_in_work || is_hidden || self.is_in_untagged_enum(path))
+            .then(|| Self::of_retired([path.into()].into()))
+    }
+
+    /// One of its variants may have held members of any name.
+    fn is_in_untagged_enum(&self, path: &str) -> bool {
+        self.classes.iter().any(|(name, class)| {
+            let fields = class.fields.iter();
+            let mut places =
+                fields.flat_map(|(field, it)| it.value.places(&format!("{name}.{field}")));
+            places.any(|(shape, outer)| shape.is_untagged() && is_inside(path, &outer))
+        })
     }
 
     /// Whether a build has written the member since then. Only [`Self::retire`] undoes that.

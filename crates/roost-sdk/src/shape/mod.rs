@@ -22,6 +22,7 @@ mod keys;
 mod manifest_era;
 mod place;
 mod record;
+mod restrictions;
 mod returns;
 mod schema;
 mod span_notes;
@@ -110,6 +111,12 @@ pub enum Shape {
     Text,
     /// This text and no other: a variant's name.
     Word(String),
+    /// A detail: only some numbers or texts, which `values` names.
+    #[serde(skip)]
+    Narrowed {
+        wide: Box<Self>,
+        values: String,
+    },
     Option(Box<Self>),
     List {
         item: Box<Self>,
@@ -256,6 +263,7 @@ impl fmt::Display for Shape {
             Self::Bool => write!(f, "bool"),
             Self::Number(format) => write!(f, "{format}"),
             Self::Text => write!(f, "text"),
+            Self::Narrowed { wide, .. } => wide.fmt(f),
             Self::Word(word) => write!(f, "the text {word:?}"),
             Self::Option(inner) => write!(f, "an option of {inner}"),
             Self::List { unique: Some(true), .. } => write!(f, "a set"),

@@ -102,6 +102,11 @@ impl<'a> Place<'a> {
             .any(|it| names.clone().into_iter().all(|name| member_named(it, name).is_some()))
     }
 
+    /// Whether one candidate has a member that the object lacks.
+    pub(super) fn may_list_more_than(&self, object: &[(String, &str)]) -> bool {
+        self.structs().flat_map(BTreeMap::keys).any(|name| object.iter().all(|it| it.0 != *name))
+    }
+
     /// Whether one candidate has just these members, and does not read `other`.
     pub(super) fn may_list_only(&self, names: &BTreeSet<String>, other: &str) -> bool {
         self.structs().any(|it| it.keys().eq(names) && member_named(it, other).is_none())

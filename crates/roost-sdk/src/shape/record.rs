@@ -47,6 +47,13 @@ pub struct ShapeRecord {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub struct Misfit(pub Vec<String>);
 
+impl Misfit {
+    pub(super) fn of(problems: impl IntoIterator<Item = String>) -> Result<(), Self> {
+        let problems = Vec::from_iter(problems);
+        if problems.is_empty() { Ok(()) } else { Err(Self(problems)) }
+    }
+}
+
 impl fmt::Display for Misfit {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "this build does not fit the stored data: {}", self.0.join("; "))
@@ -122,22 +129,30 @@ impl ShapeRecord {
         Ok(())
     }
 
-    /// Fails if the build raises a schema and would lose what its migration cannot reach. This is no part
-    /// of [`Self::deploy`], which must still take in what earlier releases of Roost have admitted.
-    pub fn check_rise(&self, build: &Description) -> Result<(), Misfit> {
-        let problems =
-            self.details.iter().flat_map(|it| it.objections_to_rise(build, &self.retired));
-        let problems = Vec::from_iter(problems);
-        if problems.is_empty() { Ok(()) } else { Err(Misfit(problems)) }
+    /// Whether the build's restrictions have been taken in, if it has any.
+    pub fn has_restrictions_of(&self, build: &Description) -> bool {
+        self.details.as_ref().is_some_and(|details| details.has_restrictions_of(build))
     }
 
-    /// Fails if a higher schema here would lose an export's members or keys. As with
-    /// [`Self::check_rise`], [`Self::import`] must still take that in.
-    pub fn check_rise_from(&self, exported: &Self) -> Result<(), Misfit> {
-        let both = exported.details.as_ref().zip(self.details.as_ref());
+    /// Fails if the build would lose what its migration cannot reach, stops writing a member, or takes
+    /// other values of a JSON type. This is no part of [`Self::deploy`], which must still take in what
+    /// earlier releases of Roost have admitted.
+    pub fn check_proposed(&self, build: &Description) -> Result<(), Misfit> {
+        let details = self.details.iter();
+        Misfit::of(details.flat_map(|it| it.objections_to_proposed(build, &self.retired)))
+    }
+
+    /// As much of that as a record can tell before it has any restrictions.
+    pub fn check_restrictions_in_upgrade(&self, build: &Description) -> Result<(), Misfit> {
+        Misfit::of(self.details.iter().flat_map(|it| it.surely_dropped_by(build, &self.retired)))
+    }
+
+    /// Fails if the builds here would lose an export's members or keys. As with
+    /// [`Self::check_proposed`], [`Self::import`] must still take that in.
+    pub fn check_proposed_import(&self, exported: &Self) -> Result<(), Misfit> {
+        let both = exported.details.iter().zip(&self.details);
         let retired = &self.retired | &exported.retired;
-        let problems = both.map_or(vec![], |(theirs, ours)| theirs.lost_in(ours, &retired));
-        if problems.is_empty() { Ok(()) } else { Err(Misfit(problems)) }
+        Misfit::of(both.flat_map(|(theirs, ours)| theirs.lost_in(ours, &retired)))
     }
 
     /// For the record of an export. If 0.3.0 took the build in, it is now known by its keys too.
@@ -308,6 +323,8 @@ impl ShapeRecord {
         gaps.returns = Returns::new(&self.retired);
         gaps.hidden.extend(self.details.iter().flat_map(DetailRecord::hidden).cloned());
         let mut members = self.members_lacking_from(build);
+        let maps = self.details.iter().flat_map(|it| it.hidden_maps_lacking_from(build));
+        members.extend(maps.map(|lack| (None, lack)));
         for (class, lack) in &members {
             gaps.add_member(*class, lack);
         }
@@ -337,6 +354,7 @@ impl ShapeRecord {
             if let Some(newest) = self.class(name) {
                 self.compare_methods(build, (name, ours), newest, &mut gaps);
             }
+            gaps.migrated_classes.extend((ours.schema > 1).then(|| name.clone()));
         }
         let members = BTreeSet::from_iter(members.iter().map(|(_, lack)| &lack.path));
         gaps.missing.extend(members.into_iter().map(|path| format!("member {path}")));

@@ -31,6 +31,8 @@ const MAX_DEEP_PARTS: usize = 4096;
 pub(super) struct TypeSchema {
     pub root: Value,
     definitions: Map<String, Value>,
+    /// A TypeScript type reads its rows whatever its bounds.
+    is_of_rust: bool,
 }
 
 /// As a manifest has it.
@@ -49,7 +51,7 @@ impl TypeSchema {
 
     /// For a schema that refers to no other.
     pub fn alone(root: Value) -> Self {
-        Self { root, definitions: Map::new() }
+        Self { root, definitions: Map::new(), is_of_rust: false }
     }
 
     fn of<T: JsonSchema>(settings: SchemaSettings, grain: Grain) -> Self {
@@ -58,7 +60,11 @@ impl TypeSchema {
         let mut root = generator.subschema_for::<T>();
         with_keys::<T>(&mut root);
         IS_IN_DETAIL.set(false);
-        Self { root: root.to_value(), definitions: generator.definitions().clone() }
+        Self {
+            root: root.to_value(),
+            definitions: generator.definitions().clone(),
+            is_of_rust: true,
+        }
     }
 
     pub fn shape(&self, grain: Grain) -> Shape {
@@ -209,7 +215,7 @@ impl Reader<'_> {
             Value::String(kind) => vec![kind.as_str()],
             kinds => items(kinds).iter().filter_map(Value::as_str).collect(),
         };
-        let shape = match kinds.iter().find(|&&kind| kind != "null") {
+        let mut shape = match kinds.iter().find(|&&kind| kind != "null") {
             None => return (!kinds.is_empty()).then_some(Shape::Null),
             Some(&"boolean") => Shape::Bool,
             Some(&"string") => read_text(schema),
@@ -220,7 +226,25 @@ impl Reader<'_> {
                 format => format.into(),
             }),
         };
+        if let Some(values) = self.narrowing_of(schema, &shape) {
+            shape = Shape::Narrowed { wide: shape.into(), values };
+        }
         Some(if kinds.contains(&"null") { Shape::Option(shape.into()) } else { shape })
+    }
+
+    /// Only the limits that standard types show. Others come from attributes that serde does not enforce.
+    fn narrowing_of(&self, schema: &Value, wide: &Shape) -> Option<String> {
+        match wide {
+            _ if self.grain == Grain::Manifest || !self.whole.is_of_rust => None,
+            Shape::Number(_) if schema["minimum"] == 1 || schema["not"]["const"] == 0 => {
+                Some("a number other than 0".into())
+            }
+            Shape::Text if schema["minLength"] == 1 && schema["maxLength"] == 1 => {
+                Some("one character".into())
+            }
+            Shape::Text => schema["format"].as_str().map(|it| format!("text of the format `{it}`")),
+            _ => None,
+        }
     }
 
     fn read_array(&mut self, schema: &Value) -> Shape {

@@ -132,7 +132,7 @@ impl Host {
     pub fn deploy(&mut self, app: App) -> Result<(), Misfit> {
         // To a cluster, the same build again is a restart.
         if app.description() != self.app.description() {
-            self.shapes.check_rise(&app.description())?;
+            self.shapes.check_proposed(&app.description())?;
             self.shapes.deploy(&app.description())?;
         }
         for (address, object) in &mut self.objects {
@@ -147,7 +147,9 @@ impl Host {
 
     /// Returns whether any build has had such a thing.
     pub fn retire(&mut self, path: &str) -> bool {
-        let exists = self.shapes.retire(path);
+        let unseen = self.shapes.retirement_of_unseen(path);
+        let exists = self.shapes.retire(path)
+            || unseen.is_some_and(|retirement| self.shapes.import(&retirement).is_ok());
         self.shapes.let_work_drop(path);
         self.resume_waiting_work();
         exists

@@ -249,6 +249,13 @@ impl<E> StartedEffect<E> {
         self.finish(Err(Failure::effect_failed("the test gave up on it")));
     }
 
+    /// The effect's name, if a callback takes its output.
+    #[doc(hidden)]
+    pub fn name_if_awaited(&self) -> Option<&str> {
+        let effect = &self.waiting.1;
+        effect.then.as_ref().map(|_| &effect.name[..])
+    }
+
     /// An output is JSON.
     #[doc(hidden)]
     pub fn finish(self, outcome: Outcome<Bytes>) {

@@ -1,10 +1,18 @@
 //! The entries of a flattened map are kept from a build that lacks the map, as any member is.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use bytes::Bytes;
+use roost_sdk::edge::{self, Edge, Route};
+use roost_sdk::http::Request;
+use roost_sdk::runtime::{Call, Invocation};
 use roost_sdk::serde_json::{self, Value, json};
+use roost_sdk::shape::ShapeRecord;
 use roost_sdk::testing::World;
-use roost_sdk::{App, Class, Failure, Outcome, State, Table, Turn, class, data};
+use roost_sdk::{
+    App, Caller, Class, Failure, KeyRef, Outcome, State, Table, Timestamp, Turn, class, data,
+};
 
 use crate::lacking_members::{WAITS, call, get, rolled_back, shelf};
 
@@ -94,4 +102,80 @@ fn an_argument_with_an_entry_waits_too() {
     let row = |of| world.call_json("usher", "a", "row", &json!({"of": of}).to_string());
     assert_eq!(row(json!({"seat": {"row": 7}, "wheelchair": "yes"})), Err(Failure::NoSuchMethod));
     assert_eq!(row(json!({"seat": {"row": 7, "of_no_build": 1}})), Ok("7".into()));
+}
+
+#[test]
+fn so_does_a_write_from_a_body_that_is_read_with_no_type() {
+    let app = App::new().with_class::<closed::Usher>();
+    let app = app.with_route(Route::post("/row"), |edge: Edge| async move {
+        let of = serde_json::from_slice(edge.request().body()).unwrap();
+        Ok(edge::json(&edge.call("a", closed::Usher::CALL.row(of)).await?))
+    });
+    let world = World::new(App::new().with_class::<open::Usher>());
+    world.deploy(app);
+    let status = |body| world.request(Request::post("/row").body(body).unwrap()).status();
+    assert_eq!(status(r#"{"seat": {"row": 7}, "wheelchair": "yes"}"#), 503);
+    assert_eq!(status(r#"{"seat": {"row": 7, "of_no_build": 1}}"#), 200);
+}
+
+/// An app whose one method takes that type.
+macro_rules! gate {
+    ($thing:ty) => {{
+        #[derive(State)]
+        struct Gate {}
+
+        #[class]
+        impl Gate {
+            pub fn pass(&mut self, thing: $thing) -> $thing {
+                thing
+            }
+        }
+
+        App::new().with_class::<Gate>()
+    }};
+}
+
+#[test]
+fn so_does_an_argument_whose_map_is_beside_an_enum_or_is_a_variant_of_any_value() {
+    for (with, without, mut thing) in [
+        (gate!(staged_and_open::Thing), gate!(staged::Thing), json!({"Sold": 7})),
+        (gate!(of_any::Thing), gate!(unit::Thing), json!({"kind": "Other"})),
+    ] {
+        let world = World::new(with);
+        world.deploy(without);
+        let pass = |thing: &Value| {
+            world.call_json("gate", "g", "pass", &json!({"thing": thing}).to_string()).err()
+        };
+        assert_eq!(pass(&thing), None);
+        thing["wheelchair"] = "yes".into();
+        assert_eq!(pass(&thing), Some(Failure::NoSuchMethod));
+        world.retire("gate.pass().thing.*");
+        assert_eq!(pass(&thing), None);
+    }
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_rollback_erases_no_entry_of_such_a_map_though_only_0_3_has_recorded_it() {
+    let mut key = b"things\0".to_vec();
+    KeyRef::encode(&1_u8, &mut key);
+    let row = (key.into(), r#"{"Sold":7,"wheelchair":"yes"}"#.into());
+    // 0.3.0 described the build with the map just as it did this one.
+    let mut record = ShapeRecord::default();
+    let (app, build) = (staged::app(), staged::app().description());
+    record.deploy(&build).unwrap();
+    let turn = Invocation {
+        class: "shelf",
+        id: "a",
+        call: &Call { method: "rewrite".into(), args: "{}".into() },
+        caller: &Caller::Server("test".into()),
+        time: Timestamp(0),
+        version: 1,
+        schema: Some(1),
+        rows: Arc::new(BTreeMap::<Bytes, Bytes>::from([row])),
+    };
+    match app.invoke_lacking(&Arc::new(record.gaps_of(&build)), turn) {
+        Ok(_) => panic!("KNOWN BUG: the row is written without its entry"),
+        Err(failure) => assert_eq!(failure, Failure::NoSuchMethod),
+    }
 }

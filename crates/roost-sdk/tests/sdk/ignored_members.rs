@@ -189,6 +189,7 @@ macro_rules! payments {
 payments! {
     required { last4: String }
     defaulted { #[serde(default)] last4: String }
+    unwritten { #[serde(default, skip_serializing_if = "String::is_empty")] last4: String }
     strict #[serde(deny_unknown_fields)] { #[serde(default)] last4: String }
 }
 
@@ -199,4 +200,40 @@ fn a_row_waits_if_an_earlier_variant_now_takes_it() {
         assert_waits([first, defaulted::app], json!({"iban": "DE02", "cents": 5000}));
         assert_goes_on([first, defaulted::app], json!({"last4": "4242", "cents": 5000}));
     }
+}
+
+/// At the same schema, this change is refused.
+fn unwritten_at_schema_2() -> App {
+    #[derive(State)]
+    struct Shelf {
+        things: Table<u8, unwritten::Thing>,
+    }
+
+    #[class(schema = 2)]
+    impl Shelf {
+        #[roost(migrate)]
+        fn migrate(&mut self, _from: u32) {}
+
+        pub fn get(&self) -> Value {
+            json!(self.things.get(&1))
+        }
+    }
+
+    App::new().with_class::<Shelf>()
+}
+
+#[test]
+fn so_does_one_of_a_last_variant_for_any_json_though_the_earlier_one_adds_nothing() {
+    let (card, transfer) = (json!({"last4": "1", "cents": 5}), json!({"iban": "DE02", "cents": 5}));
+    assert!(World::new(required::app()).try_deploy(unwritten::app()).is_err());
+    assert_eq!(get(&deployed([required::app, unwritten_at_schema_2], &card)), Ok(card));
+    let world = deployed([required::app, unwritten_at_schema_2], &transfer);
+    assert_eq!(get(&world), WAITS);
+    world.retire("shelf.things.iban");
+    assert_eq!(get(&world), Ok(json!({"cents": 5})));
+}
+
+#[test]
+fn so_does_one_that_a_strict_variant_used_to_pass_over() {
+    assert_waits([strict::app, defaulted::app], json!({"iban": "DE02", "cents": 5, "last4": "1"}));
 }

@@ -227,6 +227,17 @@ fn such_a_row_takes_writes_in_the_upgrade_once_the_member_is_retired() {
 }
 
 #[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_row_or_work_with_a_member_that_an_early_build_dropped_needs_no_operator() {
+    let is_read = Cluster::with_hidden_orders().runs(&plain::app(), "has_order", "{}");
+    let with_work = Cluster::of_last_release(&[with_channel::app()]);
+    assert!(
+        is_read || with_work.runs(&with_channel::app(), "lapse", OLD_HOLD),
+        "KNOWN BUG: both wait"
+    );
+}
+
+#[test]
 fn a_retired_hidden_member_is_guarded_when_it_comes_back() {
     let mut cluster = Cluster::with_hidden_orders();
     cluster.finish_upgrade(&plain::app());

@@ -11,6 +11,7 @@ mod released_data;
 mod releases;
 mod retirements;
 mod shop;
+mod skipped_members;
 mod unsaved_news;
 
 use std::path::Path;
@@ -87,6 +88,8 @@ fn tenant_node() {
         "bare till" => retirements::bare::app(),
         "till with notes" => retirements::noted::app(),
         "till with hidden notes" => retirements::opaque::app(),
+        "desk that writes notes" => skipped_members::writing::app(),
+        "desk that skips notes" => skipped_members::skipping::app(),
         "faulty" => failed_work::faulty(),
         "mended" => failed_work::mended(),
         "crashing" | "sound" => crashes::app(),

@@ -4,4 +4,3 @@
 mod copies;
 mod narrower_types;
 mod routes;
-mod skipped_members;

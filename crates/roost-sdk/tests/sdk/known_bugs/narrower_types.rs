@@ -1,6 +1,6 @@
-//! A shape does not show every limit of a type, so a build that cannot read some rows is admitted.
+//! A schema does not show what a type's own code refuses, so a build that cannot read some rows is admitted.
 
-use std::num::NonZeroU32;
+use std::net::SocketAddr;
 
 use roost_sdk::{App, State, Table, class};
 
@@ -8,9 +8,9 @@ use crate::shapes::{hall, refusal_of_last};
 
 #[test]
 #[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_build_that_takes_fewer_values_of_the_same_json_type_is_refused() {
-    let first = || hall!({ seats: Table<u8, u32> });
-    assert!(refusal_of_last([first(), hall!({ seats: Table<u8, u8> })]).is_some());
-    let refusal = refusal_of_last([first(), hall!({ seats: Table<u8, NonZeroU32> })]);
-    assert!(refusal.is_some(), "KNOWN BUG: it is admitted, and cannot read a stored 0");
+fn known_bug_a_build_that_takes_fewer_values_than_its_schema_shows_is_refused() {
+    let first = || hall!({ seats: Table<u8, String> });
+    assert!(refusal_of_last([first(), hall!({ seats: Table<u8, char> })]).is_some());
+    let refusal = refusal_of_last([first(), hall!({ seats: Table<u8, SocketAddr> })]);
+    assert!(refusal.is_some(), "KNOWN BUG: it is admitted, and cannot read most texts");
 }

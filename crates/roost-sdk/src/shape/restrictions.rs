@@ -1,0 +1,99 @@
+//! What a stored Rust type never writes, and which values of its JSON type it cannot read.
+//!
+//! Unlike facts, these are no part of a build's digest, since 0.3.0 knows the same build without them.
+//! A cluster records them from wire version 7 on, for each place as the last build that has it says.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::facts::Facts;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restrictions(BTreeSet<Restriction>);
+
+/// `path` and `way` name a place as [`Facts`] do.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Restriction {
+    path: String,
+    way: String,
+    kind: Kind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    /// The struct reads this member and never writes it, as with `skip_serializing`.
+    NeverWrites(String),
+    /// The values that it takes, in words.
+    Only(String),
+}
+
+impl Restriction {
+    fn is_about(&self, facts: &Facts) -> bool {
+        match &self.kind {
+            Kind::NeverWrites(name) => facts.has_member(&self.path, &self.way, name),
+            Kind::Only(_) => facts.has_place(&self.path, &self.way),
+        }
+    }
+}
+
+impl Restrictions {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn add(&mut self, path: &str, way: &str, kind: Kind) {
+        self.0.insert(Restriction { path: path.into(), way: way.into(), kind });
+    }
+
+    /// Lets `built` stand for all the places that `facts` have.
+    pub fn replace_in(&mut self, facts: &Facts, built: &Self) {
+        self.0.retain(|it| !it.is_about(facts));
+        self.0.extend(built.0.iter().filter(|it| it.is_about(facts)).cloned());
+    }
+
+    /// A sentence for each member that rows with these facts may hold, and that `built` would drop.
+    ///
+    /// A record that is not `complete` may be of a build that never wrote the member. Only one that
+    /// was always written counts there.
+    pub fn members_dropped_by(
+        &self,
+        built: &Self,
+        recorded: &Facts,
+        is_complete: bool,
+        retired: &BTreeSet<String>,
+    ) -> BTreeSet<String> {
+        let new = built.0.difference(&self.0).filter(|it| it.is_about(recorded));
+        let dropped = new.filter_map(|Restriction { path, way, kind }| match kind {
+            Kind::NeverWrites(name) if is_complete || !recorded.may_omit(path, way, name) => {
+                Some(format!("{path}.{name}"))
+            }
+            _ => None,
+        });
+        let objection = |path| {
+            format!(
+                "it never writes `{path}`, which rows may hold and a rewrite would drop: write it, or \
+                 run `roost retire {path}` first"
+            )
+        };
+        dropped.filter(|path| !retired.contains(path)).map(objection).collect()
+    }
+
+    /// A sentence for each place that both have, and at which `built` takes other values.
+    pub fn values_changed_by(&self, built: &Self, both: [&Facts; 2]) -> BTreeSet<String> {
+        let changed = self.0.symmetric_difference(&built.0);
+        let shared = changed.filter(|it| both.iter().all(|facts| it.is_about(facts)));
+        let objection = |it: &Restriction| {
+            let Restriction { path, kind: Kind::Only(values), .. } = it else { return None };
+            let (was, is) = match self.0.contains(it) {
+                true => (&values[..], "another type"),
+                false => ("another type", &values[..]),
+            };
+            Some(format!(
+                "`{path}` is stored as {was}, and is now {is}: raise the class's `schema` and migrate"
+            ))
+        };
+        shared.filter_map(objection).collect()
+    }
+}
