@@ -50,7 +50,7 @@ task which a Rust handler spawns has none.
 - **Expiry.** Compiled-in classes shorten lives only once all nodes agree on the span. Deployed ones use the older rule, by which an object keeps its writer's span. It needs no
   agreement, and a deploy that is rolled back deletes nothing that it did not write.
 - **A rollback pops a stack.** If it were one more deploy, a second rollback would bring the bad release back.
-- **A majority must load a release.** Requiring all would let one node that is cut off block an urgent fix. With only a few, most objects would wait.
+- **A majority must load a release.** Requiring all would let one node that is cut off block an urgent fix. With only a few, most objects would wait. [Metros that are down](bugs/deploy-needs-half-the-nodes.md) do not count.
 - **A restart compiles the engine before it listens,** so that it never leads a shard that it cannot serve. Its machine code was [later kept on disk](tenants-apps.md#the-engine-and-the-files).
 - **wasmtime is behind a feature,** so a tenant's own Rust binary builds no slower than before.
 - **The SDK is copied into each new app.** It is not published, and a copy always matches the command that made it.

@@ -9,8 +9,11 @@ Found by a model tester, whose part was TypeScript apps.
 **Fix.** The engine can list them, so the host offers that to the SDK. It is exact, covers base classes, and lets a private function pass, none of which a search of the source would.
 Static objects are refused too. The class and its instance are frozen, so any other assignment throws.
 
-**What stays.** It needs a new deploy, since apps that are running must keep running. The host cannot store such a field, which has no type. And to fail a turn that changes one would stop an app that rightly uses it within one turn. A variable outside the class is still forgotten in silence: it cannot be told from a library's cache.
+**Apps that 0.3.0 deployed** must keep loading, and the host cannot store such a field, which has no type. So it fails each writing method that leaves a `#` field other than it was loaded.
+It compares up to 4,096 values of a field, and past that only sizes. Constants, and reads that fill a cache, go on.
 
-**Cost.** A constant in a `#` field, or a static object, must move out of the class.
+**What stays.** A variable outside the class is still forgotten in silence: it cannot be told from a library's cache. So is a static or newly assigned property, until the app is deployed with this SDK.
 
-**Tests.** The cases for private and static fields in `loading.test.ts`.
+**Cost.** With this SDK, a constant in a `#` field, or a static object, must move out of the class. With the old one, a write fails if it leaves a cache or scratch space in such a field, and each write of such a class pays for the comparison.
+
+**Tests.** The cases for private and static fields in `loading.test.ts`, and `a_write_that_leaves_a_private_field_changed_fails`.

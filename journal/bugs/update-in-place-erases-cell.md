@@ -6,12 +6,14 @@ Found by a model tester, whose part was TypeScript apps.
 
 **Cause.** `update` stores what its function returns, where Rust's changes the value in place. TypeScript lets a function with no `return` stand for one with an optional result.
 
-**Fix.** `update` throws if it gets `undefined` back and the cell has a value. `null` still clears it. The host sees only a `set`, so this needs a new deploy.
+**Fix.** `update` throws if it gets `undefined` back and the cell has a value. `null` still clears it.
 
 We thought of storing the value if the function had changed it. But a second payment changes nothing, and then looks the same as `() => undefined`. The mistake would pass its first test, and erase or fail later.
 
-The host cannot mend an app that 0.3.0 deployed. It gets the same call for this mistake as for `set(undefined)` and `update(() => undefined)`, by which an app of that release may rightly clear a cell. To refuse it would stop right apps as their nodes are upgraded.
+**Apps that 0.3.0 deployed.** We first held that the host cannot mend these, since it gets the same `set` from `update(() => undefined)`, which rightly clears a cell.
+But it can replace their `update`: the SDK passes each instance to `Object.entries` as it loads, which shows the host its cells. The function's source then tells the two apart. It may clear the cell only if it has `undefined` as a result,
+and either cannot run off its end or has left the value unchanged. Any other fails its turn.
 
-**Cost.** An app that cleared a cell by returning `undefined` must return `null` once it updates its SDK.
+**Cost.** An app that cleared a cell by returning `undefined` must return `null` once it updates its SDK. With the old SDK, so must one whose `undefined` comes from elsewhere, as in `(it) => it.next`.
 
-**Test.** "an update that returns nothing fails its turn, and null clears the cell".
+**Tests.** "an update that returns nothing fails its turn, and null clears the cell", and `an_update_that_forgets_to_return_erases_nothing`.

@@ -20,6 +20,7 @@ use std::sync::atomic::AtomicBool;
 use roost_sdk::App;
 use wasmtime::error::Context;
 
+use self::description::Description;
 use self::program::Program;
 use self::source_map::{BUNDLE, SourceMap};
 pub use self::tasks::{Fetch, NoFetch};
@@ -87,6 +88,14 @@ impl Sandbox {
 
     /// As [`Self::load`], with each file wherever `locate` says.
     pub fn load_from(&self, locate: &Locate<'_>, fetch: Arc<dyn Fetch>) -> Result<App, LoadError> {
+        self.load_described(locate, fetch).map(|(app, _)| app)
+    }
+
+    fn load_described(
+        &self,
+        locate: &Locate<'_>,
+        fetch: Arc<dyn Fetch>,
+    ) -> Result<(App, &'static Description), LoadError> {
         let read = |name: &str| {
             String::from_utf8(read(locate, name)?).with_context(|| format!("{name} is not UTF-8"))
         };
@@ -97,6 +106,7 @@ impl Sandbox {
             Program::load(&self.engine, functions, &code, source_map, self.is_upgrading.clone());
         globals::pass_lines_to_log();
         let program = Arc::new(program?);
-        Ok(tasks::add_handlers(classes::add_classes(App::new(), &program), &program, fetch)?)
+        let app = tasks::add_handlers(classes::add_classes(App::new(), &program), &program, fetch)?;
+        Ok((app, program.description))
     }
 }

@@ -54,9 +54,14 @@ impl Program {
         is_upgrading: Arc<AtomicBool>,
     ) -> Result<Self> {
         let built = Image::build(engine, functions, |js| {
+            let guard = js.eval(include_str!("classes/earlier_sdk.js"), "earlier_sdk.js")?;
             js.eval(code, BUNDLE)?;
             js.run_jobs()?;
-            let exports = read_exports(js)?;
+            let global = js.global()?;
+            let linked = js.get_named(global, EXPORTS)?;
+            wasmtime::ensure!(linked.tag() == Tag::Object, "it was not made by `roost-bundle`");
+            js.call(guard, &[linked])?;
+            let exports = read_exports(js, linked)?;
             js.eval(include_str!("tasks/body.js"), "body.js").map(|_| exports)
         });
         let (image, (description, exports)) =
@@ -108,10 +113,7 @@ pub fn without_secrets(text: String) -> String {
     Secrets::hide_current_in(text)
 }
 
-fn read_exports(js: &mut Js) -> Result<(&'static Description, Exports)> {
-    let global = js.global()?;
-    let all = js.get_named(global, EXPORTS)?;
-    wasmtime::ensure!(all.tag() == Tag::Object, "it was not made by `roost-bundle`");
+fn read_exports(js: &mut Js, all: Value) -> Result<(&'static Description, Exports)> {
     let list = |js: &mut Js, name| -> Result<Vec<Value>> {
         let list = js.get_named(all, name)?;
         (0..js.length(list)?).map(|nth| js.item(list, nth)).collect()

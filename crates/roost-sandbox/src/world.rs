@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roost_sdk::edge::Problem;
-use roost_sdk::guest::{panic_message, to_json};
+use roost_sdk::guest::{encode_output, panic_message, to_json};
 use roost_sdk::runtime::Call;
 use roost_sdk::testing::{
     Attendance, FailedWork, Listener, StartedCall, StartedEffect, StartedRequest, World,
@@ -23,7 +23,9 @@ use roost_sdk::{App, Failure, Secrets};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use crate::description::Description;
 use crate::tasks::Headers;
+use crate::types::{Bounds, Type};
 use crate::{NoFetch, Sandbox};
 
 type Answer<T = Value> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
@@ -129,6 +131,8 @@ struct Session {
     sandbox: Option<Sandbox>,
     worlds: HashMap<u32, World>,
     secrets: HashMap<u32, BTreeMap<String, String>>,
+    /// By world and name, what each effect returns in the last release that has it.
+    outputs: HashMap<(u32, String), &'static Type>,
     /// The test names these by their places. Those that keep their world alive have its number.
     effects: Vec<Option<(u32, StartedEffect<Bytes>)>>,
     failed: Vec<FailedWork>,
@@ -171,10 +175,15 @@ impl Session {
         let world = as_user.as_ref().or(as_server).ok_or("the world is closed");
         let mut answer = Value::Null;
         match command {
-            Command::Deploy { folder } => match (load(&mut self.sandbox, &folder)?, world) {
-                (app, Ok(world)) => world.try_deploy(app)?,
-                (app, Err(_)) => drop(self.worlds.insert(number, World::of_releases(app))),
-            },
+            Command::Deploy { folder } => {
+                let (app, description) = load(&mut self.sandbox, &folder)?;
+                match world {
+                    Ok(world) => world.try_deploy(app)?,
+                    Err(_) => drop(self.worlds.insert(number, World::of_releases(app))),
+                }
+                let outputs = description.effects.iter();
+                self.outputs.extend(outputs.map(|it| ((number, it.name.clone()), &it.returns)));
+            }
             Command::Close => {
                 // A world reports its failed work when it is dropped, and these keep it alive.
                 self.effects.iter_mut().for_each(|it| drop(it.take_if(|(of, _)| *of == number)));
@@ -230,7 +239,8 @@ impl Session {
                 }
             }
             Command::Succeed { effect, output } => {
-                self.started(effect)?.finish(Ok(to_json(&output)))
+                let output = self.output_of(effect, output)?;
+                self.started(effect)?.finish(Ok(output))
             }
             Command::GiveUp { effect } => self.started(effect)?.give_up(),
             Command::Failed => {
@@ -255,18 +265,29 @@ impl Session {
         Ok(json!({"result": {"status": status, "headers": headers, "body": response.body()}}))
     }
 
+    /// As a cluster takes it from the effect's handler.
+    fn output_of(&self, effect: usize, given: Value) -> Answer<Bytes> {
+        let awaited = self.effects[effect].as_ref().and_then(|(world, started)| {
+            self.outputs.get(&(*world, started.name_if_awaited()?.into()))
+        });
+        let Some(expected) = awaited else { return Ok(to_json(&())) };
+        let output = expected.check_value(given, Bounds::Ignored);
+        let output = output.map_err(|why| format!("the output does not fit its type: {why:#}"))?;
+        Ok(encode_output(&output, true)?)
+    }
+
     fn started(&mut self, effect: usize) -> Answer<StartedEffect<Bytes>> {
         Ok(self.effects[effect].take().ok_or("the effect has ended already")?.1)
     }
 }
 
 /// All bundles of one test come from one installation, so they have the same engine.
-fn load(sandbox: &mut Option<Sandbox>, folder: &Path) -> Answer<App> {
+fn load(sandbox: &mut Option<Sandbox>, folder: &Path) -> Answer<(App, &'static Description)> {
     let sandbox = match sandbox {
         Some(sandbox) => sandbox,
         None => sandbox.insert(Sandbox::compile(folder)?),
     };
-    Ok(sandbox.load(folder, Arc::new(NoFetch))?)
+    Ok(sandbox.load_described(&|name| folder.join(name), Arc::new(NoFetch))?)
 }
 
 fn progress(call: &StartedCall<Value>, place: usize) -> Answer {

@@ -61,3 +61,13 @@ test("an id that a cluster would refuse is refused, in a call and in a route", a
   const response = await world.request("/charges", { method: "POST" });
   assert.deepEqual([response.status, (await response.json()).code], [400, "bad_id"]);
 });
+
+test("a test cannot give an effect an output that a cluster would refuse", async () => {
+  await using world = await open();
+  const placed = world.object("order", "o").place();
+  const effect = await world.takeEffect(pay);
+  assert.ok(effect);
+  await assert.rejects(effect.succeed("yes" as never), /does not fit its type/);
+  await effect.succeed(true);
+  assert.equal(await placed, "paid");
+});

@@ -1,11 +1,12 @@
-//! Puts a stored release in force. Nothing changes until most nodes have loaded it and the cluster has
-//! agreed that it fits the stored data. Nodes that are away catch up by themselves.
+//! Puts a stored release in force. Nothing changes until most nodes of the metros that answer have loaded
+//! it, and the cluster has agreed that it fits the stored data. The others catch up by themselves.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use roost_client::Method;
-use roost_core::ids::NodeId;
+use roost_core::ids::{NodeId, SiteId};
 use roost_node::admin::apps;
 use roost_node::admin::releases::LoadState;
 use roost_node::config::{AppChange, Bundle, ClusterConfig, ConfigChange, Deploy, TenantApp};
@@ -17,6 +18,8 @@ use crate::remote::Remote;
 
 /// A node's first release has it compile the engine, which takes seconds even on an idle machine.
 const LOADS_WITHIN: Duration = Duration::from_secs(120);
+/// Once enough nodes are ready, the rest get as long again and this much. One may have a hung disk.
+const STRAGGLERS_WITHIN: Duration = Duration::from_secs(10);
 
 pub struct Rollout<'a> {
     pub tenant: &'a str,
@@ -154,12 +157,14 @@ async fn load_everywhere(
     let (mut loading, began) = (Vec::from_iter(remote.config.nodes()), Instant::now());
     let (mut described, mut ready, mut absence, count) = (None, Vec::new(), None, loading.len());
     let (mut silent, mut has_asked_again) = (Vec::new(), false);
-    while !loading.is_empty() && began.elapsed() < LOADS_WITHIN {
+    let (mut answering, mut are_enough, mut limit) = (BTreeSet::new(), false, LOADS_WITHIN);
+    while !loading.is_empty() && began.elapsed() < limit {
         let asked = std::mem::take(&mut loading);
         for (node, state) in
             remote.call_each(asked, Method::PUT, &apps::path(tenant, "load"), bundle).await
         {
             let name = remote.name(node);
+            answering.extend(state.is_ok().then(|| remote.config.map.node(node).site));
             match state {
                 Ok(LoadState::Loading) => loading.push(node),
                 Ok(LoadState::Loaded(description)) => {
@@ -176,13 +181,24 @@ async fn load_everywhere(
                 }
             }
         }
+        are_enough = 2 * ready.len() > nodes_in_metros_of(&remote.config, &answering);
+        if are_enough {
+            limit = limit.min(2 * began.elapsed() + STRAGGLERS_WITHIN);
+        }
         // A node that is well closes all its connections once, after a pause or a jump of its clock.
         if loading.is_empty() && 2 * ready.len() <= count && !has_asked_again {
             (loading, has_asked_again) = (std::mem::take(&mut silent), true);
         }
     }
     let absence = absence.unwrap_or_else(|| format!("the others take over {LOADS_WITHIN:?}"));
-    let described = described.filter(|_| 2 * ready.len() > count);
+    let described = described.filter(|_| are_enough);
     let too_few = || format!("only {} of {count} nodes have loaded it ({absence})", ready.len());
     Ok((described.with_context(too_few)?, ready))
+}
+
+fn nodes_in_metros_of(config: &ClusterConfig, sites: &BTreeSet<SiteId>) -> usize {
+    let map = &config.map;
+    let is_near =
+        |&node: &NodeId| sites.iter().any(|&it| map.share_a_metro(it, map.node(node).site));
+    config.nodes().filter(is_near).count()
 }

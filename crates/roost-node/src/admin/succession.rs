@@ -6,12 +6,16 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use roost_sdk::App;
 use roost_sdk::shape::Misfit;
+use tokio::time::timeout;
 
 use super::{release_files, release_loading};
 use crate::client::Problem;
 use crate::config::{Bundle, Deploy, PastSpans, ReleaseSpans, RunningSpans, Share, TenantApp};
 use crate::releases::LoadFailure;
 use crate::{Handle, clock};
+
+/// Past this the command tries another node, since this one's disk may hang.
+const LOADS_WITHIN: Duration = Duration::from_secs(4);
 
 /// A release that is unusable or lost counts as one with no classes, so that it can be replaced.
 pub struct Succession {
@@ -83,7 +87,10 @@ async fn load_if_usable(
     tenant: &str,
     bundle: &Bundle,
 ) -> Result<Option<Arc<App>>, Problem> {
-    match release_loading::load(node, tenant, bundle).await {
+    let loaded = timeout(LOADS_WITHIN, release_loading::load(node, tenant, bundle)).await;
+    match loaded
+        .map_err(|_| Problem::new(503, "unavailable", "this node is still loading a release"))?
+    {
         Err(why @ LoadFailure::NoFiles(_)) if !is_lost(node, bundle).await? => {
             Err(Problem::new(503, "unavailable", why))
         }

@@ -71,8 +71,13 @@ pub struct Cluster {
 
 impl Cluster {
     pub async fn start(options: &[&str]) -> Self {
+        Self::start_in(FIVE_SITES, options).await
+    }
+
+    /// With a node in each site of the topology.
+    pub async fn start_in(topology: &str, options: &[&str]) -> Self {
         let (mut dev, folder) = (roost(), TempDir::new().unwrap());
-        dev.args(["dev", "--topology", FIVE_SITES, "--port", "0", "--cores-per-node", "4"]);
+        dev.args(["dev", "--topology", topology, "--port", "0", "--cores-per-node", "4"]);
         dev.args(options).arg("--dir").arg(folder.path());
         let said = fs::File::create(folder.path().join("dev.log")).unwrap();
         let mut dev = dev.stdout(said).kill_on_drop(true).spawn().expect("`roost` is built");

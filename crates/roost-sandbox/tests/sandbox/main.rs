@@ -1,11 +1,13 @@
 //! These need the engine and the bundler, which come from npm. `scripts/test-sandbox` installs them
 //! and runs the tests, so a plain `cargo test` leaves them out.
 
+mod absent_nodes;
 mod class_names;
 mod cluster;
 mod containment;
 mod deployment;
 mod deploys;
+mod earlier_bundles;
 mod effects;
 mod exports;
 mod fetch_guard;
@@ -14,6 +16,7 @@ mod loose_ends;
 mod parity;
 mod repeats;
 mod rust_seats;
+mod secrets;
 mod spans;
 mod stopped_work;
 mod support;
