@@ -13,6 +13,7 @@
 **Cost.** That client learns of the failure later, by the start of a process and at most 0.5 s more.
 
 **What is left.** A client that sends the request to several gateways at once, or gives up on the first within that time, still restarts each. So can one whose next gateway is no neighbour and has yet to hear.
-No news can come before the crash: only handlers in a process of their own would end that. A crash on a thread that the app started names no work, so this does not cover it.
+No news can come before the crash: only handlers in a process of their own would end that. A crash on a thread that the app started names no connection, so this does not cover it.
 
 **Test.** `a_client_that_tries_each_gateway_with_a_bad_address_restarts_only_the_first`, which failed before the fix.
+`known_bug_a_bad_address_that_reaches_three_gateways_at_once_does_not_restart_them_all` shows what is left.

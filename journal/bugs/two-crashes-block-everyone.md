@@ -21,7 +21,6 @@ Release 0.3.0 ignores the new member of the list, and a crash blocks only its ow
 Between a crash and the gateway's word, the crash counts against everyone for a moment.
 
 **What is left.** A server that passes on bad calls is blocked for all its people, since nothing tells them apart: `known_bug_bad_calls_that_a_server_passes_on_shut_no_object_for_others`.
-Two callers or addresses together still shut the method: `known_bug_a_visitor_with_two_addresses_shuts_no_route_for_others`. So do crashes that no gateway sees: those of timers and messages, of a watch that was already running, and of a node that was the gateway too and restarted at once.
-A model tester showed the last with one user's two watches that used a bad address: `known_bug_one_users_watches_that_restart_their_gateway_shut_no_object_for_others`. No fix was tried.
+Crashes that no gateway sees count against everyone: those of timers and messages, and of a watch that was already running. [Several callers](two-callers-block-everyone.md) and [a gateway that restarts at once](restarted-gateway-forgets-the-asker.md) have files of their own.
 
 **Tests.** `nor_do_one_servers`, `nor_do_one_users_watches` and `nor_do_one_visitors_in_a_trusted_call_or_in_a_route`, on real nodes. Each failed before the fix.

@@ -3,6 +3,7 @@
 //! Every turn, effect and route asks `Blocks::find` before it runs. A change holds from the moment
 //! that it is heard. It is then saved, and each link tells it ahead of its next message.
 
+mod asker;
 mod list;
 mod reach;
 mod work;
@@ -15,9 +16,10 @@ use serde::Deserialize;
 use serde_json::json;
 use tokio::sync::watch;
 
+pub(crate) use self::asker::{digest_of_caller, digest_of_visitor};
 pub use self::list::{Block, BlockList, Crash, Fault};
 pub use self::work::Scope;
-pub(crate) use self::work::{MethodCall, Work, digest_of_caller, digest_of_visitor};
+pub(crate) use self::work::{MethodCall, Work};
 use crate::config::{NodeFolder, files};
 
 /// In the node's folder.
@@ -39,10 +41,14 @@ struct State {
 }
 
 impl Blocks {
+    pub fn none(build: &str) -> Self {
+        let (state, has_any, revision) = Default::default();
+        Self { build: build.to_owned(), state, has_any, revision }
+    }
+
     /// Those that the node last saved. Its peers have them too, so a damaged file stops nothing.
     pub fn load(folder: &NodeFolder, build: &str) -> Self {
-        let (state, has_any, revision) = Default::default();
-        let blocks = Self { build: build.to_owned(), state, has_any, revision };
+        let blocks = Self::none(build);
         let path = folder.path_of(FILE);
         if path.exists() {
             match files::read_text(&path).and_then(|text| Ok(serde_json::from_str(&text)?)) {
@@ -68,7 +74,10 @@ impl Blocks {
             return None;
         }
         let covers = Scope::covering(work);
-        self.state.borrow().in_force.iter().find(|block| covers(&block.scope)).cloned()
+        let forbids = |block: &&Block| {
+            covers(&block.scope) && block.crash.as_ref().is_none_or(|it| it.concerns(work))
+        };
+        self.state.borrow().in_force.iter().find(forbids).cloned()
     }
 
     /// As [`Self::find`], for work that is given by its scope.
@@ -91,7 +100,9 @@ impl Blocks {
     /// Returns once work just like this has crashed a node of this build.
     pub async fn until_crashed(&self, work: &impl Work) {
         let covers = Scope::covering(work);
-        let is_it = |crash: &Crash| crash.build == self.build && covers(&crash.culprit);
+        let is_it = |crash: &Crash| {
+            crash.build == self.build && covers(&crash.culprit) && crash.concerns(work)
+        };
         let mut states = self.state.subscribe();
         let _ = states.wait_for(|it| !it.in_force.is_empty() && it.list.crashes().any(is_it)).await;
     }

@@ -1,22 +1,27 @@
 //! How much the crashes of one build block.
 //!
-//! A block widens as crashes add up, or varied calls could restart nodes for ever. But one user must
-//! not shut a handler for others, so a user's crashes count only once beyond that user's own calls.
-//! Here a server, and a visitor's address, each count as a user too.
+//! A block widens as crashes add up, or varied calls could restart nodes for ever. But one caller must
+//! not shut a handler for others, so a caller's crashes count only once beyond that caller's own calls.
+//! Those of a user or a visitor count only against the same [crowd](super::asker).
 
 use std::collections::BTreeSet;
 
-use super::Scope;
+use super::asker::crowd_of;
+use super::{Fault, Scope};
 
 /// Crashes with this many different arguments block the handler on that object.
 const CALLS_TO_BLOCK_OBJECT: usize = 2;
 /// Crashes on this many objects block the handler for their tenant.
 const OBJECTS_TO_BLOCK_HANDLER: usize = 3;
+/// The first so many of a crowd count against nobody else, as long as their nodes can serve on.
+const CALLERS_EXCUSED: usize = 6;
 
 #[derive(Default)]
 pub struct Reach {
     all: Evidence,
-    /// What counts against every caller. It names no users.
+    /// The culprits that are not excused.
+    weighed: BTreeSet<Scope>,
+    /// What counts against a crowd, or against every caller. It names no single one.
     shared: Evidence,
 }
 
@@ -28,25 +33,36 @@ struct Evidence {
 
 impl Reach {
     /// The oldest culprit must come first.
-    pub fn of<'a>(culprits: impl Iterator<Item = &'a Scope>) -> Self {
-        let (mut reach, mut counted_users) = (Self::default(), BTreeSet::new());
-        for culprit in culprits {
+    pub fn of<'a>(crashes: impl Iterator<Item = (&'a Scope, Fault)>) -> Self {
+        let (mut reach, mut counted, mut excused) =
+            (Self::default(), BTreeSet::new(), BTreeSet::new());
+        for (culprit, fault) in crashes {
             reach.all.add(culprit.clone());
-            if culprit.user.is_none() || counted_users.insert(on_any_object(culprit)) {
-                reach.shared.add(by_anyone(culprit));
+            let caller = on_any_object(culprit);
+            let crowd = by_its_like(&caller);
+            if crowd.user.is_some()
+                && fault.lets_node_serve_on()
+                && (excused.contains(&caller) || count_within(&excused, &crowd) < CALLERS_EXCUSED)
+            {
+                excused.insert(caller);
+                continue;
+            }
+            reach.weighed.insert(culprit.clone());
+            if culprit.user.is_none() || counted.insert(caller) {
+                reach.shared.add(by_its_like(culprit));
             }
         }
         reach
     }
 
-    /// What is blocked for the culprit's user, if it has one, and what for everyone.
+    /// What is blocked for the culprit's caller, if it has one, and what for others.
     pub fn scopes_for(&self, culprit: &Scope) -> impl Iterator<Item = Scope> + use<> {
-        let call = by_anyone(culprit);
+        let call = by_its_like(culprit);
         let shared = self.shared.widen(&call);
-        let is_for_everyone =
-            culprit.user.is_none() || shared != call || count_within(&self.all.calls, &call) > 1;
+        let is_for_others =
+            culprit.user.is_none() || shared != call || count_within(&self.weighed, &call) > 1;
         let own = culprit.user.map(|_| self.all.widen(culprit));
-        own.into_iter().chain(is_for_everyone.then_some(shared))
+        own.into_iter().chain(is_for_others.then_some(shared))
     }
 }
 
@@ -72,8 +88,9 @@ fn count_within(scopes: &BTreeSet<Scope>, wider: &Scope) -> usize {
     scopes.iter().filter(|it| wider.contains(it)).count()
 }
 
-fn by_anyone(call: &Scope) -> Scope {
-    Scope { user: None, ..call.clone() }
+/// By anyone in its caller's crowd. With no crowd, by anyone at all.
+fn by_its_like(call: &Scope) -> Scope {
+    Scope { user: call.user.and_then(crowd_of), ..call.clone() }
 }
 
 fn with_any_arguments(call: &Scope) -> Scope {

@@ -1,15 +1,15 @@
 //! One run of the tenant's code, and the sets of such runs that a block can name.
 
 use std::fmt;
-use std::net::IpAddr;
 use std::os::fd::RawFd;
 
 use roost_core::ids::ObjectKey;
 use roost_core::turn::Turn;
-use roost_sdk::edge::TRUSTED_CALLER;
 use roost_sdk::runtime::{Call, Caller};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::asker::{describe, digest_of_caller, is_among};
 
 /// A turn, an attempt of an effect, or a request to a route.
 ///
@@ -27,27 +27,14 @@ pub trait Work {
         None
     }
 
+    /// It runs in the sandbox, so it shares only its name with a compiled-in handler.
+    fn is_deployed(&self) -> bool {
+        false
+    }
+
     /// The connection of a client that waits for it. That may have been closed since.
     fn socket(&self) -> Option<RawFd> {
         None
-    }
-}
-
-/// `None` for the names that stand for many callers: those of watches, copies and trusted calls.
-pub fn digest_of_caller(caller: &Caller) -> Option<u64> {
-    match caller {
-        Caller::User(subject) => Some(xxh3_64(subject.as_bytes())),
-        Caller::Server(subject) if !subject.is_empty() && subject != TRUSTED_CALLER => {
-            Some(xxh3_64_with_seed(subject.as_bytes(), 1))
-        }
-        _ => None,
-    }
-}
-
-pub fn digest_of_visitor(address: IpAddr) -> u64 {
-    match address {
-        IpAddr::V4(address) => xxh3_64_with_seed(&address.octets(), 2),
-        IpAddr::V6(address) => xxh3_64_with_seed(&address.octets(), 2),
     }
 }
 
@@ -89,7 +76,7 @@ pub struct Scope {
     pub id: Option<String>,
     /// Their digest.
     pub arguments: Option<u64>,
-    /// The digest of a token's subject, or of a visitor's address.
+    /// The digest of a token's subject, or of a visitor's address, or the name of a crowd.
     pub user: Option<u64>,
 }
 
@@ -105,13 +92,18 @@ impl Scope {
         }
     }
 
+    /// Of a crash's culprit: it is a task or a thread that a compiled-in handler started.
+    pub(super) fn is_spawned(&self) -> bool {
+        self.tenant.is_none()
+    }
+
     /// Whether all of `other` is within this scope.
     pub fn contains(&self, other: &Self) -> bool {
         self.handler == other.handler
             && (self.tenant.is_none() || self.tenant == other.tenant)
             && (self.id.is_none() || self.id == other.id)
             && (self.arguments.is_none() || self.arguments == other.arguments)
-            && (self.user.is_none() || self.user == other.user)
+            && self.user.is_none_or(|it| is_among(other.user, it))
     }
 
     /// Returns a test of whether a scope covers the work, which is cheap to repeat.
@@ -122,7 +114,7 @@ impl Scope {
             rest == Some("")
                 && scope.tenant.as_ref().is_none_or(|it| it == tenant)
                 && scope.id.as_ref().is_none_or(|it| it == id)
-                && scope.user.is_none_or(|it| Some(it) == work.digest_of_asker())
+                && scope.user.is_none_or(|it| is_among(work.digest_of_asker(), it))
                 && scope.arguments.is_none_or(|it| it == work.digest_of_arguments())
         }
     }
@@ -135,9 +127,7 @@ impl fmt::Display for Scope {
         }
         f.write_str(&self.handler)?;
         self.id.iter().try_for_each(|id| write!(f, " on {id:?}"))?;
-        if self.user.is_some() {
-            f.write_str(" by one caller")?;
-        }
+        self.user.iter().try_for_each(|&user| write!(f, " by {}", describe(user)))?;
         self.tenant.iter().try_for_each(|tenant| write!(f, " (tenant {tenant})"))
     }
 }

@@ -10,8 +10,10 @@
 //! Any thread of the standard library's may run tenant's code, provided that it does so in [`during`].
 
 mod allocator;
+mod asked;
 mod kept_client;
 mod note;
+mod offspring;
 mod restart;
 mod signals;
 mod witness;
@@ -27,7 +29,9 @@ use anyhow::{Context, Result};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 pub use self::allocator::StackChecked;
+pub use self::asked::Asked;
 use self::kept_client::KeptClient;
+pub use self::offspring::name_for_threads_of;
 use self::restart::Restart;
 use self::signals::CrashHandler;
 pub use self::signals::{PULSE, catch_crash_signals};
@@ -130,6 +134,8 @@ fn block_culprits(blocks: &Blocks, notes: &[u8]) -> Option<Crash> {
         tracing::error!("a handler crashed: {} {}", crash.culprit, crash.fault);
     }
     let first = crashes.first().map(|(_, crash)| crash.clone());
-    blocks.merge(BlockList::of_crashes(crashes));
+    let mut list = BlockList::of_crashes(crashes);
+    note::askers(notes).for_each(|(call, asker)| list.blame(&call, asker));
+    blocks.merge(list);
     first
 }

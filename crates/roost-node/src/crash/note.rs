@@ -10,6 +10,7 @@ use std::time::Duration;
 use roost_core::time::Timestamp;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::asked::asker_of;
 use crate::blocks::{Crash, Fault, Scope, Work};
 
 const FAULTS: [(Fault, &str); 4] = [
@@ -18,6 +19,9 @@ const FAULTS: [(Fault, &str); 4] = [
     (Fault::Trap, "trap"),
     (Fault::Exit, "exit"),
 ];
+
+/// Marks a caller whom the call itself does not name.
+const ON_BEHALF: &str = "for ";
 
 pub struct Note<'a> {
     pub node: &'a str,
@@ -37,12 +41,16 @@ impl Note<'_> {
         let nanos = nanos.format(at.as_nanos() as u64);
         let arguments = arguments.format(work.digest_of_arguments());
         let mut user = itoa::Buffer::new();
-        let user = work.digest_of_asker().map_or("", |digest| user.format(digest));
+        let (mark, asker) = match work.digest_of_asker() {
+            None => (ON_BEHALF, asker_of(work)),
+            named => ("", named),
+        };
+        let (mark, user) = asker.map_or(("", ""), |digest| (mark, user.format(digest)));
         let (tenant, id, [first, second, third]) = (work.tenant(), work.id(), work.handler());
         // The line begins with its break, so that a torn note spoils no later one.
         let pieces = [
             "\n", node, "\0", build, "\0", nanos, "\0", fault, "\0", first, second, third, "\0",
-            tenant, "\0", id, "\0", arguments, "\0", user, "\0",
+            tenant, "\0", id, "\0", arguments, "\0", mark, user, "\0",
         ];
         let length = pieces.iter().map(|piece| piece.len()).sum();
         rustix::io::writev(to, &pieces.map(|piece| IoSlice::new(piece.as_bytes()))) == Ok(length)
@@ -53,6 +61,15 @@ impl Note<'_> {
 pub fn read(text: &[u8]) -> Vec<(u64, Crash)> {
     let lines = text.split(|&byte| byte == b'\n');
     lines.filter_map(|line| Some((xxh3_64(line), parse(str::from_utf8(line).ok()?)?))).collect()
+}
+
+/// The calls in `text` that this node made on a caller's behalf, each with that caller.
+pub fn askers(text: &[u8]) -> impl Iterator<Item = (Scope, u64)> {
+    text.split(|&byte| byte == b'\n').filter_map(|line| {
+        let line = str::from_utf8(line).ok()?;
+        let asker = line.rsplit('\0').nth(1)?.strip_prefix(ON_BEHALF)?;
+        Some((parse(line)?.culprit, asker.parse().ok()?))
+    })
 }
 
 fn parse(line: &str) -> Option<Crash> {

@@ -94,10 +94,7 @@ impl CrashHandler {
         }
         let at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let note = Note { node: &self.node, build: &self.build, at, fault, work };
-        // After a trap any memory may be damaged, and `exit` has begun to take the process apart. The
-        // other faults damage nothing, so to the node this is just a thread that hangs.
-        let may_go_on = matches!(fault, Fault::StackOverflow | Fault::Abort);
-        let goes_on = may_go_on && note.write(self.to_node.as_fd());
+        let goes_on = fault.lets_node_serve_on() && note.write(self.to_node.as_fd());
         let is_noted = note.write(self.notes.as_fd());
         if goes_on {
             self.wait_while_node_works();

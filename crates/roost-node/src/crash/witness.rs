@@ -14,6 +14,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::compiler_fence;
 use std::task::{Context, Poll};
 
+use super::offspring::work_by_name;
 use crate::blocks::Work;
 
 // These are constant at first and need no drop, so a signal handler may read them.
@@ -55,7 +56,8 @@ pub fn from_now_on(work: &'static dyn Work) {
 /// Calls `read` with this thread's work, if it has any.
 pub(super) fn with_running<T>(read: impl FnOnce(&dyn Work) -> T) -> Option<T> {
     // SAFETY: unless it is null, it was set by a call of `during` that has yet to return or unwind.
-    unsafe { RUNNING.get().cast::<&dyn Work>().as_ref() }.copied().or(OTHERWISE.get()).map(read)
+    let running = unsafe { RUNNING.get().cast::<&dyn Work>().as_ref() }.copied();
+    running.or(OTHERWISE.get()).or_else(work_by_name).map(read)
 }
 
 /// Whether a fault at this address is an overflow of this thread's stack. Versions of glibc differ

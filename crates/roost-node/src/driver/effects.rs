@@ -29,6 +29,7 @@ struct EffectWork {
     object: ObjectKey,
     name: String,
     args: Bytes,
+    is_deployed: bool,
 }
 
 impl Work for EffectWork {
@@ -44,6 +45,10 @@ impl Work for EffectWork {
         self.object.id()
     }
 
+    fn is_deployed(&self) -> bool {
+        self.is_deployed
+    }
+
     fn digest_of_arguments(&self) -> u64 {
         xxh3_64(&self.args)
     }
@@ -56,7 +61,8 @@ pub fn run_effect(node: &Handle, effect: EffectRun) {
     let (shared, ticket) = (node.shared(), effect.ticket.clone());
     let id = (ticket.object.clone(), effect.key.clone());
     let (name, args) = (effect.name.clone(), effect.args.clone());
-    let work = Arc::new(EffectWork { object: ticket.object.clone(), name, args });
+    let is_deployed = node.app_of(&ticket.object).release().is_some();
+    let work = Arc::new(EffectWork { object: ticket.object.clone(), name, args, is_deployed });
     // Its pool's threads may all hang, which may be why it was blocked.
     if let Err(blocked) = require_unblocked(node, &work) {
         return node.input(Input::EffectDone(ticket, Err(blocked)));

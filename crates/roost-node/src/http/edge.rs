@@ -91,8 +91,9 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         Some(caller) => digest_of_caller(caller),
         None => Some(digest_of_visitor(exchange.visitor().origin.address)),
     };
+    let (is_deployed, socket) = (app.release().is_some(), exchange.place.socket());
     let work =
-        Arc::new(RouteWork::new(route, tenant, digest_of_asker, exchange.place.socket(), &request));
+        Arc::new(RouteWork::new(route, tenant, is_deployed, digest_of_asker, socket, &request));
     call::require_unblocked(&node, &*work)?;
     let secrets = match is_admitted {
         true => admin::secrets::of_tenant(&node, tenant).await.map_err(|_| no_secrets())?,

@@ -11,13 +11,14 @@ use tokio::time::timeout;
 
 use crate::Handle;
 use crate::blocks::{Block, MethodCall, Scope};
+use crate::crash::Asked;
 
 /// A gateway has given up on a call well before this.
 const CRASHES_WITHIN: Duration = Duration::from_secs(10);
 
 /// A call under way. Unless it is [answered](Self::answered), its crash counts as the asker's, even
 /// if that one has left by then.
-pub struct OnBehalf(Option<(Handle, ObjectKey, Call, u64)>);
+pub struct OnBehalf(Option<(Handle, ObjectKey, Call, Asked)>);
 
 impl OnBehalf {
     /// Fails if the call is blocked for the caller with this digest.
@@ -28,10 +29,11 @@ impl OnBehalf {
         asker: Option<u64>,
     ) -> Result<Self, Box<Block>> {
         let scope = || Scope { user: asker, ..scope_of(object, call) };
-        match node.shared().blocks.find_around(scope) {
-            Some(block) => Err(block.into()),
-            None => Ok(Self(asker.map(|it| (node.clone(), object.clone(), call.clone(), it)))),
+        if let Some(block) = node.shared().blocks.find_around(scope) {
+            return Err(block.into());
         }
+        let asked = asker.map(|it| Asked::by(it, &MethodCall(object, call, &Caller::Itself)));
+        Ok(Self(asked.map(|it| (node.clone(), object.clone(), call.clone(), it))))
     }
 
     pub fn answered(mut self) {
@@ -41,11 +43,13 @@ impl OnBehalf {
 
 impl Drop for OnBehalf {
     fn drop(&mut self) {
-        let Some((node, object, call, asker)) = self.0.take() else { return };
+        let Some((node, object, call, asked)) = self.0.take() else { return };
         let (call, runtime) = (scope_of(&object, &call), node.shared().tenant.routes.runtime());
         let node = node.clone();
         runtime.spawn(async move {
-            timeout(CRASHES_WITHIN, node.shared().blocks.blame_when_crashed(&call, asker)).await
+            let blamed = node.shared().blocks.blame_when_crashed(&call, asked.asker);
+            _ = timeout(CRASHES_WITHIN, blamed).await;
+            drop(asked);
         });
     }
 }

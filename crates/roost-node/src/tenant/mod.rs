@@ -18,7 +18,7 @@ use tokio::runtime;
 pub use self::known_secrets::KnownSecrets;
 use self::pool::Pool;
 pub use self::pool::Unfinished;
-use self::spawned::start_runtime;
+use self::spawned::{Home, start_runtime};
 use crate::process::descriptors::Descriptors;
 
 #[derive(Default)]
@@ -46,7 +46,7 @@ pub struct Handlers {
 
 /// All tenants' handlers of one name.
 struct Namesakes {
-    runtime: runtime::Handle,
+    home: Home,
     /// By tenant.
     pools: HashMap<String, Arc<Pool>>,
 }
@@ -54,7 +54,7 @@ struct Namesakes {
 impl Handlers {
     /// For the node's own tasks that time the handlers, and for handlers that could get no runtime.
     pub fn runtime(&self) -> &runtime::Handle {
-        self.runtime.get_or_init(|| start_runtime(None).expect("a thread can start"))
+        self.runtime.get_or_init(|| start_runtime(None).expect("a thread can start").runtime)
     }
 
     /// `name` must be from the app's code, since a pool is kept for each. `block_name` turns it into
@@ -65,12 +65,12 @@ impl Handlers {
             return Arc::clone(pool);
         }
         let has_room = by_name.len() < Descriptors::of_process().runtimes;
-        let Namesakes { runtime, pools } = by_name.entry(name.into()).or_insert_with(|| {
+        let Namesakes { home, pools } = by_name.entry(name.into()).or_insert_with(|| {
             let own = has_room.then(|| start_runtime(Some(&block_name(name))).ok()).flatten();
-            let runtime = own.unwrap_or_else(|| self.runtime().clone());
-            Namesakes { runtime, pools: HashMap::default() }
+            let home = own.unwrap_or_else(|| Home::shared(self.runtime().clone()));
+            Namesakes { home, pools: HashMap::default() }
         });
-        Arc::clone(pools.entry(tenant.into()).or_insert(Pool::new(name, runtime.clone())))
+        Arc::clone(pools.entry(tenant.into()).or_insert(Pool::new(name, home.clone())))
     }
 }
 
@@ -103,5 +103,21 @@ mod tests {
         let _blocked = Vec::from_iter((0..MAX_THREADS).map(|_| block(Arc::clone(&barrier))));
         assert_eq!(pool("bolt").spawn(async {}).output(Duration::from_mins(1)).await, Ok(()));
         barrier.wait();
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "KNOWN BUG")]
+    async fn known_bug_a_spawned_task_that_blocks_holds_up_no_other_run_of_its_handler() {
+        let pool = Handlers::default().pool("acme", "POST /login", str::to_owned);
+        let (begins, has_begun) = tokio::sync::oneshot::channel();
+        let (_until_the_end, blocked) = std::sync::mpsc::channel::<()>();
+        let _first = pool.spawn(async {
+            drop(tokio::spawn(async move { (begins.send(()), blocked.recv()) }));
+        });
+        has_begun.await.unwrap();
+        let second = pool.spawn(async { tokio::time::sleep(Duration::from_millis(50)).await });
+        let ended =
+            tokio::time::timeout(Duration::from_secs(2), second.output(Duration::from_mins(1)));
+        ended.await.expect("KNOWN BUG: its timers are on the thread that is blocked").unwrap();
     }
 }

@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::own_task::OwnTask;
+use super::spawned::Home;
 use crate::process::side_thread;
 
 pub(super) const MAX_THREADS: usize = 16;
@@ -28,6 +29,7 @@ const SPARES_STAY: Duration = Duration::from_secs(1);
 pub struct Pool {
     name: String,
     runtime: runtime::Handle,
+    thread_name: String,
     state: Mutex<State>,
     has_work: Condvar,
 }
@@ -71,9 +73,9 @@ pub enum Unfinished {
 }
 
 impl Pool {
-    pub fn new(name: &str, runtime: runtime::Handle) -> Arc<Self> {
+    pub fn new(name: &str, Home { runtime, thread_name }: Home) -> Arc<Self> {
         let (state, has_work) = Default::default();
-        Arc::new(Self { name: name.into(), runtime, state, has_work })
+        Arc::new(Self { name: name.into(), runtime, thread_name, state, has_work })
     }
 
     pub fn spawn<T: Send + 'static>(
@@ -138,7 +140,7 @@ impl Pool {
 
     fn add_thread(self: &Arc<Self>, state: &mut State) {
         let pool = Arc::clone(self);
-        match side_thread::spawn("handler", move || pool.work()) {
+        match side_thread::spawn(&self.thread_name, move || pool.work()) {
             Ok(()) => state.threads += 1,
             Err(why) => tracing::debug!(handler = self.name, %why, "cannot start a thread"),
         }
@@ -270,7 +272,7 @@ mod tests {
     const LONG: Duration = Duration::from_secs(60);
 
     fn pool() -> Arc<Pool> {
-        Pool::new("test", runtime::Handle::current())
+        Pool::new("test", Home::shared(runtime::Handle::current()))
     }
 
     async fn until(pool: &Pool, holds: impl Fn(&State) -> bool) {

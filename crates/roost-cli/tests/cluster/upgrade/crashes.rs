@@ -19,6 +19,7 @@ use tokio::net::{TcpListener, TcpSocket};
 
 use super::{founded_with, restart_with, start, start_from};
 use crate::harness::{Cluster, DEADLINE, NYC, Writers, call, read, until};
+use crate::known_bugs::holds_within;
 
 /// In the cluster's folder. As a handler begins to hang, it makes this a link to its thread.
 const HANGING: &str = "hanging";
@@ -85,6 +86,14 @@ fn misbehave(how: &str) {
         }
         #[expect(unsafe_code, reason = "to write to an address that is never mapped")]
         "segfault" => unsafe { std::ptr::dangling_mut::<u64>().write_volatile(1) },
+        "segfault together" => {
+            let gathered = file("gathered");
+            std::fs::create_dir_all(gathered.join(std::process::id().to_string())).unwrap();
+            while gathered.read_dir().unwrap().count() < 3 {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            misbehave("segfault");
+        }
         "exit" => std::process::exit(3),
         "hang" => {
             let thread = std::fs::read_link("/proc/thread-self").unwrap();
@@ -430,15 +439,13 @@ async fn nor_do_one_users_watches() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_one_users_watches_that_restart_their_gateway_shut_no_object_for_others() {
+async fn one_users_watches_that_restart_their_gateway_shut_no_object_for_others() {
     let cluster = founded_with("crashing").await;
     let (_, other) = crash_two_watches(&cluster, "nyc1-0", "segfault").await;
     cluster.until_healthy(&NYC).await;
     assert!(crashed_nodes(&cluster).await.len() >= 2);
     let read = other.object("trap", "hot@nyc1").read::<()>("look", &json!({"how": ""})).await;
-    let is_blocked = read.is_err_and(|it| it.problem().is_some_and(|it| it.code == "blocked"));
-    assert!(!is_blocked, "KNOWN BUG: the gateway restarts before it can name the watcher");
+    read.unwrap();
 }
 
 /// A client with no token, whose connections a relay makes from this address on loopback.
@@ -487,15 +494,14 @@ async fn known_bug_bad_calls_that_a_server_passes_on_shut_no_object_for_others()
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_a_visitor_with_two_addresses_shuts_no_route_for_others() {
+async fn a_visitor_with_two_addresses_shuts_no_route_for_others() {
     let cluster = founded_with("crashing").await;
     let get = async |host, path| {
         visitor_from(&cluster, host).await.request::<()>(Method::GET, path, &()).await
     };
     assert_blocked(get(2, "/open?abort1").await);
     assert_blocked(get(3, "/open?abort2").await);
-    get(4, "/open?none").await.expect("KNOWN BUG: a sound request is blocked");
+    get(4, "/open?none").await.unwrap();
 }
 
 #[tokio::test]
@@ -518,6 +524,22 @@ async fn a_client_that_tries_each_gateway_with_a_bad_address_restarts_only_the_f
         cluster.until_healthy(&NYC).await;
         assert_eq!(start_times(&cluster).await[1..], started[1..]);
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_bad_address_that_reaches_three_gateways_at_once_does_not_restart_them_all() {
+    let cluster = founded_with("crashing").await;
+    let started = start_times(&cluster).await;
+    let get = async |name: &&str| {
+        cluster.client(name).request::<()>(Method::GET, "/trap/segfault%20together", &()).await
+    };
+    join_all(NYC[..3].iter().map(get)).await;
+    let restarted = async || {
+        start_times(&cluster).await.iter().zip(&started).filter(|(now, then)| now != then).count()
+    };
+    let have_all = holds_within(60, async || restarted().await >= 3).await;
+    assert!(!have_all, "KNOWN BUG: each crashed before any could tell the others");
 }
 
 #[tokio::test]
@@ -575,12 +597,24 @@ async fn a_crash_in_a_spawned_task_blocks_the_handler_that_spawned_it_and_no_oth
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_a_crash_on_a_thread_that_the_app_starts_is_blocked() {
+async fn a_crash_on_a_thread_that_a_route_starts_is_blocked() {
     let cluster = founded_with("crashing").await;
     let client = cluster.strict_client("nyc1-0");
     let error = client.request::<()>(Method::GET, "/trap/thread", &()).await.unwrap_err();
-    assert_eq!(error.problem().expect("KNOWN BUG: the node has ended").code, "blocked");
+    assert_eq!(error.problem().expect("the node has ended").code, "blocked");
+    assert_blocked(client.request::<()>(Method::GET, "/trap/thread", &()).await);
+    client.request::<()>(Method::GET, "/open", &()).await.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_crash_on_a_thread_that_a_method_starts_is_blocked() {
+    let cluster = founded_with("crashing").await;
+    let error = spring(&cluster.strict_client("nyc1-0"), "a@nyc1", "thread").await.unwrap_err();
+    assert!(
+        error.problem().is_some_and(|it| it.code == "blocked"),
+        "KNOWN BUG: the node has ended"
+    );
 }
 
 #[tokio::test]
