@@ -27,6 +27,8 @@ const THREADS: usize = 4;
 const THREADS_IN_ALL: usize = 16;
 /// So that a call that always hangs, on an object that keeps changing, leaves threads for other calls.
 const THREADS_LOST_TO_ONE_CALL: usize = THREADS_IN_ALL / 2;
+/// So that one user, with any calls, leaves threads for the others.
+const THREADS_LOST_TO_ONE_USER: usize = THREADS;
 /// How long a request waits for a thread. That lets a burst through.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 /// The same, while others are being refused. After longer, its gateway would send it again, and the
@@ -120,15 +122,20 @@ impl Aside {
     }
 
     /// Whether this request has been abandoned and has yet to return, so that it would only hang again.
-    /// On other data, or for another caller, it gets a few more tries.
+    /// On other data, or for another caller, it gets a few more tries. A user who has lost many threads gets none.
     pub fn still_hangs(&self, turn: &Turn) -> bool {
-        let mut hung = self.running.iter().filter(|it| {
-            it.turn.is_none()
-                && it.handler.object() == turn.object()
-                && it.handler.call() == turn.call()
+        let abandoned = self.running.iter().filter(|it| it.turn.is_none());
+        let of_caller = abandoned.clone().filter(|it| {
+            it.handler.caller() == turn.caller()
+                && it.handler.object().tenant() == turn.object().tenant()
         });
+        let has_lost_many = matches!(turn.caller(), Caller::User(_))
+            && of_caller.count() >= THREADS_LOST_TO_ONE_USER;
+        let mut hung = abandoned
+            .filter(|it| it.handler.object() == turn.object() && it.handler.call() == turn.call());
         turn.may_be_skipped()
-            && (hung.clone().count() >= THREADS_LOST_TO_ONE_CALL
+            && (has_lost_many
+                || hung.clone().count() >= THREADS_LOST_TO_ONE_CALL
                 || hung
                     .any(|it| it.version == turn.version() && it.handler.caller() == turn.caller()))
     }

@@ -3,12 +3,14 @@
 use std::thread::sleep;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use roost_sdk::serde_json::{Value, json};
 use roost_sdk::{App, Cell, State, class};
 
-use crate::client::Reply;
+use crate::client::{Client, Reply};
 use crate::cluster::{Cluster, SITES, eventually};
-use crate::slow_handlers::{FOR_EVER_MS, offer, until_applied};
+use crate::slow_handlers::{FOR_EVER_MS, comes_within, offer, until_applied};
+use crate::tokens::{bearing, production};
 
 const OVERDUE_MS: u64 = 11_000;
 
@@ -25,6 +27,11 @@ pub struct Poster {
 impl Poster {
     pub fn set_delay(&mut self, millis: u64) {
         self.millis.set(&millis);
+    }
+
+    #[roost(users)]
+    pub fn stare(&self, millis: u64) {
+        sleep(Duration::from_millis(millis));
     }
 
     pub fn view(&self) {
@@ -104,4 +111,38 @@ async fn a_read_that_hangs_runs_again_once_its_object_is_repaired() {
     .await;
     set_delay(0).await;
     first_result(view).await;
+}
+
+const STUCK_STARING: &str = r#"roost_stuck_threads{handler="poster.stare"}"#;
+
+/// Each time at another poster.
+async fn stare(client: &Client, millis: u64) -> Reply {
+    let path = format!("/v1/objects/poster/{}@a/stare", fastrand::u64(..));
+    client.send("POST", &path, json!({"millis": millis}).to_string()).await
+}
+
+/// Says whether the method has now lost all its threads.
+async fn hang_four_more(client: &Client) -> bool {
+    join_all([FOR_EVER_MS; 4].map(|millis| stare(client, millis))).await;
+    client.metric(STUCK_STARING).await >= 16.0
+}
+
+#[tokio::test]
+async fn one_users_calls_that_hang_leave_the_method_threads_for_others() {
+    let (cluster, signer, _) = production().await;
+    let [eve, ann] = ["eve", "ann"]
+        .map(|name| bearing(&cluster.client(0), &signer.sign("user", name, "default", 600)));
+    // Four threads can be lost every 8 s.
+    assert!(!comes_within(Duration::from_secs(50), async || hang_four_more(&eve).await).await);
+    assert!(eve.metric(STUCK_STARING).await > 0.0);
+    first_result(async || stare(&ann, 0).await).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_method_runs_though_sixteen_of_its_turns_never_return() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client(0);
+    let is_shut = async || hang_four_more(&client).await && stare(&client, 0).await.status == 503;
+    assert!(!comes_within(Duration::from_mins(4), is_shut).await, "KNOWN BUG: it has no thread");
 }
