@@ -257,9 +257,21 @@ mod tests {
 
     #[test]
     fn a_proxys_connection_stays_while_it_carries_anything() {
+        for begin in [Crowd::begin_upload, Crowd::give_page] {
+            let mut crowd = Crowd::new();
+            let visitor = Visitor { shares_connection: true, ..crowd.visitor(1) };
+            let proxy = begin(&mut crowd, visitor);
+            assert_eq!(crowd.closed_for(2, 1, Duration::ZERO), None);
+            assert_eq!(crowd.closed_for(2, 1, Duration::from_hours(1)), Some(proxy));
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "KNOWN BUG")]
+    fn known_bug_a_reader_whose_own_buffers_last_long_keeps_its_place_in_a_full_share() {
         let mut crowd = Crowd::new();
-        let proxy = crowd.begin_upload(Visitor { shares_connection: true, ..crowd.visitor(1) });
-        assert_eq!(crowd.closed_for(2, 1, Duration::ZERO), None);
-        assert_eq!(crowd.closed_for(2, 1, Duration::from_hours(1)), Some(proxy));
+        crowd.give_page(crowd.visitor(1));
+        let closed = crowd.closed_for(2, PAGE, Duration::from_secs(30));
+        assert_eq!(closed, None, "KNOWN BUG: it looks like one that has stopped");
     }
 }

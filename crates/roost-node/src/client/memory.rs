@@ -46,6 +46,8 @@ const USERS_OVERDRAFT_BYTES: usize = 192 << 20;
 const NODE_RESERVE_BYTES: usize = 64 << 20;
 /// Beyond the share of all answers to the anonymous: for a light connection, and again for a light address.
 const VISITOR_RESERVE_BYTES: usize = 16 << 20;
+/// The same once more for one that holds very little, so that large answers cannot shut out small ones.
+const VISITOR_LAST_RESERVE_BYTES: usize = 8 << 20;
 /// For the overdrafts of one address with no token, and of all. One answer may go past either.
 const ADDRESS_OVERDRAFT_BYTES: usize = 16 << 20;
 const VISITORS_OVERDRAFT_BYTES: usize = 32 << 20;
@@ -53,6 +55,7 @@ const VISITORS_OVERDRAFT_BYTES: usize = 32 << 20;
 const LITTLE_FOR_TENANT: usize = 16 << 20;
 const LITTLE_FOR_ADDRESS: usize = 4 << 20;
 const LITTLE_FOR_CONNECTION: usize = 1 << 20;
+const VERY_LITTLE: usize = 128 << 10;
 
 /// A node has one, which lasts as long as it does. So a request's [`Account`] counts no reference.
 #[derive(Clone)]
@@ -325,9 +328,16 @@ fn full_share<'a>(
         _ => false,
     };
     let light = shares.iter().filter(|(member, _)| is_light(member)).count();
+    let is_very_light = |member: &Holder| {
+        matches!(member, Holder::Address(_) | Holder::Connection(_))
+            && held(member) + bytes <= VERY_LITTLE
+    };
+    let very_light = shares.iter().filter(|(member, _)| is_very_light(member)).count();
     let reserve = |group: &Holder| match group {
         Holder::Node if light > 0 => NODE_RESERVE_BYTES,
-        Holder::AnonymousAnswers => light * VISITOR_RESERVE_BYTES,
+        Holder::AnonymousAnswers => {
+            light * VISITOR_RESERVE_BYTES + very_light * VISITOR_LAST_RESERVE_BYTES
+        }
         _ => 0,
     };
     let full =
@@ -469,6 +479,25 @@ mod tests {
         let of_one_address = Vec::from_iter((1..).map_while(|nth| answer(0, nth)));
         let of_others = Vec::from_iter((1..).map_while(|host| answer(host, 100 + u64::from(host))));
         assert_eq!([&of_one_connection, &of_one_address, &of_others].map(Vec::len), [16; 3]);
+    }
+
+    #[test]
+    fn readers_of_large_pages_shut_out_no_small_answer_even_at_their_own_address() {
+        let (memory, mut connection) = (Memory::default(), 0);
+        let mut answer = |host: u8, bytes| {
+            connection += 1;
+            let origin = Origin { address: [192, 0, 2, host].into(), connection };
+            memory.account(None).coming_from(origin).hold_answer(vec![0; bytes], false).ok()
+        };
+        let mut unread = Vec::from_iter((0..=255).filter_map(|host| answer(host, MIB)));
+        assert_eq!(unread.len(), 48);
+        assert!(answer(0, 100_000).is_some() && answer(200, 100_000).is_some());
+
+        // Nor can a few addresses shut out another with small answers.
+        for host in 100..150 {
+            unread.extend(std::iter::from_fn(|| answer(host, 64 << 10)));
+        }
+        assert!(answer(200, 100_000).is_some());
     }
 
     #[test]

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::StreamExt;
 use futures_util::future::select_all;
+use futures_util::stream::FuturesUnordered;
 use http::{Request, Response};
 use http_body_util::Full;
 use hyper::body::Incoming;
@@ -161,7 +163,7 @@ async fn unfinished_uploads_with_no_token_shut_out_nobody() {
     let shop = Shop::open().await;
     let (anonymous, mut uploads) = (shop.cluster.client(0), Vec::new());
     let weigh = async |bytes| anonymous.send("POST", "/weigh", vec![0; bytes]).await.status;
-    let mut fill_the_share = async || loop {
+    let fill_the_share = async |uploads: &mut Vec<Box<dyn Io>>| loop {
         match weigh(2 << 20).await {
             200 => {}
             status => break assert_eq!(status, 429),
@@ -170,11 +172,16 @@ async fn unfinished_uploads_with_no_token_shut_out_nobody() {
         // The node may close any of them to make room.
         let _ = (upload.write_all(&vec![0; (2 << 20) - 8]).await, upload.flush().await);
     };
-    fill_the_share().await;
+    fill_the_share(&mut uploads).await;
     eventually("a stalled upload makes way", async || weigh(2 << 20).await == 200).await;
+    // One that is refused gets an answer, and one that has made way gets none.
+    let mut ends = FuturesUnordered::from_iter(uploads.iter_mut().map(|it| it.read_u8()));
+    let one_is_closed = async { while ends.next().await.expect("all were answered").is_ok() {} };
+    timeout(PATIENCE, one_is_closed).await.expect("the node closes the one that made way");
+    drop(ends);
     assert_eq!(anonymous.metric("roost_responses_total{status=\"408\"}").await, 0.0);
 
-    fill_the_share().await;
+    fill_the_share(&mut uploads).await;
     shop.assert_others_are_served().await;
     for path in ["/file", "/metrics", "/poster", "/atlas"] {
         assert_eq!(anonymous.get(path).await.status, 200, "{path}");
