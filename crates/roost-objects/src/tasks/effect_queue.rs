@@ -61,8 +61,7 @@ pub struct EffectPlaces {
     /// If the node can afford fewer than [`EFFECTS_AT_ONCE`]. The backlog shrinks with it.
     pub limit: Option<usize>,
     taken: Map<EffectId, Place>,
-    /// How many of those each name has. None has zero.
-    by_name: Map<u64, usize>,
+    counts: PlaceCounts,
     /// No place lapses before this.
     first_lapse: Option<Instant>,
     /// The sum over the node's [`EffectQueue`]s.
@@ -105,7 +104,27 @@ struct Place {
     run: u32,
     /// The hash of its effect's tenant and name.
     name: u64,
+    tenant: u64,
     lapses: Instant,
+}
+
+/// How many places each has taken. None has zero.
+#[derive(Default)]
+struct PlaceCounts {
+    by_name: Map<u64, usize>,
+    by_tenant: Map<u64, usize>,
+}
+
+impl PlaceCounts {
+    fn add(&mut self, place: &Place) {
+        *self.by_name.entry(place.name).or_default() += 1;
+        *self.by_tenant.entry(place.tenant).or_default() += 1;
+    }
+
+    fn remove(&mut self, place: &Place) {
+        count_down(&mut self.by_name, place.name);
+        count_down(&mut self.by_tenant, place.tenant);
+    }
 }
 
 impl EffectPlaces {
@@ -148,11 +167,14 @@ impl EffectPlaces {
         self.free_places() > 0 && self.waiting == 0
     }
 
-    /// One name may take half of them.
+    /// One name may take half of them. The last quarter is for tenants that run few effects.
     pub fn has_spare_for(&self, object: &ObjectKey, name: &str) -> bool {
         let spares = self.at_once() / PLACES_PER_SPARE;
-        self.taken.len() + self.claimed < self.at_once() + spares
-            && self.by_name.get(&name_within_tenant(object, name)).map_or(0, |&it| it) < spares / 2
+        let has_few = |count: Option<&usize>| count.map_or(0, |&it| it) < spares / 2;
+        let kept =
+            if has_few(self.counts.by_tenant.get(&tenant_of(object))) { 0 } else { spares / 4 };
+        self.taken.len() + self.claimed < self.at_once() + spares - kept
+            && has_few(self.counts.by_name.get(&name_within_tenant(object, name)))
     }
 
     fn backlog(&self) -> usize {
@@ -176,9 +198,10 @@ impl EffectPlaces {
 
     pub fn take(&mut self, times_out: Instant, effect: EffectId, name: &str, run: u32) {
         let (lapses, name) = (times_out + PLACE_KEPT_LONGER, name_within_tenant(&effect.0, name));
-        *self.by_name.entry(name).or_default() += 1;
-        if let Some(earlier) = self.taken.insert(effect, Place { run, name, lapses }) {
-            count_down(&mut self.by_name, earlier.name);
+        let place = Place { run, name, tenant: tenant_of(&effect.0), lapses };
+        self.counts.add(&place);
+        if let Some(earlier) = self.taken.insert(effect, place) {
+            self.counts.remove(&earlier);
         }
         self.first_lapse = Some(self.first_lapse.map_or(lapses, |first| first.min(lapses)));
     }
@@ -193,7 +216,7 @@ impl EffectPlaces {
         if self.taken.get(effect).is_some_and(|place| place.run == run)
             && let Some(place) = self.taken.remove(effect)
         {
-            count_down(&mut self.by_name, place.name);
+            self.counts.remove(&place);
         }
     }
 
@@ -201,7 +224,7 @@ impl EffectPlaces {
     pub fn free_lapsed(&mut self, now: Instant) {
         if self.first_lapse.is_some_and(|at| at <= now) {
             for (_, place) in self.taken.extract_if(|_, place| place.lapses <= now) {
-                count_down(&mut self.by_name, place.name);
+                self.counts.remove(&place);
             }
             self.first_lapse = self.taken.values().map(|place| place.lapses).min();
         }
@@ -225,7 +248,9 @@ impl EffectPlaces {
 
     pub fn validate<'q>(&self, queues: impl Iterator<Item = &'q EffectQueue>) {
         assert!(self.taken.len() <= EFFECTS_AT_ONCE + EFFECTS_AT_ONCE / PLACES_PER_SPARE);
-        assert_eq!(self.by_name.values().sum::<usize>(), self.taken.len());
+        for counts in [&self.counts.by_name, &self.counts.by_tenant] {
+            assert_eq!(counts.values().sum::<usize>(), self.taken.len());
+        }
         assert_eq!(self.waiting, self.by_tenant.values().sum::<usize>());
         assert_eq!(self.waiting, queues.map(|queue| queue.order.len()).sum::<usize>());
     }
@@ -275,5 +300,24 @@ impl EffectQueue {
     /// The shard has another leader now, which will find these by their tasks.
     pub fn abandon(&mut self, places: &mut EffectPlaces, now: Instant) {
         std::mem::take(self).order.iter().for_each(|(_, id)| places.uncount(now, id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_tenants_hanging_effects_leave_spare_places_for_another() {
+        let [ours, theirs] = ["acme", "bolt"].map(|it| ObjectKey::new(it, "order", "1").unwrap());
+        let (mut places, mut id) = (EffectPlaces::default(), 0);
+        for name in ["charge", "refund", "notify", "print"] {
+            while places.is_open() || places.has_spare_for(&theirs, name) {
+                id += 1;
+                places.take(Instant(0), (theirs.clone(), id), name, 1);
+            }
+        }
+        assert!(places.taken.len() > EFFECTS_AT_ONCE);
+        assert!(places.has_spare_for(&ours, "charge"));
     }
 }
