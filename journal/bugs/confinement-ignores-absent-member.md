@@ -16,8 +16,23 @@ If one does not say so, the order gets 409 `still_exposed` with its name. The ob
 
 **Cost.** The order also fails for an absent node that dropped the rows long ago, or that is unhealthy for another reason.
 
-**What is left.** Removed rows stay in the files of the log and the store until those are overwritten, and on the disk of a removed node.
-A model tester showed on real nodes that an absent holder is not asked unless it is a usual member by today's map. That misses a spare that stood in (8 of 8 orders succeeded), and a member that a new site has displaced (6 of 8).
-`known_bug_a_confinement_asks_an_absent_spare_that_has_the_rows` shows the first. No fix was tried: a shard would have to store its past members until each has dropped its copy. By reasoning, a shard from before the object's last 16 moves is not asked either.
-
 **Tests.** `confining_an_object_fails_until_a_node_that_had_its_data_is_back` failed before the fix, on real nodes. `a_member_that_is_away_with_the_rows_is_among_those_that_an_order_must_ask` shows that the right nodes are named.
+
+## Spares and former members were not asked
+
+A model tester showed on real nodes that this missed a spare that stood in (8 of 8 orders succeeded), and a member that a new site had displaced (6 of 8). It also missed the registrar that took the first write.
+
+Nothing records who has held a shard, so the order now asks every node outside its sites, which is the option that was first rejected. A false success is worse than a false alarm: the object is confined either way, and the answer names the nodes.
+
+| Option, by reasoning | Against it |
+|---|---|
+| Also ask the nearest few spares | Repair can go further, and an object remembers only its last 16 moves |
+| Each shard stores its past members | It is exact, but knows nothing of the time under 0.3.0, or of moves that were given up. The order would also need every former shard to serve |
+
+**Cost.** While any node outside the sites is away or behind, an order that confines an object with data gets 409, even a repeat for one that never left. In a very large cluster that may be most of the time. An id with no data is not affected.
+
+**What is left.** Removed rows stay in the files of the log and the store until those are overwritten, and on the disk of a removed node. No fix was tried.
+Every former holder would have to take a checkpoint, rewrite each table that has a dead row, and zero the unused parts of segments that are being written.
+
+**Tests.** `a_confinement_asks_an_absent_spare_that_has_the_rows`, which was expected to fail before, and `a_confinement_asks_the_registrar_that_took_the_first_write`.
+`known_bug_no_file_outside_a_confinement_has_the_objects_old_bytes` shows what is left.

@@ -228,11 +228,7 @@ impl Owner<'_> {
                 .abort_reason(&object.key)
                 .map(|why| why.to_string()),
             exposed_for_ms: exposed_for.as_millis() as u64,
-            former_holders: former_holders(
-                &self.txn.cx.map,
-                header,
-                past_moves.iter().map(|it| it.from).chain([self.txn.shard]),
-            ),
+            former_holders: former_holders(&self.txn.cx.map, header),
             moves: past_moves.into_iter().map(|past_move| self.move_report(past_move)).collect(),
             backup_stamp: self.txn.outputs.stamp(),
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::timeout;
 
-use crate::harness::{Cluster, DEADLINE, ROOST, get, put, until};
+use crate::harness::{Cluster, DEADLINE, NYC, ROOST, get, put, until};
 
 const LONDON: &str = "lon1,lon2,lon3,lon4,lon5";
 
@@ -110,4 +110,19 @@ async fn a_removal_names_the_dead_spare_that_it_waits_for_and_ends_once_that_ret
 
     cluster.start(&["nyc1-0"]);
     assert!(timeout(DEADLINE, removal.wait()).await.unwrap().unwrap().success());
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_no_file_outside_a_confinement_has_the_objects_old_bytes() {
+    const CARD: &str = "4929-1735-8062-card";
+    let cluster = Cluster::dev().await;
+    put(&cluster.client("nyc1-0"), "private@nyc1", CARD).await;
+    let order = ["move", "register", "private@nyc1", "--confine", LONDON];
+    until("the order succeeds", async || cluster.roost(&order).await.has_succeeded().then_some(()))
+        .await;
+    let mut search = std::process::Command::new("grep");
+    let found = search.args(["-rlaF", CARD]).args(NYC.map(|it| cluster.data_dir(it))).output();
+    let files = String::from_utf8(found.unwrap().stdout).unwrap();
+    assert!(files.is_empty(), "KNOWN BUG: {files}");
 }

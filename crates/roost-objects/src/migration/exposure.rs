@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use roost_types::cluster::ClusterMap;
-use roost_types::ids::{NodeId, ObjectKey, ShardId};
+use roost_types::ids::{NodeId, ObjectKey};
 use roost_types::time::Instant;
 
 use crate::rows::Header;
@@ -47,17 +47,15 @@ impl Exposures {
     }
 }
 
-/// The usual members of the object's `shards` that lie outside its confinement. One that is away keeps
-/// the object's rows until it has caught up.
-pub fn former_holders(
-    map: &ClusterMap,
-    header: &Header,
-    shards: impl Iterator<Item = ShardId>,
-) -> BTreeSet<NodeId> {
-    let is_known = |shard: &ShardId| (shard.0 as usize) < map.shards.len();
-    let shards = shards.filter(|it| has_confined_data(header) && is_known(it));
-    let members = shards.flat_map(|shard| map.usual_members(shard));
-    members.filter(|&node| !header.confined_to.contains(&map.node(node).site)).collect()
+/// The nodes outside the object's confinement that may have had its rows. One that is away keeps them
+/// until it has caught up.
+///
+/// Any node can have stood in at one of its shards or at its registrar, or taken part in a move that was
+/// given up. Nothing records which did.
+pub fn former_holders(map: &ClusterMap, header: &Header) -> BTreeSet<NodeId> {
+    let nodes =
+        map.node_ids().filter(|&it| has_confined_data(header) && !map.has_never_held_data(it));
+    nodes.filter(|&node| !header.confined_to.contains(&map.node(node).site)).collect()
 }
 
 fn has_confined_data(header: &Header) -> bool {

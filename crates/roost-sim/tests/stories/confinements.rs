@@ -97,3 +97,30 @@ fn a_member_that_is_away_with_the_rows_is_among_those_that_an_order_must_ask() {
     assert!(stores_the_card(&sim, away));
     assert_eq!(Vec::from_iter(inspect(&mut sim, &register).former_holders), nodes_in(&sim, "lon"));
 }
+
+#[test]
+fn a_confinement_asks_an_absent_spare_that_has_the_rows() {
+    let mut sim = cluster(&[5, 6], 1);
+    let (register, home) = (object_key("register", "card@lon1"), sim.node("lon1"));
+    write(&mut sim, home, &register, "put", json!({"value": CARD}));
+    let usual = sim.members(&register);
+    sim.crash(*usual.iter().find(|&&it| it != home).unwrap());
+    sim.run_for(secs(60));
+    let spare = *sim.members(&register).iter().find(|it| !usual.contains(it)).unwrap();
+    sim.isolate(&[spare]);
+    confine_to_nyc(&mut sim, &register);
+    assert!(stores_the_card(&sim, spare));
+    let asked = inspect(&mut sim, &register).former_holders;
+    assert!(asked.contains(&home));
+    assert!(asked.contains(&spare));
+}
+
+#[test]
+fn a_confinement_asks_the_registrar_that_took_the_first_write() {
+    let mut sim = cluster(&[5, 5], 1);
+    let register = object_key("register", &id_registered_in(&sim, "register", "lon"));
+    let gateway = sim.node("nyc1");
+    write(&mut sim, gateway, &register, "put", json!({"value": CARD}));
+    confine_to_nyc(&mut sim, &register);
+    assert_eq!(Vec::from_iter(inspect(&mut sim, &register).former_holders), nodes_in(&sim, "lon"));
+}
