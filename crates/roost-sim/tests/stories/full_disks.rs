@@ -4,11 +4,12 @@ use roost_core::codec;
 use roost_core::request::{IdempotencyKey, Operation, Placement, Problem, Request};
 use roost_core::storage::Room;
 use roost_core::wire::PeerMessage;
-use roost_sdk::{App, Cell, State, Table, class};
-use roost_sim::{Seed, Sim, metros, object_key, plain_request, secs};
+use roost_sdk::{App, Cell, Class, State, Table, Turn, class};
+use roost_sim::{Seed, Sim, diarist_key, metros, object_key, plain_request, secs};
 use serde_json::json;
 
 use crate::failed_work::deploy;
+use crate::known_bugs::setup::nodes_in;
 use crate::raw::{answer, pinned, read, write, write_request};
 
 #[derive(State)]
@@ -21,6 +22,15 @@ struct Note {
 impl Note {
     pub fn set(&mut self, text: String) {
         self.text.set(&text);
+    }
+
+    pub fn send_and_erase_later(&mut self, turn: &mut Turn<Self>, to: String) {
+        turn.set_timer("send", turn.now() + secs(5), Self::CALL.send_to(&to));
+        turn.set_timer("erase", turn.now() + secs(11), Self::CALL.set(""));
+    }
+
+    pub fn send_to(&mut self, turn: &mut Turn<Self>, to: String) {
+        turn.send(&to, Self::CALL.set(&self.text.get()));
     }
 
     pub fn touch(&mut self) {}
@@ -242,4 +252,49 @@ fn known_bug_a_full_shard_takes_any_number_of_keyed_deletes_that_find_nothing() 
         let delete = Request { key, ..plain_request(&absent, Operation::Delete) };
         assert!(!is_refused(&mut sim, delete), "KNOWN BUG: it took {number}");
     }
+}
+
+fn set_room_in_nyc(sim: &mut Sim, room: Room) {
+    nodes_in(sim, "nyc").into_iter().for_each(|id| sim.set_room(id, room));
+}
+
+/// A timer of `ticker` rings ten times a second, and each ring adds to Ann's diary in New York.
+fn assert_slowed_only_without_room(ticker: &str, to: Option<&str>) {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5, 5]), 1);
+    let (node, ticks) = (sim.node("nyc1"), json!({"times": 10_000, "gap_ms": 100, "to": to}));
+    write(&mut sim, node, &diarist_key(ticker), "tick", ticks);
+    for (room, is_slowed) in [(Room::Short, false), (Room::Last, true), (Room::Ample, false)] {
+        set_room_in_nyc(&mut sim, room);
+        let [before, after] = [7, 20].map(|seconds| {
+            sim.run_for(secs(seconds));
+            sim.diary(node, "ann@nyc1").unwrap().len()
+        });
+        let added = after - before;
+        assert!(if is_slowed { added < 25 } else { added > 150 }, "{room:?}: {added}");
+    }
+}
+
+#[test]
+fn a_timer_rests_while_its_shard_has_no_room() {
+    assert_slowed_only_without_room("ann@nyc1", None);
+}
+
+#[test]
+fn so_does_one_that_sends_messages_there() {
+    assert_slowed_only_without_room("bob@lon1", Some("ann@nyc1"));
+}
+
+#[test]
+fn no_timer_or_call_passes_a_timer_for_lack_of_room_and_a_resting_object_can_be_deleted() {
+    let mut sim = with_a_note(5, "an order");
+    let [order, ledger] = ["a@nyc1", "ledger@nyc2"].map(|id| object_key("note", id));
+    let (node, ticker) = (sim.node("nyc1"), object_key("note", "b@nyc1"));
+    for (note, to) in [(&order, ledger.id()), (&ticker, "other@nyc2")] {
+        write(&mut sim, node, note, "send_and_erase_later", json!({"to": to}));
+    }
+    set_room_in_nyc(&mut sim, Room::Last);
+    sim.run_for(secs(50));
+    assert_eq!(read(&mut sim, node, &order, "get", json!({})), "");
+    assert_eq!(read(&mut sim, node, &ledger, "get", json!({})), "an order");
+    assert!(!is_refused(&mut sim, plain_request(&ticker, Operation::Delete)));
 }

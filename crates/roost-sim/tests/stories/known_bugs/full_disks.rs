@@ -4,7 +4,7 @@ use roost_core::storage::Room;
 use roost_sim::{Object, Sim, diarist_key, object_key, secs};
 use serde_json::json;
 
-use super::setup::{cluster, register_in, takes_a_write_within};
+use super::setup::{cluster, nodes_in, register_in, takes_a_write_within};
 use crate::raw::write;
 
 /// Adds 6 MB to the register's shard.
@@ -51,14 +51,15 @@ fn known_bug_a_shard_takes_the_spare_that_has_room_for_its_copy_though_all_are_s
 
 #[test]
 #[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_timer_adds_nothing_to_a_shard_that_has_no_room() {
-    let (mut sim, diarist) = (cluster(&[5], 1), "ann@nyc1");
-    let (node, ticks) = (sim.node("nyc1"), json!({"times": 1000, "gap_ms": 100, "to": null}));
-    write(&mut sim, node, &diarist_key(diarist), "tick", ticks);
-    sim.nodes().for_each(|id| sim.set_room(id, Room::Last));
-    let [before, after] = [(); 2].map(|()| {
-        sim.run_for(secs(3));
-        sim.diary(node, diarist).unwrap().len()
-    });
-    assert!(after == before, "KNOWN BUG: only calls are refused");
+fn known_bug_messages_to_ever_new_objects_add_nothing_to_a_shard_that_has_no_room() {
+    let mut sim = cluster(&[5, 5], 1);
+    nodes_in(&sim, "nyc").into_iter().for_each(|id| sim.set_room(id, Room::Last));
+    let (node, sender) = (sim.node("lon1"), diarist_key("bob@lon1"));
+    for nth in 0..20 {
+        let tick = json!({"times": 1, "gap_ms": 1, "to": format!("{nth}@nyc1")});
+        write(&mut sim, node, &sender, "tick", tick);
+        sim.run_for(secs(1));
+    }
+    let last = sim.diary(node, "19@nyc1").unwrap();
+    assert!(last.is_empty(), "KNOWN BUG: senders are slowed for one receiver at a time");
 }
