@@ -27,6 +27,12 @@ The test can also refuse a short random id that happens to read as words and num
 - To refuse a repeat from another address would do neither. But the phone that changed networks would never learn what it bought, and two visitors behind one address would still share.
 - Requests that are not the same bytes need no fix where the difference reaches the call: other arguments get `key_reused`, and no answer. Where it does not, as with a cookie, the handler can put it in the key.
 
+**A third look,** by one more model, found the claim that no fix exists too strong, and still no fix to make.
+
+- The objection to a cookie can be met. The node could give it out in a refusal, before anything applies, so that losing it does no harm. The two visitors' requests would then differ.
+- But a page that has saved only its key, as the manual asks, returns with a new cookie. If the cookie scopes the key, it buys twice. If it only guards the answer, the buyer has paid and never gets the voucher. Clients that keep no cookies could not write at all.
+- So refusing is safe against this bug, but breaks the promise that a repeat gets its answer, in plain use. The bug needs a page that gives two people one key.
+
 So a visitor's key is a secret, like a token, and two who hold one are one caller. The other half of that known issue, [a route that ignores its key](repeated-put-applies-twice.md), is still open too.
 
 **Tests.** `visitors_get_no_write_under_a_key_that_two_of_them_might_choose`, on real nodes, and those of `visitor_keys.rs`.
