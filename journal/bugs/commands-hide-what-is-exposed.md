@@ -20,3 +20,4 @@
 
 **Tests.** `an_upgrade_is_not_called_finished_if_a_node_stops_meanwhile`, `a_removal_that_cannot_be_recorded_says_that_the_tokens_still_work` and
 `a_removal_does_not_wait_for_the_shards_of_a_metro_that_is_down`. Each failed before its fix. The first stops a node, and does not start an earlier release.
+`known_bug_no_version_is_raised_past_a_node_that_has_stopped_since_it_answered` shows the gap in `finish-upgrade`. A promise on each node's disk would only shut the earlier release out sooner, and also after a command that then failed.

@@ -32,3 +32,4 @@ command again and only then pauses the node, holds.
 A model tester of the fix showed that this also stops `declare-lost --force` when only two of five nodes return (`declare-lost-uninformed`). That stays: no shard could recover there, and an exception for
 admins would let a removed admin key fence nodes. Take two nodes that restart alone, once with current disks and once with disks from before the key was removed. They see the same in both runs, so they
 must refuse in both.
+`known_bug_two_nodes_that_restart_alone_take_a_forced_fence` shows it.

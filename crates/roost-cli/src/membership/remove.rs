@@ -50,6 +50,21 @@ pub struct DeclareLostArgs {
 
 /// Can be interrupted and run again: the shards do the work, and this only watches.
 pub async fn remove(args: RemoveArgs) -> Result<()> {
+    let (remote, nodes) = (replace_and_fence(args).await)
+        .context("the removal is not finished, and until it is, their certificates stay good")?;
+    super::update_listing(&remote).await?;
+    // Less than a quorum can serve nothing until they meet a node that has heard, and that one tells them.
+    let unaware = remote.spread_news().await?;
+    ensure!(unaware.len() <= MEMBERS / 2, "{}", exposure(&remote, &nodes, &unaware));
+    remark_on_exposure(&remote, &nodes, &unaware);
+    println!(
+        "Removed {}. They hold nothing now, and their folders can be deleted.",
+        remote.names(&nodes)
+    );
+    Ok(())
+}
+
+async fn replace_and_fence(args: RemoveArgs) -> Result<(Remote, Vec<NodeId>)> {
     let mut remote = Remote::connect_agreed(args.target).await?;
     let mut nodes = named(&remote, &args.nodes)?;
     let map = remote.config.map.clone();
@@ -76,12 +91,22 @@ pub async fn remove(args: RemoveArgs) -> Result<()> {
     let running = nodes.iter().filter(|&&node| remote.config.admits(node));
     join_all(running.map(|&node| stop(&remote, node))).await;
     fence(&mut remote, &nodes, Caution::Checked(&unconcerned)).await?;
-    super::update_listing(&remote).await?;
-    println!(
-        "Removed {}. They hold nothing now, and their folders can be deleted.",
-        remote.names(&nodes)
-    );
-    Ok(())
+    Ok((remote, nodes))
+}
+
+fn exposure(remote: &Remote, fenced: &[NodeId], unaware: &[NodeId]) -> String {
+    format!(
+        "the fence of {} is recorded, but their certificates stay good at these nodes, which have \
+         yet to hear of it: {}. Run this again once those are back or removed",
+        remote.names(fenced),
+        remote.names(unaware)
+    )
+}
+
+fn remark_on_exposure(remote: &Remote, fenced: &[NodeId], unaware: &[NodeId]) {
+    if !unaware.is_empty() {
+        eprintln!("Note: {}.", exposure(remote, fenced, unaware));
+    }
 }
 
 /// A replacement counts once it is in service, which is a moment after it calls itself healthy.
@@ -152,7 +177,6 @@ async fn until_replaced(remote: &mut Remote, nodes: &[NodeId]) -> Result<Vec<Sha
         ensure!(
             moving_at.elapsed() < LONGEST_STOP,
             "every shard that serves has replaced {}, but {} that are stopped may still need them. \
-             They are not fenced, so their certificates stay good. \
              Keep their disks, see `roost status`, and run this again once those serve",
             remote.names(nodes),
             awaited.len()
@@ -269,6 +293,7 @@ pub async fn declare_lost(args: DeclareLostArgs) -> Result<()> {
         true => anyhow!("{error:#}; --force fences them all the same"),
         false => error,
     })?;
+    remark_on_exposure(&remote, &nodes, &remote.spread_news().await?);
     let outlook = match caution {
         Caution::Checked(_) | Caution::Waiving(_) => "Their shards recover without them.",
         Caution::Forced => "`roost status` says whether their shards recover.",

@@ -150,7 +150,9 @@ async fn a_removal_does_not_wait_for_the_shards_of_a_metro_that_is_down() {
     put(&cluster.client(lost[0]), &ids[1], 1).await;
 
     cluster.kill(&lost).await;
-    cluster.roost(&["remove", kept[0]]).await.ok();
+    let exposure = cluster.roost(&["remove", kept[0]]).await.error();
+    assert!(exposure.contains("is recorded, but"), "{exposure}");
+    assert!(lost.iter().all(|name| exposure.contains(name)), "{exposure}");
     // A shard in an election does not count as short, so all but London's and Madrid's must serve.
     let are_whole = async || {
         let status = cluster.status().await;
@@ -167,6 +169,7 @@ async fn a_removal_does_not_wait_for_the_shards_of_a_metro_that_is_down() {
 
     cluster.start(&lost);
     cluster.roost(&["remove", kept[1]]).await.ok();
+    cluster.roost(&["remove", kept[0]]).await.ok();
     for id in ids {
         assert_eq!(get(&cluster.client(kept[2]), &id).await, 1);
     }

@@ -172,3 +172,24 @@ async fn a_removal_fails_until_every_node_has_heard_of_it() {
     assert_eq!(get(&cluster, Some(&old_token)).await, Err(401));
     assert!(cluster.roost(&["key", "remove", "typo"]).await.error().contains("no token key"));
 }
+
+#[tokio::test]
+async fn a_nodes_removal_that_cannot_be_recorded_says_that_its_certificate_stays_good() {
+    let mut cluster = Cluster::production().await;
+    cluster.kill(&NYC[2..]).await;
+    let error = cluster.roost(&["remove", NYC[4]]).await.error();
+    assert!(error.contains("certificates stay good"), "{error}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_two_nodes_that_restart_alone_take_a_forced_fence() {
+    let mut cluster = Cluster::production().await;
+    cluster.kill(&NYC).await;
+    cluster.start(&NYC[..2]);
+    for name in &NYC[..2] {
+        assert!(cluster.metric(name, "process_start_time_seconds").await > 0.0);
+    }
+    let failure = cluster.roost(&["declare-lost", "--force", NYC[4]]).await.failure();
+    assert_eq!(failure, None, "KNOWN BUG: they cannot tell whether the admin's key was removed");
+}

@@ -27,6 +27,7 @@ mod pings;
 mod protocols;
 mod readiness;
 mod restarts;
+mod rollbacks;
 mod slow_clients;
 mod slow_handlers;
 mod stamps;

@@ -198,3 +198,16 @@ fn emptied_founders_are_no_loss_while_an_intact_one_shows_that_nothing_was_logge
     case.status(4).last = LogIndex(1);
     assert_eq!(case.objection(&[3]), too_many(&[1, 2, 3]));
 }
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_lost_metros_shard_does_not_hold_up_the_fence_of_a_dead_node_elsewhere() {
+    let is_unconcerned = |silent: &[u32]| {
+        let Case { map, shard, answers } = Case::new(&[FOUNDERS], silent);
+        let landmarks = landmarks_of(answers.values().flatten());
+        let answers = answers.iter().map(|(&node, statuses)| (NodeId(node), &statuses[..]));
+        FenceCheck::new(&map, answers, landmarks).stopped_without(&ids(&[9])).contains(&shard)
+    };
+    assert!(is_unconcerned(&FOUNDERS));
+    assert!(is_unconcerned(&[0, 1, 2, 3, 4, 9]), "KNOWN BUG: it may have been a member");
+}
