@@ -74,6 +74,11 @@ groups:
         labels: { severity: page }
         annotations: { summary: "A shard recovered without {{ $labels.instance }} and lost writes; keep what that node set aside" }
 
+      - alert: RoostWritesWereAbandoned
+        expr: roost_has_abandoned_writes > 0
+        labels: { severity: ticket }
+        annotations: { summary: "A shard recovered without the last writes of {{ $labels.instance }}; check them in its data/abandoned-writes/" }
+
       - alert: RoostDataSetAside
         expr: roost_set_aside_bytes > 0
         labels: { severity: ticket }

@@ -41,6 +41,6 @@ With four entries and one node named, 36 million states also held. The model has
 
 ## What is left
 
-- A node sets all its data aside, not one shard's, since all share one log and one store. No command reads that data.
-- It misses a lost write whose commit it had not noted, as the last before a power cut can be.
+- A node sets all its data aside, not one shard's, since all share one log and one store.
+- It cannot tell whether a write whose commit it had not noted was acknowledged, so it [saves them all](bugs/recover-loses-a-write-silently.md).
 - If a shard resumes between the command's check and its waiver, and the named node then needs a whole copy, it can set its data aside needlessly.

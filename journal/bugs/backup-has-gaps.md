@@ -27,7 +27,7 @@ A tombstone of 0.3.0 still refuses, and gets a plain copy after five tries. So t
 **Cause.** It came into use after 10 s without a base, and nothing showed that it had been empty. To wait for ever would let a bucket's outage stop a repair.
 
 **Fix.** While it is not in use and has had no traffic, its leader notes in its own log where that begins. That needs no store. Whichever leader ships first writes an empty base there, which 0.3.0 can read too.
-The note needs wire 7. Without it the gap remains, but its first base now counts it, unless the backup has several stores.
+The note [at first needed wire 7](gap-before-finish-upgrade.md). A first base that has no such note counts a gap, unless the backup has several stores.
 
 A gap of 21 ms, seen once while `--also` changed, was explained by reading and then shown in the simulator. The new shard's log had begun twice, and the reader took only its first base as proof that it had been empty.
 Now any base from before its use proves that.

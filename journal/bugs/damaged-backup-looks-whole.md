@@ -9,7 +9,7 @@ leaves that file's times out. A mark is only a hint: `status` reads the file aga
 
 **Rejected.** Deleting the file would make every listing true, but one bad read would then destroy a good file. Reading everything each minute would fetch an idle base of 4 MiB 1,440 times a day.
 
-**What stays.** Files from before a shard's last base are not read again. Nothing could mend them, but `status` does not tell of damage that comes to them later.
+**What stays.** Files from before a shard's last base needed [another fix](old-backup-files-never-read.md).
 
 **Cost,** by reasoning. A log file is fetched about five times, and a base about seven times in its day.
 

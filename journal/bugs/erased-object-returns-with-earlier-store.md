@@ -8,6 +8,6 @@ Found by a model tester of the operator's tools.
 
 **Fix.** `start` copies the erasures of each store that was used since. `erase` names the earlier stores that it did not write to.
 
-**What stays.** If the spare cannot be read, `start` warns and goes on, since a backup that cannot start is worse. Erasures in the ledger would need no store, but nothing is ever removed from that.
+**What stays.** A spare that cannot be read needed [another fix](only-the-store-knew-of-erasures.md).
 
 **Test.** `an_id_stays_erased_when_the_backup_returns_to_an_earlier_store`.

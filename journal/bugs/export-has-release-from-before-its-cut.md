@@ -8,7 +8,7 @@ Found by a model tester of the operator's tools.
 
 **Fix.** The export cuts again if any app, or the compiled-in shapes, changed between the two.
 
-**Rejected.** Taking the later reading: the file could then have a bad release that came after its cut.
+**Rejected.** Taking the later reading: the file could then have a bad release that came after its cut. [We later took it](other-tenants-deploys-fail-export.md), to end the cost below.
 
 **Cost.** An export fails if a deploy or a change of a secret falls within each of its tries for 20 s.
 

@@ -10,7 +10,7 @@ Found by a model tester of the operator's tools, in two runs of two on real proc
 
 **Rejected.** Blanking the live answers would let a client's repeat apply twice. Failing when the store cannot be read would leave no backup at all during its outage.
 
-**What stays.** Without the store or its key, the export warns and has those answers. After `backup stop` it has them too, until they expire.
+**What stays.** It first [depended on the store](only-the-store-knew-of-erasures.md).
 
 **Cost.** A listing of the store, and 5 s if that hangs.
 

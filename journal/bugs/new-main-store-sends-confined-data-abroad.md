@@ -6,7 +6,7 @@ Found by a model tester of the fixes to the backup. 0.3.0 has it too.
 
 **Cause.** [The first guard](rerun-of-start-claims-another-place.md) looked only at the last plan with the same main store, and needed one of that plan's stores to hold the backup. So it also missed a store that was dropped and then named again.
 
-**Fix.** An address of any earlier plan must still hold a backup. The one exception stays: all of the new plan's stores were used before, and all are empty.
+**Fix.** An address of any earlier plan must still hold a backup. It had [one exception](rerun-begins-backup-in-empty-place.md).
 
 **Cost.** A store that was dropped and then removed needs a new address to return beside others.
 

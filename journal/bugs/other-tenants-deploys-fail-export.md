@@ -6,8 +6,12 @@ Found by a model tester of the fixes to imports and the backup. It was a new bug
 
 **Cause.** A change of any app made it cut again, and the silent node made each try last 3 s.
 
-**Fix.** An export of one tenant compares only that tenant's app. A whole export also reads the configuration again just before it cuts, so the wait for the silent node no longer counts.
+**First fix.** An export of one tenant compared only that tenant's app. It still failed if an app that it held changed within each try.
 
-**What stays.** An export still fails if an app that it holds changes during the cut itself in each of its tries, or at any time in each try of a partial one. That is better than a file whose release cannot read its data.
+**Fix.** The file takes the configuration that is read just after the cut, and a deploy spoils no cut. That is a state which the cluster could have been in: the cut, and then the deploy with no write between.
+We had rejected this, since the file may then have a bad release from just after its cut. But a continuous backup has the same limit, and a nightly export that fails is worse.
+It still cuts again if an app has taken a compiled-in class's name meanwhile, since the objects could be of either class.
 
-**Test.** None in the repository, since it would race deploys against real time. Only the tester's script shows it.
+**Cost.** The file's release can be some seconds later than its data.
+
+**Test.** `an_export_ends_though_its_app_never_stops_changing`.

@@ -1,6 +1,6 @@
-# After a change of stores, a partial export still needs the lost one
+# After a change of stores, a partial export still needed the lost one
 
-**Open.** Found by a model tester of [the first fix](partial-export-needs-lost-shards.md). The export is refused, and gives nothing wrong. The causes were read, not traced.
+Found by a model tester of [the first fix](partial-export-needs-lost-shards.md). The export was refused, and gave nothing wrong.
 
 | History of the lost `--also` store | What is refused | Cause |
 |---|---|---|
@@ -8,7 +8,11 @@
 | It went from one site to another | `latest`. A named time works | `latest` needs a time that all shards with a base share |
 | It has been given a new address | Earlier times, and `get --at` if it had shard 0 | A dropped store counts as no trouble, and `runs` goes by shard 0's bases |
 
-**No fix was built.** Counting only the last run's bases would mend the first row's new run, but would leave those shards out of the earlier run, which is whole.
-Which shards are lost depends on the time. The fix to try is to take them from the plan in that time's charter, and to find runs from all shards.
+**Fix.** Which shards are lost depends on the time. While any store that the backup has had cannot be read, runs are found from all shards, and a partial export leaves out those that the other stores cannot give at its time.
+For `latest`, those are the shards with no usable base in the last run, or whose logs end before another's first base.
 
-**Test.** `known_bug_a_partial_export_needs_no_lost_store_after_a_run_without_it` shows the first row.
+**Rejected.** Counting only the last run's bases would leave those shards out of an earlier run that is whole. Going by the plan in that time's charter fails for a shard with confined objects, whose store depends on them.
+
+**Cost.** While a store is lost, or once a dropped one has been removed, finding a time lists every shard's bases, not one's. A partial export then also leaves out, and names, a shard that has a plain gap at its time.
+
+**Tests.** `a_partial_export_needs_no_lost_store_after_a_run_without_it`, and `a_partial_export_lacks_just_the_shards_that_a_lost_store_had_at_its_time` for the other two rows.

@@ -13,7 +13,6 @@ The same held for a base's index, for `last-cut`, and for a `damaged/` mark that
 
 **Cost,** by reasoning. A store that fails just those three reads causes a false gap alert and a needless base. Nothing is deleted, and `status` lists the times again once it can read the file.
 
-**What stays,** by reasoning. A restore stops at a read error. So if an earlier base could stand in for an unreadable one, `status` lists its times, but they can be restored only after the file that the error names is removed.
-A mark that is still refused when its leader changes is forgotten.
+**What stays,** by reasoning. A mark that is still refused when its leader changes is forgotten.
 
 **Test.** `neither_an_unreadable_file_nor_a_refused_mark_stops_a_review`.

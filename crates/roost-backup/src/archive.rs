@@ -41,10 +41,20 @@ pub struct Charter {
 
 /// A store's answer that a file is not as it was written. Any other error may pass.
 #[derive(Clone, Debug, thiserror::Error)]
-#[error("the file {name} is {}", if *.is_missing { "missing" } else { "damaged" })]
+#[error("the file {name} {flaw}")]
 pub(crate) struct BadFile {
     pub name: String,
-    pub is_missing: bool,
+    pub flaw: Flaw,
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub(crate) enum Flaw {
+    #[error("is missing")]
+    Missing,
+    #[error("is damaged")]
+    Damaged,
+    #[error("cannot be read ({0})")]
+    Unreadable(String),
 }
 
 impl Archive {
@@ -153,17 +163,10 @@ impl Archive {
     where
         T: DeserializeOwned + Send + 'static,
     {
-        self.read_sized(name, 0).await
+        self.read_with(name, 0, |plain| codec::decode(plain).ok()).await
     }
 
-    /// For a file that may be large, and is of about `bytes` as stored.
-    pub(crate) async fn read_sized<T>(&self, name: String, bytes: u64) -> Result<T>
-    where
-        T: DeserializeOwned + Send + 'static,
-    {
-        self.read_with(name, bytes, |plain| codec::decode(plain).ok()).await
-    }
-
+    /// The file is of about `bytes` as stored.
     pub(crate) async fn read_with<T: Send + 'static>(
         &self,
         name: String,
@@ -172,9 +175,9 @@ impl Archive {
     ) -> Result<T> {
         let (file, key) = (self.store.get_sized(&name, bytes).await?, self.key.clone());
         let open = move || {
-            let is_missing = file.is_none();
+            let flaw = if file.is_none() { Flaw::Missing } else { Flaw::Damaged };
             let contents = file.and_then(|file| decode(&key.open(&name, file)?));
-            contents.ok_or(BadFile { name, is_missing })
+            contents.ok_or(BadFile { name, flaw })
         };
         Ok(on_any_core(open).await??)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use roost_core::ids::{ObjectKey, Version};
-use roost_core::owner::backup::{Exported, ObjectPage, is_left_from};
+use roost_core::owner::backup::{ObjectPage, is_left_from};
 
 use crate::Stamp;
 use crate::archive::Archive;
@@ -24,7 +24,7 @@ pub struct Erasure {
 impl Erasure {
     /// Takes from a later page what the erased life left in it. `None` if the page is then needless.
     /// `has_begun` says whether an earlier page of the object was kept.
-    pub(crate) fn clean(self, mut page: ObjectPage, has_begun: &mut bool) -> Option<ObjectPage> {
+    pub fn clean(self, mut page: ObjectPage, has_begun: &mut bool) -> Option<ObjectPage> {
         page.rows.retain(|(row, value)| !is_left_from(self.version, row, value));
         if page.rows.is_empty() && !page.last {
             return None;
@@ -35,7 +35,7 @@ impl Erasure {
 }
 
 /// The names of a store's erasures, which say all that there is to them.
-pub struct ErasureFiles(Vec<String>);
+pub struct ErasureFiles(pub Vec<String>);
 
 impl Archive {
     pub async fn list_erasures(&self) -> Result<ErasureFiles> {
@@ -73,25 +73,16 @@ impl Archive {
 
 impl Reader {
     /// Hides all that the id has had from every later reader. The erasure is in the cluster's terms. `now`
-    /// is for the store of an earlier cluster, whose runs have other numbers.
-    pub async fn erase(&self, object: &ObjectKey, erasure: Erasure, now: Moment) -> Result<()> {
+    /// is for the store of an earlier cluster, whose runs have other numbers. Returns its file.
+    pub async fn erase(&self, object: &ObjectKey, erasure: Erasure, now: Moment) -> Result<String> {
         let last_run = self.runs().await?.pop().unwrap_or_default();
         let Stamp { run, micros } = erasure.through.max(Stamp { micros: now.0, ..last_run });
         let (id, version) = (self.archive.pseudonym(object), erasure.version.0);
-        self.archive.write(format!("{ERASED}/{id}-{run}-{micros}-{version}"), &()).await
+        let file = format!("{ERASED}/{id}-{run}-{micros}-{version}");
+        self.archive.write(file.clone(), &()).await.map(|()| file)
     }
 
-    /// For a page of the live cluster. `has_begun` says whether an earlier page of its object was kept.
-    pub fn without_erased_answers(
-        &self,
-        exported: Exported,
-        has_begun: &mut bool,
-    ) -> Option<Exported> {
-        let Some(erasure) = self.erasure(&exported.object) else { return Some(exported) };
-        Some(Exported { page: erasure.clean(exported.page, has_begun)?, ..exported })
-    }
-
-    pub(crate) fn erasure(&self, object: &ObjectKey) -> Option<Erasure> {
+    pub fn erasure(&self, object: &ObjectKey) -> Option<Erasure> {
         self.erased.first_key_value()?;
         self.erased.get(&self.archive.pseudonym(object)).copied()
     }

@@ -11,7 +11,7 @@
 //! |---|---|
 //! | `store`, `key`, `archive`, `stores` | Reaching a store, its sealed files, and several stores as one |
 //! | `names`, `listing` | Which files a shard has, and what they cover |
-//! | `shipper`, `backlog`, `base`, `upkeep`, `scrubber` | A leader's part: log files, their charters, bases, retention and reading back |
+//! | `shipper`, `backlog`, `base`, `upkeep`, `scrubber`, `patrol` | A leader's part: log files, their charters, bases, retention and reading back |
 //! | `reader`, `windows`, `erasures` | One shard as of a stamp, the times that can be restored, and hidden ids |
 //! | `cut`, `object`, `history` | The whole cluster, one object, and one object's versions |
 
@@ -26,6 +26,7 @@ mod listing;
 mod moment;
 mod names;
 mod object;
+mod patrol;
 mod reader;
 mod scrubber;
 mod shipper;
@@ -43,6 +44,7 @@ pub use self::history::{History, PastVersion};
 pub use self::key::Key;
 pub use self::moment::{Moment, NoZone, RunMoment};
 pub use self::object::FoundObject;
+pub use self::patrol::Patrol;
 pub use self::reader::{Reader, Unrestorable};
 pub use self::scrubber::Scrubber;
 pub use self::shipper::{Shipment, Shipper};

@@ -31,6 +31,8 @@ pub struct Reader {
     pub(crate) erased: BTreeMap<String, Erasure>,
     /// If set, times are those of this run alone.
     only_run: Option<u32>,
+    /// One of the stores that the backup has had cannot be read, so any shard may lack any time.
+    lacks_a_store: bool,
     /// Shards that have no say in which times can be restored, since their store is lost.
     pub(crate) lost: BTreeSet<ShardId>,
     /// The files that have turned out to be missing or damaged. Plans go round them where they can.
@@ -99,6 +101,7 @@ impl Reader {
             archive,
             erased,
             only_run: None,
+            lacks_a_store: false,
             lost: BTreeSet::new(),
             bad: Mutex::default(),
             silence: Mutex::default(),
@@ -113,10 +116,33 @@ impl Reader {
         Self { only_run, ..self }
     }
 
-    /// For a partial cut without one of the backup's stores. Its shards are those that have no base here.
-    pub async fn without_lost_store(mut self) -> Result<Self> {
+    #[must_use]
+    pub fn lacking_a_store(self, lacks_a_store: bool) -> Self {
+        Self { lacks_a_store, ..self }
+    }
+
+    pub async fn cluster(&self) -> Result<String> {
+        self.archive.cluster().await
+    }
+
+    /// For a partial cut at `at`, or for the latest if that is [`Moment::END`]. Shards change stores, so
+    /// which of them a lost store had depends on the time: they are those that the others do not reach.
+    pub async fn without_lost_shards(mut self, at: Moment) -> Result<Self> {
+        if !self.lacks_a_store {
+            return Ok(self);
+        }
+        let stamp = match self.stamp(at).await {
+            // Whatever reads that time says so.
+            Err(error) if error.is::<Unrestorable>() => return Ok(self),
+            stamp => stamp?,
+        };
+        let starts = self.first_bases(self.shards().await?).await?;
+        let last_start = starts.into_iter().filter(|it| *it <= stamp).max().unwrap_or_default();
         for shard in self.newest_charter().await?.shards {
-            if self.archive.bases(shard).await?.is_empty() {
+            let Err(error) = self.plan(shard, stamp).await else { continue };
+            // If it ended after all others had begun here, it shares a time with them.
+            if !matches!(error.downcast()?, Unrestorable::Ends(_, end) if end.0 >= last_start.micros)
+            {
                 self.lost.insert(shard);
             }
         }
@@ -222,10 +248,24 @@ impl Reader {
         Ok(logs.filter(|(log, _)| !self.bad.lock().contains_key(&log.file(shard))).collect())
     }
 
-    /// Each run and when its first base was taken, going by the first shard.
+    /// Of each of the shards in each run, in order.
+    async fn first_bases(&self, shards: BTreeSet<ShardId>) -> Result<Vec<Stamp>> {
+        let list = async |shard| {
+            let mut bases = self.archive.bases(shard).await?;
+            bases.dedup_by_key(|it| it.stamp.run);
+            anyhow::Ok(Vec::from_iter(bases.iter().map(|it| it.stamp)))
+        };
+        let mut all =
+            stream::iter(shards).map(list).buffered(REQUESTS_AT_ONCE).try_concat().await?;
+        all.sort();
+        Ok(all)
+    }
+
+    /// Each run and when its first base was taken. The first shard tells that, unless a store is lost.
     pub(crate) async fn runs(&self) -> Result<Vec<Stamp>> {
-        let Some(shard) = self.shards().await?.pop_first() else { return Ok(Vec::new()) };
-        let mut runs = Vec::from_iter(self.archive.bases(shard).await?.iter().map(|it| it.stamp));
+        let asked = if self.lacks_a_store { usize::MAX } else { 1 };
+        let shards = self.shards().await?.into_iter().take(asked).collect();
+        let mut runs = self.first_bases(shards).await?;
         runs.dedup_by_key(|stamp| stamp.run);
         runs.retain(|stamp| self.only_run.is_none_or(|run| run == stamp.run));
         Ok(runs)
@@ -368,11 +408,10 @@ impl Reader {
     }
 
     async fn read_base(&self, shard: ShardId, base: BaseName, of: &Spaces) -> Result<RebuiltShard> {
-        let index: BaseIndex = self.archive.read(base.index(shard)).await?;
+        let index: BaseIndex = self.archive.examine(base.index(shard), 0).await?;
         let wanted = (0..index.len()).filter(|&it| of.has_any_between(&index[it].0, &index[it].1));
-        let read = |number| {
-            self.archive.read_sized::<BasePart>(base.part(shard, number), FILE_BYTES as u64)
-        };
+        let read =
+            |number| self.archive.examine::<BasePart>(base.part(shard, number), FILE_BYTES as u64);
         let mut parts = stream::iter(wanted).map(read).buffered(FILES_AT_ONCE);
         let mut rows = RebuiltShard::new(shard);
         while let Some(part) = parts.try_next().await? {
@@ -387,7 +426,7 @@ impl Reader {
         logs: &[(LogName, u64)],
     ) -> impl futures_util::Stream<Item = Result<(LogName, LogFile)>> {
         let read = move |&(log, bytes): &(LogName, u64)| async move {
-            let entries = self.archive.read_sized(log.file(shard), bytes).await;
+            let entries = self.archive.examine(log.file(shard), bytes).await;
             Ok((log, entries.map_err(|error| self.note_if_bad(log.file(shard), error))?))
         };
         stream::iter(logs).map(read).buffered(FILES_AT_ONCE)

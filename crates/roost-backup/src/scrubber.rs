@@ -7,7 +7,7 @@ use anyhow::Result;
 use roost_core::codec;
 use serde::de::DeserializeOwned;
 
-use crate::archive::{Archive, BadFile};
+use crate::archive::{Archive, BadFile, Flaw};
 use crate::moment::Moment;
 use crate::names::DAMAGED;
 use crate::reader::Reader;
@@ -43,6 +43,12 @@ pub(crate) struct StoredFile {
     pub bytes: u64,
 }
 
+impl StoredFile {
+    pub fn mark(&self) -> String {
+        format!("{DAMAGED}/{}", self.name.replace('/', "_"))
+    }
+}
+
 impl Scrubber {
     /// Reads those of the files that have been due for longest, and forgets all others.
     pub(crate) async fn scrub(
@@ -58,7 +64,7 @@ impl Scrubber {
         files.sort_by_key(|file| self.known[&file.name].due);
         let mut bytes = 0;
         for file in files.into_iter().take(MOST_FILES) {
-            let is_damaged = archive.find_damage(&file.name, file.bytes).await?.is_some();
+            let is_damaged = archive.find_damage(&file).await?.is_some();
             if is_damaged {
                 self.note_damage(file.clone());
             }
@@ -80,8 +86,7 @@ impl Scrubber {
     /// A refused mark waits for the next round, since a full store needs the rest of this one to make room.
     pub(crate) async fn write_marks(&mut self, archive: &Archive) {
         while let Some(file) = self.unmarked.first() {
-            let mark = format!("{DAMAGED}/{}", file.name.replace('/', "_"));
-            if archive.write(mark, &(&file.name, &file.unit, file.bytes)).await.is_err() {
+            if archive.mark_damaged(file).await.is_err() {
                 break;
             }
             self.unmarked.pop_first();
@@ -95,11 +100,11 @@ impl Scrubber {
 
 impl Archive {
     /// As [`Self::read`], but a file that alone cannot be read, as on a bad sector, is damaged.
-    pub(crate) async fn examine<T>(&self, name: &str) -> Result<T>
+    pub(crate) async fn examine<T>(&self, name: String, bytes: u64) -> Result<T>
     where
         T: DeserializeOwned + Send + 'static,
     {
-        self.examine_with(name, 0, |plain| codec::decode(plain).ok()).await
+        self.examine_with(&name, bytes, |plain| codec::decode(plain).ok()).await
     }
 
     async fn examine_with<T: Send + 'static>(
@@ -108,21 +113,35 @@ impl Archive {
         bytes: u64,
         decode: fn(&[u8]) -> Option<T>,
     ) -> Result<T> {
+        let mut cause = String::new();
         for _ in 0..READ_TRIES {
             match self.read_with(name.to_owned(), bytes, decode).await {
-                Err(error) if !error.is::<BadFile>() => self.check().await.map_err(|_| error)?,
+                Err(error) if !error.is::<BadFile>() => {
+                    cause = format!("{error:#}");
+                    self.check().await.map_err(|_| error)?;
+                }
                 read => return read,
             }
         }
-        Err(BadFile { name: name.to_owned(), is_missing: false }.into())
+        Err(BadFile { name: name.to_owned(), flaw: Flaw::Unreadable(cause) }.into())
     }
 
-    /// A file that has gone is not damaged: retention may have taken it, and a listing shows that.
-    async fn find_damage(&self, name: &str, bytes: u64) -> Result<Option<BadFile>> {
-        match self.examine_with(name, bytes, |_| Some(())).await {
-            Ok(()) => Ok(None),
-            Err(error) => Ok(Some(error.downcast::<BadFile>()?).filter(|it| !it.is_missing)),
-        }
+    /// A file that has gone is not damaged: retention may have taken it, and a listing shows that. But
+    /// no listing shows that a base has lost a part.
+    pub(crate) async fn find_damage(&self, file: &StoredFile) -> Result<Option<BadFile>> {
+        let flaw_of =
+            async |name: &str, bytes| match self.examine_with(name, bytes, |_| Some(())).await {
+                Ok(()) => Ok(None),
+                Err(error) => error.downcast::<BadFile>().map(Some),
+            };
+        let found = flaw_of(&file.name, file.bytes).await?;
+        let has_gone = found.as_ref().is_some_and(|it| it.flaw == Flaw::Missing)
+            && (file.unit == file.name || flaw_of(&file.unit, 0).await?.is_some());
+        Ok(found.filter(|_| !has_gone))
+    }
+
+    pub(crate) async fn mark_damaged(&self, file: &StoredFile) -> Result<()> {
+        self.write(file.mark(), &(&file.name, &file.unit, file.bytes)).await
     }
 }
 
@@ -130,13 +149,14 @@ impl Reader {
     /// Leaves the files that leaders have found damaged out of its coverage, unless they have been mended.
     pub async fn heed_damage(&self) -> Result<()> {
         for mark in self.archive.store.all_under(DAMAGED).await? {
-            let (name, unit, bytes): (String, String, u64) = match self.archive.examine(&mark).await
-            {
-                Err(error) if error.is::<BadFile>() => continue,
-                mark => mark?,
-            };
-            if let Some(damage) = self.archive.find_damage(&name, bytes).await? {
-                self.note_if_bad(unit, damage.into());
+            let (name, unit, bytes): (String, String, u64) =
+                match self.archive.examine(mark, 0).await {
+                    Err(error) if error.is::<BadFile>() => continue,
+                    mark => mark?,
+                };
+            let file = StoredFile { name, unit, bytes };
+            if let Some(damage) = self.archive.find_damage(&file).await? {
+                self.note_if_bad(file.unit, damage.into());
             }
         }
         Ok(())

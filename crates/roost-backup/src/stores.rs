@@ -6,7 +6,7 @@
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::archive::{Archive, BadFile};
+use crate::archive::{Archive, BadFile, Flaw};
 use crate::names::STORES;
 use crate::store::Address;
 
@@ -23,7 +23,9 @@ impl Archive {
     /// The first is of this store itself, which may have moved since.
     pub async fn links(&self) -> Result<Vec<StoreLink>> {
         match self.read(STORES.into()).await {
-            Err(error) if error.downcast_ref().is_some_and(|it: &BadFile| it.is_missing) => {
+            Err(error)
+                if error.downcast_ref().is_some_and(|it: &BadFile| it.flaw == Flaw::Missing) =>
+            {
                 Ok(vec![])
             }
             links => links,

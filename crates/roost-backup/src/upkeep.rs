@@ -65,7 +65,7 @@ impl Upkeep {
         let files = stored_parts.iter().cloned().chain(stored_logs).collect();
         scrubber.scrub(archive, files, now).await?;
         let index = base.index(shard);
-        let has_all_parts = match archive.examine::<BaseIndex>(&index).await {
+        let has_all_parts = match archive.examine::<BaseIndex>(index.clone(), 0).await {
             Err(error) if error.is::<BadFile>() => {
                 scrubber.note_damage(StoredFile { name: index.clone(), unit: index, bytes: 0 });
                 false
@@ -88,7 +88,7 @@ impl Upkeep {
         let written =
             logs.iter().map(|(_, file)| file).chain(&parts).map(|file| file.written).max();
         // While any shard is stuck or lost, the others must keep their parts of the last whole cut.
-        let last_cut = match archive.examine::<Stamp>(LAST_CUT).await {
+        let last_cut = match archive.examine::<Stamp>(LAST_CUT.into(), 0).await {
             Err(error) if error.is::<BadFile>() => Stamp::default(),
             stamp => stamp?,
         };

@@ -25,6 +25,7 @@ mod operator;
 mod output;
 mod overflow;
 mod remote;
+mod replay;
 mod retire;
 mod security;
 mod signals;

@@ -124,6 +124,11 @@ pub fn note_gap(shard: ShardId) {
     GAPS.fetch_add(1, Ordering::Relaxed);
 }
 
+pub fn note_old_damage(shard: ShardId, file: &str) {
+    tracing::warn!(%shard, file, "an older file of the backup is damaged");
+    GAPS.fetch_add(1, Ordering::Relaxed);
+}
+
 pub fn note_log(shard: ShardId, trouble: Option<String>) {
     note_trouble(shard, trouble, |it| &mut it.log_trouble);
 }

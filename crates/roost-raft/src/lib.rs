@@ -73,7 +73,7 @@ use roost_types::wire::raft::{
 pub use self::health::Unhealthy;
 use self::health::{Health, Replicas};
 use self::host::Hub;
-pub use self::host::{RaftOutputs, ShardEvent};
+pub use self::host::{AbandonedWrites, RaftOutputs, ShardEvent};
 pub use self::joining::Joining;
 use self::leader::Leadership;
 pub use self::leader::{Leader, ReadBarrier, Withheld};
@@ -548,11 +548,22 @@ impl Shards {
         self.forked
     }
 
+    /// It only grows. The node must have saved these before it submits any later task to its disk.
+    pub fn abandoned_writes(&self) -> &[AbandonedWrites] {
+        &self.hub.abandoned
+    }
+
     /// The shards that this node leads, and that have lost writes which another shard remembers.
     pub fn gone_back(&self) -> Vec<ShardId> {
         self.read_all(|all| {
             all.iter().filter(|it| it.has_gone_back()).map(|it| it.member().state.shard).collect()
         })
+    }
+
+    /// The shards of which this node holds all the rows, however old. It leaves out those that are lent.
+    pub fn held_whole(&self) -> impl Iterator<Item = ShardId> {
+        let states = self.replicas.values().map(|replica| &replica.member().state);
+        states.filter(|it| it.is_whole()).map(|it| it.shard)
     }
 
     /// The shards of which this node holds the log, but not all the rows.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Not;
 
 use anyhow::{Context, Result, ensure};
+use roost_core::ids::NodeId;
 use roost_core::owner::backup::Filter;
 use roost_core::time::Timestamp;
 use roost_node::config::{AppChange, Bundle, ClassNames, ClusterConfig, ConfigChange, PastSpans};
@@ -18,7 +19,7 @@ use crate::remote::Remote;
 /// By tenant.
 pub type ExportedApps = BTreeMap<String, ExportedApp>;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct ExportedApp {
     pub shapes: ShapeRecord,
     /// Of the live release. A file of one class has none.
@@ -132,6 +133,12 @@ pub async fn gather(
     Ok(apps)
 }
 
+/// All that a plain export needs.
+pub fn shapes_alone(config: &ClusterConfig) -> ExportedApps {
+    let apps = config.apps.iter().map(|(tenant, app)| (tenant.clone(), app.shapes.clone()));
+    apps.map(|(tenant, shapes)| (tenant, ExportedApp { shapes, ..Default::default() })).collect()
+}
+
 /// Retires what `--retire` names in the apps. Returns the options without those names.
 pub fn retire_in(apps: &mut ExportedApps, options: &Options) -> Options {
     let mut rest = options.clone();
@@ -180,12 +187,27 @@ pub async fn restore(
         }
         admit(remote, tenant, app.shapes.clone(), options).await?;
         if let Some(change) = spans_change.filter(|_| !options.dry_run) {
-            changes::make(remote, tenant, change).await?;
+            let behind = changes::make(remote, tenant, change).await?;
+            require_silent(remote, behind).await?;
         }
         if let Some(lacks) = deployed.and_then(|it| it.lacks(remote, tenant)) {
             eprintln!("{lacks}");
         }
     }
+    Ok(())
+}
+
+/// A node that lacks the file's spans would expire its objects by shorter ones. A silent node leads no
+/// shard, and runs none that has had a later change of the app than it has.
+async fn require_silent(remote: &Remote, behind: Vec<NodeId>) -> Result<()> {
+    let reports = remote.reports_of(behind).await;
+    let running = Vec::from_iter(reports.iter().filter(|it| it.1.is_ok()).map(|it| it.0));
+    ensure!(
+        running.is_empty(),
+        "{} could expire the file's objects early, having yet to load the app's last change. Run this \
+         again once `roost releases` shows no node behind, or stop those",
+        remote.names(&running)
+    );
     Ok(())
 }
 

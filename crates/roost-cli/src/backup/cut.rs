@@ -27,28 +27,21 @@ pub struct Cut {
 
 impl Cut {
     /// The cut has every write that was acknowledged before this call. If it `may_be_partial`, it is
-    /// of the shards that serve. If only one `tenant` is to be read, others may deploy meanwhile.
-    pub async fn take(target: &Target, may_be_partial: bool, tenant: Option<&str>) -> Result<Self> {
+    /// of the shards that serve.
+    pub async fn take(target: &Target, may_be_partial: bool) -> Result<Self> {
         let (began, mut tries) = (Instant::now(), 0);
         loop {
             let (remote, missing) = match may_be_partial {
                 true => Outage::connect(target.clone()).await?,
                 false => (Remote::connect_agreed(target.clone()).await?, Outage::default()),
             };
-            let mut shards = Shards::find_without(remote, missing).await?;
-            // Finding the shards may have taken seconds, and a deploy in those need not spoil the cut.
-            if shards.missing.is_empty()
-                && let Ok(fresh) = shards.remote.agreed_config().await
-                && fresh.map.shards.len() == shards.remote.config.map.shards.len()
-            {
-                shards.remote.config = fresh;
-            }
+            let shards = Shards::find_without(remote, missing).await?;
             let (statuses, time) = shards.report().await?;
             let highest = statuses.iter().map(|status| status.epoch).max().unwrap_or_default();
             // Two exports that begin at once must not share a cut, or one would release the other's.
             let epoch = Epoch(highest.0 + 1 + u64::from(u32::from_le_bytes(random_bytes()?)));
             let mut cut = Self { shards, epoch, time };
-            match cut.make(target, tenant, tries).await {
+            match cut.make(target, tries).await {
                 Ok(true) => return Ok(cut),
                 made => {
                     cut.release().await;
@@ -63,14 +56,9 @@ impl Cut {
         }
     }
 
-    /// False if the cut may not be one state, may lack a shard, or may have data of a later release than
-    /// the file would. Each try is given more time.
-    async fn make(
-        &mut self,
-        target: &Target,
-        tenant: Option<&str>,
-        earlier_tries: u32,
-    ) -> Result<bool> {
+    /// False if the cut may not be one state, may lack a shard, or may have objects of a class whose name
+    /// an app has taken since. Each try is given more time.
+    async fn make(&mut self, target: &Target, earlier_tries: u32) -> Result<bool> {
         let (known, factor) = (self.shards.ids(), 1 << earlier_tries.min(5));
         if !self.make_behind_barriers(LONGEST_BARRIER.min(FIRST_BARRIER * factor)).await? {
             return Ok(false);
@@ -81,17 +69,17 @@ impl Cut {
             true => Remote::connect_agreed(target.clone()).await?.config,
             false => Outage::connect(target.clone()).await?.0.config,
         };
-        let mut joined = config.map.shard_ids().filter(|&shard| config.is_in_use(shard));
-        let before = &self.shards.remote.config;
-        let has_same_apps = match tenant {
-            Some(tenant) => config.apps.get(tenant) == before.apps.get(tenant),
-            None => config.apps == before.apps,
-        };
-        Ok(config.map.sites.len() == before.map.sites.len()
-            && has_same_apps
-            && config.shapes_in_use() == before.shapes_in_use()
+        let (before, joined) = (&self.shards.remote.config, config.shards_in_use());
+        let is_sound = config.map.sites.len() == before.map.sites.len()
+            && config.change_count() >= before.change_count()
+            && config.taken_class_names().eq(before.taken_class_names())
             && self.shards.ids() == known
-            && joined.all(|shard| known.contains(&shard) || missing.shards.contains(&shard)))
+            && joined.iter().all(|shard| known.contains(shard) || missing.shards.contains(shard));
+        if is_sound {
+            // A deploy may have come just before the cut, and only its release can read what it wrote.
+            self.shards.remote.config = config;
+        }
+        Ok(is_sound)
     }
 
     async fn make_behind_barriers(&mut self, span: Duration) -> Result<bool> {

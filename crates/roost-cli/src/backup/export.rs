@@ -3,27 +3,25 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use roost_backup::{Address, Reader};
+use roost_backup::Address;
 use roost_client::Target;
 use roost_core::ids::ShardId;
 use roost_core::owner::backup::{Doubt, Export, Exported, Filter};
 use roost_node::admin::backup::Record;
 use roost_node::config::Bundle;
 
-use super::continuous::{Keys, When, mention_repeats, own_time, wait_if_recent};
+use super::continuous::{ErasedIds, Keys, When, mention_repeats, own_time, wait_if_recent};
 use super::cut::Cut;
 use super::draft::Draft;
-use super::export_past;
 use super::format::{Header, Partial};
 use super::output::{OpenObject, Output, Sink};
 use super::progress::Progress;
+use super::{export_past, export_set_aside};
 use crate::objects::check_filter;
 use crate::output::printable;
-use crate::remote::Remote;
 use crate::signals::StopSignals;
 use crate::status::Outage;
 
@@ -51,20 +49,29 @@ pub struct Args {
     /// As of this time in it: such as 2027-01-05T09:30:00Z, 10m-ago or latest
     #[arg(long, value_name = "TIME", requires = "from")]
     at: Option<When>,
+    /// Read this folder that a node has set aside, such as data/set-aside, and no cluster
+    #[arg(long, value_name = "FOLDER", requires = "plain", conflicts_with_all = ["from", "partial"])]
+    set_aside: Option<PathBuf>,
     #[command(flatten)]
     keys: Keys,
 }
 
 pub async fn run(
-    Args { target, file, tenant, class, plain, partial, from, at, keys }: Args,
+    Args { target, file, tenant, class, plain, partial, from, at, set_aside, keys }: Args,
 ) -> Result<()> {
     let filter = Filter { tenant, class };
+    if let Some(folder) = set_aside {
+        let dir = target.dir.as_deref();
+        let write = async |sink| export_set_aside::write(&folder, dir, filter, sink).await;
+        return write_to(&file, plain, write).await;
+    }
     if let Some((store, when)) = from.zip(at) {
-        let reader = match partial {
-            true => keys.partial_reader(&store, target.dir.as_deref()).await?,
-            false => keys.reader(&store, target.dir.as_deref()).await?,
-        };
-        let (reader, at) = when.resolve(reader, own_time()?).await?;
+        let mut reader = keys.reader(&store, target.dir.as_deref()).await?;
+        let now = own_time()?;
+        if partial {
+            reader = when.leave_out_lost_shards(reader, now).await?;
+        }
+        let (reader, at) = when.resolve(reader, now).await?;
         mention_repeats(&reader, at, at).await?;
         wait_if_recent(&reader, at, own_time()?).await?;
         let extent = export_past::Extent::find(&reader, (when, at), partial).await?;
@@ -82,25 +89,12 @@ pub async fn run(
         );
     }
     check_filter(&remote, &filter).await?;
-    let backup = if plain { None } else { running_backup(&remote, &keys).await };
-    let write = async |sink| export(&target, partial, filter, backup.as_ref(), sink).await;
-    write_to(&file, plain, write).await
-}
-
-/// Only the store knows which ids have been erased. An export matters most while that is away, so it
-/// then goes on without.
-async fn running_backup(remote: &Remote, keys: &Keys) -> Option<Reader> {
-    const PATIENCE: Duration = Duration::from_secs(5);
-
-    let store = remote.config.backup().plan?.store;
-    let open = tokio::time::timeout(PATIENCE, keys.reader(&store, remote.dir())).await;
-    let warn = |why| {
-        eprintln!(
-            "Warning: the file may have erased ids' stored answers, since the erasures in {store} cannot \
-             be read: {why:#}."
-        );
+    let erased = match plain {
+        true => ErasedIds::default(),
+        false => ErasedIds::read(&remote, &keys, partial && !outage.is_empty()).await?,
     };
-    open.ok().context("it does not answer").flatten().map_err(warn).ok()
+    let write = async |sink| export(&target, partial, filter, &erased, sink).await;
+    write_to(&file, plain, write).await
 }
 
 async fn write_to(
@@ -129,17 +123,17 @@ async fn export(
     target: &Target,
     may_be_partial: bool,
     filter: Filter,
-    backup: Option<&Reader>,
+    erased: &ErasedIds,
     sink: Sink,
 ) -> Result<()> {
     let (mut stop, progress) = (StopSignals::listen()?, Progress::new("Exported", None));
-    let take = Cut::take(target, may_be_partial, filter.tenant.as_deref());
+    let take = Cut::take(target, may_be_partial);
     let cut = tokio::select! {
         cut = take => cut.context("cannot cut the cluster")?,
         () = stop.arrive() => bail!(INTERRUPTED),
     };
     let written = tokio::select! {
-        written = write(&cut, filter, backup, progress, sink) => written,
+        written = write(&cut, filter, erased, progress, sink) => written,
         () = cut.keep() => unreachable!("it is kept until it has been read"),
         () = stop.arrive() => Err(anyhow::anyhow!(INTERRUPTED)),
     };
@@ -152,7 +146,7 @@ const INTERRUPTED: &str = "interrupted; there is no export";
 async fn write(
     cut: &Cut,
     filter: Filter,
-    backup: Option<&Reader>,
+    erased: &ErasedIds,
     progress: Progress,
     sink: Sink,
 ) -> Result<()> {
@@ -163,7 +157,7 @@ async fn write(
     let apps = super::apps::gather(&remote.config, &filter, !missing.is_empty(), download).await?;
     let reading = Reading {
         cut,
-        backup,
+        erased,
         shards: cut.shards.ids(),
         export: RefCell::new(Export::new(cut.shards.ids(), filter).without(missing.shards.clone())),
     };
@@ -204,7 +198,7 @@ pub(super) fn print_what_is_missing(missing: &Outage, doubts: &BTreeSet<Doubt>) 
 
 struct Reading<'a> {
     cut: &'a Cut,
-    backup: Option<&'a Reader>,
+    erased: &'a ErasedIds,
     shards: Vec<ShardId>,
     export: RefCell<Export>,
 }
@@ -242,11 +236,7 @@ impl Reading<'_> {
     }
 
     fn records(&self, pages: Vec<Exported>, has_begun: &mut bool) -> impl Iterator<Item = Record> {
-        let clean = |page| match self.backup {
-            Some(backup) => backup.without_erased_answers(page, has_begun),
-            None => Some(page),
-        };
-        let pages = pages.into_iter().filter_map(clean);
+        let pages = pages.into_iter().filter_map(|page| self.erased.clean(page, has_begun));
         pages.filter_map(|it| Record::of(it, &self.cut.shards.remote.config.map))
     }
 }

@@ -65,7 +65,8 @@ pub async fn write((reader, extent): (&Reader, Extent), filter: Filter, sink: Si
     let name = Epoch(at.0 ^ (u64::from(reader.name_of(at).run.unwrap_or(0)) << 32));
     let mut header = Header::of_cut(&config, name, at.timestamp(), floor, only_class);
     header.lacks_writes_until = lacks_writes_until.map(|it| it.to_string());
-    let missing = Outage::of(missing, &config.map);
+    let had_joined = |&shard: &ShardId| config.map.has_shard(shard) && config.is_in_use(shard);
+    let missing = Outage::of(missing.into_iter().filter(had_joined).collect(), &config.map);
     if !missing.is_empty() {
         let moved_there = cut.copied_to_missing().map(Into::into).collect();
         let only_tenant = filter.tenant.clone();
@@ -96,7 +97,7 @@ pub async fn write((reader, extent): (&Reader, Extent), filter: Filter, sink: Si
 }
 
 /// A misspelt name would give an empty file.
-fn check_filter(config: &ClusterConfig, Filter { tenant, class }: &Filter) -> Result<()> {
+pub fn check_filter(config: &ClusterConfig, Filter { tenant, class }: &Filter) -> Result<()> {
     tenant.iter().try_for_each(|tenant| config.require_tenant_ever(tenant))?;
     let Some(class) = class else { return Ok(()) };
     let mut shapes = config.apps.values().map(|app| &app.shapes).chain([&config.shapes]);

@@ -7,6 +7,7 @@ mod cut;
 mod draft;
 pub mod export;
 mod export_past;
+mod export_set_aside;
 mod format;
 pub mod import;
 mod output;

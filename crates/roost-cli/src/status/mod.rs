@@ -246,6 +246,13 @@ fn advice_on_disks(nodes: &[NodeLine], is_safe: bool) -> Vec<String> {
              there. The data that was set aside there may be their only copy. See the runbook."
         )
     });
+    let abandoned = names_where(|disk| disk.has_abandoned_writes && !disk.has_lost_writes);
+    let abandoned = abandoned.map(|names| {
+        format!(
+            "A recovery left out the last writes of {names}, which are in data/abandoned-writes/ there. \
+             None was acknowledged, unless other disks had gone back. See the runbook."
+        )
+    });
     let aside = names_where(|disk| disk.set_aside_bytes > 0 && !disk.has_lost_writes);
     let aside = aside.map(|names| format!("Data was set aside on {names}. {verdict}"));
     let full = names_where(|disk| disk.free_bytes < disk.size_bytes / 10).map(|names| {
@@ -253,7 +260,7 @@ fn advice_on_disks(nodes: &[NodeLine], is_safe: bool) -> Vec<String> {
             "Less than a tenth of the disk is free on {names}. Shards refuse new data before most of their disks are full, and a node stops if its own is."
         )
     });
-    forked.into_iter().chain(aside).chain(full).collect()
+    forked.into_iter().chain(abandoned).chain(aside).chain(full).collect()
 }
 
 fn general_advice(remote: &Remote, survey: &Survey, nodes: &[NodeLine]) -> Vec<String> {

@@ -5,8 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use roost_core::ids::{ClusterId, Incarnation, NodeId};
-use roost_core::{Node, Start};
+use roost_core::ids::NodeId;
 use roost_node::config::ClusterConfig;
 use roost_node::disk::{self, Claim};
 use roost_sdk::App;
@@ -23,16 +22,7 @@ pub fn unretired_members(
     record.add_running(&build);
     let (mut gaps, mut found) = (Arc::new(record.gaps_of(&build)), BTreeSet::new());
     disk::inspect(data_dir, &Claim::of(config, me), |disk| {
-        // It only replays the log. Nothing that it would send or write is taken from it.
-        let node = Node::start(Start {
-            cluster: ClusterId::of(&config.id),
-            me,
-            incarnation: Incarnation(0),
-            map: Arc::clone(&config.map),
-            classes: app.clone(),
-            disk,
-            now: Default::default(),
-        })?;
+        let node = crate::replay::replay(config, me, disk, app.clone())?;
         for shard in config.map.shard_ids() {
             roost_core::owner::stored_json(&node.shards().storage().shard_view(shard), |value| {
                 // A value shows its next member once the last is retired.

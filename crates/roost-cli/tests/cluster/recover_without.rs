@@ -1,5 +1,7 @@
 //! `roost recover`, as the runbook has an operator use it.
 
+use serde_json::Value;
+
 use crate::harness::{Cluster, NYC, Writers, copy_folder, get, put, until};
 
 /// Its shard's members are [`NYC`].
@@ -90,6 +92,20 @@ async fn a_node_with_writes_that_the_recovery_lost_sets_them_aside_and_says_so()
     assert_eq!(cluster.metric("nyc1-0", "roost_set_aside_has_lost_writes").await, 1.0);
     until_status_says(&cluster, "WRITES WERE LOST").await;
     until_status_says(&cluster, "is serving, but WRITES WERE LOST").await;
+
+    let values_in = |text: &str| {
+        let lines = text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        Vec::from_iter(lines.filter(|it| it["id"] == ID).map(|it| it["value"].as_u64().unwrap()))
+    };
+    let data = cluster.data_dir("nyc1-0");
+    let folder = data.join("set-aside").display().to_string();
+    let export = cluster.roost(&["export", "-", "--plain", "--set-aside", &folder]).await.ok();
+    assert!(matches!(values_in(&export)[..], [2..=5]), "{export}");
+
+    let files = std::fs::read_dir(data.join("abandoned-writes")).unwrap();
+    let texts = files.map(|file| std::fs::read_to_string(file.unwrap().path()).unwrap());
+    assert_eq!(values_in(&String::from_iter(texts)), [2, 3, 4, 5]);
+    assert_eq!(cluster.metric("nyc1-0", "roost_has_abandoned_writes").await, 1.0);
 }
 
 #[tokio::test]

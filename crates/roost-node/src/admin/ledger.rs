@@ -22,6 +22,7 @@ pub const SYSTEM_TENANT: &str = "_roost";
 pub const INVITATION_LIFE: Duration = Duration::from_hours(1);
 /// Two syncs that each all but hang. A command then has time left to try other nodes.
 const SAVES_WITHIN: Duration = Duration::from_secs(5);
+const ERASURES_PER_PAGE: usize = 1000;
 
 /// Its fields and its methods' arguments are stored and sent by name, so they keep their names.
 #[derive(State)]
@@ -35,6 +36,18 @@ pub struct Ledger {
     lifespans: Table<u32, String>,
     /// By node: when those last changed.
     lifespans_set: Table<u32, Timestamp>,
+    /// From wire version 7 on.
+    erasures: List<ErasureNote>,
+}
+
+/// What `roost backup erase` has written to a store, for when that cannot be read.
+#[roost_sdk::data]
+pub struct ErasureNote {
+    /// Its name in a store.
+    pub file: String,
+    /// Of the object's key. Unlike the pseudonym in that name, it needs no key of the backup.
+    pub digest: String,
+    pub version: u64,
 }
 
 /// Which nodes' builds have certain spans.
@@ -108,6 +121,17 @@ impl Ledger {
         };
         let since = self.lifespans_set.iter().map(|(_, at)| at).max().unwrap_or_default();
         SpanCensus { having: nodes(true), lacking: nodes(false), since }
+    }
+
+    /// A repeat adds a copy, which changes nothing.
+    #[roost(internal)]
+    pub fn note_erasure(&mut self, note: ErasureNote) {
+        self.erasures.push(&note);
+    }
+
+    #[roost(internal)]
+    pub fn erasures_after(&self, after: u64) -> Vec<ErasureNote> {
+        self.erasures.iter_from(after).take(ERASURES_PER_PAGE).collect()
     }
 }
 
@@ -194,6 +218,15 @@ pub async fn set_lifespans(node: &Handle, of: NodeId, spans: &str) -> Result<(),
 
 pub async fn span_census(node: &Handle, spans: &str) -> Result<SpanCensus, Problem> {
     call(node, Operation::Read, "span_census", json!({"spans": spans})).await
+}
+
+pub async fn note_erasure(node: &Handle, note: ErasureNote) -> Result<(), Problem> {
+    call(node, Operation::Write, "note_erasure", json!({"note": note})).await
+}
+
+/// Empty once there are no more.
+pub async fn erasures_after(node: &Handle, after: u64) -> Result<Vec<ErasureNote>, Problem> {
+    call(node, Operation::Read, "erasures_after", json!({"after": after})).await
 }
 
 pub fn key() -> ObjectKey {

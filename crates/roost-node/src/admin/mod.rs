@@ -51,7 +51,8 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::after_crash::until_ready_to_restart;
 pub use self::fences::{FenceOrder, FencePlan};
-pub use self::ledger::INVITATION_LIFE;
+pub(crate) use self::ledger::SYSTEM_TENANT;
+pub use self::ledger::{ErasureNote, INVITATION_LIFE};
 pub use self::reach::REACH_TIMEOUT;
 pub use self::report::NodeReport;
 use crate::Handle;
@@ -161,6 +162,12 @@ pub(crate) async fn serve(
         }
         "/v1/admin/backup/secret" if methods.take(Method::PUT) => {
             json(&secrets::set(node, ledger::SYSTEM_TENANT, parse(body)?).await?)
+        }
+        "/v1/admin/backup/erasure" if methods.take(Method::PUT) => {
+            json(&ledger::note_erasure(node, parse(body)?).await?)
+        }
+        "/v1/admin/backup/erasures-after" if methods.take(Method::PUT) => {
+            json(&ledger::erasures_after(node, parse(body)?).await?)
         }
         "/v1/admin/backup/progress" if methods.take(Method::GET) => {
             json(&shipping::Report::of(node))

@@ -4,7 +4,9 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use roost_backup::{Archive, FILE_BYTES, Moment, Scrubber, Shipment, Shipper, Stamp, Upkeep};
+use roost_backup::{
+    Archive, FILE_BYTES, Moment, Patrol, Scrubber, Shipment, Shipper, Stamp, Upkeep,
+};
 use roost_core::ids::{LogIndex, ShardId};
 use roost_core::io::Input;
 use roost_core::owner::backup::{has_received_any, is_confined_away_from, stamp_of_view};
@@ -27,6 +29,8 @@ const COMMIT_POLLS: u32 = 20;
 const REVIEW_EVERY: Duration = Duration::from_mins(1);
 /// The first shard's leader notes the last whole cut this often, and retention counts back from that.
 const LONGEST_BETWEEN_CUTS: Duration = Duration::from_mins(10);
+/// After each review. So older files take little of a narrow link, and hold no base up for long.
+const LONGEST_PATROL: Duration = Duration::from_secs(5);
 const RETRY_BASE_AFTER: Duration = Duration::from_secs(5);
 /// Retention needs every store, and a shard's base waits for it. So one that hangs is given up.
 const LONGEST_TO_OPEN: Duration = Duration::from_secs(10);
@@ -288,14 +292,26 @@ impl LedShard<'_> {
 
     async fn keep_up(&self) {
         let (mut pruned, mut pause, mut scrubber) = (None, REVIEW_EVERY, Scrubber::default());
+        let mut patrol = Patrol::default();
         loop {
             _ = timeout(pause, self.wants_review.notified()).await;
             let Some(shipped) = self.shipped.get() else { continue };
-            let outcome = self.review(shipped, &mut pruned, &mut scrubber).await;
+            let mut outcome = self.review(shipped, &mut pruned, &mut scrubber).await;
             pause = if outcome.is_ok() { REVIEW_EVERY } else { RETRY_BASE_AFTER };
             pause = pause.min(self.to.plan.keep / 2);
+            if outcome.is_ok() {
+                outcome = self.read_older_files(&mut patrol, Moment(shipped.micros)).await;
+            }
             progress::note_upkeep(self.shard, outcome.err().map(|why| format!("{why:#}")));
         }
+    }
+
+    async fn read_older_files(&self, patrol: &mut Patrol, now: Moment) -> Result<()> {
+        let (archive, began) = (self.to.archive().await?, Instant::now());
+        let is_over = || began.elapsed() > LONGEST_PATROL;
+        let on_damage = |file: &str| progress::note_old_damage(self.shard, file);
+        let round = patrol.go_on((archive, self.shard), now, is_over, on_damage);
+        round.await.context("cannot check its older files")
     }
 
     async fn review(

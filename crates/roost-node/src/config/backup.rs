@@ -1,5 +1,6 @@
 //! Where the cluster sends its continuous backup, as the list of changes tells.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -148,10 +149,21 @@ impl ClusterConfig {
         Some(earlier.charter())
     }
 
+    pub fn shards_in_use(&self) -> BTreeSet<ShardId> {
+        self.map.shard_ids().filter(|&shard| self.is_in_use(shard)).collect()
+    }
+
+    /// The names of compiled-in classes that apps have taken, each after its tenant.
+    pub fn taken_class_names(&self) -> impl Iterator<Item = (&String, &String)> {
+        self.apps.iter().flat_map(|(tenant, app)| {
+            self.shapes.all_class_names().filter(|it| app.owns(it)).map(move |it| (tenant, it))
+        })
+    }
+
     pub fn charter(&self) -> Charter {
         Charter {
             number: self.charter_number(),
-            shards: self.map.shard_ids().filter(|&shard| self.is_in_use(shard)).collect(),
+            shards: self.shards_in_use(),
             json: serde_json::to_vec(self).expect("its keys are strings or numbers").into(),
         }
     }

@@ -6,6 +6,7 @@
 //! aside, and the node catches up from the other members of its shards. A disk that was only full
 //! keeps all that it had synced. A start checks all of a folder before it changes any of it.
 
+mod abandoned;
 mod admission;
 mod folder;
 mod label;
@@ -32,6 +33,7 @@ use std::task::Context;
 use bytes::Bytes;
 use roost_core::cluster::ClusterMap;
 use roost_core::ids::ShardId;
+use roost_core::shard::AbandonedWrites;
 use roost_core::storage::{Checkpoint, Damage, Disk, DiskEvent, DiskTask, ReadTask};
 
 pub use self::admission::Claim;
@@ -48,6 +50,7 @@ use self::store_job::{StoreJob, StoreTask};
 pub use self::usage::Usage;
 pub(crate) use self::usage::UsageMeter;
 use self::worker::Worker;
+use crate::config::ClusterConfig;
 
 /// Writes a founding disk into a folder that holds no data yet.
 pub fn found(path: &Path, claim: &Claim, preamble: Bytes) -> Result<(), DiskError> {
@@ -84,14 +87,34 @@ pub fn inspect<T>(
         if let Some(mark) = folder.condemnation()? {
             return Err(io::Error::new(io::ErrorKind::InvalidData, mark.reason));
         }
-        let (_, segments) = Segments::open(folder.log(), Label::new(claim.owner.clone()))?;
-        let on_failure = folder.clone();
-        let store =
-            Store::read(&folder.store(), move |cause| on_failure.fail("read the store", cause))?;
-        let checkpoint_bytes = DiskSpace::of(&folder.store())?.checkpoint_bytes() as usize;
-        Ok(read(Disk { store: store.view(), reads: store.reads(), segments, checkpoint_bytes }))
+        Ok(read(contents_of(&folder, claim.owner.clone())?))
     };
     load().map_err(|cause| folder.error(cause))
+}
+
+/// The same for a folder that a node has set aside, which also says whose it was.
+pub fn inspect_set_aside<T>(
+    path: &Path,
+    read: impl FnOnce(Owner, Disk) -> T,
+) -> Result<T, DiskError> {
+    // Locking would create it.
+    path.metadata().map_err(|cause| DiskError::Io { path: path.to_owned(), cause })?;
+    let folder = Arc::new(Folder::lock(path)?);
+    let load = || {
+        let label = Label::read(&folder.log())?;
+        let Label { owner, .. } = label.ok_or_else(|| io::Error::other("it has no node's log"))?;
+        Ok(read(owner.clone(), contents_of(&folder, owner)?))
+    };
+    load().map_err(|cause| folder.error(cause))
+}
+
+fn contents_of(folder: &Arc<Folder>, owner: Owner) -> io::Result<Disk> {
+    let (_, segments) = Segments::open(folder.log(), Label::new(owner))?;
+    let on_failure = folder.clone();
+    let store =
+        Store::read(&folder.store(), move |cause| on_failure.fail("read the store", cause))?;
+    let checkpoint_bytes = DiskSpace::of(&folder.store())?.checkpoint_bytes() as usize;
+    Ok(Disk { store: store.view(), reads: store.reads(), segments, checkpoint_bytes })
 }
 
 /// Locks and reads the folder, which is created if need be, and gives its contents to `replay`.
@@ -158,6 +181,7 @@ pub struct Disks {
     background: Worker<StoreTask>,
     reader: Worker<ReadTask>,
     format: u16,
+    abandoned_writes_saved: usize,
 }
 
 impl Disks {
@@ -172,7 +196,14 @@ impl Disks {
         let reader = Worker::spawn("roost-reader", ReadJob(on_event.clone()))?;
         let log = Log::start(folder.clone(), segments, on_event)?;
         let background = Worker::spawn("roost-store", job)?;
-        Ok(Self { folder, log, background, reader, format: claim.format })
+        Ok(Self {
+            folder,
+            log,
+            background,
+            reader,
+            format: claim.format,
+            abandoned_writes_saved: 0,
+        })
     }
 
     /// From now on the caller's event loop writes most frames itself, where the kernel allows that.
@@ -190,6 +221,22 @@ impl Disks {
     /// The end of a write that the event loop began. Other events go to `on_event`.
     pub fn take_event(&mut self) -> Option<DiskEvent> {
         self.log.take_event()
+    }
+
+    /// Call it with the core's whole list before submitting the core's tasks, which may drop those
+    /// writes from the log. It waits for the disk, once for each shard after a recovery.
+    pub fn save_abandoned_writes(
+        &mut self,
+        all: &[AbandonedWrites],
+        config: impl Fn() -> Arc<ClusterConfig>,
+    ) {
+        for writes in &all[self.abandoned_writes_saved..] {
+            if let Err(why) = abandoned::save(self.folder.path(), &config(), writes) {
+                let cause = why.downcast().unwrap_or_else(io::Error::other);
+                self.folder.fail("save abandoned writes", cause);
+            }
+        }
+        self.abandoned_writes_saved = all.len();
     }
 
     /// Ends the process, so that its next start sets the data aside and can rejoin the shard.

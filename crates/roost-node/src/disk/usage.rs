@@ -9,6 +9,7 @@ use std::{fs, io};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
+use super::abandoned::ABANDONED_WRITES;
 use super::folder::{CONDEMNED, LOST_WRITES, SET_ASIDE};
 
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -23,6 +24,9 @@ pub struct Usage {
     /// Some of that has writes which a shard lost when it recovered without this node.
     #[serde(default)]
     pub has_lost_writes: bool,
+    /// It has saved writes that such a recovery left out, whether or not they were acknowledged.
+    #[serde(default)]
+    pub has_abandoned_writes: bool,
 }
 
 /// Takes one reading at a time, so that a hung disk keeps one thread and no more.
@@ -51,6 +55,8 @@ fn usage_of(folder: &Path) -> io::Result<Usage> {
     let mut reasons = aside.iter().flat_map(|it| fs::read_to_string(it.path().join(CONDEMNED)));
     Ok(Usage {
         has_lost_writes: reasons.any(|reason| reason.contains(LOST_WRITES)),
+        has_abandoned_writes: fs::read_dir(folder.join(ABANDONED_WRITES))
+            .is_ok_and(|mut it| it.next().is_some()),
         free_bytes: space.f_bavail * space.f_frsize,
         size_bytes: space.f_blocks * space.f_frsize,
         set_aside_bytes: aside.into_iter().map(bytes_in).sum(),

@@ -273,6 +273,8 @@ impl Driver {
 
     fn act_on_outputs(&mut self, now: Instant, core: &Node) {
         self.disks.follow(&core.context().map);
+        let config = || self.node.folder().config();
+        self.disks.save_abandoned_writes(core.shards().abandoned_writes(), config);
         if let Some(shard) = core.shards().forked() {
             self.disks.give_up_fork(shard);
         }

@@ -137,7 +137,14 @@ pub async fn disk_usage(node: &Handle) -> Option<Usage> {
 }
 
 fn disk(page: &mut Page, usage: Option<Usage>) {
-    let Some(Usage { free_bytes, size_bytes, set_aside_bytes, has_lost_writes }) = usage else {
+    let Some(Usage {
+        free_bytes,
+        size_bytes,
+        set_aside_bytes,
+        has_lost_writes,
+        has_abandoned_writes,
+    }) = usage
+    else {
         return;
     };
     page.gauge("roost_disk_free_bytes", "Room left on the data folder's file system.", free_bytes);
@@ -145,6 +152,8 @@ fn disk(page: &mut Page, usage: Option<Usage>) {
     page.gauge("roost_set_aside_bytes", "Condemned data that is kept.", set_aside_bytes);
     let help = "Whether that has writes which a shard lost when it recovered without this node.";
     page.gauge("roost_set_aside_has_lost_writes", help, u32::from(has_lost_writes));
+    let help = "Whether it has saved writes that such a recovery left out, acknowledged or not.";
+    page.gauge("roost_has_abandoned_writes", help, u32::from(has_abandoned_writes));
 }
 
 fn links(page: &mut Page, node: &Handle, open: usize) {

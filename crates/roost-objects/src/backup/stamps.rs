@@ -25,7 +25,8 @@ const CHARTER_ROW: &[u8] = b"c";
 const EMPTY_START_ROW: &[u8] = b"e";
 
 /// Where the log of a new shard begins. It had held nothing by then, so any leader can write that base.
-/// The row goes once later entries have been shipped.
+/// The row goes once later entries have been shipped. Release 0.3.0 never reads it, and may leave it
+/// behind: it counts only while it names the last entry that was shipped.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct EmptyStart {
     pub at: LogPoint,
@@ -59,7 +60,6 @@ pub(super) fn on_shipping_order(txn: &mut Txn<'_>, order: ShippingOrder) {
             let mut shipped = shipping.shipped.max(noted);
             if noted.is_none()
                 && !is_in_use
-                && txn.cx.map.wire_7_in_force()
                 && let Some(end) = end_if_untouched(txn.log(), shipping.run)
             {
                 let start = EmptyStart { at: *shipped.get_or_insert(end), charter };

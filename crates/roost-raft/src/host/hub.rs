@@ -8,7 +8,7 @@ use roost_types::ids::NodeId;
 use roost_types::time::Instant;
 
 use super::batch::MessageBatch;
-use super::outbox::{ReplicaOutput, ShardEvent};
+use super::outbox::{AbandonedWrites, ReplicaOutput, ShardEvent};
 use super::peers::Peers;
 use super::{Host, HostView};
 
@@ -18,6 +18,7 @@ pub struct Hub {
     pub storage: Storage,
     pub batch: MessageBatch,
     pub events: VecDeque<ShardEvent>,
+    pub abandoned: Vec<AbandonedWrites>,
     /// Empty between steps. It is kept for its capacity.
     outbox: Vec<ReplicaOutput>,
 }
@@ -34,8 +35,8 @@ impl Hub {
             pre_votes_at: Instant::default(),
             forced_promise: None,
         };
-        let (peers, batch, events, outbox) = Default::default();
-        Self { view, peers, storage, batch, events, outbox }
+        let (peers, batch, events, abandoned, outbox) = Default::default();
+        Self { view, peers, storage, batch, events, abandoned, outbox }
     }
 
     /// Runs one step of a replica, and then acts on its outputs.
@@ -56,7 +57,7 @@ impl Hub {
     }
 
     pub fn act_on(&mut self, outputs: impl IntoIterator<Item = ReplicaOutput>) {
-        let Self { view, peers, storage, batch, events, .. } = self;
+        let Self { view, peers, storage, batch, events, abandoned, .. } = self;
         for output in outputs {
             match output {
                 ReplicaOutput::Send(to, message) => batch.send(to, message),
@@ -68,6 +69,7 @@ impl Hub {
                     peers.observe(at, node, observation, || batch.ping(node));
                 }
                 ReplicaOutput::Event(event) => add_event(events, event),
+                ReplicaOutput::Abandoned(writes) => abandoned.push(*writes),
                 ReplicaOutput::Read(task) => storage.read_aside(task),
                 ReplicaOutput::LazyAt(at) => view.lazy_at = view.lazy_at.or(Some(at)),
                 ReplicaOutput::PreVotesAt(at) => view.pre_votes_at = at,

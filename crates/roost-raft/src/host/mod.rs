@@ -19,7 +19,7 @@ use roost_types::wire::raft::PromiseLength;
 
 pub use self::batch::RaftOutputs;
 pub use self::hub::Hub;
-pub use self::outbox::{ReplicaOutput, ShardEvent};
+pub use self::outbox::{AbandonedWrites, ReplicaOutput, ShardEvent};
 pub use self::peers::{Observation, Peers, Reachability, TYPICAL_SYNC};
 
 /// What a replica has of its node for the length of one step.

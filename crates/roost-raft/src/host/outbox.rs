@@ -1,9 +1,9 @@
 //! All that a replica asks of its node, apart from what it logs.
 
-use roost_storage::{ReadTask, RecordSeq};
+use roost_storage::{ReadTask, RecordSeq, WriteSet};
 use roost_types::ids::{LogIndex, NodeId, ShardId, Term};
 use roost_types::time::Instant;
-use roost_types::wire::raft::{CommitNews, RaftMessage};
+use roost_types::wire::raft::{CommitNews, LogPosition, RaftMessage};
 
 use super::peers::Observation;
 
@@ -15,6 +15,13 @@ pub enum ShardEvent {
     SteppedDown { shard: ShardId, term: Term, committed: LogIndex },
 }
 
+/// The end of a member's log, which its shard lacks since it recovered without that member.
+pub struct AbandonedWrites {
+    pub shard: ShardId,
+    pub last: LogPosition,
+    pub entries: Vec<WriteSet>,
+}
+
 /// The [hub](super::Hub) acts on a replica's outputs in their order. It is safe for it to be late.
 pub enum ReplicaOutput {
     Send(NodeId, RaftMessage),
@@ -23,6 +30,7 @@ pub enum ReplicaOutput {
     TellGateway(NodeId, CommitNews),
     Observed(Instant, NodeId, Observation),
     Event(ShardEvent),
+    Abandoned(Box<AbandonedWrites>),
     Read(ReadTask),
     /// Sets [`lazy_at`](super::HostView::lazy_at), unless another replica has.
     LazyAt(Instant),

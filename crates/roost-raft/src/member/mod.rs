@@ -32,6 +32,8 @@ pub struct Member {
     /// The current term is durable once this record is.
     term_record: RecordSeq,
     has_forked: bool,
+    /// The last generation of terms for which it has looked for abandoned writes.
+    tail_reviewed_in: u64,
     last_service: Option<LastService>,
 }
 
@@ -44,6 +46,7 @@ impl Member {
             emptied,
             term_record: RecordSeq::default(),
             has_forked: false,
+            tail_reviewed_in: 0,
             last_service: None,
         }
     }

@@ -63,7 +63,8 @@ impl Member {
         if !self.state.log().contains(base.position) {
             // All that is committed here lies before `base`, and three others have that.
             let is_removed = !base.membership.contains(cx.me) && !is_bygone;
-            return (is_removed && self.may_drop_data(cx)).then_some(base);
+            let may_retire = is_removed && self.hand_over_tail(cx, host) && self.may_drop_data(cx);
+            return may_retire.then_some(base);
         }
         self.commit_through(cx, host, base.position.index);
         let state = &self.state;

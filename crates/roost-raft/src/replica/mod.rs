@@ -155,7 +155,7 @@ impl Replica {
         self.early.forget();
         self.member.remember_if_empty(cx, host);
         if let Role::Following(follower) = &mut self.role
-            && self.member.may_take(cx, &append.kind)
+            && self.member.may_take(cx, host, &append.kind)
         {
             follower.on_append(cx, host, &mut self.member, from, append);
         }

@@ -137,7 +137,7 @@ fn it_keeps_them_even_if_it_has_been_replaced() {
 }
 
 /// Only `AWAY` and two nodes whose disks then go back have the last write.
-fn tells_of_a_lost_last_write(after_its_commit: fn(&mut Rig)) -> bool {
+fn rejoin_with_a_lost_last_write(after_its_commit: fn(&mut Rig)) -> Rig {
     let mut rig = Rig::serving(5, 1, 1);
     rig.write_for(ms(100));
     rig.run_for(ms(100));
@@ -158,18 +158,22 @@ fn tells_of_a_lost_last_write(after_its_commit: fn(&mut Rig)) -> bool {
     assert!(!rig.has_written(rig.leader().unwrap(), lost));
     reconnect(&mut rig);
     rig.run_until(ms(10_000), |rig| has_forked(rig, AWAY) || rig.is_well());
-    has_forked(&rig, AWAY)
+    rig
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_node_tells_of_a_lost_write_whose_commit_it_had_not_noted() {
-    assert!(tells_of_a_lost_last_write(|rig| rig.run_for(ms(700))));
-    let tells = tells_of_a_lost_last_write(|rig| {
+fn a_node_tells_of_a_lost_write_whose_commit_it_had_not_noted() {
+    assert!(has_forked(&rejoin_with_a_lost_last_write(|rig| rig.run_for(ms(700))), AWAY));
+    let rig = rejoin_with_a_lost_last_write(|rig| {
         rig.isolate(AWAY);
         rig.crash(AWAY);
         rig.run_for(ms(10));
         rig.start(AWAY);
     });
-    assert!(tells, "KNOWN BUG: it drops the write's only copy as if that had never committed");
+    let kept_by = |node| {
+        let abandoned = rig.process(node).unwrap().shards.abandoned_writes();
+        abandoned.iter().map(|it| it.entries.len()).sum::<usize>()
+    };
+    assert_eq!([0, 1, 2, 3, AWAY].map(kept_by), [0, 0, 0, 0, 1]);
+    assert!(!has_forked(&rig, AWAY), "it empties itself for a write that may never have committed");
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use roost_client::Method;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -125,5 +126,24 @@ async fn a_timer_that_is_put_back_leaves_other_methods_retired() {
     let import = ["import", &file, "--only", "account/zoe", "--replace", "--timers", "then"];
     cluster.run(&import).await.unwrap();
     pay(&cluster, "ann", noted).await;
+    cluster.stop().await;
+}
+
+#[tokio::test]
+async fn an_export_ends_though_its_app_never_stops_changing() {
+    let cluster = Cluster::start(&[]).await;
+    cluster.deploy(&account("", ""), &[]).await.unwrap();
+    pay(&cluster, "zoe", json!({"cents": 1})).await;
+    let path = "/v1/admin/apps/default/change";
+    let change_for_ever = async || {
+        for nonce in 0u64.. {
+            let change = json!({"new_secrets": {"nonce": nonce}});
+            cluster.client.request::<Value>(Method::PUT, path, &change).await.unwrap();
+        }
+    };
+    tokio::select! {
+        export = cluster.run(&["export", "--partial", "-"]) => assert!(export.unwrap().contains("zoe")),
+        () = change_for_ever() => unreachable!(),
+    }
     cluster.stop().await;
 }

@@ -2,7 +2,7 @@
 
 use futures_util::future::join_all;
 use roost_client::Method;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::deployment::{Cluster, until};
 
@@ -148,4 +148,62 @@ async fn a_read_that_migrates_does_not_begin_a_first_span() {
     until("the late one has had its hour", async || !is_full(&cluster, "late").await).await;
     assert!(is_full(&cluster, "early").await, "a read gave it the span");
     cluster.stop().await;
+}
+
+#[tokio::test]
+async fn an_import_brings_no_object_while_a_running_node_lacks_its_spans() {
+    let cluster = Cluster::start(&[]).await;
+    cluster.deploy(&basket(24 * 60), &[]).await.unwrap();
+    fill(&cluster, "early").await;
+    let restored = Cluster::start(&[]).await;
+    restored.deploy(&basket(60), &[]).await.unwrap();
+    let file = restored.path("export").display().to_string();
+    cluster.run(&["export", &file]).await.unwrap();
+    cluster.stop().await;
+
+    // A node acts on no change that it cannot save.
+    let charter = restored.path(&restored.nodes[4].name).join("charter.json");
+    std::fs::remove_file(&charter).unwrap();
+    std::fs::create_dir(&charter).unwrap();
+    let mut refusal = String::new();
+    until("a run goes through the other nodes", async || {
+        refusal = restored.run(&["import", &file]).await.unwrap_err();
+        !refusal.contains("charter_unchanged")
+    })
+    .await;
+    assert!(refusal.contains("could expire") && refusal.contains("nothing was"), "{refusal}");
+    std::fs::remove_dir(&charter).unwrap();
+    restored.run(&["import", &file]).await.unwrap();
+    assert!(is_full(&restored, "early").await);
+    restored.stop().await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_file_of_one_class_from_0_3_0_leaves_an_object_its_span() {
+    let cluster = Cluster::start(&[]).await;
+    cluster.deploy(&basket(60), &[]).await.unwrap();
+    fill(&cluster, "early").await;
+    cluster.deploy(&basket(24 * 60), &[]).await.unwrap();
+    let export = cluster.run(&["export", "-", "--class", "basket"]).await.unwrap();
+    cluster.stop().await;
+
+    let restored = Cluster::start(&[]).await;
+    restored.deploy(&basket(60), &[]).await.unwrap();
+    let file = restored.path("export").display().to_string();
+    let [header, record, _] = Vec::from_iter(export.lines())[..] else { panic!("{export}") };
+    let mut header: Value = serde_json::from_str(header).unwrap();
+    let app = header["apps"]["default"].as_object_mut().unwrap();
+    app.retain(|member, _| member != "running" && member != "other_files");
+    let lines = format!("{header}\n{record}\n");
+    let digest = ring::digest::digest(&ring::digest::SHA256, lines.as_bytes());
+    let sha256 = String::from_iter(digest.as_ref().iter().map(|byte| format!("{byte:02x}")));
+    std::fs::write(&file, format!("{lines}{}\n", json!({"objects": 1, "sha256": sha256}))).unwrap();
+    restored.run(&["import", &file]).await.unwrap();
+    fill(&restored, "late").await;
+    restored.skip_two_hours().await;
+    until("the late one has had its hour", async || !is_full(&restored, "late").await).await;
+    let is_kept = is_full(&restored, "early").await;
+    restored.stop().await;
+    assert!(is_kept, "KNOWN BUG: the file does not say which releases ran");
 }

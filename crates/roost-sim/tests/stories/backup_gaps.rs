@@ -19,10 +19,11 @@ struct Bed {
 impl Bed {
     /// One metro, with a register that holds 1.
     fn new(sites: usize) -> Self {
-        let mut bed = Self {
-            sim: Sim::in_world(Seed(7), &metros(&[sites]), 1),
-            backup: ContinuousBackup::default(),
-        };
+        Self::of(Sim::in_world(Seed(7), &metros(&[sites]), 1))
+    }
+
+    fn of(sim: Sim) -> Self {
+        let mut bed = Self { sim, backup: ContinuousBackup::default() };
         put(&mut bed.sim, 1);
         assert!(!bed.has_gap());
         bed
@@ -151,7 +152,15 @@ fn a_disk_that_is_emptied_while_the_store_is_away_leaves_no_gap() {
 
 #[test]
 fn a_node_that_joins_while_the_store_is_away_leaves_no_gap() {
-    let mut bed = Bed::new(5);
+    join_while_the_store_is_away(Bed::new(5));
+}
+
+#[test]
+fn nor_does_one_that_joins_before_the_upgrade_is_finished() {
+    join_while_the_store_is_away(Bed::of(Sim::before_finish_upgrade(Seed(7), &metros(&[5]))));
+}
+
+fn join_while_the_store_is_away(mut bed: Bed) {
     assert_eq!(bed.restore_to_an_outage_with(|bed| bed.sim.run_for(secs(15))), Ok(Some(1)));
     let restored = bed.restore_to_an_outage_with(|bed| {
         let new = bed.sim.add_node(bed.sim.site("nyc1"));

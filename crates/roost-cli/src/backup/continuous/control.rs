@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use roost_backup::{Access, Address, Archive, Erasure, Key, Moment, NoBackup, Store, StoreLink};
+use roost_backup::{
+    Access, Address, Archive, Erasure, ErasureFiles, Key, Moment, NoBackup, Store, StoreLink,
+};
 use roost_client::Method;
 use roost_core::owner::backup::{Filter, StoreSites};
 use roost_node::admin::confinements::{Page, Query};
@@ -17,7 +19,7 @@ use roost_node::config::{
 
 use super::past::{ObjectArgs, SHIPPING_PATIENCE, cluster_time, inspect, store_of, wait_for};
 use super::source::{Also, Keys, config_of};
-use super::status;
+use super::{erased, status};
 use crate::objects::check_filter;
 use crate::operator::{hex, random_bytes};
 use crate::output::printable;
@@ -109,7 +111,7 @@ async fn start(mut remote: Remote, args: StartArgs) -> Result<()> {
 
     let old = remote.config.backup().plan;
     set_secret(&remote, &plan.secret, Some(serde_json::to_string(&for_nodes)?)).await?;
-    // The same address may now lead to another store, or to one that has been emptied.
+    // The same address may now lead to an older copy of the store.
     let reader = keys.whole_reader(&store, remote.dir()).await?;
     let goes_on = old.as_ref().is_some_and(|old| old.store == store)
         && reader.has_run(remote.config.backup().number).await?;
@@ -162,16 +164,14 @@ async fn claim_all(remote: &Remote, plan: &BackupPlan, keys: &Keys) -> Result<Ba
         accesses.push(access.for_nodes());
     }
     let (key, access) = (keys.key(remote.dir())?, accesses.remove(0));
-    carry_erasures_back(remote, plan, &stores[0].1, keys).await;
+    carry_erasures_back(remote, plan, &stores[0].1, keys).await?;
     Archive::link(&stores).await?;
     Ok(BackupKeys { key, access, others: accesses })
 }
 
 /// Where an address leads depends on the command's variables and mounts. One that was used before and is now
-/// empty may be another place, outside the confinements of what would be sent there. That passes only if
-/// it is so of every store, which is how an emptied backup begins again.
+/// empty may be another place, outside the confinements of what would be sent there.
 async fn require_same_places(config: &ClusterConfig, places: &[(StoreLink, Access)]) -> Result<()> {
-    let mut emptied = Vec::new();
     for (StoreLink { address, .. }, access) in places {
         if config.plans_from_last().any(|plan| has_store(plan, address)) {
             match async { Archive::is_in(&Store::open(address, access)?).await }.await {
@@ -179,17 +179,15 @@ async fn require_same_places(config: &ClusterConfig, places: &[(StoreLink, Acces
                 Err(why) if !why.is::<NoBackup>() => {
                     return Err(why.context(format!("cannot back up to {address}")));
                 }
-                _ => emptied.push(address),
+                _ => bail!(
+                    "{address} was a store of this backup, but now leads to an empty place. Give this \
+                     command the same AWS_ variables and mounts as before. If that store is lost or was \
+                     emptied, name another address"
+                ),
             }
         }
     }
-    match emptied.first().filter(|_| emptied.len() < places.len()) {
-        Some(address) => bail!(
-            "{address} was a store of this backup, but now leads to an empty place. Give this command the \
-             same AWS_ variables and mounts as before. If that store is lost, name another address"
-        ),
-        None => Ok(()),
-    }
+    Ok(())
 }
 
 fn has_store(plan: &BackupPlan, store: &Address) -> bool {
@@ -198,13 +196,22 @@ fn has_store(plan: &BackupPlan, store: &Address) -> bool {
 
 /// A store that is taken up again has the past of any id that was erased while others were in use. One
 /// of those that is gone for good must not keep the backup from starting.
-async fn carry_erasures_back(remote: &Remote, plan: &BackupPlan, to: &Archive, keys: &Keys) {
+async fn carry_erasures_back(
+    remote: &Remote,
+    plan: &BackupPlan,
+    to: &Archive,
+    keys: &Keys,
+) -> Result<()> {
     let plans_since_use =
         |store: &Address| remote.config.plans_from_last().position(|it| has_store(it, store));
     let missed = plan.stores().filter_map(|other| plans_since_use(plan.address_of(other))).max();
     let plans = remote.config.plans_from_last().take(missed.unwrap_or(0));
     let mut since = Vec::from_iter(plans.map(|it| &it.store));
     since.dedup();
+    if !since.is_empty() {
+        let files = erased::notes(remote).await?.into_iter().map(|it| it.file).collect();
+        to.add_erasures(ErasureFiles(files)).await?;
+    }
     for store in since {
         let list = async {
             let other = Store::open(store, &keys.access(store, None))?;
@@ -216,11 +223,12 @@ async fn carry_erasures_back(remote: &Remote, plan: &BackupPlan, to: &Archive, k
         };
         if let Err(why) = copy.await {
             eprintln!(
-                "Warning: cannot copy the erasures of {store}: {why:#}. Erase again each id that you \
-                 erased while that store was in use."
+                "Warning: cannot copy the erasures of {store}: {why:#}. Erase again any id that you \
+                 erased there before `roost finish-upgrade`. The cluster knew of all others."
             );
         }
     }
+    Ok(())
 }
 
 /// Fails unless this command and every node that answers can use the store.
@@ -330,7 +338,13 @@ async fn erase(remote: &Remote, object: &ObjectArgs) -> Result<()> {
     // The first inspection may have seen an entry that had no stamp yet.
     let through = inspect(remote, &name).await?.backup_stamp;
     let erasure = Erasure { through, version: found.version };
-    reader.erase(&object.key()?, erasure, cluster_time(remote).await?).await?;
+    let key = object.key()?;
+    let file = reader.erase(&key, erasure, cluster_time(remote).await?).await?;
+    // Another cluster's runs have other numbers, so its file could hide a later use of the id here.
+    if reader.cluster().await? == remote.config.id {
+        let noted = erased::note(remote, &key, file, erasure.version).await;
+        noted.context("only the store has the erasure so far; run this again")?;
+    }
     println!("No command will read from {store} anything that {name} has had so far.");
     let earlier = remote.config.plans_from_last().filter(|it| it.store != store);
     for other in BTreeSet::from_iter(earlier.map(|it| it.store.to_string())) {

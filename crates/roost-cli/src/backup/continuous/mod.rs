@@ -1,6 +1,7 @@
 //! The commands of a continuous backup. The nodes write to the store, and these read it themselves.
 
 pub mod control;
+mod erased;
 pub mod get;
 pub mod history;
 mod past;
@@ -8,5 +9,6 @@ pub mod restore;
 mod source;
 mod status;
 
+pub use self::erased::ErasedIds;
 pub use self::past::{own_time, print_warnings, wait_if_recent};
 pub use self::source::{Keys, USUAL_SPREAD, When, check_class_names, config_of, mention_repeats};

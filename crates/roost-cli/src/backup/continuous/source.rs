@@ -50,6 +50,15 @@ impl FromStr for Also {
     }
 }
 
+struct Stores {
+    /// Those that can be read, as one.
+    all: Archive,
+    /// Whether it is in use or has been dropped.
+    lacks_one: bool,
+    /// Why any that is in use cannot be read.
+    troubles: Vec<Error>,
+}
+
 impl Keys {
     pub fn file(&self, dir: Option<&Path>) -> Result<PathBuf> {
         let operator = Operator::of(dir.unwrap_or(Path::new(DEFAULT_DIR)));
@@ -68,8 +77,7 @@ impl Keys {
         Access::from_environment(store, site, self.instance_keys)
     }
 
-    /// With the backup's other stores, and why any that is in use cannot be read.
-    async fn archive(&self, store: &Address, dir: Option<&Path>) -> Result<(Archive, Vec<Error>)> {
+    async fn archive(&self, store: &Address, dir: Option<&Path>) -> Result<Stores> {
         let key = self.key(dir)?;
         let open = async |store: &Address, site: Option<&str>| {
             Archive::open(Store::open(store, &self.access(store, site))?, key.clone()).await
@@ -84,6 +92,7 @@ impl Keys {
             |link: &StoreLink| link.is_current && moved.iter().any(|it| it.site == link.site);
         let (mut unread, mut seen) = (VecDeque::from(moved.clone()), vec![store.clone()]);
         let (mut last, mut troubles) = (Some(all.clone()), Vec::new());
+        let mut lacks_one = false;
         loop {
             // A store that has been dropped knows of no later one, so the links of each count.
             match OptionFuture::from(last.as_ref().map(Archive::links)).await {
@@ -110,30 +119,23 @@ impl Keys {
                 }
             };
             last = outcome.map_err(note).ok();
+            lacks_one |= last.is_none();
             seen.push(address);
         }
-        Ok((all, troubles))
+        Ok(Stores { all, lacks_one: lacks_one || !troubles.is_empty(), troubles })
     }
 
     /// If one of the other stores is away, only the reads that need it fail.
     pub async fn reader(&self, store: &Address, dir: Option<&Path>) -> Result<Reader> {
-        let (archive, troubles) = self.archive(store, dir).await?;
+        let Stores { all, lacks_one, troubles } = self.archive(store, dir).await?;
         troubles.iter().for_each(|why| eprintln!("Warning: {why:#}."));
-        Reader::open(archive).await
-    }
-
-    /// The same, but the shards of a store that is away are left out.
-    pub async fn partial_reader(&self, store: &Address, dir: Option<&Path>) -> Result<Reader> {
-        let (archive, troubles) = self.archive(store, dir).await?;
-        troubles.iter().for_each(|why| eprintln!("Warning: {why:#}."));
-        let reader = Reader::open(archive).await?;
-        if troubles.is_empty() { Ok(reader) } else { reader.without_lost_store().await }
+        Ok(Reader::open(all).await?.lacking_a_store(lacks_one))
     }
 
     pub async fn whole_reader(&self, store: &Address, dir: Option<&Path>) -> Result<Reader> {
-        let (archive, mut troubles) = self.archive(store, dir).await?;
+        let Stores { all, mut troubles, .. } = self.archive(store, dir).await?;
         troubles.pop().map_or(Ok(()), Err)?;
-        Reader::open(archive).await
+        Reader::open(all).await
     }
 }
 
@@ -149,11 +151,7 @@ pub async fn check_class_names(
     config: &ClusterConfig,
     is_wanted: impl Fn(&str, &str) -> bool,
 ) -> Result<()> {
-    let mut taken = Vec::new();
-    for (tenant, app) in &config.apps {
-        let is_taken = |class: &&String| app.owns(class) && is_wanted(tenant, class);
-        taken.extend(config.shapes.all_class_names().filter(is_taken).map(|class| (tenant, class)));
-    }
+    let taken = Vec::from_iter(config.taken_class_names().filter(|it| is_wanted(it.0, it.1)));
     if taken.is_empty() {
         return Ok(());
     }
@@ -207,6 +205,16 @@ impl When {
 
     pub fn is_latest(self) -> bool {
         self.time == Time::Latest
+    }
+
+    /// For a partial export.
+    pub async fn leave_out_lost_shards(self, reader: Reader, now: Moment) -> Result<Reader> {
+        let at = match self.time {
+            Time::At(moment) => moment,
+            Time::Ago(span) => now.minus(span),
+            Time::Latest => Moment::END,
+        };
+        reader.in_run(self.run).without_lost_shards(at).await
     }
 
     /// With the reader that takes the time as it is meant.

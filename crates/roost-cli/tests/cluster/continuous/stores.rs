@@ -235,8 +235,7 @@ async fn an_earlier_store_that_is_now_empty_is_refused_beside_any_main_store() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_a_partial_export_needs_no_lost_store_after_a_run_without_it() {
+async fn a_partial_export_needs_no_lost_store_after_a_run_without_it() {
     let (cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
     let [kept, lost] = ["kept", "lost"].map(|it| disk.path().join(it).display().to_string());
     cluster.roost(&["backup", "start", &kept]).await.ok();
@@ -247,13 +246,53 @@ async fn known_bug_a_partial_export_needs_no_lost_store_after_a_run_without_it()
     let then = moment().await;
     until_backed_up(&cluster, &then).await;
     fs::rename(&lost, disk.path().join("gone")).unwrap();
-    let export = cluster.roost(&["export", "-", "--from", &kept, "--at", &then, "--partial"]).await;
-    assert_eq!(export.failure(), None, "KNOWN BUG: an earlier run's bases hide the loss");
+    for time in [&then, "latest"] {
+        cluster.roost(&["export", "-", "--from", &kept, "--at", time, "--partial"]).await.ok();
+    }
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_an_id_stays_erased_though_the_spare_store_is_lost() {
+async fn a_partial_export_lacks_just_the_shards_that_a_lost_store_had_at_its_time() {
+    let (cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let [kept, lost] = ["kept", "lost"].map(|it| disk.path().join(it).display().to_string());
+    for site in ["nyc1", "nyc5"] {
+        put(&cluster.client("nyc1-0"), &format!("r@{site}"), 1).await;
+        cluster.roost(&["move", "register", &format!("r@{site}"), site, "--pin"]).await.ok();
+    }
+    let mut times = Vec::new();
+    for site in ["nyc1", "nyc5"] {
+        cluster.roost(&["backup", "start", &kept, "--also", &format!("{site}={lost}")]).await.ok();
+        until("each store has a base of each shard that it has had", async || {
+            let count = |store: &String| {
+                let has_base =
+                    |it: &String| !names_in(format!("{store}/shards/{it}/bases")).is_empty();
+                names_in(format!("{store}/shards")).into_iter().filter(has_base).count()
+            };
+            ([&kept, &lost].map(count) == [[16, 4], [20, 8]][times.len()]).then_some(())
+        })
+        .await;
+        until_backed_up(&cluster, &moment().await).await;
+        times.push(moment().await);
+        until_backed_up(&cluster, &moment().await).await;
+    }
+    fs::rename(&lost, disk.path().join("gone")).unwrap();
+    let has = async |time: &str| {
+        let line = ["export", "-", "--from", &kept, "--at", time, "--partial"];
+        let export = cluster.roost(&line).await.ok();
+        ["r@nyc1", "r@nyc5"].map(|id| export.contains(id))
+    };
+    assert_eq!(has("latest").await, [true, false]);
+    for is_dropped in [false, true] {
+        if is_dropped {
+            cluster.roost(&["backup", "start", &kept, "--alone"]).await.ok();
+        }
+        assert_eq!(has(&times[0]).await, [false, true], "{is_dropped}");
+        assert_eq!(has(&times[1]).await, [true, false], "{is_dropped}");
+    }
+}
+
+#[tokio::test]
+async fn an_id_stays_erased_though_the_spare_store_is_lost() {
     let (cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
     let [main, spare] = ["main", "spare"].map(|it| disk.path().join(it).display().to_string());
     let client = cluster.client("nyc1-0");
@@ -266,6 +305,54 @@ async fn known_bug_an_id_stays_erased_though_the_spare_store_is_lost() {
     cluster.roost(&["backup", "erase", "register", "zoe"]).await.ok();
     fs::rename(&spare, disk.path().join("lost")).unwrap();
     cluster.roost(&["backup", "start", &main]).await.ok();
-    let failure = cluster.roost(&["get", "register", "zoe", "--at", &then]).await.failure();
-    assert!(failure.is_some(), "KNOWN BUG: only the spare store knew of the erasure");
+    let error = cluster.roost(&["get", "register", "zoe", "--at", &then]).await.error();
+    assert!(error.contains("erased"), "{error}");
+}
+
+async fn erase_after_a_keyed_write(cluster: &Cluster, id: &str) {
+    let client = cluster.client("nyc1-0");
+    let log = client.object("log", id);
+    log.call_once::<u64>("key", "append", &serde_json::json!({"value": 1})).await.unwrap();
+    log.delete().await.unwrap();
+    cluster.roost(&["backup", "erase", "log", id]).await.ok();
+}
+
+#[tokio::test]
+async fn a_live_export_lacks_an_erased_ids_answers_though_the_store_is_away_or_stopped() {
+    let (cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let [store, away] = ["store", "away"].map(|it| disk.path().join(it).display().to_string());
+    cluster.roost(&["backup", "start", &store]).await.ok();
+    erase_after_a_keyed_write(&cluster, "erased-id").await;
+    fs::rename(&store, &away).unwrap();
+    assert!(!cluster.roost(&["export", "-"]).await.ok().contains("erased-id"));
+    cluster.roost(&["backup", "stop"]).await.ok();
+    assert!(!cluster.roost(&["export", "-"]).await.ok().contains("erased-id"));
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_partial_export_lacks_erased_answers_without_the_ledger_and_the_store() {
+    // The ledger is in one of the two.
+    for (lost, left) in [("nyc", "lon"), ("lon", "nyc")] {
+        let (mut cluster, disk) = (Cluster::dev().await, tempfile::tempdir().unwrap());
+        let store = disk.path().join("store").display().to_string();
+        cluster.roost(&["backup", "start", &store]).await.ok();
+        erase_after_a_keyed_write(&cluster, &format!("erased-id@{left}1")).await;
+        fs::rename(&store, disk.path().join("away")).unwrap();
+        cluster.kill(&[1, 2, 3, 4, 5].map(|it| format!("{lost}{it}-0"))).await;
+        let export = cluster.roost(&["export", "-", "--partial"]).await.ok();
+        assert!(!export.contains("erased-id"), "KNOWN BUG: nothing in reach tells of the erasure");
+    }
+}
+
+#[tokio::test]
+async fn a_rerun_is_refused_if_its_only_store_leads_to_an_empty_place() {
+    let (cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let [store, away, new] =
+        ["store", "away", "new"].map(|it| disk.path().join(it).display().to_string());
+    cluster.roost(&["backup", "start", &store]).await.ok();
+    fs::rename(&store, &away).unwrap();
+    let error = cluster.roost(&["backup", "start", &store]).await.error();
+    assert!(error.contains("empty place") && names_in(&store).is_empty(), "{error}");
+    cluster.roost(&["backup", "start", &new]).await.ok();
 }

@@ -12,7 +12,7 @@ use super::{moment, until_backed_up};
 use crate::harness::{Cluster, NYC, copy_folder, get, put, until};
 
 /// In the order of their times.
-fn log_files(store: &Path, shard: u32) -> Vec<PathBuf> {
+pub fn log_files(store: &Path, shard: u32) -> Vec<PathBuf> {
     let inside = |folder: PathBuf| fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
     let files = inside(store.join(format!("shards/{shard}/log"))).flat_map(inside);
     let mut files = Vec::from_iter(files.filter(|it| !it.to_str().unwrap().contains('#')));
@@ -114,6 +114,42 @@ async fn until_a_second_run(cluster: &Cluster) {
     .await;
 }
 
+async fn set_clocks_and_accept(cluster: &Cluster, offset_ms: &str, jump: &str) {
+    for node in cluster.names() {
+        cluster.roost(&["fault", "clock", &node, "--offset-ms", offset_ms]).await.ok();
+    }
+    until("the jump is accepted", async || {
+        cluster.roost(&["accept-time", "--by-seconds", jump]).await;
+        let skew = cluster.metric("nyc1-0", "roost_clock_skew_seconds").await;
+        (skew.abs() < 1.0).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_id_that_is_erased_just_after_the_time_was_set_back_is_hidden_at_the_later_times() {
+    let (cluster, disk) = (Cluster::dev().await, tempfile::tempdir().unwrap());
+    let [store, away] = ["store", "away"].map(|it| disk.path().join(it).display().to_string());
+    cluster.roost(&["backup", "start", &store]).await.ok();
+    set_clocks_and_accept(&cluster, "3600000", "3600").await;
+    put(&cluster.roaming_client("nyc3-0"), "r", "private").await;
+    let get = async |time: &str| {
+        cluster.roost(&["get", "register", "r", "--from", &away, "--at", time]).await
+    };
+    let written = roost_backup::Moment::from_str(&moment().await).unwrap();
+    let ahead = written.plus(Duration::from_secs(3602)).to_string();
+    until_backed_up(&cluster, &ahead).await;
+
+    // While the nodes lack their store, they begin no new run, and their stamps stay ahead.
+    fs::rename(&store, &away).unwrap();
+    set_clocks_and_accept(&cluster, "0", "-3600").await;
+    assert_eq!(get(&ahead).await.json()["value"], "private");
+    cluster.roaming_client("nyc2-0").object("register", "r").delete().await.unwrap();
+    cluster.roost(&["backup", "erase", "register", "r", "--from", &away]).await.ok();
+    let refusal = get(&ahead).await.error();
+    assert!(refusal.contains("has been erased"), "{refusal}");
+}
+
 #[tokio::test]
 async fn the_backup_follows_the_time_when_it_is_set_back() {
     let (cluster, store) = (Cluster::dev().await, tempfile::tempdir().unwrap());
@@ -123,15 +159,7 @@ async fn the_backup_follows_the_time_when_it_is_set_back() {
     let before = moment().await;
     let an_hour_on = roost_backup::Moment::from_str(&before).unwrap().plus(Duration::from_hours(1));
     for (offset_ms, jump) in [("3600000", "3600"), ("0", "-3600")] {
-        for node in cluster.names() {
-            cluster.roost(&["fault", "clock", &node, "--offset-ms", offset_ms]).await.ok();
-        }
-        until("the jump is accepted", async || {
-            cluster.roost(&["accept-time", "--by-seconds", jump]).await;
-            let skew = cluster.metric("nyc1-0", "roost_clock_skew_seconds").await;
-            (skew.abs() < 1.0).then_some(())
-        })
-        .await;
+        set_clocks_and_accept(&cluster, offset_ms, jump).await;
         if offset_ms != "0" {
             until_backed_up(&cluster, &an_hour_on.to_string()).await;
             put(&cluster.roaming_client("nyc3-0"), "r", "ahead").await;

@@ -1,14 +1,16 @@
-//! A leader's review of a folder store in which single files cannot be read or written.
+//! A folder store in which single files cannot be read or written.
 
 use std::fs;
 use std::os::unix::net::UnixListener;
+use std::path::{Path, PathBuf};
 
 use roost_backup::{Access, Address, Archive, Key, Reader, Scrubber, Stamp, Store, Upkeep};
 use roost_core::ids::ShardId;
 use roost_node::config::files::read_secret;
 
+use super::troubles::log_files;
 use super::{moment, until_backed_up};
-use crate::harness::Cluster;
+use crate::harness::{Cluster, NYC, until};
 
 #[tokio::test]
 async fn neither_an_unreadable_file_nor_a_refused_mark_stops_a_review() {
@@ -59,4 +61,78 @@ async fn neither_an_unreadable_file_nor_a_refused_mark_stops_a_review() {
     spoil(&index);
     spoil("roost-backup.json");
     assert!(wants_base(&mut Scrubber::default()).await.is_err(), "an outage is no damage");
+}
+
+/// Gives shard 0 two sound bases on one unbroken log. Returns the first part of each.
+async fn back_up_with_two_bases(cluster: &Cluster, store: &Path) -> [PathBuf; 2] {
+    let first_parts = || {
+        let indexes = fs::read_dir(store.join("shards/0/bases")).unwrap();
+        let names = indexes.map(|it| it.unwrap().file_name().into_string().unwrap());
+        let part = |name| store.join(format!("shards/0/parts/{name}/0"));
+        let mut parts = Vec::from_iter(names.filter(|it| !it.contains('#')).map(part));
+        parts.sort();
+        parts
+    };
+    review_now(cluster, store).await;
+    for _ in 0..3 {
+        until_backed_up(cluster, &moment().await).await;
+    }
+    let first = first_parts().remove(0);
+    let sound = fs::read(&first).unwrap();
+    fs::remove_file(&first).unwrap();
+    review_now(cluster, store).await;
+    let both = until("there is a second base", async || first_parts().try_into().ok()).await;
+    fs::write(&first, sound).unwrap();
+    until_backed_up(cluster, &moment().await).await;
+    both
+}
+
+/// Leaders look at their store whenever the plan changes.
+async fn review_now(cluster: &Cluster, store: &Path) {
+    cluster.roost(&["backup", "start", store.to_str().unwrap()]).await.ok();
+}
+
+#[tokio::test]
+async fn an_earlier_base_stands_in_for_one_that_gives_read_errors() {
+    let (cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let [first, second] = back_up_with_two_bases(&cluster, disk.path()).await;
+    cluster.roost(&["backup", "stop"]).await.ok();
+    let export_without = async |part: &Path| {
+        UnixListener::bind(disk.path().join("socket")).unwrap();
+        fs::rename(disk.path().join("socket"), part).unwrap();
+        let store = disk.path().to_str().unwrap();
+        cluster.roost(&["export", "-", "--from", store, "--at", "latest"]).await
+    };
+    export_without(&second).await.ok();
+    let error = export_without(&first).await.error();
+    assert!(error.contains("shards/0/parts") && error.contains("cannot be read"), "{error}");
+}
+
+#[tokio::test]
+async fn a_leader_finds_damage_from_before_its_last_base() {
+    let (cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let [first, _] = back_up_with_two_bases(&cluster, disk.path()).await;
+    let alerts = async || {
+        let mut count = 0.0;
+        for node in NYC {
+            count += cluster.metric(node, "roost_backup_gaps_total").await;
+        }
+        count
+    };
+    let status = async || cluster.roost(&["backup", "status", "--json"]).await.json();
+    let (before, start) = (alerts().await, status().await["restorable"][0]["from"].take());
+
+    fs::write(&log_files(disk.path(), 0)[2], "damaged").unwrap();
+    review_now(&cluster, disk.path()).await;
+    until("the damaged log file shows as a gap", async || {
+        (status().await["gaps"][0].is_object() && alerts().await > before).then_some(())
+    })
+    .await;
+
+    fs::remove_file(first).unwrap();
+    review_now(&cluster, disk.path()).await;
+    until("the first base's times are no longer listed", async || {
+        (status().await["restorable"][0]["from"].as_str() > start.as_str()).then_some(())
+    })
+    .await;
 }

@@ -1,8 +1,11 @@
 //! Failed work is bounded, goes wherever its object does, and obeys an operator.
 
+use std::ops::Bound;
+
 use roost_core::owner::FailedOrder::{Discard, List, Retry, Show};
 use roost_core::request::{Operation, Placement, Problem};
 use roost_sdk::failed::{Cause, Kind};
+use roost_sdk::runtime::{Direction, Rows};
 use roost_sim::{Hazards, Seed, Sim, metros, object_key, plain_request, secs};
 use serde_json::json;
 
@@ -144,8 +147,8 @@ fn a_delete_leaves_none_of_many_timers_listed_or_stored() {
     assert_eq!((count_failed(&sim), sim.owner(&book())), (0, None));
 }
 
-#[test]
-fn an_export_has_no_timer_that_a_delete_under_0_3_0_left_without_its_name() {
+/// Of the book's 2,000 timers, only one has kept its name.
+fn cluster_with_timers_as_0_3_0_left_them() -> Sim {
     let mut sim = cluster_of(good());
     tell(&mut sim, &book(), "fill_agenda", json!({}));
     let mut backup = sim.export();
@@ -155,6 +158,26 @@ fn an_export_has_no_timer_that_a_delete_under_0_3_0_left_without_its_name() {
     let mut sim = sim.into_successor(&roost_sim::metros(&[5]), secs(5));
     deploy(&mut sim, good());
     sim.import(&backup);
+    sim
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_timers_that_a_delete_under_0_3_0_left_go_before_they_are_due() {
+    let mut sim = cluster_with_timers_as_0_3_0_left_them();
+    sim.run_for(secs(60));
+    let shards = sim.core(sim.owner(&book()).unwrap()).unwrap().shards();
+    let spaces =
+        shards.readable().map(|it| shards.storage().shard_view(it).space(&(&book()).into()));
+    let everything = (Bound::Unbounded, Bound::Unbounded);
+    let rows = spaces.flat_map(|it| it.scan(everything, Direction::Ascending, usize::MAX));
+    let tasks = rows.filter(|(row, _)| row.starts_with(b"a")).count();
+    assert!(tasks <= 1, "KNOWN BUG: no sweep was begun for them");
+}
+
+#[test]
+fn an_export_has_no_timer_that_a_delete_under_0_3_0_left_without_its_name() {
+    let mut sim = cluster_with_timers_as_0_3_0_left_them();
     let rows = sim.export().objects.remove(&book()).unwrap().into_iter().flat_map(|it| it.rows);
     assert_eq!(rows.filter(|(row, _)| row.starts_with(b"a")).count(), 1);
 }

@@ -84,3 +84,14 @@ fn a_callbacks_refusal_is_final_if_its_object_was_deleted() {
     sim.run_for(secs(30));
     assert!(!sim.export().objects.contains_key(&ann()));
 }
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_send_that_a_deleted_object_refuses_is_dropped_however_late_it_comes() {
+    let mut sim = cluster_of(good());
+    drop_off(&mut sim, &[1]);
+    delete(&mut sim, &book());
+    assert!(sim.run_until(secs(60), |sim| sim.owner(&book()).is_none()), "it has not retired");
+    drop_off(&mut sim, &[UNLUCKY]);
+    assert_eq!(count_failed(&sim), 0, "KNOWN BUG: it looks like an id that never had data");
+}

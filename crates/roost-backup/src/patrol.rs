@@ -1,0 +1,132 @@
+//! Slowly reads back a shard's files from before its last base. Nothing can mend those, but an operator
+//! must not count on times that can no longer be restored.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::Result;
+use roost_core::ids::ShardId;
+
+use crate::Stamp;
+use crate::archive::{Archive, BadFile};
+use crate::base::BaseIndex;
+use crate::moment::Moment;
+use crate::names::{BaseName, CHARTERS, CharterName, Hour, LogName};
+use crate::scrubber::StoredFile;
+
+/// For one round, in which a shard that is not very busy adds about 17 files.
+const MOST_REQUESTS: usize = 128;
+const MOST_BYTES: u64 = 16 << 20;
+const LEAST_BETWEEN_PASSES: Duration = Duration::from_hours(24);
+
+#[derive(Default)]
+pub struct Patrol {
+    next_pass: Moment,
+    /// As of the start of this pass. The scrubber reads what came later.
+    last_base: Stamp,
+    unlisted: Vec<Group>,
+    unread: Vec<StoredFile>,
+    /// Those that this pass has come across.
+    charters: BTreeSet<u64>,
+}
+
+/// The files that one listing finds.
+#[derive(Clone, Copy)]
+enum Group {
+    Base(BaseName),
+    Logs(Hour),
+}
+
+impl Patrol {
+    /// Goes on for one round, or until `is_over`. Calls `on_damage` for each file that it is the first
+    /// to mark as damaged.
+    pub async fn go_on(
+        &mut self,
+        (archive, shard): (&Archive, ShardId),
+        now: Moment,
+        is_over: impl Fn() -> bool,
+        on_damage: impl Fn(&str),
+    ) -> Result<()> {
+        if self.unlisted.is_empty() && self.unread.is_empty() && self.next_pass <= now {
+            *self = Self::begin_pass(archive, shard, now).await?;
+        }
+        let mut bytes = 0;
+        for _ in 0..MOST_REQUESTS {
+            if let Some(file) = self.unread.last() {
+                if archive.find_damage(file).await?.is_some()
+                    && archive.store.get(&file.mark()).await?.is_none()
+                {
+                    archive.mark_damaged(file).await?;
+                    on_damage(&file.name);
+                }
+                bytes += file.bytes;
+                self.unread.pop();
+            } else if let Some(&group) = self.unlisted.last() {
+                self.unread = self.list(archive, shard, group).await?;
+                self.unlisted.pop();
+            }
+            if bytes >= MOST_BYTES || is_over() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn begin_pass(archive: &Archive, shard: ShardId, now: Moment) -> Result<Self> {
+        let mut bases = archive.bases(shard).await?;
+        let last_base = bases.pop().map(|it| it.stamp).unwrap_or_default();
+        let mut hours = archive.hours(shard).await?;
+        hours.retain(|&hour| hour <= Hour::of(last_base));
+        let groups = bases.into_iter().map(Group::Base).chain(hours.into_iter().map(Group::Logs));
+        let mut unlisted = Vec::from_iter(groups);
+        // Or leaders that change often would all read the same files.
+        let start = (now.0 / 1000).checked_rem(unlisted.len() as u64).unwrap_or(0);
+        unlisted.rotate_left(start as usize);
+        let next_pass = now.plus(LEAST_BETWEEN_PASSES);
+        Ok(Self { next_pass, last_base, unlisted, ..Self::default() })
+    }
+
+    /// With the charters that they are the first to name.
+    async fn list(
+        &mut self,
+        archive: &Archive,
+        shard: ShardId,
+        group: Group,
+    ) -> Result<Vec<StoredFile>> {
+        let alone = |name: String, bytes| StoredFile { unit: name.clone(), name, bytes };
+        let (mut files, mut charters) = (Vec::new(), BTreeSet::new());
+        match group {
+            Group::Base(base) => {
+                let parts = match archive.examine::<BaseIndex>(base.index(shard), 0).await {
+                    Err(error) if error.is::<BadFile>() => 0,
+                    index => index?.len(),
+                };
+                let listed = archive.store.list(&base.parts(shard)).await?.files;
+                let bytes = listed.iter().map(|it| it.bytes).max().unwrap_or(0);
+                let part =
+                    |it| StoredFile { name: base.part(shard, it), unit: base.index(shard), bytes };
+                files.extend((0..parts).map(part).chain([alone(base.index(shard), 0)]));
+                charters.insert(base.charter);
+            }
+            Group::Logs(hour) => {
+                for file in archive.store.list(&hour.folder(shard)).await?.files {
+                    let log = LogName::parse(hour, &file.name);
+                    if let Some(log) = log.filter(|it| it.through <= self.last_base) {
+                        files.push(alone(log.file(shard), file.bytes));
+                        charters.insert(log.charter);
+                    }
+                }
+            }
+        }
+        let charters = &charters - &self.charters;
+        if !charters.is_empty() {
+            for file in archive.store.list(CHARTERS).await?.files {
+                let name =
+                    CharterName::parse(&file.name).filter(|it| charters.contains(&it.number));
+                files.extend(name.map(|it| alone(it.file(), file.bytes)));
+            }
+        }
+        self.charters.extend(charters);
+        Ok(files)
+    }
+}
