@@ -35,14 +35,15 @@ A handler that reads such a row and then writes waits, even if it writes nothing
 
 ## Why a client's copy stays unguarded
 
-This is by reasoning. None of these was built.
+Only the last of these was built. The rest is by reasoning.
 
 | Behaviour after a rollback | What it does |
 |---|---|
 | Refuse the write | It is byte for byte that of a new ticket, so every sale would stop |
 | Put the stored member into the answer | The old code never chose to show it. The newer release may keep a door code in the row, and leave it out of its answers |
 | Mark the answer, and refuse a write that has the mark | A client with types drops the mark, and a strict one fails on it |
-| Refuse the read | Every row that the faulty release wrote is unreadable until that returns or the member is retired, so a rollback no longer ends an outage. It would pass the test above |
+| Refuse the read | Every row that the faulty release wrote is unreadable until that returns or the member is retired, so a rollback no longer ends an outage. |
+| Refuse the read only if some method's argument has the member too | It passed the test above, and failed the two in `member_paths.rs` that read after a rollback. Any app with a `put` and a `get` of one type is such a case |
 
 Even the last does not make copies safe. A client whose types are the old release's drops the member under the newer release too, with no rollback, and no node can see that.
 The copy also destroys nothing by itself: its source keeps the member, and a turn of the old release that reads or overwrites that row changes nothing.

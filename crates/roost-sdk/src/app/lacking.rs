@@ -31,11 +31,14 @@ impl App {
             }
             StoredJson::Call { class, call } => {
                 let (_, method) = self.find(class, &call.method).ok()?;
-                Carried::find_in_call(&method.arguments, class, call, gaps, true)
+                Carried::find_in_call(&method.arguments, class, call, gaps, true)?.lacking_member()
             }
             StoredJson::Effect(effect) => {
                 let name = &effect.name[..];
-                self.effect_types.get(name)?.find_in_effect(name, &effect.args, gaps)
+                self.effect_types
+                    .get(name)?
+                    .find_in_effect(name, &effect.args, gaps)?
+                    .lacking_member()
             }
         }
     }

@@ -20,7 +20,7 @@ use crate::effect::{Attempt, EffectHandlers, panic_message};
 use crate::runtime::{
     self, Access, ClassInfo, Classes, Completion, Ending, Invocation, MethodInfo, MethodKind,
 };
-use crate::shape::{Carried, ClassShape, Declared, Description, Gaps, Manifest};
+use crate::shape::{Carried, ClassShape, Declared, Description, Gaps, Manifest, Obstacle};
 use crate::state::{Draft, Guard, Unreadable};
 use crate::{Caller, Class, Effect, EffectError, Failure, limits, presence};
 
@@ -346,10 +346,14 @@ fn check_call(
     method: &MethodDefinition,
     &Invocation { id, call, caller, .. }: &Invocation<'_>,
     gaps: &Gaps,
+    is_from_a_build: bool,
 ) -> Result<(), Failure> {
     method.audience.admit(caller, id, &call.args)?;
-    let lacking = Carried::find_in_call(&method.arguments, class, call, gaps, is_work(caller));
-    lacking.map_or(Ok(()), |path| Err(waiting_for(&path, caller)))
+    match Carried::find_in_call(&method.arguments, class, call, gaps, is_from_a_build) {
+        Some(Obstacle::LackingMember(path)) => Err(waiting_for(&path, caller)),
+        Some(misread) => Err(misread.failure()),
+        None => Ok(()),
+    }
 }
 
 /// A method refuses an unknown argument before it does anything, so it can be run again without that.
@@ -403,7 +407,8 @@ fn run_special(
             let hook = class.methods.iter().find(|it| it.name == call.method);
             let hook = hook.ok_or(Failure::NoSuchMethod)?;
             let invocation = Invocation { call, rows: Arc::clone(&invocation.rows), ..*invocation };
-            check_call(name, hook, &invocation, gaps)?;
+            // Even as a visitor leaves, its arguments are as its client wrote them.
+            check_call(name, hook, &invocation, gaps, false)?;
             run_method(name, hook, &invocation, draft).map(|_| hook.kind)
         }),
     }
@@ -416,7 +421,7 @@ fn run_turn(
     gaps: &Arc<Gaps>,
 ) -> Result<Completion, Failure> {
     let caller = invocation.caller;
-    check_call(name, method, invocation, gaps)?;
+    check_call(name, method, invocation, gaps, is_work(caller))?;
     let guard = Guard::new(Arc::clone(gaps), name);
     let draft = Rc::new(Draft::new(Arc::clone(&invocation.rows), guard));
     let has_migrated = match invocation.schema {

@@ -16,6 +16,28 @@ pub struct Carried {
     pub(super) is_declared: bool,
 }
 
+/// Why a value must wait for another build. Each has a path.
+pub(crate) enum Obstacle {
+    LackingMember(String),
+    Misread(String),
+}
+
+impl Obstacle {
+    pub fn lacking_member(self) -> Option<String> {
+        if let Self::LackingMember(path) = self { Some(path) } else { None }
+    }
+
+    /// What work fails with.
+    pub fn failure(&self) -> Failure {
+        match self {
+            Self::LackingMember(path) => Gaps::failure_at(path),
+            Self::Misread(path) => {
+                Failure::BadArguments(format!("this build would read `{path}` as another value"))
+            }
+        }
+    }
+}
+
 impl Carried {
     pub fn argument<T: Described>(name: &'static str, is_outcome: bool) -> Self {
         Self { name, is_outcome, views: Views::of::<T>(), is_declared: false }
@@ -29,16 +51,18 @@ impl Carried {
         Self::argument::<T>("", false)
     }
 
-    /// The path of a member that this build lacks, in the arguments of a call.
     pub(crate) fn find_in_call(
         arguments: impl Fn() -> &'static [Self],
         class: &str,
         call: &Call,
         gaps: &Gaps,
         is_from_a_build: bool,
-    ) -> Option<String> {
+    ) -> Option<Obstacle> {
         let json = call.args.trim_ascii();
-        if !is_from_a_build && gaps.anywhere().is_empty() || !json.get(1..)?.contains(&b'{') {
+        let may_misread = || is_from_a_build && arguments().iter().any(|it| it.views.may_misread);
+        if !is_from_a_build && gaps.anywhere().is_empty()
+            || !json.get(1..)?.contains(&b'{') && !may_misread()
+        {
             return None;
         }
         text::members(str::from_utf8(json).ok()?)?.into_iter().find_map(|(name, mut value)| {
@@ -51,31 +75,48 @@ impl Carried {
         })
     }
 
-    pub(crate) fn find_in_effect(&self, name: &str, json: &[u8], gaps: &Gaps) -> Option<String> {
+    pub(crate) fn find_in_effect(&self, name: &str, json: &[u8], gaps: &Gaps) -> Option<Obstacle> {
         self.find(|| effect_path(name), json, gaps, true)
     }
 
-    /// Fails if the effect has such a member.
+    /// Fails if the effect must wait.
     pub(crate) fn check_effect(&self, name: &str, json: &[u8], gaps: &Gaps) -> Result<(), Failure> {
         let found = self.find_in_effect(name, json, gaps);
-        found.map_or(Ok(()), |path| Err(Gaps::failure_at(&path)))
+        found.map_or(Ok(()), |it| Err(it.failure()))
     }
 
     /// A client may send members that no build has, and those are passed over, so the record must
     /// say which count. What a build wrote has none, so there every member that is ignored counts.
     fn find(
         &self,
-        work: impl FnOnce() -> String,
+        work: impl Fn() -> String,
         json: &[u8],
         gaps: &Gaps,
         is_from_a_build: bool,
-    ) -> Option<String> {
+    ) -> Option<Obstacle> {
         if !is_from_a_build {
-            return gaps.anywhere().find_read_by(json, &self.views).map(String::from);
+            let path = gaps.anywhere().find_read_by(json, &self.views)?;
+            return Some(Obstacle::LackingMember(path.into()));
         }
-        let (strays, work) = (self.views.strays_in(json)?, work());
-        let within =
-            if self.name.is_empty() { work.clone() } else { format!("{work}.{}", self.name) };
+        if self.views.may_misread && self.views.keeps(json) {
+            return None;
+        }
+        let within = || match self.name {
+            "" => work(),
+            name => format!("{}.{name}", work()),
+        };
+        let lacking = self.find_lacking(&work, within, json, gaps).map(Obstacle::LackingMember);
+        lacking.or_else(|| self.views.misreads(json).then(|| Obstacle::Misread(within())))
+    }
+
+    fn find_lacking(
+        &self,
+        work: impl Fn() -> String,
+        within: impl Fn() -> String,
+        json: &[u8],
+        gaps: &Gaps,
+    ) -> Option<String> {
+        let (strays, work, within) = (self.views.strays_in(json)?, work(), within());
         let path =
             |it| gaps.path_to_retire(&within, it).filter(|path| !gaps.may_drop(&work, path, it));
         // The record's names also reach where the schema cannot follow, such as a variant's alias.

@@ -233,6 +233,13 @@ impl Details {
         changed.collect()
     }
 
+    fn entries_confused_by(&self, built: &Self, is_complete: bool) -> Vec<String> {
+        let confused = self.shared_rows(built).flat_map(|(_, ours, _)| {
+            self.restrictions.entries_confused_by(&built.restrictions, ours, is_complete)
+        });
+        confused.collect()
+    }
+
     /// Where both have a place, the restrictions of `other` stand.
     fn extend(&mut self, other: &Self) {
         for (class, (schema, facts)) in &other.rows {
@@ -319,6 +326,7 @@ impl DetailRecord {
         let mut problems = self.all.objections_to_rise(&build.details, retired);
         problems.extend(self.all.members_dropped_by(&build.details, true, retired));
         problems.extend(self.all.values_changed_by(&build.details));
+        problems.extend(self.all.entries_confused_by(&build.details, true));
         problems
     }
 
@@ -337,6 +345,7 @@ impl DetailRecord {
         let has_other_builds = !later.builds.is_subset(&self.builds);
         let mut problems = self.all.objections_to_rise(&later.all, retired);
         problems.extend(self.all.members_dropped_by(&later.all, has_other_builds, retired));
+        problems.extend(self.all.entries_confused_by(&later.all, false));
         problems
     }
 

@@ -181,6 +181,10 @@ impl Facts {
             }
             Shape::Struct(members) => {
                 spot.extend(facts_of_struct(members, sight));
+                if members.contains_key(OTHER_MEMBERS) {
+                    let named = members.keys().filter(|&it| it != OTHER_MEMBERS);
+                    found.add(path, way, Kind::MapBeside(named.cloned().collect()));
+                }
                 for (name, member) in members {
                     if is_never_written(name, member, sight) {
                         found.add(path, way, Kind::NeverWrites(name.clone()));
@@ -310,6 +314,15 @@ impl Facts {
         self.spot(path, way).is_some_and(|it| it.contains(&Fact::Member(name.into())))
     }
 
+    pub fn members_at(&self, path: &str, way: &str) -> BTreeSet<String> {
+        self.spot(path, way).into_iter().flat_map(members).cloned().collect()
+    }
+
+    pub fn may_have_map(&self, path: &str, way: &str) -> bool {
+        self.has_member(path, way, OTHER_MEMBERS)
+            || self.spot(path, way).is_some_and(|it| it.contains(&Fact::Hidden))
+    }
+
     pub fn may_omit(&self, path: &str, way: &str, name: &str) -> bool {
         self.spot(path, way).is_some_and(|it| it.contains(&Fact::MayOmit(name.into())))
     }
@@ -382,7 +395,7 @@ fn is_never_written(name: &String, member: &Member, sight: Sight) -> bool {
 
 fn facts_of_struct(members: &BTreeMap<String, Member>, sight: Sight) -> Vec<Fact> {
     let mut facts = vec![Fact::Struct];
-    for (name, member) in members {
+    for (name, member) in members.iter().filter(|(_, it)| !it.is_hidden_map) {
         let written = sight.written.and_then(Shape::members).and_then(|it| it.get(name));
         let is_always_written = member.required || written.is_some_and(|it| it.required);
         // A null that is written where the member could have been left out is there for a reason.
@@ -394,7 +407,7 @@ fn facts_of_struct(members: &BTreeMap<String, Member>, sight: Sight) -> Vec<Fact
         facts.extend((!is_always_written).then(|| Fact::MayOmit(name.clone())));
         facts.extend((!is_plain_option).then(|| Fact::NullCounts(name.clone())));
     }
-    facts.extend(members.values().any(|it| it.is_in_open).then_some(Fact::Hidden));
+    facts.extend(members.values().any(|it| it.is_hidden_map).then_some(Fact::Hidden));
     if sight.is_in_untagged && sight.read.is_strict() {
         facts.push(Fact::TakesOnly(members.keys().cloned().collect()));
     }

@@ -142,8 +142,13 @@ impl<'a> Search<'a> {
         if proved.len() >= MAX_PROOFS || !proved.insert(member) {
             return false;
         }
-        let start = member.as_ptr().addr() - self.whole.as_ptr().addr();
-        let spoilt = [&self.whole[..start], SPOILT, &self.whole[start + member.len()..]].concat();
+        let spoilt = with_part_replaced(self.whole, member, SPOILT);
         (self.rewrite)(&spoilt).is_some_and(|it| it == self.rewritten)
     }
+}
+
+/// `part` is a slice of `whole`.
+pub(super) fn with_part_replaced(whole: &str, part: &str, other: &str) -> String {
+    let start = part.as_ptr().addr() - whole.as_ptr().addr();
+    [&whole[..start], other, &whole[start + part.len()..]].concat()
 }

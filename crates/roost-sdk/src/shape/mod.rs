@@ -20,6 +20,7 @@ mod gaps;
 mod ignored;
 mod keys;
 mod manifest_era;
+mod misread;
 mod place;
 mod record;
 mod restrictions;
@@ -37,6 +38,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub use self::carried::Carried;
+pub(crate) use self::carried::Obstacle;
 pub use self::declared::Declared;
 pub use self::details::Description;
 pub use self::gaps::Gaps;
@@ -151,9 +153,10 @@ pub struct Member {
     /// A detail: its struct denies unknown members.
     #[serde(skip)]
     is_in_strict: bool,
-    /// A detail: its struct keeps unknown members, and the schema does not say as what.
+    /// A detail: it stands for a map that shares its object with a variant. 0.3.0 did not see those, so
+    /// the struct's own facts say only that it hides members.
     #[serde(skip)]
-    is_in_open: bool,
+    is_hidden_map: bool,
     /// A detail: the other names under which it is read, according to a schema.
     #[serde(skip)]
     aliases: Vec<String>,
@@ -161,8 +164,8 @@ pub struct Member {
 
 impl Member {
     fn new(required: bool, shape: Shape) -> Self {
-        let (has_default, is_in_strict, is_in_open, aliases) = Default::default();
-        Self { required, shape, has_default, is_in_strict, is_in_open, aliases }
+        let (has_default, is_in_strict, is_hidden_map, aliases) = Default::default();
+        Self { required, shape, has_default, is_in_strict, is_hidden_map, aliases }
     }
 }
 

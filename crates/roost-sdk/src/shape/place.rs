@@ -89,6 +89,16 @@ impl<'a> Place<'a> {
         self.candidates.iter().all(|it| matches!(it, Shape::Struct(_)))
     }
 
+    /// Leaves the candidates that are objects, whatever their members.
+    pub(super) fn of_any_object(&self) -> Self {
+        let is_object = |it: &&Shape| matches!(it, Shape::Struct(_) | Shape::Map { .. });
+        self.with(self.candidates.iter().copied().filter(is_object))
+    }
+
+    pub(super) fn may_be(&self, test: impl Fn(&Shape) -> bool) -> bool {
+        self.candidates.iter().any(|it| test(it))
+    }
+
     pub(super) fn is_tuple(&self) -> bool {
         matches!(self.candidates[..], [Shape::Tuple(_)])
     }

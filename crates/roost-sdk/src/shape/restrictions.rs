@@ -1,4 +1,5 @@
-//! What a stored Rust type never writes, and which values of its JSON type it cannot read.
+//! What a stored Rust type never writes, which values of its JSON type it cannot read, and which names
+//! its flattened maps do not take.
 //!
 //! Unlike facts, these are no part of a build's digest, since 0.3.0 knows the same build without them.
 //! A cluster records them from wire version 7 on, for each place as the last build that has it says.
@@ -27,6 +28,8 @@ pub enum Kind {
     NeverWrites(String),
     /// The values that it takes, in words.
     Only(String),
+    /// A flattened map takes every member but these.
+    MapBeside(BTreeSet<String>),
 }
 
 impl Restriction {
@@ -34,6 +37,7 @@ impl Restriction {
         match &self.kind {
             Kind::NeverWrites(name) => facts.has_member(&self.path, &self.way, name),
             Kind::Only(_) => facts.has_place(&self.path, &self.way),
+            Kind::MapBeside(_) => facts.may_have_map(&self.path, &self.way),
         }
     }
 }
@@ -95,5 +99,40 @@ impl Restrictions {
             ))
         };
         shared.filter_map(objection).collect()
+    }
+
+    /// A sentence for each name that is a member on one side, and an entry of a flattened map on the other.
+    ///
+    /// A record that is not `complete` may not show that it has a map.
+    pub fn entries_confused_by(
+        &self,
+        built: &Self,
+        recorded: &Facts,
+        is_complete: bool,
+    ) -> BTreeSet<String> {
+        let mut objections = BTreeSet::new();
+        for (place @ (path, way), is) in built.maps() {
+            let confused = match self.maps().find(|it| it.0 == place) {
+                _ if !recorded.has_place(path, way) => continue,
+                Some((_, was)) => was ^ is,
+                None if !is_complete || recorded.may_have_map(path, way) => continue,
+                None => &recorded.members_at(path, way) - is,
+            };
+            objections.extend(confused.iter().map(|name| {
+                format!(
+                    "one build has `{path}.{name}`, and another would take it for an entry of the \
+                     flattened map beside it: raise the class's `schema`"
+                )
+            }));
+        }
+        objections
+    }
+
+    /// The place of each flattened map, with the members beside it.
+    fn maps(&self) -> impl Iterator<Item = ((&String, &String), &BTreeSet<String>)> {
+        self.0.iter().filter_map(|it| match &it.kind {
+            Kind::MapBeside(members) => Some(((&it.path, &it.way), members)),
+            _ => None,
+        })
     }
 }

@@ -134,10 +134,15 @@ pub fn mark_if_any<T: ?Sized>(schema: &mut Schema) {
     }
 }
 
-fn mark_as_open(shape: &mut Shape) {
+fn add_hidden_map(shape: &mut Shape, entry: &Shape) {
     match shape {
-        Shape::Struct(members) => members.values_mut().for_each(|it| it.is_in_open = true),
-        Shape::Enum { variants, .. } => variants.values_mut().for_each(mark_as_open),
+        Shape::Struct(members) => {
+            let map = Member { is_hidden_map: true, ..Member::new(false, entry.clone()) };
+            members.entry(OTHER_MEMBERS.into()).or_insert(map);
+        }
+        Shape::Enum { variants, .. } => {
+            variants.values_mut().for_each(|it| add_hidden_map(it, entry))
+        }
         _ => {}
     }
 }
@@ -179,13 +184,14 @@ impl Reader<'_> {
         parts.extend(schema["anyOf"].as_array().map(|choices| self.read_untagged(choices)));
         parts.extend(items(&schema["allOf"]).iter().map(|part| self.read(part)));
         parts.extend((schema[OPAQUE] == true).then_some(Shape::Unknown));
-        self.depth -= 1;
-        let mut shape = parts.into_iter().reduce(join).unwrap_or(Shape::Any);
+        let grain = self.grain;
+        let mut shape = parts.into_iter().reduce(|a, b| join(a, b, grain)).unwrap_or(Shape::Any);
         // A flattened map beside an enum gets only what the variant leaves.
-        let has_map = schema.get("unevaluatedProperties").is_some_and(|it| it != false);
-        if self.grain == Grain::Detail && (has_map || schema[ANY] == true) {
-            mark_as_open(&mut shape);
+        let entry = schema.get("unevaluatedProperties").or(schema.get(ANY));
+        if let Some(entry) = entry.filter(|&it| it != false && grain == Grain::Detail) {
+            add_hidden_map(&mut shape, &self.read(entry));
         }
+        self.depth -= 1;
         if let Some(widths) = schema[KEYS].as_array()
             && let maps = integer_keys_in(&mut shape)
             && maps.len() == widths.len()
@@ -353,7 +359,7 @@ fn variant_name(variant: &Shape) -> Option<String> {
 }
 
 /// The shape of one JSON object that holds both.
-fn join(one: Shape, other: Shape) -> Shape {
+fn join(one: Shape, other: Shape, grain: Grain) -> Shape {
     match (one, other) {
         (Shape::Any, shape) | (shape, Shape::Any) => shape,
         (Shape::Struct(mut members), Shape::Struct(more)) => {
@@ -361,11 +367,17 @@ fn join(one: Shape, other: Shape) -> Shape {
             Shape::Struct(members)
         }
         (Shape::Enum { variants, .. }, rest) | (rest, Shape::Enum { variants, .. }) => {
-            let variants = variants.into_iter().map(|(name, it)| (name, join(it, rest.clone())));
+            let variants =
+                variants.into_iter().map(|(name, it)| (name, join(it, rest.clone(), grain)));
             Shape::Enum { variants: variants.collect(), flattened: true }
         }
         (Shape::Struct(none), shape) | (shape, Shape::Struct(none)) if none.is_empty() => shape,
-        (members @ Shape::Struct(_), _) | (_, members @ Shape::Struct(_)) => members,
+        (mut members @ Shape::Struct(_), rest) | (rest, mut members @ Shape::Struct(_)) => {
+            if let (Shape::Map { value, .. }, Grain::Detail) = (rest, grain) {
+                add_hidden_map(&mut members, &value);
+            }
+            members
+        }
         _ => Shape::Unknown,
     }
 }

@@ -138,6 +138,15 @@ impl<'a> Walk<'a> {
         if let Some(variants) = schema["anyOf"].as_array() {
             self.untagged(variants, value, path, reading, found);
         }
+        // Beside an enum, a flattened map gets only what the variant leaves.
+        if let Some(entry) = schema.get("unevaluatedProperties").filter(|&it| it != false) {
+            reading.takes_any = true;
+            for (name, member) in value.as_object().into_iter().flatten() {
+                if !reading.names.contains(&name[..]) {
+                    self.value(entry, member, &format!("{path}.*"), found);
+                }
+            }
+        }
     }
 
     /// Takes the first variant that reads the value. If none does, as when the value of an option has a
@@ -218,8 +227,6 @@ impl<'a> Walk<'a> {
             found.named.push(member);
             self.value(listed, member, &format!("{path}.{name}"), found);
         }
-        // Beside an enum, a flattened map gets only what the variant leaves.
-        reading.takes_any |= schema.get("unevaluatedProperties").is_some_and(|it| it != false);
         if let Some(entry) = super::schema::entry_of(schema) {
             reading.takes_any = true;
             let path =

@@ -105,7 +105,7 @@ impl<'a> Readers<'a> {
     }
 }
 
-fn are_equal_numbers(one: &str, other: &str) -> bool {
+pub(super) fn are_equal_numbers(one: &str, other: &str) -> bool {
     let number = |json: &str| {
         json.starts_with(|first| matches!(first, '-' | '0'..='9')).then(|| Decimal::of(json))?
     };

@@ -1,7 +1,7 @@
 //! What the running build knows of one of its own types: what it reads, and what it writes.
 
 use std::any::TypeId;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{PoisonError, RwLock};
 
 use serde::Serialize;
@@ -31,6 +31,8 @@ pub struct Views {
     pub(crate) is_misled_by_members: bool,
     /// It has an untagged enum, which reads a value as the first variant that will take it.
     pub(crate) may_confuse_variants: bool,
+    /// It is a Rust type with a struct or an enum, which serde may fill from a value of another type.
+    pub(super) may_misread: bool,
 }
 
 impl Views {
@@ -46,7 +48,9 @@ impl Views {
         };
         let (read, written) =
             (TypeSchema::read_by::<T>(Grain::Detail), TypeSchema::written_by::<T>());
-        Self { rewrite: Some(rewrite), ..Self::new(read, written, Box::new(keeps)) }
+        let views = Self::new(read, written, Box::new(keeps));
+        let may_misread = views.read.has(&|it| matches!(it, Shape::Struct(_) | Shape::Enum { .. }));
+        Self { rewrite: Some(rewrite), may_misread, ..views }
     }
 
     /// Makes each type's views only once.
@@ -74,6 +78,7 @@ impl Views {
         let may_confuse_variants = read.has(&Shape::is_untagged);
         Self {
             rewrite: None,
+            may_misread: false,
             risk: Risk::of(&read, &written),
             read_schema,
             written_schema,
@@ -90,12 +95,27 @@ impl Views {
         &self.read
     }
 
+    /// Whether the type reads the value, and writes all of it back.
+    pub(super) fn keeps(&self, json: &[u8]) -> bool {
+        str::from_utf8(json).is_ok_and(&self.keeps)
+    }
+
     /// The members of the value that the type would drop. `None` if it comes back whole, so that a schema
     /// which leaves out a `serialize_with` holds up no sound value.
     pub(crate) fn strays_in(&self, json: &[u8]) -> Option<Vec<Stray>> {
         let json = str::from_utf8(json).ok().filter(|it| it.contains('{') && !(self.keeps)(it))?;
-        let value = serde_json::from_str(json).unwrap_or_default();
-        Some(strays(&self.read_schema, &self.written_schema, &value))
+        let strays_of = |json: &str| {
+            let value = serde_json::from_str(json).unwrap_or_default();
+            strays(&self.read_schema, &self.written_schema, &value)
+        };
+        let mut found = strays_of(json);
+        // The type may write a member that its schema lacks, such as the tag of a struct.
+        if let Some(rewritten) = self.rewrite.filter(|_| !found.is_empty()).and_then(|it| it(json))
+        {
+            let own = BTreeSet::from_iter(strays_of(&rewritten).into_iter().map(|it| it.path));
+            found.retain(|it| !own.contains(&it.path));
+        }
+        Some(found)
     }
 }
 

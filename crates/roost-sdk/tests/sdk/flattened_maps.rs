@@ -15,6 +15,7 @@ use roost_sdk::{
 };
 
 use crate::lacking_members::{WAITS, call, get, rolled_back, shelf};
+use crate::shapes::{assert_refused, hall, refusal_of_last};
 
 type Extra = BTreeMap<String, String>;
 
@@ -87,6 +88,80 @@ fn nor_of_a_tagged_variant_that_holds_a_map_or_any_value() {
     for with in [of_map::app, of_any::app] {
         assert_is_kept_until_retired([unit::app, with], json!({"kind": "Other", "tip": "5"}));
     }
+}
+
+#[test]
+fn the_members_beside_a_map_change_only_with_a_higher_schema() {
+    macro_rules! stock {
+        ($(schema $schema:literal)? { $($member:tt)* }) => {
+            hall!($(schema $schema)? { stock: Table<u8, Stock> } #[data] struct Stock { $($member)* })
+        };
+    }
+    let open = || stock!({ hall: u8, #[serde(flatten)] free: Extra });
+    let priced = || stock!({ hall: u8, price: Option<u32>, #[serde(flatten)] free: Extra });
+    let closed = || stock!({ hall: u8, price: Option<u32> });
+    let staged = stock!({ #[serde(flatten)] stage: Stage, #[serde(flatten)] free: Extra });
+    let both = stock!({ price: Option<u32>, #[serde(flatten)] stage: Stage, #[serde(flatten)] free: Extra });
+    for builds in [[open(), priced()], [priced(), open()], [staged, both]] {
+        assert_refused(builds, "one build has `hall.stock.price`, and another would take it for");
+    }
+    let world = World::new(closed());
+    world.retire("hall.stock.price");
+    assert!(world.try_deploy(open()).is_err(), "stored prices would be entries");
+
+    let risen = stock!(schema 2 { hall: u8, price: Option<u32>, #[serde(flatten)] free: Extra });
+    assert_eq!(refusal_of_last([open(), risen]), None);
+    assert_eq!(refusal_of_last([closed(), priced(), closed(), priced()]), None);
+}
+
+macro_rules! rows {
+    ($($module:ident { $($member:tt)* })*) => {$(
+        shelf! { $module,
+            #[data]
+            pub struct Ticket { $($member)* }
+
+            #[data]
+            pub struct Seats(BTreeMap<String, Ticket>);
+
+            #[data]
+            #[serde(tag = "kind")]
+            pub enum Block { Open(Seats) }
+
+            #[data]
+            #[serde(untagged)]
+            pub enum Either { Count { count: u8 }, Seats(BTreeMap<String, Ticket>) }
+
+            #[data]
+            pub enum Thing {
+                Row { #[serde(flatten)] stage: Stage, #[serde(flatten)] seats: BTreeMap<String, Ticket> },
+                Block(Block),
+                Either { hall: u8, #[serde(flatten)] rest: Either },
+            }
+        }
+    )*};
+}
+
+rows! {
+    unpaid { buyer: Option<u8> }
+    paid { buyer: Option<u8>, cents: Option<u8> }
+    renamed { owner: Option<u8> }
+}
+
+#[test]
+fn the_values_of_a_map_that_shares_its_object_with_a_variant_are_guarded() {
+    let ticket = json!({"buyer": 1, "cents": 45});
+    for stored in [
+        json!({"Row": {"Sold": 1, "a1": ticket}}),
+        json!({"Block": {"kind": "Open", "a1": ticket}}),
+        json!({"Either": {"hall": 1, "a1": ticket}}),
+    ] {
+        let world = rolled_back([unpaid::app, paid::app], &stored);
+        assert_eq!(call(&world, "rewrite", json!({})), WAITS, "{stored}");
+        world.deploy(paid::app());
+        call(&world, "rewrite", json!({})).unwrap();
+        assert_eq!(get(&world), Ok(stored));
+    }
+    assert_refused([unpaid::app(), renamed::app()], "`shelf.things.Row.*.buyer` is gone");
 }
 
 #[test]

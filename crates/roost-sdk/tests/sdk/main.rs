@@ -17,6 +17,7 @@ mod list_marks;
 mod live;
 mod member_paths;
 mod members_and_nulls;
+mod misread_work;
 mod narrower_types;
 mod passed_values;
 mod refused_sends;

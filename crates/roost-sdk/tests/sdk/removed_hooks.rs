@@ -1,4 +1,5 @@
-//! Visitors can leave after a deploy has removed their class's last `on_leave`.
+//! Visitors can leave after a deploy has removed their class's last `on_leave`, and whatever
+//! members their arguments had.
 
 use roost_sdk::testing::World;
 use roost_sdk::{App, Cell, Class, State, class};
@@ -47,4 +48,42 @@ fn a_visitor_leaves_though_nobody_can_join_any_more() {
     visitor.leave();
     assert_eq!(world.call("r", ClosedRoom::CALL.present()), Ok(0));
     assert!(world.failed().is_empty());
+}
+
+#[roost_sdk::data]
+struct Profile {
+    nick: String,
+}
+
+#[derive(State)]
+struct Lobby {
+    present: Cell<u32>,
+}
+
+#[class]
+impl Lobby {
+    #[roost(on_leave = left)]
+    pub fn join(&mut self, profile: Profile) {
+        self.present.update(|count| *count += profile.nick.len() as u32);
+    }
+
+    #[roost(internal)]
+    fn left(&mut self, profile: Profile) {
+        self.present.update(|count| *count -= profile.nick.len() as u32);
+    }
+
+    pub fn present(&self) -> u32 {
+        self.present.get()
+    }
+}
+
+#[test]
+fn a_visitor_whose_arguments_have_a_member_of_no_build_leaves() {
+    let world = World::new(App::new().with_class::<Lobby>());
+    let args = r#"{"profile": {"nick": "a", "avatar": 7}}"#.into();
+    let join = roost_sdk::runtime::Call { method: "join".into(), args };
+    let visit = world.attend_in("lobby", "l", &join).unwrap();
+    assert_eq!(world.call_json("lobby", "l", "present", "{}").unwrap(), "1");
+    visit.leave();
+    assert_eq!(world.call_json("lobby", "l", "present", "{}").unwrap(), "0");
 }

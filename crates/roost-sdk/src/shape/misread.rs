@@ -1,0 +1,103 @@
+//! Tells whether a Rust type reads waiting work as another value than some build wrote.
+//!
+//! serde fills a struct from an array by position, reads any unknown word as `#[serde(other)]`, and
+//! gives an untagged enum's float or set what it can only round or thin out. A type may also convert
+//! an old form on purpose, so no other change counts.
+
+use std::collections::BTreeMap;
+
+use super::ignored::{Rewrite, with_part_replaced};
+use super::variants::are_equal_numbers;
+use super::{Place, Shape, Views, text};
+
+/// No variant has this name.
+const NO_WORD: &str = r#""\u0000""#;
+
+/// Each proof reads the whole value again, so only so many different words are tried.
+const MAX_PROOFS: usize = 64;
+
+impl Views {
+    pub(super) fn misreads(&self, json: &[u8]) -> bool {
+        let search = || {
+            let (whole, rewrite) = (str::from_utf8(json).ok()?, self.rewrite?);
+            let rewritten = &rewrite(whole)?;
+            let mut search = Search { views: self, whole, rewrite, rewritten, tried: Vec::new() };
+            Some(search.is_changed(&Place::at_root(self.shape()), whole, rewritten))
+        };
+        self.may_misread && search() == Some(true)
+    }
+}
+
+struct Search<'a> {
+    views: &'a Views,
+    whole: &'a str,
+    rewrite: Rewrite,
+    rewritten: &'a str,
+    /// The words that have proved to be aliases.
+    tried: Vec<&'a str>,
+}
+
+impl<'a> Search<'a> {
+    /// `given` is a slice of the whole text, and `kept` is what has become of it.
+    fn is_changed(&mut self, place: &Place, given: &'a str, kept: &str) -> bool {
+        if given == kept {
+            return false;
+        }
+        let is_untagged = self.views.may_confuse_variants;
+        if let Some(given) = text::members(given) {
+            let kept = BTreeMap::from_iter(text::members(kept).unwrap_or_default());
+            let place = place.of_any_object();
+            return given.into_iter().any(|(name, given)| {
+                kept.get(&name).is_some_and(|it| self.is_changed(&place.member(&name), given, it))
+            });
+        }
+        if let Some(given) = text::items(given) {
+            let Some(kept) = text::items(kept) else {
+                return place.may_be(|it| matches!(it, Shape::Struct(_)))
+                    && kept.starts_with('{')
+                    && !self.converts_arrays(place);
+            };
+            if given.len() != kept.len() {
+                return is_untagged
+                    && place.may_be(|it| matches!(it, Shape::List { unique: Some(true), .. }));
+            }
+            // A hash set may have been written in another order.
+            return sorted(&given) != sorted(&kept)
+                && given
+                    .iter()
+                    .zip(kept)
+                    .any(|(it, kept)| self.is_changed(&place.item(), it, kept));
+        }
+        if given.starts_with('"') {
+            return place.may_be(|it| matches!(it, Shape::Word(_))) && self.is_unknown(given);
+        }
+        let is_float =
+            |it: &Shape| matches!(it, Shape::Number(it) if it == "double" || it == "float");
+        is_untagged
+            && place.may_be(is_float)
+            && [given, kept].iter().all(|it| it.parse::<f64>().is_ok())
+            && !are_equal_numbers(given, kept)
+    }
+
+    /// An untagged enum that is only read is how a type takes an old form beside its new one.
+    fn converts_arrays(&self, place: &Place) -> bool {
+        place.may_be(|it| matches!(it, Shape::List { .. } | Shape::Tuple(_) | Shape::Any))
+            && !self.views.written.has(&Shape::is_untagged)
+    }
+
+    /// Whether any other word would be read as the same.
+    fn is_unknown(&mut self, word: &'a str) -> bool {
+        if self.tried.len() >= MAX_PROOFS || self.tried.contains(&word) {
+            return false;
+        }
+        self.tried.push(word);
+        let spoilt = with_part_replaced(self.whole, word, NO_WORD);
+        (self.rewrite)(&spoilt).is_some_and(|it| it == self.rewritten)
+    }
+}
+
+fn sorted<'a>(items: &[&'a str]) -> Vec<&'a str> {
+    let mut items = items.to_vec();
+    items.sort_unstable();
+    items
+}

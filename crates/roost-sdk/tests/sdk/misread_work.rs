@@ -1,0 +1,130 @@
+//! serde reads some values of one type as other values of another. Work is kept, and not run so.
+
+use std::collections::{BTreeSet, HashSet};
+use std::time::Duration;
+
+use roost_sdk::testing::World;
+use roost_sdk::{App, Cell, Class, State, Turn, class, data};
+
+const HOUR: Duration = Duration::from_hours(1);
+
+/// An app whose timer takes that type.
+macro_rules! clock {
+    ($kind:ty) => {{
+        #[derive(State)]
+        struct Clock {
+            rung: Cell<String>,
+        }
+
+        #[class]
+        impl Clock {
+            pub fn set(&mut self, turn: &mut Turn<Self>, about: $kind) {
+                turn.set_timer("t", turn.now() + HOUR, Self::CALL.ring(about));
+            }
+
+            #[roost(internal)]
+            fn ring(&mut self, about: $kind) {
+                self.rung.set(&format!("{about:?}"));
+            }
+
+            pub fn rung(&self) -> String {
+                self.rung.get()
+            }
+        }
+
+        App::new().with_class::<Clock>()
+    }};
+}
+
+#[data]
+struct Span {
+    first: u32,
+    count: u32,
+}
+
+#[data]
+enum Payment {
+    Paid,
+    Declined,
+}
+
+#[data]
+enum Renamed {
+    Settled,
+    #[serde(other)]
+    Declined,
+}
+
+#[data]
+enum Aliased {
+    #[serde(alias = "Paid")]
+    Settled,
+    #[serde(other)]
+    Declined,
+}
+
+#[data]
+#[serde(tag = "state")]
+enum Tagged {
+    Paid,
+}
+
+#[data]
+#[serde(tag = "state")]
+enum TaggedOther {
+    #[serde(other)]
+    Declined,
+}
+
+#[data]
+#[serde(untagged)]
+enum Loose {
+    Number(f64),
+    Set(BTreeSet<u32>),
+}
+
+/// What the second build's timer has run with, or else why it is kept.
+fn ring(first: App, second: App, about: &str) -> Result<String, String> {
+    let world = World::new(first);
+    world.call_json("clock", "c", "set", &format!(r#"{{"about":{about}}}"#)).unwrap();
+    world.deploy(second);
+    world.advance(HOUR);
+    match world.failed().pop() {
+        Some(work) => Err(work.error),
+        None => Ok(world.call_json("clock", "c", "rung", "{}").unwrap().replace('"', "")),
+    }
+}
+
+#[test]
+fn work_that_a_build_would_read_as_another_value_is_kept() {
+    let outcomes = [
+        ring(clock!(Vec<u32>), clock!(Span), "[7,40]"),
+        ring(clock!(Vec<(u32, u32)>), clock!(Vec<Span>), "[[3,12]]"),
+        ring(clock!(Payment), clock!(Renamed), r#""Paid""#),
+        ring(clock!(Tagged), clock!(TaggedOther), r#"{"state":"Paid"}"#),
+        ring(clock!(u64), clock!(Loose), "9007199254740993"),
+        ring(clock!(Vec<u32>), clock!(Loose), "[5,5,2]"),
+    ];
+    let kept = Err("this build would read `clock.ring().about` as another value".to_owned());
+    assert_eq!(outcomes, [(); 6].map(|()| kept.clone()));
+}
+
+#[test]
+fn work_that_keeps_its_meaning_runs() {
+    assert_eq!(ring(clock!(Payment), clock!(Aliased), r#""Paid""#).unwrap(), "Settled");
+    assert_eq!(ring(clock!(Payment), clock!(Renamed), r#""Declined""#).unwrap(), "Declined");
+    assert_eq!(ring(clock!(u64), clock!(Loose), "5").unwrap(), "Number(5.0)");
+    assert_eq!(ring(clock!(BTreeSet<u32>), clock!(Loose), "[2,5]").unwrap(), "Set({2, 5})");
+}
+
+#[test]
+fn the_tag_of_a_struct_holds_no_work_up() {
+    #[data]
+    #[serde(tag = "type")]
+    struct Hold {
+        seats: HashSet<u32>,
+    }
+
+    let hold = format!(r#"{{"seats":{:?}}}"#, Vec::from_iter(0..50));
+    assert_eq!(ring(clock!(Hold), clock!(Hold), &hold).err(), None);
+}
