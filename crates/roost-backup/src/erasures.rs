@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_core::ids::{ObjectKey, Version};
 use roost_core::owner::backup::{ObjectPage, is_left_from};
 
-use crate::Stamp;
 use crate::archive::Archive;
 use crate::moment::Moment;
 use crate::names::{ERASED, numbers};
 use crate::reader::Reader;
+use crate::{REQUESTS_AT_ONCE, Stamp};
 
 /// By then the id had neither data nor work.
 #[derive(Clone, Copy, Default)]
@@ -45,12 +46,9 @@ impl Archive {
     /// They must be of a store under the same key, which the ids' pseudonyms come from.
     pub async fn add_erasures(&self, ErasureFiles(names): ErasureFiles) -> Result<()> {
         let own = self.store.all_under(ERASED).await?;
-        for name in names {
-            if own.binary_search(&name).is_err() {
-                self.write(name, &()).await?;
-            }
-        }
-        Ok(())
+        let new = names.into_iter().filter(|name| own.binary_search(name).is_err());
+        let writes = stream::iter(new).map(|name| self.write(name, &()));
+        writes.buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
     }
 
     /// By pseudonym.

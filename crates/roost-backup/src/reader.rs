@@ -33,7 +33,7 @@ pub struct Reader {
     only_run: Option<u32>,
     /// One of the stores that the backup has had cannot be read, so any shard may lack any time.
     lacks_a_store: bool,
-    /// Shards that have no say in which times can be restored, since their store is lost.
+    /// Shards that have no say in which times can be restored, since they or their store are lost.
     pub(crate) lost: BTreeSet<ShardId>,
     /// The files that have turned out to be missing or damaged. Plans go round them where they can.
     bad: Mutex<BTreeMap<String, BadFile>>,
@@ -125,26 +125,27 @@ impl Reader {
         self.archive.cluster().await
     }
 
-    /// For a partial cut at `at`, or for the latest if that is [`Moment::END`]. Shards change stores, so
-    /// which of them a lost store had depends on the time: they are those that the others do not reach.
+    /// For a partial cut at `at`, or for the latest if that is [`Moment::END`]. It leaves out the shards
+    /// that have had no part in that time's run. Shards change stores, so if one is lost, it also leaves
+    /// out those that the others lack at that time.
     pub async fn without_lost_shards(mut self, at: Moment) -> Result<Self> {
-        if !self.lacks_a_store {
-            return Ok(self);
-        }
         let stamp = match self.stamp(at).await {
             // Whatever reads that time says so.
             Err(error) if error.is::<Unrestorable>() => return Ok(self),
             stamp => stamp?,
         };
-        let starts = self.first_bases(self.shards().await?).await?;
-        let last_start = starts.into_iter().filter(|it| *it <= stamp).max().unwrap_or_default();
+        let mut starts = self.first_bases().await?;
+        starts.retain(|(start, _)| start.run == stamp.run);
+        let last_start = starts.iter().map(|it| it.0).rfind(|it| *it <= stamp).unwrap_or_default();
         for shard in self.newest_charter().await?.shards {
-            let Err(error) = self.plan(shard, stamp).await else { continue };
-            // If it ended after all others had begun here, it shares a time with them.
-            if !matches!(error.downcast()?, Unrestorable::Ends(_, end) if end.0 >= last_start.micros)
+            let mut is_lost = starts.iter().all(|it| it.1 != shard);
+            if self.lacks_a_store
+                && let Err(error) = self.plan(shard, stamp).await
             {
-                self.lost.insert(shard);
+                // If it ended after all others had begun here, it shares a time with them.
+                is_lost = !matches!(error.downcast()?, Unrestorable::Ends(_, end) if end.0 >= last_start.micros);
             }
+            self.lost.extend(is_lost.then_some(shard));
         }
         Ok(self)
     }
@@ -248,24 +249,27 @@ impl Reader {
         Ok(logs.filter(|(log, _)| !self.bad.lock().contains_key(&log.file(shard))).collect())
     }
 
-    /// Of each of the shards in each run, in order.
-    async fn first_bases(&self, shards: BTreeSet<ShardId>) -> Result<Vec<Stamp>> {
+    /// Of each shard in each run, in order.
+    async fn first_bases(&self) -> Result<Vec<(Stamp, ShardId)>> {
         let list = async |shard| {
             let mut bases = self.archive.bases(shard).await?;
             bases.dedup_by_key(|it| it.stamp.run);
-            anyhow::Ok(Vec::from_iter(bases.iter().map(|it| it.stamp)))
+            anyhow::Ok(Vec::from_iter(bases.iter().map(|it| (it.stamp, shard))))
         };
-        let mut all =
-            stream::iter(shards).map(list).buffered(REQUESTS_AT_ONCE).try_concat().await?;
+        let lists = stream::iter(self.shards().await?).map(list).buffered(REQUESTS_AT_ONCE);
+        let mut all = lists.try_concat().await?;
         all.sort();
         Ok(all)
     }
 
-    /// Each run and when its first base was taken. The first shard tells that, unless a store is lost.
+    /// Zero if the store has no base.
+    pub async fn last_run(&self) -> Result<u32> {
+        Ok(self.runs().await?.last().map_or(0, |start| start.run))
+    }
+
+    /// Each run and when its first base was taken. Any shard may have been stopped throughout one.
     pub(crate) async fn runs(&self) -> Result<Vec<Stamp>> {
-        let asked = if self.lacks_a_store { usize::MAX } else { 1 };
-        let shards = self.shards().await?.into_iter().take(asked).collect();
-        let mut runs = self.first_bases(shards).await?;
+        let mut runs = Vec::from_iter(self.first_bases().await?.into_iter().map(|it| it.0));
         runs.dedup_by_key(|stamp| stamp.run);
         runs.retain(|stamp| self.only_run.is_none_or(|run| run == stamp.run));
         Ok(runs)

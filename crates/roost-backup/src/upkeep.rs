@@ -31,6 +31,8 @@ pub struct Upkeep {
     pub wants_base: bool,
     /// The oldest base that is still needed.
     pub keeps_from: Option<Stamp>,
+    /// Readers would take that run for the present one.
+    pub has_later_run: bool,
 }
 
 impl Upkeep {
@@ -42,12 +44,14 @@ impl Upkeep {
         scrubber: &mut Scrubber,
     ) -> Result<Self> {
         let bases = archive.bases(shard).await?;
+        let has_later_run = bases.last().is_some_and(|base| base.stamp.run > shipped.run);
         let Some(&base) = bases.iter().rfind(|base| base.stamp.run == shipped.run) else {
             return Ok(Self {
                 base_charter: None,
                 is_restorable: false,
                 wants_base: true,
                 keeps_from: None,
+                has_later_run,
             });
         };
         let logs = archive.logs(shard, base.stamp, shipped.micros).await?;
@@ -95,7 +99,13 @@ impl Upkeep {
         let horizon = now.min(written.unwrap_or_default()).min(Moment(last_cut.micros)).minus(keep);
         let is_old = |stamp: &Stamp| stamp.micros <= horizon.0 && *stamp <= last_cut;
         let keeps_from = bases.iter().map(|base| base.stamp).rfind(is_old);
-        Ok(Self { base_charter: Some(base.charter), is_restorable, wants_base, keeps_from })
+        Ok(Self {
+            base_charter: Some(base.charter),
+            is_restorable,
+            wants_base,
+            keeps_from,
+            has_later_run,
+        })
     }
 }
 

@@ -26,7 +26,7 @@ pub struct Window {
 pub struct Coverage {
     /// In order, with a gap between each and the next.
     pub windows: Vec<Window>,
-    /// The last entry of any shard.
+    /// The last entry of any shard in the last run. An earlier run may have later times.
     pub newest: Moment,
 }
 
@@ -47,16 +47,19 @@ struct Extent {
 impl Reader {
     /// It opens no file but charters, so it knows of damage only where this reader has met it.
     pub async fn coverage(&self, within: Window) -> Result<Coverage> {
-        let (mut coverage, mut to) = (Coverage::default(), within.to);
+        let (mut windows, mut newest, mut to) = (Vec::new(), None, within.to);
         for start in self.runs().await?.into_iter().rev() {
             let from = within.from.max(Moment(start.micros));
             if from <= to {
-                self.cover_run(start.run, Window { from, to }, &mut coverage).await?;
+                let mut own = Coverage::default();
+                self.cover_run(start.run, Window { from, to }, &mut own).await?;
+                windows.extend(own.windows);
+                newest.get_or_insert(own.newest);
             }
             to = to.min(Moment(start.micros.saturating_sub(1)));
         }
-        coverage.windows.sort();
-        Ok(coverage)
+        windows.sort();
+        Ok(Coverage { windows, newest: newest.unwrap_or_default() })
     }
 
     /// What [`Self::coverage`] leaves out because a later run has taken its times. Oldest run first.

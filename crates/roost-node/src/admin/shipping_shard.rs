@@ -3,9 +3,9 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use roost_backup::{
-    Archive, FILE_BYTES, Moment, Patrol, Scrubber, Shipment, Shipper, Stamp, Upkeep,
+    Archive, FILE_BYTES, Moment, Patrol, Reader, Scrubber, Shipment, Shipper, Stamp, Upkeep,
 };
 use roost_core::ids::{LogIndex, ShardId};
 use roost_core::io::Input;
@@ -16,7 +16,7 @@ use tokio::sync::{Mutex, Notify, OnceCell, Semaphore};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::backup_progress as progress;
-use crate::config::{BackupChange, BackupPlan, ConfigChange};
+use crate::config::{BackupPlan, ConfigChange};
 use crate::{Handle, clock};
 
 /// At most. With a failover and an upload, the store is then under 10 s behind.
@@ -46,6 +46,7 @@ const LEAST_BETWEEN_RENEWALS: Duration = Duration::from_mins(10);
 
 const CONFINED: &str = "it has an object that is confined away from the store's `--site`";
 const DIVERGED: &str = "the store has entries that the shard no longer does";
+const HIDDEN: &str = "the store has a later run than the cluster remembers, which hides this one";
 const DEPOSED: &str = "it has another leader";
 
 thread_local!(static RENEWED_AT: Cell<Option<Instant>> = const { Cell::new(None) });
@@ -134,10 +135,17 @@ impl<'a> Destination<'a> {
             && let Some(plan) = config.backup().plan
         {
             tracing::warn!(why, "the backup starts a new run");
-            let change = ConfigChange::Backup(BackupChange::Start(plan));
+            let begin = async {
+                let last_run =
+                    Reader::open(self.archive().await?.clone()).await?.last_run().await?;
+                let change = ConfigChange::Backup(config.start_of_run(plan, last_run));
+                let proposal = super::ledger::propose(self.node, config.change_count(), change);
+                proposal.await.map_err(|problem| anyhow!("{problem}"))
+            };
             // Set first, since success ends this task.
             RENEWED_AT.set(Some(Instant::now()));
-            if super::ledger::propose(self.node, config.change_count(), change).await.is_err() {
+            if let Err(error) = begin.await {
+                tracing::warn!(%error, "the backup cannot start a new run");
                 RENEWED_AT.set(None);
             }
         }
@@ -326,6 +334,10 @@ impl LedShard<'_> {
             self.note_progress();
         };
         let upkeep = Upkeep::review(archive, self.shard, shipped, plan.keep, scrubber).await?;
+        if upkeep.has_later_run {
+            self.to.begin_another_run(HIDDEN).await;
+            bail!(HIDDEN);
+        }
         let is_first = !self.was_reviewed.replace(true);
         let config = self.to.node.folder().config();
         let should_be_whole =

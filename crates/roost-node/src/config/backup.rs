@@ -57,6 +57,12 @@ impl BackupPlan {
 pub enum BackupChange {
     /// Begins a run: the stamps start afresh, and every shard takes a base.
     Start(BackupPlan),
+    /// The same, for a store that has a later `run` than the cluster remembers, as after all nodes'
+    /// folders were put back. From wire version 7 on.
+    StartAfter {
+        plan: BackupPlan,
+        run: u32,
+    },
     /// The run goes on, in the same store.
     Revise(BackupPlan),
     Stop,
@@ -64,7 +70,7 @@ pub enum BackupChange {
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct BackupRun {
-    /// The number of the change that began it. Zero if there has never been a backup.
+    /// At least the number of the change that began it. Zero if there has never been a backup.
     pub number: u32,
     /// `None` while none runs.
     pub plan: Option<BackupPlan>,
@@ -75,13 +81,23 @@ impl ClusterConfig {
         let (mut number, mut plan) = (0, None);
         for (position, change) in (1..).zip(self.changes_after(0)) {
             let ConfigChange::Backup(change) = change else { continue };
+            let next = u32::max(position, number + 1);
             (number, plan) = match change {
-                BackupChange::Start(plan) => (position, Some(plan)),
+                BackupChange::Start(plan) => (next, Some(plan)),
+                BackupChange::StartAfter { plan, run } => (next.max(run + 1), Some(plan)),
                 BackupChange::Revise(plan) => (number, Some(plan)),
-                BackupChange::Stop => (position, None),
+                BackupChange::Stop => (next, None),
             };
         }
         BackupRun { number, plan: plan.cloned() }
+    }
+
+    /// Begins a run that readers take to follow `last_run`, which is the last in the plan's stores.
+    pub fn start_of_run(&self, plan: BackupPlan, last_run: u32) -> BackupChange {
+        match last_run > self.backup().number.max(self.change_count() as u32) {
+            true => BackupChange::StartAfter { plan, run: last_run },
+            false => BackupChange::Start(plan),
+        }
     }
 
     /// Whether the shard came into use within a run that has only ever had one store. A first base that
@@ -105,7 +121,11 @@ impl ClusterConfig {
     }
 
     fn changes_of_run(&self) -> &[ConfigChange] {
-        self.changes_after((self.backup().number as usize).saturating_sub(1))
+        let begins_run = |change: &ConfigChange| match change {
+            ConfigChange::Backup(change) => !matches!(change, BackupChange::Revise(_)),
+            _ => false,
+        };
+        self.changes_after(self.changes_after(0).iter().rposition(begins_run).unwrap_or(0))
     }
 
     /// Even if that backup has been stopped since.
@@ -119,6 +139,13 @@ impl ClusterConfig {
 
     pub(super) fn check_backup_change(&self, change: &BackupChange) -> Result<()> {
         ensure!(self.map.wire_6_in_force(), "a continuous backup needs `roost finish-upgrade`");
+        if let BackupChange::StartAfter { run, .. } = change {
+            ensure!(
+                self.map.wire_7_in_force(),
+                "the store has a later run than the cluster remembers. Run `roost finish-upgrade`, or name another store"
+            );
+            ensure!(*run < u32::MAX / 2, "no store has a run of that number");
+        }
         if let BackupChange::Revise(new) = change {
             let is_same = self.backup().plan.is_some_and(|old| old.store == new.store);
             ensure!(is_same, "no backup to that store is running");
@@ -171,7 +198,11 @@ impl ClusterConfig {
 
 fn plan_in(change: &ConfigChange) -> Option<&BackupPlan> {
     match change {
-        ConfigChange::Backup(BackupChange::Start(plan) | BackupChange::Revise(plan)) => Some(plan),
+        ConfigChange::Backup(
+            BackupChange::Start(plan)
+            | BackupChange::StartAfter { plan, .. }
+            | BackupChange::Revise(plan),
+        ) => Some(plan),
         _ => None,
     }
 }

@@ -120,7 +120,10 @@ async fn start(mut remote: Remote, args: StartArgs) -> Result<()> {
     {
         eprintln!("The earlier store may lack the last writes.");
     }
-    let change = if goes_on { BackupChange::Revise(plan) } else { BackupChange::Start(plan) };
+    let change = match goes_on {
+        true => BackupChange::Revise(plan),
+        false => remote.config.start_of_run(plan, reader.last_run().await?),
+    };
     remote.propose(ConfigChange::Backup(change)).await?;
     if let Some(old) = old {
         set_secret(&remote, &old.secret, None).await?;
@@ -194,8 +197,9 @@ fn has_store(plan: &BackupPlan, store: &Address) -> bool {
     plan.stores().any(|other| plan.address_of(other) == store)
 }
 
-/// A store that is taken up again has the past of any id that was erased while others were in use. One
-/// of those that is gone for good must not keep the backup from starting.
+/// A store that is taken up again has the past of any id that was erased while others were in use, and a
+/// new one gets the answers that such an id still keeps. One of those others that is gone for good must
+/// not keep the backup from starting.
 async fn carry_erasures_back(
     remote: &Remote,
     plan: &BackupPlan,
@@ -205,7 +209,7 @@ async fn carry_erasures_back(
     let plans_since_use =
         |store: &Address| remote.config.plans_from_last().position(|it| has_store(it, store));
     let missed = plan.stores().filter_map(|other| plans_since_use(plan.address_of(other))).max();
-    let plans = remote.config.plans_from_last().take(missed.unwrap_or(0));
+    let plans = remote.config.plans_from_last().take(missed.unwrap_or(1));
     let mut since = Vec::from_iter(plans.map(|it| &it.store));
     since.dedup();
     if !since.is_empty() {

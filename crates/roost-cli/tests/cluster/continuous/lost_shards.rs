@@ -1,5 +1,6 @@
 //! A restore from the store alone keeps what the other shards wrote after some were lost.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use roost_backup::Moment;
@@ -78,4 +79,28 @@ async fn a_partial_export_needs_only_the_store_that_survives() {
     let header: Value = serde_json::from_str(text.lines().next().unwrap()).unwrap();
     assert_eq!(header["partial"]["missing"]["sites"], json!(["nyc5"]));
     assert!(text.contains("kept@nyc1") && !text.contains("lost@nyc5"));
+}
+
+#[tokio::test]
+async fn a_run_in_which_some_shards_had_no_part_still_gives_the_others_writes() {
+    let (cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let store = disk.path().to_str().unwrap();
+    for id in ["before@nyc3", "after@nyc3"] {
+        put(&cluster.client("nyc3-0"), id, 1).await;
+        cluster.roost(&["backup", "start", store]).await.ok();
+        until_backed_up(&cluster, &moment().await).await;
+        cluster.roost(&["backup", "stop"]).await.ok();
+    }
+    for shard in [0, 19] {
+        let bases = std::fs::read_dir(format!("{store}/shards/{shard}/bases")).unwrap();
+        let time = |base: &PathBuf| base.to_str().unwrap().rsplit('-').nth(2).map(str::to_owned);
+        let last = bases.map(|it| it.unwrap().path()).max_by_key(time).unwrap();
+        std::fs::rename(&last, disk.path().join("unwritten")).unwrap();
+        let line = ["export", "-", "--from", store, "--at", "latest", "--partial"];
+        let text = cluster.roost(&line).await.ok();
+        let header: Value = serde_json::from_str(text.lines().next().unwrap()).unwrap();
+        assert_eq!(header["partial"]["missing"]["shards"], json!([shard]));
+        assert!(text.contains("after@nyc3"));
+        std::fs::rename(disk.path().join("unwritten"), &last).unwrap();
+    }
 }

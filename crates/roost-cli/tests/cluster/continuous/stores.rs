@@ -356,3 +356,15 @@ async fn a_rerun_is_refused_if_its_only_store_leads_to_an_empty_place() {
     assert!(error.contains("empty place") && names_in(&store).is_empty(), "{error}");
     cluster.roost(&["backup", "start", &new]).await.ok();
 }
+
+#[tokio::test]
+async fn a_new_store_gives_no_answers_of_an_id_that_was_erased_in_the_last() {
+    let (cluster, disk) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let [old, new] = ["old", "new"].map(|it| disk.path().join(it).display().to_string());
+    cluster.roost(&["backup", "start", &old]).await.ok();
+    erase_after_a_keyed_write(&cluster, "erased-id").await;
+    cluster.roost(&["backup", "start", &new]).await.ok();
+    until_backed_up(&cluster, &moment().await).await;
+    let export = cluster.roost(&["export", "-", "--from", &new, "--at", "latest"]).await.ok();
+    assert!(!export.contains("erased-id"));
+}

@@ -186,6 +186,11 @@ async fn the_backup_follows_the_time_when_it_is_set_back() {
     let store = store.path().to_str().unwrap();
     let export = cluster.roost(&["export", "--from", store, "--at", ahead, "-"]).await.ok();
     assert!(export.contains("ImFoZWFkIg"), "it lacks the value's base64: {export}");
+    let latest = ["export", "--from", store, "--at", "latest", "-", "--partial"];
+    for line in [&latest[..6], &latest] {
+        let export = cluster.roost(line).await.ok();
+        assert!(!export.contains("lacks_writes_until") && !export.contains("\"partial\""));
+    }
     cluster.roost(&["restore", "register", "r", "--at", ahead]).await.ok();
     assert_eq!(get(&cluster.client("nyc2-0"), "r").await, "ahead");
 }
@@ -282,11 +287,8 @@ async fn nodes_that_start_within_an_outage_give_each_time_its_own_configuration(
     assert!(!has_tenant(&cluster, &store, &meanwhile, "late").await);
 }
 
-#[tokio::test]
-async fn a_cluster_whose_whole_folders_are_put_back_keeps_its_two_configurations_apart() {
-    let (mut cluster, store) = (Cluster::production().await, tempfile::tempdir().unwrap());
-    let store = store.path().to_str().unwrap();
-    cluster.roost(&["backup", "start", store]).await.ok();
+/// Returns each node's folder with its copy.
+async fn copy_whole_folders(cluster: &mut Cluster) -> [(PathBuf, PathBuf); 5] {
     let folders =
         NYC.map(|it| (cluster.dir().join(it), cluster.dir().join(format!("copies/{it}"))));
     cluster.kill(&NYC).await;
@@ -294,6 +296,24 @@ async fn a_cluster_whose_whole_folders_are_put_back_keeps_its_two_configurations
     folders.iter().for_each(|(folder, copy)| copy_folder(folder, copy));
     cluster.start(&NYC);
     cluster.until_healthy(&NYC).await;
+    folders
+}
+
+async fn start_from_copies(cluster: &mut Cluster, folders: &[(PathBuf, PathBuf)]) {
+    for (folder, copy) in folders {
+        fs::remove_dir_all(folder).unwrap();
+        copy_folder(copy, folder);
+    }
+    cluster.start(&NYC);
+    cluster.until_healthy(&NYC).await;
+}
+
+#[tokio::test]
+async fn a_cluster_whose_whole_folders_are_put_back_keeps_its_two_configurations_apart() {
+    let (mut cluster, store) = (Cluster::production().await, tempfile::tempdir().unwrap());
+    let store = store.path().to_str().unwrap();
+    cluster.roost(&["backup", "start", store]).await.ok();
+    let folders = copy_whole_folders(&mut cluster).await;
     cluster.roost(&["tenant", "set", "lost"]).await.ok();
     cluster.roost(&["tenant", "set", "lost-too"]).await.ok();
     let abandoned = moment().await;
@@ -302,12 +322,7 @@ async fn a_cluster_whose_whole_folders_are_put_back_keeps_its_two_configurations
     cluster.kill(&NYC).await;
     let changes = || ClusterConfig::load(&folders[0].0.join(CONFIG_FILE)).unwrap().change_count();
     let lost_changes = changes();
-    for (folder, copy) in &folders {
-        fs::remove_dir_all(folder).unwrap();
-        copy_folder(copy, folder);
-    }
-    cluster.start(&NYC);
-    cluster.until_healthy(&NYC).await;
+    start_from_copies(&mut cluster, &folders).await;
     until_a_second_run(&cluster).await;
     while changes() < lost_changes {
         let (before, quota) = (changes(), (1000 + changes()).to_string());
@@ -320,4 +335,36 @@ async fn a_cluster_whose_whole_folders_are_put_back_keeps_its_two_configurations
     cluster.roost(&["tenant", "set", "kept"]).await.ok();
     until_backed_up(&cluster, &moment().await).await;
     assert!(has_tenant(&cluster, store, "latest", "kept").await);
+}
+
+#[tokio::test]
+async fn folders_from_before_the_backups_last_start_begin_a_run_that_follows_it() {
+    for was_running in [true, false] {
+        let (mut cluster, store) = (Cluster::production().await, tempfile::tempdir().unwrap());
+        let start = ["backup", "start", store.path().to_str().unwrap()];
+        let client = cluster.roaming_client("nyc1-0");
+        if was_running {
+            cluster.roost(&start).await.ok();
+        }
+        let folders = copy_whole_folders(&mut cluster).await;
+        // More than the nodes' own renewals would make up for.
+        for number in 0..6 {
+            cluster.roost(&["tenant", "set", &format!("lost-{number}")]).await.ok();
+        }
+        cluster.roost(&["backup", "stop"]).await.ok();
+        cluster.roost(&start).await.ok();
+        put(&client, "r", "abandoned").await;
+        let abandoned = moment().await;
+        until_backed_up(&cluster, &abandoned).await;
+
+        cluster.kill(&NYC).await;
+        start_from_copies(&mut cluster, &folders).await;
+        if !was_running {
+            cluster.roost(&start).await.ok();
+        }
+        put(&cluster.roaming_client("nyc2-0"), "r", "present").await;
+        until_backed_up(&cluster, &moment().await).await;
+        assert_eq!(value_at(&cluster, "latest").await, "present");
+        assert_eq!(value_at(&cluster, &abandoned).await, "abandoned");
+    }
 }
