@@ -74,7 +74,12 @@ fn leave_some_out(sim: &mut Sim, traffic: &mut Traffic) {
         1 => Nemesis::random(sim).hurried().run_for(sim, traffic, secs(2)),
         _ => {
             let serves = |sim: &Sim| sim.leases().count() == sim.map.live_shards().count();
-            assert!(traffic.run_until(sim, secs(10), serves), "{}", sim.describe_shards());
+            traffic.run_until(sim, secs(10), serves);
+            if !serves(sim) && sim.is_in_doubt_of_time() {
+                sim.end_doubts_of_time();
+                traffic.run_until(sim, secs(10), serves);
+            }
+            assert!(serves(sim), "{}", sim.describe_shards());
             let absence = sim.dice.pick(&[ms(100), secs(2), secs(13)]);
             traffic.run_for(sim, absence);
         }
