@@ -29,6 +29,7 @@ use super::object::{
 };
 use super::rows::{ALARMS, Header, Presence};
 use super::tasks::{FailedCounts, TaskState, Tasks};
+use super::time_checks::TimeChecks;
 use super::txn::{OwnerOutputs, RowWriter, Txn};
 
 /// Chores such as evicting idle objects have no timer, and are done by a flush this often at least,
@@ -42,6 +43,7 @@ pub(super) struct LeaderState {
     /// Private, so that an object can be changed only through a [`Checkout`].
     objects: Objects,
     pub input: InputGate,
+    pub time_checks: TimeChecks,
     pub lag: Lag,
     pub output: OutputGate,
     pub promised: PromisedTries,
@@ -62,7 +64,7 @@ pub(super) struct LeaderState {
     last_leap: LastLeap,
     /// When the last flush was and what it saw of the log, unless something has happened since.
     flushed: Option<(Instant, LogState)>,
-    /// No turn starts until the log has room again.
+    /// No turn starts until [`may_start_work`] holds again.
     pub log_full: bool,
 }
 
@@ -75,14 +77,19 @@ struct LogState {
     has_room: bool,
 }
 
+/// False while the log has no room, or the time may be late by a pause that has just shown.
+pub(super) fn may_start_work(cx: &Context, log: &Leader<'_>) -> bool {
+    log.has_room() && !cx.clock.is_checking_pause()
+}
+
 impl LogState {
-    fn of(log: &Leader<'_>) -> Self {
+    fn of(cx: &Context, log: &Leader<'_>) -> Self {
         let (committed, synced) = (log.committed(), log.synced());
         Self {
             committed,
             synced,
             unanswered: log.first_unanswered_roll_call(),
-            has_room: log.has_room(),
+            has_room: may_start_work(cx, log),
         }
     }
 }
@@ -93,6 +100,7 @@ impl LeaderState {
             term: log.term(),
             objects: Objects::default(),
             input: InputGate::default(),
+            time_checks: TimeChecks::default(),
             lag: Lag::default(),
             output: OutputGate::default(),
             promised: PromisedTries::default(),
@@ -132,7 +140,7 @@ impl LeaderState {
         let now = cx.now.instant;
         self.flushed.is_none_or(|(at, seen)| {
             now - at >= CHORES_EVERY
-                || seen != LogState::of(log)
+                || seen != LogState::of(cx, log)
                 || self.wake_at(cx).is_some_and(|at| at <= now)
         })
     }
@@ -367,7 +375,8 @@ impl<'t> Owner<'t> {
         self.review_barrier();
         self.admit_waiting_results();
         self.state.channels.audit.flush(&mut self.txn, self.state.cuts.epoch());
-        self.state.log_full = !self.txn.log().has_room();
+        self.release_deferred();
+        self.state.log_full = !may_start_work(self.txn.cx, self.txn.log());
         if !self.state.log_full {
             self.do_background_work();
         }
@@ -382,7 +391,7 @@ impl<'t> Owner<'t> {
         state.channels.flush(txn, epoch);
         state.broadcasts.flush(txn);
         state.objects.evict_idle_objects(txn);
-        let seen = LogState { has_room: !state.log_full, ..LogState::of(txn.log()) };
+        let seen = LogState { has_room: !state.log_full, ..LogState::of(txn.cx, txn.log()) };
         state.output.take_read_shortcuts(|gateway| txn.try_read_shortcut(gateway));
         state.output.call_roll(|| txn.call_roll());
         state.output.pass_called(seen.unanswered);

@@ -48,6 +48,7 @@ mod restores;
 mod rows;
 mod stored_json;
 mod tasks;
+mod time_checks;
 mod turns;
 mod txn;
 

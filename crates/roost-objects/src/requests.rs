@@ -30,8 +30,10 @@ pub const NULL: Bytes = Bytes::from_static(b"null");
 pub struct Serving {
     pub delivery: Delivery,
     key: Option<KeyRow>,
-    arrived: Instant,
+    pub arrived: Instant,
     pub began: Instant,
+    /// The time has been checked for it.
+    pub was_deferred: bool,
     /// The version that it sees, if it is a read that other turns may pass. It takes effect as it
     /// begins, so its answer is of that version.
     pub reads_version: Option<Version>,
@@ -46,15 +48,23 @@ pub struct Serving {
 impl Owner<'_> {
     /// Takes the object's next request. Returns a turn if that needs a handler.
     pub fn start_request(&mut self, object: &mut Object) -> Option<PreparedTurn<OwnerTicket>> {
+        let was_deferred = object.waiting.released().is_some();
         let (arrived, delivery) = self.state.input.dequeue(&mut object.waiting)?;
         let (key, began) = (KeyRow::of(&delivery.request), self.txn.cx.now.instant);
-        self.tell_if_behind(delivery.reply_to.gateway, Some(began - arrived));
+        if !was_deferred {
+            self.tell_if_behind(delivery.reply_to.gateway, Some(began - arrived));
+            if object.waiting.has_deferred_ahead_of(&delivery) {
+                self.defer(object, delivery, arrived);
+                return None;
+            }
+        }
         let deploy = object.code.release().map_or(DeployNumber::NONE, |it| it.deploy);
         let mut serving = Box::new(Serving {
             delivery,
             key,
             arrived,
             began,
+            was_deferred,
             reads_version: None,
             deploy,
             has_changed: false,

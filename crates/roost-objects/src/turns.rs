@@ -15,7 +15,7 @@ use roost_types::trace::TraceId;
 use roost_types::{PreparedTurn, TurnResult};
 
 use super::gates::Excess;
-use super::leader::Owner;
+use super::leader::{Owner, may_start_work};
 use super::object::{
     Applied, InstanceId, Life, Object, RunQueue, raise_version, receipts, rise_to_floor,
 };
@@ -117,7 +117,7 @@ impl Owner<'_> {
             if job.is_some_and(|job| !self.txn.cx.scheduler.allows(job, now)) {
                 break;
             }
-            if !self.txn.log().has_room() || self.txn.is_entry_full() {
+            if !may_start_work(self.txn.cx, self.txn.log()) || self.txn.is_entry_full() {
                 self.state.log_full = true;
                 break;
             }
@@ -270,6 +270,11 @@ impl Owner<'_> {
                 TurnCause::Request(serving),
                 Ok(Err(Failure::NoSuchMethod | Failure::Forbidden(_))),
             ) => self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild)),
+            (TurnCause::Request(serving), Ok(Ok(done)))
+                if self.needs_time_check(object, &serving, ticket.time, &done.changes) =>
+            {
+                self.defer(object, serving.delivery, serving.arrived)
+            }
             (TurnCause::Request(mut serving), Ok(result)) => {
                 self.finish_request(object, &mut serving, ticket.time, result)
             }
@@ -340,8 +345,17 @@ impl Owner<'_> {
         origin: ChainStart<'_>,
     ) -> Option<Applied> {
         let (fills, was_empty) = (changes.fills(), object.header.schema.is_none());
-        let Changes { delete, rows, timers, messages, effects, events, answered_by, only_migrates } =
-            changes;
+        let Changes {
+            delete,
+            rows,
+            timers,
+            messages,
+            effects,
+            events,
+            answered_by,
+            only_migrates,
+            reads_time: _,
+        } = changes;
         for event in &events {
             let deploy = object.code.release().map(|it| it.deploy).unwrap_or_default();
             self.state.broadcasts.add(&object.key, deploy, event);

@@ -180,6 +180,7 @@ impl Shards {
         cx.clock.learn_era(message.clock.era);
         if let Some(echoed) = sender.sent_after {
             cx.clock.hear(from, message.clock, echoed);
+            cx.clock.hear_stopwatch(from, sender.incarnation, sender.sent);
             cx.now = cx.clock.now();
         }
         self.check_pause(cx);

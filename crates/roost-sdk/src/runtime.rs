@@ -321,6 +321,8 @@ pub struct Changes {
     pub answered_by: Option<StartedWork>,
     /// The method itself stored nothing, so the turn is no write as far as expiry goes.
     pub only_migrates: bool,
+    /// The method asked for the time, so what it stores may be wrong if that was late.
+    pub reads_time: bool,
 }
 
 impl Changes {
@@ -335,6 +337,7 @@ impl Changes {
             events,
             answered_by: _,
             only_migrates: _,
+            reads_time: _,
         } = self;
         let stores = *delete || !rows.is_empty() || !timers.is_empty();
         !stores && messages.is_empty() && effects.is_empty() && events.is_empty()

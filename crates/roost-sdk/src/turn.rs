@@ -41,6 +41,7 @@ impl<'a, C> Turn<'a, C> {
 
     /// Fixed for the turn, and never earlier than the object's last write.
     pub fn now(&self) -> Timestamp {
+        self.draft.note_time_read();
         self.invocation.time
     }
 

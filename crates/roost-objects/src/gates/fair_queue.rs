@@ -9,11 +9,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use roost_load::Shedder;
+use roost_raft::RollCall;
 use roost_types::collections::Map;
 use roost_types::prefetch::prefetch_whole;
 use roost_types::request::{Delivery, Flow};
 use roost_types::time::Instant;
 use smallvec::SmallVec;
+
+use super::deferred::Deferred;
 
 /// Requests are served in the order in which they came until one has waited this long.
 const SPLIT_AFTER: Duration = Duration::from_millis(5);
@@ -50,6 +53,8 @@ pub struct FairQueue {
     split: Option<Box<Split>>,
     /// The flows that have a read running. Their next requests wait for it, and others pass.
     reading: SmallVec<[Flow; 2]>,
+    /// These have reached the front once, so they go first when they are released. Never empty.
+    deferred: Option<Box<Deferred>>,
 }
 
 #[derive(Default)]
@@ -78,7 +83,8 @@ struct FlowQueue {
 
 impl FairQueue {
     pub fn len(&self) -> usize {
-        self.split.as_ref().map_or(self.plain.len(), |split| split.len)
+        let deferred = self.deferred.as_ref().map_or(0, |it| it.len());
+        deferred + self.split.as_ref().map_or(self.plain.len(), |split| split.len)
     }
 
     /// How many wait in the queue that this request would join.
@@ -89,17 +95,42 @@ impl FairQueue {
 
     pub fn iter(&self) -> impl Iterator<Item = &WaitingRequest> {
         let flows = self.split.iter().flat_map(|it| it.round.iter().map(|flow| &it.flows[flow]));
-        self.plain.iter().chain(flows.flat_map(|queue| &queue.waiting))
+        let deferred = self.deferred.iter().flat_map(|it| it.iter());
+        deferred.chain(&self.plain).chain(flows.flat_map(|queue| &queue.waiting))
     }
 
     pub fn into_iter(self) -> impl Iterator<Item = WaitingRequest> {
         let Split { mut flows, round, .. } = self.split.map(|split| *split).unwrap_or_default();
         let flows = round.into_iter().filter_map(move |flow| flows.remove(&flow));
-        self.plain.into_iter().chain(flows.flat_map(|queue| queue.waiting))
+        let deferred = self.deferred.into_iter().flat_map(|it| (*it).into_iter());
+        deferred.chain(self.plain).chain(flows.flat_map(|queue| queue.waiting))
     }
 
     pub fn has_reads_out(&self) -> bool {
         !self.reading.is_empty()
+    }
+
+    pub fn has_deferred(&self) -> bool {
+        self.deferred.is_some()
+    }
+
+    pub fn has_deferred_ahead_of(&self, delivery: &Delivery) -> bool {
+        self.deferred.as_ref().is_some_and(|it| it.has(delivery.request.flow()))
+    }
+
+    /// Takes back a request that was popped, until `call` has been answered.
+    pub fn defer(&mut self, call: RollCall, waiting: WaitingRequest) {
+        self.deferred.get_or_insert_default().push(call, waiting);
+    }
+
+    pub fn release(&mut self, first_unanswered: RollCall) {
+        self.deferred.iter_mut().for_each(|it| it.release(first_unanswered));
+    }
+
+    /// The next request, if that was deferred.
+    pub fn released(&self) -> Option<&WaitingRequest> {
+        let front = self.deferred.as_ref()?.front()?;
+        (!self.reading.contains(&front.delivery.request.flow())).then_some(front)
     }
 
     pub fn shrink_to_fit(&mut self) {
@@ -124,6 +155,7 @@ impl FairQueue {
     pub fn front(&self) -> Option<&WaitingRequest> {
         match &self.split {
             _ if self.reading.len() >= MAX_READS_OUT => None,
+            _ if let Some(released) = self.released() => Some(released),
             None => self.plain.front(),
             Some(split) => {
                 let mut free = split.round.iter().filter(|flow| !self.reading.contains(flow));
@@ -134,6 +166,11 @@ impl FairQueue {
 
     pub fn pop(&mut self) -> Option<WaitingRequest> {
         self.front()?;
+        if self.released().is_some() {
+            let released = self.deferred.as_mut()?.pop();
+            self.deferred.take_if(|it| it.len() == 0);
+            return released;
+        }
         let Some(split) = &mut self.split else { return pop_first(&mut self.plain) };
         split.turn_round(&self.reading);
         let flow = split.round[0];
@@ -186,7 +223,7 @@ impl FairQueue {
     pub fn validate(&self) {
         let Some(split) = &self.split else { return };
         assert!(self.plain.is_empty(), "a request is outside its flow's queue");
-        assert_eq!((self.iter().count(), split.round.len()), (split.len, split.flows.len()));
+        assert_eq!((self.iter().count(), split.round.len()), (self.len(), split.flows.len()));
         assert_eq!(split.newcomers, split.flows.values().filter(|queue| queue.is_new).count());
     }
 

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use roost_raft::RollCall;
 use roost_types::request::{Delivery, ReplyTo, Via};
 use roost_types::time::Instant;
 
@@ -48,6 +49,12 @@ impl InputGate {
     pub fn dequeue(&mut self, queue: &mut FairQueue) -> Option<(Instant, Delivery)> {
         let waiting = queue.pop()?;
         Some((waiting.since, self.leave(waiting)))
+    }
+
+    /// Takes back a request that has had its room: see [`FairQueue::defer`].
+    pub fn defer(&mut self, queue: &mut FairQueue, call: RollCall, waiting: WaitingRequest) {
+        self.count(&waiting.delivery);
+        queue.defer(call, waiting);
     }
 
     /// Takes out a request that has waited too long: see [`FairQueue::pop_late`].

@@ -2,6 +2,7 @@
 //! a turn sends waits at the output gate until the turn's writes are durable.
 
 mod broadcasts;
+mod deferred;
 mod fair_queue;
 mod input;
 mod lag;

@@ -151,7 +151,8 @@ impl Objects {
             // Even an empty queue is larger than all the rest of the instance.
             object.waiting.shrink_to_fit();
         }
-        if has_work || object.running || object.life == Life::Here {
+        if has_work || object.running || object.waiting.has_deferred() || object.life == Life::Here
+        {
             let id = object.instance;
             let is_same =
                 |(own, it): &(InstanceId, Box<Object>)| own.hash == id.hash && it.key == object.key;
@@ -178,6 +179,7 @@ impl Objects {
             };
             if object.running
                 || object.waiting.has_reads_out()
+                || object.waiting.has_deferred()
                 || object.queued.is_some()
                 || object.is_resting
                 || object.rate.idle_for(now) < allowed

@@ -123,9 +123,20 @@ fn in_sandbox<T>(
     clock: Clock,
     work: impl FnOnce(&mut Js) -> Result<T>,
 ) -> Result<T, Failure> {
-    let (draft, scans) = (Rc::clone(draft), Default::default());
-    let scope = Rc::new(TurnScope { program: Arc::clone(program), class, draft, rights, scans });
-    let ended = program.image.run(Run { cpu: TURN_CPU, clock, scope }, work);
+    let scope = Rc::new(TurnScope {
+        program: Arc::clone(program),
+        class,
+        draft: Rc::clone(draft),
+        rights,
+        scans: Default::default(),
+    });
+    let ended = program.image.run(Run { cpu: TURN_CPU, clock, scope }, |js| {
+        let result = work(js);
+        if js.has_read_time() {
+            draft.note_time_read();
+        }
+        result
+    });
     ended.map_err(|fault| Failure::Panicked(program.report(&fault)))
 }
 

@@ -59,6 +59,7 @@ fn refuel(mut caller: Caller<State>) -> Result<()> {
 
 fn clock_time_get(mut caller: Caller<State>, _id: i32, _precision: i64, to: u32) -> Result<i32> {
     let nanos = u64::try_from(caller.data().clock.now()?.as_nanos())?;
+    caller.data_mut().notes.has_read_time = true;
     Js::new(caller.as_context_mut()).write(to, &nanos.to_le_bytes())?;
     Ok(WASI_SUCCESS)
 }

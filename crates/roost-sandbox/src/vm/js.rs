@@ -135,6 +135,10 @@ impl<'a> Js<'a> {
         self.store.data().clock
     }
 
+    pub fn has_read_time(&self) -> bool {
+        self.store.data().notes.has_read_time
+    }
+
     /// For each pass of a loop of the host's own, so that it can be stopped as the engine's are.
     pub fn burn_fuel(&mut self) -> Result<()> {
         self.store.data_mut().budget.count_step()

@@ -67,6 +67,7 @@ pub struct State {
 /// What the host remembers of one run, across its waits.
 #[derive(Default)]
 struct Notes {
+    has_read_time: bool,
     rejections: Vec<rejections::Rejection>,
     names_of_nulls: BTreeSet<Atom>,
 }

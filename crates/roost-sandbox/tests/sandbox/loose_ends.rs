@@ -39,6 +39,15 @@ fn an_infinite_limit_is_the_greatest_and_not_the_default() {
 }
 
 #[test]
+fn a_turn_says_whether_it_read_the_time() {
+    let app = load("shop");
+    let reads_time = |method: &str| {
+        invoke(&app, "cart", &Call { method: method.into(), args: Bytes::new() }).changes.reads_time
+    };
+    assert_eq!(["remind", "clear"].map(reads_time), [true, false]);
+}
+
+#[test]
 fn the_failure_of_a_call_that_nobody_awaits_is_logged() {
     assert_eq!(World::new(load("loose-ends")).request(http::Request::new("")).status(), 200);
     let lines = console::take().unwrap_or_default().lines;

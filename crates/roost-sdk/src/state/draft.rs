@@ -60,6 +60,10 @@ impl Draft {
         self.changes.take()
     }
 
+    pub fn note_time_read(&self) {
+        self.changes.borrow_mut().reads_time = true;
+    }
+
     /// What this turn has made of the row, if it has written or removed it.
     #[inline]
     pub(super) fn written(&self, key: &[u8]) -> Option<Option<Bytes>> {

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use roost_core::ids::{NodeId, ObjectKey};
+use roost_core::request::{IdempotencyKey, Request, SendTime};
+use roost_core::time::Timestamp;
 use roost_sim::{Seed, Sim, metros, ms, object_key, secs};
 use serde_json::json;
 
-use crate::raw::{read, write};
+use crate::raw::{answer, read, write, write_request};
 
 /// A hall of one seat in New York, and the five members there.
 fn open_hall(sites: &[usize]) -> (Sim, ObjectKey, Vec<NodeId>) {
@@ -166,23 +168,156 @@ fn hold_outlasts_a_resumption(first: fn(&mut Sim, NodeId, &ObjectKey)) -> bool {
 
 /// Its first turn comes before any peer's message.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_a_hold_that_a_leader_takes_as_it_resumes_loses_the_pause() {
+fn a_hold_that_a_leader_takes_as_it_resumes_does_not_lose_the_pause() {
     let outlasts = hold_outlasts_a_resumption(|_, _, _| {});
-    assert!(outlasts, "KNOWN BUG: a hold of 8 s lapsed within 3 s");
+    assert!(outlasts, "a hold of 8 s lapsed within 3 s");
 }
 
 /// The read's round trip to the other members puts the leader's time right.
 #[test]
-fn one_that_it_takes_after_an_owner_read_does_not() {
+fn nor_does_one_that_it_takes_after_an_owner_read() {
     assert!(hold_outlasts_a_resumption(|sim, owner, hall| assert!(!is_held(sim, owner, hall))));
 }
 
-/// Only a node that has booted asks another metro for the time.
+/// The hall's leader has just resumed from a pause of 8 s, in which no other could be elected. The
+/// last `down` members are down, and the processes of the rest stood still while their clocks ran.
+fn resume_leader(threads: usize, down: usize, is_hidden: bool) -> (Sim, ObjectKey, NodeId) {
+    let mut sim = Sim::threaded(Seed(7), &metros(&[5]), 1, threads);
+    let hall = object_key("seatmap", "gig@nyc1");
+    write(&mut sim, NodeId(0), &hall, "create", json!({"seats": 1}));
+    sim.run_for(secs(5));
+    let members = Vec::from_iter(sim.nodes());
+    let (up, down) = members.split_at(5 - down);
+    down.iter().for_each(|&id| sim.crash(id));
+    sim.run_for(ms(3050));
+    let owner = sim.owner(&hall).unwrap();
+    up.iter().for_each(|&id| sim.pause(id));
+    match is_hidden {
+        true => sim.hide_pause(owner, |sim| sim.run_for(secs(8))),
+        false => drop(sim.pause_machine(owner, |sim| sim.run_for(secs(8)))),
+    }
+    sim.resume(owner);
+    (sim, hall, owner)
+}
+
+fn hold_request(hall: &ObjectKey) -> Request {
+    write_request(hall, "hold", json!({"buyer": "ann", "seats": [0], "ttl_ms": 8000}))
+}
+
+fn stamped(sim: &Sim, request: Request) -> Request {
+    let key = Some(IdempotencyKey { text: "first".into(), sequence: 0 });
+    Request { key, sent: Some(SendTime::At(sim.true_time())), ..request }
+}
+
+#[test]
+fn nor_whether_it_has_a_stamp_or_the_wall_clock_shows_the_pause() {
+    for (threads, down) in [(0, 0), (0, 2), (2, 0), (2, 2)] {
+        for (is_hidden, is_stamped) in [(true, false), (true, true), (false, false)] {
+            let (mut sim, hall, owner) = resume_leader(threads, down, is_hidden);
+            let request = hold_request(&hall);
+            let request = if is_stamped { stamped(&sim, request) } else { request };
+            let hold = sim.begin_request(owner, request);
+            sim.run_for(ms(5));
+            sim.nodes().for_each(|id| sim.resume(id));
+            assert!(sim.wait_for(hold).unwrap().answer.unwrap().result.is_ok());
+            sim.run_for(secs(7));
+            let case = (threads, down, is_hidden, is_stamped);
+            assert!(is_held(&mut sim, owner, &hall), "it lapsed early: {case:?}");
+        }
+    }
+}
+
+/// As when the client runs on the leader's machine.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_hold_lasts_its_time_though_its_clients_clock_was_paused_with_the_leaders() {
+    let (mut sim, hall, owner) = resume_leader(0, 0, true);
+    let sent = Some(SendTime::At(Timestamp(sim.true_time().0 - 8000)));
+    let hold = sim.begin_request(owner, Request { sent, ..stamped(&sim, hold_request(&hall)) });
+    sim.nodes().for_each(|id| sim.resume(id));
+    assert!(sim.wait_for(hold).unwrap().answer.unwrap().result.is_ok());
+    sim.run_for(secs(3));
+    assert!(is_held(&mut sim, owner, &hall), "KNOWN BUG: a hold of 8 s lapsed within 3 s");
+}
+
+#[test]
+fn a_hold_with_a_stamp_or_from_another_node_waits_for_no_check_of_the_time() {
+    for (gateway, is_stamped) in [(0, true), (1, false)] {
+        let (mut sim, hall, members) = open_hall(&[5]);
+        let request = hold_request(&hall);
+        let request = if is_stamped { stamped(&sim, request) } else { request };
+        let response = sim.request(members[gateway], request).unwrap();
+        assert_eq!(response.timing.queue, Duration::ZERO);
+    }
+}
+
+#[test]
+fn a_callers_later_write_does_not_pass_one_that_waits_for_a_check_of_the_time() {
+    let (mut sim, hall, members) = open_hall(&[5]);
+    let hold = sim.begin_request(members[0], hold_request(&hall));
+    let release = write_request(&hall, "release", json!({"buyer": "ann", "seats": [0]}));
+    assert!(answer(&mut sim, members[0], release).result.is_ok());
+    assert!(sim.wait_for(hold).unwrap().timing.queue > Duration::ZERO);
+    assert!(!is_held(&mut sim, members[0], &hall));
+}
+
+/// Its nodes have run for long enough to have read London's clocks.
+fn open_hall_beside_london() -> (Sim, ObjectKey, Vec<NodeId>) {
+    let (mut sim, hall, members) = open_hall(&[5, 5]);
+    sim.run_for(secs(65));
+    (sim, hall, members)
+}
+
+/// Stops New York's monotonic clocks for `span`. Its wall clocks are set `later`.
+fn pause_metro(sim: &mut Sim, members: &[NodeId], span: Duration, later: Duration) {
+    freeze(sim, members, &|sim| sim.run_for(span));
+    if !later.is_zero() {
+        members.iter().for_each(|&id| sim.resume(id));
+        sim.run_for(later);
+    }
+    members.iter().for_each(|&id| sim.step_clock(id, 0));
+    members.iter().for_each(|&id| sim.resume(id));
+}
+
+#[test]
+fn a_metro_that_was_paused_catches_up_with_another_once_its_wall_clocks_are_set() {
+    for (span, later) in [(8, 0), (40, 0), (40, 15)] {
+        let (mut sim, hall, members) = open_hall_beside_london();
+        hold(&mut sim, members[0], &hall, 1000 * (span + later));
+        pause_metro(&mut sim, &members, secs(span), secs(later));
+        sim.run_for(secs(1));
+        assert!(!is_held(&mut sim, members[0], &hall), "overdue after a pause of {span} s");
+    }
+}
+
+#[test]
+fn a_hold_that_reaches_that_metro_as_it_resumes_lasts_its_time() {
+    let (mut sim, hall, members) = open_hall_beside_london();
+    pause_metro(&mut sim, &members, secs(15), Duration::ZERO);
+    hold(&mut sim, members[1], &hall, 8000);
+    sim.run_for(secs(3));
+    sim.accept_time();
+    sim.run_for(secs(4));
+    assert!(is_held(&mut sim, members[0], &hall));
+}
+
+/// London's time is then where New York's wall clocks are, just as after a pause.
+#[test]
+fn a_metro_that_was_not_paused_does_not_follow_another_that_accepts_a_jump() {
+    let (mut sim, hall, members) = open_hall_beside_london();
+    hold(&mut sim, members[0], &hall, 600_000);
+    sim.nodes().for_each(|id| sim.step_clock(id, 3_600_000));
+    sim.run_for(secs(1));
+    sim.others(&members).into_iter().for_each(|id| sim.accept_time_at(id));
+    sim.run_for(secs(70));
+    assert!(is_held(&mut sim, members[0], &hall));
+}
+
+/// Its wall clocks stay behind, and three that agree are believed.
 #[test]
 #[should_panic(expected = "KNOWN BUG")]
 fn known_bug_a_metro_that_was_paused_catches_up_with_another_that_ran_on() {
-    let (mut sim, hall, members) = open_hall(&[5, 5]);
+    let (mut sim, hall, members) = open_hall_beside_london();
     hold(&mut sim, members[0], &hall, 30_000);
     freeze(&mut sim, &members, &|sim| sim.run_for(secs(40)));
     members.iter().for_each(|&id| sim.resume(id));

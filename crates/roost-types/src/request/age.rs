@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use super::{AttemptId, Delivery};
+use crate::ids::NodeId;
 use crate::time::{Era, Instant, MAX_STEERING, Now, Timestamp};
 
 /// A body may take 30 s to arrive.
@@ -14,6 +15,9 @@ pub const STAMP_LIFE: Duration = Duration::from_secs(45);
 
 /// A stamp that is further ahead would stay good for too long.
 const MAX_AHEAD: Duration = Duration::from_secs(10);
+
+/// Right clocks differ by no more.
+pub const TIME_TOLERANCE: Duration = Duration::from_millis(250);
 
 /// A node that has not run for longer than this does not know how old its input is.
 pub const LONG_PAUSE: Duration = Duration::from_secs(20);
@@ -50,6 +54,19 @@ impl Delivery {
     pub fn is_stamped_near(&self, time: Timestamp) -> Option<bool> {
         let stamped = self.stamped_at()?;
         Some(stamped.since(time).max(time.since(stamped)) <= MAX_STEERING / 2)
+    }
+
+    /// Whether a clock other than the owner's shows that the write had been sent by `time`. A client's
+    /// may be far behind, so it counts only if it agrees.
+    pub fn was_sent_by(&self, time: Timestamp, owner: NodeId) -> bool {
+        if self.reply_to.gateway != owner {
+            return self.stamped_at().is_some_and(|stamped| stamped <= time + TIME_TOLERANCE);
+        }
+        let stamp = self.attempt.filter(|_| self.request.key.is_some());
+        stamp.is_some_and(|it| {
+            let (_, sent) = Era::split(it.stamp);
+            sent.since(time).max(time.since(sent)) <= TIME_TOLERANCE
+        })
     }
 }
 

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 pub use self::admin::{
     FailedOrder, FileId, ObjectPage, PageNumber, ReplacementStep, ReplacementTerms, TimerChoice,
 };
-pub use self::age::{LONG_PAUSE, STAMP_LIFE, SendTime, is_fresh, is_long_pause};
+pub use self::age::{LONG_PAUSE, STAMP_LIFE, SendTime, TIME_TOLERANCE, is_fresh, is_long_pause};
 use crate::ids::{
     ChannelSeq, Incarnation, MoveNumber, NodeId, ObjectKey, ShardId, SiteId, Version,
 };

@@ -16,6 +16,7 @@ mod copies;
 mod doubts;
 mod fellows;
 mod keeping;
+mod pauses;
 mod reading;
 mod restarting;
 mod starting;
@@ -25,6 +26,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub use self::copies::{ClockNews, CopyMark};
+use self::pauses::Stopwatch;
 pub use self::reading::ClockReading;
 use self::reading::wall_jump_ms;
 pub use self::restarting::ClockSetting;
@@ -95,6 +97,12 @@ pub struct ClusterClock {
     confirmed_skew_ms: i64,
     leapt_to: Option<Timestamp>,
     paused_at: Option<Instant>,
+    /// When the time was last compared with the clocks of a shard's quorum.
+    compared_at: Instant,
+    stopwatches: BTreeMap<NodeId, Stopwatch>,
+    /// When they are next read in any case, and when if the time seems late.
+    stopwatches_due_at: Instant,
+    stopwatches_urgent_at: Instant,
     era: Era,
     /// Rises whenever its [copies](Self::copy_after) are outdated.
     revision: u64,
@@ -128,6 +136,10 @@ impl ClusterClock {
             confirmed_skew_ms: 0,
             leapt_to: None,
             paused_at: None,
+            compared_at: machine.instant,
+            stopwatches: BTreeMap::new(),
+            stopwatches_due_at: pauses::first_reading_at(me, machine.instant),
+            stopwatches_urgent_at: machine.instant,
             era: Era::default(),
             revision: 0,
             jumps: 0,
@@ -297,13 +309,6 @@ impl ClusterClock {
         self.revision += u64::from(self.follows_wall != followed_wall);
     }
 
-    /// What was read before may be later by now than it seems.
-    fn suspect_pause(&mut self) {
-        self.paused_at = Some(self.machine.instant);
-        self.revision += 1;
-        self.readings.clear();
-    }
-
     /// Ends the dispute in favour of the wall clocks, if they are still about `by_ms` ahead, which is
     /// what the operator agreed to. So a second order changes nothing.
     pub fn accept_jump(&mut self, by_ms: i64) {
@@ -375,7 +380,8 @@ impl ClusterClock {
             let earlier = time.filter(|it| it.widened().latest < self.time_ms());
             earlier.into_iter().for_each(|time| self.set(time.earliest));
         }
-        if now >= self.review_at || is_news || !(self.follows_wall && self.keeps_time()) {
+        let is_urgent = is_news || has_leapt(self.time_ms()) || self.is_checking_pause();
+        if now >= self.review_at || is_urgent || !(self.follows_wall && self.keeps_time()) {
             self.review_at = now + REVIEW_EVERY;
             self.review();
         }

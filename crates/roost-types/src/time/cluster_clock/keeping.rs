@@ -24,6 +24,8 @@ impl ClusterClock {
             self.lag_ms = 0;
             return;
         }
+        self.compared_at = self.machine.instant;
+        self.ask_stopwatches();
         if !self.follows_wall {
             self.move_towards(truth);
             self.follows_wall &= vouched.is_some();
@@ -72,7 +74,9 @@ impl ClusterClock {
         let error_ms = self.lag_behind(truth);
         let step_ms = if error_ms.abs() > MAX_STEERING_MS { 0 } else { self.steer_by(error_ms) };
         let steered = before + step_ms;
-        let (ahead, behind) = (kept.max(logged), most.latest.max(truth.latest));
+        // A stranger takes the time no further than three wall clocks have surely come.
+        let measured = self.time_after_pause().unwrap_or(i64::MIN).min(truth.earliest);
+        let (ahead, behind) = (kept.max(logged).max(measured), most.latest.max(truth.latest));
         let time = if ahead > steered + ROUNDING_MS {
             ahead
         } else if behind < steered - ROUNDING_MS {

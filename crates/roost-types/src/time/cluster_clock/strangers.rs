@@ -19,7 +19,7 @@ const MOST_CONTACTS: usize = 16;
 const ASK_EVERY: Duration = Duration::from_millis(200);
 
 /// More than a round trip to the far side of the world.
-const ANSWER_WITHIN: Duration = Duration::from_millis(400);
+pub(super) const ANSWER_WITHIN: Duration = Duration::from_millis(400);
 
 /// A request for a node's clocks that it has yet to answer.
 #[derive(Clone, Copy)]
@@ -152,7 +152,7 @@ impl ClusterClock {
     }
 
     /// The strangers that stand for the rest of the cluster.
-    fn contacts(&self) -> impl Iterator<Item = NodeId> {
+    pub(super) fn contacts(&self) -> impl Iterator<Item = NodeId> {
         self.strangers().take(MOST_CONTACTS)
     }
 
