@@ -59,6 +59,11 @@ pub struct TimeErrors {
     uncounted_until: Duration,
     /// Where leaders' times may be, since more clocks were wrong than is harmless.
     excused: Spread,
+    /// The nodes that may have all of that: they have since found the time anew, or had an operator's
+    /// order, or share a shard with one that has.
+    exposed: BTreeSet<NodeId>,
+    /// As `excused`, for the other nodes, which only steering can have moved.
+    steered: Spread,
     was_outvoted: bool,
     /// Until some node has, the cluster is new, and holds nothing.
     has_led: bool,
@@ -82,8 +87,14 @@ impl TimeErrors {
         self.excused != Spread::default()
     }
 
+    pub fn expose(&mut self, id: NodeId) {
+        if self.may_be_wrong() {
+            self.exposed.insert(id);
+        }
+    }
+
     pub fn end_excuses(&mut self) {
-        (self.excused, self.was_outvoted) = Default::default();
+        (self.excused, self.exposed, self.steered, self.was_outvoted) = Default::default();
     }
 }
 
@@ -112,12 +123,16 @@ impl Sim {
         }
         if has_just_begun {
             self.excuse_a_start_with_few_keepers(id);
+            self.time_errors.expose(id);
         }
         if ms(error_ms.unsigned_abs()) > TOLERANCE {
             self.excuse_steering_by_most_clocks();
+            self.expose_fellows_of(id);
         }
         if leads {
-            let excess = self.time_errors.excused.distance_to(error_ms);
+            let TimeErrors { excused, exposed, steered, .. } = &self.time_errors;
+            let allowed = if exposed.contains(&id) { excused } else { steered };
+            let excess = allowed.distance_to(error_ms);
             assert!(excess <= self.leeway(), "node {id} leads with a time {error_ms} ms out");
             self.time_errors.seen.cover(error_ms);
         }
@@ -171,11 +186,24 @@ impl Sim {
     fn excuse_steering_by_most_clocks(&mut self) {
         let reach = MAX_STEERING + self.leeway();
         let (errors, wrong) = (&self.time_errors, self.wrong_offsets());
-        let is_new = |it: &i64| (ms(1)..=reach).contains(&errors.excused.distance_to(*it));
-        let near: Vec<_> = wrong.iter().map(|it| it.1).filter(is_new).collect();
-        if (!near.is_empty() || !errors.was_outvoted) && self.is_outvoted() {
+        let before = [errors.excused, errors.steered];
+        let after = before.map(|spread| {
+            let near = wrong.iter().map(|it| it.1).filter(|&it| spread.distance_to(it) <= reach);
+            let mut wider = spread;
+            near.for_each(|offset_ms| wider.cover(offset_ms));
+            wider
+        });
+        if (after != before || !errors.was_outvoted) && self.is_outvoted() {
             self.time_errors.was_outvoted = true;
-            near.into_iter().for_each(|offset_ms| self.time_errors.excused.cover(offset_ms));
+            [self.time_errors.excused, self.time_errors.steered] = after;
+        }
+    }
+
+    fn expose_fellows_of(&mut self, id: NodeId) {
+        let exposed = &self.time_errors.exposed;
+        if exposed.contains(&id) && exposed.len() < self.machines.len() {
+            let fellows = self.fellows_by_shard(id).concat();
+            self.time_errors.exposed.extend(fellows);
         }
     }
 
@@ -300,5 +328,27 @@ impl Sim {
         let present =
             self.nodes().map(|id| (id, self.machines[id.0 as usize].clock.wall_offset_ms));
         present.filter(|it| it.1 != 0).chain(former.map(|&(_, id, offset)| (id, offset))).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roost_core::io::Input;
+
+    use super::*;
+    use crate::{Seed, metros};
+
+    /// The second order stands for a bug, since the simulator is not told of it.
+    #[test]
+    #[should_panic(expected = "node 0 leads with a time")]
+    fn a_jump_that_one_metro_accepted_excuses_none_in_another() {
+        let (mut sim, jump_ms) = (Sim::in_world(Seed(7), &metros(&[5, 5]), 1), 3_600_000);
+        sim.run_for(secs(5));
+        sim.nodes().for_each(|id| sim.step_clock(id, jump_ms));
+        sim.run_for(secs(1));
+        sim.nodes().skip(5).for_each(|id| sim.accept_time_at(id));
+        sim.run_for(secs(1));
+        sim.deliver(NodeId(0), Input::AcceptTime(jump_ms).into());
+        sim.run_for(secs(1));
     }
 }

@@ -73,17 +73,21 @@ fn leave_some_out(sim: &mut Sim, traffic: &mut Traffic) {
         }
         1 => Nemesis::random(sim).hurried().run_for(sim, traffic, secs(2)),
         _ => {
-            let serves = |sim: &Sim| sim.leases().count() == sim.map.live_shards().count();
-            traffic.run_until(sim, secs(10), serves);
-            if !serves(sim) && sim.is_in_doubt_of_time() {
-                sim.end_doubts_of_time();
-                traffic.run_until(sim, secs(10), serves);
-            }
-            assert!(serves(sim), "{}", sim.describe_shards());
+            await_service(sim, traffic);
             let absence = sim.dice.pick(&[ms(100), secs(2), secs(13)]);
             traffic.run_for(sim, absence);
         }
     }
+}
+
+/// Earlier faults may have left clocks wrong, which rightly keeps rebooted nodes waiting.
+fn await_service(sim: &mut Sim, traffic: &mut Traffic) {
+    let serves = |sim: &Sim| sim.leases().count() == sim.map.live_shards().count();
+    if !traffic.run_until(sim, secs(10), serves) && sim.is_in_doubt_of_time() {
+        sim.end_doubts_of_time();
+        traffic.run_until(sim, secs(10), serves);
+    }
+    assert!(serves(sim), "{}", sim.describe_shards());
 }
 
 impl Sim {
@@ -141,5 +145,24 @@ impl Sim {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_recovery_beside_two_wrong_clocks_serves_once_they_are_mended() {
+        let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+        let (mut traffic, nodes) = (Traffic::random(&mut sim), Vec::from_iter(sim.nodes()));
+        traffic.run_for(&mut sim, secs(5));
+        nodes.iter().for_each(|&id| sim.crash(id));
+        nodes[..2].iter().for_each(|&id| sim.step_clock(id, 3_600_000));
+        nodes[..4].iter().for_each(|&id| sim.start(id));
+        sim.run_for(secs(2));
+        sim.recover_without(&nodes[4..]);
+        await_service(&mut sim, &mut traffic);
+        assert_eq!(sim.tally.get("fault: the time was in doubt"), 1);
     }
 }

@@ -107,6 +107,7 @@ impl Sim {
     pub fn accept_time_at(&mut self, id: NodeId) {
         if let Some(by_ms) = self.core(id).and_then(|it| it.context().clock.dispute_ms()) {
             self.excuse_any_clocks_time();
+            self.time_errors.expose(id);
             self.tally.note("fault: jump accepted");
             self.deliver(id, Input::AcceptTime(by_ms).into());
         }

@@ -51,11 +51,6 @@ fn nodes_that_are_left_out_of_a_recovery_rejoin_whenever_they_return() {
     assert!(summary.tally.get("fault: left out of a recovery") >= count / 2);
 }
 
-#[test]
-fn a_recovery_without_some_nodes_serves_once_the_doubt_of_its_time_is_ended() {
-    run_seed(Seed(91_003_443));
-}
-
 /// Set `ROOST_WIDENINGS` for more seeds.
 #[test]
 fn a_cluster_gets_its_wide_shards_under_faults() {
