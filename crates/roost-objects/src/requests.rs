@@ -8,7 +8,7 @@ use roost_types::PreparedTurn;
 use roost_types::bugs::Bug;
 use roost_types::ids::Version;
 use roost_types::request::{
-    Answer, AttemptId, Delivery, Operation, Problem, ProcessId, Timing, Verdict,
+    Answer, AttemptId, Delivery, Operation, Problem, ProcessId, TIME_TOLERANCE, Timing, Verdict,
 };
 use roost_types::time::{Instant, Timestamp};
 use roost_types::wire::broadcast::is_renewer;
@@ -228,6 +228,10 @@ impl Owner<'_> {
             _ => {}
         }
         let ending = result.as_ref().map_or(&Ending::Result, |it| &it.ending);
+        let has_shown_time = match &result {
+            Ok(done) => done.changes.reads_time && done.ending == Ending::Result,
+            Err(failure) => matches!(failure, Failure::Refused { .. }),
+        };
         let is_postponed = matches!(ending, Ending::Postponed);
         match ending {
             // A node of wire version 5 would take a placeholder for the answer, and knows no events.
@@ -271,6 +275,9 @@ impl Owner<'_> {
         }
         let start = ChainStart::New(serving.delivery.request.trace.as_deref());
         let applied = self.apply(object, changes, time, start);
+        if has_shown_time && applied.is_none() && serving.key.is_none() {
+            self.store_shown_time(object, time);
+        }
         match applied.as_ref().and_then(|it| it.promise) {
             None if is_postponed => self.postpone(object, serving, applied),
             None => self.conclude(object, serving, result, applied),
@@ -282,6 +289,16 @@ impl Owner<'_> {
                 self.make_promise(object, id, &promise);
                 self.conclude(object, serving, Ok(id.placeholder()), applied);
             }
+        }
+    }
+
+    /// After a jump back, an object that has left memory runs on from its stored time. So a turn that
+    /// stores nothing else keeps that close. An empty object's time says when it retires, and stays.
+    fn store_shown_time(&mut self, object: &mut Object, time: Timestamp) {
+        let is_stale = object.header.schema.is_some() && time > object.header.time + TIME_TOLERANCE;
+        if is_stale && self.txn.log().may_grow(self.txn.cx) {
+            object.header.time = time;
+            self.save(object, Patch::default());
         }
     }
 

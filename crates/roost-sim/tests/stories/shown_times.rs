@@ -87,14 +87,22 @@ fn an_object_that_is_in_use_runs_on_from_its_last_turn_after_a_jump_back() {
     asker.assert_time_runs_on();
 }
 
-/// It has left memory, so it runs on from its last write.
+/// It has left memory.
 #[test]
-#[should_panic(expected = "the time went back")]
-fn known_bug_so_does_an_object_that_has_been_idle() {
+fn so_does_an_object_that_has_been_idle() {
     let (mut asker, _) = Asker::beside_a_fast_clock();
     asker.sim.run_for(secs(5));
     asker.ask(1);
     asker.sim.run_for(secs(70));
+    asker.sim.set_time(-HOUR_MS);
+    asker.assert_time_runs_on();
+}
+
+#[test]
+#[should_panic(expected = "the time went back")]
+fn known_bug_so_does_an_id_with_no_data() {
+    let mut asker = Asker { sim: Sim::new(Seed(7)), diarist: diarist_key("new@nyc1"), latest: 0 };
+    asker.ask(1);
     asker.sim.set_time(-HOUR_MS);
     asker.assert_time_runs_on();
 }
