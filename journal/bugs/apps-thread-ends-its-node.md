@@ -14,7 +14,7 @@
 | Replace `pthread_create` | It covers every thread. But it needs dynamic linking, and the allocator calls it too |
 | Blame whatever turn is running | A crash in Roost's own threads would block the busiest method |
 
-**Cost.** A thread that handlers share blocks the one that started it, which may be innocent. The node then restarts at each crash, where it used to end. One visitor's crash on such a thread blocks the route for everyone.
+**Cost.** A thread that handlers share blocks the one that started it, which may be innocent. The node then restarts at each crash, where it used to end. One visitor's crash on such a thread blocks the route for everyone, as one in a spawned task does: `known_bug_a_visitors_crash_on_a_routes_own_thread_blocks_no_other`.
 
 **What is left.** Threads that a method or `main` starts, and those that the app names.
 

@@ -20,7 +20,7 @@ If one does not say so, the order gets 409 `still_exposed` with its name. The ob
 
 ## Spares and former members were not asked
 
-A model tester showed on real nodes that this missed a spare that stood in (8 of 8 orders succeeded), and a member that a new site had displaced (6 of 8). It also missed the registrar that took the first write.
+A model tester showed on real nodes that this missed a spare that stood in (8 of 8 orders succeeded), and a member that a new site had displaced (6 of 8). Another showed that it missed the target of a move that was given up. It also missed the registrar that took the first write.
 
 Nothing records who has held a shard, so the order now asks every node outside its sites, which is the option that was first rejected. A false success is worse than a false alarm: the object is confined either way, and the answer names the nodes.
 

@@ -14,7 +14,6 @@
 **What is left,** all by reading.
 
 - Compiled-in methods are the same code for all tenants, and share their threads.
-- Handlers of one name share a runtime, of which a node has 64 for routes and 64 for effects. Deployed ones can use those up.
 - `private_hosts` opens a host to every tenant.
 
 **Tests.** `nor_another_tenants_effect_of_the_same_name_or_its_messages` and `a_route_whose_runs_take_all_of_a_nodes_places_stops_no_other` failed before the fix.

@@ -78,7 +78,10 @@ pub fn run_effect(node: &Handle, effect: EffectRun) {
     }
     let is_known = node.app_of(&work.object).has_effect(&effect.name);
     let name = if is_known { &effect.name } else { "" };
-    let pool = shared.tenant.effects.pool(work.tenant(), name, |name| format!("effect({name})"));
+    let pool = shared
+        .tenant
+        .effects
+        .pool(work.tenant(), name, is_deployed, |name| format!("effect({name})"));
     let (begins, has_begun) = oneshot::channel();
     let attempt = attempt(node.clone(), Arc::clone(&work), effect, begins);
     let (run, node) = (pool.spawn(Witnessed::new(work, attempt)), node.clone());

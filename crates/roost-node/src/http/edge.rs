@@ -69,7 +69,8 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let is_admitted = app.route_admits(method, path, asker.as_ref());
     let routes = &node.shared().tenant.routes;
     let route = app.route_name(method, path).filter(|_| is_admitted).unwrap_or("");
-    let pool = routes.pool(tenant, route, str::to_owned);
+    let is_deployed = app.release().is_some();
+    let pool = routes.pool(tenant, route, is_deployed, str::to_owned);
     if is_admitted && !method.is_safe() {
         exchange.account().admit_write()?;
     }
@@ -91,7 +92,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         Some(caller) => digest_of_caller(caller),
         None => Some(digest_of_visitor(exchange.visitor().origin.address)),
     };
-    let (is_deployed, socket) = (app.release().is_some(), exchange.place.socket());
+    let socket = exchange.place.socket();
     let work =
         Arc::new(RouteWork::new(route, tenant, is_deployed, digest_of_asker, socket, &request));
     call::require_unblocked(&node, &*work)?;

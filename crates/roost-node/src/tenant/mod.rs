@@ -41,7 +41,8 @@ pub struct LatestRun {
 #[derive(Default)]
 pub struct Handlers {
     runtime: OnceLock<runtime::Handle>,
-    by_name: Mutex<HashMap<String, Namesakes>>,
+    compiled_in: Mutex<HashMap<String, Namesakes>>,
+    deployed: Mutex<HashMap<String, Namesakes>>,
 }
 
 /// All tenants' handlers of one name.
@@ -59,14 +60,25 @@ impl Handlers {
 
     /// `name` must be from the app's code, since a pool is kept for each. `block_name` turns it into
     /// the name that a block has.
-    pub fn pool(&self, tenant: &str, name: &str, block_name: fn(&str) -> String) -> Arc<Pool> {
-        let mut by_name = self.by_name.lock();
+    pub fn pool(
+        &self,
+        tenant: &str,
+        name: &str,
+        is_deployed: bool,
+        block_name: fn(&str) -> String,
+    ) -> Arc<Pool> {
+        let mut by_name = if is_deployed { &self.deployed } else { &self.compiled_in }.lock();
         if let Some(pool) = by_name.get(name).and_then(|it| it.pools.get(tenant)) {
             return Arc::clone(pool);
         }
-        let has_room = by_name.len() < Descriptors::of_process().runtimes;
+        // Sandboxed code can neither block nor crash a runtime, so it loses little by sharing one.
+        let runtimes = Descriptors::of_process().runtimes;
+        let for_deployed = runtimes / 8;
+        let has_room =
+            by_name.len() < if is_deployed { for_deployed } else { runtimes - for_deployed };
         let Namesakes { home, pools } = by_name.entry(name.into()).or_insert_with(|| {
-            let own = has_room.then(|| start_runtime(Some(&block_name(name))).ok()).flatten();
+            let blamed = (!is_deployed).then(|| block_name(name));
+            let own = has_room.then(|| start_runtime(blamed.as_deref()).ok()).flatten();
             let home = own.unwrap_or_else(|| Home::shared(self.runtime().clone()));
             Namesakes { home, pools: HashMap::default() }
         });
@@ -76,12 +88,15 @@ impl Handlers {
 
 impl Tenant {
     /// Each name of an effect or a route that has run, and how many of its threads are stuck.
-    pub fn stuck_threads(&self) -> Vec<(String, usize)> {
-        let count = |it: &Namesakes| it.pools.values().map(|pool| pool.stuck_threads()).sum();
-        let mut stuck = Vec::new();
-        for handlers in [&self.effects, &self.routes] {
-            stuck
-                .extend(handlers.by_name.lock().iter().map(|(name, it)| (name.clone(), count(it))));
+    pub fn stuck_threads(&self) -> HashMap<String, usize> {
+        let mut stuck = HashMap::default();
+        for Handlers { compiled_in, deployed, .. } in [&self.effects, &self.routes] {
+            for by_name in [compiled_in, deployed] {
+                for (name, Namesakes { pools, .. }) in &*by_name.lock() {
+                    let count: usize = pools.values().map(|pool| pool.stuck_threads()).sum();
+                    *stuck.entry(name.clone()).or_default() += count;
+                }
+            }
         }
         stuck
     }
@@ -98,7 +113,7 @@ mod tests {
     #[tokio::test]
     async fn a_tenant_whose_threads_all_block_holds_up_no_namesake_of_another() {
         let (routes, barrier) = (Handlers::default(), Arc::new(Barrier::new(MAX_THREADS + 1)));
-        let pool = |tenant| routes.pool(tenant, "POST /login", str::to_owned);
+        let pool = |tenant| routes.pool(tenant, "POST /login", false, str::to_owned);
         let block = |barrier: Arc<Barrier>| pool("acme").spawn(async move { barrier.wait() });
         let _blocked = Vec::from_iter((0..MAX_THREADS).map(|_| block(Arc::clone(&barrier))));
         assert_eq!(pool("bolt").spawn(async {}).output(Duration::from_mins(1)).await, Ok(()));
@@ -106,9 +121,29 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn deployed_handlers_neither_use_up_nor_share_the_runtimes_of_compiled_in_ones() {
+        let routes = Handlers::default();
+        let runtime_of = async |name: &str, is_deployed| {
+            let pool = routes.pool(
+                if is_deployed { "bolt" } else { "acme" },
+                name,
+                is_deployed,
+                str::to_owned,
+            );
+            let run = pool.spawn(async { runtime::Handle::current().id() });
+            run.output(Duration::from_mins(1)).await.unwrap()
+        };
+        for nth in 0..100 {
+            routes.pool("bolt", &format!("GET /{nth}"), true, str::to_owned);
+        }
+        assert_ne!(runtime_of("POST /pay", false).await, routes.runtime().id());
+        assert_ne!(runtime_of("GET /0", false).await, runtime_of("GET /0", true).await);
+    }
+
+    #[tokio::test]
     #[should_panic(expected = "KNOWN BUG")]
     async fn known_bug_a_spawned_task_that_blocks_holds_up_no_other_run_of_its_handler() {
-        let pool = Handlers::default().pool("acme", "POST /login", str::to_owned);
+        let pool = Handlers::default().pool("acme", "POST /login", false, str::to_owned);
         let (begins, has_begun) = tokio::sync::oneshot::channel();
         let (_until_the_end, blocked) = std::sync::mpsc::channel::<()>();
         let _first = pool.spawn(async {

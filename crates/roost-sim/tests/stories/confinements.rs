@@ -113,6 +113,16 @@ fn a_confinement_asks_an_absent_spare_that_has_the_rows() {
     let asked = inspect(&mut sim, &register).former_holders;
     assert!(asked.contains(&home));
     assert!(asked.contains(&spare));
+
+    // The order takes its word once it calls itself healthy.
+    sim.run_for(secs(60));
+    sim.heal();
+    let is_healthy = |sim: &Sim| {
+        let core = sim.core(spare).unwrap();
+        core.shards().healthy(core.context())
+    };
+    assert!(sim.run_until(secs(60), is_healthy));
+    assert!(!stores_the_card(&sim, spare));
 }
 
 #[test]

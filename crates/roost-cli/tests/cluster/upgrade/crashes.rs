@@ -505,6 +505,15 @@ async fn a_visitor_with_two_addresses_shuts_no_route_for_others() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_visitors_crash_on_a_routes_own_thread_blocks_no_other() {
+    let cluster = founded_with("crashing").await;
+    let (unlucky, other) = (visitor_from(&cluster, 2).await, visitor_from(&cluster, 3).await);
+    assert_blocked(unlucky.request::<()>(Method::GET, "/open?thread", &()).await);
+    other.request::<()>(Method::GET, "/open", &()).await.expect("KNOWN BUG: it names no caller");
+}
+
+#[tokio::test]
 async fn a_client_that_tries_each_gateway_with_a_bad_address_restarts_only_the_first() {
     // If its connection closed at once, the client would outrun the news unless it stalled.
     for path in ["/trap/segfault"; 20].into_iter().chain(["/trap/exit"]) {
