@@ -36,3 +36,10 @@ A fix is therefore possible, at the cost above or that of an operator after ever
 Idempotency keys already last 15 minutes by monotonic clocks, whatever the time does. A longer lifetime is still cut short by the jump. Keeping keys too long is harmless, but needs the same running total, and was not tried.
 
 `known_bug_clocks_that_all_jump_forward_in_a_power_cut_expire_no_object` shows the loss, and `an_object_is_gone_after_a_power_cut_that_outlasts_its_span` guards against the first attempt.
+
+## A second look
+
+Another model tried to refute this, on paper, with a rule that holds back only the deletion. The object would read as gone, and its rows would be kept for the unmeasured span, to return if a jump back is accepted.
+
+It gives the right answer after a real outage. After a jump it has still said "gone" of a live object, and apps act on that: a cart is filled anew, a code is issued again. To bring the rows back would then undo acknowledged writes, or make an object return that a reader saw end.
+So it could only keep rows for an operator to read, which a [continuous backup](../docs/operations/continuous-backup.md) already does. The argument stands.

@@ -65,4 +65,15 @@ The full tests then showed that the rig of `roost-raft` set every wall clock to 
 The tester also left two ideas that are untried. One dissenter could be enough, at the price of an operator for any one wrong clock. And an object could refuse calls while a timer is due by the wall clocks, but not yet by the logs' end and the uptime.
 That wait is bounded for each object, which we had said no wait could be. It would shut a hall for up to a hold's length after each power cut, and would not help an app that compares `now()` itself.
 
-Of 10,000 fresh seeds at 7bea1330, one failed: 91003443. Its nodes waited for the time after a storm of clocks, and `leave_some_out` expects service with no operator's step for that. We read its log, and have not changed that story.
+## Three stricter rules
+
+We built each, and ran it against 93 stories of time. None was kept.
+
+| Rule | What it gained | What it cost |
+|---|---|---|
+| One dissenting clock is enough | By reasoning, the case of exactly four wrong clocks. No known bug's story changed, since five that share a time server jump alike | `one_wrong_clock_after_a_power_cut_needs_no_operator` failed. One machine with no clock battery would keep a cluster down |
+| Wait after every outage of over a minute that only wall clocks measured | None of the five known bugs of jumped or slow clocks showed: the nodes waited | `right_clocks_measure_a_power_cut_everywhere_of_up_to_a_day` and 18 others failed, most since they need a metro to follow a jump first. No cluster would return from a power cut unattended |
+| Two clocks dissent if they are 125 ms ahead, and not 10 s | By reasoning, most starts that are up to 10 s late | No story failed, but simulated clocks boot exact. Real ones boot to the second, so by reasoning an ordinary power cut would wait for a time server |
+
+So the second rule would end the three losses, and the price is an operator after every power cut. Nothing in between exists: a run with a jump and an ordinary outage of that length give the nodes the same disks, clocks and messages.
+That holds for a metro that reboots beside one that has followed the jump, too, since alone it would follow the same clocks.

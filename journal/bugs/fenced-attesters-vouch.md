@@ -35,3 +35,11 @@ A shard whose five members all answer can recover anyway, so that rule leaves cl
 
 **Left to try.** In a larger cluster, have two vouchers be seconded by a node outside the shard as well, since every node hears of a fence. That leaves a cluster of five, and makes a cut-off metro with a dead site wait.
 Or let `roost recover --without` take the place of clean stops beside a dead member, which deletes the mechanism and makes such a restart need an operator.
+
+## A seconder outside the shard
+
+Another model weighed those two, on paper.
+
+- A node outside the shard helps only if the four can reach it and it knows of the fence. In the bug they reach no such node. So the rule could only make them wait, as it would every cut-off metro with a dead site, and a cluster of five has nobody to ask.
+- An audit does not help: in a cluster of five, every shard has the same four old members, and they agree.
+- Deleting clean stops ends this run, and leaves the next. With a third folder restored, all five members answer and recover, just as after a power cut. It would raise the bad disks that are needed from four to five, and cost an operator whenever two nodes restart beside a dead site.

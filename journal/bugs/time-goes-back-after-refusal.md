@@ -30,10 +30,19 @@
 
 **Tests.** `shown_times.rs` among the stories. Without their parts of the fix, the time went back by 81 ms in a move, 92 in a handover, 96 as the clock was put right, and 6 s in an accepted jump back.
 
+## An object that had left memory
+
+After an accepted jump back, it ran on from its last write, and not from a later turn that stored nothing.
+
+A call with no key that is refused, or that read the time, now stores the object's time if the stored one is over 250 ms old. A keyed call always did.
+That costs an object four small writes a second at most, and none on a shard that is short of room. Its version and its expiry stay as they were. The test is `so_does_an_object_that_has_been_idle`.
+
+We did not store the shard's time at the jump, to start every older object from that. After a mistaken jump of a month, all objects would then be ahead for ten months.
+
 ## What is left
 
-- After an accepted jump back, an object that has left memory runs on from its last write, and not from a later turn that stored nothing: `known_bug_so_does_an_object_that_has_been_idle`.
-  To try: store the shard's time at the jump, as its last leap is stored, and start each older object from that. Every such object would then be ahead, which puts off its expiry.
+- After an accepted jump back, an object that has left memory can go back by those 250 ms, or to its last write if its shard was short of room. An id with no data goes back by the whole jump: `known_bug_so_does_an_id_with_no_data`.
+  It has no row, so it is the same as an id that nobody has asked. Those must have the new time, or the jump would mend nothing. A row for each id that was only asked would have no bound.
 - An id with no data takes no time along when it retires to its registrar, or when its slot moves. To try: a time in those two records.
 - A leader whose clock is put right, and which hands over before its time has caught up, passes on only the new time. To try: have the handover's last message bear the leader's latest.
 

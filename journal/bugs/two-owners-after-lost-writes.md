@@ -116,6 +116,12 @@ We built the second of those ideas. The first would have passed the tester's scr
 
 Nine stories that had such a restart now give the order, and assert what they did before. `an_acknowledgement_that_outlasts_the_recovery_of_its_sender_loses_no_object` now waits for New York's answers, since London's health comes a round later.
 
+## After the order
+
+An operator who ends the wait of a shard with three old disks gives an object a second owner: `known_bug_an_operators_order_gives_no_object_of_five_old_disks_a_second_owner`.
+The shard holds what it held when the disks were copied, and reaches nobody who knows more. So it is the same, bit for bit, as one that lost power then, beside a metro that is gone for good. It must serve in that run, and must not in this one.
+Waiting is the default and is safe in both. To refuse the order too would mean that a metro which outlives another never serves again after a power cut.
+
 ## Tests
 
 `lost_writes.rs` among the stories, and the last three of `recover_without.rs` on real processes. `run_rewind` gives a metro five old disks under random traffic, and passed 200 seeds.
