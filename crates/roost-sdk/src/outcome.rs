@@ -4,6 +4,8 @@
 //! late to refuse either. Each such `Some` is therefore written as a tab before its null. To any other
 //! reader, that is the same JSON as ever.
 
+mod integer_keys;
+
 use std::collections::BTreeMap;
 
 use serde::de::value::{MapAccessDeserializer, SeqDeserializer};
@@ -13,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Error;
 use serde_json::value::RawValue;
 
+use self::integer_keys::IntegerKey;
 use crate::lossless::RAW_JSON;
 use crate::marked::{Marked, SOME};
 use crate::runtime::{Call, Failure};
@@ -47,6 +50,10 @@ where
 }
 
 pub(crate) fn read<T: Serialize + DeserializeOwned>(json: &str) -> Result<T, Error> {
+    read_with_marks(json).or_else(|error| integer_keys::read(json).ok_or(error))
+}
+
+fn read_with_marks<T: Serialize + DeserializeOwned>(json: &str) -> Result<T, Error> {
     let count = |json: &str| json.matches(SOME).count();
     let (sent, plain) = (count(json), || serde_json::from_str(json));
     if sent == 0 {
@@ -71,11 +78,17 @@ pub(crate) fn read<T: Serialize + DeserializeOwned>(json: &str) -> Result<T, Err
 struct Text<'a> {
     json: &'a str,
     somes: usize,
+    /// Whether a name that spells an integer is given as one, to a reader that would take anything.
+    has_integer_keys: bool,
 }
 
 impl<'de> Text<'de> {
     fn whole(json: &'de str) -> Self {
-        Self { json, somes: 0 }
+        Self { json, somes: 0, has_integer_keys: false }
+    }
+
+    fn is_plain(self) -> bool {
+        !self.has_integer_keys && !self.json.contains(SOME)
     }
 
     /// The text, less the marks that `other` has in the same places.
@@ -102,7 +115,7 @@ impl<'de> Text<'de> {
     fn part(self, json: &'de str) -> Self {
         let before = &self.json[..json.as_ptr().addr() - self.json.as_ptr().addr()];
         let somes = before.len() - before.trim_end_matches(SOME).len();
-        Self { json, somes: if json == "null" { somes } else { 0 } }
+        Self { json, somes: if json == "null" { somes } else { 0 }, ..self }
     }
 
     fn plain(self) -> serde_json::Deserializer<serde_json::de::StrRead<'de>> {
@@ -119,9 +132,9 @@ impl<'de> Text<'de> {
 macro_rules! plainly {
     ($($method:ident($($name:ident: $kind:ty),*))*) => {$(
         fn $method<V: Visitor<'de>>(self, $($name: $kind,)* visitor: V) -> Result<V::Value, Error> {
-            match self.json.contains(SOME) {
-                true => self.deserialize_any(visitor),
-                false => self.plain().$method($($name,)* visitor),
+            match self.is_plain() {
+                false if self.json.starts_with(['{', '[']) => self.deserialize_any(visitor),
+                _ => self.plain().$method($($name,)* visitor),
             }
         }
     )*};
@@ -146,9 +159,9 @@ impl<'de> Deserializer<'de> for Text<'de> {
 
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
         match self {
-            Self { json: "null", somes: 0 } => visitor.visit_none(),
-            Self { json, somes } => {
-                visitor.visit_some(Self { json, somes: somes.saturating_sub(1) })
+            Self { json: "null", somes: 0, .. } => visitor.visit_none(),
+            Self { somes, .. } => {
+                visitor.visit_some(Self { somes: somes.saturating_sub(1), ..self })
             }
         }
     }
@@ -212,6 +225,11 @@ impl<'de> MapAccess<'de> for Members<'de> {
     ) -> Result<Option<K::Value>, Error> {
         let Some((name, value)) = self.rest.next() else { return Ok(None) };
         self.value = value;
+        if value.has_integer_keys
+            && let Some(integer) = IntegerKey::of(&name)
+        {
+            return key.deserialize(integer).map(Some);
+        }
         let object = text::object([(name, "0".into())]);
         serde_json::Deserializer::from_reader(object.as_bytes()).deserialize_map(OnlyKey(key))
     }

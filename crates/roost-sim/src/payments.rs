@@ -26,7 +26,8 @@ pub struct Payments {
     pub refunded: BTreeSet<String>,
     /// Of the approved charges, by reference.
     labels: BTreeMap<String, String>,
-    cannot_list: bool,
+    /// How many more pages it gives before it says that it cannot list. `None` is no limit.
+    pages_left: Option<u32>,
     /// The keys under which each diarist's effect has run, by its token.
     pub(crate) keys_of_tokens: BTreeMap<u64, BTreeSet<String>>,
 }
@@ -39,7 +40,11 @@ impl Sim {
 
     /// Unless they may be, as at first, the payment server only charges and refunds.
     pub fn let_charges_be_listed(&mut self, may_be: bool) {
-        self.payments.cannot_list = !may_be;
+        self.payments.pages_left = (!may_be).then_some(0);
+    }
+
+    pub fn deny_lists_after(&mut self, pages: u32) {
+        self.payments.pages_left = Some(pages);
     }
 
     /// The charges so far still stand, but no list shows them.
@@ -63,10 +68,11 @@ impl Payments {
         self.charged.range(format!("{order}/")..format!("{order}0"))
     }
 
-    fn list(&self, ListCharges { label_prefix, after, .. }: ListCharges) -> MarkedPage {
-        if self.cannot_list {
+    fn list(&mut self, ListCharges { label_prefix, after, .. }: ListCharges) -> MarkedPage {
+        if self.pages_left == Some(0) {
             return ChargePage::Unsupported("the payment server answered 404".into()).into();
         }
+        self.pages_left = self.pages_left.map(|pages| pages - 1);
         let charges: Vec<_> = (self.labels.iter())
             .filter(|(reference, label)| {
                 Some(*reference) > after.as_ref() && label.starts_with(&label_prefix)

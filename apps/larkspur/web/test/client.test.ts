@@ -13,6 +13,17 @@ function run(command: string, ...args: string[]): string {
   return execFileSync(command, args, { encoding: "utf8", env });
 }
 
+let fetches = 0;
+subscribe("undici:request:create", () => fetches++);
+
+/** A client that has made enough calls to send the next on its socket. */
+async function busyClient(): Promise<Roost> {
+  const busy = new Roost({ gateways: [urlOf(0)] });
+  for (let before = -1; before < fetches; await busy.object("log", "warm").read("length"))
+    before = fetches;
+  return busy;
+}
+
 test("the page's types are what the cluster's classes generate", () => {
   assert.equal(run("roost-types", urlOf(0)), readFileSync("src/api.ts", "utf8"));
 });
@@ -57,18 +68,27 @@ test("wrong calls fail to compile, and at the cluster too", async () => {
 });
 
 test("only an object tells the client that a keyed write did not apply", async () => {
-  const untyped = new Roost({ gateways: [urlOf(0)] });
-  for (const [kind, method, code, outcome] of [
-    ["abacus", "add", "no_such_class", "unknown"],
-    ["seatmap", "demolish", "no_such_method", "unknown"],
-    ["seatmap", "buy", "no_such_seat", "not_applied"],
-  ] as const) {
-    for (const options of [{}, { key: method }]) {
-      const args = { buyer: "ann", seats: [0] };
-      const call = untyped.object(kind, "outcomes").call(method, args, options);
-      await assert.rejects(call, { code, outcome });
+  const assertOutcomes = async (roost: Roost, id: string) => {
+    const args = { buyer: "ann", seats: [0] };
+    for (const [kind, method, code, outcome] of [
+      ["abacus", "add", "no_such_class", "unknown"],
+      ["seatmap", "demolish", "no_such_method", "unknown"],
+      ["seatmap", "buy", "no_such_seat", "not_applied"],
+    ] as const) {
+      for (const options of [{}, { key: method }])
+        await assert.rejects(roost.object(kind, id).call(method, args, options), { code, outcome });
     }
-  }
+    const hall = roost.object("seatmap", id);
+    const code = "no_such_seat";
+    await assert.rejects(hall.call("seat", { seat: 0 }), { code, outcome: "not_applied" });
+    const keyedRead = hall.call("seat", { seat: 0 }, { key: "seat" });
+    await assert.rejects(keyedRead, { code, outcome: "unknown" });
+  };
+  await assertOutcomes(new Roost({ gateways: [urlOf(0)], fetch }), "outcomes");
+  const busy = await busyClient();
+  const before = fetches;
+  await assertOutcomes(busy, "outcomes by socket");
+  assert.equal(fetches, before);
 });
 
 test("a read's arguments arrive as they were given, however long", async () => {
@@ -108,8 +128,6 @@ test("a key beyond ASCII is the same key as in UTF-8 over plain HTTP", async () 
 });
 
 test("a call gets the same answer on a busy client's socket as over HTTP", async () => {
-  let fetches = 0;
-  subscribe("undici:request:create", () => fetches++);
   const answersBy = async (roost: Roost, id: string) => {
     const [log, register] = [roost.object("log", id), roost.object("register", id)];
     const calls = [
@@ -141,9 +159,7 @@ test("a call gets the same answer on a busy client's socket as over HTTP", async
   };
   const gateways = [urlOf(0)];
   const overHttp = await answersBy(new Roost({ gateways, fetch }), "by/http é");
-  const busy = new Roost({ gateways });
-  for (let before = -1; before < fetches; await busy.object("log", "warm").read("length"))
-    before = fetches;
+  const busy = await busyClient();
   const before = fetches;
   assert.deepEqual(await answersBy(busy, "by/socket é"), overHttp);
   assert.equal(fetches, before);

@@ -98,6 +98,23 @@ async fn a_floor_that_is_a_moment_ahead_does_not_put_versions_days_ahead() {
 }
 
 #[tokio::test]
+async fn a_file_from_after_the_clusters_time_never_puts_versions_days_ahead() {
+    let (old, new) = tokio::join!(Cluster::production(), Cluster::production());
+    put(&old.client("nyc1-0"), "r", 1).await;
+    let file = export(&old, "file").await;
+    let began = humantime::format_rfc3339_millis(SystemTime::now() + Duration::from_hours(1));
+    rewrite(&file, |header, _| header["began"] = began.to_string().into());
+    let error = new.roost(&["import", &file]).await.error();
+    assert!(error.contains("--clocks-are-right"), "{error}");
+    assert_eq!(get(&new.client("nyc1-0"), "r").await, json!(null));
+
+    new.roost(&["import", &file, "--clocks-are-right"]).await.ok();
+    let reply = new.client("nyc1-0").object("register", "r").read::<u64>("get", &()).await;
+    let soon = SystemTime::UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(60);
+    assert!(u128::from(reply.unwrap().version) < soon.as_micros());
+}
+
+#[tokio::test]
 async fn an_object_that_is_pinned_to_a_site_with_no_node_is_refused_by_name() {
     let (old, new) = tokio::join!(Cluster::production(), Cluster::dev());
     put(&old.client("nyc1-0"), "r", 1).await;

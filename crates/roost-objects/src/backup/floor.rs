@@ -19,6 +19,11 @@ const BLIND_STEP: u64 = 1 << 40;
 /// A file or a floor that is no further ahead than this shows no wrong clock.
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 
+/// If so, the clocks of one of the two clusters are wrong, and only an operator can say which.
+pub fn is_from_the_future(exported: Timestamp, now: Timestamp) -> bool {
+    exported.since(now) >= LONGEST_WAIT
+}
+
 /// How long a restore waits for the clock to pass all that it knows. Another import may have set the
 /// floor this very millisecond, and a blind step is one that no later restore could know of.
 pub fn wait_for_restore(known: Version, exported: Timestamp, now: Timestamp) -> Duration {
@@ -66,8 +71,8 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "KNOWN BUG")]
-    fn known_bug_a_restore_passes_the_blind_step_of_an_earlier_one() {
-        let first = floor(0, MONDAY, MONDAY - HOUR).unwrap();
+    fn known_bug_a_restore_passes_an_earlier_one_whose_clocks_showed_a_later_time() {
+        let first = floor(0, MONDAY, MONDAY + 3 * HOUR).unwrap();
         let second = floor(0, MONDAY, MONDAY + 2 * HOUR).unwrap();
         assert!(second > first, "KNOWN BUG: versions fall from {first} to {second}");
     }

@@ -33,7 +33,7 @@ pub use self::cut::CUT_LIFETIME;
 pub(crate) use self::cut::Cuts;
 pub use self::errors::with_short_errors;
 pub use self::export::{Export, Exported, PartlyImported};
-pub use self::floor::{floor_for_restore, wait_for_restore};
+pub use self::floor::{floor_for_restore, is_from_the_future, wait_for_restore};
 pub(crate) use self::import::{discard_import, import, is_at_first_page, is_bare_claim};
 pub use self::listing::{KeyPage, registered, resident};
 pub use self::orders::{CutStatus, Order};

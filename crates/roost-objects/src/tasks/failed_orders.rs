@@ -68,7 +68,14 @@ impl Tasks<'_, '_> {
         match order {
             FailedOrder::List { after } => Ok(json(&self.list_failed(object, after))),
             FailedOrder::Show(id) => self.show_failed(object, id).map(|it| json(&it)),
-            FailedOrder::Retry(id) => self.retry_failed(object, id).map(|it| json(&it)),
+            FailedOrder::RetryUnlessRefused(id)
+                if self.require_failed(object, id)?.is_refused_send() =>
+            {
+                Err(Failure::refused("no_such_work", "the send has been refused since"))
+            }
+            FailedOrder::Retry(id) | FailedOrder::RetryUnlessRefused(id) => {
+                self.retry_failed(object, id).map(|it| json(&it))
+            }
             FailedOrder::Discard(id) => self.discard_failed(object, id).map(|it| json(&it)),
         }
     }

@@ -132,3 +132,25 @@ async fn no_deploy_makes_a_repeat_deny_its_first_try() {
     }
     cluster.stop().await;
 }
+
+// Roost's clients send the same bytes, and need the refusal kept.
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_stamped_read_that_is_refused_leaves_its_sequence_for_a_write() {
+    let cluster = Cluster::start_production("").await;
+    cluster.deploy(&second_release(), &[]).await.unwrap();
+    let user = cluster.client_of(&["user", "ann"], Protocol::Http1).await;
+    let post = async |method| {
+        let stamp = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis();
+        let query = format!("roost-key=own&roost-sequence=1&roost-stamp={stamp}");
+        let path = format!("/v1/objects/wallet/w/{method}?{query}");
+        post_as_it_is(&user, &path, &json!({"user": "ann", "sum": 5})).await
+    };
+    let (read, write) = (post("refuses").await, post("kept").await);
+    cluster.stop().await;
+    assert_eq!(read.unwrap_err().problem().unwrap().status, 409);
+    if let Err(error) = write {
+        assert_eq!(error.problem().unwrap().code, "key_reused");
+        panic!("KNOWN BUG: the read has used the sequence up");
+    }
+}

@@ -8,11 +8,21 @@ use roost_sdk::http::Request;
 use roost_sdk::testing::World;
 use roost_sdk::{App, Cell, Class, Effect, Outcome, State, Turn, class, data};
 
-/// serde cannot read integer keys from inside a tagged enum.
+/// By itself, serde can read neither integer keys nor a `u128` from inside a tagged enum.
 #[data]
 #[serde(tag = "kind")]
 enum Sale {
     Sold { cents: BTreeMap<u64, u64> },
+    Listed { by_row: BTreeMap<i8, BTreeMap<u64, Option<()>>>, by_name: BTreeMap<String, u64> },
+    Wide { total: u128 },
+}
+
+#[data]
+struct Quote {}
+
+impl Effect for Quote {
+    const NAME: &'static str = "quote";
+    type Output = Sale;
 }
 
 /// `Split` is read as `Card`.
@@ -84,6 +94,7 @@ impl Till {
             "timer" => turn.set_timer("t", turn.now(), Self::CALL.pay(tender)),
             "message" => turn.send(id, Self::CALL.pay(tender)),
             "effect" => turn.run(Charge { tender }),
+            "quote" => turn.run_then(Quote {}, Self::CALL.on_sale()),
             "sale" => turn.ask(id, Self::CALL.sell(voucher), Self::CALL.on_sale()),
             _ => turn.ask(id, Self::CALL.offer(voucher), Self::CALL.on_offer()),
         }
@@ -93,9 +104,9 @@ impl Till {
         self.heard.set(&format!("{tender:?}"));
     }
 
-    pub fn sell(&mut self, seat: Option<u64>) -> Sale {
+    pub fn sell(&mut self, total: Option<u64>) -> Sale {
         self.replies.update(|it| *it += 1);
-        Sale::Sold { cents: seat.into_iter().map(|seat| (seat, 4500)).collect() }
+        total.map_or(Sale::Sold { cents: [(2, 4500)].into() }, |it| Sale::Wide { total: it.into() })
     }
 
     pub fn offer(&mut self, voucher: Option<u64>) -> Tender {
@@ -212,6 +223,31 @@ fn a_reply_that_its_type_would_not_read_back_undoes_its_turn() {
         let (replies, heard) = world.call("a", Till::CALL.state()).unwrap();
         assert!(replies == 0 && heard.contains("unfit_reply"), "{way} is committed");
     }
+}
+
+fn hears_output(output: Sale) -> bool {
+    let (world, expected) = (world(), format!("Ok({output:?})"));
+    world.call("a", Till::CALL.pass("quote", None)).unwrap();
+    world.take_effect::<Quote>().unwrap().succeed(output);
+    world.failed().is_empty() && world.call("a", Till::CALL.state()).unwrap().1 == expected
+}
+
+#[test]
+fn an_output_with_integer_keys_in_a_tagged_enum_reaches_its_callback() {
+    assert!(hears_output(Sale::Sold { cents: [(2, 4500), (u64::MAX, 1)].into() }));
+    for (name, mark) in [("ann", None), ("07", Some(()))] {
+        let by_row = [(-1, [(7, mark)].into()), (3, [(8, None)].into())].into();
+        let by_name = [(name.to_owned(), 1)].into();
+        assert!(hears_output(Sale::Listed { by_row, by_name }), "{name}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_an_output_that_its_type_cannot_read_reaches_its_callback() {
+    let (by_row, by_name) = ([(3, [].into())].into(), [("7".to_owned(), 1)].into());
+    let outputs = [Sale::Wide { total: 1 }, Sale::Listed { by_row, by_name }];
+    assert!(outputs.into_iter().any(hears_output), "KNOWN BUG: each is kept as failed work");
 }
 
 #[test]

@@ -1,13 +1,14 @@
 //! Writes wait for an export's cut, but only for a moment, and no clock decides what is in it.
 
+use roost_backup::Moment;
 use roost_core::ids::ObjectKey;
 use roost_core::io::ClientId;
 use roost_core::owner::backup::Epoch;
 use roost_core::time::Timestamp;
-use roost_sim::{Seed, Sim, ms, object_key, secs};
+use roost_sim::{ContinuousBackup, Seed, Sim, ms, object_key, secs};
 use serde_json::json;
 
-use crate::raw::{read, write_request};
+use crate::raw::{read, write, write_request};
 
 type Cutter = fn(&mut Sim, &mut dyn FnMut(&mut Sim)) -> (Epoch, Timestamp);
 
@@ -90,4 +91,28 @@ fn a_write_that_waits_for_a_cut_applies_once_if_its_leader_fails_and_the_cut_is_
     let answer = sim.wait_for(waiting.unwrap()).unwrap().answer.unwrap();
     let gateway = sim.node("nyc4");
     assert_eq!(read(&mut sim, gateway, &log, "length", json!({})), json!(answer.version.0));
+}
+
+// A continuous backup raises no barrier. The first write's owner is 100 ms ahead.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_continuous_backup_never_has_a_clients_second_write_without_its_first() {
+    let (mut sim, mut backup) = (Sim::new(Seed(7)), ContinuousBackup::default());
+    let logs = ["nyc1", "nyc2"].map(|it| (sim.node(it), object_key("log", &format!("l@{it}"))));
+    let append_to_each = |sim: &mut Sim| {
+        for (gateway, log) in &logs {
+            write(sim, *gateway, log, "append", json!({"value": 0}));
+        }
+    };
+    append_to_each(&mut sim);
+    sim.step_clock(sim.node("nyc1"), 100);
+    sim.run_for(secs(3));
+    let from = backup.catch_up(&mut sim);
+    append_to_each(&mut sim);
+    let to = backup.catch_up(&mut sim);
+    for at in (from.0..to.0).step_by(50_000) {
+        let cut = backup.export(&sim, Moment(at)).unwrap();
+        let [first, second] = logs.each_ref().map(|(_, log)| cut.objects[log][0].version);
+        assert!(second <= first, "KNOWN BUG: the cut has only the second write");
+    }
 }

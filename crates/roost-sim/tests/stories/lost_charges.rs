@@ -274,3 +274,19 @@ fn an_order_that_gets_no_seats_refunds_no_sale_that_its_hall_forgot_in_a_put_bac
     write(&mut sim, gateway, &order(), "start", start);
     assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
 }
+
+#[test]
+fn a_restored_halls_audits_outlast_a_moment_in_which_the_server_denies_its_list() {
+    let mut sim = sale_with_listing();
+    let backup = sim.export();
+    for _ in 0..2 {
+        buy(&mut sim);
+        sim.run_for(secs(5));
+        sim = restore(sim, &backup);
+    }
+    sim.deny_lists_after(1);
+    buy(&mut sim);
+    sim.run_for(secs(5));
+    sim.let_charges_be_listed(true);
+    assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
+}

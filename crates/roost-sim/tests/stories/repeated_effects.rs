@@ -386,6 +386,22 @@ fn known_bug_a_hall_that_is_made_anew_before_finish_upgrade_charges_once_with_no
     assert!(charges == 1, "KNOWN BUG: {charges} charges stand");
 }
 
+#[test]
+fn an_order_that_was_never_held_gets_its_refund_though_the_upgrade_is_finished_meanwhile() {
+    let mut sim = sell_and_lose_the_hall();
+    run_as_before_finish_upgrade(&mut sim);
+    admit_and_hold(&mut sim);
+    sim.let_charges_be_listed(true);
+    sim.set_hazards(Hazards { failed_effect: 1.0, effect_time: Some(ms(5)), ..Hazards::default() });
+    check_out(&mut sim);
+    sim.run_for(secs(1));
+    sim.install(larkspur::app());
+    sim.nodes().for_each(|id| sim.restart(id));
+    sim.heal();
+    sim.run_for(secs(120));
+    assert_eq!(seats_and_charges(&mut sim), (json!(1), 1));
+}
+
 /// Deletes Ada's order and its hall, and has her order in a new one.
 fn order_in_the_next_hall(sim: &mut Sim) {
     let gateway = sim.node("nyc4");

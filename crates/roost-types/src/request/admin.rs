@@ -58,11 +58,13 @@ pub enum FailedOrder {
     Retry(u64),
     /// Ends it. Its callback, if it has one, hears that it failed.
     Discard(u64),
+    /// Like `Retry`, but a send that has been refused since it was listed counts as ended. It needs wire 7.
+    RetryUnlessRefused(u64),
 }
 
 impl FailedOrder {
     pub fn writes(self) -> bool {
-        matches!(self, Self::Retry(_) | Self::Discard(_))
+        matches!(self, Self::Retry(_) | Self::Discard(_) | Self::RetryUnlessRefused(_))
     }
 }
 

@@ -50,6 +50,9 @@ pub struct Args {
     /// went on after it
     #[arg(long, conflicts_with = "only")]
     accept_loss: bool,
+    /// Import a file whose time is still to come, since it was the old cluster's clocks that were wrong
+    #[arg(long, conflicts_with = "only")]
+    clocks_are_right: bool,
     /// Give up the unfinished import of another export, once all that it brought has been deleted
     #[arg(long, conflicts_with = "only")]
     abandon_unfinished: bool,

@@ -8,7 +8,10 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use roost_core::ids::{ClusterId, Version};
-use roost_core::owner::backup::{FileId, Order, WorkFilter, floor_for_restore, wait_for_restore};
+use roost_core::owner::backup::{
+    FileId, Order, WorkFilter, floor_for_restore, is_from_the_future, wait_for_restore,
+};
+use roost_core::time::Timestamp;
 use roost_core::time::Timestamp;
 use roost_node::admin::backup::Record;
 use roost_node::config::{ClusterConfig, ImportOutcome, ImportedFile};
@@ -23,6 +26,7 @@ use crate::backup::format::{Header, Reader};
 use crate::backup::put_back::{Options, Timers, require_fit_with_backup};
 use crate::backup::shards::Shards;
 use crate::backup::{is_pipe, open_input, shapes};
+use crate::output::date;
 use crate::output::{cannot_use_temp_dir, printable};
 use crate::remote::Remote;
 
@@ -70,11 +74,12 @@ pub async fn import(args: &Args) -> Result<()> {
     let accepts_loss = args.accept_loss || remote.config.is_importing(file.id);
     losses::require_accepted(&header, filling.as_ref(), accepts_loss).context(NOTHING_IMPORTED)?;
     let mut shards = Shards::find(remote).await?;
+    let exported = time_of_export(&shards, &header, args).await.context(NOTHING_IMPORTED)?;
     // The cluster's record of shapes only grows, so this covers an earlier export's data too.
     let remote = &mut shards.remote;
     shapes::admit(remote, header.shapes.clone(), options).await.context(NOTHING_IMPORTED)?;
     apps::restore(remote, &header.apps, time, options).await.context(NOTHING_IMPORTED)?;
-    let floor = version_floor(&shards, &header).await.context(NOTHING_IMPORTED)?;
+    let floor = version_floor(&shards, &header, exported).await.context(NOTHING_IMPORTED)?;
     if !options.dry_run {
         shards.order(Order::RaiseFloor(floor)).await.context(NOTHING_IMPORTED)?;
         fresh::begin(&mut shards.remote, &file, clearance).await.context(NOTHING_IMPORTED)?;
@@ -226,11 +231,27 @@ fn check_timers(
     Ok(())
 }
 
-async fn version_floor(shards: &Shards, header: &Header) -> Result<Version> {
+/// A floor that rested on a wrong clock could be above that of a later restore.
+async fn time_of_export(shards: &Shards, header: &Header, args: &Args) -> Result<Timestamp> {
+    let ((_, now), exported) = (shards.report().await?, header.time()?);
+    if !is_from_the_future(exported, now) {
+        return Ok(exported);
+    }
+    ensure!(
+        args.clocks_are_right,
+        "the file is of {}, and this cluster's time is only {}. Put its clocks right, or add \
+         `--clocks-are-right` if the old cluster's were ahead",
+        date(exported),
+        date(now)
+    );
+    Ok(now)
+}
+
+async fn version_floor(shards: &Shards, header: &Header, exported: Timestamp) -> Result<Version> {
     let (statuses, now) = shards.report().await?;
     let known = statuses.iter().map(|it| it.version_floor).fold(header.version_floor, Version::max);
-    let wait = wait_for_restore(known, header.time()?, now);
+    let wait = wait_for_restore(known, exported, now);
     tokio::time::sleep(wait).await;
-    let floor = floor_for_restore(known, header.time()?, now + wait);
+    let floor = floor_for_restore(known, exported, now + wait);
     floor.context("versions would pass 2^53; check the clocks and the file's header")
 }

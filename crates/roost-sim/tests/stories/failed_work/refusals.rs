@@ -1,6 +1,6 @@
 //! A refusal that nobody hears is listed, unless its object was deleted. It harms nothing else.
 
-use roost_core::owner::FailedOrder::{Discard, Retry};
+use roost_core::owner::FailedOrder::{Discard, Retry, RetryUnlessRefused};
 use roost_sdk::failed::{Cause, Kind, MAX_REFUSED_SENDS};
 use roost_sim::metros;
 
@@ -32,6 +32,22 @@ fn a_refused_send_is_listed_holds_up_no_other_and_runs_again_only_when_told() {
     deploy(&mut sim, good());
     assert_eq!(only_failed(&mut sim, &book()).cause, Cause::Errored);
     assert_eq!(numbers(&mut sim), json!([1, 2, 3, 4]));
+}
+
+#[test]
+fn a_retry_in_bulk_leaves_a_send_that_was_refused_after_it_was_listed() {
+    let mut sim = cluster_of(with_book::<BookThatPanicsIfUnlucky>());
+    drop_off(&mut sim, &[1, UNLUCKY]);
+    let retry = RetryUnlessRefused(only_failed(&mut sim, &book()).number);
+    order(&mut sim, &book(), retry).unwrap();
+    deploy(&mut sim, good());
+    let refused = only_failed(&mut sim, &book());
+    assert_eq!((RetryUnlessRefused(refused.number), refused.cause), (retry, Cause::Errored));
+
+    let late = order(&mut sim, &book(), retry);
+    sim.run_for(secs(1));
+    assert_eq!(only_failed(&mut sim, &book()).tries, refused.tries);
+    assert_eq!(late.unwrap_err().refusal(), Some("no_such_work"));
 }
 
 #[test]
