@@ -402,7 +402,7 @@ impl Checkout {
         if self.is_past(&order, Step::Reserving) {
             return;
         }
-        if (has_searched || order.may_have_paid_before(turn)) && turn.is_upgraded_to_0_3() {
+        if !has_searched && order.may_have_paid_before(turn) && turn.is_upgraded_to_0_3() {
             audit_order(
                 turn,
                 &label::of_order(turn.tenant(), &order.sale, turn.id(), &order.seats),

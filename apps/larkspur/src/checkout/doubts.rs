@@ -12,6 +12,7 @@ use std::time::Duration;
 use roost_sdk::{Class, Failure, Outcome, Turn, data};
 
 use super::{Checkout, Doubt, Order, Step};
+use crate::audit::audit_searched_order;
 use crate::payments::{ChargePage, ListCharges, ListMarkedCharges, ListedCharge, MarkedPage};
 use crate::queue::Queue;
 use crate::seatmap::ledger::{NEW_HALLS, PaymentLedger};
@@ -140,7 +141,9 @@ impl Checkout {
         }
     }
 
-    fn end_search(&mut self, turn: &mut Turn<Self>, ChargeSearch { order, .. }: ChargeSearch) {
+    fn end_search(&mut self, turn: &mut Turn<Self>, search: ChargeSearch) {
+        audit_searched_order(turn, &search.label(turn), search.has_page);
+        let order = search.order;
         if self.holds(&order) {
             self.doubt.take();
         }

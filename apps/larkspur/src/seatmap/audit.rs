@@ -43,6 +43,10 @@ pub struct PaymentAudit {
     unpaid: Table<(u64, String), UnpaidSeats>,
     /// A new start begins another, since no turn could remove all that the last may have found.
     round: Cell<u64>,
+    /// Its order has searched, and would have been held for a charge of another hall.
+    follows_search: Cell<bool>,
+    /// The server has given a list, so its word that it cannot is only an outage.
+    expects_list: Cell<bool>,
 }
 
 /// Seats that are sold, though their charge has been refunded.
@@ -105,6 +109,7 @@ impl PaymentAudit {
         lost_sales: Option<BTreeSet<String>>,
     ) {
         self.forget_findings(lost_sales.unwrap_or_default());
+        self.expects_list.take();
         self.begin(turn, label::of_tenant(turn.tenant()), since_ms, false);
     }
 
@@ -154,12 +159,21 @@ impl PaymentAudit {
 
     #[roost(internal)]
     fn start_for_order(&mut self, turn: &mut Turn<Self>, label: String) {
+        self.follows_search.take();
+        self.begin(turn, label, 0, true);
+    }
+
+    #[roost(internal)]
+    fn start_after_search(&mut self, turn: &mut Turn<Self>, label: String, has_listed: bool) {
+        self.follows_search.set(&true);
+        self.expects_list.set(&has_listed);
         self.begin(turn, label, 0, true);
     }
 
     #[roost(internal)]
     fn start_for_sale(&mut self, turn: &mut Turn<Self>, sale: String) {
         self.forget_findings(BTreeSet::new());
+        self.expects_list.set(&true);
         self.begin(turn, label::of_sale(turn.tenant(), &sale), 0, false);
     }
 
@@ -185,14 +199,16 @@ impl PaymentAudit {
         (progress.listing, progress.error) = match outcome {
             Ok(MarkedPage { page: ChargePage::Listed { charges, next }, refunded }) => {
                 let lost_sales = self.lost_sales.get();
-                // Until the upgrade is finished no order can be held, and it would pay twice.
-                let takes_any_hall = progress.is_for_one_order && !turn.is_upgraded_to_0_4();
+                // An order that has not searched was not held, and would pay twice.
+                let takes_any_hall = progress.is_for_one_order && !self.follows_search.get();
                 let is_ours = |sale: &str| takes_any_hall || lost_sales.contains(sale);
                 let prefix = &listing.next.label_prefix;
                 progress.awaited += ask_halls(turn, prefix, charges, &refunded, is_ours);
                 (listing.after_page(turn, next), None)
             }
-            Ok(MarkedPage { page: ChargePage::Unsupported(why), .. }) => (None, Some(why)),
+            Ok(MarkedPage { page: ChargePage::Unsupported(why), .. }) => {
+                (self.expects_list.get().then(|| listing.after_failure(turn)).flatten(), Some(why))
+            }
             Err(failure) => (listing.after_failure(turn), Some(failure.to_string())),
         };
         self.save(turn, progress);
@@ -274,6 +290,16 @@ impl PaymentAudit {
 /// Has the lost charges with this label refunded, without holding up the order that it names.
 pub(crate) fn audit_order<C>(turn: &mut Turn<C>, label: &str) {
     turn.send(&name_of(&label), PaymentAudit::CALL.start_for_order(label));
+}
+
+/// The same for an order that has searched. It leaves the charges of other halls alone.
+pub(crate) fn audit_searched_order<C>(turn: &mut Turn<C>, label: &str, has_listed: bool) {
+    match turn.is_upgraded_to_0_4() {
+        true => {
+            turn.send(&name_of(&label), PaymentAudit::CALL.start_after_search(label, has_listed))
+        }
+        false => audit_order(turn, label),
+    }
 }
 
 /// Has the hall's lost charges refunded, by an audit whose id an operator can tell from the sale's.

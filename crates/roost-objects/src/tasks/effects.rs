@@ -124,7 +124,9 @@ impl Tasks<'_, '_> {
     ) -> LogIndex {
         record.task = self.schedule_after(object, wait, &Task::Effect { id }, None);
         if let Some(work) = self.failed_work(object, id) {
-            self.keep_failed(object, id, &FailedWork { task: record.task, ..work });
+            // A run may be under way, which neither a new owner nor an operator must cut short.
+            let (task, not_before) = (record.task, record.task.due);
+            self.keep_failed(object, id, &FailedWork { task, not_before, ..work });
         }
         self.save(object, record.patch(id))
     }
@@ -176,7 +178,7 @@ impl Tasks<'_, '_> {
         let result = result.map_err(Failure::within_limits);
         let news = RunNews::in_result(&result);
         match result {
-            Ok(_) => self.end_effect(object, ticket.id, record, result),
+            Ok(_) => self.end_effect(object, ticket.id, record, result, None),
             Err(_) if ticket.run != record.runs => {} // A later run has begun, and may yet succeed.
             Err(_) if let Some(news) = news => self.on_run_news(object, &ticket, record, news),
             Err(failure) => self.on_effect_failure(object, ticket.id, record, failure),
@@ -215,7 +217,7 @@ impl Tasks<'_, '_> {
         if history.cause == Cause::Errored && history.errors >= record.effect.max_attempts {
             if record.effect.then.is_some() {
                 // The callback will act on the failure, so the effect must never run again.
-                return self.end_effect(object, id, record, Err(failure));
+                return self.end_effect(object, id, record, Err(failure), None);
             }
             history.cause = Cause::Exhausted;
         }
@@ -230,19 +232,24 @@ impl Tasks<'_, '_> {
         self.save(object, record.patch(id));
     }
 
+    /// The callback waits until `runs_until`, if a run may go on till then.
     pub(super) fn end_effect(
         &mut self,
         object: &mut Object,
         id: u64,
         mut record: EffectRecord,
         result: Result<Bytes, Failure>,
+        runs_until: Option<Timestamp>,
     ) {
         self.unschedule(object, record.task);
         self.forget_failed(object, id);
         if let Some(callback) = &record.effect.then {
             let call = callback.call(result.as_deref());
             let lineage = Lineage::after_effect(&record.key).traced(record.trace);
-            self.schedule_own(object, &Task::callback(call), Some(lineage));
+            match runs_until {
+                Some(due) => self.schedule(object, due, &Task::callback(call), Some(lineage)),
+                None => self.schedule_own(object, &Task::callback(call), Some(lineage)),
+            };
         }
         let mut patch = Patch::default().remove(effect_row(id));
         if let Err(failure) = result {

@@ -45,6 +45,7 @@ pub struct FailedWork {
     /// The sender of a message.
     pub from: Option<ObjectKey>,
     /// When it was first due. A later owner's time may be earlier, and a timer must not ring then.
+    /// For an effect that is being run again, when that run must have ended.
     pub not_before: Timestamp,
     /// Its next try.
     pub task: TaskId,

@@ -113,10 +113,11 @@ impl Tasks<'_, '_> {
     }
 
     fn discard_failed(&mut self, object: &mut Object, id: u64) -> Result<(), Failure> {
-        let FailedWork { kind, name, task, .. } = self.require_failed(object, id)?;
+        let FailedWork { kind, name, task, not_before, .. } = self.require_failed(object, id)?;
         tracing::warn!(object = ?object.key, id, %kind, name, "failed work was discarded");
         if let Some(record) = self.effect(object, id) {
-            self.end_effect(object, id, record, Err(discarded(kind)));
+            let runs_until = Some(not_before).filter(|&it| it > object.time(self.txn.cx.now.wall));
+            self.end_effect(object, id, record, Err(discarded(kind)), runs_until);
         } else if let Some((work, lineage)) = self.task(object, task)
             && !self.drop_if_cancelled(object, task, &work)
         {

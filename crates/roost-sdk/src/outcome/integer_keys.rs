@@ -14,7 +14,8 @@ use crate::marked::SOME;
 pub(super) fn read<T: Serialize + DeserializeOwned>(json: &str) -> Option<T> {
     let value = T::deserialize(Text { has_integer_keys: true, ..Text::whole(json) }).ok()?;
     let meaning = |json: &str| Some((json.parse::<Value>().ok()?, json.matches(SOME).count()));
-    (meaning(&serde_json::to_string(&exact(&value)).ok()?)? == meaning(json)?).then_some(value)
+    let written = serde_json::to_string(&exact(&value)).ok()?;
+    (meaning(&written)? == meaning(json)?).then_some(value)
 }
 
 pub(super) struct IntegerKey(Number);

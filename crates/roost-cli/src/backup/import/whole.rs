@@ -12,7 +12,6 @@ use roost_core::owner::backup::{
     FileId, Order, WorkFilter, floor_for_restore, is_from_the_future, wait_for_restore,
 };
 use roost_core::time::Timestamp;
-use roost_core::time::Timestamp;
 use roost_node::admin::backup::Record;
 use roost_node::config::{ClusterConfig, ImportOutcome, ImportedFile};
 

@@ -10,6 +10,7 @@ mod newer_schema;
 mod refusals;
 mod restores;
 mod results;
+mod running_effects;
 
 use roost_core::ids::ObjectKey;
 use roost_core::owner::{FailedOrder, FailedPage, FailedReport};
