@@ -13,7 +13,6 @@ whose clocks are a little ahead.
 
 **Tests.** `a_floor_that_is_a_moment_ahead_does_not_put_versions_days_ahead`, which sets the race up by a header, and `two_imports_in_one_millisecond_take_no_blind_step`.
 
-**What is left.** With clocks over a minute behind, the step is still blind, and a later restore from an older file can fall below it. `known_bug_a_restore_passes_the_blind_step_of_an_earlier_one` shows that.
-Refusing such an import was considered, and not built: it would also refuse, for 12.7 days, every file of a cluster that has taken a blind step.
+With clocks over a minute behind, the import is [now refused](blind-step-takes-versions-back.md).
 
 **Cost.** An import may wait up to a minute, and only if the clocks are that far behind.

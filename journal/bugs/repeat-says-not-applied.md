@@ -22,11 +22,11 @@ Until `finish-upgrade` there is no `Recall`, so a method that has become a read 
 **Cost.** A call of a read-only method that bears a key takes two trips to the owner. A first try that is forbidden or malformed now says `unknown` too, where `not_applied` was true. The clients do not turn that back, since a proxy may have repeated even their first try.
 
 **Tests.** `outcomes` in `roost-node` has the table of errors, over HTTP/1.1, HTTP/2, sockets and routes.
-`repeats` in `roost-sandbox` has the table of changes to a method, by plain requests and by the Rust client over each protocol. Larkspur's `client.test.ts` has the TypeScript client's rows.
+`repeats` in `roost-sandbox` has the table of changes to a method, by plain requests and by the Rust client over each protocol. Larkspur's `client.test.ts` has the TypeScript client's rows, over HTTP and on its socket.
 
 **What a model tester of the fix found.** `Recall` gave out the mark of a postponed call as its result, with a 200. That is mended, and the story is `a_call_that_never_finished_has_no_answer_to_recall`.
 A client of one's own that sent its session's headers with every call found a refused read kept as a write: it got the old refusal again, and `key_reused` for its next write.
-Now only a call with a stamp too is kept, as those of Roost's clients are, and the stamp goes with it, where it had been dropped. A client that stamps its reads and does not raise its sequence for them still meets this.
+Now only a call with a stamp too is kept, as those of Roost's clients are, and the stamp goes with it, where it had been dropped. A client that stamps its reads and does not raise its sequence for them still meets this, as `known_bug_a_stamped_read_that_is_refused_leaves_its_sequence_for_a_write` shows. Its request is the same as one of 0.3.0's clients. To mark the record, so that another call may replace it, was not tried.
 
 **0.3.0's client cannot be spared.** It knows a refusal only by `not_applied`. After a postponed run that changed something, that is plainly false. For a read under a key of the caller's, it is false if an earlier try is still on its way, and meets a build in which the method writes.
 Only a record would stop that try, and it would refuse the write for which the caller meant the key. So both stay `unknown`, and that client's `attempt()` throws them.

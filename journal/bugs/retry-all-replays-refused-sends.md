@@ -7,5 +7,6 @@ Found by a model tester, whose part was the fixes to sales. It came with [the li
 - **Fix.** `retry --all` leaves them out in any scope, and counts them. One is retried only by its number. `discard --all` still takes them. The other retries in bulk, after a block is lifted and under a new owner, already chose by cause.
 - **Rejected.** A flag to include them: whether one may apply late is a judgement about that message.
 - **Cost.** One command for each refused send that is wanted.
-- **Left,** by reasoning. The command chooses from a list. A message that is listed as `crashed`, and is refused in the moment before its retry arrives, runs once more.
+- **A race,** found by reasoning. The command chooses from a list, so a message that was refused just before its retry arrived ran once more. Retries in bulk now send `RetryUnlessRefused`, which the owner checks.
+  That needs wire 7, before which no refused send is kept. `a_retry_in_bulk_leaves_a_send_that_was_refused_after_it_was_listed` failed without the check.
 - **Test.** `a_refused_send_is_retried_only_by_its_number`, on real processes. It failed without the fix.
