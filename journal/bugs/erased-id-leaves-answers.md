@@ -13,4 +13,4 @@
 
 Blanking the answers and keeping the records would still refuse a repeat in a restored cluster. But a record's name has the caller, and its object the id, which is often the very thing to forget.
 
-`an_erased_id_is_never_read_back_and_can_be_used_again` covers the records. The last row was found by reading, and has no test.
+`an_erased_id_is_never_read_back_and_can_be_used_again` covers the records. The last row was found by reading, and `an_id_that_is_erased_just_after_the_time_was_set_back_is_hidden_at_the_later_times` covers it.
