@@ -315,8 +315,13 @@ impl Shards {
             self.tell_clock_of_peers(cx);
             cx.clock.witnesses().into_iter().for_each(|node| self.hub.batch.ping(node));
             self.health.sample(cx, Replicas { own: &self.replicas, lent: &self.loans });
-            let mut members = self.replicas.values().map(Replica::member);
-            self.forked = members.find(|it| it.has_forked()).map(|it| it.state.shard);
+            let members = || self.replicas.values().map(Replica::member);
+            let forked = members().find(|it| it.has_forked()).map(|it| it.state.shard);
+            if forked.is_some() && self.forked.is_none() {
+                // The node now stops, perhaps before its other shards' leaders have reached it.
+                self.hub.abandoned.extend(members().filter_map(|it| it.abandoned_writes(cx)));
+            }
+            self.forked = forked;
         }
     }
 

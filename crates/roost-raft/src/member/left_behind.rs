@@ -40,7 +40,7 @@ impl Member {
     /// Gives its node the entries that no witness of the recovery had. False while it cannot yet tell
     /// which those are.
     pub(super) fn hand_over_tail(&mut self, cx: &Context, host: &mut Host<'_>) -> bool {
-        let (shard, log) = (self.state.shard, self.state.log());
+        let log = self.state.log();
         let (last, generation) = (log.last(), self.state.term().generation());
         if generation <= self.tail_reviewed_in.max(last.term.generation()) {
             return true;
@@ -48,23 +48,26 @@ impl Member {
         if !self.has_heard_of_waivers(cx) && last.index > log.base_index() {
             return false;
         }
-        if let Some(waiver) = self.waivers_missed_after(cx, last).next() {
-            let (best_term, best_index) = waiver.shards[&shard];
-            let abandoned = |index| match log.entry(index)? {
-                LogEntry { term, payload: Payload::Writes(writes) } => {
-                    ((*term, index) > (best_term, best_index)).then(|| writes.clone())
-                }
-                LogEntry { payload: Payload::Members(_), .. } => None,
-            };
-            let indexes = (log.base_index().0 + 1..=last.index.0).map(LogIndex);
-            let entries = Vec::from_iter(indexes.filter_map(abandoned));
-            if !entries.is_empty() {
-                let writes = AbandonedWrites { shard, last, entries };
-                host.outbox.push(ReplicaOutput::Abandoned(writes.into()));
-            }
+        if let Some(writes) = self.abandoned_writes(cx) {
+            host.outbox.push(ReplicaOutput::Abandoned(writes.into()));
         }
         self.tail_reviewed_in = generation;
         true
+    }
+
+    /// As far as it has heard of the waivers.
+    pub fn abandoned_writes(&self, cx: &Context) -> Option<AbandonedWrites> {
+        let (shard, log, last) = (self.state.shard, self.state.log(), self.state.log().last());
+        let best_of_witnesses = self.waivers_missed_after(cx, last).next()?.shards[&shard];
+        let abandoned = |index| match log.entry(index)? {
+            LogEntry { term, payload: Payload::Writes(writes) } => {
+                ((*term, index) > best_of_witnesses).then(|| writes.clone())
+            }
+            LogEntry { payload: Payload::Members(_), .. } => None,
+        };
+        let indexes = (log.base_index().0 + 1..=last.index.0).map(LogIndex);
+        let entries = Vec::from_iter(indexes.filter_map(abandoned));
+        (!entries.is_empty()).then_some(AbandonedWrites { shard, last, entries })
     }
 
     fn waivers_missed_after<'a>(
