@@ -10,8 +10,8 @@ Found by reasoning, by the model that fixed [flattened options](flattened-option
 
 **Fix.** At schema 1 it always counts, since no schema has dropped any. Later it also counts if the variant has a member that the value lacks. `roost retire` now takes any name inside an untagged enum, since no record lists these.
 
-**What stays.** Past schema 1, a value with all of the earlier variant's members and one more is just what a dropped member leaves. So there, taking `deny_unknown_fields` off that variant is a change of meaning, which no check sees.
+**What stays.** Past schema 1, a value with all of the earlier variant's members and one more is just what a dropped member leaves. So there, taking `deny_unknown_fields` off that variant still loses the member. To wait would stop each migration that drops a member of such an enum.
 
 **Cost.** In such an enum, a row can wait without need if a higher schema has dropped one member and the row leaves another out.
 
-**Tests.** The last two in `ignored_members.rs`.
+**Tests.** The last three in `ignored_members.rs`, of which one shows what stays.

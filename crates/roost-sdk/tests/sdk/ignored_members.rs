@@ -237,3 +237,11 @@ fn so_does_one_of_a_last_variant_for_any_json_though_the_earlier_one_adds_nothin
 fn so_does_one_that_a_strict_variant_used_to_pass_over() {
     assert_waits([strict::app, defaulted::app], json!({"iban": "DE02", "cents": 5, "last4": "1"}));
 }
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_even_if_the_schema_rises_too() {
+    let transfer = json!({"iban": "DE02", "cents": 5, "last4": "1"});
+    let world = deployed([strict::app, unwritten_at_schema_2], &transfer);
+    assert_eq!(get(&world), WAITS, "KNOWN BUG: it is read as a card");
+}
