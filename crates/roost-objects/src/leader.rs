@@ -169,6 +169,7 @@ impl LeaderState {
             .chain(resends)
             .chain(self.cuts.barrier.wake_at())
             .chain(self.broadcasts.wake_at())
+            .chain(self.attempts.wake_at())
             .min()
     }
 

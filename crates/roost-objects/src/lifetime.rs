@@ -51,6 +51,9 @@ impl Owner<'_> {
             erased = erased.with(DELETED_ROW.into(), &());
         }
         self.txn.write(&object.space, erased);
+        if !object.header.confined_to.is_empty() {
+            self.state.attempts.forget_in_time(self.txn.cx.now.instant, &object.key);
+        }
         set_confinement(&mut self.txn, object, Vec::new());
         let header = &mut object.header;
         (header.schema, header.pinned, header.placed, header.set_up_from) =

@@ -5,7 +5,7 @@
 //! A horizon that wrong clocks have put in the future gives way to a new [`Era`].
 //! A whole entry's attempts share one row, which keeps the cost of a hot object's writes down.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,7 +15,7 @@ use roost_types::background::{Job, ROW_COST, Scheduler};
 use roost_types::codec;
 use roost_types::ids::ObjectKey;
 use roost_types::request::{Answer, AttemptId, STAMP_LIFE, Verdict, is_fresh};
-use roost_types::time::{Era, Now, Timestamp};
+use roost_types::time::{Era, Instant, Now, Timestamp};
 
 use crate::messages::Attempt;
 use crate::object::Object;
@@ -33,6 +33,10 @@ const NEVER_AHEAD: Duration = Duration::from_secs(15);
 
 /// Beyond this many encoded bytes in a shard, the oldest attempts are forgotten early.
 const MAX_BYTES: usize = 32 << 20;
+
+const SWEPT_EVERY: Duration = Duration::from_secs(1);
+
+const FIRST_ID: AttemptId = AttemptId { stamp: Timestamp(0), nonce: 0 };
 
 const HORIZON_ROW: Bytes = Bytes::new();
 
@@ -60,6 +64,10 @@ pub struct Attempts {
 
     sealed: VecDeque<AttemptBatch>,
     sealed_bytes: usize,
+
+    /// The objects whose answers go as they expire. Others' stay until the shard's next attempt.
+    swept: BTreeSet<u64>,
+    sweep_at: Option<Instant>,
 }
 
 impl Attempts {
@@ -149,12 +157,35 @@ impl Attempts {
         after: Option<AttemptId>,
     ) -> impl Iterator<Item = Attempt> {
         let object = object.stable_hash();
-        let first = after.unwrap_or(AttemptId { stamp: Timestamp(0), nonce: 0 });
+        let first = after.unwrap_or(FIRST_ID);
         let answers = self.answers.range((object, first)..);
         let answers = answers.take_while(move |((hash, _), _)| *hash == object);
         let attempts =
             answers.map(move |(&(_, id), answer)| Attempt { object, id, answer: answer.clone() });
         attempts.filter(move |attempt| Some(attempt.id) != after)
+    }
+
+    /// A confined object is leaving or being deleted, so its sites no longer bound this shard's copies.
+    pub fn forget_in_time(&mut self, now: Instant, object: &ObjectKey) {
+        self.swept.insert(object.stable_hash());
+        self.sweep_at.get_or_insert(now + SWEPT_EVERY);
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.sweep_at
+    }
+
+    /// Says whether a sweep is due, and plans the next.
+    fn begin_sweep(&mut self, now: Instant) -> bool {
+        if self.sweep_at.is_none_or(|at| now < at) {
+            return false;
+        }
+        self.swept.retain(|&object| {
+            let mut later = self.answers.range((object, FIRST_ID)..);
+            later.next().is_some_and(|((hash, _), _)| *hash == object)
+        });
+        self.sweep_at = (!self.swept.is_empty()).then(|| now + SWEPT_EVERY);
+        self.sweep_at.is_some()
     }
 
     /// Adds what has changed to the open entry, so that an attempt commits together with its write.
@@ -163,7 +194,8 @@ impl Attempts {
         let wall = now.wall;
         self.leave_the_future(wall);
         let ends_ahead = self.sealed.back().is_some_and(|batch| batch.is_ahead(wall));
-        if self.open.is_empty() && !self.horizon_unsaved && !ends_ahead {
+        let sweeps = self.begin_sweep(now.instant);
+        if self.open.is_empty() && !self.horizon_unsaved && !ends_ahead && !sweeps {
             return;
         }
         let mut patch = Patch::default();
@@ -182,7 +214,9 @@ impl Attempts {
         if std::mem::take(&mut self.horizon_unsaved) {
             patch = patch.with(HORIZON_ROW, &self.horizon);
         }
-        txn.write(&ATTEMPTS, patch);
+        if !patch.rows.is_empty() {
+            txn.write(&ATTEMPTS, patch);
+        }
     }
 
     fn push_batch(&mut self, number: u64, batch: &[Attempt], encoded: Bytes) {

@@ -139,6 +139,9 @@ impl Migrations<'_, '_> {
         self.txn.cx.counters.moves += u64::from(reason != MoveReason::Birth);
         disarm(self.txn, object);
         note_ages_of_keys(self.txn, self.log_ages, object);
+        if !confined_to.is_empty() {
+            self.attempts.forget_in_time(self.txn.cx.now.instant, &object.key);
+        }
         // The next owner runs it on from here, even if its own time is earlier.
         object.header.time = object.time(self.txn.cx.now.wall);
         let move_number = object.header.move_number.next();

@@ -4,14 +4,16 @@ use std::iter::successors;
 use std::ops::Bound;
 use std::time::Duration;
 
-use roost_core::ids::NodeId;
+use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::request::{Operation, Placement};
 use roost_sdk::runtime::{Direction, Rows};
+use roost_sdk::{App, Cell, State, class};
 use roost_sim::{Class, Object, Sim, object_key, plain_request, secs};
 use serde_json::json;
 
+use crate::failed_work::deploy;
 use crate::known_bugs::setup::{cluster, id_registered_in, nodes_in, register_in};
-use crate::raw::{confine_to_nyc, inspect, write};
+use crate::raw::{answer, confine_to_nyc, inspect, place, write};
 use crate::snapshots::{stats, warm};
 
 pub const CARD: &str = "4242-4242-4242-4242";
@@ -133,4 +135,80 @@ fn a_confinement_asks_the_registrar_that_took_the_first_write() {
     write(&mut sim, gateway, &register, "put", json!({"value": CARD}));
     confine_to_nyc(&mut sim, &register);
     assert_eq!(Vec::from_iter(inspect(&mut sim, &register).former_holders), nodes_in(&sim, "lon"));
+}
+
+#[derive(State)]
+struct Wallet {
+    card: Cell<String>,
+}
+
+#[class]
+impl Wallet {
+    pub fn keep(&mut self, card: String) -> String {
+        self.card.set(&card);
+        card
+    }
+}
+
+/// The card has been the answer to a write with no key. London has the only spare sites.
+fn with_a_confined_wallet() -> (Sim, ObjectKey) {
+    let (mut sim, wallet) = (cluster(&[5, 5], 1), object_key("wallet", "w@nyc1"));
+    deploy(&mut sim, App::new().with_class::<Wallet>());
+    confine_to_nyc(&mut sim, &wallet);
+    let gateway = sim.node("nyc1");
+    write(&mut sim, gateway, &wallet, "keep", json!({"card": CARD}));
+    (sim, wallet)
+}
+
+fn delete(sim: &mut Sim, object: &ObjectKey) {
+    answer(sim, sim.node("nyc1"), plain_request(object, Operation::Delete)).result.unwrap();
+}
+
+fn move_next_door(sim: &mut Sim, object: &ObjectKey) {
+    let site = Some(sim.site("nyc2"));
+    place(sim, object, Placement { site, ..Placement::default() }).result.unwrap();
+}
+
+fn card_reaches_london(sim: &mut Sim) -> bool {
+    (0..240).any(|_| {
+        sim.run_for(Duration::from_millis(250));
+        nodes_in(sim, "lon").into_iter().any(|id| stores_the_card(sim, id))
+    })
+}
+
+#[test]
+fn a_later_repair_copies_no_answer_of_a_confined_object_that_has_gone() {
+    let reached = [move_next_door, delete].map(|take_away| {
+        let (mut sim, wallet) = with_a_confined_wallet();
+        take_away(&mut sim, &wallet);
+        sim.run_for(secs(20));
+        sim.crash(sim.node("nyc5"));
+        card_reaches_london(&mut sim)
+    });
+    assert_eq!(reached, [false; 2]);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_repair_that_was_waiting_copies_no_answer_of_a_confined_object_that_has_gone() {
+    let (mut sim, wallet) = with_a_confined_wallet();
+    sim.crash(sim.node("nyc5"));
+    sim.run_for(secs(60));
+    let gateway = sim.node("nyc1");
+    write(&mut sim, gateway, &wallet, "keep", json!({"card": CARD}));
+    delete(&mut sim, &wallet);
+    assert!(!card_reaches_london(&mut sim), "KNOWN BUG: the shard is freed as the object goes");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_an_id_that_was_confined_first_is_born_at_its_callers_site() {
+    let mut sim = cluster(&[5, 5], 1);
+    let register = object_key("register", &id_registered_in(&sim, "register", "nyc"));
+    confine_to_nyc(&mut sim, &register);
+    let site = if inspect(&mut sim, &register).site == "nyc1" { "nyc2" } else { "nyc1" };
+    let gateway = sim.node(site);
+    write(&mut sim, gateway, &register, "put", json!({"value": 1}));
+    sim.run_for(secs(5));
+    assert_eq!(inspect(&mut sim, &register).site, site, "KNOWN BUG: any order settles its place");
 }
