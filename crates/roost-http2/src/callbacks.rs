@@ -128,6 +128,7 @@ unsafe extern "C" fn on_received<S: Streams>(
     let news = |streams: &mut S| {
         match frame.type_.into() {
             NGHTTP2_HEADERS => streams.on_head(stream, is_last),
+            NGHTTP2_RST_STREAM => streams.on_reset(stream),
             NGHTTP2_SETTINGS => streams.on_settings(),
             NGHTTP2_PING if u32::from(frame.flags) & NGHTTP2_FLAG_ACK != 0 => streams.on_pong(),
             _ => {}

@@ -42,6 +42,9 @@ pub trait Streams {
 
     fn on_sent_all(&mut self, _stream: StreamId) {}
 
+    /// The peer has named it in a reset. [`on_closed`](Self::on_closed) follows, if it was open.
+    fn on_reset(&mut self, _stream: StreamId) {}
+
     /// Both ends have sent all, or one has reset it.
     fn on_closed(&mut self, stream: StreamId, reason: Reason);
 

@@ -28,7 +28,8 @@ pub struct Answers {
 pub struct Answer {
     /// What is left to send of the request's body.
     upload: Bytes,
-    pub has_begun: bool,
+    has_begun: bool,
+    was_reset: bool,
     pub head: Option<Head>,
     /// The stream's window bounds it.
     pub unread: Vec<u8>,
@@ -40,6 +41,12 @@ pub struct Answer {
 impl Answer {
     pub fn to_request_with(upload: Bytes) -> Self {
         Self { upload, ..Self::default() }
+    }
+
+    /// Whether a `GOAWAY` has left it out. A reset of the stream itself proves nothing, whatever its
+    /// reason: HAProxy refuses requests that it has passed on, if their server then goes away.
+    pub fn was_never_taken(&self) -> bool {
+        self.closed == Some(Reason::REFUSED_STREAM) && !self.has_begun && !self.was_reset
     }
 
     pub fn wake(&mut self) {
@@ -93,6 +100,10 @@ impl Streams for Answers {
         room.put_slice(&upload[..count]);
         upload.advance(count);
         upload.is_empty()
+    }
+
+    fn on_reset(&mut self, id: StreamId) {
+        self.by_id.entry(id).and_modify(|answer| answer.was_reset = true);
     }
 
     fn on_closed(&mut self, id: StreamId, reason: Reason) {

@@ -39,7 +39,7 @@ struct State {
     failure: Option<Arc<io::Error>>,
 }
 
-/// The request was not sent, or its stream was refused, as by a `GOAWAY`. So none of it has run.
+/// The request was not sent, or a `GOAWAY` has left it out. So none of it has run.
 #[derive(Debug, thiserror::Error)]
 #[error("the connection did not take the request")]
 pub struct NotTaken;
@@ -85,7 +85,7 @@ impl Link {
         let (id, mut state) = (stream.expect("nothing follows the last part"), self.state());
         let answer = state.answers.by_id.get_mut(&id).expect("only its stream removes it");
         if answer.head.is_none() && answer.unread.is_empty() && !answer.is_whole {
-            if answer.closed == Some(Reason::REFUSED_STREAM) && !answer.has_begun {
+            if answer.was_never_taken() {
                 return Poll::Ready(Err(io::Error::other(NotTaken)));
             }
             if let Some(reason) = answer.closed {
