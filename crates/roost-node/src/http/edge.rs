@@ -282,9 +282,21 @@ impl From<Problem> for edge::Problem {
         let status = StatusCode::from_u16(status).expect("a three-digit status");
         Self {
             retryable,
-            outcome,
+            // An earlier run of this request may have spent the key, with another build's arguments.
+            outcome: if code == "key_reused" { "unknown" } else { outcome },
             version: version.map(|it| it.0),
             ..Self::new(status, &code, detail)
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_handler_whose_key_is_spent_is_not_told_that_nothing_was_applied() {
+        let problem = Problem::from(request::Problem::KeyReused).with_outcome(Outcome::NotApplied);
+        assert_eq!(edge::Problem::from(problem).outcome, "unknown");
     }
 }
